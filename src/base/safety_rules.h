@@ -1,0 +1,37 @@
+// The safety rules of the protocol; docs/protocol.md explains each. The simulator disables one at
+// a time to prove that its checkers detect the consequence. Nothing else disables a rule.
+#pragma once
+
+#include <cstdint>
+
+namespace minitx {
+
+enum class SafetyRule : uint8_t {
+  kNone,
+  kForcedAbortFence,            // S1
+  kVoteSealing,                 // S2
+  kPersistedRevocation,         // S3
+  kRecoveredVoteLocks,          // S4
+  kRecoveredVoteSealing,        // S4
+  kOutcomeRetention,            // S5
+  kExpiredClientUnknown,        // S5
+  kReadLockResolution,          // S6
+  kReadFailoverCheck,           // S6
+  kDependencyInheritance,       // S7
+  kSessionDependencies,         // S8
+  kFailureLogFirst,             // S9
+  kLossCheckBeforeMerge,        // S10
+  kSpeculationLimit,            // S11
+  kReplicateBeforeReply,        // S12
+  kReadLease,                   // S13
+  kLeaseExpiryBeforeFailover,   // S13
+  kBestLogElection,             // S13
+  kCatchUpBeforeQuorum,         // S14
+  kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.
+};
+
+inline SafetyRule disabled_safety_rule = SafetyRule::kNone;
+
+inline bool is_rule_enabled(SafetyRule rule) { return rule != disabled_safety_rule; }
+
+}  // namespace minitx

@@ -1,0 +1,55 @@
+// The contents of cluster.toml.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "minitx/types.h"
+
+namespace minitx {
+
+using ClusterId = uint64_t;
+
+struct ReplicaConfig {
+  std::string address;  // "host:port"
+  std::string data_directory;
+  std::string zone;
+  MINITX_FIELDS(address, data_directory, zone)
+};
+
+struct NodeConfig {
+  uint64_t size_bytes = 0;
+  // The first replica is the preferred primary.
+  std::vector<ReplicaConfig> replicas;
+  MINITX_FIELDS(size_bytes, replicas)
+};
+
+struct ManagerConfig {
+  std::string address;
+  std::string data_directory;
+};
+
+// The [settings] table.
+struct Settings {
+  // A node drops the unconfirmed outcomes of a client that has been disconnected for this long.
+  Duration client_expiry = std::chrono::seconds(120);
+  // A node refuses new requests while the waiting ones occupy this much memory.
+  uint64_t max_queued_request_bytes = uint64_t{256} << 20;
+};
+
+struct ClusterConfig {
+  ClusterId cluster_id = 0;
+  std::vector<ManagerConfig> managers;
+  // If empty, the only manager keeps its state in its data directory.
+  std::vector<std::string> etcd_endpoints;
+  // The initial membership, indexed by node id. The manager holds the current one.
+  std::vector<NodeConfig> nodes;
+  // Holds the TLS credentials. May be empty only if every address is a loopback address.
+  std::string credentials_directory;
+  Settings settings;
+};
+
+}  // namespace minitx

@@ -1,0 +1,1 @@
+minitx_add_module(env DEPENDS minitx_base)

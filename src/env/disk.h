@@ -1,0 +1,62 @@
+// The files of one data directory. See env/scheduler.h for the threading model.
+//
+// A power loss keeps any subset of the unsynced sectors, and of the unsynced directory changes.
+// A full disk fails an operation with kResourceExhausted.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "minitx/status.h"
+#include "minitx/types.h"
+
+namespace minitx {
+
+// File I/O is direct: offsets, lengths and buffer addresses are multiples of this size.
+inline constexpr size_t kDiskBlockBytes = 4096;
+
+using DiskCallback = absl::AnyInvocable<void(Status)>;
+
+// Operations in flight complete in any order. Their buffers must stay valid until their callbacks
+// run or the file is destroyed. The destructor, which may run inside a callback, waits for them
+// and suppresses their callbacks.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual uint64_t get_size() const = 0;
+  // Bytes past the end of the file read as zero.
+  virtual Status read_blocking(uint64_t offset, std::span<char> buffer) = 0;
+  virtual void read(uint64_t offset, std::span<char> buffer, DiskCallback callback) = 0;
+  virtual void write(uint64_t offset, ByteView data, DiskCallback callback) = 0;
+  // Like write, but `data`, and nothing else, is durable when the callback runs.
+  virtual void write_and_sync(uint64_t offset, ByteView data, DiskCallback callback) = 0;
+  // Makes every completed write durable.
+  virtual void sync(DiskCallback callback) = 0;
+};
+
+enum class OpenMode : uint8_t { kExisting, kCreateIfMissing };
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // For error messages.
+  virtual const std::string& get_directory() const = 0;
+  // Fails with kNotFound if `name` is missing under OpenMode::kExisting.
+  virtual StatusOr<std::unique_ptr<File>> open_file(const std::string& name, OpenMode mode) = 0;
+  // Returns the file names in ascending order.
+  virtual StatusOr<std::vector<std::string>> list_files() = 0;
+  // Atomically replaces `new_name`. Open files stay usable.
+  virtual Status rename_file(const std::string& old_name, const std::string& new_name) = 0;
+  virtual Status remove_file(const std::string& name) = 0;
+  // Makes every earlier creation, rename and removal durable. The callback runs unless the Disk is
+  // destroyed first.
+  virtual void sync_directory(DiskCallback callback) = 0;
+};
+
+}  // namespace minitx

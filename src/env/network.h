@@ -1,0 +1,65 @@
+// Ordered, reliable message streams. See env/scheduler.h for the threading model.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <string>
+
+#include "minitx/status.h"
+#include "minitx/types.h"
+
+namespace minitx {
+
+// Fits the largest minitransaction with masks, and its log record with undo data.
+inline constexpr size_t kMaxMessageBytes = 4 * kMaxTransactionBytes;
+
+// What the peer of a connection has proven. Without TLS, on loopback, every peer has kCluster.
+enum class Credential : uint8_t { kClient, kCluster };
+
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+  // `message` is valid until the call returns, even if the call destroys the connection.
+  virtual void handle_message(ByteView message) = 0;
+  // The last call: the connection failed to open, was closed by the peer, or its send queue
+  // overflowed.
+  virtual void handle_close(const Status& reason) = 0;
+};
+
+// The destructor, which may run inside a handler, sends what it can without waiting, closes the
+// connection and suppresses further handler calls.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  virtual void set_handler(ConnectionHandler& handler) = 0;
+  // Queues a message of `size` bytes, which the caller must fill before its next call. Allowed
+  // before the connection is open, and after it has failed.
+  virtual char* append_message(size_t size) = 0;
+  virtual size_t get_queued_bytes() const = 0;
+  // Valid once a message has arrived.
+  virtual Credential get_peer_credential() const = 0;
+};
+
+// The destructor stops accepting connections.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+class Network {
+ public:
+  // Must set the connection's handler or destroy the connection.
+  using AcceptCallback = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+
+  // `address` is "host:port". Failures arrive through ConnectionHandler::handle_close.
+  virtual std::unique_ptr<Connection> connect(const std::string& address,
+                                              ConnectionHandler& handler) = 0;
+  virtual StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
+                                                     AcceptCallback callback) = 0;
+};
+
+}  // namespace minitx

@@ -1,0 +1,49 @@
+// The redo log as the participant of a primary sees it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "base/lsn.h"
+#include "env/scheduler.h"
+#include "minitx/status.h"
+
+namespace minitx {
+
+enum class Urgency : uint8_t {
+  // Replicated and synced as soon as possible, in one batch with the other records of this pass.
+  kImmediate,
+  // Nobody waits for it: it goes with the next immediate record, or after some milliseconds.
+  kLazy,
+};
+
+// Participant::handle_log_progress is called, outside these methods, whenever an LSN advances, the
+// lease is regained, or get_write_status may have changed.
+class ReplicatedLog {
+ public:
+  virtual ~ReplicatedLog() = default;
+
+  virtual Ballot get_ballot() const = 0;
+  // Appends a record whose `size` bytes `fill` writes, and returns get_last_lsn(), which grows by
+  // one. Never fails, whatever get_write_status returns.
+  virtual Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) = 0;
+  // Makes every appended record immediate.
+  virtual void expedite_records() = 0;
+
+  virtual Lsn get_last_lsn() const = 0;
+  // In memory on a majority. At least get_persisted_lsn(). With one replica, get_last_lsn().
+  virtual Lsn get_replicated_lsn() const = 0;
+  // Synced on a majority.
+  virtual Lsn get_persisted_lsn() const = 0;
+  // Returns when the oldest unpersisted immediate record was appended; now if there is none.
+  virtual TimePoint get_oldest_unpersisted_time() const = 0;
+  // Returns the smoothed time from the append of an immediate record to its persistence.
+  virtual Duration get_sync_latency() const = 0;
+
+  // Reads the clock, and returns whether no other primary can have been elected yet.
+  virtual bool has_read_lease() = 0;
+  // kUnavailable: too many bytes are unpersisted, so updates should wait. kResourceExhausted: the
+  // disk is full, so updates should fail with this status.
+  virtual Status get_write_status() const = 0;
+};
+
+}  // namespace minitx

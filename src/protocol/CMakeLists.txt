@@ -1,0 +1,1 @@
+minitx_add_module(protocol DEPENDS minitx_env)

@@ -1,0 +1,102 @@
+// Framing, and the messages that every kind of connection shares.
+//
+// A message is a MessageType byte followed by the encoding of a struct whose kType is that byte.
+// The connecting side sends Hello first.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "config/cluster_config.h"
+#include "env/network.h"
+#include "protocol/failure_log.h"
+
+namespace minitx {
+
+// 1-15: this file. 16-63: transaction_messages.h. 64-127: replication. 128-191: between manager
+// and replica. 192-255: administration.
+using MessageType = uint8_t;
+
+inline constexpr uint32_t kProtocolMagic = 0x58544e4d;  // "MNTX"
+inline constexpr uint16_t kProtocolVersion = 1;
+
+// Only kClient and kSubscriber are open to Credential::kClient.
+enum class ConnectionPurpose : uint8_t {
+  kClient,          // Client to primary.
+  kPeer,            // Primary to another node's primary.
+  kSubscriber,      // To a manager, which sends and keeps updating FailureEntries and Membership.
+  kReplication,     // Between the replicas of one node.
+  kControl,         // Replica to manager.
+  kAdministration,  // Command-line tool to manager or replica.
+};
+
+struct Hello {
+  static constexpr MessageType kType = 1;
+  uint32_t magic = kProtocolMagic;
+  uint16_t version = kProtocolVersion;
+  ClusterId cluster_id = 0;
+  ConnectionPurpose purpose = ConnectionPurpose::kClient;
+  // The node that the connection concerns.
+  NodeId node_id = 0;
+  // The client id for kClient, the sender's node id for kPeer.
+  uint64_t sender_id = 0;
+  // Describe the sender's copy of the failure log.
+  FailureEpoch failure_epoch = 0;
+  uint64_t chain_hash = 0;
+  MINITX_FIELDS(magic, version, cluster_id, purpose, node_id, sender_id, failure_epoch, chain_hash)
+};
+
+// The last message before a close. Only kUnavailable and kResourceExhausted are worth a retry.
+struct Refusal {
+  static constexpr MessageType kType = 2;
+  StatusCode code = StatusCode::kUnavailable;
+  std::string message;
+  MINITX_FIELDS(code, message)
+};
+
+struct FailureEntries {
+  static constexpr MessageType kType = 3;
+  FailureEpoch start_epoch = 0;
+  std::vector<FailureEntry> entries;
+  MINITX_FIELDS(start_epoch, entries)
+};
+
+// The current nodes, indexed by node id.
+struct Membership {
+  static constexpr MessageType kType = 4;
+  uint64_t version = 0;
+  std::vector<NodeConfig> nodes;
+  MINITX_FIELDS(version, nodes)
+};
+
+template <typename Message>
+void send_message(Connection& connection, const Message& message) {
+  encode_to(connection.append_message(get_encoded_size(Message::kType, message)), Message::kType,
+            message);
+}
+
+// Returns 0, which no message uses, if `message` is empty.
+inline MessageType get_message_type(ByteView message) {
+  return message.empty() ? 0 : static_cast<MessageType>(message.front());
+}
+
+// Returns std::nullopt if `message` has another type or is malformed.
+template <typename Message>
+std::optional<Message> decode_message(ByteView message) {
+  if (get_message_type(message) != Message::kType) return std::nullopt;
+  return decode<Message>(message.substr(1));
+}
+
+// Decodes the first message of `connection` and checks its version, cluster and credential.
+StatusOr<Hello> check_hello(ByteView message, const Connection& connection, ClusterId cluster_id);
+
+// Sends the entries after `peer_epoch`, if there are any.
+void send_failure_entries(Connection& connection, const FailureLog& failure_log,
+                          FailureEpoch peer_epoch);
+
+inline void send_refusal(Connection& connection, const Status& reason) {
+  send_message(connection, Refusal{reason.code(), reason.message()});
+}
+
+}  // namespace minitx

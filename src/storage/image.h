@@ -1,0 +1,30 @@
+// The address space of one node, in memory.
+#pragma once
+
+#include <cstdint>
+
+#include "minitx/types.h"
+
+namespace minitx {
+
+// Zero-initialised bytes. Preconditions: each range lies inside the image. Growing invalidates
+// every pointer and view.
+class Image {
+ public:
+  virtual ~Image() = default;
+
+  virtual uint64_t get_size() const = 0;
+  // Does nothing if the image already has `size` bytes or more.
+  virtual void grow(uint64_t size) = 0;
+  // Returns whether read and modify may access the range. If not, the range is being loaded or
+  // repaired, and Participant::handle_image_progress is called when that has advanced.
+  virtual bool load_range(uint64_t offset, uint64_t length) = 0;
+  // Precondition: load_range has returned true for the range.
+  virtual ByteView read(uint64_t offset, uint64_t length) = 0;
+  // Like read, and marks the range as changed since the last checkpoint.
+  virtual char* modify(uint64_t offset, uint64_t length) = 0;
+  // Overwrites a range, loaded or not. Log replay uses only this.
+  virtual void write(uint64_t offset, ByteView data) = 0;
+};
+
+}  // namespace minitx
