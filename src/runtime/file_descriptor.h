@@ -1,0 +1,38 @@
+// Ownership of file descriptors, and errors from system calls.
+#pragma once
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <string_view>
+#include <utility>
+
+#include "minitx/status.h"
+
+namespace minitx {
+
+// Closes the descriptor on destruction. A negative value means none.
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  explicit FileDescriptor(int value) : value_(value) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor other) noexcept {
+    std::swap(value_, other.value_);
+    return *this;
+  }
+  ~FileDescriptor() {
+    if (is_open()) ::close(value_);
+  }
+
+  bool is_open() const { return value_ >= 0; }
+  int get() const { return value_; }
+
+ private:
+  int value_ = -1;
+};
+
+// Returns "<context>: <strerror>" with the status code that corresponds to `error_number`.
+Status make_system_error(int error_number, std::string_view context);
+
+}  // namespace minitx

@@ -1,0 +1,19 @@
+// The Disk of a real process: direct I/O that completes on the event loop.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "env/disk.h"
+#include "runtime/event_loop.h"
+
+namespace minitx {
+
+// Opens `directory` and locks it until the Disk is destroyed or the process exits. The lock adds no
+// file. OpenMode::kCreateIfMissing durably creates the directory and its parents.
+// Fails with kNotFound if it is missing, and with kFailedPrecondition if it is already locked.
+// `loop` must outlive the disk, and the disk its files.
+StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& directory,
+                                          OpenMode mode);
+
+}  // namespace minitx
