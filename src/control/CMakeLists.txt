@@ -1,0 +1,1 @@
+minitx_add_module(control DEPENDS minitx_protocol)

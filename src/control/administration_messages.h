@@ -1,0 +1,106 @@
+// Messages of ConnectionPurpose::kAdministration.
+//
+// After its Hello the tool sends one request at a time. The answer is the reply that the request
+// names, or a Refusal followed by a close. A standby manager refuses with kUnavailable.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/replica_status.h"
+#include "protocol/handshake.h"
+
+namespace minitx {
+
+// To a replica, with its node id in the Hello. Answered by ReplicaStatusReply.
+struct GetReplicaStatus {
+  static constexpr MessageType kType = 192;
+  MINITX_FIELDS()
+};
+
+struct ReplicaStatusReply {
+  static constexpr MessageType kType = 193;
+  ReplicaStatus status;
+  MINITX_FIELDS(status)
+};
+
+// To the manager, which first polls every replica. Answered by ClusterStatus.
+struct GetClusterStatus {
+  static constexpr MessageType kType = 194;
+  MINITX_FIELDS()
+};
+
+struct NodeStatus {
+  NodeConfig config;
+  Ballot ballot = 0;
+  // A primary serves, and a majority of the replicas counts toward its quorum.
+  bool is_available = false;
+  // Why the node is unavailable, with the missing replicas' addresses; otherwise empty.
+  std::string wait_reason;
+  // The node stays unavailable until a missing replica or disk returns, or until ForceRecovery.
+  bool needs_operator = false;
+  // Parallel to config.replicas.
+  std::vector<ReplicaStatus> replicas;
+  MINITX_FIELDS(config, ballot, is_available, wait_reason, needs_operator, replicas)
+};
+
+struct ClusterStatus {
+  static constexpr MessageType kType = 195;
+  FailureEpoch failure_epoch = 0;
+  uint64_t membership_version = 0;
+  std::string manager_address;
+  uint32_t manager_pid = 0;
+  // Indexed by node id.
+  std::vector<NodeStatus> nodes;
+  MINITX_FIELDS(failure_epoch, membership_version, manager_address, manager_pid, nodes)
+};
+
+// Answers each of the requests below, which go to the manager, once its change is stored.
+struct ChangeReply {
+  static constexpr MessageType kType = 196;
+  FailureEpoch failure_epoch = 0;
+  Membership membership;
+  MINITX_FIELDS(failure_epoch, membership)
+};
+
+// The new replica starts on an empty directory and catches up. If it is the node's only replica,
+// it must start on the old replica's files.
+struct ReplaceReplica {
+  static constexpr MessageType kType = 197;
+  NodeId node_id = 0;
+  std::string old_address;
+  ReplicaConfig new_replica;
+  MINITX_FIELDS(node_id, old_address, new_replica)
+};
+
+// The new nodes get the next node ids. Their replicas start on formatted directories.
+struct AddNodes {
+  static constexpr MessageType kType = 198;
+  // The expected id of the first new node, so that a repeated request adds nothing.
+  NodeId first_node_id = 0;
+  std::vector<NodeConfig> nodes;
+  MINITX_FIELDS(first_node_id, nodes)
+};
+
+struct EnlargeNode {
+  static constexpr MessageType kType = 199;
+  NodeId node_id = 0;
+  uint64_t size_bytes = 0;
+  MINITX_FIELDS(node_id, size_bytes)
+};
+
+// Elects the best log among the running replicas, which must be a majority, although S14 cannot
+// show that it is current. Durable updates may be lost. Refused unless NodeStatus::needs_operator.
+struct ForceRecovery {
+  static constexpr MessageType kType = 200;
+  NodeId node_id = 0;
+  MINITX_FIELDS(node_id)
+};
+
+// Appends a failure entry with kMarkerNodeId.
+struct AppendMarker {
+  static constexpr MessageType kType = 201;
+  MINITX_FIELDS()
+};
+
+}  // namespace minitx

@@ -1,0 +1,66 @@
+// What a replica tells the manager and the command-line tool about itself.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/lsn.h"
+
+namespace minitx {
+
+enum class ReplicaRole : uint8_t {
+  kDown,        // Only in the manager's view: not connected, or not answering.
+  kRecovering,  // Counts toward no quorum until it has caught up (S14).
+  kFollower,
+  kPrimary,
+};
+
+// Returns "down", "recovering", "follower" or "primary".
+std::string_view get_role_name(ReplicaRole role);
+
+// A named counter or gauge, such as "commit_count".
+struct Statistic {
+  std::string name;
+  uint64_t value = 0;
+  MINITX_FIELDS(name, value)
+};
+
+struct ReplicaStatus {
+  ReplicaRole role = ReplicaRole::kDown;
+  uint32_t pid = 0;
+  // The replica accepts no primary with a lower ballot.
+  Ballot ballot = 0;
+  // The primary accepts minitransactions.
+  bool is_serving = false;
+  // The replica is the primary of `ballot`, or exchanges messages with it.
+  bool has_primary = false;
+  // The replica has no primary, and every read lease that it granted has expired, so last_lsn is
+  // final for all ballots below `ballot`.
+  bool is_fenced = false;
+  // The data directory holds a checkpoint and a log that passed recovery. They may be old.
+  bool is_intact = false;
+  // The replica is stopping, or its disk is full or stalled.
+  bool declines_promotion = false;
+  Lsn last_lsn = 0;
+  // Synced on this replica's disk.
+  Lsn synced_lsn = 0;
+  // Synced on a majority, as far as this replica knows.
+  Lsn persisted_lsn = 0;
+  Lsn checkpoint_lsn = 0;
+  // Progress of a copy of the primary's image. Both are 0 while there is none.
+  uint64_t copied_bytes = 0;
+  uint64_t copy_total_bytes = 0;
+  // Why the replica is not healthy; otherwise empty.
+  std::string problem;
+  uint64_t lock_count = 0;
+  // The fields of ParticipantStatistics on a serving primary, and the replication counters. Empty
+  // in the reports that the manager did not ask for.
+  std::vector<Statistic> statistics;
+  MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact,
+                declines_promotion, last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn,
+                copied_bytes, copy_total_bytes, problem, lock_count, statistics)
+};
+
+}  // namespace minitx

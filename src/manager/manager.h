@@ -1,0 +1,45 @@
+// The manager: keeps the membership, the ballots and the failure log, and elects primaries. It is
+// never on the commit path. Of several managers on one store, one leads and the others refuse
+// connections. See env/scheduler.h for the threading model and docs/replication.md for the
+// protocol.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "config/cluster_config.h"
+#include "control/administration_messages.h"
+#include "env/network.h"
+#include "env/scheduler.h"
+#include "manager/manager_options.h"
+#include "manager/state_store.h"
+
+namespace minitx {
+
+class Manager {
+ public:
+  using FatalErrorCallback = absl::AnyInvocable<void(Status)>;
+
+  // The references, except `config`, must outlive the manager. It may be destroyed at any time
+  // outside its own callback; it needs no graceful stop.
+  Manager(const ClusterConfig& config, std::string address, uint32_t pid, Scheduler& scheduler,
+          Network& network, StateStore& store, const ManagerOptions& options = {});
+  ~Manager();
+
+  // Listens on the address and starts loading the state. `on_fatal_error` runs at most once, if the
+  // state is corrupt, belongs to another cluster or diverges from a replica's copy; the manager
+  // then does nothing more.
+  Status start(FatalErrorCallback on_fatal_error);
+
+  bool is_leader() const;
+  // Returns the stored failure log. Precondition: is_leader().
+  const FailureLog& get_failure_log() const;
+  // Uses the replicas' latest reports. Precondition: is_leader().
+  ClusterStatus get_cluster_status() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace minitx

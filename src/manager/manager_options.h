@@ -1,0 +1,28 @@
+// Timing of the manager. No value affects safety, except as noted.
+#pragma once
+
+#include "env/scheduler.h"
+
+namespace minitx {
+
+struct ManagerOptions {
+  // A starting manager waits this long for every replica's copy of the failure log and ballot
+  // before it elects a primary. That protects against an old state file.
+  Duration adoption_timeout = 2s;
+  // An election that has produced no primary in contact with a majority is repeated after this.
+  Duration election_timeout = 500ms;
+  // Once a majority is fenced, an election waits this long for the other connected replicas.
+  Duration election_grace_period = 20ms;
+  // Limits the wait for all replicas' answers to Poll and GetKnownLsns.
+  Duration poll_timeout = 300ms;
+  // A replica that has sent nothing for this long is disconnected.
+  Duration replica_timeout = 5s;
+  // The preferred replica becomes the primary again after it has followed for this long.
+  Duration failback_delay = 5s;
+  // With several managers, the leader writes to the store at this interval, and a standby takes
+  // over after it has seen no write for leader_timeout.
+  Duration leader_renewal_interval = 250ms;
+  Duration leader_timeout = 1500ms;
+};
+
+}  // namespace minitx
