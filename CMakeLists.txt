@@ -38,3 +38,6 @@ foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
+
+# What users install: everything but the tests and the simulator.
+add_custom_target(product DEPENDS minitx_program)

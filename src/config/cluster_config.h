@@ -1,4 +1,4 @@
-// The contents of cluster.toml.
+// The contents of cluster.toml. config/cluster_file.h reads and writes it.
 #pragma once
 
 #include <chrono>
@@ -39,6 +39,17 @@ struct Settings {
   // A node refuses new requests while the waiting ones occupy this much memory.
   uint64_t max_queued_request_bytes = uint64_t{256} << 20;
 };
+
+inline bool is_size_setting(std::string_view key) {
+  return key.find("bytes") != std::string_view::npos;
+}
+
+// Calls `visit(key, field)` for each setting. A field is a Duration, a bool or an unsigned integer.
+template <typename SettingsType, typename Visitor>
+void visit_settings(SettingsType& settings, Visitor visit) {
+  visit("client_expiry", settings.client_expiry);
+  visit("max_queued_request_bytes", settings.max_queued_request_bytes);
+}
 
 struct ClusterConfig {
   ClusterId cluster_id = 0;

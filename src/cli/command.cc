@@ -1,0 +1,68 @@
+#include "cli/command.h"
+
+#include <fmt/core.h>
+
+#include "config/units.h"
+
+namespace minitx::cli {
+namespace {
+
+template <typename Value>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& value,
+                               const std::string& description,
+                               StatusOr<Value> (*parse_value)(std::string_view),
+                               std::string (*format_value)(Value)) {
+  auto store_value = [name, &value, parse_value](const std::string& text) {
+    const StatusOr<Value> parsed = parse_value(text);
+    if (!parsed.ok()) throw CLI::ValidationError(name, parsed.status().message());
+    value = *parsed;
+  };
+  return command.add_option_function<std::string>(name, store_value, description)
+      ->default_str(value == Value{} ? "" : format_value(value));
+}
+
+ExitCode get_exit_code(const Status& error) {
+  switch (error.code()) {
+    case StatusCode::kInvalidArgument:
+      return ExitCode::kInvalidArgument;
+    case StatusCode::kOutcomeUnknown:
+      return ExitCode::kOutcomeUnknown;
+    default:
+      return ExitCode::kFailure;
+  }
+}
+
+}  // namespace
+
+void set_action(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    const Status status = action();
+    if (status.ok()) return;
+    std::fflush(stdout);
+    fmt::print(stderr, "minitx: {}\n", status.message());
+    exit_with_code(get_exit_code(status));
+  });
+}
+
+void exit_with_code(ExitCode code) { throw CLI::RuntimeError(static_cast<int>(code)); }
+
+CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file) {
+  return command.add_option("--cluster", cluster_file, "cluster.toml, or its directory")
+      ->type_name("FILE")
+      ->envname("MINITX_CLUSTER")
+      ->required();
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& size_bytes,
+                             const std::string& description) {
+  return add_parsed_option(command, name, size_bytes, description, parse_size, format_size)
+      ->type_name("SIZE");
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
+                                 const std::string& description) {
+  return add_parsed_option(command, name, duration, description, parse_duration, format_duration)
+      ->type_name("DURATION");
+}
+
+}  // namespace minitx::cli

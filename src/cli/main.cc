@@ -1,0 +1,45 @@
+// The `minitx` program.
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/commands.h"
+
+namespace minitx::cli {
+namespace {
+
+// In the order of --help.
+void register_commands(CLI::App& app) {
+  // One line per command.
+  register_config_command(app);
+}
+
+int run_program(int argument_count, char** arguments) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("minitx"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+
+  CLI::App app("A distributed memory store with minitransactions", "minitx");
+  app.set_version_flag("--version", "minitx " MINITX_VERSION);
+  app.require_subcommand(0, 1);
+  register_commands(app);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return static_cast<int>(app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kInvalidArgument);
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "minitx: {}\n", error.what());
+    return static_cast<int>(ExitCode::kFailure);
+  }
+  if (!app.get_subcommands().empty()) return static_cast<int>(ExitCode::kSuccess);
+  fmt::print(stderr, "{}", app.help());
+  return static_cast<int>(ExitCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace minitx::cli
+
+int main(int argument_count, char** arguments) {
+  return minitx::cli::run_program(argument_count, arguments);
+}

@@ -1,0 +1,120 @@
+#include "config/cluster_file.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <filesystem>
+#include <sstream>
+
+#include "base/errors.h"
+#include "config/files.h"
+#include "config/units.h"
+
+namespace minitx {
+namespace {
+
+std::string quote_string(const std::string& text) {
+  std::ostringstream output;
+  output << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  return output.str();
+}
+
+std::string quote_path(const std::string& path, const std::filesystem::path& directory) {
+  const std::string relative_path = std::filesystem::path(path).lexically_relative(directory);
+  return quote_string(relative_path.empty() || relative_path.starts_with("..") ? path
+                                                                               : relative_path);
+}
+
+std::string format_process(const ReplicaConfig& process, const std::filesystem::path& directory) {
+  return fmt::format("  {{ address = {}, data_directory = {}{} }},\n",
+                     quote_string(process.address), quote_path(process.data_directory, directory),
+                     process.zone.empty() ? "" : ", zone = " + quote_string(process.zone));
+}
+
+std::vector<std::string> format_settings(const Settings& settings) {
+  std::vector<std::string> lines;
+  visit_settings(settings, [&]<typename Field>(std::string_view key, const Field& field) {
+    std::string value;
+    if constexpr (std::is_same_v<Field, Duration>) {
+      value = quote_string(format_duration(field));
+    } else {
+      value = is_size_setting(key) ? quote_string(format_size(field)) : fmt::to_string(field);
+    }
+    lines.push_back(fmt::format("{} = {}\n", key, value));
+  });
+  return lines;
+}
+
+}  // namespace
+
+std::string format_cluster_config(const ClusterConfig& config, const std::string& path) {
+  const std::filesystem::path directory =
+      std::filesystem::absolute(path).lexically_normal().parent_path();
+  std::string text = fmt::format(
+      "# A minitx cluster. Relative paths start at the directory of this file.\n"
+      "version = {}\ncluster_id = \"{:016x}\"\n",
+      kClusterFileVersion, config.cluster_id);
+  if (!config.credentials_directory.empty()) {
+    text += fmt::format("credentials_directory = {}\n",
+                        quote_path(config.credentials_directory, directory));
+  }
+  if (!config.etcd_endpoints.empty()) {
+    text += "etcd_endpoints = [\n";
+    for (const std::string& endpoint : config.etcd_endpoints) {
+      text += fmt::format("  {},\n", quote_string(endpoint));
+    }
+    text += "]\n";
+  }
+  text += "managers = [\n";
+  for (const ManagerConfig& manager : config.managers) {
+    text += format_process({manager.address, manager.data_directory}, directory);
+  }
+  text += "]\n\n# A commented setting shows its default.\n[settings]\n";
+  const std::vector<std::string> settings = format_settings(config.settings);
+  const std::vector<std::string> defaults = format_settings({});
+  for (size_t index = 0; index < settings.size(); ++index) {
+    text += (settings[index] == defaults[index] ? "# " : "") + settings[index];
+  }
+  for (size_t node_id = 0; node_id < config.nodes.size(); ++node_id) {
+    text += fmt::format("\n[[nodes]]\nnode_id = {}\nsize = \"{}\"\nreplicas = [\n", node_id,
+                        format_size(config.nodes[node_id].size_bytes));
+    for (const ReplicaConfig& replica : config.nodes[node_id].replicas) {
+      text += format_process(replica, directory);
+    }
+    text += "]\n";
+  }
+  return text;
+}
+
+std::string resolve_cluster_file(const std::string& path) {
+  std::error_code ignored;
+  std::filesystem::path file = std::filesystem::absolute(path, ignored);
+  if (std::filesystem::is_directory(file, ignored)) file /= kClusterFileName;
+  return file.lexically_normal();
+}
+
+StatusOr<ClusterConfig> load_cluster_config(const std::string& path) {
+  const std::string file = resolve_cluster_file(path);
+  const StatusOr<std::string> text = read_file(file);
+  if (!text.ok()) return text.status();
+  return parse_cluster_config(*text, file);
+}
+
+Status save_cluster_config(const ClusterConfig& config, const std::string& path) {
+  const std::string file = resolve_cluster_file(path);
+  const std::string text = format_cluster_config(config, file);
+  MINITX_RETURN_IF_ERROR(parse_cluster_config(text, file).status());
+  return replace_file(file, text);
+}
+
+Status validate_node_size(uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes <= kMaxNodeBytes && size_bytes % kNodeSizeAlignment == 0) {
+    return {};
+  }
+  return make_error(StatusCode::kInvalidArgument,
+                    "invalid node size {}: expected a multiple of {} up to {}, such as 64MiB",
+                    format_size(size_bytes), format_size(kNodeSizeAlignment),
+                    format_size(kMaxNodeBytes));
+}
+
+}  // namespace minitx

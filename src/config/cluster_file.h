@@ -1,0 +1,35 @@
+// Reads and writes cluster.toml; docs/configuration.md describes the format.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "config/cluster_config.h"
+#include "minitx/status.h"
+
+namespace minitx {
+
+inline constexpr int kClusterFileVersion = 1;
+inline constexpr std::string_view kClusterFileName = "cluster.toml";
+inline constexpr size_t kMaxReplicaCount = 7;
+// The size of a node is a multiple of this.
+inline constexpr uint64_t kNodeSizeAlignment = 4096;
+
+// `path` is the file, or the directory that contains cluster.toml. Every path in the result is
+// absolute. Fails with kNotFound, or with kInvalidArgument and the line of the error.
+StatusOr<ClusterConfig> load_cluster_config(const std::string& path);
+
+// Replaces the file atomically and durably. Paths inside the file's directory become relative.
+// Fails, and writes nothing, if load_cluster_config would reject the result.
+Status save_cluster_config(const ClusterConfig& config, const std::string& path);
+
+// Returns the absolute path of the file that load_cluster_config(path) reads.
+std::string resolve_cluster_file(const std::string& path);
+
+// `path` locates errors and anchors relative paths.
+StatusOr<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path);
+std::string format_cluster_config(const ClusterConfig& config, const std::string& path);
+
+Status validate_node_size(uint64_t size_bytes);
+
+}  // namespace minitx

@@ -1,0 +1,70 @@
+#include "config/files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+#include <system_error>
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+Status write_and_sync(const std::string& path, int flags, std::string_view contents) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
+  if (descriptor < 0) return make_system_error("open", path);
+  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  while (!contents.empty()) {
+    const ssize_t written = write(descriptor, contents.data(), contents.size());
+    if (written < 0) return make_system_error("write", path);
+    contents.remove_prefix(written);
+  }
+  return fsync(descriptor) == 0 ? Status() : make_system_error("sync", path);
+}
+
+}  // namespace
+
+Status make_system_error(std::string_view action, std::string_view subject) {
+  const int error = errno;
+  const StatusCode code = error == ENOENT   ? StatusCode::kNotFound
+                          : error == EACCES ? StatusCode::kPermissionDenied
+                          : error == ENOSPC ? StatusCode::kResourceExhausted
+                                            : StatusCode::kIoError;
+  return make_error(code, "cannot {} {}: {}", action, subject,
+                    std::generic_category().message(error));
+}
+
+StatusOr<std::string> read_file(const std::string& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return make_system_error("open", path);
+  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  std::string contents;
+  std::array<char, 65536> buffer;
+  while (const ssize_t length = read(descriptor, buffer.data(), buffer.size())) {
+    if (length < 0) return make_system_error("read", path);
+    contents.append(buffer.data(), length);
+  }
+  return contents;
+}
+
+Status replace_file(const std::string& path, std::string_view contents) {
+  const std::string temporary_path = fmt::format("{}.{}.tmp", path, getpid());
+  const absl::Cleanup remove_temporary = [&] { unlink(temporary_path.c_str()); };
+  MINITX_RETURN_IF_ERROR(write_and_sync(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, contents));
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_system_error("replace", path);
+  return write_and_sync(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY, {});
+}
+
+Status create_directory(const std::string& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  errno = error.value();
+  return error ? make_system_error("create directory", path) : Status();
+}
+
+}  // namespace minitx

@@ -1,0 +1,21 @@
+// Whole-file I/O for small files outside the commit path.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "minitx/status.h"
+
+namespace minitx {
+
+// Describes errno as "cannot <action> <subject>: <reason>".
+Status make_system_error(std::string_view action, std::string_view subject);
+
+// Also reads pipes and files under /proc.
+StatusOr<std::string> read_file(const std::string& path);
+// After a crash the file has either its old or its new contents.
+Status replace_file(const std::string& path, std::string_view contents);
+// Creates missing parents too.
+Status create_directory(const std::string& path);
+
+}  // namespace minitx

@@ -1,0 +1,41 @@
+"""Fixtures that start local clusters and always stop them."""
+
+import shutil
+
+import pytest
+from local_cluster import LocalCluster
+
+LOG_TAIL_LINE_COUNT = 15
+
+
+@pytest.fixture(params=[1, 3], ids=["1-replica", "3-replicas"])
+def replica_count(request):
+    return request.param
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Returns a function that creates and starts a LocalCluster."""
+    clusters = []
+
+    def start(node_count=3, replica_count=3, node_size="64MiB"):
+        cluster = LocalCluster(tmp_path / f"cluster-{len(clusters)}")
+        clusters.append(cluster)
+        cluster.start("--nodes", node_count, "--replicas", replica_count, "--node-size", node_size)
+        return cluster
+
+    yield start
+    for cluster in clusters:
+        if cluster.cluster_file.exists():
+            cluster.stop("--kill")
+        # pytest shows this output only if the test fails.
+        for log_file in sorted(cluster.directory.glob("*.log")):
+            lines = log_file.read_text(errors="replace").splitlines()
+            print(f"--- {log_file.name}", *lines[-LOG_TAIL_LINE_COUNT:], sep="\n")
+        shutil.rmtree(cluster.directory, ignore_errors=True)
+
+
+@pytest.fixture
+def cluster(start_cluster, replica_count):
+    """A running cluster of three 64 MiB nodes; the test runs once per replica count."""
+    return start_cluster(replica_count=replica_count)

@@ -1,0 +1,84 @@
+"""Runs the minitx program, and clusters of real processes on loopback."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(os.environ.get("MINITX_BUILD_DIRECTORY", REPOSITORY / "build"))
+MINITX = BUILD_DIRECTORY / "bin" / "minitx"
+
+
+def run_minitx(*arguments, check=True, input=None, text=True, timeout=120):
+    """Returns the CompletedProcess. With check=True, asserts that the exit code is 0."""
+    command = [str(MINITX), *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, input=input, text=text, timeout=timeout)
+    assert not check or result.returncode == 0, (
+        f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
+    )
+    return result
+
+
+def wait_until(predicate, description, timeout=60.0):
+    """Polls predicate() and returns its first true value."""
+    deadline = time.monotonic() + timeout
+    while not (value := predicate()):
+        assert time.monotonic() < deadline, f"timeout={timeout}s expired waiting for {description}"
+        time.sleep(0.02)
+    return value
+
+
+def is_process_running(pid):
+    """A zombie counts as running until its other threads have released their files."""
+    try:
+        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def kill_process(pid, signal_number=signal.SIGKILL):
+    """Sends the signal and waits for the exit."""
+    os.kill(pid, signal_number)
+    wait_until(lambda: not is_process_running(pid), f"the exit of pid={pid}")
+
+
+class LocalCluster:
+    """The cluster of `minitx up --dir directory`."""
+
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self.cluster_file = self.directory / "cluster.toml"
+
+    def start(self, *arguments):
+        """Creates the cluster, or starts its stopped processes."""
+        run_minitx("up", "--dir", self.directory, *arguments)
+
+    def stop(self, *arguments):
+        run_minitx("down", "--dir", self.directory, *arguments)
+
+    def run(self, *arguments, **options):
+        """Runs a command with --cluster; takes the options of run_minitx."""
+        return run_minitx(*arguments, "--cluster", self.cluster_file, **options)
+
+    def run_json(self, *arguments, **options):
+        return json.loads(self.run(*arguments, "--json", **options).stdout)
+
+    def get_status(self):
+        return self.run_json("status", check=False)
+
+    def get_replicas(self, node_id, role=None):
+        replicas = self.get_status()["nodes"][node_id]["replicas"]
+        return [replica for replica in replicas if role in (None, replica["role"])]
+
+    def get_primary(self, node_id):
+        """Waits until the node has a primary."""
+        return wait_until(
+            lambda: self.get_replicas(node_id, "primary"), f"a primary of node_id={node_id}"
+        )[0]
+
+    def wait_until_healthy(self):
+        wait_until(lambda: self.get_status()["healthy"], "a healthy cluster")

@@ -1,0 +1,88 @@
+#include "config/cluster_file.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "config/address.h"
+
+namespace minitx {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr const char* kPath = "/etc/minitx/cluster.toml";
+constexpr const char* kText = R"(version = 1
+cluster_id = "f00000000000002a"
+managers = [{ address = "127.0.0.1:7000", data_directory = "manager" }]
+[settings]
+client_expiry = "90s"
+[[nodes]]
+node_id = 0
+size = "64MiB"
+replicas = [
+  { address = "localhost:7001", data_directory = "a", zone = "east \"1\"" },
+  { address = "[::1]:7002", data_directory = "/data/b/" },
+]
+)";
+
+std::string get_error(const char* original, const char* replacement) {
+  return parse_cluster_config(absl::StrReplaceAll(kText, {{original, replacement}}), kPath)
+      .status()
+      .message();
+}
+
+TEST(ClusterFileTest, ResolvesPathsAgainstTheFile) {
+  const StatusOr<ClusterConfig> config = parse_cluster_config(kText, kPath);
+  ASSERT_TRUE(config.ok()) << config.status().message();
+  EXPECT_EQ(config->cluster_id, 0xf00000000000002a);
+  EXPECT_EQ(config->settings.client_expiry, std::chrono::seconds(90));
+  EXPECT_EQ(config->managers[0].data_directory, "/etc/minitx/manager");
+  EXPECT_EQ(config->nodes[0].size_bytes, 64 << 20);
+  EXPECT_EQ(config->nodes[0].replicas[1].data_directory, "/data/b");
+}
+
+TEST(ClusterFileTest, FormattedFileCanMoveWithItsDirectory) {
+  const std::string text = format_cluster_config(*parse_cluster_config(kText, kPath), kPath);
+  const StatusOr<ClusterConfig> config = parse_cluster_config(text, "/moved/cluster.toml");
+  ASSERT_TRUE(config.ok()) << config.status().message();
+  EXPECT_EQ(config->settings.client_expiry, std::chrono::seconds(90));
+  EXPECT_EQ(config->nodes[0].replicas[0].data_directory, "/moved/a");
+  EXPECT_EQ(config->nodes[0].replicas[0].zone, "east \"1\"");
+  EXPECT_EQ(config->nodes[0].replicas[1].data_directory, "/data/b");
+}
+
+TEST(ClusterFileTest, AcceptsByteOrderMarkAndCarriageReturns) {
+  const std::string text = "\xef\xbb\xbf" + absl::StrReplaceAll(kText, {{"\n", "\r\n"}});
+  EXPECT_EQ(parse_cluster_config(text, kPath).status().message(), "");
+}
+
+TEST(ClusterFileTest, ErrorsNameTheLineAndTheValue) {
+  EXPECT_THAT(get_error("version = 1", "version = 2"), HasSubstr(":1: unsupported version"));
+  EXPECT_THAT(get_error("f000", "x000"), HasSubstr(":2: invalid cluster_id \"x000"));
+  EXPECT_THAT(get_error("client_expiry", "expiry"), HasSubstr(":5: unknown key \"expiry\""));
+  EXPECT_THAT(get_error("\"90s\"", "90"), HasSubstr(":5: client_expiry must be a duration"));
+  EXPECT_THAT(get_error("node_id = 0", "node_id = 1"), HasSubstr(":7: node_id=1 is out of order"));
+  EXPECT_THAT(get_error("64MiB", "64 MiBs"), HasSubstr(":8: size: invalid size \"64 MiBs\""));
+  EXPECT_THAT(get_error("64MiB", "1000"), HasSubstr(":8: size: invalid node size 1000B"));
+  EXPECT_THAT(get_error("size = \"64MiB\"", ""), HasSubstr(":6: missing key \"size\""));
+  EXPECT_THAT(get_error(":7001", ":70001"), HasSubstr(":10: address: invalid address"));
+  EXPECT_THAT(get_error("\"64MiB\"", "64MiB"), HasSubstr("cluster.toml:8: "));
+}
+
+TEST(ClusterFileTest, RejectsSharedAddressesAndDirectories) {
+  EXPECT_THAT(get_error("[::1]:7002", "127.0.0.1:7000"), HasSubstr("already used on line 3"));
+  EXPECT_THAT(get_error("/data/b/", "./a"), HasSubstr("already used on line 10"));
+}
+
+TEST(ClusterFileTest, OtherHostsRequireCredentials) {
+  EXPECT_THAT(get_error("localhost", "store1"), HasSubstr("requires credentials_directory"));
+  EXPECT_FALSE(is_loopback_host("127.example.org"));
+}
+
+TEST(ClusterFileTest, SeveralManagersRequireEtcd) {
+  EXPECT_THAT(get_error("\"manager\" }", R"("m" }, {address = "[::1]:1", data_directory = "n"})"),
+              HasSubstr("require etcd_endpoints"));
+}
+
+}  // namespace
+}  // namespace minitx
