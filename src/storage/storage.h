@@ -1,0 +1,113 @@
+// Everything that one replica stores: metadata, redo log, image and checkpoint.
+// docs/file-formats.md describes the files.
+//
+// Start: read_metadata, then open or format, then reload. Destroying a Storage at any time is
+// equivalent to a process crash, and suppresses its callbacks.
+#pragma once
+
+#include <memory>
+
+#include "base/codec.h"
+#include "config/cluster_config.h"
+#include "env/disk.h"
+#include "storage/checkpoint_export.h"
+#include "storage/image.h"
+#include "storage/log.h"
+#include "storage/log_reader.h"
+#include "storage/storage_handler.h"
+#include "storage/storage_options.h"
+
+namespace minitx {
+
+struct ReplicaMetadata {
+  ClusterId cluster_id = 0;
+  NodeId node_id = 0;
+  Ballot promised_ballot = 0;
+  // Opaque. Empty after a restore from a backup.
+  Bytes replica_state;
+  MINITX_FIELDS(cluster_id, node_id, promised_ballot, replica_state)
+};
+
+// Changes no file. Fails with kNotFound if the directory is empty, or kCorruption. The ids in the
+// result identify a foreign directory.
+StatusOr<ReplicaMetadata> read_metadata(Disk& disk);
+
+struct StorageStatistics {
+  uint64_t replay_log_bytes = 0;  // On disk after the checkpoint.
+  uint64_t log_written_bytes = 0;
+  uint64_t log_sync_count = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t checkpoint_written_bytes = 0;
+  uint64_t checkpoint_stored_bytes = 0;
+  uint64_t unloaded_bytes = 0;  // Of checkpoint_stored_bytes.
+  TimePoint checkpoint_time;    // Of the latest completion, or of open.
+};
+
+class Storage {
+ public:
+  Storage(const StorageOptions& options, Disk& disk, Scheduler& scheduler, StorageHandler& handler);
+  ~Storage();
+
+  // open, format, truncate_log and begin_import are exclusive operations. Destroy every LogReader
+  // and CheckpointExport first. Until the callback runs, call only save_metadata, get_metadata,
+  // get_statistics, format or the destructor; afterwards call reload before using the image. Each
+  // abandons a running checkpoint, and invalidates the reference from get_log. The callback may
+  // call any method.
+
+  // Verifies the log, cuts a torn tail, and syncs what it found. Fails with kCorruption, naming
+  // file and offset, if synced data is damaged.
+  void open(StorageCallback callback);
+  // Like open, with an empty log and image, whatever the directory held. `metadata` is durable
+  // before any data is erased. Abandons any other exclusive operation.
+  void format(const ReplicaMetadata& metadata, StorageCallback callback);
+  // Durably removes the records after `last_lsn`, which is 0 or the LSN of a record. Fails with
+  // kFailedPrecondition if the checkpoint depends on a later record; format or import then.
+  void truncate_log(Lsn last_lsn, StorageCallback callback);
+  // Erases log and checkpoint, and replaces them with the pieces of a CheckpointExport. A crash
+  // leaves the old state, the empty state or the imported one. Call import_piece for each piece,
+  // at once if convenient. Afterwards the log ends at CheckpointExport::get_lsn().
+  void begin_import(StorageCallback callback);
+  // `on_written` is for flow control, and runs in call order. It does not run for the last piece
+  // or after an error, which the callback of begin_import reports.
+  void import_piece(ByteView piece, Task on_written);
+
+  // Resets the image to the checkpoint, calls `restore_snapshot` unless there is no checkpoint,
+  // then calls `apply_record` for each later record, ballot starts included. Blocks. The image then
+  // loads on demand and in the background.
+  Status reload(absl::FunctionRef<Status(ByteView snapshot)> restore_snapshot,
+                RecordVisitor apply_record);
+
+  // The value last passed to save_metadata or format, durable or not.
+  const ReplicaMetadata& get_metadata() const;
+  // Atomically replaces the metadata. Calls may overlap; their callbacks run in order, once that
+  // value or a later one is durable. Errors go to StorageHandler::handle_storage_failure.
+  void save_metadata(const ReplicaMetadata& metadata, Task on_durable);
+
+  Log& get_log();
+  // The same object for the lifetime of the Storage.
+  Image& get_image();
+  // kUnavailable: syncs or checkpoints lag, so updates should wait. kResourceExhausted: the disk is
+  // full; writes are retried and nothing is lost.
+  Status get_write_status() const;
+  StorageStatistics get_statistics() const;
+
+  // Cheap; poll it in handle_storage_progress. False while a checkpoint runs.
+  bool is_checkpoint_due() const;
+  bool is_checkpoint_running() const;
+  // Starts a paced checkpoint. `snapshot` and the image must reflect exactly the records up to
+  // get_log().get_last_lsn(), and the image every appended record whenever control is in the event
+  // loop. Precondition: !is_checkpoint_running().
+  void begin_checkpoint(Bytes snapshot);
+  // Declares that no record up to `lsn` can be truncated. A checkpoint completes, and the log
+  // before it is recycled, only once this LSN and the synced LSN cover all that it contains.
+  void set_persisted_lsn(Lsn lsn);
+  // The LSN of the checkpoint's snapshot; 0 if there is no checkpoint.
+  Lsn get_checkpoint_lsn() const;
+  // The checkpoint is fuzzy: the image is consistent only once the log has reached this LSN. It
+  // exceeds the last LSN only after an import.
+  Lsn get_consistent_lsn() const;
+  // Also works without a checkpoint: the export then has LSN 0.
+  std::unique_ptr<CheckpointExport> export_checkpoint();
+};
+
+}  // namespace minitx

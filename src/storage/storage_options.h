@@ -1,0 +1,33 @@
+// Sizes and delays of the storage engine. The simulator makes them tiny.
+#pragma once
+
+#include <cstdint>
+
+#include "env/scheduler.h"
+
+namespace minitx {
+
+// Every byte count is a positive multiple of kDiskBlockBytes.
+struct StorageOptions {
+  // New log segments grow with the log, from the minimum to the maximum size.
+  uint64_t min_segment_bytes = uint64_t{256} << 10;
+  uint64_t max_segment_bytes = uint64_t{16} << 20;
+  // Updates wait while more log than this is unsynced.
+  uint64_t max_unsynced_bytes = uint64_t{64} << 20;
+  // Log before the checkpoint is kept up to this size for a LogReader or set_retained_lsn.
+  uint64_t max_retained_log_bytes = uint64_t{4} << 30;
+
+  // A checkpoint is due after a log volume between these bounds, which grows with the size of the
+  // previous checkpoint. The upper bound determines the restart time.
+  uint64_t min_checkpoint_log_bytes = uint64_t{16} << 20;
+  uint64_t max_checkpoint_log_bytes = uint64_t{128} << 20;
+  // The unit in which the image is loaded and compacted: a power of two, at most 2 MiB.
+  uint64_t chunk_bytes = uint64_t{2} << 20;
+  // The unit of background I/O: checkpoint steps, segment prewriting, log and export reads.
+  uint64_t step_bytes = uint64_t{256} << 10;
+
+  // Interval between attempts to write to a full disk.
+  Duration full_disk_retry_delay = 100ms;
+};
+
+}  // namespace minitx
