@@ -1,0 +1,243 @@
+#include "simulated_env/disk.h"
+
+#include <utility>
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+void check_alignment(uint64_t offset, const char* buffer, size_t length) {
+  const auto address = reinterpret_cast<uintptr_t>(buffer);
+  MINITX_CHECK((offset | address | length) % kDiskBlockBytes == 0,
+               "unaligned direct I/O: offset={} address={:#x} length={}", offset, address, length);
+}
+
+// Completes disk operations as events of a process, unless it is destroyed first.
+class CompletionPoster {
+ public:
+  explicit CompletionPoster(SimulatedProcess& process) : process_(process) {}
+
+  SimulatedProcess& get_process() const { return process_; }
+
+  template <typename Operation>
+  void post_completion(WorldTime time, DiskCallback callback, Operation operation) {
+    process_.post_event(time, [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback),
+                               operation = std::move(operation)]() mutable {
+      if (!lifetime.expired()) callback(operation());
+    });
+  }
+
+ private:
+  SimulatedProcess& process_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace
+
+// An operation takes effect, and accesses its buffer, when it completes.
+class SimulatedDisk::OpenFile final : public File {
+ public:
+  OpenFile(SimulatedDisk& disk, SimulatedProcess& process, FilePointer content)
+      : disk_(disk), poster_(process), content_(std::move(content)) {}
+
+  ~OpenFile() override {
+    for (const auto& [id, write] : writes_in_flight_) {
+      if (!has_space(write)) continue;
+      if (poster_.get_process().is_alive() || disk_.world_.get_random().draw_chance(0.5)) {
+        content_->write(write.offset, write.data);
+      }
+    }
+  }
+
+  uint64_t get_size() const override { return content_->get_size(); }
+
+  Status read_blocking(uint64_t offset, std::span<char> buffer) override {
+    check_alignment(offset, buffer.data(), buffer.size());
+    content_->read(offset, buffer);
+    return {};
+  }
+
+  void read(uint64_t offset, std::span<char> buffer, DiskCallback callback) override {
+    poster_.post_completion(disk_.draw_completion_time(disk_.options_.transfer_latency),
+                            std::move(callback),
+                            [this, offset, buffer] { return read_blocking(offset, buffer); });
+  }
+
+  void write(uint64_t offset, ByteView data, DiskCallback callback) override {
+    start_write({offset, data, false}, disk_.options_.transfer_latency, std::move(callback));
+  }
+
+  void write_and_sync(uint64_t offset, ByteView data, DiskCallback callback) override {
+    start_write({offset, data, true}, disk_.options_.sync_latency, std::move(callback));
+  }
+
+  void sync(DiskCallback callback) override {
+    poster_.post_completion(disk_.draw_completion_time(disk_.options_.sync_latency),
+                            std::move(callback), [this, point = content_->get_sync_point()] {
+                              if (!disk_.is_sync_failing_) content_->sync(point);
+                              return disk_.get_sync_status();
+                            });
+  }
+
+ private:
+  struct Write {
+    uint64_t offset;
+    ByteView data;
+    bool is_synced;
+  };
+
+  bool has_space(const Write& write) const {
+    return !disk_.is_full_ || content_->is_allocated(write.offset, write.data.size());
+  }
+
+  void start_write(const Write& write, DurationRange latency, DiskCallback callback) {
+    check_alignment(write.offset, write.data.data(), write.data.size());
+    writes_in_flight_.emplace(++write_count_, write);
+    poster_.post_completion(disk_.draw_completion_time(latency), std::move(callback),
+                            [this, id = write_count_] { return finish_write(id); });
+  }
+
+  Status finish_write(uint64_t id) {
+    const Write write = writes_in_flight_.extract(id).mapped();
+    if (!has_space(write)) return disk_.make_full_error();
+    if (write.is_synced && !disk_.is_sync_failing_) {
+      content_->write_durably(write.offset, write.data);
+    } else {
+      content_->write(write.offset, write.data);
+    }
+    return write.is_synced ? disk_.get_sync_status() : Status();
+  }
+
+  SimulatedDisk& disk_;
+  CompletionPoster poster_;
+  FilePointer content_;
+  std::map<uint64_t, Write> writes_in_flight_;
+  uint64_t write_count_ = 0;
+};
+
+class SimulatedDisk::MountedDisk final : public Disk {
+ public:
+  MountedDisk(SimulatedDisk& disk, SimulatedProcess& process) : disk_(disk), poster_(process) {}
+
+  const std::string& get_directory() const override { return disk_.directory_; }
+
+  StatusOr<std::unique_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
+    if (!disk_.files_.contains(name)) {
+      if (mode == OpenMode::kExisting) return make_missing_error(name);
+      if (disk_.is_full_) return disk_.make_full_error();
+      disk_.change_directory(std::make_shared<FileContent>(), name);
+    }
+    return std::unique_ptr<File>(
+        std::make_unique<OpenFile>(disk_, poster_.get_process(), disk_.files_.at(name)));
+  }
+
+  StatusOr<std::vector<std::string>> list_files() override {
+    std::vector<std::string> names;
+    for (const auto& [name, file] : disk_.files_) names.push_back(name);
+    return names;
+  }
+
+  Status rename_file(const std::string& old_name, const std::string& new_name) override {
+    if (!disk_.files_.contains(old_name)) return make_missing_error(old_name);
+    disk_.change_directory(disk_.files_.at(old_name), new_name);
+    return {};
+  }
+
+  Status remove_file(const std::string& name) override { return rename_file(name, ""); }
+
+  void sync_directory(DiskCallback callback) override {
+    poster_.post_completion(disk_.draw_completion_time(disk_.options_.sync_latency),
+                            std::move(callback), [this, change_count = disk_.change_count_] {
+                              if (!disk_.is_sync_failing_) persist_changes(change_count);
+                              return disk_.get_sync_status();
+                            });
+  }
+
+ private:
+  Status make_missing_error(const std::string& name) const {
+    return make_error(StatusCode::kNotFound, "no such file: path={}/{}", disk_.directory_, name);
+  }
+
+  void persist_changes(uint64_t change_count) {
+    auto& changes = disk_.unsynced_changes_;
+    for (; !changes.empty() && changes.front().sequence <= change_count; changes.pop_front()) {
+      changes.front().apply(disk_.durable_files_);
+    }
+  }
+
+  SimulatedDisk& disk_;
+  CompletionPoster poster_;
+};
+
+void SimulatedDisk::DirectoryChange::apply(Directory& directory) const {
+  // A file has one name at most, also if an earlier rename was lost.
+  std::erase_if(directory, [&](const auto& entry) { return entry.second == file; });
+  if (!new_name.empty()) directory[new_name] = file;
+}
+
+std::unique_ptr<Disk> SimulatedDisk::mount(SimulatedProcess& process) {
+  return std::make_unique<MountedDisk>(*this, process);
+}
+
+bool SimulatedDisk::flip_random_bit() {
+  if (files_.empty()) return false;
+  Random& random = world_.get_random();
+  FileContent& file = *random.draw_element(files_).second;
+  const std::optional<uint64_t> offset = file.draw_nonzero_offset(random);
+  if (offset) file.flip_bit(*offset, random.draw_index(8));
+  return offset.has_value();
+}
+
+FileContent* SimulatedDisk::find_file(const std::string& name) {
+  return files_.contains(name) ? files_.at(name).get() : nullptr;
+}
+
+SimulatedDisk::Snapshot SimulatedDisk::take_snapshot() const {
+  Snapshot snapshot;
+  for (const auto& [name, file] : files_) snapshot.emplace(name, *file);
+  return snapshot;
+}
+
+void SimulatedDisk::lose_power(double keep_probability) {
+  Random& random = world_.get_random();
+  for (const DirectoryChange& change : std::exchange(unsynced_changes_, {})) {
+    if (random.draw_chance(keep_probability)) change.apply(durable_files_);
+  }
+  files_ = durable_files_;
+  for (const auto& [name, file] : files_) file->lose_power(random, keep_probability);
+}
+
+void SimulatedDisk::lose_power() {
+  lose_power(world_.get_random().draw_choice({0.0, 0.0, 0.3, 0.7, 0.95, 1.0}));
+}
+
+void SimulatedDisk::restore_snapshot(const Snapshot& snapshot) {
+  files_.clear();
+  for (const auto& [name, content] : snapshot) {
+    const FilePointer& file = files_[name] = std::make_shared<FileContent>(content);
+    file->sync(file->get_sync_point());
+  }
+  durable_files_ = files_;
+  unsynced_changes_.clear();
+}
+
+void SimulatedDisk::change_directory(FilePointer file, std::string new_name) {
+  unsynced_changes_.push_back({++change_count_, std::move(file), std::move(new_name)});
+  unsynced_changes_.back().apply(files_);
+}
+
+WorldTime SimulatedDisk::draw_completion_time(DurationRange latency) {
+  return std::max(world_.get_time(), stalled_until_) + world_.get_random().draw_duration(latency);
+}
+
+Status SimulatedDisk::get_sync_status() const {
+  if (!is_sync_failing_) return {};
+  return make_error(StatusCode::kIoError, "sync failed: directory={}", directory_);
+}
+
+Status SimulatedDisk::make_full_error() const {
+  return make_error(StatusCode::kResourceExhausted, "disk is full: directory={}", directory_);
+}
+
+}  // namespace minitx

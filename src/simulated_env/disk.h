@@ -1,0 +1,89 @@
+// A simulated data directory. It outlives the processes that mount it. See simulated_env/world.h.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "env/disk.h"
+#include "simulated_env/file_content.h"
+#include "simulated_env/process.h"
+
+namespace minitx {
+
+struct DiskOptions {
+  // Of a read, or of a write without a sync.
+  DurationRange transfer_latency{20us, 100us};
+  DurationRange sync_latency{100us, 400us};
+};
+
+class SimulatedDisk {
+ public:
+  // The content of each file, by name.
+  using Snapshot = std::map<std::string, FileContent>;
+
+  SimulatedDisk(SimulatedWorld& world, std::string directory)
+      : world_(world), directory_(std::move(directory)) {}
+  SimulatedDisk(const SimulatedDisk&) = delete;
+  SimulatedDisk& operator=(const SimulatedDisk&) = delete;
+
+  // Returns the directory as `process` sees it. If the process is dead when a file is destroyed,
+  // each write in flight happens or not; completed writes stay.
+  std::unique_ptr<Disk> mount(SimulatedProcess& process);
+
+  DiskOptions& get_options() { return options_; }
+  // No operation that starts in the next `duration` completes before its end. Zero ends a stall for
+  // later operations.
+  void stall_for(Duration duration) { stalled_until_ = world_.get_time() + duration; }
+  // While set, every sync fails with kIoError and makes nothing durable.
+  void set_sync_failure(bool is_failing) { is_sync_failing_ = is_failing; }
+  // While set, creating a file or writing a new block fails with kResourceExhausted.
+  void set_full(bool is_full) { is_full_ = is_full; }
+  // Flips one bit of a random nonzero byte of a random file. Returns false if that file has none.
+  bool flip_random_bit();
+  // Returns nullptr if there is no such file.
+  FileContent* find_file(const std::string& name);
+  Snapshot take_snapshot() const;
+
+  // The remaining methods require that no file is open.
+
+  // Keeps each unsynced sector and directory change with `keep_probability`.
+  void lose_power(double keep_probability);
+  // Keeps nothing, everything, or a random subset.
+  void lose_power();
+  // Replaces every file, as when an old or, by default, an empty disk is installed.
+  void restore_snapshot(const Snapshot& snapshot = {});
+
+ private:
+  class MountedDisk;
+  class OpenFile;
+  using FilePointer = std::shared_ptr<FileContent>;
+  using Directory = std::map<std::string, FilePointer>;
+
+  // A creation, a rename or, if new_name is empty, a removal.
+  struct DirectoryChange {
+    uint64_t sequence;
+    FilePointer file;
+    std::string new_name;
+    void apply(Directory& directory) const;
+  };
+
+  void change_directory(FilePointer file, std::string new_name);
+  WorldTime draw_completion_time(DurationRange latency);
+  Status get_sync_status() const;
+  Status make_full_error() const;
+
+  SimulatedWorld& world_;
+  const std::string directory_;
+  DiskOptions options_;
+  WorldTime stalled_until_{0};
+  bool is_sync_failing_ = false;
+  bool is_full_ = false;
+  Directory files_;
+  Directory durable_files_;
+  std::deque<DirectoryChange> unsynced_changes_;
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace minitx
