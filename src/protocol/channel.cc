@@ -1,0 +1,49 @@
+#include "protocol/channel.h"
+
+#include <algorithm>
+
+namespace minitx {
+namespace {
+
+// Two clocks drift apart by at most one part in this many.
+constexpr int64_t kDriftDivisor = 1000;
+
+// Bounds a value from the wire so that sums of a few cannot overflow.
+Duration clamp_duration(Duration value) {
+  const Duration limit = -2 * kUnknownBirthTime.time_since_epoch();
+  return std::clamp(value, -limit, limit);
+}
+
+}  // namespace
+
+void Channel::send_missing_entries() {
+  const FailureLog& failure_log = durability_.get_failure_log();
+  if (peer_epoch_ >= failure_log.get_epoch()) return;
+  send_failure_entries(*connection_, failure_log, peer_epoch_);
+  peer_epoch_ = failure_log.get_epoch();
+}
+
+bool Channel::apply_envelope(ByteView input, DependencyVector* vector) {
+  Envelope envelope;
+  if (!Decoder(input.substr(sizeof(MessageType))).read(envelope)) return false;
+
+  const TimePoint now = scheduler_.get_time();
+  const Duration sample =
+      clamp_duration(envelope.send_time.time_since_epoch()) - now.time_since_epoch();
+  clock_offset_ = std::max(sample, get_clock_offset(now));
+  clock_offset_time_ = now;
+
+  if (vector == nullptr) return true;
+  for (Point& point : *vector) {
+    const TimePoint local_time{clamp_duration(point.birth_time.time_since_epoch()) +
+                               clamp_duration(envelope.clock_offset)};
+    point.birth_time = std::clamp(local_time, kUnknownBirthTime, now);
+  }
+  return durability_.is_well_formed(*vector);
+}
+
+Duration Channel::get_clock_offset(TimePoint now) const {
+  return clock_offset_ - (now - clock_offset_time_) / kDriftDivisor;
+}
+
+}  // namespace minitx

@@ -1,0 +1,73 @@
+// A connection that carries transaction messages.
+#pragma once
+
+#include <memory>
+
+#include "base/safety_rules.h"
+#include "env/network.h"
+#include "env/scheduler.h"
+#include "protocol/transaction_messages.h"
+
+namespace minitx {
+
+// Follows the type byte of each transaction message.
+struct Envelope {
+  TimePoint send_time;
+  // A lower bound on the receiver's clock minus the sender's. Adding it to a birth time therefore
+  // overestimates the age, whatever the message's time in transit (S11).
+  Duration clock_offset{};
+  MINITX_FIELDS(send_time, clock_offset)
+};
+
+// Precedes each message by the failure entries that the peer lacks (S9), and translates birth
+// times between the two clocks.
+class Channel {
+ public:
+  Channel(std::unique_ptr<Connection> connection, const DurabilityTable& durability,
+          Scheduler& scheduler)
+      : connection_(std::move(connection)), durability_(durability), scheduler_(scheduler) {}
+
+  Connection& get_connection() { return *connection_; }
+  // Records that the peer has at least `epoch` failure entries.
+  void raise_peer_epoch(FailureEpoch epoch) { peer_epoch_ = std::max(peer_epoch_, epoch); }
+
+  template <typename Message>
+  void send(const Message& message) {
+    if (is_rule_enabled(SafetyRule::kFailureLogFirst) || Message::kType == Welcome::kType) {
+      send_missing_entries();
+    }
+    const TimePoint now = scheduler_.get_time();
+    const Envelope envelope{now, get_clock_offset(now)};
+    encode_to(connection_->append_message(get_encoded_size(Message::kType, envelope, message)),
+              Message::kType, envelope, message);
+  }
+
+  // Decodes a message of type Message::kType. Returns false if it is malformed.
+  template <typename Message>
+  [[nodiscard]] bool receive(ByteView input, Message& message) {
+    if (!decode_into(get_body(input), message)) return false;
+    DependencyVector* vector = nullptr;
+    if constexpr (requires { message.vector; }) vector = &message.vector;
+    return apply_envelope(input, vector);
+  }
+
+  // Returns the encoding of the message struct; empty if `input` is too short.
+  static ByteView get_body(ByteView input) {
+    return input.substr(std::min(input.size(), get_encoded_size(MessageType{}, Envelope{})));
+  }
+
+ private:
+  void send_missing_entries();
+  bool apply_envelope(ByteView input, DependencyVector* vector);
+  Duration get_clock_offset(TimePoint now) const;
+
+  std::unique_ptr<Connection> connection_;
+  const DurabilityTable& durability_;
+  Scheduler& scheduler_;
+  FailureEpoch peer_epoch_ = 0;
+  // The tightest bound so far on the peer's clock minus the local one, and when it held.
+  Duration clock_offset_ = 2 * kUnknownBirthTime.time_since_epoch();
+  TimePoint clock_offset_time_ = scheduler_.get_time();
+};
+
+}  // namespace minitx

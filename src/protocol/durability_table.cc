@@ -1,0 +1,95 @@
+#include "protocol/durability_table.h"
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+
+namespace minitx {
+
+Lsn find_point_lsn(const DependencyVector& vector, NodeId node_id) {
+  for (const Point& point : vector) {
+    if (point.node_id == node_id) return point.lsn;
+  }
+  return 0;
+}
+
+TimePoint get_oldest_birth_time(const DependencyVector& vector) {
+  TimePoint oldest_time = TimePoint::max();
+  for (const Point& point : vector) oldest_time = std::min(oldest_time, point.birth_time);
+  return oldest_time;
+}
+
+void DurabilityTable::append_failure_entries(std::span<const FailureEntry> entries) {
+  for (const FailureEntry& entry : entries) {
+    failure_log_.append_entry(entry);
+    if (entry.node_id != kMarkerNodeId) {
+      advance_persisted_lsn(entry.node_id, make_lsn(entry.ballot, 0));
+    }
+  }
+}
+
+bool DurabilityTable::advance_persisted_lsn(NodeId node_id, Lsn lsn) {
+  if (lsn <= get_persisted_lsn(node_id)) return false;
+  if (node_id >= persisted_lsns_.size()) persisted_lsns_.resize(node_id + 1);
+  persisted_lsns_[node_id] = lsn;
+  return true;
+}
+
+bool DurabilityTable::is_known_ballot(NodeId node_id, Lsn lsn) const {
+  if (!is_rule_enabled(SafetyRule::kFailureLogFirst)) return node_id < kMaxNodeCount;
+  return get_lsn_ballot(lsn) != 0 &&
+         get_lsn_ballot(lsn) <= get_lsn_ballot(get_persisted_lsn(node_id));
+}
+
+bool DurabilityTable::is_well_formed(const DependencyVector& vector) const {
+  for (size_t index = 0; index < vector.size(); ++index) {
+    if (!is_known_ballot(vector[index].node_id, vector[index].lsn)) return false;
+    if (index > 0 && vector[index - 1].node_id >= vector[index].node_id) return false;
+  }
+  return true;
+}
+
+bool DurabilityTable::is_loss_hidden_by(const Point& point, Lsn newer_lsn) const {
+  return get_lsn_ballot(point.lsn) != get_lsn_ballot(newer_lsn) &&
+         failure_log_.is_lost(point.node_id, point.lsn) &&
+         is_rule_enabled(SafetyRule::kLossCheckBeforeMerge);
+}
+
+bool DurabilityTable::is_persisted(const Point& point) const {
+  const Lsn persisted_lsn = get_persisted_lsn(point.node_id);
+  return point.lsn <= persisted_lsn && !is_loss_hidden_by(point, persisted_lsn);
+}
+
+bool DurabilityTable::is_lost(const DependencyVector& vector) const {
+  return std::any_of(vector.begin(), vector.end(), [this](const Point& point) {
+    return failure_log_.is_lost(point.node_id, point.lsn);
+  });
+}
+
+void DurabilityTable::merge_point(const Point& point, DependencyVector& target) const {
+  if (is_persisted(point)) return;
+  auto* const existing =
+      std::partition_point(target.begin(), target.end(),
+                           [&](const Point& other) { return other.node_id < point.node_id; });
+  if (existing == target.end() || existing->node_id != point.node_id) {
+    target.insert(existing, point);
+  } else if (point.lsn == existing->lsn) {
+    // Both birth times are lower bounds; the later one is tighter.
+    existing->birth_time = std::max(existing->birth_time, point.birth_time);
+  } else if (point.lsn > existing->lsn ? !is_loss_hidden_by(*existing, point.lsn)
+                                       : is_loss_hidden_by(point, existing->lsn)) {
+    *existing = point;
+  }
+}
+
+void DurabilityTable::merge_vector(const DependencyVector& source, DependencyVector& target) const {
+  for (const Point& point : source) merge_point(point, target);
+}
+
+void DurabilityTable::prune_vector(DependencyVector& vector) const {
+  vector.erase(std::remove_if(vector.begin(), vector.end(),
+                              [this](const Point& point) { return is_persisted(point); }),
+               vector.end());
+}
+
+}  // namespace minitx

@@ -1,0 +1,76 @@
+// Dependency vectors, and what one process knows about the fate of their points.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <vector>
+
+#include "base/codec.h"
+#include "base/lsn.h"
+#include "env/scheduler.h"
+#include "protocol/failure_log.h"
+
+namespace minitx {
+
+// No early acknowledgment may depend on a point older than this (S11).
+inline constexpr Duration kSpeculationLimit = 100ms;
+// The birth time of a point whose age is unknown. Far enough from the limits of TimePoint that
+// clock offsets cannot overflow it.
+inline constexpr TimePoint kUnknownBirthTime{Duration{-(int64_t{1} << 60)}};
+
+// A prefix of one node's log.
+struct Point {
+  NodeId node_id = 0;
+  Lsn lsn = 0;
+  // On the local clock, and no later than the append of the oldest record of the node that was
+  // unpersisted when the point was created.
+  TimePoint birth_time = kUnknownBirthTime;
+  MINITX_FIELDS(node_id, lsn, birth_time)
+};
+
+// The points that must persist for a result to be durable: at most one per node, by node id.
+using DependencyVector = absl::InlinedVector<Point, 2>;
+
+// Returns the LSN of the point of `node_id`, or 0.
+Lsn find_point_lsn(const DependencyVector& vector, NodeId node_id);
+// Returns TimePoint::max() if `vector` is empty.
+TimePoint get_oldest_birth_time(const DependencyVector& vector);
+
+// The failure log and the persisted LSN of each node. Merging and pruning never remove a lost
+// point (S10), so a vector that was lost stays lost.
+class DurabilityTable {
+ public:
+  const FailureLog& get_failure_log() const { return failure_log_; }
+  // Precondition: `entries` is a result of FailureLog::find_missing_entries.
+  void append_failure_entries(std::span<const FailureEntry> entries);
+
+  Lsn get_persisted_lsn(NodeId node_id) const {
+    return node_id < persisted_lsns_.size() ? persisted_lsns_[node_id] : 0;
+  }
+  const std::vector<Lsn>& get_persisted_lsns() const { return persisted_lsns_; }
+  // Returns whether `lsn` is higher than the known one. Precondition: node_id < kMaxNodeCount.
+  bool advance_persisted_lsn(NodeId node_id, Lsn lsn);
+
+  // Returns whether the failure log has the ballot of `lsn`, as it must for any LSN or token in a
+  // well-formed message (S9).
+  bool is_known_ballot(NodeId node_id, Lsn lsn) const;
+  bool is_well_formed(const DependencyVector& vector) const;
+
+  bool is_persisted(const Point& point) const;
+  bool is_lost(const DependencyVector& vector) const;
+
+  // Both skip persisted points.
+  void merge_point(const Point& point, DependencyVector& target) const;
+  void merge_vector(const DependencyVector& source, DependencyVector& target) const;
+  // Removes the persisted points. The vector is durable if none remains.
+  void prune_vector(DependencyVector& vector) const;
+
+ private:
+  // Returns whether `point` is lost although its node has the later `newer_lsn`.
+  bool is_loss_hidden_by(const Point& point, Lsn newer_lsn) const;
+
+  FailureLog failure_log_;
+  std::vector<Lsn> persisted_lsns_;
+};
+
+}  // namespace minitx

@@ -1,0 +1,251 @@
+#include "protocol/node_links.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "protocol/backoff.h"
+
+namespace minitx {
+namespace {
+
+constexpr Duration kInitialBackoff = 10ms;
+constexpr Duration kMaxBackoff = 500ms;
+// A connection whose handshake or probe is unanswered for this long is replaced, since the node
+// may have a new primary. The timeout doubles with each failure, so that overload cannot prevent
+// every handshake.
+constexpr Duration kInitialLivenessTimeout = 1s;
+constexpr Duration kMaxLivenessTimeout = 4s;
+constexpr int kSilenceFactor = 8;
+
+}  // namespace
+
+bool is_permanent_failure(const Status& reason) {
+  return reason.code() == StatusCode::kFailedPrecondition ||
+         reason.code() == StatusCode::kPermissionDenied || reason.code() == StatusCode::kCorruption;
+}
+
+NodeLink::NodeLink(NodeLinks& links, NodeId node_id)
+    : links_(links), node_id_(node_id), timer_(links.scheduler_) {}
+
+void NodeLink::probe_primary() {
+  if (probe_time_) return;
+  probe_time_ = links_.scheduler_.get_time();
+  if (is_ready()) {
+    request_time_ = *probe_time_;
+    send(Watch{});
+  }
+  ensure_connection();
+}
+
+Duration NodeLink::get_silence() const {
+  return probe_time_ ? links_.scheduler_.get_time() - *probe_time_ : Duration::zero();
+}
+
+Duration NodeLink::get_silence_limit(Duration minimum) const {
+  return std::max(minimum, kSilenceFactor * response_time_);
+}
+
+void NodeLink::record_response_time(Duration response_time) {
+  response_time_ += (std::min(response_time, kInitialLivenessTimeout) - response_time_) / 8;
+}
+
+void NodeLink::watch_lsn(Lsn lsn) {
+  if (lsn > watched_lsn_) {
+    watched_lsn_ = lsn;
+    if (is_ready()) send(Watch{lsn});
+  }
+  ensure_connection();
+}
+
+bool NodeLink::is_needed() const {
+  return probe_time_ || watched_lsn_ > links_.durability_.get_persisted_lsn(node_id_);
+}
+
+void NodeLink::ensure_connection() {
+  if (timer_.is_pending() || !is_needed()) return;
+  if (channel_) {
+    start_liveness_timer();
+  } else {
+    open_connection();
+  }
+}
+
+std::string NodeLink::choose_address() const {
+  const FailureEntry* entry = links_.durability_.get_failure_log().find_latest_entry(node_id_);
+  if (node_id_ >= links_.nodes_.size()) return entry == nullptr ? "" : entry->primary_address;
+  // Any replica answers with the failure entries that name the current primary.
+  const std::vector<ReplicaConfig>& replicas = links_.nodes_[node_id_].replicas;
+  if (entry == nullptr) return replicas[failure_count_ % replicas.size()].address;
+  if (failure_count_ % 2 == 0) return entry->primary_address;
+  return replicas[failure_count_ / 2 % replicas.size()].address;
+}
+
+void NodeLink::open_connection() {
+  const FailureLog& failure_log = links_.durability_.get_failure_log();
+  address_ = choose_address();
+  channel_.emplace(links_.network_.connect(address_, *this), links_.durability_, links_.scheduler_);
+  Hello hello = links_.hello_;
+  hello.node_id = node_id_;
+  hello.failure_epoch = failure_log.get_epoch();
+  hello.chain_hash = failure_log.get_chain_hash(hello.failure_epoch);
+  send_message(channel_->get_connection(), hello);
+  request_time_ = links_.scheduler_.get_time();
+  start_liveness_timer();
+}
+
+void NodeLink::start_liveness_timer() {
+  timer_.start_after(kInitialLivenessTimeout, [this] { check_liveness(); });
+}
+
+void NodeLink::check_liveness() {
+  const Duration timeout =
+      is_ready() ? kMaxLivenessTimeout
+                 : double_duration(kInitialLivenessTimeout, failure_count_, kMaxLivenessTimeout);
+  if ((probe_time_ || !is_ready()) && links_.scheduler_.get_time() - request_time_ >= timeout) {
+    handle_close(make_error(StatusCode::kUnavailable, "no answer: timeout_ms={}", timeout / 1ms));
+  } else if (is_needed() || !is_ready()) {
+    start_liveness_timer();
+    if (is_ready()) probe_primary();
+  }
+}
+
+void NodeLink::handle_close(const Status& reason) {
+  const bool was_ready = is_ready();
+  last_error_ =
+      make_error(reason.code(), "node_id={} address={}: {}", node_id_, address_, reason.message());
+  token_ = 0;
+  channel_.reset();
+  if (!was_ready) ++failure_count_;
+  const Duration delay =
+      was_ready ? Duration::zero()
+                : draw_backoff(links_.scheduler_, kInitialBackoff, failure_count_ - 1, kMaxBackoff);
+  timer_.start_after(delay, [this] { ensure_connection(); });
+  links_.observer_.handle_link_down(node_id_, was_ready);
+}
+
+void NodeLink::follow_failure_entry(const FailureEntry& entry) {
+  if (is_ready() && get_lsn_ballot(token_) >= entry.ballot) return;
+  if (channel_ && (is_ready() || address_ != entry.primary_address)) {
+    handle_close(
+        make_error(StatusCode::kUnavailable, "the primary has changed: ballot={}", entry.ballot));
+  }
+  failure_count_ = 0;
+  // Not at once: the observer may have further entries to apply.
+  if (!channel_) timer_.defer([this] { ensure_connection(); });
+}
+
+void NodeLink::handle_message(ByteView message) {
+  const bool was_ready = is_ready();
+  if (const Status status = dispatch_message(message); !status.ok()) {
+    if (channel_) handle_close(status);
+  } else if (is_ready() && (probe_time_ || !was_ready)) {
+    if (was_ready) record_response_time(get_silence());
+    probe_time_.reset();
+    links_.observer_.handle_link_up(node_id_, !was_ready);
+  }
+}
+
+template <typename Message, typename Handler>
+Status NodeLink::receive_message(ByteView input, Message& message, Handler handler) {
+  if (is_ready() == (Message::kType == Welcome::kType) || !channel_->receive(input, message)) {
+    return make_error(StatusCode::kInvalidArgument, "malformed message: type={} message_bytes={}",
+                      Message::kType, input.size());
+  }
+  if constexpr (requires { message.persisted_lsn; }) {
+    links_.observer_.handle_persisted_lsn(node_id_, message.persisted_lsn);
+  }
+  handler();
+  return {};
+}
+
+Status NodeLink::dispatch_message(ByteView message) {
+  LinkObserver& observer = links_.observer_;
+  switch (get_message_type(message)) {
+    case Reply::kType:
+      return receive_message(message, links_.reply_, [&] {
+        watched_lsn_ = std::max(watched_lsn_, find_point_lsn(links_.reply_.vector, node_id_));
+        observer.handle_reply(node_id_, links_.reply_);
+      });
+    case Watermark::kType: {
+      Watermark watermark;
+      return receive_message(message, watermark, [] {});
+    }
+    case Blocking::kType: {
+      Blocking blocking;
+      return receive_message(message, blocking,
+                             [&] { observer.handle_blocking(node_id_, blocking); });
+    }
+    case Progress::kType: {
+      Progress progress;
+      return receive_message(message, progress,
+                             [&] { observer.handle_progress(node_id_, progress); });
+    }
+    case Welcome::kType: {
+      Welcome welcome;
+      return receive_message(message, welcome, [&] { handle_welcome(welcome); });
+    }
+    default:
+      break;
+  }
+  if (const auto entries = decode_message<FailureEntries>(message)) {
+    channel_->raise_peer_epoch(entries->start_epoch + entries->entries.size());
+    return observer.merge_failure_entries(*entries);
+  }
+  if (const auto refusal = decode_message<Refusal>(message);
+      refusal && refusal->code != StatusCode::kOk) {
+    return {refusal->code, refusal->message};
+  }
+  return make_error(StatusCode::kInvalidArgument, "unexpected message: type={}",
+                    get_message_type(message));
+}
+
+void NodeLink::handle_welcome(const Welcome& welcome) {
+  const FailureEntry* entry = links_.durability_.get_failure_log().find_latest_entry(node_id_);
+  if (entry == nullptr || get_lsn_ballot(welcome.token) < entry->ballot) {
+    handle_close(make_error(StatusCode::kUnavailable, "the primary is deposed: ballot={}",
+                            get_lsn_ballot(welcome.token)));
+    return;
+  }
+  token_ = welcome.token;
+  failure_count_ = 0;
+  last_error_ = {};
+  channel_->raise_peer_epoch(welcome.failure_epoch);
+  if (watched_lsn_ > welcome.persisted_lsn) {
+    send(Watch{watched_lsn_});
+  } else {
+    timer_.cancel();
+  }
+}
+
+NodeLinks::NodeLinks(const Hello& hello, std::vector<NodeConfig> nodes,
+                     const DurabilityTable& durability, Scheduler& scheduler, Network& network,
+                     LinkObserver& observer)
+    : hello_(hello),
+      nodes_(std::move(nodes)),
+      durability_(durability),
+      scheduler_(scheduler),
+      network_(network),
+      observer_(observer) {}
+
+NodeLink& NodeLinks::get_link(NodeId node_id) {
+  if (node_id >= links_.size()) links_.resize(node_id + 1);
+  if (!links_[node_id]) links_[node_id] = std::make_unique<NodeLink>(*this, node_id);
+  return *links_[node_id];
+}
+
+void NodeLinks::watch_points(const DependencyVector& vector, NodeId local_node_id) {
+  for (const Point& point : vector) {
+    if (point.node_id != local_node_id) get_link(point.node_id).watch_lsn(point.lsn);
+  }
+}
+
+void NodeLinks::follow_failure_entries(std::span<const FailureEntry> entries) {
+  for (const FailureEntry& entry : entries) {
+    if (entry.node_id < links_.size() && links_[entry.node_id]) {
+      links_[entry.node_id]->follow_failure_entry(
+          *durability_.get_failure_log().find_latest_entry(entry.node_id));
+    }
+  }
+}
+
+}  // namespace minitx

@@ -1,0 +1,136 @@
+// The outgoing connections of a client or a primary to the primaries of other nodes.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/channel.h"
+
+namespace minitx {
+
+class NodeLinks;
+
+// Any method may call back into NodeLinks.
+class LinkObserver {
+ public:
+  virtual ~LinkObserver() = default;
+  // Must pass the new entries to NodeLinks::follow_failure_entries.
+  virtual Status merge_failure_entries(const FailureEntries& message) = 0;
+  virtual void handle_persisted_lsn(NodeId node_id, Lsn lsn) = 0;
+  virtual void handle_reply(NodeId node_id, Reply& reply) = 0;
+  virtual void handle_blocking(NodeId /*node_id*/, const Blocking& /*message*/) {}
+  virtual void handle_progress(NodeId /*node_id*/, const Progress& /*message*/) {}
+  // The link has a new connection, or has answered a probe.
+  virtual void handle_link_up(NodeId node_id, bool is_new_connection) = 0;
+  // An open connection closed, or an attempt to connect failed; see NodeLink::get_last_error.
+  virtual void handle_link_down(NodeId node_id, bool was_ready) = 0;
+};
+
+// The connection to one node's primary. It opens on demand, and reopens, with backoff and across
+// the node's replicas, for as long as a probe or a watch is unanswered.
+class NodeLink final : private ConnectionHandler {
+ public:
+  NodeLink(NodeLinks& links, NodeId node_id);
+
+  bool is_ready() const { return token_ != 0; }
+  // Precondition: is_ready().
+  Token get_token() const { return token_; }
+  // Precondition: is_ready().
+  template <typename Message>
+  void send(const Message& message) {
+    channel_->send(message);
+  }
+
+  // Connects, or asks the connected primary for any message; LinkObserver::handle_link_up follows.
+  void probe_primary();
+  // Returns for how long the oldest probe has been unanswered; zero if none is.
+  Duration get_silence() const;
+  // Returns whether the silence is far longer than the recent response times, and than `minimum`.
+  bool is_unresponsive(Duration minimum) const {
+    return get_silence() > get_silence_limit(minimum);
+  }
+  Duration get_silence_limit(Duration minimum) const;
+  void record_response_time(Duration response_time);
+
+  // LinkObserver::handle_persisted_lsn follows once `lsn` is persisted or lost.
+  void watch_lsn(Lsn lsn);
+
+  // Ok unless the last connection failed and no new one is ready.
+  const Status& get_last_error() const { return last_error_; }
+
+ private:
+  friend class NodeLinks;
+
+  void handle_message(ByteView message) override;
+  void handle_close(const Status& reason) override;
+  Status dispatch_message(ByteView message);
+  template <typename Message, typename Handler>
+  Status receive_message(ByteView input, Message& message, Handler handler);
+  void handle_welcome(const Welcome& welcome);
+  void follow_failure_entry(const FailureEntry& entry);
+
+  bool is_needed() const;
+  void ensure_connection();
+  void open_connection();
+  std::string choose_address() const;
+  void start_liveness_timer();
+  void check_liveness();
+
+  NodeLinks& links_;
+  const NodeId node_id_;
+  std::optional<Channel> channel_;
+  std::string address_;
+  Token token_ = 0;
+  uint32_t failure_count_ = 0;
+  Status last_error_;
+  // Without a channel, the backoff. With one, the next liveness check.
+  Timer timer_;
+  std::optional<TimePoint> probe_time_;
+  // When the current connection was opened, or last probed.
+  TimePoint request_time_;
+  Duration response_time_{};
+  Lsn watched_lsn_ = 0;
+};
+
+class NodeLinks {
+ public:
+  // `hello` has the fields that all the connections share.
+  NodeLinks(const Hello& hello, std::vector<NodeConfig> nodes, const DurabilityTable& durability,
+            Scheduler& scheduler, Network& network, LinkObserver& observer);
+
+  // The reference stays valid. Precondition: the membership or the failure log has `node_id`.
+  NodeLink& get_link(NodeId node_id);
+  // Watches each point of `vector`, except that of `local_node_id`.
+  void watch_points(const DependencyVector& vector, NodeId local_node_id = kMarkerNodeId);
+
+  template <typename Message>
+  void broadcast_message(const Message& message) {
+    for (const std::unique_ptr<NodeLink>& link : links_) {
+      if (link && link->is_ready()) link->send(message);
+    }
+  }
+
+  const std::vector<NodeConfig>& get_nodes() const { return nodes_; }
+  void set_nodes(std::vector<NodeConfig> nodes) { nodes_ = std::move(nodes); }
+  // Leaves the primaries that `entries`, already in the failure log, have replaced.
+  void follow_failure_entries(std::span<const FailureEntry> entries);
+
+ private:
+  friend class NodeLink;
+
+  const Hello hello_;
+  std::vector<NodeConfig> nodes_;
+  const DurabilityTable& durability_;
+  Scheduler& scheduler_;
+  Network& network_;
+  LinkObserver& observer_;
+  std::vector<std::unique_ptr<NodeLink>> links_;
+  Reply reply_;  // Reused for its capacity.
+};
+
+// Returns whether a connection that failed with `reason` will fail again until an operator acts.
+bool is_permanent_failure(const Status& reason);
+
+}  // namespace minitx

@@ -1,0 +1,214 @@
+// The messages of kClient and kPeer connections. docs/protocol.md explains the exchanges.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <compare>
+#include <vector>
+
+#include "minitx/minitransaction.h"
+#include "protocol/durability_table.h"
+#include "protocol/handshake.h"
+
+namespace minitx {
+
+using ClientId = uint64_t;
+using SessionId = uint64_t;
+// Names one connection to one primary (S1): make_lsn(ballot, serial number).
+using Token = uint64_t;
+
+// One attempt of a minitransaction. A client numbers its attempts in the order that it sends them.
+struct AttemptId {
+  ClientId client_id = 0;
+  uint64_t sequence = 0;
+  auto operator<=>(const AttemptId&) const = default;
+  MINITX_FIELDS(client_id, sequence)
+};
+
+// Lock queue order: the lower, the older.
+struct Priority {
+  Duration start_time{};  // The wall time of the first attempt.
+  AttemptId attempt_id;
+  auto operator<=>(const Priority&) const = default;
+  MINITX_FIELDS(start_time, attempt_id)
+};
+
+// An AllocationReference whose target is given as a position in a participant's vote.
+struct Substitution {
+  uint32_t item_position = 0;  // Of the write item in the Prepare. Ascending.
+  uint32_t data_offset = 0;
+  uint8_t width = 0;
+  uint32_t participant_index = 0;
+  uint32_t allocation_position = 0;
+  uint64_t base = 0;
+  uint64_t scale = 0;
+  MINITX_FIELDS(item_position, data_offset, width, participant_index, allocation_position, base,
+                scale)
+};
+
+struct PrepareItem {
+  ItemKind kind = ItemKind::kRead;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+  uint64_t operand = 0;
+  ByteView data;
+  ByteView mask;
+  MINITX_FIELDS(kind, offset, length, operand, data, mask)
+};
+
+struct ParticipantToken {
+  NodeId node_id = 0;
+  Token token = 0;
+  MINITX_FIELDS(node_id, token)
+};
+using ParticipantList = absl::InlinedVector<ParticipantToken, 3>;
+
+// The client knows the outcome of each of its attempts on the receiving node below
+// `end_sequence`, except those in `open_sequences` (S5).
+struct Confirmation {
+  static constexpr MessageType kType = 16;
+  uint64_t end_sequence = 0;
+  std::vector<uint64_t> open_sequences;  // Ascending.
+  MINITX_FIELDS(end_sequence, open_sequences)
+};
+
+// Primary to client or peer: the answer to Hello.
+struct Welcome {
+  static constexpr MessageType kType = 17;
+  Token token = 0;
+  FailureEpoch failure_epoch = 0;
+  Lsn persisted_lsn = 0;
+  MINITX_FIELDS(token, failure_epoch, persisted_lsn)
+};
+
+// Client to participant. Answered by one Reply.
+struct Prepare {
+  static constexpr MessageType kType = 18;
+  uint64_t sequence = 0;
+  SessionId session_id = 0;
+  Duration start_time{};
+  // Whether any participant has an item that modifies bytes.
+  bool is_update = false;
+  // Delays the reply until the participant's own point is persisted, or until Hurry.
+  bool await_persistence = false;
+  // How long a younger waiter lets the other prepares take to arrive before it forces an abort.
+  uint32_t arrival_timeout_us = 0;
+  // If not 0, a failed compare reserves its range for the session for this long.
+  uint32_t reservation_us = 0;
+  Confirmation confirmation;
+  ParticipantList participants;  // By node id.
+  DependencyVector vector;       // The session's.
+  std::vector<PrepareItem> items;
+  std::vector<Substitution> substitutions;
+  MINITX_FIELDS(sequence, session_id, start_time, is_update, await_persistence, arrival_timeout_us,
+                reservation_us, confirmation, participants, vector, items, substitutions)
+};
+
+// What the other participants must know of one yes vote.
+struct VoteSummary {
+  NodeId node_id = 0;
+  Lsn lsn = 0;                        // Of the vote record; 0 if there is none.
+  std::vector<uint64_t> allocations;  // The results of the allocate items, concatenated.
+  MINITX_FIELDS(node_id, lsn, allocations)
+};
+
+enum class Verdict : uint8_t {
+  kYes,        // The participant holds the locks. The client may still revoke the vote.
+  kSealed,     // Likewise, and the vote is irrevocable (S2).
+  kCommitted,  // Also the result of a successful minitransaction with one participant.
+  kFailed,     // A compare or an allocation failed.
+  kAborted,
+  kRefused,  // Aborted, for the reason in `refusal_code` and `data`.
+  kWaiting,  // To QueryMode::kPoll: the prepare is queued.
+  kUnknown,  // The client expired, and its outcomes were dropped (S5).
+};
+
+// Participant to client or resolver: the answer to Prepare and Query.
+struct Reply {
+  static constexpr MessageType kType = 19;
+  AttemptId attempt_id;
+  Verdict verdict = Verdict::kAborted;
+  StatusCode refusal_code = StatusCode::kOk;
+  // If `vector` has a higher point of the sender, a Watermark follows once that is persisted.
+  Lsn persisted_lsn = 0;
+  DependencyVector vector;
+  // The sender's vote; for kCommitted, every vote, or none if there is one without allocations.
+  std::vector<VoteSummary> votes;
+  // For kFailed: the positions of the failed items in the Prepare.
+  std::vector<uint32_t> failed_positions;
+  // The bytes of the read items, or of the failed compare items, concatenated.
+  Bytes data;
+  MINITX_FIELDS(attempt_id, verdict, refusal_code, persisted_lsn, vector, votes, failed_positions,
+                data)
+};
+
+// Client or resolver to participant. Not answered.
+struct Decision {
+  static constexpr MessageType kType = 20;
+  AttemptId attempt_id;
+  bool is_commit = false;
+  DependencyVector vector;
+  std::vector<VoteSummary> votes;  // In participant order.
+  MINITX_FIELDS(attempt_id, is_commit, vector, votes)
+};
+
+enum class QueryMode : uint8_t { kPoll, kSeal, kRevoke };
+
+// Client or resolver to participant. Forces an abort if the participant has not voted.
+struct Query {
+  static constexpr MessageType kType = 21;
+  AttemptId attempt_id;
+  Token token = 0;  // Of the connection on which the receiver gets the prepare.
+  QueryMode mode = QueryMode::kPoll;
+  Priority waiter_priority;  // For kPoll: the oldest request that the attempt blocks.
+  MINITX_FIELDS(attempt_id, token, mode, waiter_priority)
+};
+
+// Asks for a Watermark once `lsn` is persisted. With LSN 0 it is a liveness probe.
+struct Watch {
+  static constexpr MessageType kType = 22;
+  Lsn lsn = 0;
+  MINITX_FIELDS(lsn)
+};
+
+struct Watermark {
+  static constexpr MessageType kType = 23;
+  Lsn persisted_lsn = 0;
+  MINITX_FIELDS(persisted_lsn)
+};
+
+// Participant to client: the attempt's locks block another request.
+struct Blocking {
+  static constexpr MessageType kType = 24;
+  uint64_t sequence = 0;
+  MINITX_FIELDS(sequence)
+};
+
+// Client to participant: cancels Prepare::await_persistence.
+struct Hurry {
+  static constexpr MessageType kType = 25;
+  uint64_t sequence = 0;
+  MINITX_FIELDS(sequence)
+};
+
+struct ProgressRequest {
+  static constexpr MessageType kType = 26;
+  MINITX_FIELDS()
+};
+
+// Between primaries (S5): each vote of the sender up to `persisted_lsn` has a persisted outcome
+// record, except those in `unresolved_lsns`.
+struct Progress {
+  static constexpr MessageType kType = 27;
+  Lsn persisted_lsn = 0;
+  std::vector<Lsn> unresolved_lsns;  // Ascending.
+  MINITX_FIELDS(persisted_lsn, unresolved_lsns)
+};
+
+// The client has closed and will ask for no outcome.
+struct Goodbye {
+  static constexpr MessageType kType = 28;
+  MINITX_FIELDS()
+};
+
+}  // namespace minitx
