@@ -31,9 +31,10 @@ Status write_and_sync(const std::string& path, int flags, std::string_view conte
 
 Status make_system_error(std::string_view action, std::string_view subject) {
   const int error = errno;
+  const bool is_exhausted = error == ENOSPC || error == EDQUOT || error == EFBIG;
   const StatusCode code = error == ENOENT   ? StatusCode::kNotFound
                           : error == EACCES ? StatusCode::kPermissionDenied
-                          : error == ENOSPC ? StatusCode::kResourceExhausted
+                          : is_exhausted    ? StatusCode::kResourceExhausted
                                             : StatusCode::kIoError;
   return make_error(code, "cannot {} {}: {}", action, subject,
                     std::generic_category().message(error));

@@ -1,4 +1,4 @@
-// Addresses of the form "host:port". The host is a name, an IPv4 address or "[IPv6 address]".
+// Conversion of "host:port" addresses to socket addresses.
 #pragma once
 
 #include <sys/socket.h>
@@ -8,16 +8,10 @@
 #include <string>
 #include <string_view>
 
+#include "config/address.h"
 #include "minitx/status.h"
 
 namespace minitx {
-
-struct HostAndPort {
-  std::string host;  // Without brackets.
-  uint16_t port = 0;
-};
-
-StatusOr<HostAndPort> parse_address(std::string_view address);
 
 // Returns true for "localhost", 127.0.0.0/8 and ::1. Never resolves a name. Returns false if
 // `address` is malformed.

@@ -9,10 +9,12 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <sys/epoll.h>
 
 #include <memory>
 #include <mutex>
 #include <random>
+#include <span>
 #include <vector>
 
 #include "env/scheduler.h"
@@ -39,7 +41,6 @@ class EventLoop final : public Scheduler {
   };
 
   static StatusOr<std::unique_ptr<EventLoop>> create();
-  ~EventLoop() override;
 
   TimePoint get_time() override { return time_; }
   // Also refreshes the time that get_time returns. A thread that calls in between passes calls
@@ -51,7 +52,7 @@ class EventLoop final : public Scheduler {
   void cancel_timer(TimerId timer_id) override { timers_.cancel(timer_id); }
 
   // Flushes, sleeps until an event, a timer, wake or `timeout`, and runs one pass. A `timeout` of
-  // zero never sleeps. May return early. Not reentrant.
+  // zero never sleeps. May return early, and does when a signal handler runs. Not reentrant.
   void run_pass(Duration timeout = Duration::max());
   // Runs passes until `is_done` returns true or `timeout` expires. Returns the last `is_done`.
   bool run_until(absl::FunctionRef<bool()> is_done, Duration timeout = Duration::max());
@@ -66,6 +67,9 @@ class EventLoop final : public Scheduler {
   // thread that sleeps in run_pass. Inside a callback of the loop it does nothing, because the end
   // of the pass flushes.
   void flush();
+  // For a thread that sleeps in its own poll call. After flush, the descriptor is readable whenever
+  // run_pass has work, timers included.
+  int get_epoll_descriptor() const { return epoll_descriptor_.get(); }
 
   // These two are thread-safe and do not need the mutex.
   // Ends the current or next sleep.
@@ -79,9 +83,8 @@ class EventLoop final : public Scheduler {
   void change_events(int descriptor, uint32_t events);
   void unwatch_descriptor(int descriptor);
 
-  // Queues are flushed in ascending `order`.
-  void add_output_queue(OutputQueue& queue, int order);
-  void remove_output_queue(OutputQueue& queue);
+  void add_output_queue(OutputQueue& queue) { output_queues_.push_back(&queue); }
+  void remove_output_queue(OutputQueue& queue) { std::erase(output_queues_, &queue); }
 
  private:
   struct Registration {
@@ -92,6 +95,8 @@ class EventLoop final : public Scheduler {
   EventLoop();
   void finish_pass();
   void arm_timer(TimePoint deadline);
+  void update_timer(TimePoint deadline);
+  int wait_for_events(std::span<epoll_event> events, TimePoint deadline);
   void dispatch_event(uint64_t key, uint32_t events);
   void run_posted_tasks();
 
@@ -99,7 +104,7 @@ class EventLoop final : public Scheduler {
   FileDescriptor timer_descriptor_;
   FileDescriptor wake_descriptor_;
   std::vector<Registration> registrations_;  // Indexed by descriptor.
-  std::vector<std::pair<int, OutputQueue*>> output_queues_;
+  std::vector<OutputQueue*> output_queues_;
   TimerQueue timers_;
   TimePoint time_;
   TimePoint armed_deadline_ = TimePoint::max();
@@ -113,6 +118,7 @@ class EventLoop final : public Scheduler {
 
   std::mutex posted_tasks_mutex_;
   std::vector<Task> posted_tasks_;
+  std::vector<Task> running_posted_tasks_;
 };
 
 }  // namespace minitx

@@ -1,13 +1,9 @@
-// Ownership of file descriptors, and errors from system calls.
+// Ownership of file descriptors.
 #pragma once
 
 #include <unistd.h>
 
-#include <cerrno>
-#include <string_view>
 #include <utility>
-
-#include "minitx/status.h"
 
 namespace minitx {
 
@@ -31,8 +27,5 @@ class FileDescriptor {
  private:
   int value_ = -1;
 };
-
-// Returns "<context>: <strerror>" with the status code that corresponds to `error_number`.
-Status make_system_error(int error_number, std::string_view context);
 
 }  // namespace minitx

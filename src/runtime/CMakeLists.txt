@@ -1,0 +1,1 @@
+minitx_add_module(runtime DEPENDS minitx_config minitx_env)

@@ -1,0 +1,81 @@
+#include "runtime/connection_set.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "runtime/tcp_connection.h"
+
+namespace minitx {
+namespace {
+
+// Above the number of clients that reconnect to a new primary at once.
+constexpr size_t kMaxUnidentifiedCount = 8192;
+
+}  // namespace
+
+ConnectionSet::ConnectionSet(EventLoop& loop, NetworkOptions options)
+    : loop_(loop), options_(std::move(options)), read_buffer_(new char[kReadBufferBytes]) {
+  loop_.add_output_queue(*this);
+}
+
+ConnectionSet::~ConnectionSet() {
+  MINITX_CHECK(connections_.empty(), "a network must outlive its connections: connection_count={}",
+               connections_.size());
+  loop_.remove_output_queue(*this);
+}
+
+ConnectionId ConnectionSet::add_connection(TcpConnection& connection) {
+  connections_.emplace(next_connection_id_, &connection);
+  return next_connection_id_++;
+}
+
+void ConnectionSet::remove_connection(ConnectionId connection_id) {
+  connections_.erase(connection_id);
+}
+
+TcpConnection* ConnectionSet::find_connection(ConnectionId connection_id) const {
+  const auto entry = connections_.find(connection_id);
+  return entry == connections_.end() ? nullptr : entry->second;
+}
+
+void ConnectionSet::add_unidentified(ConnectionId connection_id) {
+  if (unidentified_ids_.size() >= kMaxUnidentifiedCount) close_oldest_unidentified();
+  unidentified_ids_.insert(connection_id);
+}
+
+bool ConnectionSet::close_oldest_unidentified() {
+  if (unidentified_ids_.empty()) return false;
+  find_connection(*unidentified_ids_.begin())
+      ->fail(make_error(StatusCode::kResourceExhausted,
+                        "too many connections without a first message: connection_count={}",
+                        unidentified_ids_.size()));
+  return true;
+}
+
+void ConnectionSet::cancel_flush(TcpConnection& connection) {
+  std::erase(flush_list_, &connection);
+}
+
+void ConnectionSet::flush_output() {
+  // Flushing calls no handler, so the list does not change meanwhile.
+  for (TcpConnection* connection : flush_list_) connection->flush_output();
+  flush_list_.clear();
+}
+
+void ConnectionSet::close_largest_connections() {
+  std::vector<std::pair<size_t, ConnectionId>> sizes;
+  for (const auto& [connection_id, connection] : connections_) {
+    if (const size_t size = connection->get_buffer_bytes()) sizes.emplace_back(size, connection_id);
+  }
+  std::sort(sizes.begin(), sizes.end(), std::greater());
+  for (const auto& [size, connection_id] : sizes) {
+    if (get_buffer_bytes() <= options_.max_buffer_bytes) break;
+    find_connection(connection_id)
+        ->fail(make_error(StatusCode::kResourceExhausted,
+                          "network buffers are full: connection_bytes={} max_buffer_bytes={}", size,
+                          options_.max_buffer_bytes));
+  }
+}
+
+}  // namespace minitx

@@ -1,0 +1,220 @@
+#include "runtime/linux_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <utility>
+
+#include "base/errors.h"
+#include "config/files.h"
+#include "runtime/worker_pool.h"
+
+namespace minitx {
+namespace {
+
+// Storage keeps fewer operations in flight, so a log write never queues behind a checkpoint.
+constexpr size_t kMaxDiskThreadCount = 64;
+
+class LinuxFile final : public File {
+ public:
+  LinuxFile(EventLoop& loop, WorkerPool& pool, std::string path, FileDescriptor descriptor,
+            uint64_t size)
+      : pool_(pool),
+        path_(std::move(path)),
+        descriptor_(std::move(descriptor)),
+        size_(size),
+        operations_(std::in_place, loop, pool) {}
+
+  ~LinuxFile() override {
+    operations_.reset();
+    // The last close of a removed file frees its blocks, which waits for the disk.
+    pool_.submit_task([descriptor = std::move(descriptor_)] {});
+  }
+
+  uint64_t get_size() const override { return size_; }
+
+  Status read_blocking(uint64_t offset, std::span<char> buffer) override {
+    check_alignment(offset, {buffer.data(), buffer.size()});
+    while (!buffer.empty()) {
+      const ssize_t size = pread(descriptor_.get(), buffer.data(), buffer.size(), offset);
+      if (size < 0 && errno == EINTR) continue;
+      if (size < 0) return make_transfer_error("read", offset, buffer.size());
+      offset += size;
+      buffer = buffer.subspan(size);
+      if (size == 0 || size % kDiskBlockBytes != 0) break;  // The end of the file.
+    }
+    std::fill(buffer.begin(), buffer.end(), '\0');
+    return {};
+  }
+
+  void read(uint64_t offset, std::span<char> buffer, DiskCallback callback) override {
+    operations_->start_operation([=, this] { return read_blocking(offset, buffer); },
+                                 std::move(callback));
+  }
+
+  void write(uint64_t offset, ByteView data, DiskCallback callback) override {
+    start_write(offset, data, 0, std::move(callback));
+  }
+
+  void write_and_sync(uint64_t offset, ByteView data, DiskCallback callback) override {
+    start_write(offset, data, RWF_DSYNC, std::move(callback));
+  }
+
+  void sync(DiskCallback callback) override {
+    operations_->start_operation(
+        [this] {
+          return fdatasync(descriptor_.get()) == 0 ? Status() : make_system_error("sync", path_);
+        },
+        std::move(callback));
+  }
+
+ private:
+  void check_alignment(uint64_t offset, ByteView data) const {
+    const auto address = reinterpret_cast<uintptr_t>(data.data());
+    MINITX_CHECK((offset | data.size() | address) % kDiskBlockBytes == 0,
+                 "unaligned I/O: path={} offset={} length={} address={:#x}", path_, offset,
+                 data.size(), address);
+  }
+
+  Status make_transfer_error(std::string_view action, uint64_t offset, size_t length) const {
+    return make_system_error(action,
+                             fmt::format("{} at offset={} length={}", path_, offset, length));
+  }
+
+  void start_write(uint64_t offset, ByteView data, int flags, DiskCallback callback) {
+    check_alignment(offset, data);
+    operations_->start_operation([=, this] { return write_blocking(offset, data, flags); },
+                                 [this, end_offset = offset + data.size(),
+                                  callback = std::move(callback)](Status status) mutable {
+                                   if (status.ok()) size_ = std::max(size_, end_offset);
+                                   callback(std::move(status));
+                                 });
+  }
+
+  Status write_blocking(uint64_t offset, ByteView data, int flags) {
+    while (!data.empty()) {
+      const iovec vector{const_cast<char*>(data.data()), data.size()};
+      const ssize_t size = pwritev2(descriptor_.get(), &vector, 1, offset, flags);
+      if (size < 0 && errno == EINTR) continue;
+      if (size < 0) return make_transfer_error("write", offset, data.size());
+      offset += size;
+      data.remove_prefix(size);
+    }
+    return {};
+  }
+
+  WorkerPool& pool_;
+  const std::string path_;
+  FileDescriptor descriptor_;
+  uint64_t size_;
+  std::optional<OperationGroup> operations_;
+};
+
+class LinuxDisk final : public Disk {
+ public:
+  LinuxDisk(EventLoop& loop, std::string directory, FileDescriptor descriptor)
+      : loop_(loop), directory_(std::move(directory)), descriptor_(std::move(descriptor)) {}
+
+  const std::string& get_directory() const override { return directory_; }
+
+  StatusOr<std::unique_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
+    std::string path = get_path(name);
+    const int create_flag = mode == OpenMode::kCreateIfMissing ? O_CREAT : 0;
+    FileDescriptor descriptor(
+        openat(descriptor_.get(), name.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC | create_flag, 0600));
+    struct stat attributes {};
+    if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0) {
+      return make_system_error("open for direct I/O", path);
+    }
+    return std::unique_ptr<File>(std::make_unique<LinuxFile>(
+        loop_, pool_, std::move(path), std::move(descriptor), attributes.st_size));
+  }
+
+  StatusOr<std::vector<std::string>> list_files() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      // A directory that is a mount point contains lost+found.
+      std::error_code type_error;
+      if (!entry->is_directory(type_error)) names.push_back(entry->path().filename());
+    }
+    errno = error.value();
+    if (error) return make_system_error("list", directory_);
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  Status rename_file(const std::string& old_name, const std::string& new_name) override {
+    if (renameat(descriptor_.get(), old_name.c_str(), descriptor_.get(), new_name.c_str()) == 0) {
+      return {};
+    }
+    return make_system_error("rename", get_path(old_name) + " to " + new_name);
+  }
+
+  Status remove_file(const std::string& name) override {
+    const std::string path = get_path(name);
+    if (unlinkat(descriptor_.get(), name.c_str(), 0) == 0) return {};
+    return make_system_error("remove", path);
+  }
+
+  void sync_directory(DiskCallback callback) override {
+    operations_.start_operation(
+        [this] {
+          return fsync(descriptor_.get()) == 0 ? Status() : make_system_error("sync", directory_);
+        },
+        std::move(callback));
+  }
+
+ private:
+  std::string get_path(const std::string& name) const { return directory_ + "/" + name; }
+
+  EventLoop& loop_;
+  const std::string directory_;
+  FileDescriptor descriptor_;
+  WorkerPool pool_{kMaxDiskThreadCount};
+  OperationGroup operations_{loop_, pool_};
+};
+
+FileDescriptor open_directory(const std::filesystem::path& path) {
+  return FileDescriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+// Precondition: `path` is absolute.
+Status create_directory_durably(const std::filesystem::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return {};
+  MINITX_RETURN_IF_ERROR(create_directory_durably(path.parent_path()));
+  if (mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) {
+    return make_system_error("create directory", path.native());
+  }
+  const FileDescriptor parent = open_directory(path.parent_path());
+  if (parent.is_open() && fsync(parent.get()) == 0) return {};
+  return make_system_error("sync the parent of", path.native());
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& directory,
+                                          OpenMode mode) {
+  if (mode == OpenMode::kCreateIfMissing) {
+    std::error_code error;
+    const auto path = std::filesystem::absolute(directory, error);
+    errno = error.value();
+    if (error) return make_system_error("create directory", directory);
+    MINITX_RETURN_IF_ERROR(create_directory_durably(path));
+  }
+  FileDescriptor descriptor = open_directory(directory);
+  if (!descriptor.is_open()) return make_system_error("open data directory", directory);
+  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_system_error("lock data directory", directory);
+    return make_error(StatusCode::kFailedPrecondition,
+                      "data directory is locked by another process: path={}", directory);
+  }
+  return std::unique_ptr<Disk>(std::make_unique<LinuxDisk>(loop, directory, std::move(descriptor)));
+}
+
+}  // namespace minitx

@@ -1,0 +1,33 @@
+// Accepts TCP connections, and keeps descriptors free for files and outgoing connections.
+#pragma once
+
+#include "env/network.h"
+#include "runtime/connection_set.h"
+
+namespace minitx {
+
+class TcpListener final : public Listener, private EventLoop::Watcher {
+ public:
+  static StatusOr<std::unique_ptr<Listener>> create(ConnectionSet& set, FileDescriptor descriptor,
+                                                    Network::AcceptCallback callback);
+  ~TcpListener() override;
+
+ private:
+  TcpListener(ConnectionSet& set, FileDescriptor descriptor, Network::AcceptCallback callback);
+  void handle_events(uint32_t events) override;
+  // Returns false if no further connection can be accepted now.
+  bool accept_connection();
+  void pause_accepting();
+  // Returns a descriptor below the reserved ones for the same socket, or a closed one.
+  FileDescriptor move_below_reserve(FileDescriptor descriptor);
+
+  ConnectionSet& set_;
+  FileDescriptor descriptor_;
+  Network::AcceptCallback callback_;
+  const int first_reserved_descriptor_;
+  Timer resume_timer_;
+  // Expires on destruction, which the callback may cause.
+  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+};
+
+}  // namespace minitx

@@ -1,0 +1,119 @@
+#include "runtime/tcp_network.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/resource.h>
+
+#include <utility>
+
+#include "base/errors.h"
+#include "runtime/connection_set.h"
+#include "runtime/socket.h"
+#include "runtime/tcp_connection.h"
+#include "runtime/tcp_listener.h"
+#include "runtime/worker_pool.h"
+
+namespace minitx {
+namespace {
+
+constexpr size_t kMaxResolverThreadCount = 4;
+
+class TcpNetwork final : public Network {
+ public:
+  TcpNetwork(EventLoop& loop, const NetworkOptions& options)
+      : connections_(loop, options), lookups_(loop, resolver_pool_) {}
+
+  std::unique_ptr<Connection> connect(const std::string& address,
+                                      ConnectionHandler& handler) override {
+    auto connection = std::make_unique<TcpConnection>(connections_, address);
+    connection->set_handler(handler);
+    const auto parsed_address = check_address(address);
+    if (!parsed_address.ok()) {
+      connection->fail(parsed_address.status());
+    } else if (const auto socket_address = convert_numeric_address(*parsed_address)) {
+      connection->start_connect(*socket_address);
+    } else {
+      connect_after_lookup(address, *parsed_address, connection->get_id());
+    }
+    return connection;
+  }
+
+  StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
+                                             AcceptCallback callback) override {
+    auto descriptor = bind_address(address);
+    if (!descriptor.ok()) {
+      return make_error(descriptor.status().code(), "{}: address={}", descriptor.status().message(),
+                        address);
+    }
+    return TcpListener::create(connections_, *std::move(descriptor), std::move(callback));
+  }
+
+ private:
+  StatusOr<HostAndPort> check_address(const std::string& address) const {
+    auto parsed_address = split_address(address);
+    if (parsed_address.ok() && !is_loopback_address(address)) {
+      return Status(StatusCode::kPermissionDenied,
+                    "an address other than loopback requires TLS, but credentials_directory is "
+                    "not set");
+    }
+    return parsed_address;
+  }
+
+  StatusOr<FileDescriptor> bind_address(const std::string& address) const {
+    const auto parsed_address = check_address(address);
+    MINITX_RETURN_IF_ERROR(parsed_address.status());
+    const auto socket_address = resolve_address(*parsed_address);
+    MINITX_RETURN_IF_ERROR(socket_address.status());
+    return create_listening_socket(*socket_address);
+  }
+
+  // Connections to one address share a lookup, so retries cannot pile up behind a slow resolver.
+  void connect_after_lookup(const std::string& address, const HostAndPort& parsed_address,
+                            ConnectionId connection_id) {
+    auto [entry, is_new] = waiting_ids_.try_emplace(address);
+    entry->second.push_back(connection_id);
+    if (!is_new) return;
+    auto result = std::make_shared<SocketAddress>();
+    lookups_.start_operation(
+        [parsed_address, result] {
+          const auto socket_address = resolve_address(parsed_address);
+          if (socket_address.ok()) *result = *socket_address;
+          return socket_address.status();
+        },
+        [this, address, result](const Status& status) { finish_lookup(address, status, *result); });
+  }
+
+  void finish_lookup(const std::string& address, const Status& status,
+                     const SocketAddress& socket_address) {
+    const auto entry = waiting_ids_.extract(address);
+    for (const ConnectionId connection_id : entry.mapped()) {
+      TcpConnection* connection = connections_.find_connection(connection_id);
+      if (connection == nullptr) continue;
+      if (status.ok()) {
+        connection->start_connect(socket_address);
+      } else {
+        connection->fail(status);
+      }
+    }
+  }
+
+  ConnectionSet connections_;
+  absl::flat_hash_map<std::string, std::vector<ConnectionId>> waiting_ids_;  // By address.
+  WorkerPool resolver_pool_{kMaxResolverThreadCount};
+  OperationGroup lookups_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Network>> create_tcp_network(EventLoop& loop,
+                                                      const NetworkOptions& options) {
+  return std::unique_ptr<Network>(std::make_unique<TcpNetwork>(loop, options));
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace minitx

@@ -1,0 +1,72 @@
+// Threads for blocking calls, which the event loop must not make itself.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "minitx/status.h"
+#include "runtime/event_loop.h"
+
+namespace minitx {
+
+// Starts threads on demand. They block every signal. Callers bound the number of queued tasks.
+class WorkerPool {
+ public:
+  explicit WorkerPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  // Waits for every submitted task.
+  ~WorkerPool();
+
+  // Tasks start in call order.
+  void submit_task(Task task);
+
+ private:
+  struct Worker {
+    std::condition_variable condition;
+    bool is_idle = false;
+    std::thread thread;
+  };
+
+  void start_worker();
+  void run_worker(Worker& worker);
+
+  const size_t max_thread_count_;
+  std::mutex mutex_;
+  std::deque<Task> tasks_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  // A stack, so that consecutive tasks run on the thread whose caches are warm.
+  std::vector<Worker*> idle_workers_;
+  bool is_stopping_ = false;
+};
+
+// Runs blocking operations on a pool and their callbacks on the loop. The destructor, which may run
+// inside a callback, waits for the operations and suppresses their callbacks.
+class OperationGroup {
+ public:
+  using Callback = absl::AnyInvocable<void(Status)>;
+
+  OperationGroup(EventLoop& loop, WorkerPool& pool) : loop_(loop), pool_(pool) {}
+  ~OperationGroup();
+
+  void start_operation(absl::AnyInvocable<Status()> operation, Callback callback);
+
+ private:
+  struct SharedState {
+    std::mutex mutex;
+    std::condition_variable idle_condition;
+    size_t unfinished_count = 0;
+    absl::flat_hash_map<uint64_t, Callback> callbacks;  // Only the loop accesses these.
+  };
+
+  EventLoop& loop_;
+  WorkerPool& pool_;
+  std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();
+  uint64_t next_operation_id_ = 0;
+};
+
+}  // namespace minitx

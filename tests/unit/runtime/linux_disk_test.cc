@@ -1,0 +1,110 @@
+#include "runtime/linux_disk.h"
+
+#include <sys/resource.h>
+
+#include <array>
+
+#include "unit/runtime/runtime_fixture.h"
+
+namespace minitx {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+struct alignas(kDiskBlockBytes) Block : std::array<char, kDiskBlockBytes> {
+  explicit Block(char value) : array() { fill(value); }
+  ByteView get_view() const { return {data(), size()}; }
+};
+
+class LinuxDiskTest : public RuntimeTest {
+ protected:
+  Status run_operation(absl::FunctionRef<void(DiskCallback)> start_operation) {
+    std::optional<Status> result;
+    start_operation([&](Status status) { result = std::move(status); });
+    EXPECT_FALSE(result.has_value());
+    EXPECT_TRUE(wait_until([&] { return result.has_value(); }));
+    return result.value();
+  }
+
+  Status write_block(uint64_t offset, char value) {
+    const Block block(value);
+    return run_operation([&](DiskCallback callback) {
+      file_->write_and_sync(offset, block.get_view(), std::move(callback));
+    });
+  }
+
+  std::string data_directory_ = directory_ + "/parent/data/";
+  std::unique_ptr<Disk> disk_ =
+      unwrap(open_disk(*loop_, data_directory_, OpenMode::kCreateIfMissing));
+  std::unique_ptr<File> file_ = unwrap(disk_->open_file("log", OpenMode::kCreateIfMissing));
+};
+
+TEST_F(LinuxDiskTest, ReadsWrittenBytesAndZerosElsewhere) {
+  ASSERT_TRUE(write_block(kDiskBlockBytes, 'a').ok());
+  EXPECT_EQ(file_->get_size(), 2 * kDiskBlockBytes);
+  EXPECT_TRUE(run_operation([&](auto callback) { file_->sync(std::move(callback)); }).ok());
+
+  file_ = unwrap(disk_->open_file("log", OpenMode::kExisting));
+  EXPECT_EQ(file_->get_size(), 2 * kDiskBlockBytes);
+  std::array<Block, 3> blocks = {Block('x'), Block('x'), Block('x')};
+  const std::span buffer(reinterpret_cast<char*>(blocks.data()), sizeof(blocks));
+  ASSERT_TRUE(
+      run_operation([&](auto callback) { file_->read(0, buffer, std::move(callback)); }).ok());
+  EXPECT_THAT(blocks[0], Each('\0'));
+  EXPECT_THAT(blocks[1], Each('a'));
+  EXPECT_THAT(blocks[2], Each('\0'));
+}
+
+TEST_F(LinuxDiskTest, RenamesListsAndRemovesFiles) {
+  EXPECT_EQ(disk_->open_file("image", OpenMode::kExisting).status().code(), StatusCode::kNotFound);
+  ASSERT_TRUE(disk_->open_file("image", OpenMode::kCreateIfMissing).ok());
+  ASSERT_TRUE(disk_->rename_file("log", "archive").ok());
+  EXPECT_TRUE(write_block(0, 'a').ok());
+  EXPECT_THAT(unwrap(disk_->list_files()), ElementsAre("archive", "image"));
+  ASSERT_TRUE(disk_->remove_file("image").ok());
+  EXPECT_TRUE(
+      run_operation([&](auto callback) { disk_->sync_directory(std::move(callback)); }).ok());
+  EXPECT_THAT(unwrap(disk_->list_files()), ElementsAre("archive"));
+}
+
+TEST_F(LinuxDiskTest, LocksTheDirectoryUntilDestruction) {
+  EXPECT_EQ(open_disk(*loop_, data_directory_, OpenMode::kExisting).status().code(),
+            StatusCode::kFailedPrecondition);
+  file_.reset();
+  disk_.reset();
+  EXPECT_TRUE(open_disk(*loop_, data_directory_, OpenMode::kExisting).ok());
+  EXPECT_EQ(open_disk(*loop_, directory_ + "/missing", OpenMode::kExisting).status().code(),
+            StatusCode::kNotFound);
+}
+
+TEST_F(LinuxDiskTest, DestructionInACallbackFinishesOtherWritesWithoutTheirCallbacks) {
+  constexpr size_t kBlockCount = 100;
+  const Block block('b');
+  int callback_count = 0;
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    file_->write(index * kDiskBlockBytes, block.get_view(), [&](const Status&) {
+      ++callback_count;
+      file_.reset();
+    });
+  }
+  ASSERT_TRUE(wait_until([&] { return file_ == nullptr; }));
+  EXPECT_EQ(std::filesystem::file_size(data_directory_ + "log"), kBlockCount * kDiskBlockBytes);
+  run_for(5ms);
+  EXPECT_EQ(callback_count, 1);
+}
+
+TEST_F(LinuxDiskTest, ReportsExhaustedSpaceWithPathAndOffset) {
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit small_limit{kDiskBlockBytes, original_limit.rlim_max};
+  setrlimit(RLIMIT_FSIZE, &small_limit);
+  const Status status = write_block(kDiskBlockBytes, 'a');
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
+  EXPECT_THAT(status.message(), HasSubstr("log at offset=4096 length=4096"));
+}
+
+}  // namespace
+}  // namespace minitx
