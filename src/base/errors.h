@@ -36,3 +36,16 @@ Status make_error(StatusCode code, fmt::format_string<Arguments...> format,
       return returned_status;                                                     \
     }                                                                             \
   } while (false)
+
+#define MINITX_CONCATENATE_TOKENS(left, right) left##right
+#define MINITX_UNIQUE_VARIABLE(counter) MINITX_CONCATENATE_TOKENS(status_or_, counter)
+
+// Assigns the value of a StatusOr to `target`, a variable or a declaration, or returns its error.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define MINITX_ASSIGN_OR_RETURN(target, ...) \
+  MINITX_ASSIGN_THROUGH(MINITX_UNIQUE_VARIABLE(__COUNTER__), target, __VA_ARGS__)
+#define MINITX_ASSIGN_THROUGH(variable, target, ...) \
+  auto variable = (__VA_ARGS__);                     \
+  if (!variable.ok()) return variable.status();      \
+  target = *std::move(variable)
+// NOLINTEND(bugprone-macro-parentheses)

@@ -1,0 +1,28 @@
+#include "config/cluster_process.h"
+
+#include <fmt/core.h>
+
+namespace minitx {
+
+std::string ClusterProcess::get_name() const {
+  return is_manager() ? fmt::format("manager {} ({})", index, address)
+                      : fmt::format("node {} replica {} ({})", *node_id, index, address);
+}
+
+std::vector<ClusterProcess> list_processes(const ClusterConfig& config) {
+  std::vector<ClusterProcess> processes;
+  for (size_t index = 0; index < config.managers.size(); ++index) {
+    const ManagerConfig& manager = config.managers[index];
+    processes.push_back({std::nullopt, index, manager.address, manager.data_directory});
+  }
+  for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
+    const std::vector<ReplicaConfig>& replicas = config.nodes[node_id].replicas;
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      processes.push_back(
+          {node_id, index, replicas[index].address, replicas[index].data_directory});
+    }
+  }
+  return processes;
+}
+
+}  // namespace minitx
