@@ -7,8 +7,6 @@
 namespace minitx {
 namespace {
 
-// The payload of one full TLS record.
-constexpr size_t kPooledChunkBytes = size_t{16} << 10;
 constexpr size_t kMaxFreeChunkCount = 512;
 
 }  // namespace

@@ -10,6 +10,9 @@
 
 namespace minitx {
 
+// A chunk is larger only if it holds one larger message.
+inline constexpr size_t kPooledChunkBytes = size_t{16} << 10;
+
 // The header of a block of queued bytes, which follow it in memory.
 struct Chunk {
   Chunk* next = nullptr;
@@ -53,6 +56,10 @@ class ByteQueue {
     tail_->end_offset += size;
     size_ += size;
     return data;
+  }
+
+  void append_copy(ByteView data) {
+    if (!data.empty()) data.copy(append_bytes(data.size()), data.size());
   }
 
   size_t get_size() const { return size_; }

@@ -3,7 +3,9 @@
 
 #include <string>
 
+#include "env/network.h"
 #include "minitx/status.h"
+#include "runtime/openssl_support.h"
 
 namespace minitx {
 
@@ -11,8 +13,22 @@ namespace minitx {
 inline constexpr char kClientCredentialFile[] = "client.pem";    // For client hosts.
 inline constexpr char kClusterCredentialFile[] = "cluster.pem";  // For servers and administrators.
 
+inline constexpr size_t kTokenBytes = 32;
+
+// A server proves itself with the certificate's key, and the connecting side with a token.
+struct Credentials {
+  OpenSslPointer<X509> certificate;
+  Bytes client_token;
+  // These two are empty for Credential::kClient.
+  OpenSslPointer<EVP_PKEY> private_key;
+  Bytes cluster_token;
+};
+
 // Creates `directory` if it is missing, and both files in it with mode 0600. Fails with
 // kFailedPrecondition if either exists.
 Status generate_credentials(const std::string& directory);
+
+// Reads only the file of `credential`.
+StatusOr<Credentials> load_credentials(const std::string& directory, Credential credential);
 
 }  // namespace minitx

@@ -6,13 +6,14 @@
 
 namespace minitx {
 
-FrameReader::Frame FrameReader::assemble_frame(ByteView& input, size_t max_length) {
-  if (!fill_buffer(input, sizeof(FrameLength))) return {Outcome::kIncomplete};
-  const FrameLength length = load_length(buffer_.get());
+FrameReader::Frame FrameReader::assemble_frame(const FrameFormat& format, ByteView& input,
+                                               size_t max_length) {
+  if (!fill_buffer(input, format.header_bytes)) return {Outcome::kIncomplete};
+  const FrameLength length = format.load_length(buffer_.get());
   if (length > max_length) return {Outcome::kTooLarge, length};
-  if (!fill_buffer(input, sizeof(FrameLength) + length)) return {Outcome::kIncomplete};
+  if (!fill_buffer(input, format.header_bytes + length)) return {Outcome::kIncomplete};
   size_ = capacity_ = 0;
-  const char* data = buffer_.get() + sizeof(FrameLength);
+  const char* data = buffer_.get() + format.header_bytes;
   return {Outcome::kComplete, length, data, std::move(buffer_)};
 }
 

@@ -15,6 +15,21 @@ namespace {
 constexpr size_t kBackpressureBytes = size_t{4} << 20;
 constexpr size_t kMaxVectorsPerWrite = 128;
 
+size_t get_total_size(std::span<const iovec> vectors) {
+  size_t total_size = 0;
+  for (const iovec& vector : vectors) total_size += vector.iov_len;
+  return total_size;
+}
+
+ssize_t send_vectors(int descriptor, std::span<iovec> vectors) {
+  // send saves the kernel from copying the header and the vectors.
+  if (vectors.size() == 1) {
+    return send(descriptor, vectors[0].iov_base, vectors[0].iov_len, MSG_NOSIGNAL);
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  return sendmsg(descriptor, &message, MSG_NOSIGNAL);
+}
+
 }  // namespace
 
 TcpConnection::TcpConnection(ConnectionSet& set, std::string address)
@@ -41,8 +56,8 @@ TcpConnection::TcpConnection(ConnectionSet& set, FileDescriptor descriptor)
 
 TcpConnection::~TcpConnection() {
   if (is_destroyed_ != nullptr) *is_destroyed_ = true;
-  if (state_ == State::kOpen) write_socket();
-  release_resources();
+  flush_and_close();
+  TcpConnection::release_buffers();
   if (is_flush_scheduled_) set_.cancel_flush(*this);
   set_.remove_connection(id_);
 }
@@ -76,7 +91,8 @@ void TcpConnection::fail(const Status& reason) {
   if (state_ == State::kClosed) return;
   Status status = make_error(reason.code(), "{}: address={}", reason.message(),
                              is_accepted_ ? get_peer_address(descriptor_.get()) : address_);
-  release_resources();
+  close_socket();
+  release_buffers();
   timer_id_ = set_.get_loop().start_timer(
       TimePoint::min(), [this, status = std::move(status)] { handler_->handle_close(status); });
 }
@@ -85,7 +101,7 @@ void TcpConnection::flush_output() {
   is_flush_scheduled_ = false;
   if (state_ == State::kClosed) send_queue_.clear();
   if (state_ != State::kOpen) return;
-  if ((watched_events_ & EPOLLOUT) == 0) write_socket();
+  if (!is_write_blocked_) write_socket();
   update_events();
 }
 
@@ -95,7 +111,8 @@ void TcpConnection::handle_events(uint32_t events) {
       return fail({StatusCode::kUnavailable, status.message()});
     }
     state_ = State::kOpen;
-    finish_handshake();
+    start_stream();
+    if (state_ == State::kClosed) return;
   }
   const bool is_reading_paused = (watched_events_ & EPOLLIN) == 0 && is_accepted_;
   if ((events & EPOLLOUT) != 0) {
@@ -125,11 +142,19 @@ void TcpConnection::watch_socket(FileDescriptor descriptor, uint32_t events) {
   if (!status.ok()) fail(status);
 }
 
-void TcpConnection::release_resources() {
+void TcpConnection::flush_and_close() {
+  write_socket();
+  close_socket();
+}
+
+void TcpConnection::close_socket() {
   state_ = State::kClosed;
   finish_handshake();
   if (descriptor_.is_open()) set_.get_loop().unwatch_descriptor(descriptor_.get());
   descriptor_ = {};
+}
+
+void TcpConnection::release_buffers() {
   send_queue_.clear();
   set_.update_frame_bytes(frame_reader_.get_allocated_bytes(), 0);
   frame_reader_ = {};
@@ -148,14 +173,14 @@ void TcpConnection::read_socket() {
     return fail({StatusCode::kUnavailable, make_system_error("read", "the socket").message()});
   }
   set_.get_loop().read_clock();
-  if (deliver_messages({buffer.data(), static_cast<size_t>(size)})) set_.enforce_memory_limit();
+  if (consume_input({buffer.data(), static_cast<size_t>(size)})) set_.enforce_memory_limit();
 }
 
 bool TcpConnection::deliver_messages(ByteView input) {
   while (!input.empty()) {
     const size_t max_length = is_unidentified_ ? kMaxFirstMessageBytes : kMaxMessageBytes;
     const size_t old_frame_bytes = frame_reader_.get_allocated_bytes();
-    const FrameReader::Frame frame = frame_reader_.read_frame(input, max_length);
+    const FrameReader::Frame frame = frame_reader_.read_frame(kMessageFormat, input, max_length);
     set_.update_frame_bytes(old_frame_bytes, frame_reader_.get_allocated_bytes());
     if (frame.outcome == FrameReader::Outcome::kIncomplete) break;
     if (frame.outcome == FrameReader::Outcome::kTooLarge) {
@@ -175,31 +200,31 @@ bool TcpConnection::deliver_messages(ByteView input) {
 }
 
 void TcpConnection::write_socket() {
-  while (!send_queue_.is_empty()) {
+  is_write_blocked_ = false;
+  while (state_ == State::kOpen && !is_write_blocked_) {
+    ByteQueue& queue = prepare_output();
+    if (queue.is_empty()) return;
     std::array<iovec, kMaxVectorsPerWrite> storage;
-    const std::span<iovec> vectors = send_queue_.gather_bytes(storage);
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    // send saves the kernel from copying the header and the vectors.
-    const ssize_t size = vectors.size() == 1 ? send(descriptor_.get(), vectors[0].iov_base,
-                                                    vectors[0].iov_len, MSG_NOSIGNAL)
-                                             : sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL);
+    const std::span<iovec> vectors = queue.gather_bytes(storage);
+    const ssize_t size = send_vectors(descriptor_.get(), vectors);
     if (size >= 0) {
-      send_queue_.remove_prefix(size);
-      if (vectors.size() < storage.size()) return;
+      queue.remove_prefix(size);
+      is_write_blocked_ = static_cast<size_t>(size) < get_total_size(vectors);
     } else if (errno == EAGAIN) {
-      return;
+      is_write_blocked_ = true;
     } else {
       // The read path reports the failure, after the messages that the peer sent before it.
       shutdown(descriptor_.get(), SHUT_RDWR);
-      send_queue_.clear();
+      return;
     }
   }
 }
 
 void TcpConnection::update_events() {
   uint32_t events = 0;
-  if (!is_accepted_ || get_queued_bytes() < kBackpressureBytes) events |= EPOLLIN;
-  if (!send_queue_.is_empty()) events |= EPOLLOUT;
+  const bool has_backlog = is_write_blocked_ && get_queued_bytes() >= kBackpressureBytes;
+  if (!is_accepted_ || !has_backlog) events |= EPOLLIN;
+  if (is_write_blocked_) events |= EPOLLOUT;
   if (events == std::exchange(watched_events_, events)) return;
   set_.get_loop().change_events(descriptor_.get(), events);
 }

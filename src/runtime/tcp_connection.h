@@ -10,7 +10,7 @@
 
 namespace minitx {
 
-class TcpConnection final : public Connection, private EventLoop::Watcher {
+class TcpConnection : public Connection, private EventLoop::Watcher {
  public:
   // An outgoing connection. Call start_connect or fail next.
   TcpConnection(ConnectionSet& set, std::string address);
@@ -33,18 +33,35 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   // Only ConnectionSet calls this. It calls no handler.
   void flush_output();
 
+ protected:
+  // These four let a subclass transform the byte stream.
+  // Called when an outgoing socket has connected.
+  virtual void start_stream() { finish_handshake(); }
+  // Returns false if the connection was closed or destroyed meanwhile.
+  virtual bool consume_input(ByteView input) { return deliver_messages(input); }
+  // Returns the queue whose bytes are next on the wire.
+  virtual ByteQueue& prepare_output() { return send_queue_; }
+  virtual void release_buffers();
+
+  ConnectionSet& get_set() { return set_; }
+  ByteQueue& get_send_queue() { return send_queue_; }
+  bool is_accepted() const { return is_accepted_; }
+  void finish_handshake();
+  void schedule_flush();
+  // Returns what consume_input does.
+  bool deliver_messages(ByteView input);
+  // The destructor of a subclass must call this, or the base class would write the send queue
+  // without the transformation.
+  void flush_and_close();
+
  private:
   enum class State : uint8_t { kConnecting, kOpen, kClosed };
 
   void handle_events(uint32_t events) override;
   void start_handshake_timer();
-  void finish_handshake();
   void watch_socket(FileDescriptor descriptor, uint32_t events);
-  void release_resources();
-  void schedule_flush();
+  void close_socket();
   void read_socket();
-  // Returns false if the connection was closed or destroyed meanwhile.
-  bool deliver_messages(ByteView input);
   void write_socket();
   void update_events();
 
@@ -58,6 +75,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   const bool is_accepted_;
   bool is_unidentified_ = false;
   bool is_flush_scheduled_ = false;
+  bool is_write_blocked_ = false;
   FrameReader frame_reader_;
   ByteQueue send_queue_;
 

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "runtime/tcp_connection.h"
 
 namespace minitx {
 namespace {
@@ -27,7 +26,7 @@ int get_first_reserved_descriptor() {
 
 StatusOr<std::unique_ptr<Listener>> TcpListener::create(ConnectionSet& set,
                                                         FileDescriptor descriptor,
-                                                        Network::AcceptCallback callback) {
+                                                        SocketCallback callback) {
   std::unique_ptr<TcpListener> listener(
       new TcpListener(set, std::move(descriptor), std::move(callback)));
   MINITX_RETURN_IF_ERROR(
@@ -35,8 +34,7 @@ StatusOr<std::unique_ptr<Listener>> TcpListener::create(ConnectionSet& set,
   return std::unique_ptr<Listener>(std::move(listener));
 }
 
-TcpListener::TcpListener(ConnectionSet& set, FileDescriptor descriptor,
-                         Network::AcceptCallback callback)
+TcpListener::TcpListener(ConnectionSet& set, FileDescriptor descriptor, SocketCallback callback)
     : set_(set),
       descriptor_(std::move(descriptor)),
       callback_(std::move(callback)),
@@ -62,7 +60,7 @@ bool TcpListener::accept_connection() {
     return false;
   }
   descriptor = move_below_reserve(std::move(descriptor));
-  if (descriptor.is_open()) callback_(std::make_unique<TcpConnection>(set_, std::move(descriptor)));
+  if (descriptor.is_open()) callback_(std::move(descriptor));
   return true;
 }
 

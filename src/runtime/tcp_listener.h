@@ -8,12 +8,14 @@ namespace minitx {
 
 class TcpListener final : public Listener, private EventLoop::Watcher {
  public:
+  using SocketCallback = absl::AnyInvocable<void(FileDescriptor)>;
+
   static StatusOr<std::unique_ptr<Listener>> create(ConnectionSet& set, FileDescriptor descriptor,
-                                                    Network::AcceptCallback callback);
+                                                    SocketCallback callback);
   ~TcpListener() override;
 
  private:
-  TcpListener(ConnectionSet& set, FileDescriptor descriptor, Network::AcceptCallback callback);
+  TcpListener(ConnectionSet& set, FileDescriptor descriptor, SocketCallback callback);
   void handle_events(uint32_t events) override;
   // Returns false if no further connection can be accepted now.
   bool accept_connection();
@@ -23,7 +25,7 @@ class TcpListener final : public Listener, private EventLoop::Watcher {
 
   ConnectionSet& set_;
   FileDescriptor descriptor_;
-  Network::AcceptCallback callback_;
+  SocketCallback callback_;
   const int first_reserved_descriptor_;
   Timer resume_timer_;
   // Expires on destruction, which the callback may cause.

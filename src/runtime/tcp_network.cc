@@ -10,6 +10,7 @@
 #include "runtime/socket.h"
 #include "runtime/tcp_connection.h"
 #include "runtime/tcp_listener.h"
+#include "runtime/tls_connection.h"
 #include "runtime/worker_pool.h"
 
 namespace minitx {
@@ -19,12 +20,15 @@ constexpr size_t kMaxResolverThreadCount = 4;
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, const NetworkOptions& options)
-      : connections_(loop, options), lookups_(loop, resolver_pool_) {}
+  TcpNetwork(EventLoop& loop, const NetworkOptions& options,
+             std::unique_ptr<TlsContext> tls_context)
+      : tls_context_(std::move(tls_context)),
+        connections_(loop, options),
+        lookups_(loop, resolver_pool_) {}
 
   std::unique_ptr<Connection> connect(const std::string& address,
                                       ConnectionHandler& handler) override {
-    auto connection = std::make_unique<TcpConnection>(connections_, address);
+    auto connection = create_connection(address);
     connection->set_handler(handler);
     const auto parsed_address = check_address(address);
     if (!parsed_address.ok()) {
@@ -44,13 +48,25 @@ class TcpNetwork final : public Network {
       return make_error(descriptor.status().code(), "{}: address={}", descriptor.status().message(),
                         address);
     }
-    return TcpListener::create(connections_, *std::move(descriptor), std::move(callback));
+    return TcpListener::create(
+        connections_, *std::move(descriptor),
+        [this, callback = std::move(callback)](FileDescriptor accepted_descriptor) mutable {
+          callback(create_connection(std::move(accepted_descriptor)));
+        });
   }
 
  private:
+  // `origin` is an address or an accepted descriptor.
+  template <typename Origin>
+  std::unique_ptr<TcpConnection> create_connection(Origin origin) {
+    if (tls_context_ == nullptr)
+      return std::make_unique<TcpConnection>(connections_, std::move(origin));
+    return std::make_unique<TlsConnection>(*tls_context_, connections_, std::move(origin));
+  }
+
   StatusOr<HostAndPort> check_address(const std::string& address) const {
     auto parsed_address = split_address(address);
-    if (parsed_address.ok() && !is_loopback_address(address)) {
+    if (parsed_address.ok() && tls_context_ == nullptr && !is_loopback_host(parsed_address->host)) {
       return Status(StatusCode::kPermissionDenied,
                     "an address other than loopback requires TLS, but credentials_directory is "
                     "not set");
@@ -59,6 +75,9 @@ class TcpNetwork final : public Network {
   }
 
   StatusOr<FileDescriptor> bind_address(const std::string& address) const {
+    if (tls_context_ != nullptr && connections_.get_options().credential != Credential::kCluster) {
+      return Status(StatusCode::kPermissionDenied, "listening requires the cluster credential");
+    }
     const auto parsed_address = check_address(address);
     MINITX_RETURN_IF_ERROR(parsed_address.status());
     const auto socket_address = resolve_address(*parsed_address);
@@ -96,6 +115,7 @@ class TcpNetwork final : public Network {
     }
   }
 
+  std::unique_ptr<TlsContext> tls_context_;  // Null without TLS.
   ConnectionSet connections_;
   absl::flat_hash_map<std::string, std::vector<ConnectionId>> waiting_ids_;  // By address.
   WorkerPool resolver_pool_{kMaxResolverThreadCount};
@@ -106,7 +126,14 @@ class TcpNetwork final : public Network {
 
 StatusOr<std::unique_ptr<Network>> create_tcp_network(EventLoop& loop,
                                                       const NetworkOptions& options) {
-  return std::unique_ptr<Network>(std::make_unique<TcpNetwork>(loop, options));
+  std::unique_ptr<TlsContext> tls_context;
+  if (!options.credentials_directory.empty()) {
+    auto credentials = load_credentials(options.credentials_directory, options.credential);
+    MINITX_RETURN_IF_ERROR(credentials.status());
+    tls_context = std::make_unique<TlsContext>(loop, *std::move(credentials));
+  }
+  return std::unique_ptr<Network>(
+      std::make_unique<TcpNetwork>(loop, options, std::move(tls_context)));
 }
 
 void raise_descriptor_limit() {

@@ -1,6 +1,7 @@
 #include <sys/resource.h>
 
 #include "base/codec.h"
+#include "runtime/credentials.h"
 #include "runtime/frame_reader.h"
 #include "unit/runtime/runtime_fixture.h"
 
@@ -30,7 +31,7 @@ TEST(FrameReaderTest, ReassemblesFramesFromInputsOfEverySize) {
     std::vector<Bytes> messages;
     for (size_t offset = 0; offset < stream.size(); offset += input_size) {
       for (ByteView input = ByteView(stream).substr(offset, input_size); !input.empty();) {
-        const auto frame = reader.read_frame(input, 100);
+        const auto frame = reader.read_frame(kMessageFormat, input, 100);
         if (frame.outcome != FrameReader::Outcome::kComplete) break;
         messages.emplace_back(frame.data, frame.length);
       }
@@ -44,17 +45,24 @@ TEST(FrameReaderTest, AllocatesByBytesReceivedNotByAnnouncedLength) {
   const Bytes stream = encode(FrameLength{kMaxMessageBytes}) + Bytes(96, 'x');
   ByteView input = stream;
   FrameReader reader;
-  EXPECT_EQ(reader.read_frame(input, kMaxMessageBytes).outcome, FrameReader::Outcome::kIncomplete);
+  EXPECT_EQ(reader.read_frame(kMessageFormat, input, kMaxMessageBytes).outcome,
+            FrameReader::Outcome::kIncomplete);
   EXPECT_LE(reader.get_allocated_bytes(), 2 * stream.size());
 }
 
 // The parameter tells whether connections use TLS.
 class TransportTest : public EchoTest, public testing::WithParamInterface<bool> {
  protected:
+  TransportTest() {
+    if (!GetParam()) return;
+    EXPECT_TRUE(generate_credentials(directory_).ok());
+    options_.credentials_directory = directory_;
+  }
+
   NetworkOptions options_{.credential = Credential::kCluster};
 };
 
-INSTANTIATE_TEST_SUITE_P(PlainAndTls, TransportTest, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, TransportTest, testing::Bool());
 
 TEST_P(TransportTest, DeliversMessagesOfEverySizeInOrder) {
   start_server(options_);

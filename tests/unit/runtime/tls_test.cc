@@ -1,0 +1,188 @@
+#include <fcntl.h>
+
+#include "base/codec.h"
+#include "config/files.h"
+#include "runtime/credentials.h"
+#include "runtime/tls_handshake.h"
+#include "unit/runtime/runtime_fixture.h"
+
+namespace minitx {
+namespace {
+
+namespace filesystem = std::filesystem;
+using testing::HasSubstr;
+
+class TlsTest : public EchoTest {
+ protected:
+  TlsTest() { EXPECT_TRUE(generate_credentials(directory_).ok()); }
+
+  NetworkOptions get_options(Credential credential) const { return {directory_, credential}; }
+  Credentials get_credentials(Credential credential) const {
+    return unwrap(load_credentials(directory_, credential));
+  }
+
+  // Connects with nothing but OpenSSL's defaults, and sends `token`.
+  void connect_openssl_client(ByteView token) {
+    socket_ = connect_raw_socket(address_);
+    fcntl(socket_.get(), F_SETFL, O_NONBLOCK);
+    SSL_set_fd(ssl_.get(), socket_.get());
+    ASSERT_TRUE(wait_until([&] { return SSL_connect(ssl_.get()) == 1; }));
+    write_with_openssl(token);
+  }
+
+  void write_with_openssl(ByteView data) {
+    ASSERT_EQ(SSL_write(ssl_.get(), data.data(), static_cast<int>(data.size())), std::ssize(data));
+  }
+
+  // Returns fewer bytes than `size` if the connection closes.
+  Bytes read_with_openssl(size_t size) {
+    Bytes data;
+    EXPECT_TRUE(wait_until([&] {
+      char byte = 0;
+      int result = 1;
+      while (data.size() < size && (result = SSL_read(ssl_.get(), &byte, 1)) == 1) data += byte;
+      return SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ;
+    }));
+    return data;
+  }
+
+  FileDescriptor socket_;
+  OpenSslPointer<SSL_CTX> ssl_context_{SSL_CTX_new(TLS_client_method())};
+  OpenSslPointer<SSL> ssl_{SSL_new(ssl_context_.get())};
+};
+
+TEST_F(TlsTest, GeneratesPrivateFilesOnceAndKeepsClusterSecretsFromClients) {
+  const std::string client_path = directory_ + "/client.pem";
+  const std::string cluster_path = directory_ + "/cluster.pem";
+  for (const std::string& path : {client_path, cluster_path}) {
+    EXPECT_EQ(filesystem::status(path).permissions(), static_cast<filesystem::perms>(0600));
+  }
+  EXPECT_EQ(generate_credentials(directory_).code(), StatusCode::kFailedPrecondition);
+  EXPECT_THAT(unwrap(read_file(client_path)), testing::Not(testing::ContainsRegex("KEY-|CLUSTER")));
+
+  filesystem::copy(client_path, cluster_path, filesystem::copy_options::overwrite_existing);
+  EXPECT_THAT(create_tcp_network(*loop_, get_options(Credential::kCluster)).status().message(),
+              HasSubstr("wrong role: path=" + cluster_path));
+}
+
+TEST_F(TlsTest, ReportsTheCredentialOfEachPeer) {
+  start_server(get_options(Credential::kCluster));
+  for (const Credential credential : {Credential::kClient, Credential::kCluster}) {
+    Endpoint& client = connect_client(get_options(credential), address_);
+    ASSERT_TRUE(is_echoed(client));
+    EXPECT_EQ(accepted_.back().connection->get_peer_credential(), credential);
+    EXPECT_EQ(client.connection->get_peer_credential(), Credential::kCluster);
+  }
+}
+
+TEST_F(TlsTest, AClientCannotListen) {
+  const auto network = unwrap(create_tcp_network(*loop_, get_options(Credential::kClient)));
+  EXPECT_EQ(network->listen(address_, nullptr).status().code(), StatusCode::kPermissionDenied);
+}
+
+TEST_F(TlsTest, AClientRejectsTheServerOfAnotherCluster) {
+  ASSERT_TRUE(generate_credentials(directory_ + "/other").ok());
+  start_server({directory_ + "/other", Credential::kCluster});
+  Endpoint& client = connect_client(get_options(Credential::kClient), address_);
+  EXPECT_FALSE(is_echoed(client));
+  EXPECT_EQ(client.close_reason.code(), StatusCode::kPermissionDenied);
+  EXPECT_TRUE(accepted_.at(0).messages.empty());
+}
+
+TEST_F(TlsTest, APlaintextPeerIsRejected) {
+  start_server(get_options(Credential::kCluster));
+  EXPECT_FALSE(is_echoed(connect_client({}, address_)));
+  EXPECT_TRUE(accepted_.at(0).messages.empty());
+}
+
+TEST_F(TlsTest, APeerWithAWrongTokenGetsNothing) {
+  start_server(get_options(Credential::kCluster));
+  Bytes token = get_credentials(Credential::kClient).client_token;
+  token.back() ^= 1;
+  connect_openssl_client(token);
+  accepted_.at(0).send_message("secret");
+  write_with_openssl(encode(Bytes("ping")));
+  ASSERT_TRUE(wait_until_accepted_closes(0));
+  EXPECT_EQ(accepted_[0].close_reason.code(), StatusCode::kPermissionDenied);
+  EXPECT_TRUE(accepted_[0].messages.empty());
+  EXPECT_EQ(read_with_openssl(1), "");
+}
+
+TEST_F(TlsTest, DestructionDuringTheHandshakeSendsNoPlaintext) {
+  start_server(get_options(Credential::kCluster));
+  socket_ = connect_raw_socket(address_);
+  ASSERT_TRUE(wait_until([&] { return !accepted_.empty(); }));
+  accepted_[0].send_message("secret");
+  accepted_[0].connection.reset();
+  char byte = 0;
+  EXPECT_EQ(recv(socket_.get(), &byte, 1, 0), 0);
+}
+
+TEST_F(TlsTest, InteroperatesWithOpenSslRecordsPaddingAndKeyUpdates) {
+  start_server(get_options(Credential::kCluster));
+  SSL_set_block_padding(ssl_.get(), 64);
+  connect_openssl_client(get_credentials(Credential::kClient).client_token);
+  for (size_t index = 0; index < 600; ++index) {
+    if (index == 300) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_REQUESTED);
+    if (index == 400) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    const Bytes frame = encode(Bytes(index == 500 ? 40'000 : index, static_cast<char>(index)));
+    write_with_openssl(frame);
+    ASSERT_EQ(read_with_openssl(frame.size()), frame) << "index=" << index;
+  }
+}
+
+TEST_F(TlsTest, ServesManySimultaneousHandshakes) {
+  start_server(get_options(Credential::kCluster));
+  connect_client(get_options(Credential::kClient), address_);
+  while (clients_.size() < 200) connect_client(*client_networks_[0], address_);
+  for (Endpoint& client : clients_) EXPECT_TRUE(is_echoed(client));
+}
+
+class TlsRecordLayerTest : public testing::Test {
+ protected:
+  Bytes encrypt(ByteView plaintext) {
+    ByteQueue queue(pool_);
+    EXPECT_EQ(sender_.encrypt_record(plaintext, queue), plaintext.size());
+    return Bytes(queue.get_front());
+  }
+
+  TlsRecordLayer create_receiver() { return {workspace_, TrafficSecret{2}, TrafficSecret{1}}; }
+
+  ChunkPool pool_;
+  RecordWorkspace workspace_;
+  TlsRecordLayer sender_{workspace_, TrafficSecret{1}, TrafficSecret{2}, /*max_records_per_key=*/3};
+};
+
+TEST_F(TlsRecordLayerTest, UpdatesItsKeyAtTheRecordLimit) {
+  Bytes stream;
+  for (const char* plaintext : {"a", "b", "c", "d", "e", "f", "g"}) stream += encrypt(plaintext);
+  TlsRecordLayer receiver = create_receiver();
+  std::vector<Bytes> contents;
+  for (ByteView input = stream; !input.empty();) {
+    contents.emplace_back(unwrap(receiver.decrypt_record(input)));
+  }
+  EXPECT_THAT(contents, testing::ElementsAre("a", "b", "c", "", "d", "e", "f", "", "g"));
+}
+
+TEST_F(TlsRecordLayerTest, DeliversNothingFromARecordWithAnyFlippedBit) {
+  const Bytes record = encrypt("message");
+  for (size_t bit_index = 0; bit_index < 8 * record.size(); ++bit_index) {
+    // The suffix completes a record whose length has grown.
+    Bytes damaged_record = record + Bytes(UINT16_MAX, '\0');
+    damaged_record[bit_index / 8] ^= static_cast<char>(1 << bit_index % 8);
+    ByteView input = damaged_record;
+    EXPECT_FALSE(create_receiver().decrypt_record(input).ok()) << "bit_index=" << bit_index;
+  }
+}
+
+TEST_F(TlsRecordLayerTest, RejectsAReplayedRecord) {
+  const Bytes record = encrypt("message");
+  const Bytes stream = record + record;
+  ByteView input = stream;
+  TlsRecordLayer receiver = create_receiver();
+  EXPECT_EQ(unwrap(receiver.decrypt_record(input)), "message");
+  EXPECT_THAT(receiver.decrypt_record(input).status().message(), HasSubstr("authentication"));
+}
+
+}  // namespace
+}  // namespace minitx
