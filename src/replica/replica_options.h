@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "env/scheduler.h"
+#include "storage/storage_options.h"
 
 namespace minitx {
 
@@ -18,7 +19,8 @@ struct ReplicaOptions {
   // The primary reconnects to a follower that has not answered for this long.
   Duration follower_timeout = 2s;
   Duration reconnect_interval = 50ms;
-  // A follower acknowledges a batch once, after its sync, unless the sync takes longer than this.
+  // While its syncs are faster than a round trip, a follower acknowledges a batch only after the
+  // sync, or after this delay if that sync is late.
   Duration acknowledgment_delay = 1ms;
   // Lazy records wait this long for an immediate one.
   Duration lazy_record_delay = 5ms;
@@ -28,18 +30,22 @@ struct ReplicaOptions {
   // manager_timeout without an answer.
   Duration report_interval = 1s;
   Duration manager_timeout = 2500ms;
+  // A disk that has completed no sync for this long is stalled, and its primary hands over.
+  Duration disk_stall_timeout = 500ms;
 
-  // Updates wait while this much of the log is not persisted, or not synced on the primary.
+  // Updates wait while more log than this is not persisted.
   uint64_t max_unpersisted_bytes = uint64_t{64} << 20;
-  // The primary keeps this much persisted log in memory for lagging followers, then uses its disk.
-  uint64_t max_backlog_bytes = uint64_t{16} << 20;
-  // The primary sends a follower at most this much that the follower has not synced.
+  // The primary sends a follower about this much ahead of the follower's disk.
   uint64_t follower_window_bytes = uint64_t{16} << 20;
-  // The size and the rate limit of the messages that carry an image, or a log read from disk.
-  uint64_t catch_up_chunk_bytes = uint64_t{256} << 10;
+  // The log that a disconnected follower has missed is kept up to this size or, if that is larger,
+  // the size of the checkpoint, which the follower would otherwise copy.
+  uint64_t min_retained_log_bytes = uint64_t{32} << 20;
+  // Larger batches and checkpoint pieces travel in several messages.
+  uint64_t max_fragment_bytes = uint64_t{256} << 10;
+  // Limits the checkpoint and the old log that a recovering replica receives.
   uint64_t catch_up_bytes_per_second = uint64_t{256} << 20;
-  // A checkpoint starts when this much log follows the previous one.
-  uint64_t checkpoint_log_bytes = uint64_t{64} << 20;
+
+  StorageOptions storage;
 };
 
 }  // namespace minitx
