@@ -120,7 +120,10 @@ void SimulatedNetwork::reset_connections(const std::string& host, double probabi
 
 HostIndex SimulatedNetwork::get_host_index(const std::string& host) {
   const auto [entry, is_new] = host_indexes_.try_emplace(host, host_indexes_.size());
-  if (is_new) is_host_powered_.push_back(true);
+  if (is_new) {
+    host_names_.push_back(host);
+    is_host_powered_.push_back(true);
+  }
   return entry->second;
 }
 
@@ -198,6 +201,12 @@ WorldTime SimulatedNetwork::draw_arrival_time() {
   return world_.get_time() + world_.get_random().draw_duration(options_.delay);
 }
 
+void SimulatedNetwork::notify_observers(const Socket& receiver, ByteView data, bool is_delivery) {
+  for (Observer& observer : observers_) {
+    observer({host_names_[receiver.peer_host], host_names_[receiver.host], data, is_delivery});
+  }
+}
+
 void SimulatedNetwork::open_connection(const SocketPointer& client, const std::string& address) {
   if (client->process == nullptr || client->is_reset) return;
   const auto entry = ports_.find(address);
@@ -240,6 +249,7 @@ void SimulatedNetwork::send_messages(Socket& socket) {
         arrival_time += world_.get_random().draw_duration(options_.spike_delay);
         schedule_delivery(peer, arrival_time);
       }
+      notify_observers(*peer, data, false);
       peer->inbound_messages.push_back({arrival_time, std::move(data)});
     }
     peer->inbound_bytes += socket.unsent_bytes;
@@ -303,6 +313,7 @@ void SimulatedNetwork::deliver_messages(const SocketPointer& receiver, WorldTime
     receiver->inbound_bytes -= data.size();
     ++delivered_message_count_;
     world_.add_to_digest(data);
+    notify_observers(*receiver, data, true);
     receiver->handler->handle_message(data);
   }
   if (receiver->process != nullptr && receiver->close_reason != nullptr &&

@@ -39,11 +39,23 @@ struct NetworkOptions {
   size_t socket_buffer_bytes = size_t{256} << 10;
 };
 
+struct MessageEvent {
+  const std::string& source_host;
+  const std::string& destination_host;
+  ByteView data;
+  // False when the message leaves its sender, true just before the receiver handles it.
+  bool is_delivery;
+};
+
 class SimulatedNetwork {
  public:
+  using Observer = absl::AnyInvocable<void(const MessageEvent&)>;
+
   explicit SimulatedNetwork(SimulatedWorld& world) : world_(world) {}
 
   NetworkOptions& get_options() { return options_; }
+  // `observer` must not change the world.
+  void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
 
   // Holds the messages from `source_host` to `destination_host`, and new connections either way.
   // Blocks nest: a link is open once each has been undone.
@@ -85,6 +97,7 @@ class SimulatedNetwork {
   SocketPointer create_socket(SimulatedProcess& process);
   bool is_reachable(HostIndex source, HostIndex destination) const;
   WorldTime draw_arrival_time();
+  void notify_observers(const Socket& receiver, ByteView data, bool is_delivery);
   void open_connection(const SocketPointer& client, const std::string& address);
   void accept_connection(const SocketPointer& client, const Port& port);
   void send_messages(Socket& socket);
@@ -101,7 +114,9 @@ class SimulatedNetwork {
   SimulatedWorld& world_;
   NetworkOptions options_;
   std::map<std::string, HostIndex> host_indexes_;
+  std::vector<std::string> host_names_;
   std::vector<bool> is_host_powered_;
+  std::vector<Observer> observers_;
   std::multiset<Link> blocked_links_;
   std::map<std::string, Port> ports_;
   // The open sockets, in order of creation.
