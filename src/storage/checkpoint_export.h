@@ -2,30 +2,52 @@
 // Storage::import_piece. Later checkpoints do not disturb it.
 #pragma once
 
-#include "base/lsn.h"
-#include "storage/storage_handler.h"
+#include "storage/checkpoint_store.h"
 
 namespace minitx {
 
+// The pieces are consecutive parts of one stream: the 64-bit size of the encoded manifest, the
+// manifest, and its padded extents in order. A piece holds whole extents or none.
+//
 // The destructor, which may run inside the callback, suppresses the callback.
 class CheckpointExport {
  public:
   using Callback = absl::AnyInvocable<void(StatusOr<Bytes> piece)>;
 
+  CheckpointExport(StorageContext& context, CheckpointStore& store);
   ~CheckpointExport();
 
   // The copy needs the log after this LSN: create a LogReader for it together with the export.
-  Lsn get_lsn() const;
+  Lsn get_lsn() const { return lsn_; }
   // The copy is consistent once its log has reached this LSN.
-  Lsn get_consistent_lsn() const;
-  uint64_t get_total_bytes() const;
-  uint64_t get_exported_bytes() const;
+  Lsn get_consistent_lsn() const { return consistent_lsn_; }
+  uint64_t get_total_bytes() const { return total_bytes_; }
+  uint64_t get_exported_bytes() const { return exported_bytes_; }
   // Whether the last piece has been delivered. There is at least one piece.
-  bool is_finished() const;
+  bool is_finished() const { return exported_bytes_ == total_bytes_; }
 
   // Delivers the next piece, at most a few MiB. Fails with kCorruption if the checkpoint is
   // damaged. Precondition: !is_finished(), and no read is in progress.
   void read_piece(Callback callback);
+
+ private:
+  void start_read();
+  void deliver_piece(const Status& status, ByteView piece);
+
+  StorageContext& context_;
+  CheckpointStore& store_;
+  const uint64_t pinned_version_;
+  const Lsn lsn_;
+  const Lsn consistent_lsn_;
+  const Bytes header_;
+  const std::vector<Extent> extents_;
+  const uint64_t total_bytes_;
+  uint64_t exported_bytes_ = 0;
+  size_t next_extent_index_ = 0;
+  Callback callback_;
+  AlignedBuffer buffer_;
+  std::unique_ptr<File> file_;
+  Timer timer_;
 };
 
 }  // namespace minitx

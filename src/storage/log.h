@@ -1,16 +1,26 @@
 // The redo log of one replica, with group commit. Record payloads are opaque.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
-#include "storage/log_batch.h"
-#include "storage/storage_handler.h"
+#include "storage/disk_queue.h"
+#include "storage/log_scan.h"
+#include "storage/segment_pool.h"
 
 namespace minitx {
 
+class LogReader;
+
+// One write is in flight at a time, and never touches a block that holds synced data.
 class Log {
  public:
+  // Continues the log of `scan` in a new segment. Calls `on_synced` after each write.
+  // Precondition: the scanned files are durable, and the torn one is removed.
+  Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on_synced);
+  ~Log();
+
   // Appends a record of `size` bytes, at most kMaxMessageBytes, which `fill` writes. Never fails.
   // Precondition: `lsn` is get_last_lsn() + 1 or has a later ballot.
   void append_record(Lsn lsn, size_t size, absl::FunctionRef<void(char*)> fill);
@@ -23,18 +33,88 @@ class Log {
   // Seals, and syncs every appended record: now, or when the write in flight has finished.
   void flush();
 
-  Lsn get_last_lsn() const;
+  Lsn get_last_lsn() const { return last_lsn_; }
   // The last record of the last batch.
-  Lsn get_sealed_lsn() const;
-  Lsn get_synced_lsn() const;
+  Lsn get_sealed_lsn() const { return sealed_lsn_; }
+  Lsn get_synced_lsn() const { return index_.get_end_lsn(); }
   // The records after this LSN can be read. At most the LSN of the checkpoint.
-  Lsn get_start_lsn() const;
+  Lsn get_start_lsn() const { return index_.get_start_lsn(); }
   // The last LSN of each ballot that has a record, ascending, also before get_start_lsn().
-  const std::vector<Lsn>& get_ballot_ends() const;
+  const std::vector<Lsn>& get_ballot_ends() const { return ballot_ends_; }
 
   // Keeps the records after `lsn` for a lagging follower, within max_retained_log_bytes. Initially
   // the largest LSN, which keeps nothing.
-  void set_retained_lsn(Lsn lsn);
+  void set_retained_lsn(Lsn lsn) { retained_lsn_ = lsn; }
+
+  // The remaining methods are for the other parts of the storage engine.
+
+  uint64_t get_unsynced_bytes() const { return open_frame_.get_size() + written_frame_.get_size(); }
+  // Grows by the size of each write.
+  uint64_t get_position() const { return position_; }
+  uint64_t get_checkpoint_position() const { return checkpoint_position_; }
+  uint64_t get_replay_bytes() const { return position_ - checkpoint_position_; }
+  // Returns the anchor of a checkpoint. Precondition: checkpoint_lsn <= synced_lsn <=
+  // get_synced_lsn().
+  LogAnchor make_anchor(Lsn checkpoint_lsn, Lsn synced_lsn) const;
+  // Recycles the segments that the durable `anchor` does not need. Its checkpoint began at
+  // `checkpoint_position`.
+  void advance_anchor(const LogAnchor& anchor, uint64_t checkpoint_position);
+  // Durably removes the records after `last_lsn`. Nothing may be appended until `on_done` runs.
+  void truncate_suffix(Lsn last_lsn, Task on_done);
+  // Visits the records after `after_lsn`, synced or not. Blocks.
+  Status replay_records(Lsn after_lsn, RecordVisitor visitor);
+
+ private:
+  friend class LogReader;
+
+  struct Truncation {
+    Lsn last_lsn = 0;
+    Task on_done;
+  };
+
+  void start_next_write();
+  void start_write();
+  void switch_segment(Lsn previous_lsn);
+  void finish_write();
+  void remember_written_batches();
+  void schedule_idle_frame();
+  // Returns the concatenations of sealed batches that are in memory, in log order.
+  std::vector<ByteView> list_batches_in_memory() const;
+
+  StorageContext& context_;
+  const uint64_t log_id_;
+  uint64_t first_segment_sequence_;
+  Task on_synced_;
+  SegmentPool pool_;
+  LogIndex index_;
+  std::vector<Lsn> ballot_ends_;
+  Lsn last_lsn_;
+  Lsn sealed_lsn_;
+  uint64_t position_ = 0;
+  uint64_t checkpoint_position_ = 0;
+
+  // Collects the next frame. The batch at `batch_offset_` is open if `batch_.record_count` > 0.
+  AlignedBuffer open_frame_;
+  size_t batch_offset_ = 0;
+  BatchHeader batch_;
+  bool is_write_requested_ = false;
+  std::optional<Truncation> truncation_;
+
+  // The frame in flight, if it is not empty, at `offset_` of `segment_`.
+  AlignedBuffer written_frame_;
+  FrameHeader frame_;
+  LogSegment segment_;
+  uint64_t offset_ = 0;
+  std::unique_ptr<File> file_;
+
+  Lsn retained_lsn_ = ~Lsn{0};
+  std::vector<const LogReader*> readers_;
+  // The latest synced batches, kept while there is a reader so that it can reach a growing end.
+  std::deque<Bytes> recent_batches_;
+  uint64_t recent_bytes_ = 0;
+
+  Timer idle_timer_;
+  DiskQueue queue_;
 };
 
 // Returns the last LSN that two logs of one node share, given their Log::get_ballot_ends(), or 0.

@@ -30,6 +30,9 @@ StatusOr<BatchHeader> verify_batch(ByteView input);
 // The remaining functions require that `batch` starts with a verified batch.
 BatchHeader get_batch_header(ByteView batch);
 
+// Removes the first batch from the concatenation `batches`, and returns it.
+ByteView take_batch(ByteView& batches);
+
 // Stops at, and returns, the first error of `visitor`.
 Status visit_records(ByteView batch, RecordVisitor visitor);
 

@@ -23,7 +23,22 @@ class LogReader {
   // records were recycled, or kCorruption. Precondition: no read is in progress.
   void read_batches(Callback callback);
   // The last record delivered.
-  Lsn get_lsn() const;
+  Lsn get_lsn() const { return lsn_; }
+
+ private:
+  void start_read();
+  void read_span(const LogSpan& span);
+  // Adds `batch` to `batches_`.
+  Status collect_batch(ByteView batch);
+  void deliver_result(const Status& status);
+
+  Log& log_;
+  Lsn lsn_;
+  Callback callback_;
+  std::vector<Bytes> batches_;
+  AlignedBuffer buffer_;
+  std::unique_ptr<File> file_;
+  Timer timer_;
 };
 
 }  // namespace minitx

@@ -11,9 +11,9 @@
 #include "config/cluster_config.h"
 #include "env/disk.h"
 #include "storage/checkpoint_export.h"
-#include "storage/image.h"
 #include "storage/log.h"
 #include "storage/log_reader.h"
+#include "storage/memory_image.h"
 #include "storage/storage_handler.h"
 #include "storage/storage_options.h"
 
@@ -32,16 +32,9 @@ struct ReplicaMetadata {
 // result identify a foreign directory.
 StatusOr<ReplicaMetadata> read_metadata(Disk& disk);
 
-struct StorageStatistics {
-  uint64_t replay_log_bytes = 0;  // On disk after the checkpoint.
-  uint64_t log_written_bytes = 0;
-  uint64_t log_sync_count = 0;
-  uint64_t checkpoint_count = 0;
-  uint64_t checkpoint_written_bytes = 0;
-  uint64_t checkpoint_stored_bytes = 0;
-  uint64_t unloaded_bytes = 0;  // Of checkpoint_stored_bytes.
-  TimePoint checkpoint_time;    // Of the latest completion, or of open.
-};
+class CheckpointImport;
+class CheckpointWriter;
+class ImageLoader;
 
 class Storage {
  public:
@@ -52,7 +45,7 @@ class Storage {
   // and CheckpointExport first. Until the callback runs, call only save_metadata, get_metadata,
   // get_statistics, format or the destructor; afterwards call reload before using the image. Each
   // abandons a running checkpoint, and invalidates the reference from get_log. The callback may
-  // call any method.
+  // call any method. It does not run after StorageHandler::handle_storage_failure.
 
   // Verifies the log, cuts a torn tail, and syncs what it found. Fails with kCorruption, naming
   // file and offset, if synced data is damaged.
@@ -78,14 +71,14 @@ class Storage {
                 RecordVisitor apply_record);
 
   // The value last passed to save_metadata or format, durable or not.
-  const ReplicaMetadata& get_metadata() const;
+  const ReplicaMetadata& get_metadata() const { return metadata_; }
   // Atomically replaces the metadata. Calls may overlap; their callbacks run in order, once that
   // value or a later one is durable. Errors go to StorageHandler::handle_storage_failure.
   void save_metadata(const ReplicaMetadata& metadata, Task on_durable);
 
-  Log& get_log();
+  Log& get_log() { return *log_; }
   // The same object for the lifetime of the Storage.
-  Image& get_image();
+  Image& get_image() { return image_; }
   // kUnavailable: syncs or checkpoints lag, so updates should wait. kResourceExhausted: the disk is
   // full; writes are retried and nothing is lost.
   Status get_write_status() const;
@@ -108,6 +101,39 @@ class Storage {
   Lsn get_consistent_lsn() const;
   // Also works without a checkpoint: the export then has LSN 0.
   std::unique_ptr<CheckpointExport> export_checkpoint();
+
+ private:
+  // Destroys every component but the log and the metadata file.
+  void begin_exclusive_operation(StorageCallback callback);
+  void finish_exclusive_operation(Status status);
+  // The next three report a failure through finish_exclusive_operation.
+  void open_checkpoint(Task on_open);
+  void open_log();
+  void erase_data(Task on_erased);
+  // Makes `queue_` wait until the metadata is durable.
+  void wait_for_metadata();
+  void run_metadata_callback();
+
+  StorageContext context_;
+  ReplicaMetadata metadata_;
+  std::unique_ptr<MirroredFile> metadata_file_;
+  // The callbacks of save_metadata whose values are durable.
+  std::deque<Task> metadata_callbacks_;
+  Timer metadata_timer_;
+
+  // The state of the exclusive operation.
+  StorageCallback callback_;
+  std::unique_ptr<File> recovered_file_;
+  std::unique_ptr<MirroredFile> erased_manifest_;
+  std::unique_ptr<DiskQueue> queue_;
+  Timer callback_timer_;
+
+  MemoryImage image_;
+  std::unique_ptr<CheckpointStore> store_;
+  std::unique_ptr<Log> log_;
+  std::unique_ptr<CheckpointImport> import_;
+  std::unique_ptr<ImageLoader> loader_;
+  std::unique_ptr<CheckpointWriter> writer_;
 };
 
 }  // namespace minitx

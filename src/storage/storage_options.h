@@ -26,6 +26,9 @@ struct StorageOptions {
   // The unit of background I/O: checkpoint steps, segment prewriting, log and export reads.
   uint64_t step_bytes = uint64_t{256} << 10;
 
+  // An idle log appends an empty frame after this delay. It proves that the last records were
+  // synced, so damage to them cannot pass as a torn tail.
+  Duration idle_frame_delay = 100ms;
   // Interval between attempts to write to a full disk.
   Duration full_disk_retry_delay = 100ms;
 };

@@ -1,0 +1,1 @@
+minitx_add_module(storage DEPENDS minitx_env TEST_DEPENDS minitx_simulated_env)

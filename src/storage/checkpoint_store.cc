@@ -1,0 +1,94 @@
+#include "storage/checkpoint_store.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "storage/checksum.h"
+
+namespace minitx {
+
+StatusOr<Manifest> read_manifest(Disk& disk, MirroredValue& stored) {
+  StatusOr<MirroredValue> value = read_mirrored_value(disk, kManifestName);
+  if (value.status().code() == StatusCode::kNotFound) {
+    return Status(StatusCode::kCorruption, value.status().message());
+  }
+  if (!value.ok()) return value.status();
+  stored = *std::move(value);
+  return decode_manifest(stored.payload);
+}
+
+CheckpointStore::CheckpointStore(StorageContext& context, const MirroredValue& stored,
+                                 Manifest manifest)
+    : context_(context),
+      manifest_(std::move(manifest)),
+      allocator_(manifest_.list_extents()),
+      manifest_file_(context, kManifestName, stored) {
+  update_stored_bytes();
+}
+
+CheckpointStore::~CheckpointStore() {
+  MINITX_CHECK(pinned_versions_.empty(), "a CheckpointExport outlives its storage: export_count={}",
+               pinned_versions_.size());
+}
+
+Extent CheckpointStore::allocate_extent(ByteView runs) {
+  return {allocator_.allocate_range(round_up_to_block(runs.size())),
+          static_cast<uint32_t>(runs.size()), compute_checksum(runs)};
+}
+
+void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate> updates,
+                                      Task on_durable) {
+  RetiredExtents retired{++version_};
+  auto old_chunk = manifest_.chunks.begin();
+  for (ChunkUpdate& update : updates) {
+    while (old_chunk != manifest_.chunks.end() && old_chunk->chunk_index <= update.chunk_index) {
+      manifest.chunks.push_back(std::move(*old_chunk++));
+    }
+    if (manifest.chunks.empty() || manifest.chunks.back().chunk_index != update.chunk_index) {
+      manifest.chunks.push_back({update.chunk_index});
+    }
+    std::vector<Extent>& extents = manifest.chunks.back().extents;
+    if (update.replaces_extents) {
+      retired.extents.insert(retired.extents.end(), extents.begin(), extents.end());
+      extents.clear();
+    }
+    extents.insert(extents.end(), update.new_extents.begin(), update.new_extents.end());
+    if (extents.empty()) manifest.chunks.pop_back();
+  }
+  std::move(old_chunk, manifest_.chunks.end(), std::back_inserter(manifest.chunks));
+  manifest_ = std::move(manifest);
+  update_stored_bytes();
+  Bytes payload = encode(manifest_);
+  context_.statistics.checkpoint_written_bytes += 2 * payload.size();
+  manifest_file_.store(std::move(payload));
+  wait_until_durable(
+      [this, retired = std::move(retired), on_durable = std::move(on_durable)]() mutable {
+        retired_.push_back(std::move(retired));
+        free_retired_extents();
+        on_durable();
+      });
+}
+
+uint64_t CheckpointStore::pin_extents() { return *pinned_versions_.insert(version_); }
+
+void CheckpointStore::unpin_extents(uint64_t pinned_version) {
+  pinned_versions_.erase(pinned_versions_.find(pinned_version));
+  free_retired_extents();
+}
+
+void CheckpointStore::free_retired_extents() {
+  const uint64_t oldest_version = pinned_versions_.empty() ? version_ : *pinned_versions_.begin();
+  for (; !retired_.empty() && retired_.front().version <= oldest_version; retired_.pop_front()) {
+    for (const Extent& extent : retired_.front().extents) {
+      allocator_.free_range(extent.file_offset, extent.get_padded_size());
+    }
+  }
+}
+
+void CheckpointStore::update_stored_bytes() {
+  uint64_t& stored_bytes = context_.statistics.checkpoint_stored_bytes;
+  stored_bytes = 0;
+  for (const ChunkRecord& chunk : manifest_.chunks) stored_bytes += sum_padded_sizes(chunk.extents);
+}
+
+}  // namespace minitx

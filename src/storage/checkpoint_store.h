@@ -1,0 +1,64 @@
+// The latest checkpoint on disk: its manifest and the space of its extent file.
+//
+// A new checkpoint writes only to free space, so a crash at any moment leaves the previous one.
+#pragma once
+
+#include <set>
+
+#include "storage/extent_allocator.h"
+#include "storage/manifest.h"
+#include "storage/mirrored_file.h"
+
+namespace minitx {
+
+// Changes to the extents of one chunk.
+struct ChunkUpdate {
+  uint32_t chunk_index = 0;
+  bool replaces_extents = false;
+  std::vector<Extent> new_extents;
+};
+
+class CheckpointStore {
+ public:
+  // `manifest` is the decoded payload of `stored`.
+  CheckpointStore(StorageContext& context, const MirroredValue& stored, Manifest manifest);
+  ~CheckpointStore();
+
+  // Runs `task` once the manifest is durable; possibly inside this call.
+  void wait_until_durable(Task task) { manifest_file_.wait_until_durable(std::move(task)); }
+  const Manifest& get_manifest() const { return manifest_; }
+
+  // Returns an extent for `runs` in free space.
+  Extent allocate_extent(ByteView runs);
+  // Replaces the manifest by `manifest`, with the chunks of the current one changed by `updates`,
+  // which are in ascending order. Precondition: the new extents are synced.
+  void commit_manifest(Manifest manifest, std::vector<ChunkUpdate> updates, Task on_durable);
+
+  // Keeps the extents of the current manifest from being reused, until the result is unpinned.
+  uint64_t pin_extents();
+  void unpin_extents(uint64_t pinned_version);
+
+ private:
+  // Extents that the manifests before `version` use.
+  struct RetiredExtents {
+    uint64_t version = 0;
+    std::vector<Extent> extents;
+  };
+
+  void free_retired_extents();
+  void update_stored_bytes();
+
+  StorageContext& context_;
+  Manifest manifest_;
+  uint64_t version_ = 0;
+  ExtentAllocator allocator_;
+  std::multiset<uint64_t> pinned_versions_;
+  std::deque<RetiredExtents> retired_;
+  MirroredFile manifest_file_;
+};
+
+// Reads the manifest of `disk` into `stored`, and decodes it. Fails with kCorruption if it is
+// missing.
+StatusOr<Manifest> read_manifest(Disk& disk, MirroredValue& stored);
+
+}  // namespace minitx

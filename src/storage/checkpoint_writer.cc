@@ -1,0 +1,185 @@
+#include "storage/checkpoint_writer.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/safety_rules.h"
+
+namespace minitx {
+namespace {
+
+// The log volume between checkpoints, relative to the size of the last one.
+constexpr uint64_t kLogToCheckpointRatio = 4;
+
+constexpr size_t kStepExtentCount = 8;
+// A pause follows each step, this many times as long as the step and at most kMaxPause.
+constexpr int kPauseFactor = 7;
+constexpr Duration kMaxPause = 20ms;
+// While the log outruns the checkpoint, steps are this many times larger and have no pause.
+constexpr size_t kCatchUpFactor = 8;
+constexpr Duration kLoadPollInterval = 1ms;
+
+// A chunk is compacted when it has more extents than this, or wastes 1/kCompactionRatio of its
+// size. Compaction thus writes about kCompactionRatio times as much as the changed lines.
+constexpr size_t kMaxChunkExtentCount = 48;
+constexpr uint64_t kCompactionRatio = 4;
+// Within this many checkpoints, a changing chunk earns the credit for its own compaction.
+constexpr uint64_t kCompactionPeriod = 32;
+
+}  // namespace
+
+CheckpointWriter::CheckpointWriter(StorageContext& context, CheckpointStore& store,
+                                   MemoryImage& image, Log& log)
+    : context_(context),
+      store_(store),
+      image_(image),
+      log_(log),
+      timer_(context.scheduler),
+      queue_(context) {
+  set_due_bytes(context.statistics.checkpoint_stored_bytes / kCompactionPeriod);
+}
+
+void CheckpointWriter::set_due_bytes(uint64_t checkpoint_bytes) {
+  due_bytes_ = std::clamp(kLogToCheckpointRatio * checkpoint_bytes,
+                          context_.options.min_checkpoint_log_bytes,
+                          context_.options.max_checkpoint_log_bytes);
+}
+
+bool CheckpointWriter::is_due() const {
+  const Manifest& manifest = store_.get_manifest();
+  return !is_running() && log_.get_replay_bytes() >= due_bytes_ &&
+         log_.get_last_lsn() > manifest.anchor.checkpoint_lsn &&
+         log_.get_last_lsn() >= manifest.consistent_lsn;
+}
+
+void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
+  MINITX_CHECK(!is_running(), "a checkpoint is running: lsn={}", manifest_.anchor.checkpoint_lsn);
+  phase_ = Phase::kCopying;
+  log_.seal_batch();
+  manifest_ = {.anchor = {.checkpoint_lsn = log_.get_last_lsn()},
+               .snapshot = std::move(snapshot),
+               .image_bytes = image_.get_size(),
+               .chunk_bytes = store_.get_manifest().chunk_bytes};
+  begin_position_ = log_.get_position();
+  begin_written_bytes_ = context_.statistics.checkpoint_written_bytes;
+  chunk_indexes_ = image_.take_changed_chunks();
+  if (file_ == nullptr) {
+    queue_.push_create(kExtentFileName, file_);
+    queue_.push_directory_sync();
+  }
+  queue_.push_task([this] { timer_.defer([this] { run_step(); }); });
+}
+
+void CheckpointWriter::run_step() {
+  const TimePoint start_time = context_.scheduler.get_time();
+  const size_t factor = is_behind_log() ? kCatchUpFactor : 1;
+  const auto has_more_lines = [&] {
+    return page_index_ != 0 || updates_.size() < chunk_indexes_.size();
+  };
+  step_extents_.clear();
+  step_buffer_.clear();
+  while (has_more_lines() && step_extents_.size() < factor * kStepExtentCount &&
+         step_buffer_.get_size() < factor * context_.options.step_bytes && copy_next_extent()) {
+  }
+  if (step_extents_.empty()) {
+    if (!has_more_lines()) return finish_copying();
+    return timer_.start_after(kLoadPollInterval, [this] { run_step(); });
+  }
+  context_.statistics.checkpoint_written_bytes += step_buffer_.get_size();
+  queue_.push([this](DiskCallback callback) {
+    write_extents(*file_, step_extents_, step_buffer_.get_view(), std::move(callback));
+  });
+  queue_.push_task([this, start_time] {
+    const Duration pause = kPauseFactor * (context_.scheduler.get_time() - start_time);
+    timer_.start_after(is_behind_log() ? 0ms : std::min(pause, kMaxPause), [this] { run_step(); });
+  });
+}
+
+bool CheckpointWriter::is_behind_log() const {
+  // The schedule is to finish before the log has grown by 5/8 of due_bytes_.
+  const uint64_t scheduled_bytes =
+      due_bytes_ / 8 + due_bytes_ / 2 * updates_.size() / (chunk_indexes_.size() + 1);
+  return log_.get_position() - begin_position_ > scheduled_bytes;
+}
+
+bool CheckpointWriter::copy_next_extent() {
+  if (page_index_ == 0) {
+    const uint32_t chunk_index = chunk_indexes_[updates_.size()];
+    if (!image_.load_range(chunk_index * manifest_.chunk_bytes, 1)) return false;
+    const ChunkUsage usage = image_.measure_chunk(chunk_index);
+    updates_.push_back({chunk_index, choose_full_copy(chunk_index, usage)});
+  }
+  ChunkUpdate& update = updates_.back();
+  const size_t start_offset = step_buffer_.get_size();
+  page_index_ = image_.copy_lines(update.chunk_index, page_index_, update.replaces_extents,
+                                  context_.options.step_bytes, step_buffer_);
+  if (step_buffer_.get_size() > start_offset) {
+    step_extents_.push_back(store_.allocate_extent(step_buffer_.get_view().substr(start_offset)));
+    update.new_extents.push_back(step_extents_.back());
+    step_buffer_.pad_to_block();
+  }
+  return true;
+}
+
+// Under uniform writes all chunks need compaction at the same time. The credit, which incremental
+// extents earn, spreads that over many checkpoints and so keeps each one short.
+bool CheckpointWriter::choose_full_copy(uint32_t chunk_index, const ChunkUsage& usage) {
+  if (usage.changed_bytes == 0) return false;
+  const std::span<const Extent> extents = store_.get_manifest().find_extents(chunk_index);
+  uint64_t run_bytes = usage.changed_bytes;
+  for (const Extent& extent : extents) run_bytes += extent.size;
+  const uint64_t full_bytes = std::min(run_bytes, usage.resident_bytes);
+  if (2 * usage.changed_bytes >= full_bytes) return true;
+
+  const uint64_t incremental_bytes = round_up_to_block(usage.changed_bytes);
+  const uint64_t earned_bytes =
+      std::max(kCompactionRatio * incremental_bytes, full_bytes / kCompactionPeriod);
+  compaction_credit_ =
+      std::min<int64_t>(compaction_credit_ + earned_bytes, 2 * manifest_.chunk_bytes);
+  const uint64_t padding_bytes = (full_bytes / context_.options.step_bytes + 2) * kDiskBlockBytes;
+  const uint64_t max_stored_bytes = full_bytes + full_bytes / kCompactionRatio + padding_bytes;
+  const bool needs_compaction = extents.size() >= kMaxChunkExtentCount ||
+                                sum_padded_sizes(extents) + incremental_bytes > max_stored_bytes;
+  if (!needs_compaction || compaction_credit_ <= 0) return false;
+  compaction_credit_ -= static_cast<int64_t>(full_bytes);
+  return true;
+}
+
+void CheckpointWriter::finish_copying() {
+  step_buffer_.clear(0);
+  manifest_.consistent_lsn =
+      is_rule_enabled(SafetyRule::kPersistLogBeforeCheckpoint)
+          ? std::max(log_.get_last_lsn(), store_.get_manifest().consistent_lsn)
+          : manifest_.anchor.checkpoint_lsn;
+  log_.flush();
+  queue_.push_sync(file_);
+  queue_.push_task([this] {
+    phase_ = Phase::kWaitingForLog;
+    commit_if_persisted(persisted_lsn_);
+  });
+}
+
+void CheckpointWriter::commit_if_persisted(Lsn persisted_lsn) {
+  persisted_lsn_ = std::max(persisted_lsn_, persisted_lsn);
+  const Lsn required_lsn = manifest_.consistent_lsn;
+  if (phase_ != Phase::kWaitingForLog || log_.get_synced_lsn() < required_lsn) return;
+  if (persisted_lsn_ < required_lsn && is_rule_enabled(SafetyRule::kPersistLogBeforeCheckpoint)) {
+    return;
+  }
+  phase_ = Phase::kCommitting;
+  manifest_.anchor = log_.make_anchor(manifest_.anchor.checkpoint_lsn, required_lsn);
+  store_.commit_manifest(std::exchange(manifest_, {}), std::exchange(updates_, {}),
+                         [this] { finish_checkpoint(); });
+}
+
+void CheckpointWriter::finish_checkpoint() {
+  phase_ = Phase::kIdle;
+  StorageStatistics& statistics = context_.statistics;
+  set_due_bytes(statistics.checkpoint_written_bytes - begin_written_bytes_);
+  ++statistics.checkpoint_count;
+  statistics.checkpoint_time = context_.scheduler.get_time();
+  log_.advance_anchor(store_.get_manifest().anchor, begin_position_);
+  context_.handler.handle_storage_progress();
+}
+
+}  // namespace minitx

@@ -1,0 +1,63 @@
+// Writes fuzzy, incremental checkpoints in small steps between the events of the commit path.
+//
+// A checkpoint adds one extent with the changed lines to each changed chunk, and compacts a few
+// chunks whose extents have accumulated.
+#pragma once
+
+#include "storage/checkpoint_store.h"
+#include "storage/log.h"
+#include "storage/memory_image.h"
+
+namespace minitx {
+
+// Storage documents the public methods.
+class CheckpointWriter {
+ public:
+  CheckpointWriter(StorageContext& context, CheckpointStore& store, MemoryImage& image, Log& log);
+
+  bool is_due() const;
+  bool is_running() const { return phase_ != Phase::kIdle; }
+  void begin_checkpoint(Bytes snapshot);
+  // Call it whenever `persisted_lsn` or the synced LSN advances.
+  void commit_if_persisted(Lsn persisted_lsn);
+
+ private:
+  enum class Phase : uint8_t { kIdle, kCopying, kWaitingForLog, kCommitting };
+
+  void run_step();
+  // Returns false if the next chunk is not loaded yet.
+  bool copy_next_extent();
+  bool choose_full_copy(uint32_t chunk_index, const ChunkUsage& usage);
+  bool is_behind_log() const;
+  void finish_copying();
+  void finish_checkpoint();
+  void set_due_bytes(uint64_t checkpoint_bytes);
+
+  StorageContext& context_;
+  CheckpointStore& store_;
+  MemoryImage& image_;
+  Log& log_;
+  Phase phase_ = Phase::kIdle;
+  Lsn persisted_lsn_ = 0;
+  // The log volume after which a checkpoint is due.
+  uint64_t due_bytes_ = 0;
+  // Log::get_position and checkpoint_written_bytes at the start of the running checkpoint.
+  uint64_t begin_position_ = 0;
+  uint64_t begin_written_bytes_ = 0;
+  // Compaction may write this much; see choose_full_copy.
+  int64_t compaction_credit_ = 0;
+
+  Manifest manifest_;
+  // The chunks to copy. The last update is incomplete if `page_index_` is not 0.
+  std::vector<uint32_t> chunk_indexes_;
+  std::vector<ChunkUpdate> updates_;
+  uint32_t page_index_ = 0;
+
+  std::vector<Extent> step_extents_;
+  AlignedBuffer step_buffer_;
+  std::unique_ptr<File> file_;
+  Timer timer_;
+  DiskQueue queue_;
+};
+
+}  // namespace minitx

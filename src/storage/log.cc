@@ -1,0 +1,250 @@
+#include "storage/log.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "env/network.h"
+#include "storage/checksum.h"
+#include "storage/log_reader.h"
+
+namespace minitx {
+namespace {
+
+// Only a batch of one record is larger.
+constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+// A frame buffer that has grown beyond this is freed after its write.
+constexpr size_t kMaxKeptFrameBytes = size_t{4} << 20;
+// Bounds Log::recent_batches_, in units of step_bytes.
+constexpr uint64_t kMaxRecentStepCount = 16;
+
+}  // namespace
+
+Log::Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on_synced)
+    : context_(context),
+      log_id_(anchor.log_id),
+      first_segment_sequence_(anchor.first_segment_sequence),
+      on_synced_(std::move(on_synced)),
+      pool_(context, scan, [this] { start_next_write(); }),
+      index_(std::move(scan.index)),
+      ballot_ends_(std::move(scan.ballot_ends)),
+      last_lsn_(index_.get_end_lsn()),
+      sealed_lsn_(last_lsn_),
+      idle_timer_(context.scheduler),
+      queue_(context) {
+  segment_.sequence = first_segment_sequence_ + index_.get_segments().size() - 1;
+  const uint64_t log_bytes = index_.count_bytes_before(UINT64_MAX);
+  if (const LogSpan* span = index_.find_span_after(anchor.checkpoint_lsn)) {
+    position_ = log_bytes - span->offset;
+  }
+  open_frame_.extend(sizeof(FrameHeader));
+  pool_.replenish(log_bytes);
+}
+
+Log::~Log() {
+  MINITX_CHECK(readers_.empty(), "a LogReader outlives its log: reader_count={}", readers_.size());
+}
+
+void Log::append_record(Lsn lsn, size_t size, absl::FunctionRef<void(char*)> fill) {
+  const bool is_same_ballot = get_lsn_ballot(lsn) == get_lsn_ballot(last_lsn_);
+  MINITX_CHECK(
+      (is_same_ballot ? lsn == last_lsn_ + 1 : lsn > last_lsn_) && size <= kMaxMessageBytes,
+      "invalid record: lsn={} last_lsn={} size={}", lsn, last_lsn_, size);
+  if (!is_same_ballot || open_frame_.get_size() - batch_offset_ + size > kMaxBatchBytes) {
+    seal_batch();
+  }
+  if (batch_.record_count++ == 0) {
+    batch_.previous_lsn = last_lsn_;
+    batch_.first_lsn = lsn;
+    batch_offset_ = open_frame_.get_size();
+    open_frame_.extend(sizeof(BatchHeader));
+  }
+  char* record = open_frame_.extend(sizeof(uint32_t) + size);
+  store_fixed(record, static_cast<uint32_t>(size));
+  fill(record + sizeof(uint32_t));
+  last_lsn_ = lsn;
+  extend_ballot_ends(ballot_ends_, lsn);
+}
+
+Status Log::append_batch(ByteView batch) {
+  const StatusOr<BatchHeader> header = verify_batch(batch);
+  if (!header.ok()) return header.status();
+  if (header->size != batch.size()) {
+    return make_error(StatusCode::kCorruption, "bytes follow a log batch: size={} input_bytes={}",
+                      header->size, batch.size());
+  }
+  if (header->previous_lsn != last_lsn_) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "batch does not continue the log: previous_lsn={} last_lsn={}",
+                      header->previous_lsn, last_lsn_);
+  }
+  seal_batch();
+  open_frame_.append(batch);
+  sealed_lsn_ = last_lsn_ = header->get_last_lsn();
+  extend_ballot_ends(ballot_ends_, last_lsn_);
+  return {};
+}
+
+void Log::seal_batch() {
+  if (batch_.record_count == 0) return;
+  char* batch = open_frame_.get_data() + batch_offset_;
+  batch_.size = static_cast<uint32_t>(open_frame_.get_size() - batch_offset_);
+  store_fixed(batch, batch_);
+  set_batch_checksum(batch);
+  batch_.record_count = 0;
+  sealed_lsn_ = last_lsn_;
+  context_.handler.handle_sealed_batch({batch, batch_.size});
+}
+
+void Log::flush() {
+  seal_batch();
+  if (open_frame_.get_size() > sizeof(FrameHeader)) is_write_requested_ = true;
+  start_next_write();
+}
+
+void Log::truncate_suffix(Lsn last_lsn, Task on_done) {
+  truncation_ = Truncation{last_lsn, std::move(on_done)};
+  flush();
+}
+
+void Log::start_next_write() {
+  if (written_frame_.get_size() > 0) return;
+  if (is_write_requested_) {
+    if (!segment_.file_name.empty() || !pool_.is_empty()) start_write();
+  } else if (truncation_ && !pool_.is_empty()) {
+    // The first frame of a new segment removes the later records atomically.
+    sealed_lsn_ = last_lsn_ = truncation_->last_lsn;
+    truncate_ballot_ends(ballot_ends_, last_lsn_);
+    Task on_done = std::move(truncation_->on_done);
+    truncation_.reset();
+    switch_segment(last_lsn_);
+    start_write();
+    queue_.push_task(std::move(on_done));
+  }
+}
+
+void Log::start_write() {
+  seal_batch();
+  is_write_requested_ = false;
+  std::swap(open_frame_, written_frame_);
+  open_frame_.extend(sizeof(FrameHeader));
+  // Without a free segment the frame extends the current one, which is slower but does not wait.
+  const bool is_full = offset_ > 0 && offset_ + written_frame_.get_size() > segment_.file_bytes;
+  if (segment_.file_name.empty() || (is_full && !pool_.is_empty())) {
+    switch_segment(index_.get_end_lsn());
+  }
+  frame_ = {.previous_checksum = offset_ == 0 ? 0 : frame_.checksum,
+            .segment_sequence = segment_.sequence,
+            .synced_lsn = offset_ == 0 ? segment_.previous_lsn : frame_.last_lsn,
+            .last_lsn = last_lsn_};
+  finish_frame(written_frame_, frame_, log_id_, offset_);
+  queue_.push([this](DiskCallback callback) {
+    file_->write_and_sync(offset_, written_frame_.get_view(), std::move(callback));
+  });
+  queue_.push_task([this] { finish_write(); });
+}
+
+void Log::switch_segment(Lsn previous_lsn) {
+  const uint64_t sequence = segment_.sequence + 1;
+  segment_ = pool_.take_segment();
+  segment_.sequence = sequence;
+  segment_.previous_lsn = previous_lsn;
+  offset_ = 0;
+  queue_.push_create(segment_.file_name, file_);
+  pool_.replenish(index_.count_bytes_before(sequence) + segment_.file_bytes);
+}
+
+void Log::finish_write() {
+  if (offset_ == 0) index_.add_segment(segment_);
+  index_.add_frame(frame_, offset_);
+  const uint64_t frame_bytes = written_frame_.get_size();
+  offset_ += frame_bytes;
+  position_ += frame_bytes;
+  context_.statistics.log_written_bytes += frame_bytes;
+  ++context_.statistics.log_sync_count;
+  remember_written_batches();
+  written_frame_.clear(kMaxKeptFrameBytes);
+  if (frame_.batch_bytes > 0 && !idle_timer_.is_pending()) schedule_idle_frame();
+  start_next_write();
+  on_synced_();
+}
+
+void Log::remember_written_batches() {
+  if (!readers_.empty() && frame_.batch_bytes > 0) {
+    recent_batches_.emplace_back(
+        written_frame_.get_view().substr(sizeof(FrameHeader), frame_.batch_bytes));
+    recent_bytes_ += frame_.batch_bytes;
+  }
+  const uint64_t limit = readers_.empty() ? 0 : kMaxRecentStepCount * context_.options.step_bytes;
+  while (recent_bytes_ > limit) {
+    recent_bytes_ -= recent_batches_.front().size();
+    recent_batches_.pop_front();
+  }
+}
+
+void Log::schedule_idle_frame() {
+  idle_timer_.start_after(context_.options.idle_frame_delay, [this, position = position_] {
+    if (position_ != position) {
+      schedule_idle_frame();
+    } else if (written_frame_.get_size() == 0 && frame_.batch_bytes > 0) {
+      is_write_requested_ = true;
+      start_next_write();
+    }
+  });
+}
+
+std::vector<ByteView> Log::list_batches_in_memory() const {
+  std::vector<ByteView> lists(recent_batches_.begin(), recent_batches_.end());
+  if (written_frame_.get_size() > 0) {
+    lists.push_back(written_frame_.get_view().substr(sizeof(FrameHeader), frame_.batch_bytes));
+  }
+  const size_t sealed_bytes = batch_.record_count > 0 ? batch_offset_ : open_frame_.get_size();
+  lists.push_back(open_frame_.get_view().substr(0, sealed_bytes).substr(sizeof(FrameHeader)));
+  std::erase(lists, ByteView());
+  return lists;
+}
+
+Status Log::replay_records(Lsn after_lsn, RecordVisitor visitor) {
+  seal_batch();
+  MINITX_RETURN_IF_ERROR(replay_log_index(context_.disk, log_id_, index_, after_lsn, visitor));
+  for (const ByteView batches : list_batches_in_memory()) {
+    MINITX_RETURN_IF_ERROR(
+        visit_batch_range(batches, std::max(after_lsn, get_synced_lsn()), last_lsn_,
+                          [&](ByteView batch) { return visit_records(batch, visitor); }));
+  }
+  return {};
+}
+
+LogAnchor Log::make_anchor(Lsn checkpoint_lsn, Lsn synced_lsn) const {
+  const LogSegment* segment = index_.find_segment_after(checkpoint_lsn);
+  LogAnchor anchor{log_id_, segment != nullptr ? segment->sequence : first_segment_sequence_,
+                   checkpoint_lsn, synced_lsn, ballot_ends_};
+  truncate_ballot_ends(anchor.ballot_ends, checkpoint_lsn);
+  return anchor;
+}
+
+void Log::advance_anchor(const LogAnchor& anchor, uint64_t checkpoint_position) {
+  checkpoint_position_ = checkpoint_position;
+  first_segment_sequence_ = anchor.first_segment_sequence;
+  Lsn retained_lsn = retained_lsn_;
+  for (const LogReader* reader : readers_) retained_lsn = std::min(retained_lsn, reader->get_lsn());
+  const std::deque<LogSegment>& segments = index_.get_segments();
+  uint64_t obsolete_bytes = index_.count_bytes_before(first_segment_sequence_);
+  while (segments.size() > 1 && segments.front().sequence < first_segment_sequence_ &&
+         (segments[1].previous_lsn <= retained_lsn ||
+          obsolete_bytes > context_.options.max_retained_log_bytes)) {
+    obsolete_bytes -= segments.front().file_bytes;
+    pool_.recycle_segment(index_.remove_first_segment());
+  }
+  start_next_write();
+}
+
+Lsn find_common_lsn(const std::vector<Lsn>& left_ends, const std::vector<Lsn>& right_ends) {
+  // One primary writes all records of a ballot, so logs that share one agree up to it.
+  for (auto left = left_ends.rbegin(); left != left_ends.rend(); ++left) {
+    const auto right = std::ranges::find(right_ends, get_lsn_ballot(*left), get_lsn_ballot);
+    if (right != right_ends.end()) return std::min(*left, *right);
+  }
+  return 0;
+}
+
+}  // namespace minitx

@@ -1,0 +1,196 @@
+#include "storage/log_scan.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "storage/mirrored_file.h"
+#include "storage/storage_context.h"
+
+namespace minitx {
+namespace {
+
+class LogScanner {
+ public:
+  LogScanner(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes)
+      : disk_(disk),
+        anchor_(anchor),
+        scan_{.index = LogIndex(anchor.checkpoint_lsn, span_bytes),
+              .ballot_ends = anchor.ballot_ends} {}
+
+  StatusOr<LogScan> scan_directory() {
+    const auto file_names = disk_.list_files();
+    if (!file_names.ok()) return file_names.status();
+    for (const std::string& name : *file_names) {
+      if (name.starts_with(kSegmentNamePrefix)) MINITX_RETURN_IF_ERROR(classify_file(name));
+    }
+    std::ranges::sort(live_segments_, {}, &LogSegment::sequence);
+    for (size_t index = 0; index < live_segments_.size(); ++index) {
+      MINITX_RETURN_IF_ERROR(check_segment_start(live_segments_[index], index));
+      MINITX_RETURN_IF_ERROR(scan_segment(live_segments_[index]));
+    }
+    if (!live_segments_.empty()) MINITX_RETURN_IF_ERROR(check_no_later_frame(end_file_name_));
+    if (scan_.index.get_end_lsn() < anchor_.synced_lsn) return report_hole(anchor_.synced_lsn);
+    return std::move(scan_);
+  }
+
+ private:
+  Status classify_file(const std::string& name) {
+    const auto file = disk_.open_file(name, OpenMode::kExisting);
+    if (!file.ok()) return file.status();
+    MINITX_RETURN_IF_ERROR((*file)->read_blocking(0, buffer_.reset(kDiskBlockBytes)));
+    const std::optional<FrameHeader> header = decode_header_at(0);
+    LogSegment segment{name, round_up_to_block((*file)->get_size())};
+    if (header && header->segment_sequence >= anchor_.first_segment_sequence) {
+      segment.sequence = header->segment_sequence;
+      segment.previous_lsn = header->synced_lsn;
+      live_segments_.push_back(std::move(segment));
+      return {};
+    }
+    scan_.free_segments.push_back(std::move(segment));
+    if (header) return {};
+    MINITX_RETURN_IF_ERROR(read_whole_file(disk_, name, buffer_));
+    return check_no_later_frame(name);
+  }
+
+  Status check_segment_start(const LogSegment& segment, size_t index) const {
+    const uint64_t expected_sequence = anchor_.first_segment_sequence + index;
+    if (segment.sequence != expected_sequence) {
+      return make_damage_error(disk_, segment.file_name, 0,
+                               fmt::format("a log segment is missing: sequence={} expected={}",
+                                           segment.sequence, expected_sequence));
+    }
+    if (!scan_.torn_file_name.empty() || segment.previous_lsn > scan_.index.get_end_lsn()) {
+      return report_hole(segment.previous_lsn);
+    }
+    return {};
+  }
+
+  // Adds the frames before the first invalid one.
+  Status scan_segment(const LogSegment& segment) {
+    MINITX_RETURN_IF_ERROR(read_whole_file(disk_, segment.file_name, buffer_));
+    end_file_name_ = segment.file_name;
+    end_offset_ = 0;
+    FrameHeader previous{.last_lsn = segment.previous_lsn};
+    while (const std::optional<FrameHeader> header = decode_header_at(end_offset_)) {
+      if (header->segment_sequence != segment.sequence ||
+          header->previous_checksum != previous.checksum ||
+          header->synced_lsn != previous.last_lsn) {
+        break;
+      }
+      const auto batches = decode_frame_batches(buffer_.get_view().substr(end_offset_), *header);
+      if (!batches.ok()) break;
+      if (end_offset_ == 0) add_segment(segment);
+      add_frame(*header, *batches);
+      previous = *header;
+    }
+    if (end_offset_ == 0) scan_.torn_file_name = segment.file_name;
+    return {};
+  }
+
+  void add_segment(const LogSegment& segment) {
+    scan_.index.add_segment(segment);
+    truncate_ballot_ends(scan_.ballot_ends, std::max(segment.previous_lsn, anchor_.checkpoint_lsn));
+  }
+
+  void add_frame(const FrameHeader& header, ByteView batches) {
+    scan_.index.add_frame(header, end_offset_);
+    end_offset_ += header.get_frame_bytes();
+    while (!batches.empty()) {
+      const Lsn lsn = get_batch_header(take_batch(batches)).get_last_lsn();
+      if (lsn > anchor_.checkpoint_lsn) extend_ballot_ends(scan_.ballot_ends, lsn);
+    }
+  }
+
+  // Fails if the file in `buffer_` has a live frame after the invalid one at `end_offset_`.
+  Status check_no_later_frame(const std::string& name) const {
+    for (uint64_t offset = end_offset_ + kDiskBlockBytes; offset < buffer_.get_size();
+         offset += kDiskBlockBytes) {
+      const std::optional<FrameHeader> header = decode_header_at(offset);
+      if (header && header->segment_sequence >= anchor_.first_segment_sequence) {
+        return make_damage_error(
+            disk_, name, end_offset_,
+            fmt::format("invalid log frame, but the frame at later_offset={} has synced_lsn={}",
+                        offset, header->synced_lsn));
+      }
+    }
+    return {};
+  }
+
+  std::optional<FrameHeader> decode_header_at(uint64_t offset) const {
+    return decode_frame_header(buffer_.get_view().substr(offset), anchor_.log_id, offset);
+  }
+
+  Status report_hole(Lsn synced_lsn) const {
+    return make_damage_error(disk_, end_file_name_, end_offset_,
+                             fmt::format("the log ends at lsn={}, but synced_lsn={}",
+                                         scan_.index.get_end_lsn(), synced_lsn));
+  }
+
+  Disk& disk_;
+  const LogAnchor& anchor_;
+  LogScan scan_;
+  std::vector<LogSegment> live_segments_;
+  AlignedBuffer buffer_;
+  // The position after the last valid frame.
+  std::string end_file_name_ = std::string(kSegmentNamePrefix) + "*";
+  uint64_t end_offset_ = 0;
+};
+
+}  // namespace
+
+StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes) {
+  return LogScanner(disk, anchor, span_bytes).scan_directory();
+}
+
+Status visit_batch_range(ByteView batches, Lsn after_lsn, Lsn last_lsn,
+                         absl::FunctionRef<Status(ByteView)> visitor) {
+  while (!batches.empty()) {
+    const ByteView batch = take_batch(batches);
+    const BatchHeader header = get_batch_header(batch);
+    if (header.get_last_lsn() <= after_lsn) continue;
+    if (header.first_lsn > last_lsn) break;
+    if (header.first_lsn > after_lsn && header.get_last_lsn() <= last_lsn) {
+      MINITX_RETURN_IF_ERROR(visitor(batch));
+    } else if (const Bytes slice = slice_batch(batch, after_lsn, last_lsn); !slice.empty()) {
+      MINITX_RETURN_IF_ERROR(visitor(slice));
+    }
+  }
+  return {};
+}
+
+Status visit_span_batches(const Disk& disk, const std::string& file_name, uint64_t log_id,
+                          const LogSpan& span, ByteView contents, Lsn after_lsn,
+                          absl::FunctionRef<Status(ByteView)> visitor) {
+  for (uint64_t offset = span.offset; offset < span.offset + span.size;) {
+    const ByteView frame = contents.substr(offset - span.offset);
+    const std::optional<FrameHeader> header = decode_frame_header(frame, log_id, offset);
+    if (!header || header->segment_sequence != span.segment_sequence) {
+      return make_damage_error(disk, file_name, offset, "invalid log frame header");
+    }
+    const StatusOr<ByteView> batches = decode_frame_batches(frame, *header);
+    if (!batches.ok()) {
+      return make_damage_error(disk, file_name, offset, batches.status().message());
+    }
+    MINITX_RETURN_IF_ERROR(visit_batch_range(*batches, after_lsn, span.last_lsn, visitor));
+    offset += header->get_frame_bytes();
+  }
+  return {};
+}
+
+Status replay_log_index(Disk& disk, uint64_t log_id, const LogIndex& index, Lsn after_lsn,
+                        RecordVisitor visitor) {
+  AlignedBuffer buffer;
+  while (const LogSpan* span = index.find_span_after(after_lsn)) {
+    const std::string& file_name = index.get_file_name(*span);
+    const auto file = disk.open_file(file_name, OpenMode::kExisting);
+    if (!file.ok()) return file.status();
+    MINITX_RETURN_IF_ERROR((*file)->read_blocking(span->offset, buffer.reset(span->size)));
+    MINITX_RETURN_IF_ERROR(
+        visit_span_batches(disk, file_name, log_id, *span, buffer.get_view(), after_lsn,
+                           [&](ByteView batch) { return visit_records(batch, visitor); }));
+    after_lsn = span->last_lsn;
+  }
+  return {};
+}
+
+}  // namespace minitx

@@ -1,0 +1,53 @@
+// Read-only recovery of a log from its segment files.
+#pragma once
+
+#include "base/codec.h"
+#include "storage/log_index.h"
+
+namespace minitx {
+
+inline constexpr std::string_view kSegmentNamePrefix = "log-";
+
+// The part of the checkpoint manifest that locates the log.
+struct LogAnchor {
+  uint64_t log_id = 0;
+  // The segments before this one are free.
+  uint64_t first_segment_sequence = 1;
+  // Replay starts after this record.
+  Lsn checkpoint_lsn = 0;
+  // A log that ends before this record is damaged.
+  Lsn synced_lsn = 0;
+  // The last LSN of each ballot, up to checkpoint_lsn.
+  std::vector<Lsn> ballot_ends;
+  MINITX_FIELDS(log_id, first_segment_sequence, checkpoint_lsn, synced_lsn, ballot_ends)
+};
+
+struct LogScan {
+  LogIndex index;
+  std::vector<Lsn> ballot_ends;
+  // Files that can be recycled. Only file_name and file_bytes are set.
+  std::vector<LogSegment> free_segments;
+  // A file whose first frame is torn, or empty. It must be removed before its sequence is reused.
+  std::string torn_file_name;
+};
+
+// Verifies every frame. An invalid frame ends the log, unless a later frame or `anchor` shows that
+// it was synced: then the scan fails with kCorruption, naming file and offset.
+StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes);
+
+// Verifies `contents`, read from `span` of `file_name`, and passes `visitor` the batches with
+// exactly the span's records after `after_lsn`.
+Status visit_span_batches(const Disk& disk, const std::string& file_name, uint64_t log_id,
+                          const LogSpan& span, ByteView contents, Lsn after_lsn,
+                          absl::FunctionRef<Status(ByteView batch)> visitor);
+
+// Passes `visitor` batches with exactly the records of the verified `batches` that are in
+// (after_lsn, last_lsn].
+Status visit_batch_range(ByteView batches, Lsn after_lsn, Lsn last_lsn,
+                         absl::FunctionRef<Status(ByteView batch)> visitor);
+
+// Reads the records of `index` after `after_lsn`. Blocks.
+Status replay_log_index(Disk& disk, uint64_t log_id, const LogIndex& index, Lsn after_lsn,
+                        RecordVisitor visitor);
+
+}  // namespace minitx

@@ -1,0 +1,38 @@
+// The manifest: the root of a checkpoint and of the log. Replacing it completes a checkpoint.
+#pragma once
+
+#include "storage/extent.h"
+#include "storage/log_scan.h"
+
+namespace minitx {
+
+inline constexpr const char* kManifestName = "manifest";
+inline constexpr uint64_t kMaxChunkBytes = uint64_t{2} << 20;
+
+struct ChunkRecord {
+  uint32_t chunk_index = 0;
+  std::vector<Extent> extents;  // Oldest first.
+  MINITX_FIELDS(chunk_index, extents)
+};
+
+struct Manifest {
+  LogAnchor anchor;
+  // No later record has changed the bytes in the extents.
+  Lsn consistent_lsn = 0;
+  // Meaningless if anchor.checkpoint_lsn is 0.
+  Bytes snapshot;
+  uint64_t image_bytes = 0;
+  uint64_t chunk_bytes = 0;
+  // The chunks that have extents, by ascending index.
+  std::vector<ChunkRecord> chunks;
+  MINITX_FIELDS(anchor, consistent_lsn, snapshot, image_bytes, chunk_bytes, chunks)
+
+  std::span<const Extent> find_extents(uint32_t chunk_index) const;
+  // Returns the extents of all chunks, in order.
+  std::vector<Extent> list_extents() const;
+};
+
+// Decodes and validates untrusted `payload`. Fails with kCorruption.
+StatusOr<Manifest> decode_manifest(ByteView payload);
+
+}  // namespace minitx

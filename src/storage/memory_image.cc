@@ -1,0 +1,226 @@
+#include "storage/memory_image.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "storage/checksum.h"
+
+namespace minitx {
+namespace {
+
+constexpr uint64_t kLineBytes = 64;
+constexpr uint64_t kPageLineCount = 64;
+constexpr uint64_t kPageBytes = kLineBytes * kPageLineCount;
+// A huge page then adds at most 1/15 to the resident memory of its chunk.
+constexpr uint64_t kMinHugePageResidentBytes = kHugePageBytes / 16 * 15;
+
+// Returns a word with bits `first` to `last` set.
+uint64_t make_mask(uint64_t first, uint64_t last) {
+  return (~uint64_t{0} << first) & (~uint64_t{0} >> (kPageLineCount - 1 - last));
+}
+
+// Appends runs to a buffer, merging adjacent ones.
+class RunWriter {
+ public:
+  explicit RunWriter(AlignedBuffer& output) : output_(output) {}
+
+  void add_run(uint32_t chunk_offset, ByteView data) {
+    if (run_.length == 0 || run_.chunk_offset + run_.length != chunk_offset) {
+      run_ = {chunk_offset, 0};
+      header_offset_ = output_.get_size();
+      output_.extend(sizeof(run_));
+    }
+    output_.append(data);
+    run_.length += data.size();
+    store_fixed(output_.get_data() + header_offset_, run_);
+  }
+
+ private:
+  AlignedBuffer& output_;
+  RunHeader run_;
+  size_t header_offset_ = 0;
+};
+
+}  // namespace
+
+void MemoryImage::reset(uint64_t chunk_bytes) {
+  size_ = 0;
+  chunk_shift_ = std::countr_zero(chunk_bytes);
+  bytes_.clear();
+  changed_lines_.clear();
+  written_pages_.clear();
+  chunks_.clear();
+  changed_chunks_.clear();
+  unloaded_count_ = 0;
+  deferred_runs_.clear();
+}
+
+void MemoryImage::grow(uint64_t size) {
+  if (size <= size_) return;
+  MINITX_CHECK(size <= kMaxNodeBytes, "image too large: size={} limit={}", size, kMaxNodeBytes);
+  size_ = size;
+  chunks_.resize(((size - 1) >> chunk_shift_) + 1);
+  const uint64_t page_count = (chunks_.size() << chunk_shift_) / kPageBytes;
+  bytes_.grow(page_count * kPageBytes);
+  changed_lines_.grow(page_count * sizeof(uint64_t));
+  written_pages_.grow(page_count);
+}
+
+void MemoryImage::check_range(uint64_t offset, uint64_t length) const {
+  MINITX_CHECK(length <= size_ && offset <= size_ - length,
+               "range outside the image: offset={} length={} size={}", offset, length, size_);
+}
+
+bool MemoryImage::load_range(uint64_t offset, uint64_t length) {
+  if (unloaded_count_ == 0 || length == 0) return true;
+  check_range(offset, length);
+  bool is_loaded = true;
+  const uint64_t last_index = (offset + length - 1) >> chunk_shift_;
+  for (uint64_t index = offset >> chunk_shift_; index <= last_index; ++index) {
+    ChunkState& chunk = chunks_[index];
+    if (!chunk.is_unloaded) continue;
+    is_loaded = false;
+    if (!chunk.is_requested) request_load_(static_cast<uint32_t>(index));
+    chunk.is_requested = true;
+  }
+  return is_loaded;
+}
+
+ByteView MemoryImage::read(uint64_t offset, uint64_t length) {
+  check_range(offset, length);
+  MINITX_CHECK(load_range(offset, length), "range not loaded: offset={} length={}", offset, length);
+  return {bytes_.get_data() + offset, length};
+}
+
+char* MemoryImage::modify(uint64_t offset, uint64_t length) {
+  read(offset, length);
+  if (length > 0) mark_changed(offset, length);
+  return bytes_.get_data() + offset;
+}
+
+void MemoryImage::write(uint64_t offset, ByteView data) {
+  check_range(offset, data.size());
+  if (!data.empty()) mark_changed(offset, data.size());
+  while (!data.empty()) {
+    const auto chunk_index = static_cast<uint32_t>(offset >> chunk_shift_);
+    const auto chunk_offset = static_cast<uint32_t>(offset & (get_chunk_bytes() - 1));
+    const ByteView part = data.substr(0, get_chunk_bytes() - chunk_offset);
+    if (unloaded_count_ > 0 && chunks_[chunk_index].is_unloaded) {
+      const RunHeader run{chunk_offset, static_cast<uint32_t>(part.size())};
+      deferred_runs_[chunk_index]
+          .append(reinterpret_cast<const char*>(&run), sizeof(run))
+          .append(part);
+    } else {
+      std::memcpy(bytes_.get_data() + offset, part.data(), part.size());
+    }
+    offset += part.size();
+    data.remove_prefix(part.size());
+  }
+}
+
+void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
+  const uint64_t last_line = (offset + length - 1) / kLineBytes;
+  for (uint64_t line = offset / kLineBytes; line <= last_line;) {
+    const uint64_t page_last_line = std::min(last_line, line | (kPageLineCount - 1));
+    get_changed_lines()[line / kPageLineCount] |=
+        make_mask(line % kPageLineCount, page_last_line % kPageLineCount);
+    const auto chunk_index = static_cast<uint32_t>((line * kLineBytes) >> chunk_shift_);
+    if (!chunks_[chunk_index].is_changed) {
+      chunks_[chunk_index].is_changed = true;
+      changed_chunks_.push_back(chunk_index);
+    }
+    line = page_last_line + 1;
+  }
+}
+
+void MemoryImage::mark_unloaded(uint32_t chunk_index) {
+  chunks_[chunk_index].is_unloaded = true;
+  ++unloaded_count_;
+}
+
+void MemoryImage::install_chunk(uint32_t chunk_index, std::span<const Extent> extents,
+                                ByteView buffer) {
+  const auto deferred = deferred_runs_.extract(chunk_index);
+  std::vector<ByteView> run_lists;
+  for (const Extent& extent : extents) {
+    run_lists.push_back(buffer.substr(0, extent.size));
+    buffer.remove_prefix(extent.get_padded_size());
+  }
+  if (!deferred.empty()) run_lists.emplace_back(deferred.mapped());
+  const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
+  const auto visit_all_runs = [&](absl::FunctionRef<void(uint32_t, ByteView)> visitor) {
+    for (const ByteView runs : run_lists) {
+      MINITX_CHECK(visit_runs(runs, get_chunk_bytes(), visitor), "chunk_index={}", chunk_index);
+    }
+  };
+  visit_all_runs([&](uint32_t offset, ByteView data) {
+    std::fill(get_written_pages() + (base + offset) / kPageBytes,
+              get_written_pages() + (base + offset + data.size() - 1) / kPageBytes + 1, true);
+  });
+  // Choosing the page size before the copy replaces 512 page faults by one allocation.
+  measure_chunk(chunk_index);
+  visit_all_runs([&](uint32_t offset, ByteView data) {
+    std::memcpy(bytes_.get_data() + base + offset, data.data(), data.size());
+  });
+  chunks_[chunk_index].is_unloaded = false;
+  --unloaded_count_;
+}
+
+std::vector<uint32_t> MemoryImage::take_changed_chunks() {
+  for (const uint32_t index : changed_chunks_) chunks_[index].is_changed = false;
+  std::ranges::sort(changed_chunks_);
+  return std::exchange(changed_chunks_, {});
+}
+
+ChunkUsage MemoryImage::measure_chunk(uint32_t chunk_index) {
+  const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
+  ChunkUsage usage;
+  for (uint64_t page = base / kPageBytes; page < (base + get_chunk_bytes()) / kPageBytes; ++page) {
+    const uint64_t lines = get_changed_lines()[page];
+    if (lines != 0) usage.changed_bytes += std::popcount(lines) * kLineBytes;
+    if (lines != 0 || get_written_pages()[page]) usage.resident_bytes += kPageBytes;
+  }
+  if (usage.resident_bytes >= kMinHugePageResidentBytes && !chunks_[chunk_index].is_huge_page) {
+    chunks_[chunk_index].is_huge_page = true;
+    bytes_.use_huge_page(base);
+  }
+  return usage;
+}
+
+uint64_t MemoryImage::find_nonzero_lines(uint64_t page) const {
+  const auto* words = reinterpret_cast<const uint64_t*>(bytes_.get_data() + page * kPageBytes);
+  uint64_t lines = 0;
+  for (uint64_t line = 0; line < kPageLineCount; ++line) {
+    uint64_t union_bits = 0;
+    for (size_t index = 0; index < kLineBytes / sizeof(uint64_t); ++index) union_bits |= *words++;
+    lines |= uint64_t{union_bits != 0} << line;
+  }
+  return lines;
+}
+
+uint32_t MemoryImage::copy_lines(uint32_t chunk_index, uint32_t page_index, bool is_full_copy,
+                                 uint64_t max_bytes, AlignedBuffer& output) {
+  const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
+  const uint64_t size_limit = output.get_size() + max_bytes;
+  RunWriter writer(output);
+  for (; page_index < get_chunk_bytes() / kPageBytes; ++page_index) {
+    if (output.get_size() >= size_limit) return page_index;
+    const uint64_t page = base / kPageBytes + page_index;
+    uint64_t lines = get_changed_lines()[page];
+    if (lines != 0) {
+      get_changed_lines()[page] = 0;
+      get_written_pages()[page] = true;
+    }
+    if (is_full_copy && get_written_pages()[page]) lines = find_nonzero_lines(page);
+    while (lines != 0) {
+      const int first_line = std::countr_zero(lines);
+      const int line_count = std::countr_one(lines >> first_line);
+      lines &= ~make_mask(first_line, first_line + line_count - 1);
+      const auto offset = static_cast<uint32_t>(page_index * kPageBytes + first_line * kLineBytes);
+      writer.add_run(offset, {bytes_.get_data() + base + offset, line_count * kLineBytes});
+    }
+  }
+  return 0;
+}
+
+}  // namespace minitx

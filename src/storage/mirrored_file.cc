@@ -1,0 +1,128 @@
+#include "storage/mirrored_file.h"
+
+#include "base/errors.h"
+#include "storage/checksum.h"
+
+namespace minitx {
+namespace {
+
+constexpr uint32_t kMirroredMagic = 0x4d58544d;  // "MTXM"
+// The version of the whole data directory, because these files are read first.
+constexpr uint32_t kFormatVersion = 1;
+
+struct CopyHeader {
+  uint64_t checksum = 0;  // Of the rest of the header and the payload.
+  uint32_t magic = kMirroredMagic;
+  uint32_t version = kFormatVersion;
+  uint64_t generation = 0;
+  uint64_t payload_bytes = 0;
+};
+
+std::string get_copy_name(const std::string& name, size_t copy_index) {
+  return fmt::format("{}.{}", name, copy_index);
+}
+
+// Fails with kNotFound if the file is missing or empty.
+StatusOr<MirroredValue> read_copy(Disk& disk, const std::string& copy_name) {
+  AlignedBuffer buffer;
+  MINITX_RETURN_IF_ERROR(read_whole_file(disk, copy_name, buffer));
+  if (buffer.get_size() == 0) return make_error(StatusCode::kNotFound, "{} is empty", copy_name);
+  return decode_mirrored_copy(buffer.get_view());
+}
+
+}  // namespace
+
+Status read_whole_file(Disk& disk, const std::string& name, AlignedBuffer& buffer) {
+  auto file = disk.open_file(name, OpenMode::kExisting);
+  if (!file.ok()) return file.status();
+  const std::span<char> contents = buffer.reset(round_up_to_block((*file)->get_size()));
+  return contents.empty() ? Status() : (*file)->read_blocking(0, contents);
+}
+
+StatusOr<MirroredValue> decode_mirrored_copy(ByteView contents) {
+  const Status damage(StatusCode::kCorruption, "checksum mismatch");
+  if (contents.size() < sizeof(CopyHeader)) return damage;
+  const auto header = load_fixed<CopyHeader>(contents);
+  if (header.payload_bytes > contents.size() - sizeof(header)) return damage;
+  contents = contents.substr(0, sizeof(header) + header.payload_bytes);
+  if (header.magic != kMirroredMagic || header.checksum != compute_leading_checksum(contents)) {
+    return damage;
+  }
+  if (header.version != kFormatVersion) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "unsupported data directory format: version={} supported_version={}",
+                      header.version, kFormatVersion);
+  }
+  return MirroredValue{header.generation, Bytes(contents.substr(sizeof(header)))};
+}
+
+StatusOr<MirroredValue> read_mirrored_value(Disk& disk, const std::string& name) {
+  std::array copies = {read_copy(disk, get_copy_name(name, 0)),
+                       read_copy(disk, get_copy_name(name, 1))};
+  std::array<uint64_t, 2> generations = {};
+  for (size_t index = 0; index < copies.size(); ++index) {
+    const StatusCode code = copies[index].status().code();
+    if (code == StatusCode::kOk) {
+      generations[index] = copies[index]->generation;
+    } else if (code != StatusCode::kNotFound && code != StatusCode::kCorruption) {
+      return copies[index].status();
+    }
+  }
+  const size_t newest_index = generations[1] > generations[0] ? 1 : 0;
+  if (generations[newest_index] == 0) {
+    // Copy 1 is created only after copy 0 is durable.
+    if (copies[1].status().code() == StatusCode::kNotFound) {
+      return make_error(StatusCode::kNotFound, "directory={} has no {} file", disk.get_directory(),
+                        name);
+    }
+    return make_damage_error(disk, get_copy_name(name, 1), 0, "neither copy is valid");
+  }
+  MirroredValue value = *std::move(copies[newest_index]);
+  if (generations[0] != generations[1]) value.stale_copy_index = 1 - newest_index;
+  return value;
+}
+
+MirroredFile::MirroredFile(StorageContext& context, std::string name, const MirroredValue& current)
+    : name_(std::move(name)), generation_(current.generation), queue_(context) {
+  if (generation_ == 0) return;
+  // After a process crash, a copy can be readable without being durable.
+  for (size_t index = 0; index < copies_.size(); ++index) {
+    if (index == current.stale_copy_index) continue;
+    is_created_[index] = true;
+    queue_.push_create(get_copy_name(name_, index), copies_[index]);
+    queue_.push_sync(copies_[index]);
+  }
+  queue_.push_directory_sync();
+  if (current.stale_copy_index) {
+    push_encode(generation_, current.payload);
+    push_write(*current.stale_copy_index);
+  }
+}
+
+void MirroredFile::store(Bytes payload) {
+  push_encode(++generation_, std::move(payload));
+  push_write(0);
+  push_write(1);
+  queue_.push_task([this] { buffer_.clear(kDiskBlockBytes); });
+}
+
+void MirroredFile::push_encode(uint64_t generation, Bytes payload) {
+  queue_.push_task([this, generation, payload = std::move(payload)] {
+    store_fixed(buffer_.reset(sizeof(CopyHeader)).data(),
+                CopyHeader{.generation = generation, .payload_bytes = payload.size()});
+    buffer_.append(payload);
+    store_fixed(buffer_.get_data(), compute_leading_checksum(buffer_.get_view()));
+    buffer_.pad_to_block();
+  });
+}
+
+void MirroredFile::push_write(size_t copy_index) {
+  const bool is_new = !std::exchange(is_created_[copy_index], true);
+  if (is_new) queue_.push_create(get_copy_name(name_, copy_index), copies_[copy_index]);
+  queue_.push([this, copy_index](DiskCallback callback) {
+    copies_[copy_index]->write_and_sync(0, buffer_.get_view(), std::move(callback));
+  });
+  if (is_new) queue_.push_directory_sync();
+}
+
+}  // namespace minitx

@@ -1,0 +1,54 @@
+// A value that is replaced atomically, stored in the files <name>.0 and <name>.1.
+//
+// An update overwrites one copy and then the other. A crash tears at most one, damage to one is
+// harmless, and an update of equal size needs neither disk space nor a file system journal commit.
+#pragma once
+
+#include <array>
+
+#include "storage/aligned_buffer.h"
+#include "storage/disk_queue.h"
+
+namespace minitx {
+
+struct MirroredValue {
+  uint64_t generation = 0;  // Counts updates; 0 if there is no value.
+  Bytes payload;
+  // The copy that is invalid or older, if there is one.
+  std::optional<size_t> stale_copy_index;
+};
+
+// Decodes the untrusted contents of one copy. Fails with kCorruption, or with kFailedPrecondition
+// if another format version wrote it.
+StatusOr<MirroredValue> decode_mirrored_copy(ByteView contents);
+
+// Returns the newest valid copy. Fails with kNotFound if no value was ever stored completely.
+StatusOr<MirroredValue> read_mirrored_value(Disk& disk, const std::string& name);
+
+// Replaces the contents of `buffer` by those of the file `name`, padded to whole blocks.
+Status read_whole_file(Disk& disk, const std::string& name, AlignedBuffer& buffer);
+
+class MirroredFile {
+ public:
+  // Makes `current`, the result of read_mirrored_value or else an empty value, durable in both
+  // copies.
+  MirroredFile(StorageContext& context, std::string name, const MirroredValue& current);
+
+  bool has_value() const { return generation_ > 0; }
+  void store(Bytes payload);
+  // Runs `task` once every earlier value is durable in both copies; possibly inside this call.
+  void wait_until_durable(Task task) { queue_.push_task(std::move(task)); }
+
+ private:
+  void push_encode(uint64_t generation, Bytes payload);
+  void push_write(size_t copy_index);
+
+  const std::string name_;
+  uint64_t generation_;
+  std::array<bool, 2> is_created_ = {};
+  AlignedBuffer buffer_;
+  std::array<std::unique_ptr<File>, 2> copies_;
+  DiskQueue queue_;
+};
+
+}  // namespace minitx

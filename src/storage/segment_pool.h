@@ -1,0 +1,36 @@
+// The free segment files of a log. A sync to a prewritten file changes no file system metadata, so
+// the pool recycles old segments and prewrites a new one whenever it is empty.
+#pragma once
+
+#include <optional>
+
+#include "storage/disk_queue.h"
+#include "storage/log_scan.h"
+
+namespace minitx {
+
+class SegmentPool {
+ public:
+  // Takes the free segments of `scan`. Calls `on_added` after it has prewritten a segment.
+  SegmentPool(StorageContext& context, const LogScan& scan, Task on_added);
+
+  bool is_empty() const { return segments_.empty(); }
+  // Returns the largest segment. Precondition: !is_empty().
+  LogSegment take_segment();
+  // Removes the file instead if the pool has enough.
+  void recycle_segment(LogSegment segment);
+  // Starts to prewrite a segment if the pool is empty. Its size grows with `log_bytes`.
+  void replenish(uint64_t log_bytes);
+
+ private:
+  StorageContext& context_;
+  Task on_added_;
+  std::vector<LogSegment> segments_;
+  uint64_t next_file_number_ = 1;
+  bool is_prewriting_ = false;
+  AlignedBuffer zeros_;
+  std::unique_ptr<File> new_file_;
+  DiskQueue queue_;
+};
+
+}  // namespace minitx

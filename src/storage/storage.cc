@@ -1,0 +1,298 @@
+#include "storage/storage.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "storage/checkpoint_import.h"
+#include "storage/checkpoint_writer.h"
+#include "storage/image_loader.h"
+
+namespace minitx {
+namespace {
+
+constexpr const char* kMetadataName = "metadata";
+// The size of a LogSpan, in units of step_bytes.
+constexpr uint64_t kSpanStepCount = 4;
+// Updates wait for a running checkpoint at this multiple of max_checkpoint_log_bytes.
+constexpr uint64_t kMaxReplayFactor = 4;
+
+bool is_data_file(const std::string& name) {
+  return name.starts_with(kSegmentNamePrefix) || name == kExtentFileName;
+}
+
+Status remove_data_files(Disk& disk) {
+  const auto names = disk.list_files();
+  if (!names.ok()) return names.status();
+  for (const std::string& name : *names) {
+    if (is_data_file(name)) MINITX_RETURN_IF_ERROR(disk.remove_file(name));
+  }
+  return {};
+}
+
+// Returns an empty value if the files are missing or damaged.
+StatusOr<MirroredValue> read_value_to_overwrite(Disk& disk, const std::string& name) {
+  StatusOr<MirroredValue> value = read_mirrored_value(disk, name);
+  const StatusCode code = value.status().code();
+  if (code == StatusCode::kNotFound || code == StatusCode::kCorruption) return MirroredValue{};
+  return value;
+}
+
+StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored) {
+  StatusOr<MirroredValue> value = read_mirrored_value(disk, kMetadataName);
+  if (value.status().code() == StatusCode::kNotFound) {
+    const auto names = disk.list_files();
+    if (!names.ok()) return names.status();
+    if (std::ranges::any_of(*names, is_data_file)) {
+      return Status(StatusCode::kCorruption, value.status().message());
+    }
+  }
+  if (!value.ok()) return value.status();
+  stored = *std::move(value);
+  std::optional<ReplicaMetadata> metadata = decode<ReplicaMetadata>(stored.payload);
+  if (!metadata) return make_damage_error(disk, kMetadataName, 0, "malformed replica metadata");
+  return *std::move(metadata);
+}
+
+}  // namespace
+
+StatusOr<ReplicaMetadata> read_metadata(Disk& disk) {
+  MirroredValue stored;
+  return read_stored_metadata(disk, stored);
+}
+
+Storage::Storage(const StorageOptions& options, Disk& disk, Scheduler& scheduler,
+                 StorageHandler& handler)
+    : context_{options, disk, scheduler, handler},
+      metadata_timer_(scheduler),
+      callback_timer_(scheduler),
+      image_([this](uint32_t chunk_index) {
+        if (loader_ != nullptr) loader_->request_chunk(chunk_index);
+      }) {}
+
+Storage::~Storage() = default;
+
+void Storage::begin_exclusive_operation(StorageCallback callback) {
+  callback_ = std::move(callback);
+  callback_timer_.cancel();
+  writer_.reset();
+  loader_.reset();
+  import_.reset();
+  store_.reset();
+  erased_manifest_.reset();
+  recovered_file_.reset();
+  queue_ = std::make_unique<DiskQueue>(context_);
+}
+
+void Storage::finish_exclusive_operation(Status status) {
+  callback_timer_.defer([this, status = std::move(status)] {
+    import_.reset();
+    erased_manifest_.reset();
+    recovered_file_.reset();
+    context_.statistics.checkpoint_time = context_.scheduler.get_time();
+    std::exchange(callback_, nullptr)(status);
+  });
+}
+
+void Storage::open(StorageCallback callback) {
+  begin_exclusive_operation(std::move(callback));
+  log_.reset();
+  if (metadata_file_ == nullptr) {
+    MirroredValue stored;
+    StatusOr<ReplicaMetadata> metadata = read_stored_metadata(context_.disk, stored);
+    if (!metadata.ok()) return finish_exclusive_operation(metadata.status());
+    metadata_ = *std::move(metadata);
+    metadata_file_ = std::make_unique<MirroredFile>(context_, kMetadataName, stored);
+  }
+  open_checkpoint([this] {
+    wait_for_metadata();
+    open_log();
+  });
+}
+
+void Storage::open_checkpoint(Task on_open) {
+  MirroredValue stored;
+  StatusOr<Manifest> manifest = read_manifest(context_.disk, stored);
+  if (!manifest.ok()) return finish_exclusive_operation(manifest.status());
+  store_ = std::make_unique<CheckpointStore>(context_, stored, *std::move(manifest));
+  store_->wait_until_durable(std::move(on_open));
+}
+
+void Storage::open_log() {
+  StatusOr<LogScan> scan = scan_log(context_.disk, store_->get_manifest().anchor,
+                                    kSpanStepCount * context_.options.step_bytes);
+  if (!scan.ok()) return finish_exclusive_operation(scan.status());
+  if (!scan->torn_file_name.empty()) {
+    queue_->push([this, name = scan->torn_file_name](DiskCallback callback) {
+      callback(context_.disk.remove_file(name));
+    });
+    queue_->push_directory_sync();
+  }
+  if (!scan->index.get_segments().empty()) {
+    // After a process crash, the last frame can be readable without being durable.
+    queue_->push_create(scan->index.get_segments().back().file_name, recovered_file_);
+    queue_->push_sync(recovered_file_);
+  }
+  queue_->push_task([this, scan = *std::move(scan)]() mutable {
+    log_ = std::make_unique<Log>(context_, store_->get_manifest().anchor, std::move(scan), [this] {
+      if (writer_ != nullptr) writer_->commit_if_persisted(0);
+      if (!callback_) context_.handler.handle_storage_progress();
+    });
+    finish_exclusive_operation({});
+  });
+}
+
+void Storage::wait_for_metadata() {
+  queue_->push([this](DiskCallback callback) {
+    metadata_file_->wait_until_durable(
+        [callback = std::move(callback)]() mutable { callback({}); });
+  });
+}
+
+void Storage::format(const ReplicaMetadata& metadata, StorageCallback callback) {
+  begin_exclusive_operation(std::move(callback));
+  log_.reset();
+  if (metadata_file_ == nullptr) {
+    const StatusOr<MirroredValue> stored = read_value_to_overwrite(context_.disk, kMetadataName);
+    if (!stored.ok()) return finish_exclusive_operation(stored.status());
+    metadata_file_ = std::make_unique<MirroredFile>(context_, kMetadataName, *stored);
+  }
+  metadata_ = metadata;
+  // A directory without valid metadata gets it last, so an interrupted format does not count.
+  if (metadata_file_->has_value()) {
+    metadata_file_->store(encode(metadata_));
+    wait_for_metadata();
+  }
+  queue_->push_task([this] {
+    erase_data([this] {
+      if (!metadata_file_->has_value()) metadata_file_->store(encode(metadata_));
+      wait_for_metadata();
+      open_log();
+    });
+  });
+}
+
+void Storage::erase_data(Task on_erased) {
+  const StatusOr<MirroredValue> stored = read_value_to_overwrite(context_.disk, kManifestName);
+  if (!stored.ok()) return finish_exclusive_operation(stored.status());
+  erased_manifest_ = std::make_unique<MirroredFile>(context_, kManifestName, *stored);
+  // The new log id invalidates every existing frame.
+  erased_manifest_->store(encode(Manifest{.anchor = {context_.scheduler.generate_random()},
+                                          .chunk_bytes = context_.options.chunk_bytes}));
+  erased_manifest_->wait_until_durable([this, on_erased = std::move(on_erased)]() mutable {
+    const Status status = remove_data_files(context_.disk);
+    if (!status.ok()) return finish_exclusive_operation(status);
+    // Opening the checkpoint syncs the directory.
+    open_checkpoint(std::move(on_erased));
+  });
+}
+
+void Storage::truncate_log(Lsn last_lsn, StorageCallback callback) {
+  MINITX_CHECK(last_lsn <= log_->get_last_lsn(), "truncation after the end: last_lsn={} end_lsn={}",
+               last_lsn, log_->get_last_lsn());
+  begin_exclusive_operation(std::move(callback));
+  open_checkpoint([this, last_lsn] {
+    const Manifest& manifest = store_->get_manifest();
+    if (last_lsn < manifest.consistent_lsn) {
+      return finish_exclusive_operation(
+          make_error(StatusCode::kFailedPrecondition,
+                     "the checkpoint depends on truncated records: last_lsn={} consistent_lsn={}",
+                     last_lsn, manifest.consistent_lsn));
+    }
+    log_->advance_anchor(manifest.anchor, log_->get_checkpoint_position());
+    log_->truncate_suffix(last_lsn, [this] { finish_exclusive_operation({}); });
+  });
+}
+
+void Storage::begin_import(StorageCallback callback) {
+  begin_exclusive_operation(std::move(callback));
+  log_.reset();
+  image_.reset(context_.options.chunk_bytes);
+  import_ = std::make_unique<CheckpointImport>(context_, [this](const Status& status) {
+    if (!status.ok()) return finish_exclusive_operation(status);
+    // Reopening registers the imported extents with the allocator.
+    callback_timer_.defer([this] { open_checkpoint([this] { open_log(); }); });
+  });
+  wait_for_metadata();
+  queue_->push_task([this] { erase_data([this] { import_->start(*store_); }); });
+}
+
+void Storage::import_piece(ByteView piece, Task on_written) {
+  if (import_ != nullptr) import_->add_piece(piece, std::move(on_written));
+}
+
+Status Storage::reload(absl::FunctionRef<Status(ByteView)> restore_snapshot,
+                       RecordVisitor apply_record) {
+  MINITX_CHECK(!is_checkpoint_running(), "reload during a checkpoint: lsn={}",
+               get_checkpoint_lsn());
+  const Manifest& manifest = store_->get_manifest();
+  std::unique_ptr<File> extent_file;
+  if (!manifest.chunks.empty()) {
+    auto file = context_.disk.open_file(kExtentFileName, OpenMode::kExisting);
+    if (file.status().code() == StatusCode::kNotFound) {
+      return make_damage_error(context_.disk, kExtentFileName, 0, "the file is missing");
+    }
+    if (!file.ok()) return file.status();
+    extent_file = std::move(*file);
+  }
+  loader_ = std::make_unique<ImageLoader>(context_, manifest, image_, std::move(extent_file));
+  writer_ = std::make_unique<CheckpointWriter>(context_, *store_, image_, *log_);
+  if (get_checkpoint_lsn() != 0) MINITX_RETURN_IF_ERROR(restore_snapshot(manifest.snapshot));
+  return log_->replay_records(get_checkpoint_lsn(), apply_record);
+}
+
+void Storage::save_metadata(const ReplicaMetadata& metadata, Task on_durable) {
+  metadata_ = metadata;
+  metadata_file_->store(encode(metadata_));
+  metadata_file_->wait_until_durable([this, on_durable = std::move(on_durable)]() mutable {
+    metadata_callbacks_.push_back(std::move(on_durable));
+    metadata_timer_.defer([this] { run_metadata_callback(); });
+  });
+}
+
+void Storage::run_metadata_callback() {
+  Task callback = std::move(metadata_callbacks_.front());
+  metadata_callbacks_.pop_front();
+  if (!metadata_callbacks_.empty()) metadata_timer_.defer([this] { run_metadata_callback(); });
+  callback();
+}
+
+Status Storage::get_write_status() const {
+  if (context_.blocked_queue_count > 0) return context_.full_disk_status;
+  const StorageOptions& options = context_.options;
+  if (log_ != nullptr && log_->get_unsynced_bytes() > options.max_unsynced_bytes) {
+    return make_error(StatusCode::kUnavailable, "log syncs lag: unsynced_bytes={} limit={}",
+                      log_->get_unsynced_bytes(), options.max_unsynced_bytes);
+  }
+  const uint64_t max_replay_bytes = kMaxReplayFactor * options.max_checkpoint_log_bytes;
+  if (is_checkpoint_running() && log_->get_replay_bytes() > max_replay_bytes) {
+    return make_error(StatusCode::kUnavailable, "the checkpoint lags: replay_bytes={} limit={}",
+                      log_->get_replay_bytes(), max_replay_bytes);
+  }
+  return {};
+}
+
+StorageStatistics Storage::get_statistics() const {
+  StorageStatistics statistics = context_.statistics;
+  if (log_ != nullptr) statistics.replay_log_bytes = log_->get_replay_bytes();
+  return statistics;
+}
+
+bool Storage::is_checkpoint_due() const { return writer_ != nullptr && writer_->is_due(); }
+
+bool Storage::is_checkpoint_running() const { return writer_ != nullptr && writer_->is_running(); }
+
+void Storage::begin_checkpoint(Bytes snapshot) { writer_->begin_checkpoint(std::move(snapshot)); }
+
+void Storage::set_persisted_lsn(Lsn lsn) {
+  if (writer_ != nullptr) writer_->commit_if_persisted(lsn);
+}
+
+Lsn Storage::get_checkpoint_lsn() const { return store_->get_manifest().anchor.checkpoint_lsn; }
+
+Lsn Storage::get_consistent_lsn() const { return store_->get_manifest().consistent_lsn; }
+
+std::unique_ptr<CheckpointExport> Storage::export_checkpoint() {
+  return std::make_unique<CheckpointExport>(context_, *store_);
+}
+
+}  // namespace minitx

@@ -1,0 +1,38 @@
+// What the components of one Storage share.
+#pragma once
+
+#include <string>
+
+#include "env/disk.h"
+#include "storage/storage_handler.h"
+#include "storage/storage_options.h"
+
+namespace minitx {
+
+struct StorageStatistics {
+  uint64_t replay_log_bytes = 0;  // On disk after the checkpoint.
+  uint64_t log_written_bytes = 0;
+  uint64_t log_sync_count = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t checkpoint_written_bytes = 0;
+  uint64_t checkpoint_stored_bytes = 0;
+  uint64_t unloaded_bytes = 0;  // Of checkpoint_stored_bytes.
+  TimePoint checkpoint_time;    // Of the latest completion, or of open.
+};
+
+struct StorageContext {
+  const StorageOptions options;
+  Disk& disk;
+  Scheduler& scheduler;
+  StorageHandler& handler;
+  StorageStatistics statistics;
+  // Number of DiskQueues that wait for disk space, and the error that the latest one received.
+  int blocked_queue_count = 0;
+  Status full_disk_status;
+};
+
+// Returns a kCorruption status that names the file and the offset.
+Status make_damage_error(const Disk& disk, const std::string& file_name, uint64_t offset,
+                         const std::string& reason);
+
+}  // namespace minitx

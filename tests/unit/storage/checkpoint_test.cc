@@ -1,0 +1,199 @@
+#include "unit/storage/test_replica.h"
+
+namespace minitx {
+namespace {
+
+class CheckpointTest : public testing::Test {
+ protected:
+  CheckpointTest() { EXPECT_THAT(replica_.start(), IsOk()); }
+
+  Storage& get_storage() { return *replica_.storage; }
+
+  uint64_t count_disk_bytes() {
+    uint64_t total_bytes = 0;
+    for (const auto& [name, file] : replica_.disk.take_snapshot()) total_bytes += file.get_size();
+    return total_bytes;
+  }
+
+  void fill_image() {
+    replica_.runs_checkpoints = false;
+    replica_.append_write(0, Bytes(kTestImageBytes, 'x'));
+    replica_.complete_checkpoint();
+  }
+
+  // Copies the checkpoint while the source keeps writing and checkpointing.
+  std::vector<Bytes> export_pieces(CheckpointExport& source) {
+    std::vector<Bytes> pieces;
+    while (!source.is_finished() && !HasFailure()) {
+      source.read_piece([&](StatusOr<Bytes> piece) {
+        ASSERT_THAT(piece.status(), IsOk());
+        pieces.push_back(*piece);
+      });
+      replica_.sync_random_writes(100);
+    }
+    return pieces;
+  }
+
+  static Status import_pieces(TestReplica& destination, const std::vector<Bytes>& pieces) {
+    return destination.run_exclusive([&](StorageCallback callback) {
+      destination.storage->begin_import(std::move(callback));
+      for (const Bytes& piece : pieces) destination.storage->import_piece(piece, [] {});
+    });
+  }
+
+  SimulatedWorld world_{1};
+  TestReplica replica_{world_};
+};
+
+TEST_F(CheckpointTest, WaitsUntilTheCoveringLogIsPersisted) {
+  replica_.runs_checkpoints = false;
+  replica_.append_random_write();
+  const Lsn snapshot_lsn = get_storage().get_log().get_last_lsn();
+  replica_.begin_checkpoint();
+  replica_.append_random_write();
+  get_storage().set_persisted_lsn(snapshot_lsn);
+  world_.run_for(1s);
+  EXPECT_EQ(get_storage().get_checkpoint_lsn(), 0);
+  replica_.complete_checkpoint();
+  EXPECT_EQ(get_storage().get_checkpoint_lsn(), snapshot_lsn);
+  EXPECT_EQ(get_storage().get_consistent_lsn(), snapshot_lsn + 1);
+  EXPECT_THAT(replica_.run_exclusive([&](StorageCallback callback) {
+    get_storage().truncate_log(snapshot_lsn, std::move(callback));
+  }),
+              HasError(StatusCode::kFailedPrecondition, "consistent_lsn"));
+}
+
+TEST_F(CheckpointTest, WritesOnlyChangedLines) {
+  fill_image();
+  const uint64_t written_bytes = get_storage().get_statistics().checkpoint_written_bytes;
+  for (uint64_t page = 0; page < 8; ++page) replica_.append_write(page * 4096, Bytes(128, 'y'));
+  replica_.complete_checkpoint();
+  EXPECT_LT(get_storage().get_statistics().checkpoint_written_bytes - written_bytes, 2 * 4096);
+}
+
+TEST_F(CheckpointTest, DiskUseStaysBounded) {
+  replica_.sync_random_writes(3000);
+  const uint64_t disk_bytes = count_disk_bytes();
+  replica_.sync_random_writes(10'000);
+  EXPECT_LT(count_disk_bytes(), disk_bytes * 5 / 4);
+  EXPECT_LT(get_storage().get_statistics().checkpoint_stored_bytes, 2 * kTestImageBytes);
+}
+
+TEST_F(CheckpointTest, ReplayReadsNoChunkAndLaterLoadsKeepItsWrites) {
+  fill_image();
+  replica_.sync_random_writes(20);
+  replica_.lose_power();
+  ASSERT_THAT(replica_.start(), IsOk());
+  const StorageStatistics statistics = get_storage().get_statistics();
+  EXPECT_EQ(statistics.unloaded_bytes, statistics.checkpoint_stored_bytes);
+  EXPECT_FALSE(get_storage().get_image().load_range(100, 1));
+  replica_.append_write(50, "written before the load");
+  replica_.check_contents();
+  EXPECT_EQ(get_storage().get_statistics().unloaded_bytes, 0);
+}
+
+TEST_F(CheckpointTest, DamagedExtentIsReportedAndNeverServed) {
+  fill_image();
+  replica_.kill();
+  replica_.disk.find_file(kExtentFileName)->flip_bit(100, 0);
+  ASSERT_THAT(replica_.start(), IsOk());
+  world_.run_for(1s);
+  EXPECT_THAT(replica_.failure, HasError(StatusCode::kCorruption, "/data/extents offset=0"));
+  EXPECT_FALSE(get_storage().get_image().load_range(0, 1));
+}
+
+TEST_F(CheckpointTest, OneDamagedCopyOfAMirroredFileIsRepaired) {
+  fill_image();
+  for (const char* name : {"manifest.0", "manifest.1", "metadata.1", "metadata.0"}) {
+    replica_.kill();
+    replica_.disk.find_file(name)->flip_bit(40, 0);
+    ASSERT_THAT(replica_.start(), IsOk());
+    replica_.check_contents();
+  }
+  replica_.kill();
+  for (const char* name : {"metadata.0", "metadata.1"})
+    replica_.disk.find_file(name)->flip_bit(9, 0);
+  EXPECT_THAT(replica_.start(), HasError(StatusCode::kCorruption, "neither copy is valid"));
+}
+
+TEST_F(CheckpointTest, SparseImageOfTheMaximumSizeStoresOnlyItsData) {
+  replica_.kill();
+  replica_.disk.restore_snapshot();
+  replica_.options.chunk_bytes = kMaxChunkBytes;
+  ASSERT_THAT(replica_.start(), IsOk());
+  replica_.append_write(0, Bytes(kMaxChunkBytes, 'x'));
+  replica_.complete_checkpoint();
+  replica_.append_write(kMaxNodeBytes - 3, "end");
+  replica_.complete_checkpoint();
+  replica_.complete_checkpoint();
+  EXPECT_EQ(get_storage().get_image().read(kMaxChunkBytes - 1, 2), ByteView("x\0", 2));
+  EXPECT_LT(get_storage().get_statistics().checkpoint_stored_bytes, 2 * kMaxChunkBytes);
+  replica_.lose_power();
+  ASSERT_THAT(replica_.start(), IsOk());
+  world_.run_for(1s);
+  EXPECT_EQ(get_storage().get_image().read(kMaxNodeBytes - 3, 3), "end");
+}
+
+TEST_F(CheckpointTest, ExportAndLogReaderCatchUpAFollowerUnderLoad) {
+  replica_.sync_random_writes(1000);
+  const auto source = get_storage().export_checkpoint();
+  LogReader reader(get_storage().get_log(), source->get_lsn());
+  TestReplica follower(world_);
+  ASSERT_THAT(follower.start(), IsOk());
+  follower.sync_random_writes(50);
+  ASSERT_THAT(import_pieces(follower, export_pieces(*source)), IsOk());
+  EXPECT_GT(get_storage().get_checkpoint_lsn(), source->get_consistent_lsn());
+  EXPECT_EQ(follower.storage->get_log().get_last_lsn(), source->get_lsn());
+
+  bool is_reading = false;
+  bool is_caught_up = false;
+  while (!is_caught_up || is_reading) {
+    if (!std::exchange(is_reading, true)) {
+      reader.read_batches([&](StatusOr<std::vector<Bytes>> batches) {
+        for (const Bytes& batch : *batches) follower.append_batch(batch);
+        is_reading = false;
+        is_caught_up = reader.get_lsn() == get_storage().get_log().get_sealed_lsn();
+      });
+    }
+    replica_.append_random_write();
+    get_storage().get_log().flush();
+    world_.run_for(50us);
+  }
+  follower.sync_log();
+  follower.records = replica_.records;
+  follower.lose_power();
+  ASSERT_THAT(follower.start(), IsOk());
+  follower.check_contents();
+  EXPECT_EQ(follower.records.size(), replica_.records.size());
+}
+
+TEST_F(CheckpointTest, ImportRejectsADamagedPiece) {
+  fill_image();
+  std::vector<Bytes> pieces = export_pieces(*get_storage().export_checkpoint());
+  pieces.back()[50] ^= 1;
+  TestReplica follower(world_);
+  ASSERT_THAT(follower.start(), IsOk());
+  EXPECT_THAT(import_pieces(follower, pieces), HasError(StatusCode::kCorruption, "checksum"));
+}
+
+TEST_F(CheckpointTest, InterruptedImportLeavesAnEmptyOrTheImportedState) {
+  fill_image();
+  const std::vector<Bytes> pieces = export_pieces(*get_storage().export_checkpoint());
+  std::set<size_t> record_counts;
+  for (int round = 0; round < 100; ++round) {
+    TestReplica follower(world_);
+    ASSERT_THAT(follower.start(), IsOk());
+    follower.records = replica_.records;
+    follower.storage->begin_import([](const Status& status) { EXPECT_THAT(status, IsOk()); });
+    for (const Bytes& piece : pieces) follower.storage->import_piece(piece, [] {});
+    world_.run_for(world_.get_random().draw_duration({0us, 8ms}));
+    follower.lose_power();
+    ASSERT_THAT(follower.start(), IsOk());
+    follower.check_contents();
+    record_counts.insert(follower.records.size());
+  }
+  EXPECT_THAT(record_counts, testing::ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace minitx
