@@ -28,9 +28,7 @@ struct Report {
   // append the failure entry with `end_lsn`.
   bool awaits_failure_entry = false;
   Lsn end_lsn = 0;
-  // The latest Poll that the replica has received.
-  uint64_t poll_id = 0;
-  MINITX_FIELDS(status, awaits_failure_entry, end_lsn, poll_id)
+  MINITX_FIELDS(status, awaits_failure_entry, end_lsn)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
@@ -55,19 +53,13 @@ struct HandOver {
   MINITX_FIELDS(ballot)
 };
 
-// Asks for a Report with statistics.
+// Asks for the replica's statistics, and for the highest persisted LSNs of `node_ids` that it has
+// seen (S14).
 struct Poll {
   static constexpr MessageType kType = 133;
   uint64_t poll_id = 0;
-  MINITX_FIELDS(poll_id)
-};
-
-// Asks for the highest persisted LSNs of other nodes that the replica has seen (S14).
-struct GetKnownLsns {
-  static constexpr MessageType kType = 134;
-  uint64_t query_id = 0;
   std::vector<NodeId> node_ids;
-  MINITX_FIELDS(query_id, node_ids)
+  MINITX_FIELDS(poll_id, node_ids)
 };
 
 struct KnownLsn {
@@ -76,18 +68,18 @@ struct KnownLsn {
   MINITX_FIELDS(node_id, persisted_lsn)
 };
 
-// Omits the nodes of which the replica has seen nothing.
-struct KnownLsns {
-  static constexpr MessageType kType = 135;
-  uint64_t query_id = 0;
-  std::vector<KnownLsn> lsns;
-  MINITX_FIELDS(query_id, lsns)
+// Follows a Report with statistics. Omits the nodes of which the replica has seen nothing.
+struct PollReply {
+  static constexpr MessageType kType = 134;
+  uint64_t poll_id = 0;
+  std::vector<KnownLsn> known_lsns;
+  MINITX_FIELDS(poll_id, known_lsns)
 };
 
 // From a manager whose state is older than the replica's copy. The replica answers with the
 // FailureEntries after `failure_epoch` and, if its own is newer, its Membership.
 struct GetNewerState {
-  static constexpr MessageType kType = 136;
+  static constexpr MessageType kType = 135;
   FailureEpoch failure_epoch = 0;
   uint64_t membership_version = 0;
   MINITX_FIELDS(failure_epoch, membership_version)

@@ -20,8 +20,8 @@ class Manager {
  public:
   using FatalErrorCallback = absl::AnyInvocable<void(Status)>;
 
-  // The references, except `config`, must outlive the manager. It may be destroyed at any time
-  // outside its own callback; it needs no graceful stop.
+  // The references, except `config`, must outlive the manager. It needs no graceful stop: destroy
+  // it outside its own callback, and then `store` before the next event.
   Manager(const ClusterConfig& config, std::string address, uint32_t pid, Scheduler& scheduler,
           Network& network, StateStore& store, const ManagerOptions& options = {});
   ~Manager();

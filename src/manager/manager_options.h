@@ -1,4 +1,4 @@
-// Timing of the manager. No value affects safety, except as noted.
+// Timing of the manager. No value affects safety.
 #pragma once
 
 #include "env/scheduler.h"
@@ -13,7 +13,7 @@ struct ManagerOptions {
   Duration election_timeout = 500ms;
   // Once a majority is fenced, an election waits this long for the other connected replicas.
   Duration election_grace_period = 20ms;
-  // Limits the wait for all replicas' answers to Poll and GetKnownLsns.
+  // Limits the wait for all replicas' answers to a Poll.
   Duration poll_timeout = 300ms;
   // A replica that has sent nothing for this long is disconnected.
   Duration replica_timeout = 5s;

@@ -29,4 +29,12 @@ class StorageHandler {
   virtual void handle_storage_failure(const Status& failure) = 0;
 };
 
+// For an owner that has no log or image in use.
+class FailureOnlyStorageHandler : public StorageHandler {
+ public:
+  void handle_sealed_batch(ByteView) override {}
+  void handle_storage_progress() override {}
+  void handle_image_progress() override {}
+};
+
 }  // namespace minitx

@@ -1,0 +1,1 @@
+minitx_add_module(manager DEPENDS minitx_control minitx_storage TEST_DEPENDS minitx_simulated_env)

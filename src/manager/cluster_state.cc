@@ -1,0 +1,156 @@
+#include "manager/cluster_state.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr char kHeaderKey[] = "header";
+constexpr char kBallotsKey[] = "ballots";
+
+struct Header {
+  uint32_t format_version = kFormatVersion;
+  ClusterId cluster_id = 0;
+  uint64_t membership_version = 0;
+  uint32_t node_count = 0;
+  FailureEpoch failure_epoch = 0;
+  MINITX_FIELDS(format_version, cluster_id, membership_version, node_count, failure_epoch)
+};
+
+// A sequence that is stored as several values.
+struct ChunkedSequence {
+  const char* name;
+  size_t chunk_element_count;
+
+  std::string get_key(size_t element_index) const {
+    return fmt::format("{}/{:08}", name, element_index / chunk_element_count);
+  }
+};
+constexpr ChunkedSequence kNodes{"nodes", 64};
+constexpr ChunkedSequence kFailures{"failures", 256};
+
+using ValueList = std::vector<std::pair<std::string, Bytes>>;
+
+// Appends the chunks that hold the elements from `start_index` on.
+template <typename T>
+void encode_chunks(const ChunkedSequence& sequence, std::span<const T> elements, size_t start_index,
+                   ValueList& values) {
+  if (start_index == elements.size()) return;
+  const size_t step = sequence.chunk_element_count;
+  for (size_t index = start_index / step * step; index < elements.size(); index += step) {
+    values.emplace_back(sequence.get_key(index),
+                        encode(elements.subspan(index, std::min(step, elements.size() - index))));
+  }
+}
+
+template <typename T>
+Status decode_value(const StateValues& values, const std::string& key, T& value) {
+  const auto found = values.find(key);
+  if (found != values.end() && decode_into(found->second, value)) return {};
+  return make_error(StatusCode::kCorruption, "manager state is missing or malformed: key={}", key);
+}
+
+template <typename T>
+Status decode_chunks(const ChunkedSequence& sequence, const StateValues& values,
+                     size_t element_count, std::vector<T>& elements) {
+  while (elements.size() < element_count) {
+    const std::string key = sequence.get_key(elements.size());
+    std::vector<T> chunk;
+    MINITX_RETURN_IF_ERROR(decode_value(values, key, chunk));
+    const size_t count = std::min(sequence.chunk_element_count, element_count - elements.size());
+    if (chunk.size() < count) {
+      return make_error(StatusCode::kCorruption,
+                        "manager state is incomplete: key={} element_count={} expected_count={}",
+                        key, chunk.size(), count);
+    }
+    elements.insert(elements.end(), chunk.begin(), chunk.begin() + count);
+  }
+  return {};
+}
+
+}  // namespace
+
+StateChange compute_change(const ClusterState& old_state, const ClusterState& new_state) {
+  StateChange change;
+  if (old_state.membership.version != new_state.membership.version) {
+    change.membership = new_state.membership;
+  }
+  if (old_state.ballots != new_state.ballots) change.ballots = new_state.ballots;
+  const FailureEpoch old_epoch = old_state.failure_log.get_epoch();
+  const std::span<const FailureEntry> entries = new_state.failure_log.get_entries_after(old_epoch);
+  change.failure_entries = {old_epoch, {entries.begin(), entries.end()}};
+  return change;
+}
+
+void apply_change(const StateChange& change, ClusterState& state) {
+  if (change.membership) state.membership = *change.membership;
+  if (change.ballots) state.ballots = *change.ballots;
+  for (const FailureEntry& entry : change.failure_entries.entries) {
+    state.failure_log.append_entry(entry);
+  }
+}
+
+std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState& old_state,
+                                       const ClusterState& new_state) {
+  ValueList values;
+  encode_chunks(kFailures, new_state.failure_log.get_entries_after(0),
+                old_state.failure_log.get_epoch(), values);
+  if (old_state.membership.version != new_state.membership.version) {
+    ValueList old_chunks;
+    ValueList new_chunks;
+    encode_chunks(kNodes, std::span(old_state.membership.nodes), 0, old_chunks);
+    encode_chunks(kNodes, std::span(new_state.membership.nodes), 0, new_chunks);
+    std::set_difference(new_chunks.begin(), new_chunks.end(), old_chunks.begin(), old_chunks.end(),
+                        std::back_inserter(values));
+  }
+  if (old_state.ballots != new_state.ballots) {
+    values.emplace_back(kBallotsKey, encode(new_state.ballots));
+  }
+  if (!values.empty() || old_state.membership.version != new_state.membership.version) {
+    values.emplace_back(kHeaderKey,
+                        encode(Header{kFormatVersion, cluster_id, new_state.membership.version,
+                                      static_cast<uint32_t>(new_state.membership.nodes.size()),
+                                      new_state.failure_log.get_epoch()}));
+  }
+
+  std::vector<StateValues> operations(1);
+  size_t operation_bytes = 0;
+  for (auto value = values.rbegin(); value != values.rend(); ++value) {
+    const size_t value_bytes = value->first.size() + value->second.size();
+    if (operations.back().size() == kMaxStateChangeKeyCount ||
+        operation_bytes + value_bytes > kMaxStateChangeBytes) {
+      operations.emplace_back();
+      operation_bytes = 0;
+    }
+    operation_bytes += value_bytes;
+    operations.back().insert(std::move(*value));
+  }
+  return operations;
+}
+
+StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& values) {
+  ClusterState state;
+  if (!values.contains(kHeaderKey)) return state;
+  Header header;
+  MINITX_RETURN_IF_ERROR(decode_value(values, kHeaderKey, header));
+  if (header.format_version != kFormatVersion || header.cluster_id != cluster_id) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "manager state has another format or cluster: format_version={} "
+                      "supported_version={} cluster_id={:016x} expected_cluster_id={:016x}",
+                      header.format_version, kFormatVersion, header.cluster_id, cluster_id);
+  }
+  state.membership.version = header.membership_version;
+  MINITX_RETURN_IF_ERROR(decode_chunks(kNodes, values, header.node_count, state.membership.nodes));
+  MINITX_RETURN_IF_ERROR(decode_value(values, kBallotsKey, state.ballots));
+  state.ballots.resize(header.node_count);
+  std::vector<FailureEntry> entries;
+  MINITX_RETURN_IF_ERROR(decode_chunks(kFailures, values, header.failure_epoch, entries));
+  MINITX_RETURN_IF_ERROR(state.failure_log.merge_entries(0, entries));
+  return state;
+}
+
+}  // namespace minitx

@@ -1,0 +1,55 @@
+// The manager's durable state, and its representation in a StateStore.
+//
+//   header        format version, cluster id, membership version, node count, failure epoch
+//   ballots       a BallotRecord per node
+//   nodes/<n>     the NodeConfig of 64 nodes
+//   failures/<n>  256 failure entries
+//
+// A change rewrites only the values that it affects. The header is written last, and whatever lies
+// beyond its counts is ignored, so a change may span several compare-and-swap operations.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "manager/state_store.h"
+#include "protocol/handshake.h"
+
+namespace minitx {
+
+struct BallotRecord {
+  // The highest ballot issued.
+  Ballot ballot = 0;
+  // A lower bound of the node's persisted LSN, which exposes an old disk (S14).
+  Lsn persisted_lsn = 0;
+  bool operator==(const BallotRecord&) const = default;
+  MINITX_FIELDS(ballot, persisted_lsn)
+};
+
+struct ClusterState {
+  Membership membership;
+  // Parallel to membership.nodes.
+  std::vector<BallotRecord> ballots;
+  FailureLog failure_log;
+};
+
+// The difference between a state and a later one.
+struct StateChange {
+  std::optional<Membership> membership;
+  std::optional<std::vector<BallotRecord>> ballots;
+  FailureEntries failure_entries;
+
+  bool is_empty() const { return !membership && !ballots && failure_entries.entries.empty(); }
+};
+
+StateChange compute_change(const ClusterState& old_state, const ClusterState& new_state);
+void apply_change(const StateChange& change, ClusterState& state);
+
+// Returns the arguments of the compare-and-swap operations that store `new_state` over `old_state`,
+// last operation first. Returns one empty operation if the states are equal.
+std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState& old_state,
+                                       const ClusterState& new_state);
+// Returns a state with membership version 0 if `values` has no header.
+StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& values);
+
+}  // namespace minitx

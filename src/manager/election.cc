@@ -1,0 +1,68 @@
+#include "manager/election.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/safety_rules.h"
+#include "control/quorum.h"
+
+namespace minitx {
+namespace {
+
+bool is_present(const ReplicaStatus& replica) { return replica.role != ReplicaRole::kDown; }
+
+bool has_copy(const ReplicaStatus& replica) { return is_present(replica) && replica.is_intact; }
+
+template <typename Predicate>
+size_t count_replicas(std::span<const ReplicaStatus> replicas, Predicate predicate) {
+  return std::count_if(replicas.begin(), replicas.end(), predicate);
+}
+
+bool has_best_log(std::span<const ReplicaStatus> replicas, QuorumKind quorum,
+                  const ReplicaStatus& candidate) {
+  if (!is_rule_enabled(SafetyRule::kBestLogElection)) return true;
+  if (quorum == QuorumKind::kVoters) {
+    return is_voter(candidate) && count_replicas(replicas, [&](const ReplicaStatus& other) {
+                                    return is_voter(other) && other.last_lsn <= candidate.last_lsn;
+                                  }) >= get_majority_count(replicas.size());
+  }
+  return std::none_of(replicas.begin(), replicas.end(), [&](const ReplicaStatus& other) {
+    return has_copy(other) && other.last_lsn > candidate.last_lsn;
+  });
+}
+
+}  // namespace
+
+bool is_voter(const ReplicaStatus& replica) {
+  return replica.role == ReplicaRole::kFollower || replica.role == ReplicaRole::kPrimary;
+}
+
+QuorumKind find_quorum(std::span<const ReplicaStatus> replicas, bool is_forced) {
+  const size_t majority_count = get_majority_count(replicas.size());
+  const size_t present_count = count_replicas(replicas, is_present);
+  const size_t copy_count = count_replicas(replicas, has_copy);
+  if (copy_count == 0) return QuorumKind::kNone;
+  if (count_replicas(replicas, is_voter) >= majority_count) return QuorumKind::kVoters;
+  if (is_forced && present_count >= majority_count) return QuorumKind::kForced;
+  if (present_count == replicas.size() && copy_count >= majority_count) {
+    return QuorumKind::kAllPresent;
+  }
+  return QuorumKind::kNone;
+}
+
+size_t choose_primary(std::span<const ReplicaStatus> replicas, QuorumKind quorum,
+                      std::optional<size_t> suspect_index) {
+  const auto get_rank = [&](size_t index) {
+    const ReplicaStatus& replica = replicas[index];
+    const Lsn log_rank = is_rule_enabled(SafetyRule::kBestLogElection) ? replica.last_lsn : 0;
+    return std::tuple(has_copy(replica), has_best_log(replicas, quorum, replica),
+                      !replica.declines_promotion, index != suspect_index, log_rank);
+  };
+  size_t best_index = 0;
+  for (size_t index = 1; index < replicas.size(); ++index) {
+    if (get_rank(index) > get_rank(best_index)) best_index = index;
+  }
+  return best_index;
+}
+
+}  // namespace minitx

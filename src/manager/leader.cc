@@ -1,0 +1,144 @@
+#include "manager/leader.h"
+
+#include <utility>
+
+#include "base/errors.h"
+#include "manager/membership_changes.h"
+
+namespace minitx {
+
+Leader::Tool::Tool(Leader& leader, ChannelId id)
+    : channel([&leader, id](ByteView message) { return leader.handle_tool_message(id, message); },
+              [&leader, id] { leader.tools_.erase(ChannelId{id}); }) {}
+
+Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
+               Scheduler& scheduler, StateKeeper& keeper, bool may_be_old,
+               ReplicaDirectory::FatalErrorCallback on_fatal_error)
+    : address_(std::move(address)),
+      pid_(pid),
+      keeper_(keeper),
+      replicas_(options, scheduler, keeper, may_be_old, std::move(on_fatal_error)) {}
+
+void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
+  switch (hello.purpose) {
+    case ConnectionPurpose::kControl:
+      return replicas_.accept_connection(std::move(connection), hello);
+    case ConnectionPurpose::kSubscriber:
+      return accept_subscriber(std::move(connection), hello);
+    case ConnectionPurpose::kAdministration: {
+      const ChannelId id = next_channel_id_++;
+      return tools_.try_emplace(id, *this, id).first->second.channel.adopt(std::move(connection));
+    }
+    default:
+      send_refusal(*connection, make_error(StatusCode::kInvalidArgument,
+                                           "the server is a manager: address={} purpose={}",
+                                           address_, static_cast<int>(hello.purpose)));
+  }
+}
+
+void Leader::accept_subscriber(std::unique_ptr<Connection> connection, const Hello& hello) {
+  const ClusterState& state = keeper_.get_stored_state();
+  if (hello.failure_epoch <= state.failure_log.get_epoch() &&
+      hello.chain_hash != state.failure_log.get_chain_hash(hello.failure_epoch)) {
+    return send_refusal(
+        *connection, make_error(StatusCode::kCorruption, "failure logs diverge: failure_epoch={}",
+                                hello.failure_epoch));
+  }
+  send_failure_entries(*connection, state.failure_log, hello.failure_epoch);
+  send_message(*connection, state.membership);
+  const ChannelId id = next_channel_id_++;
+  const auto on_message = [](ByteView) { return false; };
+  const auto on_close = [this, id] { subscribers_.erase(ChannelId{id}); };
+  subscribers_.try_emplace(id, on_message, on_close).first->second.adopt(std::move(connection));
+}
+
+void Leader::handle_stored_change(const StateChange& change) {
+  // Encoded once for thousands of receivers.
+  std::vector<Bytes> messages;
+  if (!change.failure_entries.entries.empty()) {
+    messages.push_back(encode(FailureEntries::kType, change.failure_entries));
+  }
+  if (change.membership) messages.push_back(encode(Membership::kType, *change.membership));
+  replicas_.handle_stored_change(change, messages);
+  for (const Bytes& message : messages) {
+    for (auto& [id, channel] : subscribers_) channel.send_encoded(message);
+  }
+}
+
+ClusterStatus Leader::get_cluster_status() const {
+  const ClusterState& state = keeper_.get_stored_state();
+  return {state.failure_log.get_epoch(), state.membership.version, address_, pid_,
+          replicas_.get_node_statuses()};
+}
+
+template <typename Reply>
+void Leader::send_reply(ChannelId id, const Reply& reply) {
+  const auto found = tools_.find(id);
+  if (found == tools_.end()) return;
+  found->second.has_request = false;
+  found->second.channel.send(reply);
+}
+
+void Leader::reply_when_stored(ChannelId id) {
+  keeper_.run_when_stored([this, id] {
+    const ClusterState& state = keeper_.get_stored_state();
+    send_reply(id, ChangeReply{state.failure_log.get_epoch(), state.membership});
+  });
+}
+
+Status Leader::check_adoption() const {
+  if (!replicas_.is_adopting_state()) return {};
+  return make_error(StatusCode::kUnavailable,
+                    "the manager is collecting the replicas' state: address={}", address_);
+}
+
+Status Leader::handle_request(ChannelId id, const GetClusterStatus&) {
+  replicas_.poll_replicas([this, id] { send_reply(id, get_cluster_status()); });
+  return {};
+}
+
+Status Leader::handle_request(ChannelId id, const ForceRecovery& request) {
+  MINITX_RETURN_IF_ERROR(check_adoption());
+  MINITX_RETURN_IF_ERROR(check_node_id(request.node_id, keeper_.get_stored_state().membership));
+  MINITX_RETURN_IF_ERROR(replicas_.get_supervisor(request.node_id).force_recovery());
+  reply_when_stored(id);
+  return {};
+}
+
+Status Leader::handle_request(ChannelId id, const AppendMarker&) {
+  MINITX_RETURN_IF_ERROR(check_adoption());
+  keeper_.modify_state().failure_log.append_entry({.node_id = kMarkerNodeId});
+  reply_when_stored(id);
+  return {};
+}
+
+template <typename MembershipRequest>
+Status Leader::handle_request(ChannelId id, const MembershipRequest& request) {
+  MINITX_RETURN_IF_ERROR(check_adoption());
+  Membership membership = keeper_.get_state().membership;
+  MINITX_RETURN_IF_ERROR(change_membership(request, membership));
+  if (encode(membership) != encode(keeper_.get_state().membership)) {
+    ++membership.version;
+    ClusterState& state = keeper_.modify_state();
+    state.ballots.resize(membership.nodes.size());
+    state.membership = std::move(membership);
+  }
+  reply_when_stored(id);
+  return {};
+}
+
+bool Leader::handle_tool_message(ChannelId id, ByteView message) {
+  Tool& tool = tools_.at(id);
+  Status status = make_error(StatusCode::kInvalidArgument,
+                             "malformed or overlapping administration request: message_type={}",
+                             get_message_type(message));
+  if (!std::exchange(tool.has_request, true)) {
+    dispatch_message<GetClusterStatus, ForceRecovery, AppendMarker, ReplaceReplica, AddNodes,
+                     EnlargeNode>(
+        message, [&](const auto& request) { status = handle_request(id, request); });
+  }
+  if (!status.ok()) send_refusal(tool.channel.get_connection(), status);
+  return status.ok();
+}
+
+}  // namespace minitx

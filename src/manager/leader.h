@@ -1,0 +1,50 @@
+// What a manager does while it leads: serves replicas, subscribers and administration tools.
+#pragma once
+
+#include <map>
+
+#include "manager/replica_directory.h"
+
+namespace minitx {
+
+class Leader {
+ public:
+  // See ReplicaDirectory for the parameters that it shares.
+  Leader(std::string address, uint32_t pid, const ManagerOptions& options, Scheduler& scheduler,
+         StateKeeper& keeper, bool may_be_old, ReplicaDirectory::FatalErrorCallback on_fatal_error);
+
+  void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
+  void handle_stored_change(const StateChange& change);
+  ClusterStatus get_cluster_status() const;
+
+ private:
+  using ChannelId = uint64_t;
+  struct Tool {
+    Tool(Leader& leader, ChannelId id);
+
+    MessageChannel channel;
+    bool has_request = false;
+  };
+
+  void accept_subscriber(std::unique_ptr<Connection> connection, const Hello& hello);
+  bool handle_tool_message(ChannelId id, ByteView message);
+  Status handle_request(ChannelId id, const GetClusterStatus& request);
+  Status handle_request(ChannelId id, const ForceRecovery& request);
+  Status handle_request(ChannelId id, const AppendMarker& request);
+  template <typename MembershipRequest>
+  Status handle_request(ChannelId id, const MembershipRequest& request);
+  Status check_adoption() const;
+  void reply_when_stored(ChannelId id);
+  template <typename Reply>
+  void send_reply(ChannelId id, const Reply& reply);
+
+  std::string address_;
+  uint32_t pid_;
+  StateKeeper& keeper_;
+  ReplicaDirectory replicas_;
+  ChannelId next_channel_id_ = 0;
+  std::map<ChannelId, MessageChannel> subscribers_;
+  std::map<ChannelId, Tool> tools_;
+};
+
+}  // namespace minitx

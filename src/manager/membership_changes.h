@@ -1,0 +1,15 @@
+// The administration requests that change the membership. Each validates its request, and applies
+// it to `membership` without changing the version. Repeating a request changes nothing more.
+#pragma once
+
+#include "control/administration_messages.h"
+
+namespace minitx {
+
+Status change_membership(const ReplaceReplica& request, Membership& membership);
+Status change_membership(const AddNodes& request, Membership& membership);
+Status change_membership(const EnlargeNode& request, Membership& membership);
+
+Status check_node_id(NodeId node_id, const Membership& membership);
+
+}  // namespace minitx

@@ -1,0 +1,291 @@
+#include "manager/node_supervisor.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "control/quorum.h"
+
+namespace minitx {
+namespace {
+
+// Repeated elections slow down by up to 2^kMaxBackoffShift, so that they cannot use up the ballots.
+constexpr uint32_t kMaxBackoffShift = 4;
+
+bool is_following(const ReplicaStatus& status) {
+  return status.role == ReplicaRole::kFollower && status.has_primary;
+}
+
+}  // namespace
+
+NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Scheduler& scheduler,
+                               StateKeeper& keeper, Host& host)
+    : node_id_(node_id),
+      options_(options),
+      scheduler_(scheduler),
+      keeper_(keeper),
+      host_(host),
+      replicas_(get_config().replicas.size()),
+      announced_ballot_(get_stored_ballot()),
+      persisted_lsn_(keeper.get_stored_state().ballots[node_id].persisted_lsn),
+      election_timer_(scheduler),
+      failback_timer_(scheduler) {}
+
+const NodeConfig& NodeSupervisor::get_config() const {
+  return keeper_.get_stored_state().membership.nodes[node_id_];
+}
+
+Ballot NodeSupervisor::get_stored_ballot() const {
+  return keeper_.get_stored_state().ballots[node_id_].ballot;
+}
+
+Ballot NodeSupervisor::get_entry_ballot() const {
+  const FailureEntry* entry = keeper_.get_state().failure_log.find_latest_entry(node_id_);
+  return entry != nullptr ? entry->ballot : 0;
+}
+
+// Replicas that fail `predicate` are kDown in the result.
+template <typename Predicate>
+std::vector<ReplicaStatus> NodeSupervisor::select_statuses(Predicate predicate) const {
+  std::vector<ReplicaStatus> statuses;
+  statuses.reserve(replicas_.size());
+  for (const ReplicaView& replica : replicas_) {
+    statuses.push_back(predicate(replica) ? replica.report.status : ReplicaStatus{});
+  }
+  return statuses;
+}
+
+std::optional<size_t> NodeSupervisor::find_replica(const std::string& address) const {
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    if (get_config().replicas[index].address == address) return index;
+  }
+  return std::nullopt;
+}
+
+std::optional<size_t> NodeSupervisor::find_primary() const {
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    const ReplicaStatus& status = replicas_[index].report.status;
+    if (status.role == ReplicaRole::kPrimary && status.ballot == get_stored_ballot()) return index;
+  }
+  return std::nullopt;
+}
+
+void NodeSupervisor::attach_replica(size_t index, MessageChannel& channel) {
+  replicas_[index] = {&channel};
+}
+
+void NodeSupervisor::detach_replica(size_t index) {
+  replicas_[index] = {};
+  if (promoted_index_ == index) promoted_index_.reset();
+  if (persisted_lsn_ > keeper_.get_state().ballots[node_id_].persisted_lsn) {
+    keeper_.modify_state().ballots[node_id_].persisted_lsn = persisted_lsn_;
+  }
+  advance();
+}
+
+void NodeSupervisor::handle_report(size_t index, const Report& report) {
+  ReplicaView& replica = replicas_[index];
+  replica.report = report;
+  replica.is_unresponsive = false;
+  replica.channel->send(CurrentBallot{get_stored_ballot()});
+  raise_persisted_lsn(report.status.persisted_lsn);
+  if (report.status.ballot > keeper_.get_state().ballots[node_id_].ballot) {
+    keeper_.modify_state().ballots[node_id_].ballot = std::min(report.status.ballot, kMaxBallot);
+  }
+  advance();
+}
+
+void NodeSupervisor::handle_stored_ballot() {
+  if (announced_ballot_ == get_stored_ballot()) return;
+  announced_ballot_ = get_stored_ballot();
+  for (ReplicaView& replica : replicas_) {
+    if (replica.channel != nullptr) replica.channel->send(CurrentBallot{announced_ballot_});
+  }
+  advance();
+}
+
+void NodeSupervisor::advance() {
+  const Ballot ballot = keeper_.get_state().ballots[node_id_].ballot;
+  if (host_.is_adopting_state() || ballot != get_stored_ballot()) return;
+  if (open_ballot_ != 0 && open_ballot_ == ballot) return finish_election();
+  if (has_lost_primary()) {
+    if (!promoted_index_) return start_election();
+  } else {
+    promoted_index_.reset();
+    election_timer_.cancel();
+  }
+  append_failure_entry();
+  schedule_failback();
+}
+
+// The followers detect a silent primary: the manager's own view of it plays no part.
+bool NodeSupervisor::has_lost_primary() const {
+  const size_t count = std::count_if(replicas_.begin(), replicas_.end(), [](const auto& replica) {
+    return replica.report.status.role != ReplicaRole::kDown && !replica.report.status.has_primary;
+  });
+  return count >= get_majority_count(replicas_.size());
+}
+
+void NodeSupervisor::append_failure_entry() {
+  const std::optional<size_t> index = find_primary();
+  if (!index || get_entry_ballot() >= get_stored_ballot()) return;
+  const Report& report = replicas_[*index].report;
+  if (!report.awaits_failure_entry) return;
+  const std::string& address = get_config().replicas[*index].address;
+  spdlog::info("new primary: node_id={} ballot={} address={} end_lsn={:#x}", node_id_,
+               get_stored_ballot(), address, report.end_lsn);
+  keeper_.modify_state().failure_log.append_entry(
+      {node_id_, get_stored_ballot(), report.end_lsn, address});
+  is_forced_ = false;
+  attempt_count_ = 0;
+}
+
+void NodeSupervisor::start_election() {
+  // An election that cannot succeed would only fence a primary that may still be alive.
+  if (find_obstacle(select_statuses([](const ReplicaView&) { return true; }))) return;
+  if (get_stored_ballot() == kMaxBallot) return;
+  suspect_index_ = find_primary();
+  grace_deadline_.reset();
+  election_timer_.cancel();
+  failback_timer_.cancel();
+  open_ballot_ = ++keeper_.modify_state().ballots[node_id_].ballot;
+  spdlog::info("election starts: node_id={} ballot={}", node_id_, open_ballot_);
+  // No sibling can expose a single replica's old disk, but the other nodes may (S14).
+  if (replicas_.size() == 1 && get_entry_ballot() != 0 && !is_polling_) {
+    is_polling_ = true;
+    host_.poll_persisted_lsn(node_id_, [this] {
+      is_polling_ = false;
+      advance();
+    });
+  }
+}
+
+void NodeSupervisor::finish_election() {
+  const auto is_fenced = [this](const ReplicaView& replica) {
+    return replica.report.status.is_fenced && replica.report.status.ballot == open_ballot_;
+  };
+  const std::vector<ReplicaStatus> statuses = select_statuses(is_fenced);
+  if (is_polling_ || find_obstacle(statuses)) return;
+
+  bool is_answer_expected = false;
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    const ReplicaView& replica = replicas_[index];
+    is_answer_expected |=
+        replica.channel != nullptr && index != suspect_index_ && !is_fenced(replica);
+  }
+  if (!grace_deadline_) grace_deadline_ = scheduler_.get_time() + options_.election_grace_period;
+  if (is_answer_expected && scheduler_.get_time() < *grace_deadline_) {
+    return election_timer_.start_at(*grace_deadline_, [this] { advance(); });
+  }
+
+  const size_t index = choose_primary(statuses, find_quorum(statuses, is_forced_), suspect_index_);
+  replicas_[index].channel->send(Promote{std::exchange(open_ballot_, 0), statuses[index].last_lsn});
+  promoted_index_ = index;
+  const uint32_t backoff_factor = 1U << std::min(attempt_count_++, kMaxBackoffShift);
+  election_timer_.start_after(options_.election_timeout * backoff_factor, [this] {
+    promoted_index_.reset();
+    advance();
+  });
+}
+
+bool NodeSupervisor::can_fail_back() const {
+  const std::optional<size_t> index = find_primary();
+  const ReplicaStatus& preferred = replicas_[0].report.status;
+  // The hand-over needs every replica that is connected, so none may be catching up.
+  const bool is_any_recovering = std::any_of(replicas_.begin(), replicas_.end(), [](const auto& r) {
+    return r.report.status.role == ReplicaRole::kRecovering;
+  });
+  return index && replicas_[*index].report.status.is_serving && is_following(preferred) &&
+         !preferred.declines_promotion && !is_any_recovering;
+}
+
+void NodeSupervisor::schedule_failback() {
+  if (!can_fail_back()) return failback_timer_.cancel();
+  if (failback_timer_.is_pending()) return;
+  failback_timer_.start_after(options_.failback_delay, [this] {
+    if (can_fail_back()) replicas_[*find_primary()].channel->send(HandOver{get_stored_ballot()});
+  });
+}
+
+std::optional<std::string> NodeSupervisor::find_obstacle(
+    std::span<const ReplicaStatus> statuses) const {
+  const QuorumKind quorum = find_quorum(statuses, is_forced_);
+  if (quorum == QuorumKind::kNone) {
+    return "no quorum: " + describe_missing_replicas(statuses);
+  }
+  if (quorum != QuorumKind::kAllPresent) return std::nullopt;
+  const Lsn last_lsn = statuses[choose_primary(statuses, quorum, std::nullopt)].last_lsn;
+  const Lsn required_lsn = std::max(persisted_lsn_, make_lsn(get_entry_ballot(), 0));
+  if (last_lsn >= required_lsn) return std::nullopt;
+  return fmt::format("the data directory is old: last_lsn={:#x} persisted_lsn={:#x}", last_lsn,
+                     required_lsn);
+}
+
+std::string NodeSupervisor::describe_missing_replicas(
+    std::span<const ReplicaStatus> statuses) const {
+  std::vector<std::string> descriptions;
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    const ReplicaStatus& status = statuses[index];
+    if (is_voter(status)) continue;
+    const char* condition = status.role == ReplicaRole::kDown ? "is down"
+                            : status.is_intact                ? "has not caught up"
+                                                              : "has no intact copy";
+    descriptions.push_back(
+        fmt::format("replica {} {}", get_config().replicas[index].address, condition));
+  }
+  return absl::StrJoin(descriptions, ", ");
+}
+
+Status NodeSupervisor::force_recovery() {
+  const NodeStatus status = get_status();
+  if (!status.needs_operator) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the node does not need a forced recovery: node_id={}", node_id_);
+  }
+  if (find_quorum(status.replicas, true) == QuorumKind::kNone) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "a forced recovery needs a majority of the replicas running, on empty "
+                      "directories if need be, and one intact copy: node_id={}, {}",
+                      node_id_, describe_missing_replicas(status.replicas));
+  }
+  spdlog::warn("recovery is forced: node_id={}", node_id_);
+  is_forced_ = true;
+  advance();
+  return {};
+}
+
+NodeStatus NodeSupervisor::get_status() const {
+  NodeStatus status{.config = get_config(), .ballot = get_stored_ballot()};
+  status.replicas = select_statuses([](const ReplicaView& view) { return !view.is_unresponsive; });
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    if (!replicas_[index].is_unresponsive) continue;
+    status.replicas[index].pid = replicas_[index].report.status.pid;
+    status.replicas[index].problem = "connected to the manager, but not answering";
+  }
+  const std::optional<size_t> primary_index = find_primary();
+  const bool is_serving = primary_index && status.replicas[*primary_index].is_serving;
+  const size_t follower_count =
+      std::count_if(status.replicas.begin(), status.replicas.end(), is_following);
+  status.is_available = is_serving && follower_count + 1 >= get_majority_count(replicas_.size());
+  if (status.is_available) return status;
+
+  if (is_serving) {
+    status.wait_reason = "the primary has no quorum: " + describe_missing_replicas(status.replicas);
+  } else if (std::optional<std::string> obstacle = find_obstacle(status.replicas)) {
+    status.wait_reason = *std::move(obstacle);
+    status.needs_operator = true;
+  } else if (host_.is_adopting_state()) {
+    status.wait_reason = "the manager is collecting the replicas' state";
+  } else if (status.ballot == kMaxBallot && open_ballot_ == 0 && has_lost_primary()) {
+    status.wait_reason = fmt::format(
+        "the node has used all its ballots; restore a backup into a new cluster: ballot={}",
+        status.ballot);
+  } else {
+    status.wait_reason = "an election is in progress";
+  }
+  return status;
+}
+
+}  // namespace minitx

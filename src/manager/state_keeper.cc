@@ -1,0 +1,129 @@
+#include "manager/state_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace minitx {
+
+StateKeeper::StateKeeper(const ClusterConfig& config, const ManagerOptions& options,
+                         Scheduler& scheduler, StateStore& store, Observer& observer)
+    : config_(config),
+      options_(options),
+      scheduler_(scheduler),
+      store_(store),
+      observer_(observer),
+      timer_(scheduler) {}
+
+void StateKeeper::start() { has_standby() ? watch_leader() : load_state(); }
+
+void StateKeeper::stop() {
+  is_stopped_ = true;
+  timer_.cancel();
+}
+
+ClusterState& StateKeeper::modify_state() {
+  schedule_write();
+  return state_;
+}
+
+void StateKeeper::run_when_stored(Task task) {
+  waiting_tasks_.push_back(std::move(task));
+  schedule_write();
+}
+
+void StateKeeper::watch_leader() {
+  store_.load_version([this](StatusOr<uint64_t> version) {
+    if (!version.ok()) return retry_after_error(version.status());
+    if (*version != version_) {
+      has_seen_leader_ = version_ != 0 && *version > version_;
+      version_ = *version;
+      version_time_ = scheduler_.get_time();
+    }
+    if (version_ == 0 || scheduler_.get_time() - version_time_ >= options_.leader_timeout) {
+      return load_state();
+    }
+    timer_.start_after(options_.leader_renewal_interval, [this] { watch_leader(); });
+  });
+}
+
+void StateKeeper::load_state() {
+  store_.load([this](StatusOr<StoredState> stored) {
+    if (!stored.ok()) return retry_after_error(stored.status());
+    if (has_standby() && stored->version != version_) return watch_leader();
+    handle_loaded_state(*stored);
+  });
+}
+
+void StateKeeper::handle_loaded_state(const StoredState& stored) {
+  StatusOr<ClusterState> state = decode_state(config_.cluster_id, stored.values);
+  if (!state.ok()) return observer_.handle_fatal_error(state.status());
+  version_ = stored.version;
+  stored_state_ = *state;
+  state_ = *std::move(state);
+  if (state_.membership.version == 0) {
+    state_.membership = {1, config_.nodes};
+    state_.ballots.resize(config_.nodes.size());
+  }
+  start_write();
+}
+
+void StateKeeper::retry_after_error(const Status& error) {
+  if (error.code() == StatusCode::kCorruption) return observer_.handle_fatal_error(error);
+  spdlog::warn("manager state store failed: {}", error.message());
+  is_writing_ = false;
+  is_write_requested_ = false;
+  waiting_tasks_.clear();
+  write_tasks_.clear();
+  version_time_ = scheduler_.get_time();
+  if (std::exchange(is_leader_, false)) observer_.handle_leadership_loss();
+  timer_.start_after(options_.leader_renewal_interval, [this] { start(); });
+}
+
+void StateKeeper::schedule_write() {
+  if (std::exchange(is_write_requested_, true) || is_writing_ || is_stopped_) return;
+  timer_.defer([this] { start_write(); });
+}
+
+void StateKeeper::start_write() {
+  is_write_requested_ = false;
+  is_writing_ = true;
+  write_tasks_ = std::exchange(waiting_tasks_, {});
+  change_ = compute_change(stored_state_, state_);
+  // Without a standby, no write is needed to confirm leadership.
+  if (is_leader_ && !has_standby() && change_.is_empty()) return finish_write();
+  operations_ = encode_change(config_.cluster_id, stored_state_, state_);
+  run_next_operation();
+}
+
+void StateKeeper::run_next_operation() {
+  store_.compare_and_swap(version_, std::move(operations_.back()),
+                          [this](StatusOr<uint64_t> version) {
+                            if (is_stopped_) return;
+                            if (!version.ok()) return retry_after_error(version.status());
+                            version_ = *version;
+                            operations_.pop_back();
+                            operations_.empty() ? finish_write() : run_next_operation();
+                          });
+}
+
+void StateKeeper::finish_write() {
+  apply_change(change_, stored_state_);
+  if (!std::exchange(is_leader_, true)) {
+    observer_.handle_leadership_gain(!has_seen_leader_);
+  } else if (!change_.is_empty()) {
+    observer_.handle_stored_change(change_);
+  }
+  for (Task& task : std::exchange(write_tasks_, {})) {
+    if (!is_stopped_) task();
+  }
+  is_writing_ = false;
+  if (is_stopped_) return;
+  if (is_write_requested_) {
+    timer_.defer([this] { start_write(); });
+  } else if (has_standby()) {
+    timer_.start_after(options_.leader_renewal_interval, [this] { start_write(); });
+  }
+}
+
+}  // namespace minitx

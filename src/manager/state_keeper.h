@@ -1,0 +1,82 @@
+// Leadership among the managers, and batched writes of the leader's state.
+//
+// The leader is the manager whose compare-and-swap succeeded last. It acts only on stored changes,
+// so a deposed leader can do no harm; timing only decides when a standby tries to take over.
+#pragma once
+
+#include <vector>
+
+#include "env/scheduler.h"
+#include "manager/cluster_state.h"
+#include "manager/manager_options.h"
+
+namespace minitx {
+
+class StateKeeper {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // `may_be_old`: the store was not seen in use, so it may have been restored from a backup.
+    virtual void handle_leadership_gain(bool may_be_old) = 0;
+    // Unstored changes and the tasks that wait for them are dropped.
+    virtual void handle_leadership_loss() = 0;
+    virtual void handle_stored_change(const StateChange& change) = 0;
+    virtual void handle_fatal_error(Status error) = 0;
+  };
+
+  // The references must outlive the keeper.
+  StateKeeper(const ClusterConfig& config, const ManagerOptions& options, Scheduler& scheduler,
+              StateStore& store, Observer& observer);
+
+  void start();
+  // Makes no further call to the observer or the store.
+  void stop();
+
+  // The methods below require leadership.
+  const ClusterState& get_stored_state() const { return stored_state_; }
+  // The stored state with the changes that are yet to be stored.
+  const ClusterState& get_state() const { return state_; }
+  // Like get_state, and stores the caller's changes at the end of this pass.
+  ClusterState& modify_state();
+  // Runs `task` once the earlier changes are stored, and this manager is known to have been the
+  // leader at some time after this call.
+  void run_when_stored(Task task);
+
+ private:
+  void watch_leader();
+  void load_state();
+  void handle_loaded_state(const StoredState& stored);
+  void retry_after_error(const Status& error);
+  void schedule_write();
+  void start_write();
+  void run_next_operation();
+  void finish_write();
+  bool has_standby() const { return config_.managers.size() > 1; }
+
+  const ClusterConfig& config_;
+  const ManagerOptions& options_;
+  Scheduler& scheduler_;
+  StateStore& store_;
+  Observer& observer_;
+  Timer timer_;
+
+  bool is_stopped_ = false;
+  bool is_leader_ = false;
+  bool has_seen_leader_ = false;
+  uint64_t version_ = 0;
+  // When version_ was first seen.
+  TimePoint version_time_;
+  ClusterState stored_state_;
+  ClusterState state_;
+
+  bool is_write_requested_ = false;
+  std::vector<Task> waiting_tasks_;
+  // The write in progress.
+  bool is_writing_ = false;
+  StateChange change_;
+  std::vector<StateValues> operations_;
+  std::vector<Task> write_tasks_;
+};
+
+}  // namespace minitx
