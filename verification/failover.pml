@@ -1,0 +1,302 @@
+/*
+ * Failover of one node with three replicas (docs/replication.md), for the Spin model checker.
+ *
+ * A message is a step that the receiver takes while the sender's state allows it. The two kinds
+ * whose age matters, reports and acknowledgments, are copied and may be used after any delay. No
+ * step is ever required, which covers pauses and partitions, one-way ones included.
+ *
+ * Checked: a persisted record is in the log of every later primary, and no primary answers a read
+ * once a later one serves. Each NO_* macro removes one rule, and must make an assertion fail.
+ */
+
+#ifndef MAX_BALLOT
+#define MAX_BALLOT 2
+#endif
+/* Records other than those that start a ballot. */
+#ifndef MAX_WRITES
+#define MAX_WRITES 1
+#endif
+#ifndef MAX_RESTARTS
+#define MAX_RESTARTS 1
+#endif
+/* Restarts with an empty or an old disk. The protocol tolerates one at a time. */
+#define MAX_DISK_LOSSES 1
+#define MAX_RECORDS (MAX_BALLOT + MAX_WRITES)
+
+typedef Replica {
+  byte log[MAX_RECORDS]; /* The ballot of each record, which with its index identifies it. */
+  byte length;
+  byte synced_length;
+  byte ballot;
+  byte rejoin_length;
+  byte acknowledged_length[3]; /* Of a primary: what each follower has synced. */
+  bool holds_lease[3];         /* Of a primary: whose lease has not expired. */
+  bool is_primary;
+  bool is_serving;
+  bool is_following;
+  bool is_voter;
+  bool is_intact;
+  bool has_current_ballot;
+  bool has_granted_lease;
+}
+
+/* A fenced replica's answer for the manager's open ballot. */
+typedef Report {
+  bool is_present;
+  bool is_voter;
+  bool is_intact;
+  byte last_lsn;
+}
+
+Replica replicas[3];
+Report reports[3];
+byte manager_ballot;
+bool is_ballot_open;
+byte serving_ballot; /* Of the latest failure entry. */
+byte persisted_log[MAX_RECORDS];
+byte persisted_length;
+byte write_count;
+byte restart_count;
+byte disk_loss_count;
+hidden byte i;
+
+#define self replicas[id]
+#define primary replicas[primary_id]
+#define FIRST_PEER ((id + 1) % 3)
+#define SECOND_PEER ((id + 2) % 3)
+#define LAST_LSN (self.length == 0 -> 0 : self.log[self.length - 1] * 16 + self.length)
+#define FOLLOWS(p) (self.is_following && replicas[p].is_primary && replicas[p].ballot == self.ballot)
+#define COUNT(field) (reports[0].field + reports[1].field + reports[2].field)
+
+#ifdef NO_BEST_LOG
+#define COVERS(other) true
+#else
+#define COVERS(other) (reports[other].last_lsn <= reports[id].last_lsn)
+#endif
+#define WINS_AMONG_VOTERS \
+  (reports[id].is_voter && ((reports[FIRST_PEER].is_voter && COVERS(FIRST_PEER)) || \
+                            (reports[SECOND_PEER].is_voter && COVERS(SECOND_PEER))))
+#define WINS_AMONG_ALL \
+  (COUNT(is_present) == 3 && COUNT(is_intact) >= 2 && COVERS(FIRST_PEER) && COVERS(SECOND_PEER))
+
+#ifdef NO_LEASE_EXPIRY
+#define IS_FENCED true
+#else
+#define IS_FENCED (!self.has_granted_lease)
+#endif
+
+#ifdef NO_READ_LEASE
+#define MAY_READ true
+#else
+#define MAY_READ (self.holds_lease[FIRST_PEER] || self.holds_lease[SECOND_PEER])
+#endif
+
+#ifdef NO_CURRENT_BALLOT
+#define KNOWS_BALLOT true
+#else
+#define KNOWS_BALLOT self.has_current_ballot
+#endif
+
+#define IS_ON_MAJORITY(count) \
+  ((self.synced_length >= count) + (self.acknowledged_length[FIRST_PEER] >= count) + \
+   (self.acknowledged_length[SECOND_PEER] >= count) >= 2)
+
+inline truncate_log(new_length) {
+  self.length = new_length;
+  for (i : self.length .. MAX_RECORDS - 1) { self.log[i] = 0 }
+  self.synced_length = (self.synced_length < self.length -> self.synced_length : self.length)
+}
+
+inline adopt_ballot(new_ballot) {
+  self.ballot = new_ballot;
+  self.is_primary = false;
+  self.is_serving = false;
+  self.is_following = false;
+  self.rejoin_length = 0;
+  for (i : 0 .. 2) { self.acknowledged_length[i] = 0; self.holds_lease[i] = false }
+  skip
+}
+
+inline append_record(record_ballot) {
+  self.log[self.length] = record_ballot;
+  self.length++
+}
+
+inline clear_reports() {
+  for (i : 0 .. 2) {
+    reports[i].is_present = false;
+    reports[i].is_voter = false;
+    reports[i].is_intact = false;
+    reports[i].last_lsn = 0
+  }
+  skip
+}
+
+inline check_persisted_log() {
+  for (i : 1 .. persisted_length) { assert(self.log[i - 1] == persisted_log[i - 1]) }
+}
+
+inline persist_records(count) {
+  for (i : 1 .. count) {
+    assert(i > persisted_length || persisted_log[i - 1] == self.log[i - 1]);
+    persisted_log[i - 1] = self.log[i - 1]
+  }
+  persisted_length = (count > persisted_length -> count : persisted_length)
+}
+
+inline restart() {
+  restart_count++;
+  truncate_log(self.synced_length);
+  /* The stored ballot is only a hint, so the model forgets it. */
+  adopt_ballot(0);
+  self.has_current_ballot = false;
+  self.has_granted_lease = false;
+#ifndef NO_CATCH_UP
+  self.is_voter = false
+#endif
+}
+
+/* The steps between replica `id` and the primary `primary_id`. */
+inline follow(primary_id) {
+  if
+  :: d_step { /* Lead, Follow and BeginLog. */
+       primary.is_primary && KNOWS_BALLOT && primary.ballot >= self.ballot && !FOLLOWS(primary_id) ->
+       adopt_ballot(primary.ballot);
+       i = 0;
+       do
+       :: i < self.length && self.log[i] == primary.log[i] -> i++
+       :: else -> break
+       od;
+       truncate_log(i);
+       self.is_following = true;
+       self.rejoin_length = (self.is_voter -> 0 : primary.length);
+       primary.acknowledged_length[id] = 0;
+#ifndef NO_LEASE_BEFORE_REJOIN
+       self.has_granted_lease = true
+#endif
+     }
+  :: d_step { /* A batch. */
+       FOLLOWS(primary_id) && self.length < primary.length ->
+       append_record(primary.log[self.length]);
+       self.has_granted_lease = true
+     }
+  :: d_step { /* A heartbeat and its acknowledgment. */
+       FOLLOWS(primary_id) && self.is_voter ->
+       self.has_granted_lease = true;
+       primary.holds_lease[id] = true;
+       primary.acknowledged_length[id] = self.synced_length
+     }
+  fi
+}
+
+proctype run_replica(byte id) {
+end:
+  do
+  :: follow(FIRST_PEER)
+  :: follow(SECOND_PEER)
+  :: d_step { self.synced_length < self.length -> self.synced_length++ }
+  :: d_step { /* The catch-up is complete (S14). */
+       self.is_following && !self.is_voter && self.synced_length >= self.rejoin_length ->
+       self.is_voter = true;
+       self.is_intact = true;
+       self.rejoin_length = 0
+     }
+  :: d_step { /* A lease ends for its holder no later than for its grantor. */
+       self.has_granted_lease ->
+       for (i : 0 .. 2) { replicas[i].holds_lease[id] = false }
+       self.has_granted_lease = false
+     }
+  :: d_step { /* CurrentBallot. */
+       manager_ballot > self.ballot ->
+       adopt_ballot(manager_ballot);
+       self.has_current_ballot = true
+     }
+  :: d_step { /* Report. */
+       is_ballot_open && self.ballot == manager_ballot && IS_FENCED ->
+       reports[id].is_present = true;
+       reports[id].is_voter = self.is_voter;
+       reports[id].is_intact = self.is_intact;
+       reports[id].last_lsn = (self.is_intact -> LAST_LSN : 0)
+     }
+  :: d_step { /* Promote. */
+       is_ballot_open && self.ballot == manager_ballot && IS_FENCED && self.is_intact &&
+           reports[id].is_intact && reports[id].last_lsn == LAST_LSN &&
+           (WINS_AMONG_VOTERS || WINS_AMONG_ALL) ->
+       check_persisted_log();
+       is_ballot_open = false;
+       clear_reports();
+       self.is_primary = true;
+       self.is_voter = true;
+       append_record(self.ballot)
+     }
+  :: d_step { /* The persisted position advances, but only to a record of this ballot. */
+       self.is_primary && IS_ON_MAJORITY(self.length) ->
+       persist_records(self.length)
+     }
+  :: d_step { /* The failure entry. */
+       self.is_primary && !self.is_serving && self.ballot == manager_ballot &&
+#ifndef NO_BALLOT_START
+           IS_ON_MAJORITY(self.length) &&
+#endif
+           true ->
+       persist_records(self.length);
+       serving_ballot = self.ballot;
+       self.is_serving = true
+     }
+  :: d_step {
+       self.is_serving && write_count < MAX_WRITES ->
+       write_count++;
+       append_record(self.ballot)
+     }
+  :: d_step { self.is_serving && MAY_READ -> assert(self.ballot == serving_ballot) }
+  :: d_step { restart_count < MAX_RESTARTS -> restart() }
+  :: d_step { /* A restart with an old disk. */
+       restart_count < MAX_RESTARTS && disk_loss_count < MAX_DISK_LOSSES && self.synced_length > 0 ->
+       disk_loss_count++;
+       self.synced_length--;
+       restart()
+     }
+  :: d_step { /* A restart with an empty disk. */
+       restart_count < MAX_RESTARTS && disk_loss_count < MAX_DISK_LOSSES ->
+       disk_loss_count++;
+       self.synced_length = 0;
+       self.is_intact = false;
+       restart()
+     }
+  od
+}
+
+/* The manager may start an election at any time, which also covers its own restart. */
+proctype run_manager() {
+end:
+  do
+  :: d_step {
+       manager_ballot < MAX_BALLOT ->
+       manager_ballot++;
+       is_ballot_open = true;
+       clear_reports()
+     }
+  od
+}
+
+/* By symmetry, replica 0 is the primary of ballot 1. */
+init {
+  atomic {
+    d_step {
+      for (i : 0 .. 2) {
+        replicas[i].ballot = 1;
+        replicas[i].has_current_ballot = true;
+        replicas[i].is_voter = true;
+        replicas[i].is_intact = true
+      }
+      manager_ballot = 1;
+      replicas[0].is_primary = true;
+      replicas[0].log[0] = 1;
+      replicas[0].length = 1
+    }
+    run run_manager();
+    run run_replica(0);
+    run run_replica(1);
+    run run_replica(2)
+  }
+}
