@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -38,17 +39,30 @@ struct Settings {
   Duration client_expiry = std::chrono::seconds(120);
   // A node refuses new requests while the waiting ones occupy this much memory.
   uint64_t max_queued_request_bytes = uint64_t{256} << 20;
+
+  // These override the defaults of ReplicaOptions, StorageOptions and NetworkOptions.
+  std::optional<Duration> primary_timeout;
+  std::optional<Duration> lease_duration;
+  std::optional<uint64_t> catch_up_bytes_per_second;
+  std::optional<uint64_t> checkpoint_log_bytes;
+  std::optional<uint64_t> max_buffer_bytes;
 };
 
 inline bool is_size_setting(std::string_view key) {
   return key.find("bytes") != std::string_view::npos;
 }
 
-// Calls `visit(key, field)` for each setting. A field is a Duration, a bool or an unsigned integer.
+// Calls `visit(key, field)` for each setting. A field is a Duration, a bool or an unsigned integer,
+// and may be optional.
 template <typename SettingsType, typename Visitor>
 void visit_settings(SettingsType& settings, Visitor visit) {
   visit("client_expiry", settings.client_expiry);
   visit("max_queued_request_bytes", settings.max_queued_request_bytes);
+  visit("primary_timeout", settings.primary_timeout);
+  visit("lease_duration", settings.lease_duration);
+  visit("catch_up_bytes_per_second", settings.catch_up_bytes_per_second);
+  visit("checkpoint_log_bytes", settings.checkpoint_log_bytes);
+  visit("max_buffer_bytes", settings.max_buffer_bytes);
 }
 
 struct ClusterConfig {

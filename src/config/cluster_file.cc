@@ -31,16 +31,25 @@ std::string format_process(const ReplicaConfig& process, const std::filesystem::
                      process.zone.empty() ? "" : ", zone = " + quote_string(process.zone));
 }
 
+template <typename Value>
+std::string format_setting(std::string_view key, const Value& value) {
+  if constexpr (std::is_same_v<Value, Duration>) {
+    return fmt::format("{} = \"{}\"\n", key, format_duration(value));
+  } else {
+    return is_size_setting(key) ? fmt::format("{} = \"{}\"\n", key, format_size(value))
+                                : fmt::format("{} = {}\n", key, value);
+  }
+}
+
+template <typename Value>
+std::string format_setting(std::string_view key, const std::optional<Value>& value) {
+  return value ? format_setting(key, *value) : "";
+}
+
 std::vector<std::string> format_settings(const Settings& settings) {
   std::vector<std::string> lines;
-  visit_settings(settings, [&]<typename Field>(std::string_view key, const Field& field) {
-    std::string value;
-    if constexpr (std::is_same_v<Field, Duration>) {
-      value = quote_string(format_duration(field));
-    } else {
-      value = is_size_setting(key) ? quote_string(format_size(field)) : fmt::to_string(field);
-    }
-    lines.push_back(fmt::format("{} = {}\n", key, value));
+  visit_settings(settings, [&](std::string_view key, const auto& field) {
+    lines.push_back(format_setting(key, field));
   });
   return lines;
 }
@@ -48,8 +57,7 @@ std::vector<std::string> format_settings(const Settings& settings) {
 }  // namespace
 
 std::string format_cluster_config(const ClusterConfig& config, const std::string& path) {
-  const std::filesystem::path directory =
-      std::filesystem::absolute(path).lexically_normal().parent_path();
+  const std::filesystem::path directory = get_parent_directory(path);
   std::string text = fmt::format(
       "# A minitx cluster. Relative paths start at the directory of this file.\n"
       "version = {}\ncluster_id = \"{:016x}\"\n",
@@ -69,11 +77,11 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
   for (const ManagerConfig& manager : config.managers) {
     text += format_process({manager.address, manager.data_directory}, directory);
   }
-  text += "]\n\n# A commented setting shows its default.\n[settings]\n";
+  text += "]\n\n[settings]\n";
   const std::vector<std::string> settings = format_settings(config.settings);
   const std::vector<std::string> defaults = format_settings({});
   for (size_t index = 0; index < settings.size(); ++index) {
-    text += (settings[index] == defaults[index] ? "# " : "") + settings[index];
+    if (settings[index] != defaults[index]) text += settings[index];
   }
   for (size_t node_id = 0; node_id < config.nodes.size(); ++node_id) {
     text += fmt::format("\n[[nodes]]\nnode_id = {}\nsize = \"{}\"\nreplicas = [\n", node_id,

@@ -62,6 +62,7 @@ class ClusterFileParser {
 
  private:
   static constexpr size_t kMaxManagerCount = 16;
+  static constexpr uint64_t kMinSizeSetting = uint64_t{64} << 10;
 
   [[noreturn]] static void fail(const toml::node& value, const std::string& message) {
     throw toml::parse_error(message.c_str(), value.source());
@@ -147,23 +148,38 @@ class ClusterFileParser {
     return path.has_filename() ? path : path.parent_path();
   }
 
+  template <typename Value>
+  static void parse_setting(const toml::table& table, std::string_view key, Value& value) {
+    const toml::node& node = get_value(table, key);
+    if constexpr (std::is_same_v<Value, Duration>) {
+      value = get_duration(table, key);
+    } else if constexpr (std::is_same_v<Value, bool>) {
+      if (!node.is_boolean()) fail(node, fmt::format("{} must be true or false", key));
+      value = node.as_boolean()->get();
+    } else if (is_size_setting(key)) {
+      value = get_size(table, key);
+      if (value < kMinSizeSetting) {
+        fail(node, fmt::format("{}={} is below the minimum of {}", key, format_size(value),
+                               format_size(kMinSizeSetting)));
+      }
+    } else {
+      value = get_integer(table, key, std::numeric_limits<Value>::max());
+    }
+  }
+
+  template <typename Value>
+  static void parse_setting(const toml::table& table, std::string_view key,
+                            std::optional<Value>& value) {
+    parse_setting(table, key, value.emplace());
+  }
+
   static Settings parse_settings(const toml::node& value) {
     Settings settings;
     std::vector<std::string_view> keys;
     visit_settings(settings, [&](std::string_view key, const auto&) { keys.push_back(key); });
     const toml::table& table = get_table(value, keys);
-    visit_settings(settings, [&]<typename Field>(std::string_view key, Field& field) {
-      if (!table.contains(key)) return;
-      if constexpr (std::is_same_v<Field, Duration>) {
-        field = get_duration(table, key);
-      } else if constexpr (std::is_same_v<Field, bool>) {
-        const toml::node& flag = get_value(table, key);
-        if (!flag.is_boolean()) fail(flag, fmt::format("{} must be true or false", key));
-        field = flag.as_boolean()->get();
-      } else {
-        field = is_size_setting(key) ? get_size(table, key)
-                                     : get_integer(table, key, std::numeric_limits<Field>::max());
-      }
+    visit_settings(settings, [&](std::string_view key, auto& field) {
+      if (table.contains(key)) parse_setting(table, key, field);
     });
     return settings;
   }

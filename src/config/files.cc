@@ -58,7 +58,11 @@ Status replace_file(const std::string& path, std::string_view contents) {
   const absl::Cleanup remove_temporary = [&] { unlink(temporary_path.c_str()); };
   MINITX_RETURN_IF_ERROR(write_and_sync(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, contents));
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_system_error("replace", path);
-  return write_and_sync(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY, {});
+  return write_and_sync(get_parent_directory(path), O_RDONLY | O_DIRECTORY, {});
+}
+
+std::string get_parent_directory(const std::string& path) {
+  return std::filesystem::absolute(path).lexically_normal().parent_path();
 }
 
 Status create_directory(const std::string& path) {

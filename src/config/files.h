@@ -15,6 +15,7 @@ Status make_system_error(std::string_view action, std::string_view subject);
 StatusOr<std::string> read_file(const std::string& path);
 // After a crash the file has either its old or its new contents.
 Status replace_file(const std::string& path, std::string_view contents);
+std::string get_parent_directory(const std::string& path);
 // Creates missing parents too.
 Status create_directory(const std::string& path);
 

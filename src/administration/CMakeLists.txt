@@ -1,0 +1,1 @@
+minitx_add_module(administration DEPENDS minitx_config minitx_control minitx_runtime)

@@ -1,0 +1,248 @@
+#include "administration/administration_client.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "config/cluster_file.h"
+#include "runtime/tcp_network.h"
+
+namespace minitx {
+
+// One connection: a Hello, a request, and the messages up to the reply.
+class AdministrationClient::Exchange final : public ConnectionHandler {
+ public:
+  Exchange(Network& network, const std::string& address, const Hello& hello, ByteView request,
+           MessageType reply_type)
+      : reply_type_(reply_type), connection_(network.connect(address, *this)) {
+    send_message(*connection_, hello);
+    if (!request.empty()) {
+      std::memcpy(connection_->append_message(request.size()), request.data(), request.size());
+    }
+  }
+
+  bool is_finished() const { return connection_ == nullptr; }
+  bool was_refused() const { return was_refused_; }
+  const Status& get_status() const { return status_; }
+  const FailureLog& get_failure_log() const { return failure_log_; }
+
+  template <typename Reply>
+  StatusOr<Reply> decode_reply() const {
+    MINITX_RETURN_IF_ERROR(status_);
+    if (std::optional<Reply> reply = decode_message<Reply>(reply_)) return *std::move(reply);
+    return make_error(StatusCode::kCorruption, "malformed reply: type={} length={}", Reply::kType,
+                      reply_.size());
+  }
+
+ private:
+  void handle_message(ByteView message) override {
+    if (const auto refusal = decode_message<Refusal>(message)) {
+      was_refused_ = true;
+      finish({refusal->code, refusal->message});
+    } else if (const auto entries = decode_message<FailureEntries>(message)) {
+      Status status = failure_log_.merge_entries(entries->start_epoch, entries->entries);
+      if (!status.ok()) finish(std::move(status));
+    } else if (get_message_type(message) == reply_type_) {
+      reply_ = message;
+      finish({});
+    }
+  }
+
+  void handle_close(const Status& reason) override { finish(reason); }
+
+  void finish(Status status) {
+    status_ = std::move(status);
+    connection_.reset();
+  }
+
+  MessageType reply_type_;
+  Status status_{StatusCode::kUnavailable, "no answer within the timeout"};
+  bool was_refused_ = false;
+  Bytes reply_;
+  FailureLog failure_log_;
+  std::unique_ptr<Connection> connection_;
+};
+
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+
+void derive_node_status(NodeStatus& node) {
+  size_t voter_count = 0;
+  bool is_serving = false;
+  for (const ReplicaStatus& replica : node.replicas) {
+    node.ballot = std::max(node.ballot, replica.ballot);
+    voter_count += replica.role == ReplicaRole::kPrimary || replica.role == ReplicaRole::kFollower;
+  }
+  for (const ReplicaStatus& replica : node.replicas) {
+    is_serving |= replica.is_serving && replica.ballot == node.ballot;
+  }
+  node.is_available = is_serving && voter_count > node.replicas.size() / 2;
+  if (!node.is_available) {
+    node.wait_reason = is_serving ? "the primary lacks a majority"
+                                  : "no primary, and no manager is running to elect one";
+  }
+}
+
+}  // namespace
+
+std::string_view get_role_name(ManagerRole role) {
+  return role == ManagerRole::kLeader    ? "leader"
+         : role == ManagerRole::kStandby ? "standby"
+                                         : "down";
+}
+
+uint64_t get_statistic(const ReplicaStatus& replica, std::string_view name) {
+  for (const Statistic& statistic : replica.statistics) {
+    if (statistic.name == name) return statistic.value;
+  }
+  return 0;
+}
+
+StatusOr<std::unique_ptr<AdministrationClient>> AdministrationClient::create(ClusterConfig config) {
+  raise_descriptor_limit();
+  std::unique_ptr<AdministrationClient> client(new AdministrationClient(std::move(config)));
+  MINITX_ASSIGN_OR_RETURN(client->loop_, EventLoop::create());
+  MINITX_ASSIGN_OR_RETURN(
+      client->network_,
+      create_tcp_network(*client->loop_,
+                         {.credentials_directory = client->config_.credentials_directory,
+                          .credential = Credential::kCluster}));
+  return client;
+}
+
+StatusOr<std::unique_ptr<AdministrationClient>> AdministrationClient::create(
+    const std::string& cluster_file) {
+  MINITX_ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(cluster_file));
+  return create(std::move(config));
+}
+
+ClusterReport AdministrationClient::get_cluster_report() {
+  ClusterReport report = poll_managers();
+  if (report.has_leader()) return report;
+
+  std::vector<std::pair<NodeId, std::string>> targets;
+  for (NodeId node_id = 0; node_id < config_.nodes.size(); ++node_id) {
+    for (const ReplicaConfig& replica : config_.nodes[node_id].replicas) {
+      targets.emplace_back(node_id, replica.address);
+    }
+  }
+  const std::vector<ReplicaStatus> replicas = poll_replicas(targets);
+  auto first_replica = replicas.begin();
+  for (const NodeConfig& config : config_.nodes) {
+    NodeStatus& node = report.status.nodes.emplace_back(NodeStatus{.config = config});
+    node.replicas.assign(first_replica, first_replica + std::ssize(config.replicas));
+    first_replica += std::ssize(config.replicas);
+    derive_node_status(node);
+  }
+  for (const ReplicaStatus& replica : replicas) {
+    report.status.failure_epoch = std::max<FailureEpoch>(report.status.failure_epoch,
+                                                         get_statistic(replica, "failure_epoch"));
+  }
+  return report;
+}
+
+ClusterReport AdministrationClient::poll_managers() {
+  const Exchanges exchanges =
+      start_manager_exchanges(encode(GetClusterStatus::kType), ClusterStatus::kType);
+  wait_for_exchanges(exchanges);
+  ClusterReport report;
+  for (size_t index = 0; index < exchanges.size(); ++index) {
+    StatusOr<ClusterStatus> reply = exchanges[index]->decode_reply<ClusterStatus>();
+    ManagerStatus& manager = report.managers.emplace_back(ManagerStatus{
+        .address = config_.managers[index].address, .problem = reply.status().message()});
+    if (reply.ok()) {
+      manager.role = ManagerRole::kLeader;
+      report.status = *std::move(reply);
+      config_.nodes.clear();
+      for (const NodeStatus& node : report.status.nodes) config_.nodes.push_back(node.config);
+    } else if (exchanges[index]->was_refused() &&
+               reply.status().code() == StatusCode::kUnavailable) {
+      manager.role = ManagerRole::kStandby;
+    }
+  }
+  return report;
+}
+
+std::vector<ReplicaStatus> AdministrationClient::poll_replicas(
+    const std::vector<std::pair<NodeId, std::string>>& node_ids_and_addresses) {
+  loop_->read_clock();
+  Exchanges exchanges;
+  for (const auto& [node_id, address] : node_ids_and_addresses) {
+    const Hello hello{.cluster_id = config_.cluster_id,
+                      .purpose = ConnectionPurpose::kAdministration,
+                      .node_id = node_id};
+    exchanges.push_back(std::make_unique<Exchange>(
+        *network_, address, hello, encode(GetReplicaStatus::kType), ReplicaStatusReply::kType));
+  }
+  wait_for_exchanges(exchanges);
+  std::vector<ReplicaStatus> replicas;
+  for (const auto& exchange : exchanges) {
+    const StatusOr<ReplicaStatusReply> reply = exchange->decode_reply<ReplicaStatusReply>();
+    replicas.push_back(reply.ok() ? reply->status
+                                  : ReplicaStatus{.problem = reply.status().message()});
+  }
+  return replicas;
+}
+
+StatusOr<ManagerState> AdministrationClient::get_manager_state(Duration timeout) {
+  MINITX_ASSIGN_OR_RETURN(const auto exchange, call_leader({}, Membership::kType, timeout));
+  MINITX_ASSIGN_OR_RETURN(Membership membership, exchange->decode_reply<Membership>());
+  config_.nodes = membership.nodes;
+  return ManagerState{std::move(membership), exchange->get_failure_log()};
+}
+
+StatusOr<ChangeReply> AdministrationClient::apply_encoded_change(ByteView request,
+                                                                 Duration timeout) {
+  MINITX_ASSIGN_OR_RETURN(const auto exchange, call_leader(request, ChangeReply::kType, timeout));
+  MINITX_ASSIGN_OR_RETURN(ChangeReply reply, exchange->decode_reply<ChangeReply>());
+  config_.nodes = reply.membership.nodes;
+  return reply;
+}
+
+AdministrationClient::Exchanges AdministrationClient::start_manager_exchanges(
+    ByteView request, MessageType reply_type) {
+  loop_->read_clock();
+  const Hello hello{.cluster_id = config_.cluster_id,
+                    .purpose = request.empty() ? ConnectionPurpose::kSubscriber
+                                               : ConnectionPurpose::kAdministration};
+  Exchanges exchanges;
+  for (const ManagerConfig& manager : config_.managers) {
+    exchanges.push_back(
+        std::make_unique<Exchange>(*network_, manager.address, hello, request, reply_type));
+  }
+  return exchanges;
+}
+
+void AdministrationClient::wait_for_exchanges(const Exchanges& exchanges) {
+  loop_->run_until(
+      [&] {
+        return std::all_of(exchanges.begin(), exchanges.end(),
+                           [](const auto& exchange) { return exchange->is_finished(); });
+      },
+      kStatusTimeout);
+}
+
+StatusOr<std::unique_ptr<AdministrationClient::Exchange>> AdministrationClient::call_leader(
+    ByteView request, MessageType reply_type, Duration timeout) {
+  const TimePoint deadline = loop_->read_clock() + timeout;
+  while (true) {
+    Exchanges exchanges = start_manager_exchanges(request, reply_type);
+    wait_for_exchanges(exchanges);
+    for (auto& exchange : exchanges) {
+      if (exchange->get_status().ok()) return std::move(exchange);
+    }
+    for (const auto& exchange : exchanges) {
+      if (exchange->was_refused() && exchange->get_status().code() != StatusCode::kUnavailable) {
+        return exchange->get_status();
+      }
+    }
+    if (loop_->read_clock() >= deadline) {
+      return make_error(StatusCode::kUnavailable, "no manager accepted the request; {}: {}",
+                        config_.managers.front().address,
+                        exchanges.front()->get_status().message());
+    }
+    loop_->run_until([] { return false; }, kRetryInterval);
+  }
+}
+
+}  // namespace minitx

@@ -1,0 +1,90 @@
+// Blocking administration requests to the managers and replicas of one cluster. Presents the
+// cluster credential. Not thread-safe.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/errors.h"
+#include "config/cluster_config.h"
+#include "control/administration_messages.h"
+#include "runtime/event_loop.h"
+
+namespace minitx {
+
+enum class ManagerRole : uint8_t { kDown, kStandby, kLeader };
+
+// Returns "down", "standby" or "leader".
+std::string_view get_role_name(ManagerRole role);
+
+// Returns 0 if the replica does not report the statistic.
+uint64_t get_statistic(const ReplicaStatus& replica, std::string_view name);
+
+struct ManagerStatus {
+  std::string address;
+  ManagerRole role = ManagerRole::kDown;
+  // Why the manager gave no cluster status.
+  std::string problem;
+};
+
+struct ClusterReport {
+  // Without a leading manager, this is assembled from the replicas' own answers.
+  ClusterStatus status;
+  std::vector<ManagerStatus> managers;
+
+  bool has_leader() const { return !status.manager_address.empty(); }
+};
+
+// What the leading manager has stored.
+struct ManagerState {
+  Membership membership;
+  FailureLog failure_log;
+};
+
+class AdministrationClient {
+ public:
+  static constexpr Duration kStatusTimeout = 2s;
+  static constexpr Duration kChangeTimeout = 15s;
+
+  static StatusOr<std::unique_ptr<AdministrationClient>> create(ClusterConfig config);
+  static StatusOr<std::unique_ptr<AdministrationClient>> create(const std::string& cluster_file);
+
+  // `nodes` follows the membership that the managers report.
+  const ClusterConfig& get_config() const { return config_; }
+
+  // Asks the managers and, if none leads, every replica. Each step waits up to kStatusTimeout.
+  ClusterReport get_cluster_report();
+  // Asks only the managers: `status` is empty if none leads.
+  ClusterReport poll_managers();
+  // Asks the given replicas in parallel. One that does not answer has ReplicaRole::kDown.
+  std::vector<ReplicaStatus> poll_replicas(
+      const std::vector<std::pair<NodeId, std::string>>& node_ids_and_addresses);
+
+  // These two retry until `timeout` while no manager leads, and always try once.
+  StatusOr<ManagerState> get_manager_state(Duration timeout = kChangeTimeout);
+  // `Request` is a message that ChangeReply answers.
+  template <typename Request>
+  StatusOr<ChangeReply> apply_change(const Request& request, Duration timeout = kChangeTimeout) {
+    return apply_encoded_change(encode(Request::kType, request), timeout);
+  }
+
+ private:
+  class Exchange;
+  using Exchanges = std::vector<std::unique_ptr<Exchange>>;
+
+  explicit AdministrationClient(ClusterConfig config) : config_(std::move(config)) {}
+
+  // An empty `request` subscribes.
+  Exchanges start_manager_exchanges(ByteView request, MessageType reply_type);
+  void wait_for_exchanges(const Exchanges& exchanges);
+  StatusOr<std::unique_ptr<Exchange>> call_leader(ByteView request, MessageType reply_type,
+                                                  Duration timeout);
+  StatusOr<ChangeReply> apply_encoded_change(ByteView request, Duration timeout);
+
+  ClusterConfig config_;
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<Network> network_;
+};
+
+}  // namespace minitx

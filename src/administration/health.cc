@@ -1,0 +1,168 @@
+#include "administration/health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "config/address.h"
+#include "config/cluster_process.h"
+#include "config/units.h"
+
+namespace minitx {
+namespace {
+
+struct HostState {
+  size_t replica_count = 0;
+  size_t down_count = 0;
+
+  bool is_down() const { return replica_count > 1 && down_count == replica_count; }
+};
+using HostStates = std::map<std::string, HostState>;
+
+HostStates get_host_states(const ClusterStatus& status) {
+  HostStates hosts;
+  for (const NodeStatus& node : status.nodes) {
+    for (size_t index = 0; index < node.replicas.size(); ++index) {
+      HostState& host = hosts[get_address_host(node.config.replicas[index].address)];
+      ++host.replica_count;
+      host.down_count += node.replicas[index].role == ReplicaRole::kDown;
+    }
+  }
+  return hosts;
+}
+
+void find_manager_problems(const ClusterReport& report, std::vector<Problem>& problems) {
+  for (size_t index = 0; index < report.managers.size(); ++index) {
+    const ManagerStatus& manager = report.managers[index];
+    const std::string name = ClusterProcess{std::nullopt, index, manager.address}.get_name();
+    if (manager.role == ManagerRole::kDown) {
+      problems.push_back(
+          {name,
+           fmt::format("down: {}{}", manager.problem,
+                       report.has_leader() ? "" : "; commits continue, but failovers wait"),
+           fmt::format("run `minitx up` on {}", get_address_host(manager.address))});
+    } else if (!report.has_leader()) {
+      problems.push_back({name, fmt::format("not leading: {}", manager.problem),
+                          "wait a few seconds; then check the manager's log and its state store"});
+    }
+  }
+}
+
+Problem describe_unavailable_node(NodeId node_id, const NodeStatus& node) {
+  const bool has_down_replica =
+      std::any_of(node.replicas.begin(), node.replicas.end(),
+                  [](const ReplicaStatus& replica) { return replica.role == ReplicaRole::kDown; });
+  std::string next_step =
+      has_down_replica ? "start its stopped replicas with `minitx up`" : "wait for the election";
+  if (node.needs_operator) {
+    next_step = fmt::format(
+        "bring back the missing replica or its disk; if that is impossible, `minitx force-recovery "
+        "--node {}` resumes from the remaining replicas and may lose durable updates",
+        node_id);
+  }
+  return {fmt::format("node {}", node_id), "unavailable: " + node.wait_reason, next_step};
+}
+
+std::optional<Problem> find_replica_problem(const ClusterProcess& process,
+                                            const ReplicaStatus& replica, size_t replica_count) {
+  const std::string detail = replica.problem.empty() ? "" : ": " + replica.problem;
+  const std::string host = get_address_host(process.address);
+  if (replica.role == ReplicaRole::kDown) {
+    std::string next_step = fmt::format("read its log, then run `minitx up` on {}", host);
+    if (replica_count > 1) {
+      next_step += fmt::format(
+          "; if the host is lost, run `minitx replace --node {} --replica {} --with NEW_HOST`",
+          *process.node_id, process.index);
+    }
+    return Problem{process.get_name(), "down" + detail, next_step};
+  }
+  if (replica.copy_total_bytes > 0) {
+    return Problem{process.get_name(),
+                   fmt::format("recovering: copied {} of {} ({}%)",
+                               format_approximate_size(replica.copied_bytes),
+                               format_approximate_size(replica.copy_total_bytes),
+                               100 * replica.copied_bytes / replica.copy_total_bytes),
+                   "wait; catch_up_bytes_per_second limits the copy"};
+  }
+  if (replica.role == ReplicaRole::kRecovering) {
+    return Problem{process.get_name(), "recovering" + detail,
+                   "wait; it catches up once its node has a primary"};
+  }
+  if (detail.empty()) return std::nullopt;
+  return Problem{process.get_name(), std::string(get_role_name(replica.role)) + detail,
+                 fmt::format("check its log, its network, and the disk of {} on {}",
+                             process.data_directory, host)};
+}
+
+}  // namespace
+
+ClusterHealth assess_health(const ClusterReport& report) {
+  ClusterHealth health;
+  for (const ManagerStatus& manager : report.managers) {
+    health.running_manager_count += manager.role != ManagerRole::kDown;
+  }
+  find_manager_problems(report, health.problems);
+
+  HostStates hosts = get_host_states(report.status);
+  for (const auto& [name, host] : hosts) {
+    if (!host.is_down()) continue;
+    health.problems.push_back(
+        {"host " + name, fmt::format("all {} replicas are down", host.replica_count),
+         fmt::format("run `minitx up` there; if the host is lost, run `minitx replace --host {} "
+                     "--with NEW_HOST`",
+                     name)});
+  }
+
+  std::vector<Problem> replica_problems;
+  for (NodeId node_id = 0; node_id < report.status.nodes.size(); ++node_id) {
+    const NodeStatus& node = report.status.nodes[node_id];
+    health.available_node_count += node.is_available;
+    if (!node.is_available) health.problems.push_back(describe_unavailable_node(node_id, node));
+    for (size_t index = 0; index < node.replicas.size(); ++index) {
+      const ReplicaConfig& config = node.config.replicas[index];
+      const ReplicaRole role = node.replicas[index].role;
+      ++health.replica_count;
+      health.running_replica_count += role != ReplicaRole::kDown;
+      health.current_replica_count +=
+          role == ReplicaRole::kPrimary || role == ReplicaRole::kFollower;
+      if (hosts[get_address_host(config.address)].is_down()) continue;
+      if (auto problem =
+              find_replica_problem({node_id, index, config.address, config.data_directory},
+                                   node.replicas[index], node.replicas.size())) {
+        replica_problems.push_back(*std::move(problem));
+      }
+    }
+  }
+  health.problems.insert(health.problems.end(), replica_problems.begin(), replica_problems.end());
+  return health;
+}
+
+std::string format_health(const ClusterReport& report, const ClusterHealth& health,
+                          size_t max_problem_count) {
+  const size_t node_count = report.status.nodes.size();
+  const char* state = health.problems.empty()                    ? "healthy"
+                      : health.available_node_count < node_count ? "unavailable"
+                                                                 : "degraded";
+  std::string text = fmt::format(
+      "{}: {}/{} nodes available, failure epoch {}\n"
+      "replicas: {} current, {} recovering, {} down\n"
+      "managers: {}/{} running, leader {}\n",
+      state, health.available_node_count, node_count, report.status.failure_epoch,
+      health.current_replica_count, health.running_replica_count - health.current_replica_count,
+      health.replica_count - health.running_replica_count, health.running_manager_count,
+      report.managers.size(), report.has_leader() ? report.status.manager_address : "none");
+  const size_t shown_count = std::min(health.problems.size(), max_problem_count);
+  for (size_t index = 0; index < shown_count; ++index) {
+    const Problem& problem = health.problems[index];
+    text +=
+        fmt::format("\n{}: {}\n  next: {}\n", problem.subject, problem.cause, problem.next_step);
+  }
+  if (shown_count < health.problems.size()) {
+    text += fmt::format("\n{} more problem(s); `minitx status --all` lists them\n",
+                        health.problems.size() - shown_count);
+  }
+  return text;
+}
+
+}  // namespace minitx

@@ -1,0 +1,34 @@
+// Turns a ClusterReport into counts, and into problems with their next steps.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "administration/administration_client.h"
+
+namespace minitx {
+
+struct Problem {
+  std::string subject;  // Such as "node 3" or "host store7".
+  std::string cause;
+  std::string next_step;
+};
+
+struct ClusterHealth {
+  size_t available_node_count = 0;
+  size_t replica_count = 0;
+  size_t running_replica_count = 0;
+  // Primaries and followers.
+  size_t current_replica_count = 0;
+  size_t running_manager_count = 0;
+  // The most severe first. A host whose replicas are all down is one problem.
+  std::vector<Problem> problems;
+};
+
+ClusterHealth assess_health(const ClusterReport& report);
+
+// Returns a summary of three lines, and then the problems.
+std::string format_health(const ClusterReport& report, const ClusterHealth& health,
+                          size_t max_problem_count);
+
+}  // namespace minitx

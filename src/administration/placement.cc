@@ -1,0 +1,173 @@
+#include "administration/placement.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <random>
+#include <tuple>
+
+#include "base/errors.h"
+#include "config/address.h"
+#include "config/cluster_file.h"
+#include "config/cluster_process.h"
+
+namespace minitx {
+namespace {
+
+struct HostLoad {
+  size_t primary_count = 0;
+  size_t replica_count = 0;
+};
+
+Status validate_options(const PlacementOptions& options, size_t existing_node_count) {
+  MINITX_RETURN_IF_ERROR(validate_node_size(options.node_size_bytes));
+  if (options.node_count == 0 || existing_node_count + options.node_count > kMaxNodeCount) {
+    return make_error(StatusCode::kInvalidArgument, "invalid node_count={}: expected 1 to {}",
+                      options.node_count, kMaxNodeCount - existing_node_count);
+  }
+  if (options.replica_count == 0 || options.replica_count > kMaxReplicaCount) {
+    return make_error(StatusCode::kInvalidArgument, "invalid replica_count={}: expected 1 to {}",
+                      options.replica_count, kMaxReplicaCount);
+  }
+  absl::flat_hash_set<std::string> names;
+  bool is_loopback = !options.hosts.empty();
+  for (const Host& host : options.hosts) {
+    is_loopback &= is_loopback_host(host.name);
+    if (!names.insert(host.name).second) {
+      return make_error(StatusCode::kInvalidArgument, "host {} is listed twice", host.name);
+    }
+  }
+  if (!is_loopback && options.hosts.size() < options.replica_count) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "replica_count={} requires as many hosts, but host_count={}",
+                      options.replica_count, options.hosts.size());
+  }
+  return {};
+}
+
+std::vector<HostLoad> get_host_loads(const std::vector<Host>& hosts, const ClusterConfig& config) {
+  absl::flat_hash_map<std::string, HostLoad> loads_by_name;
+  for (const NodeConfig& node : config.nodes) {
+    ++loads_by_name[get_address_host(node.replicas.front().address)].primary_count;
+    for (const ReplicaConfig& replica : node.replicas) {
+      ++loads_by_name[get_address_host(replica.address)].replica_count;
+    }
+  }
+  std::vector<HostLoad> loads;
+  loads.reserve(hosts.size());
+  for (const Host& host : hosts) loads.push_back(loads_by_name[host.name]);
+  return loads;
+}
+
+// Adds the index of the best host for a node's next replica to `chosen_indexes`.
+void choose_host(const std::vector<Host>& hosts, std::vector<HostLoad>& loads,
+                 std::vector<size_t>& chosen_indexes) {
+  const bool is_primary = chosen_indexes.empty();
+  auto get_cost = [&](size_t index) {
+    size_t same_host_count = 0;
+    size_t same_zone_count = 0;
+    for (const size_t chosen_index : chosen_indexes) {
+      same_host_count += chosen_index == index;
+      same_zone_count += hosts[chosen_index].zone == hosts[index].zone;
+    }
+    // Breaking ties in rotation from the primary gives the nodes of one host different followers.
+    const size_t distance =
+        is_primary ? index : (index + hosts.size() - chosen_indexes.front()) % hosts.size();
+    return std::tuple(same_host_count, same_zone_count, is_primary ? loads[index].primary_count : 0,
+                      loads[index].replica_count, distance);
+  };
+  size_t best_index = 0;
+  for (size_t index = 1; index < hosts.size(); ++index) {
+    if (get_cost(index) < get_cost(best_index)) best_index = index;
+  }
+  loads[best_index].primary_count += is_primary;
+  ++loads[best_index].replica_count;
+  chosen_indexes.push_back(best_index);
+}
+
+}  // namespace
+
+StatusOr<Host> parse_host(std::string_view text) {
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(std::string(text), absl::MaxSplits('@', 1));
+  MINITX_RETURN_IF_ERROR(validate_host(parts.first));
+  return Host{parts.first, parts.second};
+}
+
+StatusOr<std::vector<Host>> parse_host_list(std::string_view text, std::string_view path) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  std::vector<Host> hosts;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    std::vector<std::string> fields = absl::StrSplit(lines[index].substr(0, lines[index].find('#')),
+                                                     absl::ByAnyChar(" \t\r@"), absl::SkipEmpty());
+    if (fields.empty()) continue;
+    const Status status = fields.size() <= 2 ? validate_host(fields[0])
+                                             : Status(StatusCode::kInvalidArgument,
+                                                      "expected a host and an optional zone");
+    if (!status.ok())
+      return make_error(status.code(), "{}:{}: {}", path, index + 1, status.message());
+    fields.resize(2);
+    hosts.push_back({fields[0], fields[1]});
+  }
+  return hosts;
+}
+
+AddressAllocator create_sequential_allocator(const ClusterConfig& config, uint16_t base_port) {
+  absl::flat_hash_map<std::string, uint32_t> next_ports;
+  for (const ClusterProcess& process : list_processes(config)) {
+    const StatusOr<HostAndPort> address = split_address(process.address);
+    if (!address.ok()) continue;
+    uint32_t& next_port = next_ports[address->host];
+    next_port = std::max<uint32_t>(next_port, address->port + 1);
+  }
+  return [next_ports, base_port](const std::string& host) mutable -> StatusOr<std::string> {
+    const uint32_t port = next_ports.try_emplace(host, base_port).first->second++;
+    if (port <= UINT16_MAX) return join_address(host, port);
+    return make_error(StatusCode::kInvalidArgument, "host {} has no port left above base_port={}",
+                      host, base_port);
+  };
+}
+
+Status place_nodes(const PlacementOptions& options, const AddressAllocator& allocate_address,
+                   ClusterConfig& config) {
+  MINITX_RETURN_IF_ERROR(validate_options(options, config.nodes.size()));
+  std::vector<HostLoad> loads = get_host_loads(options.hosts, config);
+  std::vector<std::vector<size_t>> host_indexes(options.node_count);
+  for (size_t round = 0; round < options.replica_count; ++round) {
+    for (std::vector<size_t>& indexes : host_indexes) choose_host(options.hosts, loads, indexes);
+  }
+  for (const std::vector<size_t>& indexes : host_indexes) {
+    NodeConfig node{.size_bytes = options.node_size_bytes};
+    for (const size_t index : indexes) {
+      const Host& host = options.hosts[index];
+      MINITX_ASSIGN_OR_RETURN(std::string address, allocate_address(host.name));
+      node.replicas.push_back({std::move(address),
+                               fmt::format("{}/node-{}-{}", options.data_root, config.nodes.size(),
+                                           node.replicas.size()),
+                               host.zone});
+    }
+    config.nodes.push_back(std::move(node));
+  }
+  return {};
+}
+
+StatusOr<ClusterConfig> plan_cluster(const PlacementOptions& options,
+                                     const std::vector<std::string>& manager_hosts,
+                                     const AddressAllocator& allocate_address) {
+  std::random_device entropy;
+  ClusterConfig config{.cluster_id = std::uniform_int_distribution<ClusterId>(1)(entropy)};
+  for (const std::string& host : manager_hosts) {
+    MINITX_RETURN_IF_ERROR(validate_host(host));
+    MINITX_ASSIGN_OR_RETURN(std::string address, allocate_address(host));
+    config.managers.push_back({std::move(address), fmt::format("{}/manager-{}", options.data_root,
+                                                               config.managers.size())});
+  }
+  MINITX_RETURN_IF_ERROR(place_nodes(options, allocate_address, config));
+  return config;
+}
+
+}  // namespace minitx

@@ -1,0 +1,53 @@
+// Chooses the hosts, ports and directories of new processes.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "minitx/status.h"
+
+namespace minitx {
+
+struct Host {
+  std::string name;
+  std::string zone;  // May be empty.
+};
+
+// Accepts "HOST" and "HOST@ZONE".
+StatusOr<Host> parse_host(std::string_view text);
+// Accepts one "HOST", "HOST ZONE" or "HOST@ZONE" per line, blank lines and # comments. `path`
+// locates errors.
+StatusOr<std::vector<Host>> parse_host_list(std::string_view text, std::string_view path);
+
+struct PlacementOptions {
+  std::vector<Host> hosts;
+  uint32_t node_count = 0;
+  uint32_t replica_count = 3;
+  uint64_t node_size_bytes = uint64_t{64} << 20;
+  // The parent of the data directories.
+  std::string data_root;
+};
+
+inline constexpr uint16_t kDefaultBasePort = 7400;
+
+// Returns an unused "host:port" address on the host.
+using AddressAllocator = std::function<StatusOr<std::string>(const std::string& host)>;
+
+// Counts up from `base_port`, or from the highest port that `config` uses on the host.
+AddressAllocator create_sequential_allocator(const ClusterConfig& config, uint16_t base_port);
+
+// Appends nodes to `config`. A node's replicas get different hosts, unless all hosts are loopback
+// addresses, and as many different zones as possible. Primaries and replicas go to the hosts that
+// have the fewest.
+Status place_nodes(const PlacementOptions& options, const AddressAllocator& allocate_address,
+                   ClusterConfig& config);
+
+// Returns a configuration with a random cluster id and a manager on each of `manager_hosts`.
+StatusOr<ClusterConfig> plan_cluster(const PlacementOptions& options,
+                                     const std::vector<std::string>& manager_hosts,
+                                     const AddressAllocator& allocate_address);
+
+}  // namespace minitx

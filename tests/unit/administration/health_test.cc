@@ -1,0 +1,61 @@
+#include "administration/health.h"
+
+#include <gmock/gmock.h>
+
+namespace minitx {
+namespace {
+
+using ::testing::HasSubstr;
+
+// Replica `index` of node `node_id` is on host (node_id + index) % 20.
+ClusterReport make_healthy_report() {
+  ClusterReport report{.status = {.manager_address = "host0:1"},
+                       .managers = {{"host0:1", ManagerRole::kLeader}}};
+  for (NodeId node_id = 0; node_id < 200; ++node_id) {
+    NodeStatus& node = report.status.nodes.emplace_back(NodeStatus{.is_available = true});
+    for (size_t index = 0; index < 3; ++index) {
+      node.config.replicas.push_back(
+          {fmt::format("host{}:{}", (node_id + index) % 20, node_id + 2)});
+      node.replicas.push_back(
+          {.role = index == 0 ? ReplicaRole::kPrimary : ReplicaRole::kFollower});
+    }
+  }
+  return report;
+}
+
+std::string format_report(const ClusterReport& report, size_t max_problem_count = 20) {
+  return format_health(report, assess_health(report), max_problem_count);
+}
+
+TEST(HealthTest, HealthyClusterTakesThreeLines) {
+  EXPECT_EQ(format_report(make_healthy_report()),
+            "healthy: 200/200 nodes available, failure epoch 0\n"
+            "replicas: 600 current, 0 recovering, 0 down\n"
+            "managers: 1/1 running, leader host0:1\n");
+}
+
+TEST(HealthTest, LostHostIsOneProblem) {
+  ClusterReport report = make_healthy_report();
+  for (NodeStatus& node : report.status.nodes) {
+    for (size_t index = 0; index < 3; ++index) {
+      if (node.config.replicas[index].address.starts_with("host7:")) node.replicas[index] = {};
+    }
+  }
+  EXPECT_EQ(assess_health(report).problems.size(), 1);
+  EXPECT_THAT(format_report(report), HasSubstr("host host7: all 30 replicas are down"));
+  EXPECT_THAT(format_report(report), HasSubstr("minitx replace --host host7"));
+}
+
+TEST(HealthTest, UnavailableNodeComesBeforeRecoveringReplica) {
+  ClusterReport report = make_healthy_report();
+  report.status.nodes[2].replicas[1] = {
+      .role = ReplicaRole::kRecovering, .copied_bytes = 1 << 20, .copy_total_bytes = 4 << 20};
+  report.status.nodes[9].is_available = false;
+  report.status.nodes[9].needs_operator = true;
+  EXPECT_THAT(format_report(report, 1), HasSubstr("minitx force-recovery --node 9"));
+  EXPECT_THAT(format_report(report, 1), HasSubstr("1 more problem"));
+  EXPECT_THAT(format_report(report), HasSubstr("copied 1 MiB of 4 MiB (25%)"));
+}
+
+}  // namespace
+}  // namespace minitx

@@ -1,0 +1,97 @@
+#include "administration/placement.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "base/errors.h"
+#include "config/address.h"
+#include "config/cluster_file.h"
+
+namespace minitx {
+namespace {
+
+using ::testing::_;
+using ::testing::AllOf;
+using ::testing::Each;
+using ::testing::Ge;
+using ::testing::HasSubstr;
+using ::testing::Le;
+using ::testing::Pair;
+
+PlacementOptions make_options(size_t host_count, size_t zone_count, uint32_t node_count) {
+  PlacementOptions options{.node_count = node_count, .data_root = "/data"};
+  for (size_t index = 0; index < host_count; ++index) {
+    options.hosts.push_back(
+        {fmt::format("host{}", index), fmt::format("zone{}", index * zone_count / host_count)});
+  }
+  return options;
+}
+
+StatusOr<ClusterConfig> plan(const PlacementOptions& options) {
+  return plan_cluster(options, {"host0"}, create_sequential_allocator({}, kDefaultBasePort));
+}
+
+std::map<std::string, size_t> count_by_host(const ClusterConfig& config, size_t replica_count) {
+  std::map<std::string, size_t> counts;
+  for (const NodeConfig& node : config.nodes) {
+    for (size_t index = 0; index < replica_count; ++index) {
+      ++counts[get_address_host(node.replicas[index].address)];
+    }
+  }
+  return counts;
+}
+
+TEST(PlacementTest, SeparatesReplicasAndBalancesHosts) {
+  for (const auto& [host_count, zone_count] :
+       std::map<size_t, size_t>{{3, 1}, {7, 1}, {20, 2}, {30, 3}, {100, 4}, {200, 1}}) {
+    SCOPED_TRACE(fmt::format("host_count={} zone_count={}", host_count, zone_count));
+    const ClusterConfig config = *plan(make_options(host_count, zone_count, 200));
+    for (const NodeConfig& node : config.nodes) {
+      std::set<std::string> hosts;
+      std::set<std::string> zones;
+      for (const ReplicaConfig& replica : node.replicas) {
+        hosts.insert(get_address_host(replica.address));
+        zones.insert(replica.zone);
+      }
+      EXPECT_EQ(hosts.size(), 3);
+      EXPECT_EQ(zones.size(), std::min<size_t>(zone_count, 3));
+    }
+    EXPECT_THAT(count_by_host(config, 1),
+                Each(Pair(_, AllOf(Ge(200 / host_count), Le(199 / host_count + 1)))));
+    EXPECT_THAT(count_by_host(config, 3), Each(Pair(_, Le(600 / host_count + 1))));
+  }
+}
+
+TEST(PlacementTest, NewNodesGoToNewHostsAndUnusedPorts) {
+  ClusterConfig config = *plan(make_options(3, 1, 3));
+  ASSERT_TRUE(place_nodes(make_options(6, 1, 4),
+                          create_sequential_allocator(config, kDefaultBasePort), config)
+                  .ok());
+  EXPECT_THAT(count_by_host(config, 3), Each(Pair(_, AllOf(Ge(3), Le(4)))));
+  config.credentials_directory = "/credentials";
+  EXPECT_EQ(parse_cluster_config(format_cluster_config(config, "/c"), "/c").status().message(), "");
+}
+
+TEST(PlacementTest, RejectsTooFewHostsAndRepeatedHosts) {
+  PlacementOptions options = make_options(2, 1, 1);
+  EXPECT_THAT(plan(options).status().message(), HasSubstr("replica_count=3 requires"));
+  options.hosts.push_back(options.hosts.front());
+  EXPECT_THAT(plan(options).status().message(), HasSubstr("host0 is listed twice"));
+}
+
+TEST(PlacementTest, ParsesHostLists) {
+  const auto hosts =
+      parse_host_list("\xef\xbb\xbf# racks\r\na\r\n\r\n b\teast # new\r\nc@west", "f");
+  ASSERT_TRUE(hosts.ok());
+  ASSERT_EQ(hosts->size(), 3);
+  EXPECT_EQ((*hosts)[0].name + (*hosts)[0].zone, "a");
+  EXPECT_EQ((*hosts)[1].zone, "east");
+  EXPECT_EQ((*hosts)[2].zone, "west");
+  EXPECT_THAT(parse_host_list("a\nb:7000\n", "f").status().message(),
+              HasSubstr("f:2: invalid host \"b:7000\""));
+}
+
+}  // namespace
+}  // namespace minitx
