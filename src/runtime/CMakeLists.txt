@@ -1,2 +1,3 @@
 find_package(OpenSSL 3 REQUIRED)
-minitx_add_module(runtime DEPENDS minitx_config minitx_env OpenSSL::SSL)
+pkg_check_modules(liburing REQUIRED IMPORTED_TARGET GLOBAL liburing)
+minitx_add_module(runtime DEPENDS minitx_config minitx_env OpenSSL::SSL PkgConfig::liburing)

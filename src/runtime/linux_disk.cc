@@ -1,6 +1,7 @@
 #include "runtime/linux_disk.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -12,24 +13,29 @@
 #include "base/errors.h"
 #include "config/files.h"
 #include "runtime/worker_pool.h"
+#include "runtime/write_ring.h"
 
 namespace minitx {
 namespace {
 
-// Storage keeps fewer operations in flight, so a log write never queues behind a checkpoint.
 constexpr size_t kMaxDiskThreadCount = 64;
+// The lock of a killed process lasts until its writes have ended.
+constexpr Duration kLockTimeout = 2s;
+constexpr Duration kLockRetryDelay = 2ms;
 
 class LinuxFile final : public File {
  public:
-  LinuxFile(EventLoop& loop, WorkerPool& pool, std::string path, FileDescriptor descriptor,
-            uint64_t size)
+  LinuxFile(EventLoop& loop, WorkerPool& pool, WriteRing* ring, std::string path,
+            FileDescriptor descriptor, uint64_t size)
       : pool_(pool),
+        ring_(ring),
         path_(std::move(path)),
         descriptor_(std::move(descriptor)),
         size_(size),
         operations_(std::in_place, loop, pool) {}
 
   ~LinuxFile() override {
+    if (ring_ != nullptr) ring_->abandon_writes(descriptor_.get());
     operations_.reset();
     // The last close of a removed file frees its blocks, which waits for the disk.
     pool_.submit_task([descriptor = std::move(descriptor_)] {});
@@ -61,7 +67,15 @@ class LinuxFile final : public File {
   }
 
   void write_and_sync(uint64_t offset, ByteView data, DiskCallback callback) override {
-    start_write(offset, data, RWF_DSYNC, std::move(callback));
+    // The kernel would hand a write that extends the file to a thread anyway.
+    if (ring_ == nullptr || !ring_->has_capacity() || offset + data.size() > size_) {
+      return start_write(offset, data, RWF_DSYNC, std::move(callback));
+    }
+    check_alignment(offset, data);
+    ring_->write_and_sync(descriptor_.get(), offset, data,
+                          [=, this, callback = std::move(callback)](int result) mutable {
+                            finish_ring_write(offset, data, result, std::move(callback));
+                          });
   }
 
   void sync(DiskCallback callback) override {
@@ -95,6 +109,16 @@ class LinuxFile final : public File {
                                  });
   }
 
+  void finish_ring_write(uint64_t offset, ByteView data, int result, DiskCallback callback) {
+    if (result == std::ssize(data)) return callback({});
+    // A short or interrupted write has not failed, so repeating it hides no error.
+    if (result >= 0 || result == -EINTR) {
+      return start_write(offset, data, RWF_DSYNC, std::move(callback));
+    }
+    errno = -result;
+    callback(make_transfer_error("write", offset, data.size()));
+  }
+
   Status write_blocking(uint64_t offset, ByteView data, int flags) {
     while (!data.empty()) {
       const iovec vector{const_cast<char*>(data.data()), data.size()};
@@ -108,6 +132,7 @@ class LinuxFile final : public File {
   }
 
   WorkerPool& pool_;
+  WriteRing* ring_;  // May be null.
   const std::string path_;
   FileDescriptor descriptor_;
   uint64_t size_;
@@ -117,7 +142,16 @@ class LinuxFile final : public File {
 class LinuxDisk final : public Disk {
  public:
   LinuxDisk(EventLoop& loop, std::string directory, FileDescriptor descriptor)
-      : loop_(loop), directory_(std::move(directory)), descriptor_(std::move(descriptor)) {}
+      : loop_(loop), directory_(std::move(directory)), descriptor_(std::move(descriptor)) {
+    if (auto ring = WriteRing::create(loop_, descriptor_.get()); ring.ok()) {
+      ring_ = *std::move(ring);
+    } else {
+      spdlog::warn("log writes use worker threads, which are slower: {}", ring.status().message());
+    }
+  }
+
+  // The ring would keep the lock until the kernel has freed it in the background.
+  ~LinuxDisk() override { flock(descriptor_.get(), LOCK_UN); }
 
   const std::string& get_directory() const override { return directory_; }
 
@@ -131,7 +165,7 @@ class LinuxDisk final : public Disk {
       return make_system_error("open for direct I/O", path);
     }
     return std::unique_ptr<File>(std::make_unique<LinuxFile>(
-        loop_, pool_, std::move(path), std::move(descriptor), attributes.st_size));
+        loop_, pool_, ring_.get(), std::move(path), std::move(descriptor), attributes.st_size));
   }
 
   StatusOr<std::vector<std::string>> list_files() override {
@@ -176,6 +210,7 @@ class LinuxDisk final : public Disk {
   EventLoop& loop_;
   const std::string directory_;
   FileDescriptor descriptor_;
+  std::unique_ptr<WriteRing> ring_;
   WorkerPool pool_{kMaxDiskThreadCount};
   OperationGroup operations_{loop_, pool_};
 };
@@ -196,6 +231,16 @@ Status create_directory_durably(const std::filesystem::path& path) {
   return make_system_error("sync the parent of", path.native());
 }
 
+Status lock_directory(const FileDescriptor& descriptor, const std::string& directory) {
+  for (Duration waited_time = 0s; waited_time < kLockTimeout; waited_time += kLockRetryDelay) {
+    if (flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return {};
+    if (errno != EWOULDBLOCK) return make_system_error("lock data directory", directory);
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "data directory is locked by another process: path={}", directory);
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& directory,
@@ -209,11 +254,7 @@ StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& di
   }
   FileDescriptor descriptor = open_directory(directory);
   if (!descriptor.is_open()) return make_system_error("open data directory", directory);
-  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return make_system_error("lock data directory", directory);
-    return make_error(StatusCode::kFailedPrecondition,
-                      "data directory is locked by another process: path={}", directory);
-  }
+  MINITX_RETURN_IF_ERROR(lock_directory(descriptor, directory));
   return std::unique_ptr<Disk>(std::make_unique<LinuxDisk>(loop, directory, std::move(descriptor)));
 }
 

@@ -95,6 +95,26 @@ TEST_F(LinuxDiskTest, DestructionInACallbackFinishesOtherWritesWithoutTheirCallb
   EXPECT_EQ(callback_count, 1);
 }
 
+TEST_F(LinuxDiskTest, DestroyingOneFileKeepsTheSyncedOverwritesOfAnother) {
+  constexpr size_t kBlockCount = 50;
+  ASSERT_TRUE(write_block(kBlockCount * kDiskBlockBytes, 'a').ok());
+  auto destroyed_file = unwrap(disk_->open_file("log", OpenMode::kExisting));
+  const Block block('b');
+  size_t success_count = 0;
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    destroyed_file->write_and_sync(0, block.get_view(), [](const Status&) { ADD_FAILURE(); });
+    file_->write_and_sync(index * kDiskBlockBytes, block.get_view(),
+                          [&](const Status& status) { success_count += status.ok() ? 1 : 0; });
+  }
+  destroyed_file.reset();
+  ASSERT_TRUE(wait_until([&] { return success_count == kBlockCount; }));
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    Block read_block('x');
+    ASSERT_TRUE(file_->read_blocking(index * kDiskBlockBytes, read_block).ok());
+    EXPECT_EQ(read_block.get_view(), block.get_view());
+  }
+}
+
 TEST_F(LinuxDiskTest, ReportsExhaustedSpaceWithPathAndOffset) {
   rlimit original_limit{};
   getrlimit(RLIMIT_FSIZE, &original_limit);
