@@ -1,0 +1,143 @@
+#include "etcd/etcd_state_store.h"
+
+#include <absl/strings/escaping.h>
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <stdexcept>
+
+#include "base/errors.h"
+#include "etcd/etcd_gateway.h"
+#include "runtime/worker_pool.h"
+
+namespace minitx {
+namespace {
+
+using nlohmann::json;
+using RequestKind = EtcdGateway::RequestKind;
+
+// The gateway encodes bytes as base64 and 64-bit integers as strings, and omits empty fields.
+Bytes parse_bytes(const json& object, const char* field) {
+  Bytes bytes;
+  if (!absl::Base64Unescape(object.value(field, ""), &bytes)) throw std::invalid_argument(field);
+  return bytes;
+}
+
+uint64_t parse_integer(const json& object, const char* field) {
+  return std::stoull(object.at(field).get<std::string>());
+}
+
+json make_put_operation(const std::string& key, const Bytes& value) {
+  return {
+      {"request_put", {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}}}};
+}
+
+class EtcdStateStore final : public StateStore {
+ public:
+  EtcdStateStore(EventLoop& loop, EtcdGateway gateway, ClusterId cluster_id)
+      : gateway_(std::move(gateway)),
+        prefix_(fmt::format("/minitx/v1/{:016x}/", cluster_id)),
+        operations_(loop, pool_) {}
+
+  void load(LoadCallback callback) override {
+    start_operation<StoredState>([this] { return read_state(); }, std::move(callback));
+  }
+
+  void load_version(VersionCallback callback) override {
+    start_operation<uint64_t>([this] { return read_version(); }, std::move(callback));
+  }
+
+  void compare_and_swap(uint64_t expected_version, StateValues changes,
+                        VersionCallback callback) override {
+    start_operation<uint64_t>(
+        [=, this, changes = std::move(changes)] {
+          return write_changes(expected_version, changes);
+        },
+        std::move(callback));
+  }
+
+ private:
+  // Runs `operation`, which throws if a response is malformed, on the worker thread.
+  template <typename T>
+  void start_operation(absl::AnyInvocable<StatusOr<T>()> operation,
+                       absl::AnyInvocable<void(StatusOr<T>)> callback) {
+    auto result = std::make_shared<std::optional<StatusOr<T>>>();
+    operations_.start_operation(
+        [result, operation = std::move(operation)]() mutable {
+          try {
+            return result->emplace(operation()).status();
+          } catch (const std::exception& error) {
+            return make_error(StatusCode::kUnavailable, "malformed etcd response: {}",
+                              error.what());
+          }
+        },
+        [result, callback = std::move(callback)](Status status) mutable {
+          callback(status.ok() ? std::move(**result) : StatusOr<T>(std::move(status)));
+        });
+  }
+
+  // Reads the keys from `first_key` up to, but excluding, `end_key`, at one revision.
+  StatusOr<StoredState> read_range(const std::string& first_key, const std::string& end_key) {
+    const auto response = gateway_.post_request(
+        "/v3/kv/range",
+        {{"key", absl::Base64Escape(first_key)}, {"range_end", absl::Base64Escape(end_key)}},
+        RequestKind::kRead);
+    MINITX_RETURN_IF_ERROR(response.status());
+    StoredState state;
+    for (const json& entry : response->value("kvs", json::array())) {
+      const std::string key = parse_bytes(entry, "key");
+      if (key == version_key_) {
+        state.version = parse_integer(entry, "mod_revision");
+      } else if (key.starts_with(value_prefix_)) {
+        state.values.emplace(key.substr(value_prefix_.size()), parse_bytes(entry, "value"));
+      }
+    }
+    return state;
+  }
+
+  StatusOr<StoredState> read_state() { return read_range(prefix_, prefix_ + '\xff'); }
+
+  StatusOr<uint64_t> read_version() {
+    const auto state = read_range(version_key_, version_key_ + '\0');
+    MINITX_RETURN_IF_ERROR(state.status());
+    return state->version;
+  }
+
+  StatusOr<uint64_t> write_changes(uint64_t expected_version, const StateValues& changes) {
+    const json comparison = {{"key", absl::Base64Escape(version_key_)},
+                             {"target", "MOD"},
+                             {"mod_revision", std::to_string(expected_version)}};
+    json puts = json::array({make_put_operation(version_key_, "")});
+    for (const auto& [key, value] : changes) {
+      puts.push_back(make_put_operation(value_prefix_ + key, value));
+    }
+    const auto response = gateway_.post_request(
+        "/v3/kv/txn", {{"compare", json::array({comparison})}, {"success", std::move(puts)}},
+        RequestKind::kWrite);
+    MINITX_RETURN_IF_ERROR(response.status());
+    if (response->value("succeeded", false))
+      return parse_integer(response->at("header"), "revision");
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the state in etcd has another version: expected_version={}",
+                      expected_version);
+  }
+
+  EtcdGateway gateway_;
+  const std::string prefix_;
+  const std::string version_key_ = prefix_ + "version";
+  const std::string value_prefix_ = prefix_ + "values/";
+  WorkerPool pool_{1};
+  OperationGroup operations_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<StateStore>> create_etcd_state_store(EventLoop& loop,
+                                                              const ClusterConfig& config) {
+  auto gateway = EtcdGateway::create(config.etcd_endpoints, config.credentials_directory);
+  MINITX_RETURN_IF_ERROR(gateway.status());
+  return std::unique_ptr<StateStore>(
+      std::make_unique<EtcdStateStore>(loop, *std::move(gateway), config.cluster_id));
+}
+
+}  // namespace minitx
