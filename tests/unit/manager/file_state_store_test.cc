@@ -1,0 +1,79 @@
+#include "manager/file_state_store.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "simulated_env/disk.h"
+
+namespace minitx {
+namespace {
+
+class FileStateStoreTest : public testing::Test {
+ protected:
+  FileStateStoreTest() { restart(); }
+
+  void restart() {
+    if (process_) process_->lose_power();
+    store_.reset();
+    mount_.reset();
+    disk_.lose_power();
+    process_.emplace(world_, "host");
+    mount_ = disk_.mount(*process_);
+    store_ = create_file_state_store(*process_, *mount_);
+  }
+
+  StoredState load() {
+    std::optional<StatusOr<StoredState>> result;
+    store_->load([&](StatusOr<StoredState> state) { result = std::move(state); });
+    EXPECT_TRUE(world_.run_until([&] { return result.has_value(); }, 1s) && result->ok());
+    return **result;
+  }
+
+  StatusCode compare_and_swap(uint64_t version, StateValues changes) {
+    std::optional<StatusCode> code;
+    store_->compare_and_swap(version, std::move(changes), [&](const StatusOr<uint64_t>& result) {
+      code = result.status().code();
+    });
+    EXPECT_TRUE(world_.run_until([&] { return code.has_value(); }, 1s));
+    return *code;
+  }
+
+  SimulatedWorld world_{1};
+  SimulatedDisk disk_{world_, "/manager"};
+  std::optional<SimulatedProcess> process_;
+  std::unique_ptr<Disk> mount_;
+  std::unique_ptr<StateStore> store_;
+};
+
+TEST_F(FileStateStoreTest, ChangesMergeAndSurvivePowerLoss) {
+  EXPECT_EQ(compare_and_swap(0, {{"a", "1"}, {"b", "2"}}), StatusCode::kOk);
+  EXPECT_EQ(compare_and_swap(0, {{"a", "9"}}), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(compare_and_swap(1, {{"b", "3"}}), StatusCode::kOk);
+  restart();
+  EXPECT_EQ(load().version, 2);
+  EXPECT_EQ(load().values, (StateValues{{"a", "1"}, {"b", "3"}}));
+}
+
+TEST_F(FileStateStoreTest, InterruptedChangeIsAtomic) {
+  ASSERT_EQ(compare_and_swap(0, {{"value", Bytes(20'000, 1)}}), StatusCode::kOk);
+  for (Duration delay = 0us; delay < 1ms; delay += 25us) {
+    const uint64_t version = load().version;
+    store_->compare_and_swap(version, {{"value", Bytes(20'000, version + 1)}}, [](const auto&) {});
+    world_.run_for(delay);
+    restart();
+    const StoredState state = load();
+    EXPECT_GE(state.version, version);
+    EXPECT_TRUE(state.values.at("value") == Bytes(20'000, state.version));
+  }
+}
+
+TEST_F(FileStateStoreTest, FailedSyncIsReported) {
+  disk_.set_sync_failure(true);
+  EXPECT_EQ(compare_and_swap(0, {{"a", "1"}}), StatusCode::kIoError);
+  disk_.set_sync_failure(false);
+  EXPECT_EQ(compare_and_swap(load().version, {{"a", "2"}}), StatusCode::kOk);
+}
+
+}  // namespace
+}  // namespace minitx
