@@ -1,0 +1,63 @@
+// Verification of a file system's metadata.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "minitx/fs/file_system.h"
+
+namespace minitx::fs {
+
+enum class ProblemKind : uint8_t {
+  kInvalidInode,        // Marked in use, but without a valid type.
+  kInvalidPointer,      // A block pointer that is not the address of a block.
+  kInvalidEntry,        // Malformed, or where a lookup of its name does not find it.
+  kDanglingEntry,       // Names no live inode.
+  kLinkCountMismatch,   // Differs from the number of names.
+  kEntryCountMismatch,  // A directory's size differs from the number of its entries.
+  kBlockCountMismatch,  // Differs from the number of blocks that the inode points to.
+  kParentMismatch,      // A directory's parent is not the one directory that names it.
+  kOrphan,              // A linked inode without a name.
+  kCycle,               // A directory that is its own ancestor.
+  kLeakedSpace,         // Set in a bitmap, but not in use.
+  kUnmarkedSpace,       // In use, but clear in its bitmap.
+  kSharedSpace,         // In use twice.
+};
+
+// Returns the name of `kind` in snake case, such as "dangling_entry".
+std::string_view get_problem_name(ProblemKind kind);
+
+struct Problem {
+  ProblemKind kind;
+  std::string message;
+};
+
+inline constexpr size_t kMaxProblemsPerKind = 20;
+
+struct CheckReport {
+  bool is_consistent() const { return problem_counts.empty(); }
+
+  uint64_t inode_count = 0;
+  uint64_t directory_count = 0;
+  uint64_t entry_count = 0;
+  uint64_t block_count = 0;
+  // Pinned by a process, or left by a dead one. They are not problems; see FileSystem::reclaim.
+  std::vector<InodeId> unlinked_inodes;
+  std::map<ProblemKind, uint64_t> problem_counts;
+  // The first kMaxProblemsPerKind of each kind.
+  std::vector<Problem> problems;
+  // Problems were found and a bitmap changed during the check, so they may not be real.
+  bool was_modified = false;
+};
+
+using CheckProgressCallback = std::function<void(uint64_t checked_bytes, uint64_t total_bytes)>;
+
+// Reads all metadata. The report is exact only if no client updates the file system meanwhile.
+Task<CheckReport> check_file_system(FileSystem& file_system,
+                                    CheckProgressCallback on_progress = {});
+
+}  // namespace minitx::fs

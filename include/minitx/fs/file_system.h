@@ -1,0 +1,104 @@
+// A POSIX-style file system in a minitx cluster. Any number of processes may use one at a time.
+//
+// Each update commits as one minitransaction, and every answer, errors included, was true at one
+// instant during the call. The library stores permissions and leaves their enforcement to the
+// caller. docs/filesystem.md describes the layout and the limits.
+//
+// An operation returns a Task, which runs in one of three ways:
+//   file_system.wait(task)       Blocks. Any thread, but not inside a callback of the client.
+//   start_task(task, callback)   Inside a callback of the client, or on the thread that polls it.
+//   co_await task                Inside another Task.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "minitx/client.h"
+#include "minitx/fs/result.h"
+#include "minitx/fs/task.h"
+#include "minitx/fs/types.h"
+
+namespace minitx::fs {
+
+struct Volume;
+
+class FileSystem {
+ public:
+  // Blocks. Fails with ENODEV if the cluster has no file system. `client` must outlive the result.
+  static Result<std::unique_ptr<FileSystem>> open(Client& client, FileSystemOptions options = {});
+  // Blocks. Precondition: no operation is in flight.
+  ~FileSystem();
+
+  InodeId get_root() const;
+
+  Task<Attributes> lookup(InodeId directory, std::string name);
+  Task<Attributes> get_attributes(InodeId inode);
+  // Returns the next entries, without "." and "..", or none at the end. The first cursor is 0. A
+  // listing has each entry that exists throughout it exactly once.
+  Task<std::vector<DirectoryEntry>> read_directory(InodeId directory, uint64_t cursor = 0);
+  Task<std::string> read_link(InodeId inode);
+  // Returns fewer than `length` bytes only at the end of the file.
+  Task<Bytes> read(InodeId inode, uint64_t offset, size_t length);
+  // Exact up to 1 GiB of address space, and extrapolated from a sample of that size beyond it.
+  Task<Usage> get_usage();
+
+  Task<Attributes> create(InodeId directory, std::string name, CreateOptions options = {});
+  Task<Attributes> make_directory(InodeId directory, std::string name,
+                                  CreateOptions options = {.permissions = 0755});
+  Task<Attributes> make_symlink(InodeId directory, std::string name, std::string target,
+                                CreateOptions options = {.permissions = 0777});
+  Task<> link(InodeId inode, InodeId directory, std::string name);
+  Task<> unlink(InodeId directory, std::string name);
+  Task<> remove_directory(InodeId directory, std::string name);
+  Task<> rename(InodeId old_directory, std::string old_name, InodeId new_directory,
+                std::string new_name, RenameMode mode = RenameMode::kReplace);
+  // A change of size frees up to 32 MiB of blocks in each minitransaction, from the end of the
+  // file.
+  Task<> set_attributes(InodeId inode, AttributeChanges changes);
+  Task<> truncate(InodeId inode, uint64_t size);
+  Task<> write(InodeId inode, uint64_t offset, Bytes data);
+  // Backs the holes in the range with blocks that read as zeros, and extends the file to its end.
+  Task<> allocate_blocks(InodeId inode, uint64_t first_block, uint64_t block_count,
+                         BlockPlacement placement = {});
+  // Turns the range into a hole, up to 32 MiB in each minitransaction. The size does not change.
+  Task<> free_blocks(InodeId inode, uint64_t first_block, uint64_t block_count);
+
+  // While an inode is pinned, removing its last name through this object leaves it usable, with a
+  // link count of 0. The last unpin frees it. Pins nest, and other processes do not see them.
+  Task<> pin(InodeId inode);
+  Task<> unpin(InodeId inode);
+  // Frees an inode with a link count of 0 that a dead process left. Fails with EBUSY on any other.
+  Task<> reclaim(InodeId inode);
+
+  // Waits until every acknowledged update is durable. Fails with EIO if a rollback has happened
+  // under early acknowledgments since the last call.
+  Task<> sync();
+
+  template <typename T>
+  Result<T> wait(Task<T> task) {
+    std::optional<Result<T>> outcome;
+    run_and_wait([&](const std::function<void()>& notify) {
+      start_task(std::move(task), [&outcome, notify](Result<T> result) {
+        outcome = std::move(result);
+        notify();
+      });
+    });
+    return *std::move(outcome);
+  }
+
+  // For the library's own use.
+  Volume& get_volume() { return *volume_; }
+
+ private:
+  explicit FileSystem(std::unique_ptr<Volume> volume);
+
+  // Calls `start(notify)` under the rules of client callbacks, and blocks until `notify` is called.
+  void run_and_wait(const std::function<void(const std::function<void()>&)>& start);
+
+  std::unique_ptr<Volume> volume_;
+};
+
+}  // namespace minitx::fs

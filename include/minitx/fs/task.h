@@ -1,0 +1,149 @@
+// The coroutine type of the file-system library.
+//
+// A Task does nothing until it is awaited or started. `co_await task` yields its value; if the task
+// fails, the awaiting coroutine ends at that point with the same error, and its local variables are
+// destroyed as usual. `co_await task.capture()` yields a Result instead.
+#pragma once
+
+#include <coroutine>
+#include <cstdint>
+#include <exception>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "minitx/fs/result.h"
+#include "minitx/types.h"
+
+namespace minitx::fs {
+
+// What a task, and the tasks that it awaits, sent to the cluster.
+struct Trace {
+  // The sum of TransactionResult::attempt_count over all minitransactions, reads included.
+  uint32_t exchange_count = 0;
+  // The distinct participants of the last minitransaction.
+  std::vector<NodeId> node_ids;
+};
+
+namespace internal {
+
+struct PromiseBase {
+  // Passes control, or the error, to the awaiting coroutine, which may destroy this promise.
+  void finish() {
+    is_finished = true;
+    if (error.number != 0 && error_receiver != nullptr) {
+      error_receiver->fail(std::move(error));
+    } else if (continuation) {
+      continuation.resume();
+    }
+  }
+  void fail(Error failure) {
+    error = std::move(failure);
+    finish();
+  }
+
+  Error error;
+  bool is_finished = false;
+  Trace* trace = nullptr;
+  // Both stay null if the coroutine finishes without suspending, so that a loop over such
+  // coroutines does not grow the stack.
+  std::coroutine_handle<> continuation;
+  PromiseBase* error_receiver = nullptr;
+};
+
+// A coroutine that starts at once and destroys itself.
+struct DetachedCoroutine {
+  struct promise_type : PromiseBase {
+    DetachedCoroutine get_return_object() { return {}; }
+    std::suspend_never initial_suspend() noexcept { return {}; }
+    std::suspend_never final_suspend() noexcept { return {}; }
+    void return_void() {}
+    void unhandled_exception() { std::terminate(); }
+  };
+};
+
+}  // namespace internal
+
+template <typename T = Done>
+class [[nodiscard]] Task {
+ public:
+  struct promise_type;
+  using Handle = std::coroutine_handle<promise_type>;
+
+  struct promise_type : internal::PromiseBase {
+    struct FinalAwaiter : std::suspend_always {
+      void await_suspend(Handle handle) noexcept { handle.promise().finish(); }
+    };
+
+    Task get_return_object() { return Task(Handle::from_promise(*this)); }
+    std::suspend_always initial_suspend() noexcept { return {}; }
+    FinalAwaiter final_suspend() noexcept { return {}; }
+    void return_value(T result) { value = std::move(result); }
+    void return_value(Error failure) { error = std::move(failure); }
+    void unhandled_exception() { std::terminate(); }
+
+    std::optional<T> value;
+  };
+
+  template <bool kCapturesError>
+  struct Awaiter : std::suspend_always {
+    template <typename Promise>
+    bool await_suspend(std::coroutine_handle<Promise> awaiting) {
+      promise_type& promise = handle.promise();
+      if (promise.trace == nullptr) promise.trace = awaiting.promise().trace;
+      handle.resume();
+      if (!promise.is_finished) {
+        promise.continuation = awaiting;
+        if (!kCapturesError) promise.error_receiver = &awaiting.promise();
+        return true;
+      }
+      if (kCapturesError || promise.value) return false;
+      awaiting.promise().fail(std::move(promise.error));
+      return true;
+    }
+    auto await_resume() {
+      promise_type& promise = handle.promise();
+      if constexpr (kCapturesError) {
+        return promise.value ? Result<T>(*std::move(promise.value))
+                             : Result<T>(std::move(promise.error));
+      } else {
+        return *std::move(promise.value);
+      }
+    }
+
+    Handle handle;
+  };
+
+  Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
+  ~Task() {
+    if (handle_) handle_.destroy();
+  }
+
+  Awaiter<false> operator co_await() { return {{}, handle_}; }
+  Awaiter<true> capture() { return {{}, handle_}; }
+
+  // Adds this task's minitransactions to `trace`, which must outlive the task.
+  Task record_trace(Trace& trace) && {
+    handle_.promise().trace = &trace;
+    return std::move(*this);
+  }
+
+  // Runs the task up to its first wait. The task stays owned by this object, and its result is
+  // discarded.
+  void start() { handle_.resume(); }
+  bool is_finished() const { return handle_.promise().is_finished; }
+
+ private:
+  explicit Task(Handle handle) : handle_(handle) {}
+
+  Handle handle_;
+};
+
+// Runs `task` and passes its Result to `callback`, which may happen inside this call.
+template <typename T, typename Callback>
+internal::DetachedCoroutine start_task(Task<T> task, Callback callback) {
+  Result<T> result = co_await task.capture();
+  callback(std::move(result));
+}
+
+}  // namespace minitx::fs

@@ -1,0 +1,46 @@
+#include "fs/cache.h"
+
+#include <utility>
+
+namespace minitx::fs {
+namespace {
+
+size_t get_charged_bytes(const Bytes& value) {
+  constexpr size_t kOverheadBytes = 80;
+  return value.size() + kOverheadBytes;
+}
+
+}  // namespace
+
+Bytes* Cache::find(uint64_t key) {
+  if (auto entry = young_.find(key); entry != young_.end()) return &entry->second;
+  auto entry = old_.find(key);
+  return entry == old_.end() ? nullptr : &insert(key, std::move(entry->second));
+}
+
+Bytes& Cache::insert(uint64_t key, Bytes value) {
+  erase(key);
+  if (young_bytes_ + get_charged_bytes(value) > capacity_bytes_ / 2) {
+    old_ = std::exchange(young_, {});
+    young_bytes_ = 0;
+  }
+  young_bytes_ += get_charged_bytes(value);
+  return young_.emplace(key, std::move(value)).first->second;
+}
+
+void Cache::erase(uint64_t key) {
+  if (auto entry = young_.find(key); entry != young_.end()) {
+    young_bytes_ -= get_charged_bytes(entry->second);
+    young_.erase(entry);
+  } else {
+    old_.erase(key);
+  }
+}
+
+void Cache::clear() {
+  young_.clear();
+  old_.clear();
+  young_bytes_ = 0;
+}
+
+}  // namespace minitx::fs

@@ -1,0 +1,33 @@
+// A bounded cache of byte strings. Its contents are only guesses: an operation adds a compare item
+// for each cached byte that it relies on. Not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+
+#include "minitx/types.h"
+
+namespace minitx::fs {
+
+// Keeps two generations. A hit moves its value to the young one, and the old one is dropped when
+// the young one reaches half of the capacity, which approximates LRU without a list.
+class Cache {
+ public:
+  explicit Cache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // Returns null on a miss. The results of find and insert are valid until the next call, and the
+  // caller may change their bytes but not their size.
+  Bytes* find(uint64_t key);
+  Bytes& insert(uint64_t key, Bytes value);
+  void erase(uint64_t key);
+  void clear();
+
+ private:
+  size_t capacity_bytes_;
+  size_t young_bytes_ = 0;
+  absl::flat_hash_map<uint64_t, Bytes> young_;
+  absl::flat_hash_map<uint64_t, Bytes> old_;
+};
+
+}  // namespace minitx::fs

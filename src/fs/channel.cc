@@ -1,0 +1,187 @@
+#include "fs/channel.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "fs/errors.h"
+
+namespace minitx::fs {
+namespace {
+
+constexpr size_t kMaxBackgroundTaskCount = 16;
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(1);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
+
+// Yields the Trace of the awaiting task, or null, without suspending.
+struct TraceAwaiter : std::suspend_always {
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> awaiting) {
+    trace = awaiting.promise().trace;
+    return false;
+  }
+  Trace* await_resume() const { return trace; }
+
+  Trace* trace = nullptr;
+};
+
+void record_exchange(const Minitransaction& items, uint32_t attempt_count, Trace& trace) {
+  trace.exchange_count += attempt_count;
+  trace.node_ids.clear();
+  for (const Minitransaction::Item& item : items.get_items()) {
+    if (std::count(trace.node_ids.begin(), trace.node_ids.end(), item.node_id) == 0) {
+      trace.node_ids.push_back(item.node_id);
+    }
+  }
+}
+
+}  // namespace
+
+template <typename Value, typename Start>
+auto Channel::await_callback(Start start) {
+  struct Awaiter : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> handle) {
+      awaiting = handle;
+      start([this, is_closed = is_closed](Value delivered) {
+        if (*is_closed) return;
+        value = std::move(delivered);
+        awaiting.resume();
+      });
+    }
+    Value await_resume() { return std::move(value); }
+
+    Start start;
+    const bool* is_closed;
+    Value value;
+    std::coroutine_handle<> awaiting;
+  };
+  return Awaiter{{}, start, is_closed_.get(), {}, {}};
+}
+
+Channel::Channel(Client& client, const FileSystemOptions& options,
+                 std::function<void()> on_rollback)
+    : client_(client), options_(options), on_rollback_(std::move(on_rollback)) {
+  refresh_membership();
+  session_ = client.create_session({.on_rollback = [this](const RollbackNotice&) {
+    if (!*is_closed_) handle_rollback();
+  }});
+}
+
+void Channel::close() {
+  *is_closed_ = true;
+  background_tasks_.clear();
+}
+
+Task<TransactionResult> Channel::execute(const Minitransaction& items, Deadline deadline) {
+  Trace* trace = co_await TraceAwaiter();
+  std::string reason = "compare items kept failing";
+  for (Duration delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
+    const ExecuteOptions options = {options_.ack, deadline - std::chrono::steady_clock::now()};
+    if (options.timeout <= Duration::zero()) {
+      co_return make_errno(ETIMEDOUT, "operation timed out: timeout_ms={}: {}",
+                           options_.timeout / std::chrono::milliseconds(1), reason);
+    }
+    auto execution = await_callback<TransactionResult>(
+        [&](auto callback) { session_->execute_async(items, options, callback); });
+    TransactionResult result = co_await execution;
+    if (trace != nullptr) record_exchange(items, result.attempt_count, *trace);
+    if (result.status.code() == StatusCode::kOutcomeUnknown) {
+      auto outcome = await_callback<TransactionResult>([&](auto callback) {
+        session_->get_outcome_async(result.transaction_id, options_.outcome_timeout, callback);
+      });
+      result = co_await outcome;
+      if (result.status.code() != StatusCode::kAborted &&
+          result.status.code() != StatusCode::kRollback && !result.status.ok()) {
+        co_return make_errno(EINPROGRESS, "outcome unknown: {}", result.status.message());
+      }
+    }
+    if (result.status.ok()) co_return result;
+    reason = result.status.message();
+    if (result.status.code() == StatusCode::kRollback) {
+      handle_rollback();
+    } else if (result.status.code() == StatusCode::kAborted) {
+      co_await sleep_for(delay);
+    } else {
+      co_return make_errno(EIO, "minitransaction refused: {}", reason);
+    }
+  }
+}
+
+Task<Bytes> Channel::read(Address address, size_t length, Deadline deadline) {
+  Minitransaction items;
+  items.read(get_node_id(address), get_offset(address), length);
+  TransactionResult result = co_await execute(items, deadline);
+  co_return std::move(result.reads[0]);
+}
+
+Task<> Channel::sync() {
+  auto durability = await_callback<Status>(
+      [&](auto callback) { session_->wait_until_durable_async(options_.timeout, callback); });
+  const Status status = co_await durability;
+  if (status.code() == StatusCode::kRollback) {
+    handle_rollback();
+  } else if (!status.ok()) {
+    co_return make_errno(ETIMEDOUT, "updates are not durable yet: {}", status.message());
+  }
+  if (std::exchange(has_unreported_rollback_, false)) {
+    co_return make_errno(EIO, "a crash rolled back early acknowledgments: failure_epoch={}",
+                         client_.get_failure_epoch());
+  }
+  co_return kDone;
+}
+
+Task<> Channel::sleep_for(Duration delay) {
+  auto timer = await_callback<Done>([&](auto callback) {
+    client_.schedule_callback(delay, [callback, is_closed = is_closed_] {
+      if (!*is_closed) callback(kDone);
+    });
+  });
+  co_return co_await timer;
+}
+
+void Channel::handle_rollback() {
+  while (const std::optional<RollbackNotice> notice = session_->get_rollback_notice()) {
+    if (!session_->acknowledge_rollback(notice->failure_epoch).ok()) continue;
+    on_rollback_();
+    if (options_.ack == Acknowledgment::kEarly) has_unreported_rollback_ = true;
+    if (options_.on_rollback) options_.on_rollback(*notice);
+  }
+}
+
+void Channel::start_background_task(uint64_t key, Task<> task) {
+  absl::erase_if(background_tasks_, [](const auto& entry) { return entry.second->is_finished(); });
+  if (background_tasks_.size() >= kMaxBackgroundTaskCount) return;
+  const auto inserted = background_tasks_.emplace(key, std::make_unique<Task<>>(std::move(task)));
+  if (inserted.second) inserted.first->second->start();
+}
+
+void Channel::refresh_membership() {
+  group_counts_.resize(client_.get_node_count());
+  for (NodeId node_id = 0; node_id < group_counts_.size(); ++node_id) {
+    const StatusOr<uint64_t> size = client_.get_node_size(node_id);
+    group_counts_[node_id] = size.ok() && *size >= kGroupBytes ? *size / kGroupBytes - 1 : 0;
+  }
+}
+
+bool Channel::contains(Address address) {
+  const auto is_known = [&] {
+    const NodeId node_id = get_node_id(address);
+    return node_id < get_node_count() &&
+           get_offset(address) / kGroupBytes - 1 < get_group_count(node_id);
+  };
+  if (is_known()) return true;
+  refresh_membership();
+  return is_known();
+}
+
+std::vector<Address> Channel::list_groups() {
+  refresh_membership();
+  std::vector<Address> groups;
+  for (NodeId node_id = 0; node_id < get_node_count(); ++node_id) {
+    for (uint64_t index = 0; index < get_group_count(node_id); ++index) {
+      groups.push_back(get_group_address(node_id, index));
+    }
+  }
+  return groups;
+}
+
+}  // namespace minitx::fs

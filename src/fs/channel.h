@@ -1,0 +1,65 @@
+// The file system's session, as coroutines that end with a definite outcome. Not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "fs/layout.h"
+#include "minitx/client.h"
+#include "minitx/fs/task.h"
+
+namespace minitx::fs {
+
+using Deadline = std::chrono::steady_clock::time_point;
+
+class Channel {
+ public:
+  // `on_rollback` must drop all cached state. `options` must outlive the channel.
+  Channel(Client& client, const FileSystemOptions& options, std::function<void()> on_rollback);
+  // Stops resuming coroutines, so that the channel can be destroyed from another thread.
+  void close();
+
+  Deadline make_deadline() const { return std::chrono::steady_clock::now() + options_.timeout; }
+  // Returns a result with an ok status. Resolves an unknown outcome, and resends a minitransaction
+  // that certainly had no effect until `deadline`.
+  Task<TransactionResult> execute(const Minitransaction& items, Deadline deadline);
+  Task<Bytes> read(Address address, size_t length, Deadline deadline);
+  Task<> sync();
+
+  // Runs `task` without a waiter, unless one with the same `key` or too many others are running.
+  void start_background_task(uint64_t key, Task<> task);
+
+  // Reloads the number of nodes and their sizes from the client.
+  void refresh_membership();
+  uint32_t get_node_count() const { return group_counts_.size(); }
+  uint64_t get_group_count(NodeId node_id) const { return group_counts_[node_id]; }
+  // Returns whether `address` is in a group of an existing node.
+  bool contains(Address address);
+  // Returns the address of every group, in ascending order.
+  std::vector<Address> list_groups();
+
+  Client& get_client() { return client_; }
+
+ private:
+  // Awaits the callback that `start` receives.
+  template <typename Value, typename Start>
+  auto await_callback(Start start);
+  Task<> sleep_for(Duration delay);
+  void handle_rollback();
+
+  Client& client_;
+  const FileSystemOptions& options_;
+  std::function<void()> on_rollback_;
+  std::vector<uint64_t> group_counts_;
+  bool has_unreported_rollback_ = false;
+  // Shared with timers, which cannot be cancelled.
+  std::shared_ptr<bool> is_closed_ = std::make_shared<bool>(false);
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Task<>>> background_tasks_;
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace minitx::fs

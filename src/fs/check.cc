@@ -1,0 +1,188 @@
+#include "minitx/fs/check.h"
+
+#include <algorithm>
+
+#include "fs/bulk_read.h"
+#include "fs/check_scan.h"
+#include "minitx/fs/parallel.h"
+
+namespace minitx::fs {
+namespace {
+
+constexpr size_t kGroupsPerScan = 8;
+constexpr size_t kMaxRunningScanCount = 16;
+
+// What the entries say about one inode.
+struct References {
+  uint64_t name_count = 0;
+  uint64_t subdirectory_count = 0;
+  // A directory that names the inode.
+  Address directory = 0;
+  // The start of the first ancestor walk that reached the inode.
+  Address walk_start = 0;
+};
+using ReferenceMap = absl::flat_hash_map<Address, References>;
+
+ReferenceMap count_references(Scan& scan) {
+  ReferenceMap references;
+  references.reserve(scan.inodes.size());
+  for (const EntrySummary& entry : scan.entries) {
+    const auto target = scan.inodes.find(get_inode_address(entry.target));
+    if (target == scan.inodes.end() || target->second.generation != entry.target.generation) {
+      scan.report_problem(
+          ProblemKind::kDanglingEntry, "directory_number={} names inode_number={} generation={:#x}",
+          entry.directory / sizeof(Inode), entry.target.number, entry.target.generation);
+      continue;
+    }
+    References& target_references = references[target->first];
+    ++target_references.name_count;
+    target_references.directory = entry.directory;
+    if (entry.target.get_type() == S_IFDIR) ++references[entry.directory].subdirectory_count;
+  }
+  return references;
+}
+
+void check_inode(Scan& scan, Address address, const InodeSummary& inode, const References& found) {
+  const InodeId id = make_inode_id(address, inode.generation);
+  uint64_t expected_link_count = found.name_count;
+  if ((inode.generation & kUnlinkedFlag) != 0) {
+    scan.report.unlinked_inodes.push_back(id);
+  } else if (found.name_count == 0) {
+    return scan.report_problem(ProblemKind::kOrphan, "inode_number={} link_count={}", id.number,
+                               inode.link_count);
+  } else if (id.get_type() == S_IFDIR) {
+    ++scan.report.directory_count;
+    expected_link_count = 2 + found.subdirectory_count;
+    if (found.name_count > 1 || found.directory != inode.parent) {
+      scan.report_problem(ProblemKind::kParentMismatch,
+                          "directory_number={} parent_number={} expected={} name_count={}",
+                          id.number, inode.parent / sizeof(Inode), found.directory / sizeof(Inode),
+                          found.name_count);
+    }
+  }
+  if (inode.link_count != expected_link_count) {
+    scan.report_problem(ProblemKind::kLinkCountMismatch,
+                        "inode_number={} link_count={} expected={}", id.number, inode.link_count,
+                        expected_link_count);
+  }
+}
+
+// Follows the naming directories upward from `start`, until the root, an orphan or a visited one.
+void check_ancestors(Scan& scan, Address root, Address start, ReferenceMap& references) {
+  for (auto current = references.find(start); current != references.end() && current->first != root;
+       current = references.find(current->second.directory)) {
+    if (current->second.walk_start == start) {
+      scan.report_problem(ProblemKind::kCycle, "directory_number={} is its own ancestor",
+                          current->first / sizeof(Inode));
+    }
+    if (current->second.walk_start != 0) return;
+    current->second.walk_start = start;
+  }
+}
+
+void check_tree(Scan& scan, InodeId root_id) {
+  scan.report.inode_count = scan.inodes.size();
+  scan.report.entry_count = scan.entries.size();
+  ReferenceMap references = count_references(scan);
+  const Address root = get_inode_address(root_id);
+  if (!scan.inodes.contains(root) || scan.inodes[root].generation != root_id.generation) {
+    scan.report_problem(ProblemKind::kDanglingEntry, "the superblock names inode_number={}",
+                        root_id.number);
+  }
+  // The superblock is the root's name.
+  ++references[root].name_count;
+  references[root].directory = root;
+  for (const auto& [address, inode] : scan.inodes) {
+    check_inode(scan, address, inode, references[address]);
+    if (make_inode_id(address, inode.generation).get_type() == S_IFDIR) {
+      check_ancestors(scan, root, address, references);
+    }
+  }
+}
+
+void check_bitmaps(Scan& scan, const Geometry& geometry) {
+  for (const auto& [word_address, word] : scan.bitmap_words) {
+    const TableLayout& layout = geometry[word.table];
+    for (uint64_t mask = word.marked_mask ^ word.used_mask; mask != 0; mask &= mask - 1) {
+      const Address address = layout.get_unit_address({word_address, mask});
+      const bool is_marked = (word.marked_mask & mask & -mask) != 0;
+      scan.report_problem(is_marked ? ProblemKind::kLeakedSpace : ProblemKind::kUnmarkedSpace,
+                          "{} at node_id={} offset={}", layout.name, get_node_id(address),
+                          get_offset(address));
+    }
+  }
+}
+
+Task<> add_header_checksums(Channel& channel, std::span<const Address> groups, uint64_t& checksum) {
+  const std::vector<Bytes> headers = co_await read_group_headers(channel, groups);
+  for (size_t index = 0; index < groups.size(); ++index) {
+    checksum += hash_header(groups[index], headers[index]);
+  }
+  co_return kDone;
+}
+
+// Runs `visit` on slices of `groups`, several nodes at a time.
+Task<> visit_groups(std::vector<Address> groups,
+                    const std::function<Task<>(std::span<const Address>)>& visit) {
+  const auto get_order = [](Address group) {
+    return std::pair((get_offset(group) / kGroupBytes - 1) / kGroupsPerScan, group);
+  };
+  std::sort(groups.begin(), groups.end(),
+            [&](Address left, Address right) { return get_order(left) < get_order(right); });
+  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+    const auto remainder = std::span(groups).subspan(index * kGroupsPerScan);
+    return visit(remainder.first(std::min(kGroupsPerScan, remainder.size())));
+  };
+  co_return co_await run_in_parallel(divide_up(groups.size(), kGroupsPerScan), kMaxRunningScanCount,
+                                     make_task);
+}
+
+}  // namespace
+
+std::string_view get_problem_name(ProblemKind kind) {
+  constexpr std::array<std::string_view, static_cast<size_t>(ProblemKind::kSharedSpace) + 1>
+      kNames = {"invalid_inode",
+                "invalid_pointer",
+                "invalid_entry",
+                "dangling_entry",
+                "link_count_mismatch",
+                "entry_count_mismatch",
+                "block_count_mismatch",
+                "parent_mismatch",
+                "orphan",
+                "cycle",
+                "leaked_space",
+                "unmarked_space",
+                "shared_space"};
+  return kNames[static_cast<size_t>(kind)];
+}
+
+Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallback on_progress) {
+  Volume& volume = file_system.get_volume();
+  const std::vector<Address> groups = volume.channel.list_groups();
+  Scan scan;
+  uint64_t started_group_count = 0;
+  const std::function<Task<>(std::span<const Address>)> scan_slice = [&](auto slice) {
+    if (on_progress) on_progress(started_group_count * kGroupBytes, groups.size() * kGroupBytes);
+    started_group_count += slice.size();
+    return scan_groups(volume, slice, scan);
+  };
+  co_await visit_groups(groups, scan_slice);
+  check_tree(scan, volume.root);
+  check_bitmaps(scan, volume.geometry);
+  std::stable_sort(
+      scan.report.problems.begin(), scan.report.problems.end(),
+      [](const Problem& left, const Problem& right) { return left.kind < right.kind; });
+
+  if (!scan.report.is_consistent()) {
+    uint64_t checksum = 0;
+    const std::function<Task<>(std::span<const Address>)> hash_slice = [&](auto slice) {
+      return add_header_checksums(volume.channel, slice, checksum);
+    };
+    co_await visit_groups(groups, hash_slice);
+    scan.report.was_modified = checksum != scan.header_checksum;
+  }
+  co_return std::move(scan.report);
+}
+
+}  // namespace minitx::fs

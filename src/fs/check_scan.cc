@@ -1,0 +1,291 @@
+#include "fs/check_scan.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "fs/block_map.h"
+#include "fs/bulk_read.h"
+#include "fs/directory_format.h"
+
+namespace minitx::fs {
+namespace {
+
+constexpr size_t kBlocksPerPass = 2048;
+
+struct ScannedInode {
+  InodeId id;
+  Inode inode;
+  uint64_t found_block_count = 0;
+  uint64_t found_entry_count = 0;
+  absl::flat_hash_set<uint64_t> directory_block_indexes;
+
+  // An unlinked directory is empty, and may have lost some of its blocks.
+  bool has_entries() const { return id.get_type() == S_IFDIR && !inode.is_unlinked(); }
+};
+
+// A pointer block or a directory block that is still to be read.
+struct PendingBlock {
+  ScannedInode* owner;
+  Address address;
+  Subtree subtree;
+};
+
+struct PendingRecord {
+  const PendingBlock* block;
+  size_t slot_index;
+  Slot slot;
+};
+
+// Returns the index of the directory block in which a lookup searches for `hash`.
+uint64_t find_block_index(const ScannedInode& directory, uint64_t hash) {
+  uint64_t index = 0;
+  for (size_t depth = 1; depth <= kMaxDirectoryDepth; ++depth) {
+    const uint64_t child_index = get_low_bits(hash, depth);
+    if (child_index != index && !directory.directory_block_indexes.contains(child_index)) break;
+    index = child_index;
+  }
+  return index;
+}
+
+// Removes and returns the last few of `blocks`.
+std::vector<PendingBlock> take_pass(std::vector<PendingBlock>& blocks) {
+  const auto begin = blocks.end() - std::min(blocks.size(), kBlocksPerPass);
+  std::vector<PendingBlock> pass(begin, blocks.end());
+  blocks.erase(begin, blocks.end());
+  return pass;
+}
+
+class GroupScanner {
+ public:
+  GroupScanner(Volume& volume, Scan& scan) : volume_(volume), scan_(scan) {}
+
+  Task<> run(std::span<const Address> groups) {
+    const std::vector<Bytes> headers = co_await read_group_headers(volume_.channel, groups);
+    for (size_t index = 0; index < groups.size(); ++index)
+      add_header(groups[index], headers[index]);
+    co_await read_inodes();
+    for (ScannedInode& inode : inodes_) add_inode_pointers(inode);
+    while (!pointer_blocks_.empty()) co_await read_pointer_blocks();
+    while (!directory_blocks_.empty()) co_await read_directory_blocks();
+    for (const ScannedInode& inode : inodes_) check_counts(inode);
+    co_return kDone;
+  }
+
+ private:
+  void add_header(Address group, ByteView header) {
+    scan_.header_checksum += hash_header(group, header);
+    for (const Table table : kTables) {
+      const TableLayout& layout = volume_.geometry[table];
+      for (uint64_t index = 0; index < layout.get_word_count(); ++index) {
+        const auto mask = parse_bytes<uint64_t>(header.substr(layout.bitmap_offset), index);
+        if (mask == 0) continue;
+        const Address word_address = group + layout.bitmap_offset + index * sizeof(uint64_t);
+        BitmapWord& word = scan_.bitmap_words[word_address];
+        word.table = table;
+        word.marked_mask = mask;
+        if (table == Table::kInodes) add_inode_ranges({word_address, mask});
+      }
+    }
+  }
+
+  void add_inode_ranges(BitmapBits bits) {
+    for (; bits.mask != 0; bits.mask &= bits.mask - 1) {
+      const Address address = volume_.geometry[Table::kInodes].get_unit_address(bits);
+      if (inode_ranges_.empty() ||
+          inode_ranges_.back().address + inode_ranges_.back().length != address) {
+        inode_ranges_.push_back({address, 0});
+      }
+      inode_ranges_.back().length += sizeof(Inode);
+    }
+  }
+
+  Task<> read_inodes() {
+    const std::vector<Bytes> contents = co_await read_ranges(volume_.channel, inode_ranges_);
+    for (size_t index = 0; index < contents.size(); ++index) {
+      for (size_t offset = 0; offset < contents[index].size(); offset += sizeof(Inode)) {
+        add_inode(inode_ranges_[index].address + offset,
+                  parse_bytes<Inode>(ByteView(contents[index]).substr(offset)));
+      }
+    }
+    co_return kDone;
+  }
+
+  void add_inode(Address address, const Inode& inode) {
+    constexpr std::array<uint32_t, 7> kTypes = {S_IFREG,  S_IFDIR, S_IFLNK, S_IFIFO,
+                                                S_IFSOCK, S_IFCHR, S_IFBLK};
+    // The comparison of the bitmaps reports a marked inode that is free.
+    if (inode.generation == 0) return;
+    const InodeId id = make_inode_id(address, inode.generation);
+    mark_used(Table::kInodes, address, 1, id);
+    if (std::count(kTypes.begin(), kTypes.end(), id.get_type()) == 0) {
+      return scan_.report_problem(ProblemKind::kInvalidInode, "inode_number={} type={:#o}",
+                                  id.number, id.get_type());
+    }
+    scan_.inodes[address] = {inode.generation, inode.link_count, inode.parent};
+    inodes_.push_back({id, inode});
+  }
+
+  // Returns false if the units are invalid or already in use.
+  bool mark_used(Table table, Address address, size_t count, InodeId owner) {
+    const TableLayout& layout = volume_.geometry[table];
+    if (!layout.contains(address, count) || !volume_.channel.contains(address)) {
+      scan_.report_problem(
+          table == Table::kCells ? ProblemKind::kInvalidEntry : ProblemKind::kInvalidPointer,
+          "inode_number={} points to no {}: address={:#x}", owner.number, layout.name, address);
+      return false;
+    }
+    const BitmapBits bits = layout.get_bits(address, count);
+    BitmapWord& word = scan_.bitmap_words[bits.word_address];
+    const bool is_shared = (word.used_mask & bits.mask) != 0;
+    word.table = table;
+    word.used_mask |= bits.mask;
+    if (is_shared) {
+      scan_.report_problem(ProblemKind::kSharedSpace,
+                           "inode_number={} points to a {} that is in use: node_id={} offset={}",
+                           owner.number, layout.name, get_node_id(address), get_offset(address));
+    }
+    return !is_shared;
+  }
+
+  void add_inode_pointers(ScannedInode& owner) {
+    if (owner.id.get_type() == S_IFLNK && owner.inode.size <= sizeof(owner.inode.pointers)) return;
+    for (size_t index = 0; index < owner.inode.pointers.size(); ++index) {
+      add_pointer(owner, owner.inode.pointers[index], get_subtree(index));
+    }
+  }
+
+  void add_pointer(ScannedInode& owner, uint64_t pointer, Subtree subtree) {
+    if (pointer == 0) return;
+    ++owner.found_block_count;
+    ++scan_.report.block_count;
+    const bool is_file_data = subtree.depth == 0 && owner.id.get_type() == S_IFREG;
+    const Address address = is_file_data ? pointer & ~kUnwrittenFlag : pointer;
+    if (!mark_used(Table::kBlocks, address, 1, owner.id)) return;
+    if (subtree.depth > 0) {
+      pointer_blocks_.push_back({&owner, address, subtree});
+    } else if (owner.has_entries()) {
+      owner.directory_block_indexes.insert(subtree.first_index);
+      directory_blocks_.push_back({&owner, address, subtree});
+    }
+  }
+
+  Task<std::vector<Bytes>> read_blocks(const std::vector<PendingBlock>& blocks) {
+    std::vector<Range> ranges;
+    ranges.reserve(blocks.size());
+    for (const PendingBlock& block : blocks) ranges.push_back({block.address, kBlockBytes});
+    co_return co_await read_ranges(volume_.channel, ranges);
+  }
+
+  Task<> read_pointer_blocks() {
+    const std::vector<PendingBlock> blocks = take_pass(pointer_blocks_);
+    const std::vector<Bytes> contents = co_await read_blocks(blocks);
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      for (size_t child = 0; child < kPointersPerBlock; ++child) {
+        add_pointer(*blocks[index].owner, parse_bytes<uint64_t>(contents[index], child),
+                    blocks[index].subtree.get_child(child));
+      }
+    }
+    co_return kDone;
+  }
+
+  Task<> read_directory_blocks() {
+    const std::vector<PendingBlock> blocks = take_pass(directory_blocks_);
+    const std::vector<Bytes> contents = co_await read_blocks(blocks);
+    std::vector<PendingRecord> records;
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      add_slots(blocks[index], parse_bytes<DirectoryBlock>(contents[index]), records);
+    }
+    std::vector<Range> ranges;
+    ranges.reserve(records.size());
+    for (const PendingRecord& record : records) {
+      ranges.push_back({record.slot.get_record_address(record.block->owner->id.get_node_id()),
+                        record.slot.get_record_bytes()});
+    }
+    const std::vector<Bytes> record_bytes = co_await read_ranges(volume_.channel, ranges);
+    // Equal names are in one block, and the records of a block are adjacent.
+    absl::flat_hash_set<std::string_view> names;
+    for (size_t index = 0; index < records.size(); ++index) {
+      if (index > 0 && records[index].block != records[index - 1].block) names.clear();
+      add_record(records[index], record_bytes[index], names);
+    }
+    co_return kDone;
+  }
+
+  void add_slots(const PendingBlock& block, const DirectoryBlock& slots,
+                 std::vector<PendingRecord>& records) {
+    const InodeId directory = block.owner->id;
+    DirectoryBlock expected_slots = slots;
+    compute_pass_counts(expected_slots);
+    if (view_bytes(expected_slots) != view_bytes(slots)) {
+      scan_.report_problem(ProblemKind::kInvalidEntry,
+                           "wrong pass counts: directory_number={} block_index={}",
+                           directory.number, block.subtree.first_index);
+    }
+    for (size_t index = 0; index < slots.size(); ++index) {
+      const Slot slot = slots[index];
+      if (!slot.is_occupied()) continue;
+      ++block.owner->found_entry_count;
+      const Address address = slot.get_record_address(directory.get_node_id());
+      if (mark_used(Table::kCells, address, slot.cell_count, directory)) {
+        records.push_back({&block, index, slot});
+      }
+    }
+  }
+
+  void add_record(const PendingRecord& pending, ByteView bytes,
+                  absl::flat_hash_set<std::string_view>& names) {
+    const ScannedInode& directory = *pending.block->owner;
+    const uint64_t block_index = pending.block->subtree.first_index;
+    const std::optional<Record> record = decode_record(bytes);
+    const uint64_t hash = record ? hash_name(directory.id, record->name) : 0;
+    if (!record || pending.slot.hash_bits != get_low_bits(hash, kMaxDirectoryDepth) ||
+        get_home_slot(hash) + pending.slot.displacement != pending.slot_index ||
+        find_block_index(directory, hash) != block_index || !names.insert(record->name).second) {
+      scan_.report_problem(
+          ProblemKind::kInvalidEntry,
+          "malformed, misplaced or duplicate: directory_number={} block_index={} slot_index={}",
+          directory.id.number, block_index, pending.slot_index);
+    }
+    if (record) scan_.entries.push_back({get_inode_address(directory.id), record->inode});
+  }
+
+  void check_counts(const ScannedInode& scanned) {
+    if (scanned.found_block_count != scanned.inode.block_count) {
+      scan_.report_problem(ProblemKind::kBlockCountMismatch,
+                           "inode_number={} block_count={} expected={}", scanned.id.number,
+                           scanned.inode.block_count, scanned.found_block_count);
+    }
+    if (scanned.has_entries() && !scanned.directory_block_indexes.contains(0)) {
+      scan_.report_problem(ProblemKind::kInvalidPointer, "directory_number={} has no first block",
+                           scanned.id.number);
+    }
+    if (scanned.id.get_type() == S_IFDIR && scanned.found_entry_count != scanned.inode.size) {
+      scan_.report_problem(ProblemKind::kEntryCountMismatch,
+                           "directory_number={} size={} expected={}", scanned.id.number,
+                           scanned.inode.size, scanned.found_entry_count);
+    }
+  }
+
+  Volume& volume_;
+  Scan& scan_;
+  std::vector<Range> inode_ranges_;
+  std::vector<ScannedInode> inodes_;
+  std::vector<PendingBlock> pointer_blocks_;
+  std::vector<PendingBlock> directory_blocks_;
+};
+
+}  // namespace
+
+uint64_t hash_header(Address group, ByteView header) {
+  return XXH3_64bits_withSeed(header.data(), header.size(), group);
+}
+
+Task<> scan_groups(Volume& volume, std::span<const Address> groups, Scan& scan) {
+  GroupScanner scanner(volume, scan);
+  co_return co_await scanner.run(groups);
+}
+
+}  // namespace minitx::fs

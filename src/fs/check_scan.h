@@ -1,0 +1,54 @@
+// The first half of check_file_system: reads all metadata into memory, and reports the problems
+// that are visible inside one inode or directory.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "fs/errors.h"
+#include "fs/volume.h"
+#include "minitx/fs/check.h"
+
+namespace minitx::fs {
+
+struct InodeSummary {
+  uint64_t generation = 0;  // With kUnlinkedFlag.
+  uint64_t link_count = 0;
+  Address parent = 0;
+};
+
+struct EntrySummary {
+  Address directory = 0;
+  InodeId target;
+};
+
+struct BitmapWord {
+  Table table = Table::kInodes;
+  uint64_t marked_mask = 0;
+  uint64_t used_mask = 0;
+};
+
+struct Scan {
+  template <typename... Arguments>
+  void report_problem(ProblemKind kind, fmt::format_string<Arguments...> format,
+                      Arguments&&... arguments) {
+    if (++report.problem_counts[kind] > kMaxProblemsPerKind) return;
+    report.problems.push_back({kind, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+
+  CheckReport report;
+  absl::flat_hash_map<Address, InodeSummary> inodes;
+  std::vector<EntrySummary> entries;
+  // By address: the bitmap words that have a bit set or a unit in use.
+  absl::flat_hash_map<Address, BitmapWord> bitmap_words;
+  // The sum of hash_header over all groups.
+  uint64_t header_checksum = 0;
+};
+
+uint64_t hash_header(Address group, ByteView header);
+
+// Adds the bitmaps and inodes of `groups`, and everything that those inodes point to.
+Task<> scan_groups(Volume& volume, std::span<const Address> groups, Scan& scan);
+
+}  // namespace minitx::fs

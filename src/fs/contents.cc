@@ -1,0 +1,246 @@
+#include "fs/contents.h"
+
+#include <algorithm>
+#include <limits>
+#include <vector>
+
+#include "fs/block_map.h"
+
+namespace minitx::fs {
+namespace {
+
+constexpr uint64_t kMaxBlockCount = kMaxFileBytes / kBlockBytes;
+// An allocate item takes its blocks from one bitmap, so larger or repeated requests claim theirs.
+constexpr size_t kMaxAllocateItemBlockCount = 64;
+constexpr uint32_t kMaxAllocateItemAttemptCount = 2;
+
+struct MappedBlock {
+  Field field;
+  uint64_t pointer;
+
+  bool has_data() const { return pointer != 0 && (pointer & kUnwrittenFlag) == 0; }
+};
+using MappedBlocks = absl::InlinedVector<MappedBlock, 4>;
+
+Task<MappedBlocks> map_blocks(BlockMap& map, BlockRange range, BlockMap::Access access) {
+  MappedBlocks blocks;
+  while (blocks.size() < range.count) {
+    const PointerRun run = co_await map.find_run(range.first_index + blocks.size(),
+                                                 range.count - blocks.size(), access);
+    for (size_t index = 0; index < run.pointers.size(); ++index) {
+      blocks.push_back({run.get_field(index), run.pointers[index]});
+    }
+  }
+  co_return blocks;
+}
+
+BlockRange get_covering_blocks(uint64_t offset, size_t length) {
+  if (length == 0) return {};
+  return {offset / kBlockBytes, divide_up(offset + length, kBlockBytes) - offset / kBlockBytes};
+}
+
+// `unit_bytes` is the unit of `offset` and `length`.
+std::optional<Error> check_range(uint64_t offset, uint64_t length, uint64_t unit_bytes) {
+  if (length > kMaxTransferBytes / unit_bytes) {
+    return make_errno(EINVAL, "range too long: length={} limit={}", length,
+                      kMaxTransferBytes / unit_bytes);
+  }
+  if (offset > kMaxFileBytes / unit_bytes - length) {
+    return make_errno(EFBIG, "range beyond the maximum file size: offset={} length={} limit={}",
+                      offset, length, kMaxFileBytes / unit_bytes);
+  }
+  return std::nullopt;
+}
+
+void finish_write(Transaction& transaction, BlockMap& map, InodeId id, uint64_t end_offset) {
+  map.write_block_count();
+  transaction.maximize(MINITX_INODE_FIELD(id, size).get_address(), end_offset);
+  update_write_time(transaction, id);
+}
+
+// Returns whether the file reaches `size` in this transaction.
+Task<bool> change_size(Transaction& transaction, InodeId id, uint64_t size) {
+  if (auto error = check_range(size, 0, 1)) co_return *error;
+  const Inode inode = co_await load_regular_file(transaction, id);
+  BlockMap map(transaction, id, inode);
+  const std::optional<uint64_t> stop_index =
+      co_await map.free_range(divide_up(size, kBlockBytes), std::numeric_limits<uint64_t>::max());
+  if (stop_index) {
+    // A pointer block can remain, without blocks, beyond the end of the file.
+    transaction.expect(MINITX_INODE_FIELD(id, size), view_bytes(inode.size));
+    size = std::min(inode.size, *stop_index * kBlockBytes);
+  } else if (const size_t kept_bytes = size % kBlockBytes; kept_bytes != 0) {
+    const MappedBlocks last =
+        co_await map_blocks(map, get_covering_blocks(size, 1), BlockMap::Access::kRead);
+    if (last[0].has_data()) {
+      transaction.write_uncached(last[0].pointer + kept_bytes, get_zero_block().substr(kept_bytes));
+    }
+  }
+  map.write_block_count();
+  transaction.write(MINITX_INODE_FIELD(id, size), view_bytes(size));
+  update_write_time(transaction, id);
+  co_return !stop_index;
+}
+
+template <typename T>
+void write_if_set(Transaction& transaction, Field field, const std::optional<T>& value) {
+  if (value) transaction.write_uncached(field.get_address(), view_bytes(*value));
+}
+
+}  // namespace
+
+Task<Attributes> read_attributes(Transaction& transaction, InodeId id) {
+  const Inode inode = co_await commit_and_read_inode(transaction, id);
+  co_return make_attributes(get_inode_address(id), inode);
+}
+
+Task<std::string> read_link_target(Transaction& transaction, InodeId id) {
+  if (id.get_type() != S_IFLNK)
+    co_return make_errno(EINVAL, "not a symbolic link: number={}", id.number);
+  const Inode inode = co_await commit_and_read_inode(transaction, id);
+  if (inode.block_count == 0)
+    co_return std::string(view_bytes(inode.pointers).substr(0, inode.size));
+  // The target never changes, so it is valid while the inode exists.
+  transaction.keep_only_compares();
+  transaction.expect(MINITX_INODE_FIELD(id, generation), view_bytes(inode.generation));
+  transaction.read(inode.pointers[0], inode.size);
+  TransactionResult result = co_await transaction.commit();
+  co_return std::move(result.reads[0]);
+}
+
+Task<Bytes> read_contents(Transaction& transaction, InodeId id, uint64_t offset, size_t length) {
+  if (auto error = check_range(0, length, 1)) co_return *error;
+  offset = std::min(offset, kMaxFileBytes);
+  length = std::min(length, kMaxFileBytes - offset);
+  const Inode inode = co_await load_regular_file(transaction, id);
+  BlockMap map(transaction, id, inode);
+  const BlockRange range = get_covering_blocks(offset, length);
+  const MappedBlocks blocks = co_await map_blocks(map, range, BlockMap::Access::kRead);
+
+  transaction.read(MINITX_INODE_FIELD(id, size).get_address(), sizeof(inode.size));
+  std::vector<size_t> output_offsets;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (!blocks[index].has_data()) continue;
+    const uint64_t block_offset = (range.first_index + index) * kBlockBytes;
+    const uint64_t begin = std::max(offset, block_offset);
+    const uint64_t end = std::min(offset + length, block_offset + kBlockBytes);
+    transaction.read(blocks[index].pointer + begin - block_offset, end - begin);
+    output_offsets.push_back(begin - offset);
+  }
+  const TransactionResult result = co_await transaction.commit();
+
+  const auto size = parse_bytes<uint64_t>(result.reads[0]);
+  Bytes output(std::min<uint64_t>(length, size - std::min(size, offset)), '\0');
+  for (size_t index = 0; index < output_offsets.size(); ++index) {
+    const size_t output_offset = std::min(output_offsets[index], output.size());
+    result.reads[index + 1].copy(output.data() + output_offset, output.size() - output_offset);
+  }
+  co_return output;
+}
+
+Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, ByteView data) {
+  if (auto error = check_range(offset, data.size(), 1)) co_return *error;
+  const Inode inode = co_await load_regular_file(transaction, id);
+  BlockMap map(transaction, id, inode);
+  const MappedBlocks blocks =
+      co_await map_blocks(map, get_covering_blocks(offset, data.size()), BlockMap::Access::kExtend);
+  for (const MappedBlock& mapped : blocks) {
+    const size_t begin = offset % kBlockBytes;
+    const ByteView piece = data.substr(0, kBlockBytes - begin);
+    data.remove_prefix(piece.size());
+    offset += piece.size();
+    if (mapped.has_data()) {
+      transaction.write_uncached(mapped.pointer + begin, piece);
+      continue;
+    }
+    Address block = mapped.pointer & ~kUnwrittenFlag;
+    if (block == 0) {
+      block = co_await map.add_block(mapped.field, id.get_node_id());
+    } else {
+      transaction.write(mapped.field, view_bytes(block));
+    }
+    // The block still has the bytes of its previous use.
+    Bytes padded;
+    if (piece.size() < kBlockBytes)
+      padded.assign(get_zero_block()).replace(begin, piece.size(), piece);
+    transaction.write_uncached(block, padded.empty() ? piece : ByteView(padded));
+  }
+  if (!blocks.empty()) finish_write(transaction, map, id, offset);
+  co_await transaction.commit();
+  co_return kDone;
+}
+
+Task<> allocate_range(Transaction& transaction, InodeId id, BlockRange range,
+                      BlockPlacement placement) {
+  if (auto error = check_range(range.first_index, range.count, kBlockBytes)) co_return *error;
+  Volume& volume = transaction.get_volume();
+  const NodeId node_id = placement.node_id.value_or(id.get_node_id());
+  if (!volume.channel.contains(get_group_address(node_id, 0))) {
+    co_return make_errno(EINVAL, "node has no blocks: node_id={} node_count={}", node_id,
+                         volume.channel.get_node_count());
+  }
+  const Inode inode = co_await load_regular_file(transaction, id);
+  BlockMap map(transaction, id, inode);
+  const MappedBlocks blocks = co_await map_blocks(map, range, BlockMap::Access::kExtend);
+  absl::InlinedVector<Field, 4> holes;
+  for (const MappedBlock& mapped : blocks) {
+    if (mapped.pointer == 0) holes.push_back(mapped.field);
+  }
+
+  const uint32_t attempt_index = transaction.get_attempt_index();
+  if (!holes.empty() && holes.size() <= kMaxAllocateItemBlockCount && !transaction.has_claims() &&
+      attempt_index < kMaxAllocateItemAttemptCount) {
+    const uint64_t bitmap_index =
+        placement.bitmap_index && attempt_index == 0 ? *placement.bitmap_index : volume.random();
+    transaction.allocate_blocks(
+        get_group_address(node_id, bitmap_index % volume.channel.get_group_count(node_id)), holes);
+    map.count_added_blocks(holes.size());
+  } else {
+    for (const Field& hole : holes) co_await map.add_block(hole, node_id, kUnwrittenFlag);
+  }
+  if (!blocks.empty())
+    finish_write(transaction, map, id, (range.first_index + range.count) * kBlockBytes);
+  co_await transaction.commit();
+  co_return kDone;
+}
+
+Task<bool> change_attributes(Transaction& transaction, InodeId id,
+                             const AttributeChanges& changes) {
+  bool is_complete = true;
+  if (changes.size) {
+    is_complete = co_await change_size(transaction, id, *changes.size);
+  } else {
+    co_await expect_live_inode(transaction, id);
+  }
+  if (is_complete) {
+    std::optional<uint32_t> permissions = changes.permissions;
+    if (permissions) *permissions &= ALLPERMS;
+    write_if_set(transaction, MINITX_INODE_FIELD(id, permissions), permissions);
+    write_if_set(transaction, MINITX_INODE_FIELD(id, user_id), changes.user_id);
+    write_if_set(transaction, MINITX_INODE_FIELD(id, group_id), changes.group_id);
+    write_if_set(transaction, MINITX_INODE_FIELD(id, access_time), changes.access_time);
+    write_if_set(transaction, MINITX_INODE_FIELD(id, explicit_modification_time),
+                 changes.modification_time);
+    if (changes.modification_time) {
+      transaction.write_uncached(MINITX_INODE_FIELD(id, write_time).get_address(),
+                                 view_bytes(Timestamp{0}));
+    }
+    update_change_time(transaction, id);
+  }
+  co_await transaction.commit();
+  co_return is_complete;
+}
+
+Task<bool> punch_hole(Transaction& transaction, InodeId id, BlockRange range) {
+  const Inode inode = co_await load_regular_file(transaction, id);
+  BlockMap map(transaction, id, inode);
+  const uint64_t first_index = std::min(range.first_index, kMaxBlockCount);
+  const std::optional<uint64_t> stop_index =
+      co_await map.free_range(first_index, first_index + std::min(range.count, 2 * kMaxBlockCount));
+  map.write_block_count();
+  update_write_time(transaction, id);
+  co_await transaction.commit();
+  co_return !stop_index;
+}
+
+}  // namespace minitx::fs

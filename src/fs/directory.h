@@ -1,0 +1,56 @@
+// The entries of a directory, inside a transaction.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "fs/block_map.h"
+#include "fs/directory_format.h"
+
+namespace minitx::fs {
+
+// One block of a directory, and its index in the directory's block map.
+struct Partition {
+  uint64_t index = 0;
+  Address block = 0;
+};
+
+// Finds the block for `hash`, and expects that no split has moved `hash` out of it.
+Task<Partition> find_partition(BlockMap& map, uint64_t hash);
+// Returns the number of hash bits that select `partition`, and expects that it does not split.
+Task<size_t> find_partition_depth(BlockMap& map, Partition partition);
+
+// The result of a search for one name.
+struct Probe {
+  InodeId directory;
+  std::string_view name;
+  uint64_t hash = 0;
+  Address window_address = 0;
+  // Known or guessed. The transaction expects the first `expected_slot_count`.
+  std::array<Slot, kWindowSlotCount> window = {};
+  size_t expected_slot_count = 0;
+  // If the name exists: its inode and its index in `window`.
+  std::optional<InodeId> target;
+  size_t slot_index = 0;
+};
+
+// Searches `directory` for `name`, and expects what proves the answer. `name` must outlive the
+// result. Fails with EINVAL or ENAMETOOLONG on a bad name, and like load_directory.
+Task<Probe> probe_name(Transaction& transaction, InodeId directory, std::string_view name);
+// Also fails with ENOENT if the name does not exist, or with EEXIST if it does.
+Task<Probe> find_entry(Transaction& transaction, InodeId directory, std::string_view name);
+Task<Probe> find_vacancy(Transaction& transaction, InodeId directory, std::string_view name);
+
+// These do not change the directory's inode.
+Task<> insert_entry(Transaction& transaction, const Probe& probe, InodeId target);
+void replace_entry(Transaction& transaction, const Probe& probe, InodeId target);
+void remove_entry(Transaction& transaction, const Probe& probe);
+
+// Splits the block for `hash` until it has few entries and a free slot for `hash`.
+Task<> split_partition(Volume& volume, InodeId directory, uint64_t hash);
+
+// See FileSystem::read_directory.
+Task<std::vector<DirectoryEntry>> list_entries(Volume& volume, InodeId directory, uint64_t cursor);
+
+}  // namespace minitx::fs

@@ -1,0 +1,221 @@
+#include "minitx/fs/file_system.h"
+
+#include <future>
+#include <utility>
+
+#include "fs/contents.h"
+#include "fs/directory.h"
+#include "fs/names.h"
+
+namespace minitx::fs {
+namespace {
+
+// Repeats a transaction that commits a bounded part of a change, until it returns true.
+template <typename Stage>
+Task<> run_until_complete(Volume& volume, Stage stage) {
+  for (bool is_complete = false; !is_complete;)
+    is_complete = co_await run_transaction(volume, stage);
+  co_return kDone;
+}
+
+Task<> reclaim_unlinked_inode(Volume& volume, InodeId inode) {
+  return run_until_complete(
+      volume, [inode](Transaction& transaction) { return reclaim_inode(transaction, inode); });
+}
+
+// Runs a transaction that may remove an inode's last name, and then frees the inode unless pinned.
+template <typename Stage>
+Task<> run_removal(Volume& volume, Stage stage) {
+  const UnlinkedInode unlinked = co_await run_transaction(volume, std::ref(stage));
+  if (!unlinked) co_return kDone;
+  if (const auto pin = volume.pins.find(unlinked->generation); pin != volume.pins.end()) {
+    pin->second.is_unlinked = true;
+  } else {
+    // The name is gone even if this fails; check_file_system then lists the inode as unlinked.
+    (void)co_await reclaim_unlinked_inode(volume, *unlinked).capture();
+  }
+  co_return kDone;
+}
+
+template <typename T>
+Task<T> fail_task(Error error) {
+  co_return error;
+}
+
+Task<Attributes> run_creation(Volume& volume, InodeId directory, std::string name, uint32_t type,
+                              const CreateOptions& options, std::string link_target = {}) {
+  return run_transaction(volume, [=, name = std::move(name),
+                                  link_target = std::move(link_target)](Transaction& transaction) {
+    return create_inode(transaction, {directory, name}, type, options, link_target);
+  });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileSystem>> FileSystem::open(Client& client, FileSystemOptions options) {
+  std::unique_ptr<FileSystem> file_system(
+      new FileSystem(std::make_unique<Volume>(client, std::move(options))));
+  const Result<> loaded = file_system->wait(load_superblock(*file_system->volume_));
+  if (!loaded.ok()) return loaded.error();
+  return file_system;
+}
+
+FileSystem::FileSystem(std::unique_ptr<Volume> volume) : volume_(std::move(volume)) {}
+
+FileSystem::~FileSystem() {
+  run_and_wait([this](const std::function<void()>& notify) {
+    volume_->channel.close();
+    notify();
+  });
+}
+
+void FileSystem::run_and_wait(const std::function<void(const std::function<void()>&)>& start) {
+  Client& client = volume_->channel.get_client();
+  if (!volume_->options.use_background_thread) {
+    bool is_finished = false;
+    start([&] { is_finished = true; });
+    while (!is_finished) client.poll(std::chrono::seconds(1));
+    return;
+  }
+  // The waiter returns only after `start` has, because `start` refers to the waiter's stack.
+  const auto is_finished = std::make_shared<std::promise<void>>();
+  const auto has_started = std::make_shared<std::promise<void>>();
+  const std::array futures = {is_finished->get_future(), has_started->get_future()};
+  client.schedule_callback(Duration::zero(), [&start, is_finished, has_started] {
+    start([is_finished] { is_finished->set_value(); });
+    has_started->set_value();
+  });
+  for (const std::future<void>& future : futures) future.wait();
+}
+
+InodeId FileSystem::get_root() const { return volume_->root; }
+
+Task<Attributes> FileSystem::lookup(InodeId directory, std::string name) {
+  return run_transaction(*volume_, [=, name = std::move(name)](Transaction& transaction) {
+    return look_up_name(transaction, {directory, name});
+  });
+}
+
+Task<Attributes> FileSystem::get_attributes(InodeId inode) {
+  return run_transaction(
+      *volume_, [=](Transaction& transaction) { return read_attributes(transaction, inode); });
+}
+
+Task<std::vector<DirectoryEntry>> FileSystem::read_directory(InodeId directory, uint64_t cursor) {
+  return list_entries(*volume_, directory, cursor);
+}
+
+Task<std::string> FileSystem::read_link(InodeId inode) {
+  return run_transaction(
+      *volume_, [=](Transaction& transaction) { return read_link_target(transaction, inode); });
+}
+
+Task<Bytes> FileSystem::read(InodeId inode, uint64_t offset, size_t length) {
+  return run_transaction(*volume_, [=](Transaction& transaction) {
+    return read_contents(transaction, inode, offset, length);
+  });
+}
+
+Task<Usage> FileSystem::get_usage() { return read_usage(*volume_); }
+
+Task<Attributes> FileSystem::create(InodeId directory, std::string name, CreateOptions options) {
+  const uint32_t type = options.type == 0 ? S_IFREG : options.type;
+  if (type != S_IFREG && type != S_IFIFO && type != S_IFSOCK && type != S_IFCHR &&
+      type != S_IFBLK) {
+    return fail_task<Attributes>(make_errno(EINVAL, "create cannot make type={:#o}", type));
+  }
+  return run_creation(*volume_, directory, std::move(name), type, options);
+}
+
+Task<Attributes> FileSystem::make_directory(InodeId directory, std::string name,
+                                            CreateOptions options) {
+  return run_creation(*volume_, directory, std::move(name), S_IFDIR, options);
+}
+
+Task<Attributes> FileSystem::make_symlink(InodeId directory, std::string name, std::string target,
+                                          CreateOptions options) {
+  if (target.empty() || target.size() > kMaxLinkTargetBytes) {
+    return fail_task<Attributes>(make_errno(target.empty() ? ENOENT : ENAMETOOLONG,
+                                            "invalid link target: length={} limit={}",
+                                            target.size(), kMaxLinkTargetBytes));
+  }
+  return run_creation(*volume_, directory, std::move(name), S_IFLNK, options, std::move(target));
+}
+
+Task<> FileSystem::link(InodeId inode, InodeId directory, std::string name) {
+  return run_transaction(*volume_, [=, name = std::move(name)](Transaction& transaction) {
+    return link_inode(transaction, inode, {directory, name});
+  });
+}
+
+Task<> FileSystem::unlink(InodeId directory, std::string name) {
+  return run_removal(*volume_, [=, name = std::move(name)](Transaction& transaction) {
+    return remove_name(transaction, {directory, name}, /*expects_directory=*/false);
+  });
+}
+
+Task<> FileSystem::remove_directory(InodeId directory, std::string name) {
+  return run_removal(*volume_, [=, name = std::move(name)](Transaction& transaction) {
+    return remove_name(transaction, {directory, name}, /*expects_directory=*/true);
+  });
+}
+
+Task<> FileSystem::rename(InodeId old_directory, std::string old_name, InodeId new_directory,
+                          std::string new_name, RenameMode mode) {
+  return run_removal(*volume_, [=, old_name = std::move(old_name),
+                                new_name = std::move(new_name)](Transaction& transaction) {
+    return move_name(transaction, {old_directory, old_name}, {new_directory, new_name}, mode);
+  });
+}
+
+Task<> FileSystem::set_attributes(InodeId inode, AttributeChanges changes) {
+  return run_until_complete(*volume_, [=](Transaction& transaction) {
+    return change_attributes(transaction, inode, changes);
+  });
+}
+
+Task<> FileSystem::truncate(InodeId inode, uint64_t size) {
+  return set_attributes(inode, {.size = size});
+}
+
+Task<> FileSystem::write(InodeId inode, uint64_t offset, Bytes data) {
+  return run_transaction(*volume_, [=, data = std::move(data)](Transaction& transaction) {
+    return write_contents(transaction, inode, offset, data);
+  });
+}
+
+Task<> FileSystem::allocate_blocks(InodeId inode, uint64_t first_block, uint64_t block_count,
+                                   BlockPlacement placement) {
+  return run_transaction(*volume_, [=](Transaction& transaction) {
+    return allocate_range(transaction, inode, {first_block, block_count}, placement);
+  });
+}
+
+Task<> FileSystem::free_blocks(InodeId inode, uint64_t first_block, uint64_t block_count) {
+  return run_until_complete(*volume_, [=](Transaction& transaction) {
+    return punch_hole(transaction, inode, {first_block, block_count});
+  });
+}
+
+Task<> FileSystem::pin(InodeId inode) {
+  ++volume_->pins[inode.generation].count;
+  co_return kDone;
+}
+
+Task<> FileSystem::unpin(InodeId inode) {
+  const auto pin = volume_->pins.find(inode.generation);
+  if (pin == volume_->pins.end()) {
+    co_return make_errno(EINVAL, "inode is not pinned: number={}", inode.number);
+  }
+  if (--pin->second.count > 0) co_return kDone;
+  const bool is_unlinked = pin->second.is_unlinked;
+  volume_->pins.erase(pin);
+  if (is_unlinked) co_await reclaim(inode);
+  co_return kDone;
+}
+
+Task<> FileSystem::reclaim(InodeId inode) { return reclaim_unlinked_inode(*volume_, inode); }
+
+Task<> FileSystem::sync() { return volume_->channel.sync(); }
+
+}  // namespace minitx::fs

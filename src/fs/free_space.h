@@ -1,0 +1,60 @@
+// Guesses which inodes, cells and blocks are free. Not thread-safe.
+//
+// The result of an allocate item cannot be an address, so an update that fills what it allocates
+// must choose the unit itself, and claim it with a one-bit compare and a one-bit write. A client
+// first reuses what it freed, then picks at random, and reads a node's bitmaps only after a guess
+// on that node was wrong. Nothing is reserved, so a dead client leaks nothing.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "fs/channel.h"
+#include "fs/layout.h"
+
+namespace minitx::fs {
+
+class FreeSpace {
+ public:
+  FreeSpace(Channel& channel, const Geometry& geometry, std::mt19937_64& random)
+      : channel_(channel), geometry_(geometry), random_(random) {}
+
+  // Returns `count` adjacent bits that are probably clear, on `node_id` unless it is full. Cells
+  // are always on `node_id`. They are not returned again before end_claim. Fails with ENOSPC.
+  Task<BitmapBits> take(Table table, NodeId node_id, size_t count, Deadline deadline);
+  void end_claim(BitmapBits bits);
+  // Adds bits that were freed, or taken and not used.
+  void give_back(Table table, BitmapBits bits);
+  // Reports that `bits` from take() were not clear.
+  void handle_wrong_guess(Table table, BitmapBits bits);
+
+ private:
+  struct Pool {
+    std::vector<BitmapBits> candidates;  // Used from the back.
+    bool allows_blind_guess = true;
+    bool is_full = false;
+  };
+
+  Pool& get_pool(Table table, NodeId node_id);
+  uint64_t get_claimed_mask(Address word_address) const;
+  std::optional<BitmapBits> take_candidate(Pool& pool, size_t count);
+  Task<std::optional<BitmapBits>> take_on_node(Table table, NodeId node_id, size_t count,
+                                               Deadline deadline);
+  // Replaces the candidates, reading bitmaps until one has a run of `count` clear bits.
+  Task<> refill_pool(Table table, NodeId node_id, size_t count, Deadline deadline);
+  // Returns whether it added a word of `bitmap` with a run of `count` clear bits.
+  bool add_candidates(Table table, Address bitmap_address, ByteView bitmap, size_t count);
+  void start_refill(Table table, NodeId node_id);
+
+  Channel& channel_;
+  const Geometry& geometry_;
+  std::mt19937_64& random_;
+  absl::node_hash_map<uint64_t, Pool> pools_;
+  // By word address: the bits between take() and end_claim().
+  absl::flat_hash_map<Address, uint64_t> claimed_masks_;
+};
+
+}  // namespace minitx::fs

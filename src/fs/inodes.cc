@@ -1,0 +1,108 @@
+#include "fs/inodes.h"
+
+#include <algorithm>
+
+namespace minitx::fs {
+namespace {
+
+Error make_stale_error(InodeId id) {
+  return make_errno(ESTALE, "inode does not exist: number={} generation={:#x}", id.number,
+                    id.generation);
+}
+
+bool is_valid_id(Transaction& transaction, InodeId id) {
+  return id.get_type() != 0 && id == make_inode_id(get_inode_address(id), id.generation) &&
+         transaction.is_valid_address(Table::kInodes, get_inode_address(id));
+}
+
+}  // namespace
+
+Inode make_inode(Volume& volume, uint32_t type, const CreateOptions& options, Timestamp time) {
+  return {.generation = (volume.random() << 4 & ~kUnlinkedFlag) | type >> 12,
+          .link_count = type == S_IFDIR ? 2U : 1U,
+          .write_time = time,
+          .access_time = time,
+          .device = options.device,
+          .permissions = options.permissions & ALLPERMS,
+          .user_id = options.user_id,
+          .group_id = options.group_id};
+}
+
+Attributes make_attributes(Address address, const Inode& inode) {
+  const InodeId id = make_inode_id(address, inode.generation);
+  return {.inode = id,
+          .mode = id.get_type() | inode.permissions,
+          .user_id = inode.user_id,
+          .group_id = inode.group_id,
+          .device = inode.device,
+          .link_count = inode.link_count,
+          .size = inode.size,
+          .block_count = inode.block_count,
+          .parent_number = inode.parent / sizeof(Inode),
+          .access_time = inode.access_time,
+          .modification_time =
+              inode.write_time != 0 ? inode.write_time : inode.explicit_modification_time,
+          .change_time = std::max(inode.change_time, inode.write_time)};
+}
+
+Task<Inode> load_inode(Transaction& transaction, InodeId id) {
+  const Address address = get_inode_address(id);
+  if (!is_valid_id(transaction, id)) co_return make_stale_error(id);
+  Inode inode;
+  if (const Bytes* cached = transaction.find(address, sizeof(Inode))) {
+    inode = parse_bytes<Inode>(*cached);
+  }
+  if (!inode.matches(id)) {
+    const ByteView bytes = co_await transaction.fetch(address, sizeof(Inode));
+    inode = parse_bytes<Inode>(bytes);
+    if (!inode.matches(id)) co_return make_stale_error(id);
+  }
+  transaction.expect(MINITX_INODE_FIELD(id, generation), view_bytes(inode.generation));
+  co_return inode;
+}
+
+Task<Inode> load_directory(Transaction& transaction, InodeId id) {
+  if (id.get_type() != S_IFDIR)
+    co_return make_errno(ENOTDIR, "not a directory: number={}", id.number);
+  const Inode inode = co_await load_inode(transaction, id);
+  if (inode.is_unlinked())
+    co_return make_errno(ENOENT, "directory is removed: number={}", id.number);
+  co_return inode;
+}
+
+Task<Inode> load_regular_file(Transaction& transaction, InodeId id) {
+  if (id.get_type() != S_IFREG) {
+    co_return make_errno(id.get_type() == S_IFDIR ? EISDIR : EINVAL,
+                         "not a regular file: number={} type={:#o}", id.number, id.get_type());
+  }
+  co_return co_await load_inode(transaction, id);
+}
+
+Task<bool> expect_live_inode(Transaction& transaction, InodeId id) {
+  if (transaction.get_attempt_index() == 0 && is_valid_id(transaction, id)) {
+    transaction.expect(MINITX_INODE_FIELD(id, generation), view_bytes(id.generation));
+    co_return true;
+  }
+  const Inode inode = co_await load_inode(transaction, id);
+  co_return !inode.is_unlinked();
+}
+
+Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id) {
+  if (!is_valid_id(transaction, id)) co_return make_stale_error(id);
+  const size_t read_index = transaction.read(get_inode_address(id), sizeof(Inode));
+  TransactionResult result = co_await transaction.commit();
+  const auto inode = parse_bytes<Inode>(result.reads[read_index]);
+  if (!inode.matches(id)) co_return make_stale_error(id);
+  transaction.get_volume().cache.insert(get_inode_address(id), std::move(result.reads[read_index]));
+  co_return inode;
+}
+
+void update_write_time(Transaction& transaction, InodeId id) {
+  transaction.maximize(MINITX_INODE_FIELD(id, write_time).get_address(), transaction.get_time());
+}
+
+void update_change_time(Transaction& transaction, InodeId id) {
+  transaction.maximize(MINITX_INODE_FIELD(id, change_time).get_address(), transaction.get_time());
+}
+
+}  // namespace minitx::fs

@@ -1,0 +1,35 @@
+// Inodes inside a transaction.
+#pragma once
+
+#include <cstddef>
+
+#include "fs/transaction.h"
+
+// The Field of one member of the inode that `id` names.
+#define MINITX_INODE_FIELD(id, member) \
+  (::minitx::fs::Field{get_inode_address(id), offsetof(::minitx::fs::Inode, member)})
+
+namespace minitx::fs {
+
+// Returns a new inode with a random generation and one link (two for a directory).
+Inode make_inode(Volume& volume, uint32_t type, const CreateOptions& options, Timestamp time);
+Attributes make_attributes(Address address, const Inode& inode);
+
+// Returns the possibly stale inode, and expects its generation. Fails with ESTALE if it is freed.
+Task<Inode> load_inode(Transaction& transaction, InodeId id);
+// Also fails with ENOTDIR, and with ENOENT if the directory is removed.
+Task<Inode> load_directory(Transaction& transaction, InodeId id);
+// Also fails with EISDIR or EINVAL unless the inode is a regular file.
+Task<Inode> load_regular_file(Transaction& transaction, InodeId id);
+// Expects that the inode is live, without a read in the first attempt. Returns whether it is
+// linked.
+Task<bool> expect_live_inode(Transaction& transaction, InodeId id);
+
+// Adds a read of the inode, commits, and caches and returns the current inode.
+Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id);
+
+// Raises the modification and change times, or only the change time, to the transaction's time.
+void update_write_time(Transaction& transaction, InodeId id);
+void update_change_time(Transaction& transaction, InodeId id);
+
+}  // namespace minitx::fs

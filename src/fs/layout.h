@@ -1,0 +1,146 @@
+// The stored format. All integers are little-endian.
+//
+// A node's address space is a sequence of 4 MiB groups. Group 0 is left to other applications. Each
+// other group has a header with three bitmaps, and then the three tables that they describe:
+// inodes, cells (for directory entries) and blocks. A zero-filled group is empty, so a new or
+// enlarged node needs no formatting.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+
+#include "minitx/fs/types.h"
+#include "minitx/types.h"
+
+namespace minitx::fs {
+
+// A node id in the high 24 bits and an offset in the low 40.
+using Address = uint64_t;
+constexpr Address make_address(NodeId node_id, uint64_t offset) {
+  return (uint64_t{node_id} << 40) + offset;
+}
+constexpr NodeId get_node_id(Address address) { return address >> 40; }
+constexpr uint64_t get_offset(Address address) { return address % kMaxNodeBytes; }
+
+template <typename T>
+ByteView view_bytes(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(T)};
+}
+// Precondition: `bytes` has at least index + 1 values.
+template <typename T>
+T parse_bytes(ByteView bytes, size_t index = 0) {
+  T value;
+  std::memcpy(static_cast<void*>(&value), bytes.data() + index * sizeof(T), sizeof(T));
+  return value;
+}
+constexpr uint64_t divide_up(uint64_t value, uint64_t divisor) {
+  return (value + divisor - 1) / divisor;
+}
+
+inline constexpr uint64_t kGroupBytes = uint64_t{4} << 20;
+inline constexpr uint64_t kGroupHeaderBytes = kBlockBytes;
+// `group_index` counts from the first group that the file system uses.
+constexpr Address get_group_address(NodeId node_id, uint64_t group_index) {
+  return make_address(node_id, (group_index + 1) * kGroupBytes);
+}
+
+inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr std::array<char, 8> kMagic = {'m', 'i', 'n', 'i', 't', 'x', 'f', 's'};
+inline constexpr Address kSuperblockAddress = get_group_address(0, 0);
+
+struct Superblock {
+  std::array<char, 8> magic = {};
+  uint32_t version = 0;
+  uint32_t inodes_per_group = 0;
+  // The root is the first inode of node 0.
+  uint64_t root_generation = 0;
+};
+
+// A block pointer is 0 for a hole, or an Address. kUnwrittenFlag marks a block that reads as zeros.
+inline constexpr uint64_t kUnwrittenFlag = 1;
+inline constexpr size_t kDirectPointerCount = 17;
+inline constexpr size_t kMaxPointerDepth = 3;
+inline constexpr size_t kPointersPerBlock = kBlockBytes / sizeof(uint64_t);
+
+// Set in Inode::generation once the last name is gone.
+inline constexpr uint64_t kUnlinkedFlag = uint64_t{1} << 63;
+
+struct Inode {
+  // The type in the low 4 bits, then random bits, then kUnlinkedFlag. 0 if the inode is free.
+  uint64_t generation = 0;
+  uint64_t link_count = 0;
+  uint64_t block_count = 0;
+  // The direct pointers, then the roots of depth 1, 2 and 3. A symbolic link without blocks keeps
+  // its target here.
+  std::array<uint64_t, kDirectPointerCount + kMaxPointerDepth> pointers = {};
+  uint64_t size = 0;
+  Address parent = 0;
+  // Only maximize items raise these two, so concurrent updates commute. A nonzero `write_time` is
+  // both the modification time and a lower bound of the change time.
+  Timestamp write_time = 0;
+  Timestamp change_time = 0;
+  // The modification time that set_attributes stored when it cleared `write_time`.
+  Timestamp explicit_modification_time = 0;
+  Timestamp access_time = 0;
+  uint64_t device = 0;
+  uint32_t permissions = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  uint32_t reserved = 0;
+
+  bool matches(InodeId id) const { return (generation & ~kUnlinkedFlag) == id.generation; }
+  bool is_unlinked() const { return (generation & kUnlinkedFlag) != 0; }
+};
+static_assert(sizeof(Inode) == 256);
+
+constexpr Address get_inode_address(InodeId id) { return id.number * sizeof(Inode); }
+constexpr InodeId make_inode_id(Address address, uint64_t generation) {
+  return {address / sizeof(Inode), generation & ~kUnlinkedFlag};
+}
+
+inline constexpr size_t kCellBytes = 64;
+
+enum class Table : uint8_t { kInodes, kCells, kBlocks };
+inline constexpr std::array<Table, 3> kTables = {Table::kInodes, Table::kCells, Table::kBlocks};
+
+// Some bits of one 64-bit word of a bitmap.
+struct BitmapBits {
+  Address word_address = 0;
+  uint64_t mask = 0;
+};
+
+// The position of one table and its bitmap inside every group.
+struct TableLayout {
+  const char* name;
+  uint64_t bitmap_offset;
+  uint64_t table_offset;
+  uint64_t unit_bytes;
+  uint64_t unit_count;  // A multiple of 8.
+
+  uint64_t get_word_count() const { return divide_up(unit_count, 64); }
+  // Returns the bits of word `word_index` that describe a unit.
+  uint64_t get_valid_mask(uint64_t word_index) const;
+  // Returns whether `count` units at `address` lie in the table and share one bitmap word.
+  bool contains(Address address, size_t count = 1) const;
+  // Precondition: contains(address, count) and count < 64.
+  BitmapBits get_bits(Address address, size_t count = 1) const;
+  // Returns the address of the unit that the lowest bit of `bits` describes.
+  Address get_unit_address(BitmapBits bits) const;
+};
+
+class Geometry {
+ public:
+  static bool is_valid(uint32_t inodes_per_group);
+  explicit Geometry(uint32_t inodes_per_group = FormatOptions{}.inodes_per_group);
+
+  const TableLayout& operator[](Table table) const { return tables_[static_cast<size_t>(table)]; }
+
+ private:
+  std::array<TableLayout, kTables.size()> tables_;
+};
+
+}  // namespace minitx::fs

@@ -1,0 +1,220 @@
+#include "fs/names.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <limits>
+
+#include "fs/directory.h"
+
+namespace minitx::fs {
+namespace {
+
+// Uses only commuting items, so that updates of one directory do not conflict.
+void update_directory(Transaction& transaction, InodeId directory, int64_t entry_count_change,
+                      int64_t subdirectory_count_change) {
+  transaction.add(MINITX_INODE_FIELD(directory, size), entry_count_change);
+  transaction.add(MINITX_INODE_FIELD(directory, link_count), subdirectory_count_change);
+  update_write_time(transaction, directory);
+}
+
+bool is_directory(InodeId id) { return id.get_type() == S_IFDIR; }
+
+Task<NodeId> choose_node(Volume& volume, InodeId parent, uint32_t type,
+                         std::optional<NodeId> node_id) {
+  if (!node_id && type != S_IFDIR) co_return parent.get_node_id();
+  Channel& channel = volume.channel;
+  if (!node_id || *node_id >= channel.get_node_count()) channel.refresh_membership();
+  if (!node_id) co_return static_cast<NodeId>(volume.random() % channel.get_node_count());
+  if (*node_id < channel.get_node_count()) co_return *node_id;
+  co_return make_errno(EINVAL, "no such node: node_id={} node_count={}", *node_id,
+                       channel.get_node_count());
+}
+
+// Gives a new inode its first block, which starts with `data`.
+Task<> attach_first_block(Transaction& transaction, NodeId node_id, ByteView data, Inode& inode) {
+  inode.pointers[0] = co_await transaction.claim(Table::kBlocks, node_id);
+  inode.block_count = 1;
+  transaction.write_uncached(inode.pointers[0], data);
+  co_return kDone;
+}
+
+// Frees blocks, and the inode if none remains. Returns whether it freed the inode.
+Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode) {
+  transaction.expect(MINITX_INODE_FIELD(id, block_count), view_bytes(inode.block_count));
+  if (inode.block_count > 0) {
+    BlockMap map(transaction, id, inode);
+    const auto stop_index = co_await map.free_range(0, std::numeric_limits<uint64_t>::max());
+    if (stop_index) {
+      map.write_block_count();
+      co_return false;
+    }
+  }
+  transaction.write_uncached(MINITX_INODE_FIELD(id, generation).get_address(),
+                             view_bytes(uint64_t{0}));
+  transaction.evict_on_commit(get_inode_address(id));
+  transaction.release(Table::kInodes, get_inode_address(id));
+  co_return true;
+}
+
+// Accounts for the removal of one name of `id`.
+Task<UnlinkedInode> drop_link(Transaction& transaction, InodeId id) {
+  const Inode inode = co_await load_inode(transaction, id);
+  if (is_directory(id)) {
+    transaction.expect(MINITX_INODE_FIELD(id, size), view_bytes(inode.size));
+    if (inode.size != 0) {
+      co_return make_errno(ENOTEMPTY, "directory is not empty: number={} entry_count={}", id.number,
+                           inode.size);
+    }
+  } else {
+    transaction.expect(MINITX_INODE_FIELD(id, link_count), view_bytes(inode.link_count));
+    if (inode.link_count > 1) {
+      transaction.add(MINITX_INODE_FIELD(id, link_count), -1);
+      update_change_time(transaction, id);
+      co_return std::nullopt;
+    }
+  }
+  if (!transaction.get_volume().pins.contains(id.generation)) {
+    const bool is_freed = co_await free_inode(transaction, id, inode);
+    if (is_freed) co_return std::nullopt;
+  }
+  transaction.write(MINITX_INODE_FIELD(id, generation), view_bytes(id.generation | kUnlinkedFlag));
+  transaction.write(MINITX_INODE_FIELD(id, link_count), view_bytes(uint64_t{0}));
+  update_change_time(transaction, id);
+  co_return id;
+}
+
+std::optional<Error> check_removed_type(InodeId id, bool expects_directory, std::string_view name) {
+  if (is_directory(id) == expects_directory) return std::nullopt;
+  return expects_directory ? make_errno(ENOTDIR, "not a directory: name=\"{}\"", name)
+                           : make_errno(EISDIR, "is a directory: name=\"{}\"", name);
+}
+
+// Expects each parent pointer from `directory` to the root, so that no concurrent rename can put
+// `moved` on that path.
+Task<> expect_outside_subtree(Transaction& transaction, InodeId directory, InodeId moved) {
+  const Address root = get_inode_address(transaction.get_volume().root);
+  absl::flat_hash_set<Address> visited;
+  for (Address address = get_inode_address(directory); address != root;) {
+    if (address == get_inode_address(moved)) {
+      co_return make_errno(EINVAL, "cannot move a directory into its own subtree: number={}",
+                           moved.number);
+    }
+    if (!visited.insert(address).second || !transaction.is_valid_address(Table::kInodes, address)) {
+      co_return make_errno(EIO, "directory has no path to the root: number={}", directory.number);
+    }
+    if (!transaction.find(address, sizeof(Inode)))
+      co_await transaction.fetch(address, sizeof(Inode));
+    const Address parent = parse_bytes<Inode>(*transaction.find(address, sizeof(Inode))).parent;
+    transaction.expect({address, offsetof(Inode, parent)}, view_bytes(parent));
+    address = parent;
+  }
+  co_return kDone;
+}
+
+}  // namespace
+
+Task<Attributes> look_up_name(Transaction& transaction, Name name) {
+  const Probe probe = co_await find_entry(transaction, name.directory, name.name);
+  const Inode inode = co_await commit_and_read_inode(transaction, *probe.target);
+  co_return make_attributes(get_inode_address(*probe.target), inode);
+}
+
+Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
+                              const CreateOptions& options, std::string_view link_target) {
+  Volume& volume = transaction.get_volume();
+  const NodeId node_id = co_await choose_node(volume, name.directory, type, options.node_id);
+  const Probe probe = co_await find_vacancy(transaction, name.directory, name.name);
+  const Address address = co_await transaction.claim(Table::kInodes, node_id);
+  Inode inode = make_inode(volume, type, options, transaction.get_time());
+  inode.size = link_target.size();
+  if (type == S_IFDIR) {
+    inode.parent = get_inode_address(name.directory);
+    co_await attach_first_block(transaction, get_node_id(address), get_zero_block(), inode);
+  } else if (link_target.size() > sizeof(inode.pointers)) {
+    co_await attach_first_block(transaction, get_node_id(address), link_target, inode);
+  } else {
+    link_target.copy(reinterpret_cast<char*>(inode.pointers.data()), link_target.size());
+  }
+  transaction.create(address, view_bytes(inode));
+  co_await insert_entry(transaction, probe, make_inode_id(address, inode.generation));
+  update_directory(transaction, name.directory, 1, type == S_IFDIR ? 1 : 0);
+  co_await transaction.commit();
+  co_return make_attributes(address, inode);
+}
+
+Task<> link_inode(Transaction& transaction, InodeId inode, Name name) {
+  const Probe probe = co_await find_vacancy(transaction, name.directory, name.name);
+  if (is_directory(inode))
+    co_return make_errno(EPERM, "cannot link a directory: number={}", inode.number);
+  const bool is_linked = co_await expect_live_inode(transaction, inode);
+  if (!is_linked) co_return make_errno(ENOENT, "inode has no name: number={}", inode.number);
+  co_await insert_entry(transaction, probe, inode);
+  update_directory(transaction, name.directory, 1, 0);
+  transaction.add(MINITX_INODE_FIELD(inode, link_count), 1);
+  update_change_time(transaction, inode);
+  co_await transaction.commit();
+  co_return kDone;
+}
+
+Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expects_directory) {
+  const Probe probe = co_await find_entry(transaction, name.directory, name.name);
+  if (auto error = check_removed_type(*probe.target, expects_directory, name.name))
+    co_return *error;
+  const UnlinkedInode unlinked = co_await drop_link(transaction, *probe.target);
+  remove_entry(transaction, probe);
+  update_directory(transaction, name.directory, -1, expects_directory ? -1 : 0);
+  co_await transaction.commit();
+  co_return unlinked;
+}
+
+Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_name,
+                              RenameMode mode) {
+  const Probe source = co_await find_entry(transaction, old_name.directory, old_name.name);
+  const auto find_destination = mode == RenameMode::kReplace ? probe_name : find_vacancy;
+  const Probe destination =
+      co_await find_destination(transaction, new_name.directory, new_name.name);
+  const InodeId moved = *source.target;
+  if (destination.target == moved) {
+    co_await transaction.commit();
+    co_return std::nullopt;
+  }
+  if (!transaction.is_valid_address(Table::kInodes, get_inode_address(moved))) {
+    co_return make_errno(EIO, "entry names an invalid inode: number={}", moved.number);
+  }
+  const bool changes_directory = old_name.directory != new_name.directory;
+  if (is_directory(moved) && changes_directory) {
+    co_await expect_outside_subtree(transaction, new_name.directory, moved);
+    transaction.write(MINITX_INODE_FIELD(moved, parent),
+                      view_bytes(get_inode_address(new_name.directory)));
+  }
+
+  UnlinkedInode unlinked;
+  remove_entry(transaction, source);
+  if (destination.target) {
+    if (auto error = check_removed_type(*destination.target, is_directory(moved), new_name.name)) {
+      co_return *error;
+    }
+    unlinked = co_await drop_link(transaction, *destination.target);
+    replace_entry(transaction, destination, moved);
+  } else {
+    co_await insert_entry(transaction, destination, moved);
+  }
+  const int64_t added_count = destination.target ? 0 : 1;
+  const int64_t links_per_entry = is_directory(moved) ? 1 : 0;
+  if (changes_directory) update_directory(transaction, old_name.directory, -1, -links_per_entry);
+  const int64_t count_change = changes_directory ? added_count : added_count - 1;
+  update_directory(transaction, new_name.directory, count_change, count_change * links_per_entry);
+  update_change_time(transaction, moved);
+  co_await transaction.commit();
+  co_return unlinked;
+}
+
+Task<bool> reclaim_inode(Transaction& transaction, InodeId id) {
+  const Inode inode = co_await load_inode(transaction, id);
+  if (!inode.is_unlinked()) co_return make_errno(EBUSY, "inode has a name: number={}", id.number);
+  const bool is_freed = co_await free_inode(transaction, id, inode);
+  co_await transaction.commit();
+  co_return is_freed;
+}
+
+}  // namespace minitx::fs

@@ -1,0 +1,30 @@
+// One attempt of each operation on names. FileSystem documents them.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "fs/transaction.h"
+
+namespace minitx::fs {
+
+struct Name {
+  InodeId directory;
+  std::string_view name;
+};
+
+// An inode that lost its last name and was not freed, because it is pinned or large.
+using UnlinkedInode = std::optional<InodeId>;
+
+Task<Attributes> look_up_name(Transaction& transaction, Name name);
+// `link_target` is empty unless `type` is S_IFLNK.
+Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
+                              const CreateOptions& options, std::string_view link_target);
+Task<> link_inode(Transaction& transaction, InodeId inode, Name name);
+Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expects_directory);
+Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_name,
+                              RenameMode mode);
+// Frees blocks of an unlinked inode, and the inode once it has none. Returns whether it is freed.
+Task<bool> reclaim_inode(Transaction& transaction, InodeId id);
+
+}  // namespace minitx::fs

@@ -1,0 +1,242 @@
+#include "fs/transaction.h"
+
+#include <algorithm>
+
+namespace minitx::fs {
+
+Timestamp get_current_time() {
+  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+ByteView get_zero_block() {
+  static constexpr std::array<char, kBlockBytes> kZeros = {};
+  return view_bytes(kZeros);
+}
+
+Transaction::Transaction(Volume& volume, Deadline deadline, uint32_t attempt_index)
+    : volume_(volume), deadline_(deadline), attempt_index_(attempt_index) {
+  if (volume_.spare_items.empty()) return;
+  items_ = std::move(volume_.spare_items.back());
+  volume_.spare_items.pop_back();
+}
+
+Transaction::~Transaction() {
+  for (const TableBits& claim : claims_) {
+    if (claim.bits.mask == 0) continue;
+    volume_.free_space.end_claim(claim.bits);
+    volume_.free_space.give_back(claim.table, claim.bits);
+  }
+  // A large write must not keep its buffer.
+  constexpr size_t kMaxSpareItemCount = 32;
+  if (items_.get_items().size() > kMaxSpareItemCount) return;
+  items_.clear();
+  volume_.spare_items.push_back(std::move(items_));
+}
+
+const Bytes* Transaction::find(Address object, size_t length) {
+  const Bytes* bytes = volume_.cache.find(object);
+  return bytes != nullptr && bytes->size() == length ? bytes : nullptr;
+}
+
+Task<ByteView> Transaction::fetch(Address object, size_t length) {
+  Bytes bytes = co_await volume_.channel.read(object, length, deadline_);
+  co_return volume_.cache.insert(object, std::move(bytes));
+}
+
+bool Transaction::is_valid_address(Table table, Address address, size_t count) {
+  return volume_.geometry[table].contains(address, count) && volume_.channel.contains(address);
+}
+
+void Transaction::expect(Field field, ByteView expected) {
+  items_.compare(get_node_id(field.object), get_offset(field.get_address()), expected);
+  guards_.push_back({Guard::Kind::kEvict, field.object, 0});
+}
+
+void Transaction::expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask) {
+  items_.compare(get_node_id(field.object), get_offset(field.get_address()), expected, mask);
+  guards_.push_back({Guard::Kind::kCorrect, key, field.offset});
+}
+
+void Transaction::write(Field field, ByteView data) {
+  write_uncached(field.get_address(), data);
+  record_cache_update(CacheUpdate::Kind::kWrite, field, data);
+}
+
+void Transaction::add(Field field, int64_t delta) {
+  if (delta == 0) return;
+  add_uncached(field.get_address(), delta);
+  record_cache_update(CacheUpdate::Kind::kAdd, field, view_bytes(delta));
+}
+
+void Transaction::create(Address object, ByteView data) {
+  write_uncached(object, data);
+  cache_on_commit(object, data);
+}
+
+void Transaction::write_uncached(Address address, ByteView data, ByteView mask) {
+  items_.write(get_node_id(address), get_offset(address), data, mask);
+}
+
+void Transaction::add_uncached(Address address, int64_t delta) {
+  items_.add(get_node_id(address), get_offset(address), delta);
+}
+
+void Transaction::maximize(Address address, uint64_t value) {
+  items_.maximize(get_node_id(address), get_offset(address), value);
+}
+
+size_t Transaction::read(Address address, size_t length) {
+  items_.read(get_node_id(address), get_offset(address), length);
+  return read_count_++;
+}
+
+void Transaction::cache_on_commit(uint64_t key, ByteView data) {
+  record_cache_update(CacheUpdate::Kind::kInsert, {key}, data);
+}
+
+void Transaction::evict_on_commit(uint64_t key) {
+  record_cache_update(CacheUpdate::Kind::kEvict, {key}, {});
+}
+
+void Transaction::record_cache_update(CacheUpdate::Kind kind, Field field, ByteView data) {
+  cache_updates_.push_back({kind, field.object, field.offset,
+                            static_cast<uint32_t>(cache_data_.size()),
+                            static_cast<uint32_t>(data.size())});
+  cache_data_.insert(cache_data_.end(), data.begin(), data.end());
+}
+
+Task<Address> Transaction::claim(Table table, NodeId node_id, size_t count) {
+  const BitmapBits bits = co_await volume_.free_space.take(table, node_id, count, deadline_);
+  if (!claims_.empty() && claims_.back().bits.word_address == bits.word_address) {
+    claims_.back().bits.mask |= bits.mask;
+  } else {
+    claims_.push_back({table, bits});
+  }
+  co_return volume_.geometry[table].get_unit_address(bits);
+}
+
+void Transaction::allocate_blocks(Address group, std::span<const Field> pointers) {
+  const TableLayout& layout = volume_.geometry[Table::kBlocks];
+  items_.allocate(get_node_id(group), get_offset(group) + layout.bitmap_offset,
+                  layout.unit_count / 8, pointers.size());
+  allocation_base_ = (group + layout.table_offset) | kUnwrittenFlag;
+  for (const Field& pointer : pointers) {
+    const AllocationReference reference = {
+        .result_index = static_cast<uint32_t>(allocated_pointers_.size()),
+        .base = allocation_base_,
+        .scale = kBlockBytes};
+    items_.write(get_node_id(pointer.object), get_offset(pointer.get_address()),
+                 view_bytes(uint64_t{0}), {}, {&reference, 1});
+    allocated_pointers_.push_back(pointer);
+  }
+}
+
+void Transaction::release(Table table, Address address, size_t count) {
+  const BitmapBits bits = volume_.geometry[table].get_bits(address, count);
+  if (!releases_.empty() && releases_.back().bits.word_address == bits.word_address) {
+    releases_.back().bits.mask |= bits.mask;
+  } else {
+    releases_.push_back({table, bits});
+  }
+}
+
+void Transaction::append_bitmap_items() {
+  const ByteView zero_word = get_zero_block().substr(0, sizeof(uint64_t));
+  for (size_t index = 0; index < claims_.size(); ++index) {
+    const BitmapBits& bits = claims_[index].bits;
+    items_.compare(get_node_id(bits.word_address), get_offset(bits.word_address), zero_word,
+                   view_bytes(bits.mask));
+    guards_.push_back({Guard::Kind::kClaim, index, 0});
+    write_uncached(bits.word_address, view_bytes(bits.mask), view_bytes(bits.mask));
+  }
+  for (const TableBits& release : releases_) {
+    write_uncached(release.bits.word_address, zero_word, view_bytes(release.bits.mask));
+  }
+}
+
+Task<TransactionResult> Transaction::commit() {
+  append_bitmap_items();
+  TransactionResult result = co_await volume_.channel.execute(items_, deadline_);
+  if (!result.committed) {
+    handle_failure(result);
+    co_return make_restart();
+  }
+  confirmed_guard_count_ = guards_.size();
+  handle_commit(result);
+  co_return result;
+}
+
+Task<> Transaction::confirm_error(Error error) {
+  const bool is_derived =
+      error.number != ERESTART && error.number != ETIMEDOUT && error.number != EINPROGRESS;
+  if (!is_derived || confirmed_guard_count_ == guards_.size()) co_return error;
+  keep_only_compares();
+  const TransactionResult result = co_await volume_.channel.execute(items_, deadline_);
+  if (result.committed) co_return error;
+  handle_failure(result);
+  co_return make_restart();
+}
+
+void Transaction::keep_only_compares() {
+  Minitransaction kept;
+  for (const Minitransaction::Item& item : items_.get_items()) {
+    if (item.kind != ItemKind::kCompare) continue;
+    kept.compare(item.node_id, item.offset, items_.get_data(item), items_.get_mask(item));
+  }
+  items_ = std::move(kept);
+  read_count_ = 0;
+}
+
+void Transaction::handle_commit(const TransactionResult& result) {
+  for (size_t index = 0; index < allocated_pointers_.size(); ++index) {
+    const uint64_t pointer = allocation_base_ + result.allocations[0][index] * kBlockBytes;
+    record_cache_update(CacheUpdate::Kind::kWrite, allocated_pointers_[index], view_bytes(pointer));
+  }
+  for (const CacheUpdate& update : cache_updates_) apply_to_cache(update);
+  for (const TableBits& claim : claims_) volume_.free_space.end_claim(claim.bits);
+  claims_.clear();
+  for (const TableBits& release : releases_) {
+    volume_.free_space.give_back(release.table, release.bits);
+  }
+  if (follow_up_) {
+    volume_.channel.start_background_task(follow_up_->first, std::move(follow_up_->second));
+  }
+}
+
+void Transaction::handle_failure(const TransactionResult& result) {
+  for (const FailedCompare& failure : result.failed_compares) {
+    const Guard& guard = guards_[failure.index];
+    if (guard.kind == Guard::Kind::kEvict) {
+      volume_.cache.erase(guard.key);
+    } else if (guard.kind == Guard::Kind::kCorrect) {
+      record_cache_update(CacheUpdate::Kind::kWrite, {guard.key, guard.offset}, failure.actual);
+      apply_to_cache(cache_updates_.back());
+    } else {
+      TableBits& claim = claims_[guard.key];
+      const BitmapBits used_bits = {claim.bits.word_address, parse_bytes<uint64_t>(failure.actual)};
+      claim.bits.mask &= ~used_bits.mask;
+      volume_.free_space.end_claim(used_bits);
+      volume_.free_space.handle_wrong_guess(claim.table, used_bits);
+    }
+  }
+}
+
+void Transaction::apply_to_cache(const CacheUpdate& update) {
+  ByteView data(cache_data_.data() + update.data_position, update.data_length);
+  if (update.kind == CacheUpdate::Kind::kInsert) {
+    volume_.cache.insert(update.key, Bytes(data));
+    return;
+  }
+  if (update.kind == CacheUpdate::Kind::kEvict) return volume_.cache.erase(update.key);
+  Bytes* object = volume_.cache.find(update.key);
+  if (object == nullptr || update.offset + data.size() > object->size()) return;
+  uint64_t sum = 0;
+  if (update.kind == CacheUpdate::Kind::kAdd) {
+    sum = parse_bytes<uint64_t>(ByteView(*object).substr(update.offset)) +
+          parse_bytes<uint64_t>(data);
+    data = view_bytes(sum);
+  }
+  std::copy(data.begin(), data.end(), object->begin() + update.offset);
+}
+
+}  // namespace minitx::fs

@@ -1,0 +1,142 @@
+// One attempt of an operation: a minitransaction built from cached or guessed bytes.
+//
+// An operation loads objects (inodes, pointer blocks, directory records), calls expect() on each
+// field that it relies on, adds its changes, and commits. A failed compare corrects the cache and
+// restarts the operation. An error that the operation derives from cached bytes is reported only
+// after the same compares have passed. Loads do not observe the attempt's own changes.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <type_traits>
+
+#include "fs/errors.h"
+#include "fs/volume.h"
+
+namespace minitx::fs {
+
+// A position in the object that starts at `object`.
+struct Field {
+  Address object = 0;
+  uint32_t offset = 0;
+
+  Address get_address() const { return object + offset; }
+};
+
+Timestamp get_current_time();
+ByteView get_zero_block();
+
+class Transaction {
+ public:
+  Transaction(Volume& volume, Deadline deadline, uint32_t attempt_index);
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+  ~Transaction();
+
+  Volume& get_volume() const { return volume_; }
+  Deadline get_deadline() const { return deadline_; }
+  uint32_t get_attempt_index() const { return attempt_index_; }
+  Timestamp get_time() const { return time_; }
+
+  // Returns the cached object, or null. The results of find and fetch are valid until the next use
+  // of the cache.
+  const Bytes* find(Address object, size_t length);
+  // Reads the object into the cache.
+  Task<ByteView> fetch(Address object, size_t length);
+  // Returns whether `count` units of `table` can be at `address`. A stale pointer can be anything.
+  bool is_valid_address(Table table, Address address, size_t count = 1);
+
+  // Compares a field. A mismatch evicts its object.
+  void expect(Field field, ByteView expected);
+  // Compares a field whose value is a guess. A mismatch stores the actual bytes at the same offset
+  // of the cache entry `key`, if it exists, so the next attempt needs no read.
+  void expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask = {});
+
+  // The commit applies these three to the cached object too.
+  void write(Field field, ByteView data);
+  void add(Field field, int64_t delta);
+  void create(Address object, ByteView data);
+  // These leave the cache alone.
+  void write_uncached(Address address, ByteView data, ByteView mask = {});
+  void add_uncached(Address address, int64_t delta);
+  void maximize(Address address, uint64_t value);
+  // Returns the index into TransactionResult::reads.
+  size_t read(Address address, size_t length);
+  void cache_on_commit(uint64_t key, ByteView data);
+  void evict_on_commit(uint64_t key);
+  // See Channel::start_background_task. Replaces the task of an earlier call.
+  void start_on_commit(uint64_t key, Task<> task) { follow_up_.emplace(key, std::move(task)); }
+
+  // Takes `count` adjacent free units, preferably on `node_id`, and returns their address.
+  Task<Address> claim(Table table, NodeId node_id, size_t count = 1);
+  bool has_claims() const { return !claims_.empty(); }
+  // Lets the node choose free blocks of `group`, and stores an unwritten pointer to one in each of
+  // `pointers`. At most one call, and no claim, in a transaction: the node could pick a block
+  // twice.
+  void allocate_blocks(Address group, std::span<const Field> pointers);
+  void release(Table table, Address address, size_t count = 1);
+
+  // Executes the items. Fails with ERESTART if a compare or the allocation fails.
+  Task<TransactionResult> commit();
+  // Lets a read-only transaction commit again, with other reads under the same compares.
+  void keep_only_compares();
+  // Returns ERESTART if `error` was derived from stale bytes, else `error`.
+  Task<> confirm_error(Error error);
+
+ private:
+  struct Guard {
+    enum class Kind : uint8_t { kEvict, kCorrect, kClaim } kind;
+    uint64_t key;  // The cache key, or the index into claims_.
+    uint32_t offset;
+  };
+  struct CacheUpdate {
+    enum class Kind : uint8_t { kInsert, kEvict, kWrite, kAdd } kind;
+    uint64_t key;
+    uint32_t offset;
+    // A range of cache_data_.
+    uint32_t data_position;
+    uint32_t data_length;
+  };
+  struct TableBits {
+    Table table;
+    BitmapBits bits;
+  };
+
+  void record_cache_update(CacheUpdate::Kind kind, Field field, ByteView data);
+  void append_bitmap_items();
+  void apply_to_cache(const CacheUpdate& update);
+  void handle_commit(const TransactionResult& result);
+  void handle_failure(const TransactionResult& result);
+
+  Volume& volume_;
+  Deadline deadline_;
+  uint32_t attempt_index_;
+  Timestamp time_ = get_current_time();
+  Minitransaction items_;
+  size_t read_count_ = 0;
+  size_t confirmed_guard_count_ = 0;
+  absl::InlinedVector<Guard, 12> guards_;  // One for each compare item.
+  absl::InlinedVector<CacheUpdate, 8> cache_updates_;
+  absl::InlinedVector<char, 512> cache_data_;
+  absl::InlinedVector<TableBits, 3> claims_;
+  absl::InlinedVector<TableBits, 4> releases_;
+  Address allocation_base_ = 0;
+  absl::InlinedVector<Field, 4> allocated_pointers_;
+  std::optional<std::pair<uint64_t, Task<>>> follow_up_;
+};
+
+// Runs `stage(transaction)` with a new transaction until it ends without a restart.
+template <typename Stage>
+std::invoke_result_t<Stage, Transaction&> run_transaction(Volume& volume, Stage stage) {
+  const Deadline deadline = volume.channel.make_deadline();
+  for (uint32_t attempt_index = 0;; ++attempt_index) {
+    Transaction transaction(volume, deadline, attempt_index);
+    auto result = co_await stage(transaction).capture();
+    if (result.ok()) co_return *std::move(result);
+    const Result<> confirmed = co_await transaction.confirm_error(result.error()).capture();
+    if (confirmed.error().number != ERESTART) co_return confirmed.error();
+  }
+}
+
+}  // namespace minitx::fs

@@ -1,0 +1,127 @@
+#include "fs/volume.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "fs/bulk_read.h"
+#include "fs/errors.h"
+#include "fs/inodes.h"
+#include "fs/transaction.h"
+
+namespace minitx::fs {
+namespace {
+
+constexpr size_t kHeadersPerRead = 2048;
+constexpr size_t kMaxSampledGroupCount = 256;
+
+Task<bool> are_headers_zero(Channel& channel) {
+  const std::vector<Address> groups = channel.list_groups();
+  for (size_t first = 0; first < groups.size(); first += kHeadersPerRead) {
+    const std::vector<Bytes> headers = co_await read_group_headers(
+        channel,
+        std::span(groups).subspan(first, std::min(kHeadersPerRead, groups.size() - first)));
+    for (const Bytes& header : headers) {
+      if (header.find_first_not_of('\0') != Bytes::npos) co_return false;
+    }
+  }
+  co_return true;
+}
+
+// Has no effect if another client formats first.
+Task<> format_volume(Volume& volume, FormatOptions options) {
+  if (!Geometry::is_valid(options.inodes_per_group)) {
+    co_return make_errno(EINVAL, "inodes_per_group={} is not a multiple of 64 from 64 to 8192",
+                         options.inodes_per_group);
+  }
+  const TableLayout layout = Geometry(options.inodes_per_group)[Table::kInodes];
+  const Address root_address = kSuperblockAddress + layout.table_offset;
+  const BitmapBits root_bits = layout.get_bits(root_address);
+  Inode root = make_inode(volume, S_IFDIR, {.permissions = 0755}, get_current_time());
+  root.parent = root_address;
+  const Superblock superblock = {kMagic, kFormatVersion, options.inodes_per_group, root.generation};
+  const Superblock blank;
+
+  Minitransaction items;
+  items.compare(0, kSuperblockAddress, view_bytes(blank))
+      .write(0, kSuperblockAddress, view_bytes(superblock))
+      .write(0, root_bits.word_address, view_bytes(root_bits.mask));
+  // The root's first directory block is the first block of the group.
+  const TableLayout blocks = Geometry(options.inodes_per_group)[Table::kBlocks];
+  root.pointers[0] = kSuperblockAddress + blocks.table_offset;
+  root.block_count = 1;
+  const BitmapBits block_bits = blocks.get_bits(root.pointers[0]);
+  items.write(0, block_bits.word_address, view_bytes(block_bits.mask))
+      .write(0, root.pointers[0], get_zero_block())
+      .write(0, root_address, view_bytes(root));
+  co_await volume.channel.execute(items, volume.channel.make_deadline());
+  co_return co_await volume.channel.sync();
+}
+
+Task<Superblock> read_superblock(Channel& channel) {
+  const Bytes bytes =
+      co_await channel.read(kSuperblockAddress, sizeof(Superblock), channel.make_deadline());
+  co_return parse_bytes<Superblock>(bytes);
+}
+
+uint64_t count_free_units(const TableLayout& layout, ByteView header) {
+  uint64_t free_count = layout.unit_count;
+  for (const char byte : header.substr(layout.bitmap_offset, layout.unit_count / 8)) {
+    free_count -= std::popcount(static_cast<uint8_t>(byte));
+  }
+  return free_count;
+}
+
+}  // namespace
+
+Task<> load_superblock(Volume& volume) {
+  if (!volume.channel.contains(kSuperblockAddress)) {
+    co_return make_errno(ENODEV, "node is too small for a file system: node_id=0 min_bytes={}",
+                         2 * kGroupBytes);
+  }
+  Superblock superblock = co_await read_superblock(volume.channel);
+  if (superblock.magic != kMagic && volume.options.format) {
+    const bool is_empty = co_await are_headers_zero(volume.channel);
+    if (is_empty) co_await format_volume(volume, *volume.options.format);
+    superblock = co_await read_superblock(volume.channel);
+    if (superblock.magic != kMagic) {
+      co_return make_errno(ENODEV, "cannot format: the cluster has other data above offset={}",
+                           kGroupBytes);
+    }
+  }
+  if (superblock.magic != kMagic) {
+    co_return make_errno(ENODEV,
+                         "the cluster has no file system: no superblock at node_id=0 "
+                         "offset={}",
+                         kSuperblockAddress);
+  }
+  if (superblock.version != kFormatVersion || !Geometry::is_valid(superblock.inodes_per_group)) {
+    co_return make_errno(ENOTSUP,
+                         "unsupported superblock: version={} expected_version={} "
+                         "inodes_per_group={}",
+                         superblock.version, kFormatVersion, superblock.inodes_per_group);
+  }
+  volume.geometry = Geometry(superblock.inodes_per_group);
+  volume.root = make_inode_id(kSuperblockAddress + volume.geometry[Table::kInodes].table_offset,
+                              superblock.root_generation);
+  co_return kDone;
+}
+
+Task<Usage> read_usage(Volume& volume) {
+  const std::vector<Address> groups = volume.channel.list_groups();
+  std::vector<Address> sample;
+  std::sample(groups.begin(), groups.end(), std::back_inserter(sample), kMaxSampledGroupCount,
+              volume.random);
+  const std::vector<Bytes> headers = co_await read_group_headers(volume.channel, sample);
+  const auto estimate_free_count = [&](Table table) {
+    uint64_t free_count = 0;
+    for (const Bytes& header : headers)
+      free_count += count_free_units(volume.geometry[table], header);
+    return free_count * groups.size() / sample.size();
+  };
+  co_return Usage{.inode_count = groups.size() * volume.geometry[Table::kInodes].unit_count,
+                  .free_inode_count = estimate_free_count(Table::kInodes),
+                  .block_count = groups.size() * volume.geometry[Table::kBlocks].unit_count,
+                  .free_block_count = estimate_free_count(Table::kBlocks)};
+}
+
+}  // namespace minitx::fs

@@ -1,0 +1,164 @@
+// Plants each kind of damage, and expects that check_file_system reports it.
+#include <set>
+
+#include "fixture.h"
+#include "fs/directory_format.h"
+#include "fs/inodes.h"
+
+namespace minitx::fs {
+namespace {
+
+using enum ProblemKind;
+
+class CheckTest : public FileSystemFixture {
+ protected:
+  CheckTest() {
+    run_task(fs_->write(file_, 0, Bytes(2 * kBlockBytes, 'x')));
+    expect_consistent();
+  }
+
+  template <typename T = uint64_t>
+  T read_value(Address address) {
+    Minitransaction items;
+    items.read(get_node_id(address), get_offset(address), sizeof(T));
+    return parse_bytes<T>(cluster_.execute_now(items).reads[0]);
+  }
+  void write_bytes(Address address, ByteView bytes, ByteView mask = {}) {
+    cluster_.execute_now(
+        Minitransaction().write(get_node_id(address), get_offset(address), bytes, mask));
+  }
+  void write_field(Field field, uint64_t value) {
+    write_bytes(field.get_address(), view_bytes(value));
+  }
+  void write_bit(Table table, Address address, bool is_set) {
+    const BitmapBits bits = Geometry()[table].get_bits(address);
+    write_bytes(bits.word_address, view_bytes(is_set ? bits.mask : 0), view_bytes(bits.mask));
+  }
+  Address get_first_block(InodeId id) {
+    return read_value(MINITX_INODE_FIELD(id, pointers).get_address());
+  }
+  // Precondition: `name` is the only entry of `directory`.
+  Address get_slot_address(InodeId directory, std::string_view name) {
+    return get_first_block(directory) + get_home_slot(hash_name(directory, name)) * sizeof(Slot);
+  }
+  Address get_record_address(InodeId directory, std::string_view name) {
+    return read_value<Slot>(get_slot_address(directory, name))
+        .get_record_address(directory.get_node_id());
+  }
+
+  void expect_problems(const std::set<ProblemKind>& expected) {
+    const CheckReport report = run_check();
+    std::set<ProblemKind> found;
+    for (const Problem& problem : report.problems) found.insert(problem.kind);
+    EXPECT_EQ(found, expected);
+    EXPECT_FALSE(report.is_consistent());
+    EXPECT_FALSE(report.was_modified);
+  }
+
+  InodeId outer_ = create_directory(root_, "outer");
+  InodeId inner_ = create_directory(outer_, "inner");
+  InodeId file_ = create_file(inner_, "file");
+};
+
+TEST_F(CheckTest, CountsWhatItFinds) {
+  const CheckReport report = run_check();
+  EXPECT_EQ(std::tuple(report.inode_count, report.directory_count, report.entry_count,
+                       report.block_count),
+            std::tuple(4, 3, 3, 5));
+}
+
+TEST_F(CheckTest, EntryOfAFreedInode) {
+  run_task(fs_->truncate(file_, 0));
+  write_field(MINITX_INODE_FIELD(file_, generation), 0);
+  write_bit(Table::kInodes, get_inode_address(file_), false);
+  expect_problems({kDanglingEntry});
+}
+
+TEST_F(CheckTest, EntryOfAReusedInode) {
+  write_field(MINITX_INODE_FIELD(file_, generation), file_.generation ^ 16);
+  expect_problems({kDanglingEntry, kOrphan});
+}
+
+TEST_F(CheckTest, InvalidType) {
+  write_field(MINITX_INODE_FIELD(file_, generation), file_.generation | 15);
+  expect_problems({kInvalidInode, kDanglingEntry, kLeakedSpace});
+}
+
+TEST_F(CheckTest, FileLinkCount) {
+  write_field(MINITX_INODE_FIELD(file_, link_count), 2);
+  expect_problems({kLinkCountMismatch});
+}
+
+TEST_F(CheckTest, DirectoryLinkCount) {
+  write_field(MINITX_INODE_FIELD(outer_, link_count), 2);
+  expect_problems({kLinkCountMismatch});
+}
+
+TEST_F(CheckTest, EntryCount) {
+  write_field(MINITX_INODE_FIELD(inner_, size), 0);
+  expect_problems({kEntryCountMismatch});
+}
+
+TEST_F(CheckTest, BlockCount) {
+  write_field(MINITX_INODE_FIELD(file_, block_count), 3);
+  expect_problems({kBlockCountMismatch});
+}
+
+TEST_F(CheckTest, WrongParent) {
+  write_field(MINITX_INODE_FIELD(inner_, parent), get_inode_address(root_));
+  expect_problems({kParentMismatch});
+}
+
+TEST_F(CheckTest, LeakedUnits) {
+  const Address block = get_first_block(file_);
+  const Address record = get_record_address(inner_, "file");
+  run_task(fs_->unlink(inner_, "file"));
+  write_bit(Table::kBlocks, block, true);
+  write_bit(Table::kCells, record, true);
+  write_bit(Table::kInodes, get_inode_address(file_), true);
+  expect_problems({kLeakedSpace});
+  EXPECT_EQ(run_check().problem_counts[kLeakedSpace], 3);
+}
+
+TEST_F(CheckTest, UnmarkedUnits) {
+  write_bit(Table::kBlocks, get_first_block(file_), false);
+  write_bit(Table::kCells, get_record_address(inner_, "file"), false);
+  expect_problems({kUnmarkedSpace});
+  EXPECT_EQ(run_check().problem_counts[kUnmarkedSpace], 2);
+}
+
+TEST_F(CheckTest, BlockInUseTwice) {
+  write_field({MINITX_INODE_FIELD(file_, pointers).get_address(), 8}, get_first_block(file_));
+  expect_problems({kSharedSpace, kLeakedSpace});
+}
+
+TEST_F(CheckTest, PointerOutsideTheCluster) {
+  write_field(MINITX_INODE_FIELD(file_, pointers),
+              make_address(9, get_offset(get_first_block(file_))));
+  expect_problems({kInvalidPointer, kLeakedSpace});
+  EXPECT_EQ(get_errno(fs_->read(file_, 0, 1)), EIO);
+}
+
+TEST_F(CheckTest, NameThatDoesNotMatchItsSlot) {
+  write_bytes(get_record_address(inner_, "file"), encode_record({file_, "other"}));
+  expect_problems({kInvalidEntry});
+}
+
+TEST_F(CheckTest, Orphan) {
+  write_bit(Table::kCells, get_record_address(inner_, "file"), false);
+  write_field({get_slot_address(inner_, "file")}, 0);
+  write_field(MINITX_INODE_FIELD(inner_, size), 0);
+  expect_problems({kOrphan});
+}
+
+TEST_F(CheckTest, CycleWithConsistentCounts) {
+  write_bytes(get_record_address(root_, "outer"), view_bytes(file_));
+  write_bytes(get_record_address(inner_, "file"), view_bytes(outer_));
+  write_field(MINITX_INODE_FIELD(outer_, parent), get_inode_address(inner_));
+  write_field(MINITX_INODE_FIELD(root_, link_count), 2);
+  write_field(MINITX_INODE_FIELD(inner_, link_count), 3);
+  expect_problems({kCycle});
+}
+
+}  // namespace
+}  // namespace minitx::fs

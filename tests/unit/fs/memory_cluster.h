@@ -1,0 +1,63 @@
+// An in-memory Client without a background thread. Minitransactions in flight execute and answer in
+// a seeded random order, so the operations of several FileSystem objects interleave.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "minitx/client.h"
+
+namespace minitx::fs {
+
+class MemoryCluster : public Client {
+ public:
+  MemoryCluster(uint32_t node_count, uint64_t node_bytes, uint64_t seed = 1);
+
+  std::unique_ptr<Session> create_session(SessionOptions options) override;
+  uint32_t get_node_count() override { return nodes_.size(); }
+  StatusOr<uint64_t> get_node_size(NodeId node_id) override { return nodes_[node_id].size; }
+  FailureEpoch get_failure_epoch() override { return failure_epoch_; }
+  void schedule_callback(Duration delay, std::function<void()> callback) override;
+  // Runs one event.
+  void poll(Duration timeout) override;
+
+  void run_until_idle();
+  // Adds the node if `node_id` is the node count.
+  void resize_node(NodeId node_id, uint64_t node_bytes);
+  TransactionResult execute_now(const Minitransaction& transaction);
+
+  // roll_back restores the bytes as of save_state, and gives every session a notice.
+  void save_state() { saved_nodes_ = nodes_; }
+  void roll_back();
+
+  // The probabilities that a minitransaction fails with kAborted, or with kOutcomeUnknown.
+  double abort_probability = 0;
+  double unknown_outcome_probability = 0;
+  uint64_t execution_count = 0;
+
+ private:
+  class MemorySession;
+  struct Node {
+    uint64_t size = 0;
+    std::map<uint64_t, Bytes> pages;
+  };
+
+  Bytes read_bytes(NodeId node_id, uint64_t offset, uint64_t length);
+  void write_bytes(NodeId node_id, uint64_t offset, ByteView data);
+  void evaluate_item(const Minitransaction& transaction, const Minitransaction::Item& item,
+                     uint32_t& compare_count, TransactionResult& result);
+  void apply_item(const Minitransaction& transaction, const Minitransaction::Item& item,
+                  uint32_t& allocate_count, const TransactionResult& result);
+  bool draw(double probability) { return std::bernoulli_distribution(probability)(random_); }
+
+  std::vector<Node> nodes_;
+  std::vector<Node> saved_nodes_;
+  FailureEpoch failure_epoch_ = 0;
+  std::mt19937_64 random_;
+  std::vector<std::function<void()>> events_;
+};
+
+}  // namespace minitx::fs
