@@ -68,14 +68,11 @@ constexpr Duration kRetryInterval = 100ms;
 
 void derive_node_status(NodeStatus& node) {
   size_t voter_count = 0;
-  bool is_serving = false;
   for (const ReplicaStatus& replica : node.replicas) {
     node.ballot = std::max(node.ballot, replica.ballot);
     voter_count += replica.role == ReplicaRole::kPrimary || replica.role == ReplicaRole::kFollower;
   }
-  for (const ReplicaStatus& replica : node.replicas) {
-    is_serving |= replica.is_serving && replica.ballot == node.ballot;
-  }
+  const bool is_serving = find_primary(node) != nullptr;
   node.is_available = is_serving && voter_count > node.replicas.size() / 2;
   if (!node.is_available) {
     node.wait_reason = is_serving ? "the primary lacks a majority"
@@ -96,6 +93,20 @@ uint64_t get_statistic(const ReplicaStatus& replica, std::string_view name) {
     if (statistic.name == name) return statistic.value;
   }
   return 0;
+}
+
+LatencyHistogram get_histogram(const ReplicaStatus& replica, std::string_view name) {
+  for (const HistogramStatistic& histogram : replica.histograms) {
+    if (histogram.name == name) return histogram.value;
+  }
+  return {};
+}
+
+const ReplicaStatus* find_primary(const NodeStatus& node) {
+  for (const ReplicaStatus& replica : node.replicas) {
+    if (replica.is_serving && replica.ballot == node.ballot) return &replica;
+  }
+  return nullptr;
 }
 
 StatusOr<std::unique_ptr<AdministrationClient>> AdministrationClient::create(ClusterConfig config) {

@@ -18,8 +18,11 @@ enum class ManagerRole : uint8_t { kDown, kStandby, kLeader };
 // Returns "down", "standby" or "leader".
 std::string_view get_role_name(ManagerRole role);
 
-// Returns 0 if the replica does not report the statistic.
+// These return zeros if the replica does not report `name`.
 uint64_t get_statistic(const ReplicaStatus& replica, std::string_view name);
+LatencyHistogram get_histogram(const ReplicaStatus& replica, std::string_view name);
+// Returns the serving primary of the node's ballot, or nullptr.
+const ReplicaStatus* find_primary(const NodeStatus& node);
 
 struct ManagerStatus {
   std::string address;

@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/latency_histogram.h"
 #include "base/lsn.h"
+#include "protocol/contention_report.h"
 
 namespace minitx {
 
@@ -24,6 +26,12 @@ std::string_view get_role_name(ReplicaRole role);
 struct Statistic {
   std::string name;
   uint64_t value = 0;
+  MINITX_FIELDS(name, value)
+};
+
+struct HistogramStatistic {
+  std::string name;
+  LatencyHistogram value;
   MINITX_FIELDS(name, value)
 };
 
@@ -58,9 +66,12 @@ struct ReplicaStatus {
   // The fields of ParticipantStatistics on a serving primary, and the replication counters. Empty
   // in the reports that the manager did not ask for.
   std::vector<Statistic> statistics;
+  std::vector<HistogramStatistic> histograms;
+  ContentionReport contention;
   MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact,
                 declines_promotion, last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn,
-                copied_bytes, copy_total_bytes, problem, lock_count, statistics)
+                copied_bytes, copy_total_bytes, problem, lock_count, statistics, histograms,
+                contention)
 };
 
 }  // namespace minitx

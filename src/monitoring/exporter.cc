@@ -1,0 +1,74 @@
+#include "monitoring/exporter.h"
+
+#include <httplib.h>
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+#include "administration/health.h"
+#include "config/files.h"
+#include "monitoring/metrics.h"
+
+namespace minitx {
+namespace {
+
+constexpr size_t kWorkerCount = 4;
+constexpr size_t kMaxRequestBodyBytes = 1024;
+constexpr size_t kMaxReportedProblemCount = 20;
+// Bounds the load that HTTP requests can put on the cluster.
+constexpr Duration kMinPollInterval = 200ms;
+
+// Thread-safe.
+class ReportCache {
+ public:
+  explicit ReportCache(AdministrationClient& client) : client_(client) {}
+
+  std::shared_ptr<const ClusterReport> get_report() {
+    const std::lock_guard lock(mutex_);
+    if (report_ == nullptr || Clock::now() - poll_time_ >= kMinPollInterval) {
+      report_ = std::make_shared<ClusterReport>(client_.get_cluster_report());
+      poll_time_ = Clock::now();
+    }
+    return report_;
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  std::mutex mutex_;
+  AdministrationClient& client_;
+  std::shared_ptr<const ClusterReport> report_;
+  Clock::time_point poll_time_;
+};
+
+}  // namespace
+
+Status run_exporter(AdministrationClient& client, const HostAndPort& address) {
+  ReportCache cache(client);
+  httplib::Server server;
+  server.new_task_queue = [] { return new httplib::ThreadPool(kWorkerCount); };
+  server.set_payload_max_length(kMaxRequestBodyBytes);
+  // An idle persistent connection would occupy a worker.
+  server.set_keep_alive_max_count(1);
+  // The default, SO_REUSEPORT, would let two exporters share a port without an error.
+  server.set_socket_options([](int socket) {
+    const int enabled = 1;
+    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  });
+  server.Get("/metrics", [&](const httplib::Request&, httplib::Response& response) {
+    response.set_content(format_metrics(*cache.get_report()), "text/plain; version=0.0.4");
+  });
+  server.Get("/ready", [&](const httplib::Request&, httplib::Response& response) {
+    const auto report = cache.get_report();
+    const ClusterHealth health = assess_health(*report);
+    response.status = health.available_node_count == report->status.nodes.size() ? 200 : 503;
+    response.set_content(format_health(*report, health, kMaxReportedProblemCount), "text/plain");
+  });
+  const std::string name = join_address(address.host, address.port);
+  if (!server.bind_to_port(address.host, address.port)) return make_system_error("listen on", name);
+  spdlog::info("serving http://{0}/metrics and http://{0}/ready", name);
+  server.listen_after_bind();
+  return make_system_error("accept on", name);
+}
+
+}  // namespace minitx
