@@ -85,7 +85,7 @@ struct ExecuteOptions {
 
 struct FailedCompare {
   uint32_t index = 0;  // Among the compare items.
-  Bytes actual;        // The current bytes. Bits outside the item's mask are zero.
+  Bytes actual;        // The current bytes.
 };
 
 struct TransactionResult {

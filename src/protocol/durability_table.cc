@@ -19,6 +19,10 @@ TimePoint get_oldest_birth_time(const DependencyVector& vector) {
   return oldest_time;
 }
 
+void forget_birth_times(DependencyVector& vector) {
+  for (Point& point : vector) point.birth_time = kUnknownBirthTime;
+}
+
 void DurabilityTable::append_failure_entries(std::span<const FailureEntry> entries) {
   for (const FailureEntry& entry : entries) {
     failure_log_.append_entry(entry);

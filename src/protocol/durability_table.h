@@ -35,6 +35,8 @@ using DependencyVector = absl::InlinedVector<Point, 2>;
 Lsn find_point_lsn(const DependencyVector& vector, NodeId node_id);
 // Returns TimePoint::max() if `vector` is empty.
 TimePoint get_oldest_birth_time(const DependencyVector& vector);
+// For a vector from a log, whose birth times are on the clock of another process.
+void forget_birth_times(DependencyVector& vector);
 
 // The failure log and the persisted LSN of each node. Merging and pruning never remove a lost
 // point (S10), so a vector that was lost stays lost.

@@ -43,6 +43,10 @@ class NodeLink final : private ConnectionHandler {
     channel_->send(message);
   }
 
+  // Opens a connection ahead of need, unless one exists or a backoff is running.
+  void open_if_closed() {
+    if (!channel_ && !timer_.is_pending()) open_connection();
+  }
   // Connects, or asks the connected primary for any message; LinkObserver::handle_link_up follows.
   void probe_primary();
   // Returns for how long the oldest probe has been unanswered; zero if none is.

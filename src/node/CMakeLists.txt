@@ -1,0 +1,1 @@
+minitx_add_module(node DEPENDS minitx_protocol TEST_DEPENDS minitx_simulated_env)

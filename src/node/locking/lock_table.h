@@ -1,0 +1,80 @@
+// Queued, bit-granular range locks of one memory node.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <tuple>
+#include <vector>
+
+#include "node/locking/range_index.h"
+#include "protocol/transaction_messages.h"
+
+namespace minitx {
+
+// Holds all of its locks or none. `priority` and `accesses` may change only while it is kIdle.
+struct LockOwner {
+  enum class State : uint8_t { kIdle, kWaiting, kHolding };
+
+  Priority priority;
+  AccessList accesses;
+  // A reservation only delays other requests; it protects no undecided change.
+  bool is_reservation = false;
+
+  // Maintained by the LockTable.
+  State state = State::kIdle;
+  TimePoint hold_time;
+  LockOwner* blocker = nullptr;  // Of a waiter, unless it is ready.
+  std::vector<LockOwner*> blocked_owners;
+};
+
+// Each waiter is attached to one blocker: a holder, or an older waiter. It becomes ready when that
+// blocker takes or gives up its locks, so a release on a hot range wakes one waiter, not all.
+class LockTable {
+ public:
+  // Returns a holder that conflicts with `accesses`, or nullptr.
+  LockOwner* find_holder(std::span<const Access> accesses, bool include_reservations) const;
+  // Returns a waiter older than `owner` that conflicts with it, or nullptr.
+  LockOwner* find_older_waiter(const LockOwner& owner) const;
+
+  // These set the locked or awaited bits in `window`, which lies inside one bucket.
+  void mark_held_bits(uint64_t window_offset, std::span<uint8_t> window) const {
+    holders_.mark_bits(window_offset, window);
+  }
+  void mark_awaited_bits(const Priority& older_than, uint64_t window_offset,
+                         std::span<uint8_t> window) const;
+
+  // Precondition of both: `owner` is kIdle.
+  void acquire_locks(LockOwner& owner, TimePoint now);
+  void enqueue_waiter(LockOwner& owner, LockOwner& blocker);
+  // Makes `owner` kIdle, whatever its state, and makes the waiters that it blocks ready.
+  void release_locks(LockOwner& owner);
+  // Returns the oldest ready waiter, now kIdle, or nullptr. The caller must pass it to one of the
+  // three methods above.
+  LockOwner* pop_ready_waiter();
+
+  size_t get_lock_count() const { return lock_count_; }
+  // Excludes reservations.
+  size_t get_holder_count() const { return holder_count_; }
+
+ private:
+  // Bucket, priority, and index among the owner's accesses.
+  using WaiterKey = std::tuple<uint64_t, Priority, uint32_t>;
+
+  // Calls `predicate` with the accesses of the waiters in `bucket` that are older than `priority`,
+  // youngest first, and returns the first owner that it accepts.
+  template <typename Predicate>
+  LockOwner* find_waiter(uint64_t bucket, const Priority& priority, Predicate predicate) const;
+  void dequeue_waiter(LockOwner& owner);
+  void wake_blocked_owners(LockOwner& owner);
+
+  RangeIndex<LockOwner> holders_;
+  absl::btree_map<WaiterKey, LockOwner*> waiters_;
+  absl::btree_map<Priority, LockOwner*> ready_waiters_;
+  size_t lock_count_ = 0;
+  size_t holder_count_ = 0;
+};
+
+// Returns the holder at the end of the chain of blockers of `waiter`, or nullptr.
+const LockOwner* find_root_holder(const LockOwner& waiter);
+
+}  // namespace minitx

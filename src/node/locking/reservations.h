@@ -1,0 +1,42 @@
+// Turns at a contended range, for sessions that retry a failed compare.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <utility>
+
+#include "node/locking/lock_table.h"
+
+namespace minitx {
+
+// A reservation is a brief read lock on the ranges whose current bytes a session was just told.
+// Writers queue behind it, so the session's next attempt finds the bytes unchanged.
+class Reservations {
+ public:
+  using Key = std::pair<ClientId, SessionId>;
+
+  // `on_expiry` runs after a reservation has expired and released its locks.
+  Reservations(LockTable& locks, Scheduler& scheduler, Task on_expiry)
+      : locks_(locks), scheduler_(scheduler), on_expiry_(std::move(on_expiry)) {}
+
+  bool has_reservation(const Key& key) const { return reservations_.contains(key); }
+  // Replaces the session's reservation. Ignores the masks and modes of `accesses`.
+  void reserve_ranges(const Key& key, std::span<const Access> accesses, Duration duration);
+  void release_reservation(const Key& key);
+  void release_client_reservations(ClientId client_id);
+
+ private:
+  struct Reservation {
+    explicit Reservation(Scheduler& scheduler) : timer(scheduler) {}
+    LockOwner owner;
+    Timer timer;
+  };
+
+  LockTable& locks_;
+  Scheduler& scheduler_;
+  Task on_expiry_;
+  absl::btree_map<Key, std::unique_ptr<Reservation>> reservations_;
+};
+
+}  // namespace minitx

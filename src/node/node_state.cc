@@ -1,0 +1,223 @@
+#include "node/node_state.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+// Covers the snapshot and the record payloads that follow it.
+constexpr uint16_t kStateFormatVersion = 1;
+
+struct Snapshot {
+  uint64_t image_bytes = 0;
+  FailureEntries failures;
+  std::vector<Lsn> persisted_lsns;
+  std::vector<NodeState::OpenVote> open_votes;
+  std::vector<SpeculativeCommits::Commit> speculative_commits;
+  OutcomeTable::Snapshot outcomes;
+  MINITX_FIELDS(image_bytes, failures, persisted_lsns, open_votes, speculative_commits, outcomes)
+};
+
+template <typename Elements>
+bool has_valid_node_ids(const Elements& elements) {
+  return std::all_of(elements.begin(), elements.end(),
+                     [](const auto& element) { return element.node_id < kMaxNodeCount; });
+}
+
+}  // namespace
+
+void NodeState::update_tables(Lsn lsn, const VoteRecord& record) {
+  open_votes_[record.attempt_id] = {lsn, encode(record)};
+}
+
+void NodeState::update_tables(Lsn lsn, CommitRecord& record) {
+  if (record.votes.size() > 1) open_votes_.erase(record.attempt_id);
+  outcomes_.add_outcome(lsn, record);
+  if (!record.remote_points.empty() || !record.undo_items.empty()) {
+    speculative_commits_.add_commit(
+        {lsn, record.attempt_id, record.remote_points, std::move(record.undo_items)});
+  }
+}
+
+void NodeState::update_tables(Lsn /*lsn*/, const AbortRecord& record) {
+  open_votes_.erase(record.attempt_id);
+}
+
+void NodeState::update_tables(Lsn /*lsn*/, const FailuresRecord& record) {
+  durability_.append_failure_entries(record.failures.entries);
+  for (const FailureEntry& entry : record.failures.entries) {
+    speculative_commits_.retire_commits(entry.node_id);
+  }
+}
+
+void NodeState::update_tables(Lsn /*lsn*/, const WatermarksRecord& record) {
+  for (const Point& point : record.points) advance_persisted_lsn(point.node_id, point.lsn);
+}
+
+void NodeState::update_tables(Lsn /*lsn*/, const PeerProgressRecord& record) {
+  outcomes_.apply_peer_progress(record.node_id, record.progress);
+}
+
+void NodeState::update_tables(Lsn /*lsn*/, const ClientArrivalRecord& record) {
+  outcomes_.add_client(record.client_id, record.token);
+}
+
+void NodeState::update_tables(Lsn /*lsn*/, const ClientConfirmationRecord& record) {
+  outcomes_.confirm_outcomes(record.client_id, record.confirmation);
+}
+
+void NodeState::update_tables(Lsn /*lsn*/, const ClientExpiryRecord& record) {
+  outcomes_.expire_client(record.client_id);
+}
+
+void NodeState::update_tables(Lsn /*lsn*/, const ResizeRecord& record) {
+  image_.grow(record.size_bytes);
+}
+
+void NodeState::remove_lost_commit(Lsn commit_lsn,
+                                   absl::FunctionRef<void(const UndoItem&)> revert_item) {
+  outcomes_.remove_outcome(speculative_commits_.find_commit(commit_lsn)->attempt_id);
+  speculative_commits_.remove_lost_commit(commit_lsn, revert_item);
+}
+
+bool NodeState::advance_persisted_lsn(NodeId node_id, Lsn lsn) {
+  if (!durability_.advance_persisted_lsn(node_id, lsn)) return false;
+  speculative_commits_.retire_commits(node_id);
+  return true;
+}
+
+Lsn NodeState::get_known_persisted_lsn(NodeId node_id) const {
+  const Lsn lsn = durability_.get_persisted_lsn(node_id);
+  const FailureEntry* entry = get_failure_log().find_latest_entry(node_id);
+  return entry != nullptr && get_lsn_index(lsn) == 0 ? entry->end_lsn : lsn;
+}
+
+bool NodeState::is_valid_range(uint64_t offset, uint64_t length) const {
+  return length > 0 && offset <= image_.get_size() && length <= image_.get_size() - offset;
+}
+
+bool NodeState::is_valid_commit(const DependencyVector& remote_points,
+                                const std::vector<UndoItem>& undo_items) const {
+  return has_valid_node_ids(remote_points) &&
+         std::all_of(undo_items.begin(), undo_items.end(), [this](const UndoItem& item) {
+           const Access access = get_undo_access(item);
+           return item.mode != AccessMode::kRead && item.mode <= AccessMode::kMaximize &&
+                  is_valid_range(access.offset, access.length) &&
+                  (item.mask.empty() || item.mask.size() == access.length);
+         });
+}
+
+template <typename Record>
+bool NodeState::is_valid_record(const Record& record) const {
+  if constexpr (requires { record.writes; }) {
+    for (const ImageWrite& write : record.writes) {
+      if (!is_valid_range(write.offset, write.data.size())) return false;
+    }
+  }
+  if constexpr (Record::kType == RecordType::kCommit) {
+    return has_valid_node_ids(record.votes) &&
+           is_valid_commit(record.remote_points, record.undo_items);
+  } else if constexpr (Record::kType == RecordType::kUndo) {
+    return speculative_commits_.find_commit(record.commit_lsn) != nullptr;
+  } else if constexpr (Record::kType == RecordType::kFailures) {
+    const FailureEntries& failures = record.failures;
+    return failures.start_epoch == get_failure_log().get_epoch() &&
+           get_failure_log().find_missing_entries(failures.start_epoch, failures.entries).ok();
+  } else if constexpr (Record::kType == RecordType::kWatermarks) {
+    return has_valid_node_ids(record.points);
+  } else if constexpr (Record::kType == RecordType::kResize) {
+    return record.size_bytes <= kMaxNodeBytes;
+  }
+  return true;
+}
+
+template <typename Record>
+bool NodeState::replay_record(Lsn lsn, ByteView body, Record&& record) {
+  if (!decode_into(body, record) || !is_valid_record(record)) return false;
+  if constexpr (requires { record.writes; }) {
+    for (const ImageWrite& write : record.writes) image_.write(write.offset, write.data);
+  }
+  if constexpr (requires { record.remote_points; }) forget_birth_times(record.remote_points);
+  if constexpr (requires { record.commit_lsn; }) {
+    remove_lost_commit(record.commit_lsn, [](const UndoItem&) {});
+  } else {
+    update_tables(lsn, record);
+  }
+  return true;
+}
+
+Status NodeState::apply_record(Lsn lsn, ByteView payload) {
+  Decoder decoder(payload);
+  RecordType type{};
+  const bool has_type = decoder.read(type);
+  const auto replay_as = [&](auto&& record) {
+    return type == record.kType && replay_record(lsn, decoder.get_remainder(), record);
+  };
+  if (has_type &&
+      (replay_as(replayed_commit_) || replay_as(VoteRecord{}) || replay_as(AbortRecord{}) ||
+       replay_as(WatermarksRecord{}) || replay_as(PeerProgressRecord{}) ||
+       replay_as(UndoRecord{}) || replay_as(FailuresRecord{}) || replay_as(ClientArrivalRecord{}) ||
+       replay_as(ClientConfirmationRecord{}) || replay_as(ClientExpiryRecord{}) ||
+       replay_as(ResizeRecord{}))) {
+    return {};
+  }
+  return make_error(
+      StatusCode::kCorruption, "malformed log record: ballot={} index={} type={} payload_bytes={}",
+      get_lsn_ballot(lsn), get_lsn_index(lsn), static_cast<int>(type), payload.size());
+}
+
+Bytes NodeState::serialize_snapshot() const {
+  const std::span<const FailureEntry> entries = get_failure_log().get_entries_after(0);
+  Snapshot snapshot{.image_bytes = image_.get_size(),
+                    .failures = {0, {entries.begin(), entries.end()}},
+                    .persisted_lsns = durability_.get_persisted_lsns(),
+                    .outcomes = outcomes_.make_snapshot()};
+  for (const auto& [attempt_id, vote] : open_votes_) snapshot.open_votes.push_back(vote);
+  for (const SpeculativeCommits::Commit* commit : speculative_commits_.get_commits()) {
+    snapshot.speculative_commits.push_back(*commit);
+  }
+  return encode(kStateFormatVersion, snapshot);
+}
+
+Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
+  Decoder decoder(encoded_snapshot);
+  uint16_t version = 0;
+  if (decoder.read(version) && version != kStateFormatVersion) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "unsupported node state format: version={} supported_version={}", version,
+                      kStateFormatVersion);
+  }
+  Status malformed = make_error(StatusCode::kCorruption, "malformed node state: snapshot_bytes={}",
+                                encoded_snapshot.size());
+  std::optional<Snapshot> snapshot = decode<Snapshot>(decoder.get_remainder());
+  if (!snapshot || snapshot->image_bytes > kMaxNodeBytes ||
+      snapshot->persisted_lsns.size() > kMaxNodeCount ||
+      !is_valid_record(FailuresRecord{snapshot->failures}) ||
+      !outcomes_.restore_snapshot(std::move(snapshot->outcomes))) {
+    return malformed;
+  }
+  image_.grow(snapshot->image_bytes);
+  durability_.append_failure_entries(snapshot->failures.entries);
+  for (NodeId node_id = 0; node_id < snapshot->persisted_lsns.size(); ++node_id) {
+    durability_.advance_persisted_lsn(node_id, snapshot->persisted_lsns[node_id]);
+  }
+  for (OpenVote& vote : snapshot->open_votes) {
+    const std::optional<VoteRecord> record = decode<VoteRecord>(vote.record);
+    if (!record) return malformed;
+    open_votes_[record->attempt_id] = std::move(vote);
+  }
+  Lsn previous_lsn = 0;
+  for (SpeculativeCommits::Commit& commit : snapshot->speculative_commits) {
+    if (commit.lsn <= std::exchange(previous_lsn, commit.lsn) ||
+        !is_valid_commit(commit.remote_points, commit.undo_items)) {
+      return malformed;
+    }
+    forget_birth_times(commit.remote_points);
+    speculative_commits_.add_commit(std::move(commit));
+  }
+  return {};
+}
+
+}  // namespace minitx

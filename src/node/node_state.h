@@ -1,0 +1,76 @@
+// The replicated state of a memory node: a deterministic function of its log.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "node/state/outcome_table.h"
+#include "node/state/records.h"
+#include "node/state/speculative_commits.h"
+#include "storage/image.h"
+
+namespace minitx {
+
+// Followers and recovery pass encoded records to apply_record. The primary changes the image
+// itself, and passes each record that it appends to update_tables.
+class NodeState {
+ public:
+  struct OpenVote {
+    Lsn lsn = 0;
+    Bytes record;  // The encoded VoteRecord.
+    MINITX_FIELDS(lsn, record)
+  };
+
+  NodeState(NodeId node_id, Image& image)
+      : image_(image), speculative_commits_(durability_), outcomes_(node_id) {}
+
+  // Fails with kCorruption if `payload` is malformed. Never reads the image.
+  Status apply_record(Lsn lsn, ByteView payload);
+
+  // Everything but the bytes of the image.
+  Bytes serialize_snapshot() const;
+  // Precondition: no record has been applied.
+  Status restore_snapshot(ByteView encoded_snapshot);
+
+  void update_tables(Lsn lsn, const VoteRecord& record);
+  // Takes the record's undo items.
+  void update_tables(Lsn lsn, CommitRecord& record);
+  void update_tables(Lsn lsn, const AbortRecord& record);
+  void update_tables(Lsn lsn, const FailuresRecord& record);
+  void update_tables(Lsn lsn, const WatermarksRecord& record);
+  void update_tables(Lsn lsn, const PeerProgressRecord& record);
+  void update_tables(Lsn lsn, const ClientArrivalRecord& record);
+  void update_tables(Lsn lsn, const ClientConfirmationRecord& record);
+  void update_tables(Lsn lsn, const ClientExpiryRecord& record);
+  void update_tables(Lsn lsn, const ResizeRecord& record);
+  // The table update of an UndoRecord; see SpeculativeCommits::remove_lost_commit.
+  void remove_lost_commit(Lsn commit_lsn, absl::FunctionRef<void(const UndoItem&)> revert_item);
+  // Returns whether `lsn` is news. The primary may call this before it logs the LSN.
+  bool advance_persisted_lsn(NodeId node_id, Lsn lsn);
+
+  Image& get_image() { return image_; }
+  const DurabilityTable& get_durability() const { return durability_; }
+  const FailureLog& get_failure_log() const { return durability_.get_failure_log(); }
+  // Returns the highest record of `node_id` known to be persisted that does not start a ballot.
+  Lsn get_known_persisted_lsn(NodeId node_id) const;
+  const absl::btree_map<AttemptId, OpenVote>& get_open_votes() const { return open_votes_; }
+  const SpeculativeCommits& get_speculative_commits() const { return speculative_commits_; }
+  const OutcomeTable& get_outcomes() const { return outcomes_; }
+
+ private:
+  template <typename Record>
+  bool replay_record(Lsn lsn, ByteView body, Record&& record);
+  bool is_valid_range(uint64_t offset, uint64_t length) const;
+  bool is_valid_commit(const DependencyVector& remote_points,
+                       const std::vector<UndoItem>& undo_items) const;
+  template <typename Record>
+  bool is_valid_record(const Record& record) const;
+
+  Image& image_;
+  DurabilityTable durability_;
+  absl::btree_map<AttemptId, OpenVote> open_votes_;
+  SpeculativeCommits speculative_commits_;
+  OutcomeTable outcomes_;
+  CommitRecord replayed_commit_;  // Reused for its capacity.
+};
+
+}  // namespace minitx

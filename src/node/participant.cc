@@ -1,0 +1,267 @@
+#include "node/participant.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+template <typename Message, typename Handler>
+bool receive_message(InboundConnection& connection, ByteView input, Message&& message,
+                     Handler handler) {
+  if (!connection.get_channel().receive(input, message)) return false;
+  if constexpr (std::is_void_v<decltype(handler(message))>) {
+    handler(message);
+    return true;
+  } else {
+    return handler(message);
+  }
+}
+
+}  // namespace
+
+Participant::Participant(NodeId node_id, const ClusterConfig& config, const FailureLog& failure_log,
+                         NodeState& state, ReplicatedLog& log, Scheduler& scheduler,
+                         Network& network)
+    : context_{node_id, config.settings, state, log, scheduler, {}},
+      links_({.cluster_id = config.cluster_id,
+              .purpose = ConnectionPurpose::kPeer,
+              .sender_id = node_id},
+             {}, state.get_durability(), scheduler, network, *this),
+      replies_(context_, connections_),
+      writer_(context_, links_),
+      resolver_(context_, links_, connections_, replies_, writer_, executor_),
+      executor_(context_, links_, replies_, writer_, resolver_),
+      collector_(context_, links_),
+      last_token_(make_lsn(log.get_ballot(), 0)) {
+  const FailureEpoch known_epoch =
+      std::min(state.get_failure_log().get_epoch(), failure_log.get_epoch());
+  const std::span<const FailureEntry> entries = failure_log.get_entries_after(known_epoch);
+  const Status status = merge_failure_entries({known_epoch, {entries.begin(), entries.end()}});
+  MINITX_CHECK(status.ok(), "{}", status.message());
+  writer_.record_persisted_lsn(node_id, log.get_persisted_lsn());
+  update_membership(config.nodes);
+  handle_image_progress();
+}
+
+bool Participant::load_recovered_ranges() {
+  Image& image = context_.state.get_image();
+  bool is_loaded = true;
+  for (const auto& [attempt_id, open_vote] : context_.state.get_open_votes()) {
+    Request request;
+    restore_vote(open_vote, context_.node_id, request);
+    is_loaded = load_items(request.prepare, image) && is_loaded;
+  }
+  for (const auto* commit : context_.state.get_speculative_commits().get_commits()) {
+    for (const UndoItem& item : commit->undo_items) {
+      is_loaded = image.load_range(item.offset, get_undo_access(item).length) && is_loaded;
+    }
+  }
+  return is_loaded;
+}
+
+void Participant::start_serving() {
+  is_serving_ = true;
+  executor_.restore_votes();
+  roll_back_lost_work();
+  for (const auto* commit : context_.state.get_speculative_commits().get_commits()) {
+    links_.watch_points(commit->remote_points);
+  }
+  for (const AttemptId& attempt_id : executor_.get_requests().get_attempt_ids()) {
+    resolver_.resolve_orphan(attempt_id);
+  }
+  for (const Token token : get_tokens()) send_welcome(*connections_.at(token));
+}
+
+void Participant::roll_back_lost_work() {
+  writer_.undo_lost_commits();
+  executor_.handle_failure_entries();
+}
+
+std::vector<Token> Participant::get_tokens() const {
+  std::vector<Token> tokens;
+  tokens.reserve(connections_.size());
+  for (const auto& [token, connection] : connections_) tokens.push_back(token);
+  std::sort(tokens.begin(), tokens.end());
+  return tokens;
+}
+
+void Participant::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
+  const FailureLog& failure_log = context_.state.get_failure_log();
+  if (hello.failure_epoch <= failure_log.get_epoch() &&
+      hello.chain_hash != failure_log.get_chain_hash(hello.failure_epoch)) {
+    return send_refusal(
+        *connection, make_error(StatusCode::kCorruption, "failure logs diverge: failure_epoch={}",
+                                hello.failure_epoch));
+  }
+  if (is_deposed()) {
+    send_failure_entries(*connection, failure_log, hello.failure_epoch);
+    return send_refusal(*connection, {StatusCode::kUnavailable, "the replica is not the primary"});
+  }
+  const Token token = ++last_token_;
+  auto& inbound = connections_[token] = std::make_unique<InboundConnection>(
+      std::move(connection), hello, token, context_.get_durability(), context_.scheduler,
+      static_cast<InboundObserver&>(*this));
+  if (inbound->is_client()) collector_.handle_client_connect(inbound->get_client_id(), token);
+  if (is_serving_) send_welcome(*inbound);
+}
+
+void Participant::send_welcome(InboundConnection& connection) {
+  connection.reported_lsn = context_.get_persisted_lsn();
+  connection.get_channel().send(Welcome{connection.get_token(),
+                                        context_.state.get_failure_log().get_epoch(),
+                                        connection.reported_lsn});
+}
+
+Status Participant::merge_failure_entries(const FailureEntries& message) {
+  const FailureLog& failure_log = context_.state.get_failure_log();
+  const auto entries = failure_log.find_missing_entries(message.start_epoch, message.entries);
+  if (!entries.ok() || entries->empty()) return entries.status();
+  context_.apply_record(
+      FailuresRecord{{failure_log.get_epoch(), {entries->begin(), entries->end()}}},
+      Urgency::kLazy);
+  if (is_deposed()) {
+    for (const Token token : get_tokens()) connections_.erase(token);
+  }
+  if (is_serving_) roll_back_lost_work();
+  links_.follow_failure_entries(*entries);
+  return {};
+}
+
+void Participant::update_membership(const std::vector<NodeConfig>& nodes) {
+  links_.set_nodes(nodes);
+  if (context_.node_id < nodes.size() &&
+      nodes[context_.node_id].size_bytes > context_.state.get_image().get_size()) {
+    context_.apply_record(ResizeRecord{nodes[context_.node_id].size_bytes}, Urgency::kLazy);
+  }
+}
+
+void Participant::handle_log_progress() {
+  handle_persisted_lsn(context_.node_id, context_.log.get_persisted_lsn());
+  replies_.handle_log_progress();
+  executor_.handle_resource_progress();
+}
+
+void Participant::handle_image_progress() {
+  if (!is_serving_ && load_recovered_ranges()) start_serving();
+  executor_.handle_resource_progress();
+}
+
+bool Participant::is_deposed() const {
+  const FailureEntry* entry = context_.state.get_failure_log().find_latest_entry(context_.node_id);
+  return entry != nullptr && entry->ballot > context_.log.get_ballot();
+}
+
+ParticipantStatistics Participant::get_statistics() const {
+  const NodeState& state = context_.state;
+  ParticipantStatistics statistics = context_.statistics;
+  statistics.lock_count = executor_.get_locks().get_lock_count();
+  statistics.open_vote_count = executor_.get_locks().get_holder_count();
+  statistics.waiter_count =
+      executor_.get_requests().get_request_count() - statistics.open_vote_count;
+  statistics.speculative_commit_count = state.get_speculative_commits().get_commit_count();
+  statistics.kept_outcome_count = state.get_outcomes().get_outcome_count();
+  statistics.client_count = state.get_outcomes().get_client_count();
+  statistics.connection_count = connections_.size();
+  return statistics;
+}
+
+void Participant::handle_message(InboundConnection& connection, ByteView message) {
+  Status status;
+  const Token token = connection.get_token();
+  if (const auto entries = decode_message<FailureEntries>(message)) {
+    connection.get_channel().raise_peer_epoch(entries->start_epoch + entries->entries.size());
+    status = merge_failure_entries(*entries);
+  } else if (!is_serving_ || !dispatch_message(connection, message)) {
+    status = make_error(StatusCode::kInvalidArgument, "malformed message: type={} message_bytes={}",
+                        get_message_type(message), message.size());
+  }
+  if (!status.ok() && connections_.contains(token)) {
+    send_refusal(connection.get_channel().get_connection(), status);
+    handle_close(connection);
+  }
+}
+
+bool Participant::dispatch_message(InboundConnection& connection, ByteView message) {
+  switch (get_message_type(message)) {
+    case Decision::kType:
+      return receive_message(connection, message, decision_, [&](const Decision& decision) {
+        const bool is_well_formed = resolver_.handle_decision(connection, decision);
+        collector_.schedule_progress_requests();
+        return is_well_formed;
+      });
+    case Query::kType:
+      return receive_message(connection, message, Query{}, [&](const Query& query) {
+        return resolver_.handle_query(connection, query);
+      });
+    case Watch::kType:
+      return receive_message(connection, message, Watch{}, [&](const Watch& watch) {
+        if (watch.lsn > context_.log.get_last_lsn()) return false;
+        replies_.add_watch(connection.get_token(), watch.lsn);
+        return true;
+      });
+    case ProgressRequest::kType:
+      if (!connection.is_client()) connection.get_channel().send(writer_.get_progress());
+      return !connection.is_client();
+    default:
+      return connection.is_client() && dispatch_client_message(connection, message);
+  }
+}
+
+bool Participant::dispatch_client_message(InboundConnection& connection, ByteView message) {
+  const ClientId client_id = connection.get_client_id();
+  switch (get_message_type(message)) {
+    case Prepare::kType:
+      return executor_.handle_prepare(connection, message);
+    case Hurry::kType:
+      return receive_message(connection, message, Hurry{}, [&](const Hurry& hurry) {
+        Request* request = executor_.get_requests().find_request({client_id, hurry.sequence});
+        if (request == nullptr) return;
+        request->prepare.await_persistence = false;
+        replies_.expedite_vote(request->get_id(),
+                               find_point_lsn(request->vector, context_.node_id));
+      });
+    case Confirmation::kType:
+      return receive_message(connection, message, Confirmation{}, [&](const Confirmation& body) {
+        context_.apply_record(ClientConfirmationRecord{client_id, body}, Urgency::kLazy);
+      });
+    case Goodbye::kType:
+      collector_.expire_client(client_id);
+      handle_close(connection);
+      return true;
+    default:
+      return false;
+  }
+}
+
+void Participant::handle_close(InboundConnection& connection) {
+  const Token token = connection.get_token();
+  const bool is_client = connection.is_client();
+  const ClientId client_id = is_client ? connection.get_client_id() : 0;
+  connections_.erase(token);
+  if (!is_client) return;
+  collector_.handle_client_disconnect(client_id);
+  for (const AttemptId& attempt_id : executor_.close_connection(client_id, token)) {
+    resolver_.resolve_orphan(attempt_id);
+  }
+}
+
+void Participant::handle_persisted_lsn(NodeId node_id, Lsn lsn) {
+  if (writer_.record_persisted_lsn(node_id, lsn)) executor_.handle_persisted_lsn(node_id);
+}
+
+void Participant::handle_reply(NodeId node_id, Reply& reply) {
+  resolver_.handle_reply(node_id, reply);
+  collector_.schedule_progress_requests();
+}
+
+void Participant::handle_progress(NodeId node_id, const Progress& message) {
+  context_.apply_record(PeerProgressRecord{node_id, message}, Urgency::kLazy);
+}
+
+void Participant::handle_link_up(NodeId node_id, bool is_new_connection) {
+  if (is_new_connection) resolver_.handle_new_link(node_id);
+}
+
+}  // namespace minitx

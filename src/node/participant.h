@@ -1,0 +1,66 @@
+// The transaction logic of a memory node's primary.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "node/serving/executor.h"
+#include "node/serving/outcome_collector.h"
+#include "node/serving/resolver.h"
+
+namespace minitx {
+
+// Exists only while its replica serves as primary. Destroying it closes its connections; everything
+// that must outlast it is in the log and the NodeState.
+class Participant final : private InboundObserver, private LinkObserver {
+ public:
+  // Preconditions: the whole log is persisted under log.get_ballot(); `failure_log` has the entry
+  // of that ballot and extends the state's copy; `config.nodes` is the current membership.
+  Participant(NodeId node_id, const ClusterConfig& config, const FailureLog& failure_log,
+              NodeState& state, ReplicatedLog& log, Scheduler& scheduler, Network& network);
+
+  // Precondition: `hello` passed check_hello, names this node, and has purpose kClient or kPeer.
+  void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
+  // Fails with kCorruption if the entries diverge from the local failure log.
+  Status merge_failure_entries(const FailureEntries& message) override;
+  void update_membership(const std::vector<NodeConfig>& nodes);
+  void handle_log_progress();
+  void handle_image_progress();
+
+  // Returns whether the failure log has a later ballot of this node. If so, nothing is served.
+  bool is_deposed() const;
+  ParticipantStatistics get_statistics() const;
+
+ private:
+  void handle_message(InboundConnection& connection, ByteView message) override;
+  void handle_close(InboundConnection& connection) override;
+  void handle_persisted_lsn(NodeId node_id, Lsn lsn) override;
+  void handle_reply(NodeId node_id, Reply& reply) override;
+  void handle_progress(NodeId node_id, const Progress& message) override;
+  void handle_link_up(NodeId node_id, bool is_new_connection) override;
+  void handle_link_down(NodeId /*node_id*/, bool /*was_ready*/) override {}
+
+  bool load_recovered_ranges();
+  void start_serving();
+  void roll_back_lost_work();
+  void send_welcome(InboundConnection& connection);
+  std::vector<Token> get_tokens() const;
+  bool dispatch_message(InboundConnection& connection, ByteView message);
+  bool dispatch_client_message(InboundConnection& connection, ByteView message);
+
+  PrimaryContext context_;
+  NodeLinks links_;
+  InboundConnections connections_;
+  ReplyQueue replies_;
+  StateWriter writer_;
+  Resolver resolver_;
+  Executor executor_;
+  OutcomeCollector collector_;
+  // False until the ranges that recovery may commit or undo are loaded. Connections wait for their
+  // Welcome meanwhile.
+  bool is_serving_ = false;
+  Token last_token_;
+  Decision decision_;  // Reused for its capacity.
+};
+
+}  // namespace minitx

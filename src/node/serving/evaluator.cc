@@ -1,0 +1,80 @@
+#include "node/serving/evaluator.h"
+
+#include <algorithm>
+
+namespace minitx {
+
+LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
+  // A request with one participant holds no lock, so it cannot starve the waiters that it passes.
+  const bool respects_waiters = request.is_distributed() && !has_turn;
+  failed_positions_.clear();
+  request.allocations.clear();
+  find_failed_compares(request.prepare, context_.state.get_image(), failed_positions_);
+  if (!failed_positions_.empty()) {
+    collect_failure_accesses(request);
+    // A first failure waits only for undecided writes, never for its turn.
+    if (request.prepare.reservation_us == 0) return locks_.find_holder(request.accesses, false);
+  } else {
+    choose_allocations(request, respects_waiters);
+    collect_accesses(request);
+  }
+  LockOwner* holder = locks_.find_holder(request.accesses, true);
+  if (has_turn || (holder == nullptr && !respects_waiters)) return holder;
+  LockOwner* waiter = locks_.find_older_waiter(request);
+  return waiter != nullptr ? waiter : holder;
+}
+
+// A failure reads the compare items only, but shows every bit of the failed ones. Sessions that
+// ask for a reservation on a failed range exclude each other, as writers do.
+void Evaluator::collect_failure_accesses(Request& request) const {
+  const Prepare& prepare = request.prepare;
+  request.accesses.clear();
+  for (uint32_t position = 0; position < prepare.items.size(); ++position) {
+    if (prepare.items[position].kind != ItemKind::kCompare) continue;
+    Access access = get_item_access(prepare.items[position]);
+    if (std::binary_search(failed_positions_.begin(), failed_positions_.end(), position)) {
+      access.mask = nullptr;
+      if (prepare.reservation_us != 0) access.mode = AccessMode::kWrite;
+    }
+    request.accesses.push_back(access);
+  }
+}
+
+// If an item finds too few bits, the request gets no allocations and so locks the whole range of
+// each allocate item. The failure is final only if nothing blocks that.
+void Evaluator::choose_allocations(Request& request, bool respects_waiters) {
+  const Prepare& prepare = request.prepare;
+  RangeIndex<const Request> chosen_bits;
+  size_t indexed_count = 0;
+  uint64_t previous_offset = 0;
+  for (uint32_t position = 0; position < prepare.items.size(); ++position) {
+    const PrepareItem& item = prepare.items[position];
+    if (item.kind != ItemKind::kAllocate) continue;
+    for (; indexed_count < request.allocations.size(); ++indexed_count) {
+      chosen_bits.insert_access(
+          make_bit_access(previous_offset, request.allocations[indexed_count]), &request);
+    }
+    previous_offset = item.offset;
+
+    const auto mark_unavailable = [&](uint64_t offset, std::span<uint8_t> window) {
+      chosen_bits.mark_bits(offset, window);
+      locks_.mark_held_bits(offset, window);
+      if (respects_waiters) locks_.mark_awaited_bits(request.priority, offset, window);
+    };
+    const auto mark_undesirable = [&](uint64_t offset, std::span<uint8_t> window) {
+      mark_unavailable(offset, window);
+      context_.state.get_speculative_commits().mark_written_bits(offset, window);
+    };
+    const ByteView bitmap = context_.state.get_image().read(item.offset, item.length);
+    const auto choose_bits = [&](BitAllocator::BitFilter filter) {
+      return allocator_.choose_bits(item.offset, bitmap, item.operand, filter, request.allocations);
+    };
+    if (!choose_bits(mark_undesirable) && !choose_bits(mark_unavailable)) {
+      failed_positions_.push_back(position);
+      request.allocations.clear();
+      return;
+    }
+  }
+}
+
+}  // namespace minitx

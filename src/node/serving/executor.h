@@ -1,0 +1,83 @@
+// Takes each prepare from its arrival to its reply, and each vote to its outcome.
+#pragma once
+
+#include <vector>
+
+#include "node/locking/reservations.h"
+#include "node/serving/evaluator.h"
+#include "node/serving/reply_queue.h"
+#include "node/serving/request_table.h"
+#include "node/serving/state_writer.h"
+#include "protocol/point_waiters.h"
+
+namespace minitx {
+
+// No method may call back into the Executor.
+class VoteObserver {
+ public:
+  virtual ~VoteObserver() = default;
+  virtual void handle_open_vote(Request& vote) = 0;
+  virtual void handle_blocked_waiter(Request& vote, const Priority& waiter_priority) = 0;
+  virtual void handle_closed_vote(const Request& vote) = 0;
+};
+
+// Each public method runs the waiters that it unblocks before it returns, so it may invalidate any
+// Request that has not voted.
+class Executor {
+ public:
+  Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies, StateWriter& writer,
+           VoteObserver& observer);
+
+  // Returns false if `message` is not a Prepare.
+  bool handle_prepare(InboundConnection& connection, ByteView message);
+  // Applies the outcome of a vote. Returns false, and changes nothing, if `decision` is malformed.
+  bool apply_decision(Request& vote, const Decision& decision);
+  // Aborts a request at any stage, and tells its client if it has not voted.
+  void abort_request(Request& request, bool is_revocation = false);
+  // Aborts the connection's requests that have not voted, and returns those that have.
+  std::vector<AttemptId> close_connection(ClientId client_id, Token token);
+
+  // Retakes the locks of the votes in the log (S4).
+  void restore_votes();
+  // Aborts the votes that have a lost point, and wakes the requests that await one.
+  void handle_failure_entries();
+  void handle_persisted_lsn(NodeId node_id);
+  // Wakes the requests that await image pages or space in the log.
+  void handle_resource_progress();
+
+  const RequestTable& get_requests() const { return requests_; }
+  const LockTable& get_locks() const { return locks_; }
+
+ private:
+  Status check_admission(const Request& request) const;
+  Status check_peers(const Request& request);
+  void examine_request(Request& request, bool has_turn = false);
+  bool collect_dependencies(Request& request, bool has_new_record);
+  void execute_request(Request& request);
+  void reply_failure(Request& request);
+  void reply_abort(Request& request, const Status& refusal = {});
+
+  void enter_stage(Request& request, Request::Stage stage);
+  void await_locks(Request& request, LockOwner& blocker);
+  void await_next_point(Request& request);
+  void cancel_request(Request& request, bool is_revocation);
+  void finish_request(Request& request);
+  void run_ready_waiters();
+
+  PrimaryContext& context_;
+  NodeLinks& links_;
+  ReplyQueue& replies_;
+  StateWriter& writer_;
+  VoteObserver& observer_;
+  LockTable locks_;
+  Reservations reservations_;
+  Evaluator evaluator_;
+  RequestTable requests_;
+  PointWaiters<AttemptId> point_waiters_;
+  absl::btree_set<Priority> resource_waiters_;
+};
+
+// Returns the vote of `request`, with its reads if `include_reads`.
+Reply make_vote_reply(const Request& request, NodeId node_id, Verdict verdict, bool include_reads);
+
+}  // namespace minitx

@@ -1,0 +1,82 @@
+// The connections that clients and peers have opened to a primary.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "protocol/channel.h"
+
+namespace minitx {
+
+class InboundConnection;
+
+class InboundObserver {
+ public:
+  virtual ~InboundObserver() = default;
+  // Both may destroy `connection`.
+  virtual void handle_message(InboundConnection& connection, ByteView message) = 0;
+  virtual void handle_close(InboundConnection& connection) = 0;
+};
+
+class InboundConnection final : private ConnectionHandler {
+ public:
+  InboundConnection(std::unique_ptr<Connection> connection, const Hello& hello, Token token,
+                    const DurabilityTable& durability, Scheduler& scheduler,
+                    InboundObserver& observer)
+      : channel_(std::move(connection), durability, scheduler),
+        observer_(observer),
+        token_(token),
+        sender_id_(hello.sender_id),
+        is_client_(hello.purpose == ConnectionPurpose::kClient) {
+    channel_.get_connection().set_handler(*this);
+    channel_.raise_peer_epoch(hello.failure_epoch);
+  }
+
+  Channel& get_channel() { return channel_; }
+  Token get_token() const { return token_; }
+  bool is_client() const { return is_client_; }
+  // Precondition: is_client().
+  ClientId get_client_id() const { return sender_id_; }
+
+  // Makes admit_sequence refuse `sequence` if its prepare has not arrived yet (S1).
+  void forbid_sequence(uint64_t sequence) {
+    if (sequence > last_sequence_) forbidden_sequences_.insert(sequence);
+  }
+  // Returns whether a prepare that has just arrived may run.
+  bool admit_sequence(uint64_t sequence) {
+    if (sequence <= last_sequence_) return false;
+    last_sequence_ = sequence;
+    if (forbidden_sequences_.empty()) return true;
+    const bool is_forbidden = forbidden_sequences_.contains(sequence);
+    forbidden_sequences_.erase(forbidden_sequences_.begin(),
+                               forbidden_sequences_.upper_bound(sequence));
+    return !is_forbidden;
+  }
+
+  // The highest persisted LSN that a message on this connection has carried.
+  Lsn reported_lsn = 0;
+
+ private:
+  void handle_message(ByteView message) override { observer_.handle_message(*this, message); }
+  void handle_close(const Status& /*reason*/) override { observer_.handle_close(*this); }
+
+  Channel channel_;
+  InboundObserver& observer_;
+  const Token token_;
+  const uint64_t sender_id_;
+  const bool is_client_;
+  uint64_t last_sequence_ = 0;
+  absl::btree_set<uint64_t> forbidden_sequences_;
+};
+
+using InboundConnections = absl::flat_hash_map<Token, std::unique_ptr<InboundConnection>>;
+
+// Returns nullptr if the connection has closed.
+inline InboundConnection* find_connection(const InboundConnections& connections, Token token) {
+  const auto found = connections.find(token);
+  return found == connections.end() ? nullptr : found->second.get();
+}
+
+}  // namespace minitx

@@ -1,0 +1,90 @@
+#include "node/serving/outcome_collector.h"
+
+namespace minitx {
+namespace {
+
+// Each round asks one in kRoundsPerPeer of the peers, and those that hold up many outcomes.
+constexpr Duration kProgressInterval = 250ms;
+constexpr uint32_t kRoundsPerPeer = 16;
+constexpr uint32_t kUrgentOutcomeCount = 256;
+
+}  // namespace
+
+OutcomeCollector::OutcomeCollector(PrimaryContext& context, NodeLinks& links)
+    : context_(context),
+      links_(links),
+      expiry_timer_(context.scheduler),
+      progress_timer_(context.scheduler),
+      round_count_(context.node_id) {
+  for (const ClientId client_id : context_.state.get_outcomes().get_client_ids()) {
+    schedule_expiry(client_id);
+  }
+  schedule_progress_requests();
+}
+
+void OutcomeCollector::handle_client_connect(ClientId client_id, Token token) {
+  Presence& presence = presences_[client_id];
+  if (presence.connection_count++ == 0) expiries_.erase({presence.expiry_time, client_id});
+  if (!context_.state.get_outcomes().has_client(client_id)) {
+    context_.apply_record(ClientArrivalRecord{client_id, token}, Urgency::kLazy);
+  }
+}
+
+void OutcomeCollector::handle_client_disconnect(ClientId client_id) {
+  if (--presences_.at(client_id).connection_count > 0) return;
+  if (context_.state.get_outcomes().has_client(client_id)) {
+    schedule_expiry(client_id);
+  } else {
+    presences_.erase(client_id);
+  }
+}
+
+void OutcomeCollector::expire_client(ClientId client_id) {
+  context_.apply_record(ClientExpiryRecord{client_id}, Urgency::kLazy);
+}
+
+void OutcomeCollector::schedule_expiry(ClientId client_id) {
+  const TimePoint expiry_time = context_.scheduler.get_time() + context_.settings.client_expiry;
+  presences_[client_id].expiry_time = expiry_time;
+  expiries_.emplace(expiry_time, client_id);
+  if (!expiry_timer_.is_pending()) {
+    expiry_timer_.start_at(expiry_time, [this] { expire_due_clients(); });
+  }
+}
+
+void OutcomeCollector::expire_due_clients() {
+  while (!expiries_.empty()) {
+    const auto [expiry_time, client_id] = *expiries_.begin();
+    if (expiry_time > context_.scheduler.get_time()) {
+      return expiry_timer_.start_at(expiry_time, [this] { expire_due_clients(); });
+    }
+    expiries_.erase(expiries_.begin());
+    presences_.erase(client_id);
+    expire_client(client_id);
+  }
+}
+
+void OutcomeCollector::schedule_progress_requests() {
+  if (progress_timer_.is_pending() || context_.state.get_outcomes().get_peer_outcome_count() == 0) {
+    return;
+  }
+  progress_timer_.start_after(kProgressInterval, [this] { send_progress_requests(); });
+}
+
+void OutcomeCollector::send_progress_requests() {
+  const std::vector<uint32_t>& counts = context_.state.get_outcomes().get_pending_vote_counts();
+  ++round_count_;
+  for (NodeId node_id = 0; node_id < counts.size(); ++node_id) {
+    if (counts[node_id] == 0) continue;
+    NodeLink& link = links_.get_link(node_id);
+    if (!link.is_ready()) {
+      link.open_if_closed();
+    } else if (counts[node_id] >= kUrgentOutcomeCount ||
+               (node_id + round_count_) % kRoundsPerPeer == 0) {
+      link.send(ProgressRequest{});
+    }
+  }
+  schedule_progress_requests();
+}
+
+}  // namespace minitx

@@ -1,0 +1,112 @@
+#include "node/serving/reply_queue.h"
+
+#include <algorithm>
+
+namespace minitx {
+namespace {
+
+size_t get_memory_bytes(const Reply& reply) { return sizeof(reply) + reply.data.size(); }
+
+}  // namespace
+
+void ReplyQueue::send_reply(Token token, Reply&& reply, const ReplyCondition& condition) {
+  const Lsn local_lsn = find_point_lsn(reply.vector, context_.node_id);
+  const Lsn required_lsn =
+      std::max(condition.persisted_lsn, condition.await_persistence ? local_lsn : 0);
+  HeldReply held_reply{local_lsn, token, condition.await_lease, std::move(reply)};
+  if (required_lsn > context_.get_persisted_lsn()) {
+    held_reply.lsn = required_lsn;
+    hold_reply(awaiting_persistence_, std::move(held_reply));
+  } else {
+    send_when_replicated(std::move(held_reply));
+  }
+}
+
+ReplyQueue::Queue::iterator ReplyQueue::find_position(Queue& queue, Lsn lsn) {
+  return std::partition_point(queue.begin(), queue.end(),
+                              [&](const HeldReply& other) { return other.lsn < lsn; });
+}
+
+void ReplyQueue::hold_reply(Queue& queue, HeldReply&& held_reply) {
+  held_bytes_ += get_memory_bytes(held_reply.reply);
+  if (queue.empty() || queue.back().lsn <= held_reply.lsn) {
+    queue.push_back(std::move(held_reply));
+  } else {
+    const auto position = find_position(queue, held_reply.lsn + 1);
+    queue.insert(position, std::move(held_reply));
+  }
+}
+
+void ReplyQueue::send_when_replicated(HeldReply&& held_reply) {
+  InboundConnection* connection = find_connection(connections_, held_reply.token);
+  if (connection == nullptr) return;
+  if (held_reply.lsn > context_.log.get_replicated_lsn() &&
+      is_rule_enabled(SafetyRule::kReplicateBeforeReply)) {
+    hold_reply(awaiting_replication_, std::move(held_reply));
+    return;
+  }
+  if (held_reply.await_lease && is_rule_enabled(SafetyRule::kReadLease) &&
+      !context_.log.has_read_lease()) {
+    hold_reply(awaiting_lease_, std::move(held_reply));
+    return;
+  }
+  Reply& reply = held_reply.reply;
+  context_.get_durability().prune_vector(reply.vector);
+  reply.persisted_lsn = connection->reported_lsn = context_.get_persisted_lsn();
+  connection->get_channel().send(reply);
+  if (const Lsn lsn = find_point_lsn(reply.vector, context_.node_id); lsn > reply.persisted_lsn) {
+    watches_.emplace(lsn, held_reply.token);
+  }
+}
+
+void ReplyQueue::expedite_vote(const AttemptId& attempt_id, Lsn lsn) {
+  Queue& queue = awaiting_persistence_;
+  for (auto entry = find_position(queue, lsn); entry != queue.end() && entry->lsn == lsn; ++entry) {
+    if (entry->reply.attempt_id != attempt_id || entry->reply.verdict != Verdict::kYes) continue;
+    HeldReply held_reply = std::move(*entry);
+    queue.erase(entry);
+    held_bytes_ -= get_memory_bytes(held_reply.reply);
+    send_when_replicated(std::move(held_reply));
+    return;
+  }
+}
+
+void ReplyQueue::add_watch(Token token, Lsn lsn) {
+  if (lsn > context_.get_persisted_lsn()) {
+    watches_.emplace(lsn, token);
+  } else if (InboundConnection* connection = find_connection(connections_, token)) {
+    send_watermark(*connection);
+  }
+}
+
+void ReplyQueue::send_watermark(InboundConnection& connection) {
+  connection.reported_lsn = context_.get_persisted_lsn();
+  connection.get_channel().send(Watermark{connection.reported_lsn});
+}
+
+void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {
+  while (!queue.empty() && queue.front().lsn <= end_lsn) {
+    held_bytes_ -= get_memory_bytes(queue.front().reply);
+    send_when_replicated(std::move(queue.front()));
+    queue.pop_front();
+  }
+}
+
+void ReplyQueue::handle_log_progress() {
+  const Lsn persisted_lsn = context_.get_persisted_lsn();
+  if (!awaiting_lease_.empty() && context_.log.has_read_lease()) {
+    // The lease can expire again meanwhile, which refills awaiting_lease_.
+    Queue replies = std::exchange(awaiting_lease_, {});
+    release_replies(replies, ~Lsn{0});
+  }
+  release_replies(awaiting_replication_, context_.log.get_replicated_lsn());
+  release_replies(awaiting_persistence_, persisted_lsn);
+  while (!watches_.empty() && watches_.begin()->first <= persisted_lsn) {
+    const auto [lsn, token] = *watches_.begin();
+    watches_.erase(watches_.begin());
+    InboundConnection* connection = find_connection(connections_, token);
+    if (connection != nullptr && connection->reported_lsn < lsn) send_watermark(*connection);
+  }
+}
+
+}  // namespace minitx

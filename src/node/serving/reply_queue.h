@@ -1,0 +1,61 @@
+// Holds each reply of a primary until the log allows it to leave.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <utility>
+
+#include "node/serving/inbound_connections.h"
+#include "node/serving/primary_context.h"
+
+namespace minitx {
+
+// What a reply waits for, besides the replication of its local point (S12).
+struct ReplyCondition {
+  bool await_persistence = false;  // Of the local point.
+  bool await_lease = false;        // For replies that show bytes without a new record (S13).
+  Lsn persisted_lsn = 0;           // Any other record that must be persisted.
+};
+
+// A message for a connection that has closed is dropped.
+class ReplyQueue {
+ public:
+  ReplyQueue(PrimaryContext& context, const InboundConnections& connections)
+      : context_(context), connections_(connections) {}
+
+  void send_reply(Token token, Reply&& reply, const ReplyCondition& condition = {});
+  // Cancels await_persistence of the attempt's yes vote, whose local point is `lsn`.
+  void expedite_vote(const AttemptId& attempt_id, Lsn lsn);
+  // Sends a Watermark once `lsn` is persisted.
+  void add_watch(Token token, Lsn lsn);
+  void handle_log_progress();
+
+  size_t get_held_bytes() const { return held_bytes_; }
+
+ private:
+  struct HeldReply {
+    Lsn lsn;
+    Token token;
+    bool await_lease;
+    Reply reply;
+  };
+  // By `lsn`. Nearly every insertion is at the end.
+  using Queue = std::deque<HeldReply>;
+
+  static Queue::iterator find_position(Queue& queue, Lsn lsn);
+  void hold_reply(Queue& queue, HeldReply&& held_reply);
+  void release_replies(Queue& queue, Lsn end_lsn);
+  void send_when_replicated(HeldReply&& held_reply);
+  void send_watermark(InboundConnection& connection);
+
+  PrimaryContext& context_;
+  const InboundConnections& connections_;
+  Queue awaiting_persistence_;
+  Queue awaiting_replication_;
+  Queue awaiting_lease_;
+  size_t held_bytes_ = 0;
+  absl::btree_set<std::pair<Lsn, Token>> watches_;
+};
+
+}  // namespace minitx

@@ -1,0 +1,218 @@
+#include "node/serving/request.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/errors.h"
+#include "protocol/item_validation.h"
+#include "protocol/vote_tally.h"
+
+namespace minitx {
+namespace {
+
+bool has_valid_participants(const Prepare& prepare, NodeId node_id, Token token,
+                            const DurabilityTable& durability) {
+  const ParticipantList& participants = prepare.participants;
+  for (size_t index = 0; index < participants.size(); ++index) {
+    if (!durability.is_known_ballot(participants[index].node_id, participants[index].token) ||
+        (index > 0 && participants[index - 1].node_id >= participants[index].node_id)) {
+      return false;
+    }
+  }
+  const std::optional<size_t> own_index = find_participant(participants, node_id);
+  return own_index && participants[*own_index].token == token;
+}
+
+bool has_valid_layout(const PrepareItem& item, bool is_update) {
+  const bool has_data = item.kind == ItemKind::kCompare || item.kind == ItemKind::kWrite;
+  const bool is_integer = item.kind == ItemKind::kAdd || item.kind == ItemKind::kMaximize;
+  return item.data.size() == (has_data ? item.length : 0) && (has_data || item.mask.empty()) &&
+         (!is_integer || item.length == sizeof(uint64_t)) &&
+         (is_update || !is_modification(item.kind));
+}
+
+bool is_valid_substitution(const Substitution& substitution, const Prepare& prepare) {
+  if (substitution.item_position >= prepare.items.size()) return false;
+  const PrepareItem& item = prepare.items[substitution.item_position];
+  return item.kind == ItemKind::kWrite && substitution.width <= sizeof(uint64_t) &&
+         uint64_t{substitution.data_offset} + substitution.width <= item.length &&
+         substitution.participant_index < prepare.participants.size();
+}
+
+// Calls `visitor(access, item)` for each access of `request`, in item order.
+template <typename Visitor>
+void visit_accesses(const Request& request, Visitor visitor) {
+  auto bit_index = request.allocations.begin();
+  for (const PrepareItem& item : request.prepare.items) {
+    const auto remaining_count = static_cast<uint64_t>(request.allocations.end() - bit_index);
+    if (item.kind != ItemKind::kAllocate || remaining_count < item.operand) {
+      visitor(get_item_access(item), item);
+      continue;
+    }
+    for (uint64_t count = 0; count < item.operand; ++count) {
+      visitor(make_bit_access(item.offset, *bit_index++), item);
+    }
+  }
+}
+
+bool is_compare_satisfied(const PrepareItem& item, Image& image) {
+  const ByteView current = image.read(item.offset, item.length);
+  if (item.mask.empty()) return current == item.data;
+  char difference = 0;
+  for (size_t index = 0; index < current.size(); ++index) {
+    difference |= (current[index] ^ item.data[index]) & item.mask[index];
+  }
+  return difference == 0;
+}
+
+void write_bits(char* target, const char* data, const Access& access) {
+  if (access.mask == nullptr) {
+    std::memcpy(target, data, access.length);
+    return;
+  }
+  for (uint32_t index = 0; index < access.length; ++index) {
+    const char mask = access.mask[index];
+    target[index] = static_cast<char>((target[index] & ~mask) | (data[index] & mask));
+  }
+}
+
+uint64_t load_integer(const char* source) {
+  uint64_t value = 0;
+  std::memcpy(&value, source, sizeof(value));
+  return value;
+}
+
+void store_integer(char* target, uint64_t value) { std::memcpy(target, &value, sizeof(value)); }
+
+UndoItem make_undo_item(const Access& access, uint64_t operand, const char* current_bytes) {
+  UndoItem item{.offset = access.offset, .mode = access.mode, .operand = operand};
+  if (access.mode != AccessMode::kWrite) {
+    item.previous_value = load_integer(current_bytes);
+  } else {
+    item.previous_data.assign(current_bytes, access.length);
+    if (access.mask != nullptr) item.mask.assign(access.mask, access.length);
+  }
+  return item;
+}
+
+}  // namespace
+
+Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uint64_t node_bytes,
+                        const DurabilityTable& durability) {
+  bool is_well_formed = has_valid_participants(prepare, node_id, token, durability);
+  ItemValidator validator;
+  for (const PrepareItem& item : prepare.items) {
+    MINITX_RETURN_IF_ERROR(validator.validate_item({.kind = item.kind,
+                                                    .node_id = node_id,
+                                                    .offset = item.offset,
+                                                    .length = item.length,
+                                                    .operand = item.operand,
+                                                    .mask_length = item.mask.size()},
+                                                   node_bytes));
+    is_well_formed = is_well_formed && has_valid_layout(item, prepare.is_update);
+  }
+  for (const Substitution& substitution : prepare.substitutions) {
+    is_well_formed = is_well_formed && is_valid_substitution(substitution, prepare);
+  }
+  if (is_well_formed) return {};
+  return make_error(StatusCode::kInvalidArgument, "malformed prepare: node_id={} sequence={}",
+                    node_id, prepare.sequence);
+}
+
+void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request) {
+  request.message = open_vote.record;
+  VoteRecord record;
+  const bool is_decoded =
+      decode_into(request.message, record) && decode_into(record.prepare, request.prepare);
+  const std::optional<size_t> own_index = find_participant(request.prepare.participants, node_id);
+  MINITX_CHECK(is_decoded && own_index, "malformed vote record: lsn={:#x}", open_vote.lsn);
+  request.encoded_prepare = record.prepare;
+  request.token = request.prepare.participants[*own_index].token;
+  request.priority = {request.prepare.start_time, record.attempt_id};
+  request.vote_lsn = open_vote.lsn;
+  request.vector = record.vector;
+  forget_birth_times(request.vector);
+  request.reads = record.reads;
+  request.allocations = record.allocations;
+  collect_accesses(request);
+}
+
+bool load_items(const Prepare& prepare, Image& image) {
+  bool is_loaded = true;
+  for (const PrepareItem& item : prepare.items) {
+    is_loaded = image.load_range(item.offset, item.length) && is_loaded;
+  }
+  return is_loaded;
+}
+
+Access get_item_access(const PrepareItem& item) {
+  AccessMode mode = is_modification(item.kind) ? AccessMode::kWrite : AccessMode::kRead;
+  if (item.kind == ItemKind::kAdd) mode = AccessMode::kAdd;
+  if (item.kind == ItemKind::kMaximize) mode = AccessMode::kMaximize;
+  return {item.offset, item.length, mode, item.mask.empty() ? nullptr : item.mask.data()};
+}
+
+void collect_accesses(Request& request) {
+  request.accesses.clear();
+  visit_accesses(request, [&](const Access& access, const PrepareItem&) {
+    request.accesses.push_back(access);
+  });
+}
+
+void find_failed_compares(const Prepare& prepare, Image& image, std::vector<uint32_t>& positions) {
+  for (uint32_t position = 0; position < prepare.items.size(); ++position) {
+    const PrepareItem& item = prepare.items[position];
+    if (item.kind == ItemKind::kCompare && !is_compare_satisfied(item, image)) {
+      positions.push_back(position);
+    }
+  }
+}
+
+bool substitute_allocations(Request& request, std::span<const VoteSummary> votes) {
+  for (const Substitution& substitution : request.prepare.substitutions) {
+    if (substitution.participant_index >= votes.size()) return false;
+    const std::vector<uint64_t>& bit_indexes = votes[substitution.participant_index].allocations;
+    if (substitution.allocation_position >= bit_indexes.size()) return false;
+    const uint64_t value =
+        substitution.base + bit_indexes[substitution.allocation_position] * substitution.scale;
+    const ByteView data = request.prepare.items[substitution.item_position].data;
+    const size_t position = data.data() - request.message.data() + substitution.data_offset;
+    std::memcpy(request.message.data() + position, &value, substitution.width);
+  }
+  return true;
+}
+
+void apply_modifications(const Request& request, Image& image, CommitRecord& record) {
+  record.writes.clear();
+  record.undo_items.clear();
+  visit_accesses(request, [&](const Access& access, const PrepareItem& item) {
+    if (access.mode == AccessMode::kRead) return;
+    char* target = image.modify(access.offset, access.length);
+    if (!record.remote_points.empty() || access.mode == AccessMode::kMaximize) {
+      record.undo_items.push_back(make_undo_item(access, item.operand, target));
+    }
+    if (access.mode == AccessMode::kAdd) {
+      store_integer(target, load_integer(target) + item.operand);
+    } else if (access.mode == AccessMode::kMaximize) {
+      store_integer(target, std::max(load_integer(target), item.operand));
+    } else {
+      write_bits(target, item.kind == ItemKind::kAllocate ? access.mask : item.data.data(), access);
+    }
+    record.writes.push_back({access.offset, {target, access.length}});
+  });
+}
+
+ImageWrite revert_modification(const UndoItem& item, Image& image) {
+  const Access access = get_undo_access(item);
+  char* target = image.modify(access.offset, access.length);
+  if (item.mode == AccessMode::kAdd) {
+    store_integer(target, load_integer(target) - item.operand);
+  } else if (item.mode == AccessMode::kMaximize) {
+    store_integer(target, item.previous_value);
+  } else {
+    write_bits(target, item.previous_data.data(), access);
+  }
+  return {access.offset, {target, access.length}};
+}
+
+}  // namespace minitx

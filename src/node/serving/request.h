@@ -1,0 +1,67 @@
+// A prepare on its way through a participant, and the operations on its items.
+#pragma once
+
+#include <vector>
+
+#include "node/locking/lock_table.h"
+#include "node/node_state.h"
+
+namespace minitx {
+
+struct Request : LockOwner {
+  enum class Stage : uint8_t {
+    kExamining,
+    kAwaitingLocks,
+    kAwaitingPoints,    // It would inherit points that are too old or too many.
+    kAwaitingResource,  // Image pages, or space in the log.
+    kVoted,
+  };
+
+  const AttemptId& get_id() const { return priority.attempt_id; }
+  bool is_distributed() const { return prepare.participants.size() > 1; }
+
+  Token token = 0;
+  Bytes message;  // The encoded Prepare, with its envelope if it came from a connection.
+  ByteView encoded_prepare;
+  Prepare prepare;
+
+  Stage stage = Stage::kExamining;
+  TimePoint stage_time;
+  uint32_t point_wait_count = 0;
+  // The awaited points in kAwaitingPoints; otherwise the dependencies.
+  DependencyVector vector;
+  std::vector<uint64_t> allocations;
+  Bytes reads;
+
+  // For kVoted. A read-only vote has LSN 0.
+  Lsn vote_lsn = 0;
+  bool is_sealed = false;
+};
+
+// Checks a prepare from the wire against the node that received it on the connection `token`.
+Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uint64_t node_bytes,
+                        const DurabilityTable& durability);
+
+// Fills `request` from a vote in the log of `node_id`.
+void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request);
+
+// Starts loading every range of `prepare`, and returns whether all are accessible.
+bool load_items(const Prepare& prepare, Image& image);
+
+// For an allocate item, returns a write of its whole range.
+Access get_item_access(const PrepareItem& item);
+// Sets the accesses of `request`: of each item, and of each bit in `request.allocations`.
+void collect_accesses(Request& request);
+
+void find_failed_compares(const Prepare& prepare, Image& image, std::vector<uint32_t>& positions);
+
+// Stores the allocation results of `votes` in the write items of `request`. Returns false if
+// `votes` lacks one.
+bool substitute_allocations(Request& request, std::span<const VoteSummary> votes);
+
+// Applies the modifications of `request`, and sets the writes and undo items of `record`.
+void apply_modifications(const Request& request, Image& image, CommitRecord& record);
+// Returns the changed bytes as a view of the image.
+ImageWrite revert_modification(const UndoItem& item, Image& image);
+
+}  // namespace minitx

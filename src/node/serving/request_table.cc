@@ -1,0 +1,76 @@
+#include "node/serving/request_table.h"
+
+namespace minitx {
+namespace {
+
+constexpr size_t kMaxFreeRequestCount = 256;
+constexpr size_t kMaxReusedBufferBytes = 16384;
+
+size_t get_request_bytes(const Request& request) {
+  return sizeof(request) + request.message.size() +
+         request.prepare.items.size() * (sizeof(PrepareItem) + sizeof(Access));
+}
+
+bool is_worth_reusing(const Request& request) {
+  return request.message.capacity() + request.reads.capacity() <= kMaxReusedBufferBytes;
+}
+
+}  // namespace
+
+Request& RequestTable::start_request() {
+  if (!scratch_request_ && !free_requests_.empty()) {
+    scratch_request_ = std::move(free_requests_.back());
+    free_requests_.pop_back();
+  }
+  if (!scratch_request_) scratch_request_ = std::make_unique<Request>();
+  Request& request = *scratch_request_;
+  request.stage = Request::Stage::kExamining;
+  request.point_wait_count = 0;
+  request.allocations.clear();
+  request.reads.clear();
+  request.vote_lsn = 0;
+  request.is_sealed = false;
+  return request;
+}
+
+void RequestTable::retain_request(Request& request) {
+  if (&request != scratch_request_.get()) return;
+  memory_bytes_ += get_request_bytes(request);
+  requests_.emplace(request.get_id(), std::move(scratch_request_));
+}
+
+void RequestTable::remove_request(Request& request) {
+  if (&request == scratch_request_.get()) {
+    if (!is_worth_reusing(request)) scratch_request_.reset();
+    return;
+  }
+  memory_bytes_ -= get_request_bytes(request);
+  const auto found = requests_.find(request.get_id());
+  if (free_requests_.size() < kMaxFreeRequestCount && is_worth_reusing(request)) {
+    free_requests_.push_back(std::move(found->second));
+  }
+  requests_.erase(found);
+}
+
+Request* RequestTable::find_request(const AttemptId& attempt_id) const {
+  const auto found = requests_.find(attempt_id);
+  return found == requests_.end() ? nullptr : found->second.get();
+}
+
+std::vector<AttemptId> RequestTable::get_attempt_ids() const {
+  std::vector<AttemptId> attempt_ids;
+  attempt_ids.reserve(requests_.size());
+  for (const auto& [attempt_id, request] : requests_) attempt_ids.push_back(attempt_id);
+  return attempt_ids;
+}
+
+std::vector<AttemptId> RequestTable::get_attempt_ids(ClientId client_id, Token token) const {
+  std::vector<AttemptId> attempt_ids;
+  for (auto entry = requests_.lower_bound({client_id, 0});
+       entry != requests_.end() && entry->first.client_id == client_id; ++entry) {
+    if (entry->second->token == token) attempt_ids.push_back(entry->first);
+  }
+  return attempt_ids;
+}
+
+}  // namespace minitx

@@ -1,0 +1,281 @@
+#include "node/serving/resolver.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "protocol/backoff.h"
+
+namespace minitx {
+namespace {
+
+constexpr Duration kMinRoundTripTime = 200us;
+constexpr Duration kMaxRoundTripTime = 5ms;
+constexpr Duration kMaxRoundInterval = 50ms;
+constexpr Duration kSweepInterval = 100ms;
+constexpr Duration kMaxArrivalTimeout = 2s;
+// A holder makes no progress once it has kept its locks for this long, plus kStallRoundTripCount
+// round trips.
+constexpr Duration kMinStallTime = 20ms;
+constexpr int kStallRoundTripCount = 16;
+
+// Returns when all the prepares of the attempt should have arrived at their participants.
+TimePoint get_arrival_deadline(const Request& vote) {
+  const Duration timeout = std::chrono::microseconds(vote.prepare.arrival_timeout_us);
+  return vote.stage_time + std::min(timeout, kMaxArrivalTimeout);
+}
+
+}  // namespace
+
+Resolver::Resolver(PrimaryContext& context, NodeLinks& links, const InboundConnections& connections,
+                   ReplyQueue& replies, StateWriter& writer, Executor& executor)
+    : context_(context),
+      links_(links),
+      connections_(connections),
+      replies_(replies),
+      writer_(writer),
+      executor_(executor),
+      round_trip_time_(kMinRoundTripTime),
+      sweep_timer_(context.scheduler) {}
+
+Resolver::Resolution& Resolver::get_resolution(Request& vote) {
+  std::unique_ptr<Resolution>& resolution = resolutions_[vote.get_id()];
+  if (!resolution) resolution = std::make_unique<Resolution>(vote, context_.scheduler);
+  return *resolution;
+}
+
+void Resolver::resolve_orphan(const AttemptId& attempt_id) {
+  Resolution& resolution = get_resolution(*executor_.get_requests().find_request(attempt_id));
+  if (resolution.mode == QueryMode::kPoll) start_sealing(resolution);
+}
+
+void Resolver::handle_open_vote(Request& /*vote*/) {
+  if (!sweep_timer_.is_pending())
+    sweep_timer_.start_after(kSweepInterval, [this] { sweep_votes(); });
+}
+
+void Resolver::handle_blocked_waiter(Request& vote, const Priority& waiter_priority) {
+  Resolution& resolution = get_resolution(vote);
+  if (vote.prepare.await_persistence) notify_client(resolution);
+  if (waiter_priority >= resolution.waiter_priority) return;
+  resolution.waiter_priority = waiter_priority;
+  // Every deadlock has a waiter that is older than its holder.
+  const TimePoint deadline =
+      waiter_priority < vote.priority
+          ? vote.stage_time + round_trip_time_
+          : std::max(vote.stage_time + 2 * round_trip_time_, get_arrival_deadline(vote));
+  if (!resolution.timer.is_pending() || deadline < resolution.timer.get_deadline()) {
+    schedule_round(resolution, deadline);
+  }
+}
+
+void Resolver::handle_closed_vote(const Request& vote) { resolutions_.erase(vote.get_id()); }
+
+void Resolver::sweep_votes() {
+  const RequestTable& requests = executor_.get_requests();
+  const TimePoint now = context_.scheduler.get_time();
+  for (const AttemptId& attempt_id : requests.get_attempt_ids()) {
+    Request& request = *requests.find_request(attempt_id);
+    if (request.stage != Request::Stage::kVoted || resolutions_.contains(attempt_id)) continue;
+    handle_open_vote(request);
+    if (now >= get_arrival_deadline(request) + kSweepInterval) {
+      schedule_round(get_resolution(request), now);
+    }
+  }
+}
+
+void Resolver::notify_client(Resolution& resolution) {
+  if (std::exchange(resolution.is_client_notified, true)) return;
+  const Request& vote = resolution.vote;
+  replies_.expedite_vote(vote.get_id(), find_point_lsn(vote.vector, context_.node_id));
+  if (InboundConnection* connection = find_connection(connections_, vote.token)) {
+    connection->get_channel().send(Blocking{vote.get_id().sequence});
+  }
+}
+
+void Resolver::schedule_round(Resolution& resolution, TimePoint deadline) {
+  resolution.timer.start_at(deadline, [this, &resolution] { run_round(resolution); });
+}
+
+void Resolver::start_sealing(Resolution& resolution) {
+  resolution.mode = QueryMode::kSeal;
+  resolution.is_started = false;
+  resolution.round_count = 0;
+  run_round(resolution);
+}
+
+void Resolver::run_round(Resolution& resolution) {
+  Request& vote = resolution.vote;
+  const ParticipantList& participants = vote.prepare.participants;
+  const Duration interval =
+      double_duration(2 * round_trip_time_, resolution.round_count++, kMaxRoundInterval);
+  schedule_round(resolution, context_.scheduler.get_time() + interval);
+  if (!vote.blocked_owners.empty()) notify_client(resolution);
+
+  const bool is_repeat = resolution.is_started;
+  if (!resolution.is_started) {
+    // The local vote counts only once it is replicated (S12).
+    if (vote.vote_lsn > context_.log.get_replicated_lsn()) return;
+    resolution.is_started = true;
+    if (resolution.mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) {
+      vote.is_sealed = true;
+    }
+    resolution.tally.reset(vote.get_id(), participants.size());
+    resolution.tally.add_reply(*find_participant(participants, context_.node_id),
+                               make_vote_reply(vote, context_.node_id, Verdict::kYes, false),
+                               context_.get_durability());
+  }
+  for (size_t index = 0; index < participants.size(); ++index) {
+    if (resolution.tally.has_vote(index)) continue;
+    NodeLink& link = links_.get_link(participants[index].node_id);
+    const bool is_silent = link.get_silence() > Duration::zero();
+    if (link.is_ready() && !(is_repeat && is_silent)) send_query(resolution, index);
+    if (!link.is_ready() || is_repeat) link.probe_primary();
+  }
+}
+
+void Resolver::send_query(const Resolution& resolution, size_t participant_index) {
+  const ParticipantToken& participant = resolution.vote.prepare.participants[participant_index];
+  links_.get_link(participant.node_id)
+      .send(Query{resolution.vote.get_id(), participant.token, resolution.mode,
+                  resolution.waiter_priority});
+}
+
+void Resolver::handle_new_link(NodeId node_id) {
+  for (const auto& [attempt_id, resolution] : resolutions_) {
+    const auto index = find_participant(resolution->vote.prepare.participants, node_id);
+    if (index && resolution->is_started && !resolution->tally.has_vote(*index)) {
+      send_query(*resolution, *index);
+    }
+  }
+}
+
+void Resolver::handle_reply(NodeId node_id, const Reply& reply) {
+  const auto found = resolutions_.find(reply.attempt_id);
+  if (found == resolutions_.end() || !found->second->is_started) return;
+  Resolution& resolution = *found->second;
+  const auto index = find_participant(resolution.vote.prepare.participants, node_id);
+  if (reply.verdict == Verdict::kAborted) {
+    return finish_resolution(resolution, Decision{.attempt_id = reply.attempt_id});
+  }
+  const bool is_polling = resolution.mode == QueryMode::kPoll;
+  const bool is_final = reply.verdict == Verdict::kCommitted;
+  const bool counts = is_final || reply.verdict == Verdict::kSealed ||
+                      (reply.verdict == Verdict::kYes && is_polling);
+  if (!index || !counts || !resolution.tally.add_reply(*index, reply, context_.get_durability()) ||
+      !resolution.tally.is_complete()) {
+    return;
+  }
+  if (is_polling && !is_final && resolution.vote.prepare.is_update) {
+    return start_sealing(resolution);
+  }
+  finish_resolution(resolution, Decision(resolution.tally.get_decision()));
+}
+
+// Destroys `resolution`. A participant that misses the decision resolves the attempt itself.
+void Resolver::finish_resolution(Resolution& resolution, const Decision& decision) {
+  for (const ParticipantToken& participant : resolution.vote.prepare.participants) {
+    if (participant.node_id == context_.node_id) continue;
+    NodeLink& link = links_.get_link(participant.node_id);
+    if (link.is_ready()) link.send(decision);
+  }
+  ++context_.statistics.resolution_count;
+  if (!executor_.apply_decision(resolution.vote, decision)) {
+    // The prepares refer to allocations that no vote has. Every participant that holds such a
+    // reference aborts; only a client that bypasses the library can send one.
+    executor_.abort_request(resolution.vote);
+  }
+}
+
+bool Resolver::handle_decision(InboundConnection& connection, const Decision& decision) {
+  if (connection.is_client() && decision.attempt_id.client_id != connection.get_client_id()) {
+    return false;
+  }
+  Request* request = executor_.get_requests().find_request(decision.attempt_id);
+  if (request == nullptr) return true;
+  if (request->stage != Request::Stage::kVoted) {
+    executor_.abort_request(*request);
+    return true;
+  }
+  if (connection.is_client()) {
+    const Duration sample =
+        std::min(context_.scheduler.get_time() - request->stage_time, 4 * round_trip_time_);
+    round_trip_time_ = std::clamp(round_trip_time_ + (sample - round_trip_time_) / 16,
+                                  kMinRoundTripTime, kMaxRoundTripTime);
+  }
+  return executor_.apply_decision(*request, decision);
+}
+
+bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
+  // Only a primary of at least the token's ballot knows that there is no vote (S1).
+  if (get_lsn_ballot(query.token) > context_.log.get_ballot() || query.mode > QueryMode::kRevoke ||
+      connection.is_client() != (query.mode == QueryMode::kRevoke) ||
+      (connection.is_client() && query.attempt_id.client_id != connection.get_client_id())) {
+    return false;
+  }
+  if (Request* request = executor_.get_requests().find_request(query.attempt_id)) {
+    const bool has_voted = request->stage == Request::Stage::kVoted;
+    if (has_voted && (query.mode != QueryMode::kRevoke || request->is_sealed)) {
+      answer_for_vote(connection.get_token(), *request, query.mode);
+      return true;
+    }
+    if (!has_voted && may_keep_waiting(*request, query)) {
+      replies_.send_reply(connection.get_token(),
+                          {.attempt_id = query.attempt_id, .verdict = Verdict::kWaiting});
+      return true;
+    }
+    ++(has_voted ? context_.statistics.revocation_count : context_.statistics.forced_abort_count);
+    executor_.abort_request(*request, has_voted);
+  }
+  answer_for_outcome(connection, query);
+  return true;
+}
+
+bool Resolver::may_keep_waiting(const Request& request, const Query& query) const {
+  if (query.mode != QueryMode::kPoll || request.priority > query.waiter_priority) return false;
+  const LockOwner* holder = find_root_holder(request);
+  const TimePoint progress_time = holder != nullptr ? holder->hold_time : request.stage_time;
+  return context_.scheduler.get_time() - progress_time <
+         kMinStallTime + kStallRoundTripCount * round_trip_time_;
+}
+
+void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {
+  if (mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) vote.is_sealed = true;
+  const Verdict verdict =
+      vote.is_sealed || mode == QueryMode::kSeal ? Verdict::kSealed : Verdict::kYes;
+  replies_.send_reply(token,
+                      make_vote_reply(vote, context_.node_id, verdict, mode == QueryMode::kRevoke));
+}
+
+// The attempt has no request here: it has finished, or its prepare has not arrived.
+void Resolver::answer_for_outcome(InboundConnection& connection, const Query& query) {
+  const OutcomeTable& outcomes = context_.state.get_outcomes();
+  const AttemptId& attempt_id = query.attempt_id;
+  Reply reply{.attempt_id = attempt_id, .verdict = Verdict::kAborted};
+  ReplyCondition condition;
+  if (auto outcome = connection.is_client() ? outcomes.find_client_outcome(attempt_id)
+                                            : outcomes.find_peer_outcome(attempt_id)) {
+    reply.verdict = Verdict::kCommitted;
+    reply.votes = std::move(outcome->votes);
+    reply.data = std::move(outcome->reads);
+    if (const auto* commit =
+            context_.state.get_speculative_commits().find_commit(outcome->commit_lsn)) {
+      reply.vector = commit->remote_points;
+    }
+    context_.get_durability().merge_point(context_.make_local_point(outcome->local_lsn),
+                                          reply.vector);
+  } else if (connection.is_client() &&
+             outcomes.may_have_expired(attempt_id.client_id, query.token)) {
+    reply.verdict = Verdict::kUnknown;
+  } else {
+    InboundConnection* prepare_connection = find_connection(connections_, query.token);
+    if (prepare_connection != nullptr && is_rule_enabled(SafetyRule::kForcedAbortFence)) {
+      prepare_connection->forbid_sequence(attempt_id.sequence);
+    }
+    if (is_rule_enabled(SafetyRule::kPersistedRevocation)) {
+      condition.persisted_lsn = writer_.find_revocation_lsn(attempt_id);
+    }
+  }
+  replies_.send_reply(connection.get_token(), std::move(reply), condition);
+}
+
+}  // namespace minitx

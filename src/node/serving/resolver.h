@@ -1,0 +1,76 @@
+// Resolution of in-doubt attempts: both asking the other participants, and answering them.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "node/serving/executor.h"
+#include "protocol/vote_tally.h"
+
+namespace minitx {
+
+// Timing never affects safety, so resolution starts at once when the coordinator's connection
+// closes, after about two round trips when a vote blocks a waiter, and otherwise from a sweep.
+// While that connection is open, the resolver polls first and seals only if all voted yes, so that
+// the coordinator can still revoke when one participant is frozen.
+class Resolver final : public VoteObserver {
+ public:
+  // `executor` is not used before the constructor returns.
+  Resolver(PrimaryContext& context, NodeLinks& links, const InboundConnections& connections,
+           ReplyQueue& replies, StateWriter& writer, Executor& executor);
+
+  // For a vote whose coordinator has no connection.
+  void resolve_orphan(const AttemptId& attempt_id);
+  // Both return false if the message is malformed.
+  bool handle_query(InboundConnection& connection, const Query& query);
+  bool handle_decision(InboundConnection& connection, const Decision& decision);
+  void handle_reply(NodeId node_id, const Reply& reply);
+  void handle_new_link(NodeId node_id);
+
+  void handle_open_vote(Request& vote) override;
+  void handle_blocked_waiter(Request& vote, const Priority& waiter_priority) override;
+  void handle_closed_vote(const Request& vote) override;
+
+ private:
+  struct Resolution {
+    Resolution(Request& resolved_vote, Scheduler& scheduler)
+        : vote(resolved_vote), timer(scheduler) {}
+
+    Request& vote;
+    Timer timer;
+    QueryMode mode = QueryMode::kPoll;
+    // False until the queries of `mode` have been sent.
+    bool is_started = false;
+    uint32_t round_count = 0;
+    bool is_client_notified = false;
+    Priority waiter_priority{Duration::max(), {}};
+    VoteTally tally;
+  };
+
+  Resolution& get_resolution(Request& vote);
+  void schedule_round(Resolution& resolution, TimePoint deadline);
+  void run_round(Resolution& resolution);
+  void start_sealing(Resolution& resolution);
+  void send_query(const Resolution& resolution, size_t participant_index);
+  void notify_client(Resolution& resolution);
+  void finish_resolution(Resolution& resolution, const Decision& decision);
+  void sweep_votes();
+
+  void answer_for_vote(Token token, Request& vote, QueryMode mode);
+  void answer_for_outcome(InboundConnection& connection, const Query& query);
+  bool may_keep_waiting(const Request& request, const Query& query) const;
+
+  PrimaryContext& context_;
+  NodeLinks& links_;
+  const InboundConnections& connections_;
+  ReplyQueue& replies_;
+  StateWriter& writer_;
+  Executor& executor_;
+  absl::btree_map<AttemptId, std::unique_ptr<Resolution>> resolutions_;
+  // The smoothed time from a vote to its coordinator's decision.
+  Duration round_trip_time_;
+  Timer sweep_timer_;
+};
+
+}  // namespace minitx

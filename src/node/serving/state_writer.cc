@@ -1,0 +1,119 @@
+#include "node/serving/state_writer.h"
+
+#include <algorithm>
+
+namespace minitx {
+namespace {
+
+// Followers keep undo items this much longer than the primary.
+constexpr Duration kWatermarkLogDelay = 20ms;
+
+}  // namespace
+
+void StateWriter::log_vote(Request& request) {
+  request.vote_lsn = context_.log.get_last_lsn() + 1;
+  context_.get_durability().merge_point(context_.make_local_point(request.vote_lsn),
+                                        request.vector);
+  context_.apply_record(VoteRecord{request.get_id(), request.encoded_prepare, request.vector,
+                                   request.reads, request.allocations},
+                        Urgency::kImmediate);
+}
+
+void StateWriter::commit_request(Request& request, std::vector<VoteSummary> votes) {
+  const DurabilityTable& durability = context_.get_durability();
+  if (!request.is_distributed()) {
+    durability.merge_point(context_.make_local_point(context_.log.get_last_lsn() + 1),
+                           request.vector);
+  }
+  CommitRecord& record = commit_record_;
+  record.attempt_id = request.get_id();
+  record.token = request.token;
+  record.confirmation = request.prepare.confirmation;
+  record.local_lsn = find_point_lsn(request.vector, context_.node_id);
+  record.remote_points.clear();
+  for (const Point& point : request.vector) {
+    if (point.node_id != context_.node_id) durability.merge_point(point, record.remote_points);
+  }
+  record.reads = request.reads;
+  record.votes = std::move(votes);
+  apply_modifications(request, context_.state.get_image(), record);
+
+  // The votes make a distributed commit durable, so nobody waits for its commit record.
+  const Lsn lsn = context_.apply_record(
+      record, request.is_distributed() ? Urgency::kLazy : Urgency::kImmediate);
+  if (request.is_distributed()) closed_votes_.push_back({lsn, request.vote_lsn, request.get_id()});
+  if (record.local_lsn > context_.get_persisted_lsn()) {
+    unpersisted_writes_.add_writes(request.accesses, record.local_lsn);
+  }
+  links_.watch_points(record.remote_points);
+  ++context_.statistics.commit_count;
+}
+
+void StateWriter::abort_vote(const Request& request, bool is_revocation) {
+  const Lsn lsn = context_.apply_record(AbortRecord{request.get_id()},
+                                        is_revocation ? Urgency::kImmediate : Urgency::kLazy);
+  closed_votes_.push_back({lsn, request.vote_lsn, request.get_id()});
+  if (is_revocation) revocation_lsns_[request.get_id()] = lsn;
+}
+
+void StateWriter::undo_lost_commits() {
+  NodeState& state = context_.state;
+  const auto commits = state.get_speculative_commits().get_commits();
+  for (auto commit = commits.rbegin(); commit != commits.rend(); ++commit) {
+    if (!state.get_durability().is_lost((*commit)->remote_points)) continue;
+    UndoRecord record{.commit_lsn = (*commit)->lsn};
+    state.remove_lost_commit(record.commit_lsn, [&](const UndoItem& item) {
+      record.writes.push_back(revert_modification(item, state.get_image()));
+    });
+    context_.append_record(record, Urgency::kLazy);
+    ++context_.statistics.undone_count;
+  }
+}
+
+bool StateWriter::record_persisted_lsn(NodeId node_id, Lsn lsn) {
+  if (!context_.state.advance_persisted_lsn(node_id, lsn)) return false;
+  if (node_id != context_.node_id) {
+    unlogged_watermarks_[node_id] = lsn;
+    if (!watermark_timer_.is_pending()) {
+      watermark_timer_.start_after(kWatermarkLogDelay, [this] { log_watermarks(); });
+    }
+    return true;
+  }
+  unpersisted_writes_.drop_persisted_writes(lsn);
+  while (!closed_votes_.empty() && closed_votes_.front().outcome_lsn <= lsn) {
+    revocation_lsns_.erase(closed_votes_.front().attempt_id);
+    closed_votes_.pop_front();
+  }
+  return true;
+}
+
+void StateWriter::log_watermarks() {
+  WatermarksRecord record;
+  for (const auto& [node_id, lsn] : unlogged_watermarks_) record.points.push_back({node_id, lsn});
+  unlogged_watermarks_.clear();
+  context_.append_record(record, Urgency::kLazy);
+}
+
+void StateWriter::inherit_local_point(std::span<const Access> accesses,
+                                      DependencyVector& vector) const {
+  const Lsn lsn = unpersisted_writes_.find_highest_lsn(accesses);
+  if (lsn != 0) context_.get_durability().merge_point(context_.make_local_point(lsn), vector);
+}
+
+Lsn StateWriter::find_revocation_lsn(const AttemptId& attempt_id) const {
+  const auto found = revocation_lsns_.find(attempt_id);
+  return found == revocation_lsns_.end() ? 0 : found->second;
+}
+
+Progress StateWriter::get_progress() const {
+  Progress progress{.persisted_lsn = context_.get_persisted_lsn()};
+  const auto add_vote = [&](Lsn lsn) {
+    if (lsn <= progress.persisted_lsn) progress.unresolved_lsns.push_back(lsn);
+  };
+  for (const auto& [attempt_id, vote] : context_.state.get_open_votes()) add_vote(vote.lsn);
+  for (const ClosedVote& vote : closed_votes_) add_vote(vote.vote_lsn);
+  std::sort(progress.unresolved_lsns.begin(), progress.unresolved_lsns.end());
+  return progress;
+}
+
+}  // namespace minitx

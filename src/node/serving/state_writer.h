@@ -1,0 +1,59 @@
+// Logs and applies the votes, outcomes and undos of a primary.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "node/serving/primary_context.h"
+#include "node/serving/request.h"
+#include "node/serving/unpersisted_writes.h"
+#include "protocol/node_links.h"
+
+namespace minitx {
+
+class StateWriter {
+ public:
+  StateWriter(PrimaryContext& context, NodeLinks& links)
+      : context_(context), links_(links), watermark_timer_(context.scheduler) {}
+
+  // Sets `request.vote_lsn` and adds it to `request.vector`.
+  void log_vote(Request& request);
+  // Applies the modifications, whose dependencies are `request.vector`. With one participant the
+  // commit record is the vote, and is added to the vector.
+  void commit_request(Request& request, std::vector<VoteSummary> votes);
+  void abort_vote(const Request& request, bool is_revocation);
+  // Undoes the speculative commits that have a lost point, newest first.
+  void undo_lost_commits();
+
+  // Returns whether `lsn` is news.
+  bool record_persisted_lsn(NodeId node_id, Lsn lsn);
+
+  // Merges into `vector` the local point that a read of `accesses` depends on.
+  void inherit_local_point(std::span<const Access> accesses, DependencyVector& vector) const;
+  // Returns the LSN of the attempt's revocation if that is unpersisted (S3), otherwise 0.
+  Lsn find_revocation_lsn(const AttemptId& attempt_id) const;
+  Progress get_progress() const;
+
+ private:
+  // A vote whose outcome record is not persisted yet.
+  struct ClosedVote {
+    Lsn outcome_lsn;
+    Lsn vote_lsn;
+    AttemptId attempt_id;
+  };
+
+  void log_watermarks();
+
+  PrimaryContext& context_;
+  NodeLinks& links_;
+  UnpersistedWrites unpersisted_writes_;
+  std::deque<ClosedVote> closed_votes_;
+  absl::btree_map<AttemptId, Lsn> revocation_lsns_;
+  // The persisted LSNs of other nodes that have been learned but not logged.
+  absl::btree_map<NodeId, Lsn> unlogged_watermarks_;
+  Timer watermark_timer_;
+  CommitRecord commit_record_;  // Reused for its capacity.
+};
+
+}  // namespace minitx

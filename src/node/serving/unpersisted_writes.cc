@@ -1,0 +1,76 @@
+#include "node/serving/unpersisted_writes.h"
+
+namespace minitx {
+namespace {
+
+constexpr size_t kInitialRunCount = 256;
+constexpr size_t kMaxIdleRunCount = 65536;
+constexpr int kChainIndexBits = 12;
+
+}  // namespace
+
+UnpersistedWrites::UnpersistedWrites()
+    : runs_(kInitialRunCount), chain_heads_(size_t{1} << kChainIndexBits) {}
+
+size_t UnpersistedWrites::get_chain_index(uint64_t bucket) {
+  return hash_to_bits(bucket, kChainIndexBits);
+}
+
+void UnpersistedWrites::add_writes(std::span<const Access> accesses, Lsn lsn) {
+  highest_lsn_ = std::max(highest_lsn_, lsn);
+  for (const Access& access : accesses) {
+    if (access.mode == AccessMode::kRead) continue;
+    for (uint64_t begin = access.offset; begin < access.get_end();) {
+      const uint64_t limit = std::min(access.get_end(), (begin / kBucketBytes + 1) * kBucketBytes);
+      const uint8_t mask_byte = access.get_mask_byte(begin);
+      uint64_t end = access.mask == nullptr ? limit : begin + 1;
+      while (end < limit && access.get_mask_byte(end) == mask_byte) ++end;
+      if (mask_byte != 0) add_run(begin, static_cast<uint32_t>(end - begin), mask_byte, lsn);
+      begin = end;
+    }
+  }
+}
+
+void UnpersistedWrites::add_run(uint64_t offset, uint32_t length, uint8_t mask_byte, Lsn lsn) {
+  if (end_serial_ - begin_serial_ == runs_.size()) {
+    // With two copies back to back, each serial number maps to its run under the wider index.
+    const size_t old_size = runs_.size();
+    runs_.resize(2 * old_size);
+    std::copy_n(runs_.begin(), old_size, runs_.begin() + static_cast<ptrdiff_t>(old_size));
+  }
+  uint64_t& head = chain_heads_[get_chain_index(offset / kBucketBytes)];
+  runs_[end_serial_ & (runs_.size() - 1)] = {offset, length, mask_byte, lsn, highest_lsn_, head};
+  head = end_serial_++;
+}
+
+void UnpersistedWrites::drop_persisted_writes(Lsn persisted_lsn) {
+  if (persisted_lsn >= highest_lsn_) {
+    begin_serial_ = end_serial_;
+    if (runs_.size() > kMaxIdleRunCount) runs_ = std::vector<Run>(kInitialRunCount);
+  }
+  while (begin_serial_ < end_serial_ && get_run(begin_serial_).lsn <= persisted_lsn) {
+    ++begin_serial_;
+  }
+}
+
+Lsn UnpersistedWrites::find_highest_lsn(std::span<const Access> accesses) const {
+  Lsn found_lsn = 0;
+  if (begin_serial_ == end_serial_) return found_lsn;
+  for (const Access& access : accesses) {
+    for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
+      for (uint64_t serial = chain_heads_[get_chain_index(bucket)]; serial >= begin_serial_;) {
+        const Run& run = get_run(serial);
+        if (run.highest_lsn <= found_lsn) break;
+        const uint64_t end = std::min(access.get_end(), run.offset + run.length);
+        for (uint64_t address = std::max(access.offset, run.offset);
+             address < end && run.lsn > found_lsn; ++address) {
+          if ((access.get_mask_byte(address) & run.mask_byte) != 0) found_lsn = run.lsn;
+        }
+        serial = run.previous_serial;
+      }
+    }
+  }
+  return found_lsn;
+}
+
+}  // namespace minitx

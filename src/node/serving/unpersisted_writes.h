@@ -1,0 +1,49 @@
+// The recent writes of a primary, so that a read depends on the local log only if it must.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/lsn.h"
+#include "node/locking/access.h"
+
+namespace minitx {
+
+// A ring of writes, chained by a hash of their bucket. Adding a write allocates nothing, and a
+// persisted write needs no removal from its chain.
+class UnpersistedWrites {
+ public:
+  UnpersistedWrites();
+
+  // Records that the modifying ones of `accesses` depend on `lsn`.
+  void add_writes(std::span<const Access> accesses, Lsn lsn);
+  void drop_persisted_writes(Lsn persisted_lsn);
+  // Returns the highest LSN among the writes that share a bit with `accesses`, or 0. The LSN may
+  // be persisted.
+  Lsn find_highest_lsn(std::span<const Access> accesses) const;
+
+ private:
+  // Bytes inside one bucket that have the same mask.
+  struct Run {
+    uint64_t offset;
+    uint32_t length;
+    uint8_t mask_byte;
+    Lsn lsn;
+    Lsn highest_lsn;  // Of this run and all earlier ones.
+    uint64_t previous_serial;
+  };
+
+  void add_run(uint64_t offset, uint32_t length, uint8_t mask_byte, Lsn lsn);
+  const Run& get_run(uint64_t serial) const { return runs_[serial & (runs_.size() - 1)]; }
+  static size_t get_chain_index(uint64_t bucket);
+
+  // Holds the runs with serial numbers in [begin_serial_, end_serial_). The size is a power of 2.
+  std::vector<Run> runs_;
+  uint64_t begin_serial_ = 1;
+  uint64_t end_serial_ = 1;
+  Lsn highest_lsn_ = 0;
+  std::vector<uint64_t> chain_heads_;
+};
+
+}  // namespace minitx

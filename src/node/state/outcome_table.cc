@@ -1,0 +1,186 @@
+#include "node/state/outcome_table.h"
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+
+namespace minitx {
+
+void OutcomeTable::add_client(ClientId client_id, Token first_token) {
+  clients_.try_emplace(client_id, Client{first_token, {}});
+}
+
+void OutcomeTable::confirm_outcomes(ClientId client_id, const Confirmation& confirmation) {
+  const auto client = clients_.find(client_id);
+  if (client == clients_.end()) return;
+  auto& outcomes = client->second.outcomes;
+  const std::vector<uint64_t>& open_sequences = confirmation.open_sequences;
+  for (auto entry = outcomes.begin();
+       entry != outcomes.end() && entry->first < confirmation.end_sequence;) {
+    if (std::binary_search(open_sequences.begin(), open_sequences.end(), entry->first)) {
+      ++entry;
+    } else {
+      entry = outcomes.erase(entry);
+      --client_outcome_count_;
+    }
+  }
+}
+
+void OutcomeTable::expire_client(ClientId client_id) {
+  const auto client = clients_.find(client_id);
+  if (client == clients_.end()) return;
+  for (const auto& [sequence, outcome] : client->second.outcomes) {
+    expired_token_ = std::max(expired_token_, outcome.token);
+  }
+  client_outcome_count_ -= client->second.outcomes.size();
+  clients_.erase(client);
+}
+
+void OutcomeTable::add_outcome(Lsn commit_lsn, const CommitRecord& record) {
+  confirm_outcomes(record.attempt_id.client_id, record.confirmation);
+  Outcome outcome{record.attempt_id, record.token, commit_lsn, record.local_lsn, {}, record.votes};
+  if (record.votes.size() > 1 && is_rule_enabled(SafetyRule::kOutcomeRetention)) {
+    PeerOutcome& peer_outcome = peer_outcomes_[record.attempt_id];
+    peer_outcome.outcome = outcome;
+    for (const VoteSummary& vote : record.votes) {
+      if (vote.node_id != node_id_) add_pending_vote(vote.node_id, vote.lsn, peer_outcome);
+    }
+    if (peer_outcome.pending_vote_count == 0) peer_outcomes_.erase(record.attempt_id);
+  }
+  if (!record.reads.empty()) outcome.reads = record.reads;
+  add_client_outcome(std::move(outcome));
+}
+
+void OutcomeTable::add_client_outcome(Outcome outcome) {
+  const auto client = clients_.find(outcome.attempt_id.client_id);
+  if (client == clients_.end()) {
+    expired_token_ = std::max(expired_token_, outcome.token);
+    return;
+  }
+  ClientOutcome compact{outcome.token, outcome.commit_lsn, outcome.local_lsn, nullptr};
+  if (!outcome.reads.empty() || !outcome.votes.empty()) {
+    compact.results = std::make_unique<ClientOutcome::Results>(
+        ClientOutcome::Results{std::move(outcome.reads), std::move(outcome.votes)});
+  }
+  auto& outcomes = client->second.outcomes;
+  client_outcome_count_ -= outcomes.size();
+  outcomes.emplace_hint(outcomes.end(), outcome.attempt_id.sequence, std::move(compact));
+  client_outcome_count_ += outcomes.size();
+}
+
+void OutcomeTable::add_pending_vote(NodeId node_id, Lsn lsn, PeerOutcome& peer_outcome) {
+  if (!pending_votes_.try_emplace({node_id, lsn}, peer_outcome.outcome.attempt_id).second) return;
+  if (node_id >= pending_vote_counts_.size()) pending_vote_counts_.resize(node_id + 1);
+  ++pending_vote_counts_[node_id];
+  ++peer_outcome.pending_vote_count;
+}
+
+OutcomeTable::PendingVotes::iterator OutcomeTable::remove_pending_vote(
+    PendingVotes::iterator vote) {
+  --pending_vote_counts_[vote->first.first];
+  const auto peer_outcome = peer_outcomes_.find(vote->second);
+  if (--peer_outcome->second.pending_vote_count == 0) peer_outcomes_.erase(peer_outcome);
+  return pending_votes_.erase(vote);
+}
+
+void OutcomeTable::remove_outcome(const AttemptId& attempt_id) {
+  if (const auto client = clients_.find(attempt_id.client_id); client != clients_.end()) {
+    client_outcome_count_ -= client->second.outcomes.erase(attempt_id.sequence);
+  }
+  if (const std::optional<Outcome> outcome = find_peer_outcome(attempt_id)) {
+    for (const VoteSummary& vote : outcome->votes) {
+      const auto pending_vote = pending_votes_.find({vote.node_id, vote.lsn});
+      if (pending_vote != pending_votes_.end()) remove_pending_vote(pending_vote);
+    }
+  }
+}
+
+void OutcomeTable::apply_peer_progress(NodeId node_id, const Progress& progress) {
+  const std::vector<Lsn>& unresolved_lsns = progress.unresolved_lsns;
+  auto vote = pending_votes_.lower_bound({node_id, 0});
+  while (vote != pending_votes_.end() &&
+         vote->first <= std::pair(node_id, progress.persisted_lsn)) {
+    const bool is_unresolved =
+        std::binary_search(unresolved_lsns.begin(), unresolved_lsns.end(), vote->first.second);
+    vote = is_unresolved ? std::next(vote) : remove_pending_vote(vote);
+  }
+}
+
+OutcomeTable::Outcome OutcomeTable::expand_outcome(const AttemptId& attempt_id,
+                                                   const ClientOutcome& outcome) {
+  Outcome expanded{attempt_id, outcome.token, outcome.commit_lsn, outcome.local_lsn, {}, {}};
+  if (outcome.results) {
+    expanded.reads = outcome.results->reads;
+    expanded.votes = outcome.results->votes;
+  }
+  return expanded;
+}
+
+std::optional<OutcomeTable::Outcome> OutcomeTable::find_client_outcome(
+    const AttemptId& attempt_id) const {
+  const auto client = clients_.find(attempt_id.client_id);
+  if (client == clients_.end()) return std::nullopt;
+  const auto outcome = client->second.outcomes.find(attempt_id.sequence);
+  if (outcome == client->second.outcomes.end()) return std::nullopt;
+  return expand_outcome(attempt_id, outcome->second);
+}
+
+std::optional<OutcomeTable::Outcome> OutcomeTable::find_peer_outcome(
+    const AttemptId& attempt_id) const {
+  const auto found = peer_outcomes_.find(attempt_id);
+  if (found == peer_outcomes_.end()) return std::nullopt;
+  return found->second.outcome;
+}
+
+bool OutcomeTable::may_have_expired(ClientId client_id, Token token) const {
+  const auto client = clients_.find(client_id);
+  const bool is_known_since_token = client != clients_.end() && client->second.first_token <= token;
+  return !is_known_since_token && token <= expired_token_ &&
+         is_rule_enabled(SafetyRule::kExpiredClientUnknown);
+}
+
+std::vector<ClientId> OutcomeTable::get_client_ids() const {
+  std::vector<ClientId> client_ids;
+  client_ids.reserve(clients_.size());
+  for (const auto& [client_id, client] : clients_) client_ids.push_back(client_id);
+  std::sort(client_ids.begin(), client_ids.end());
+  return client_ids;
+}
+
+OutcomeTable::Snapshot OutcomeTable::make_snapshot() const {
+  Snapshot snapshot{.expired_token = expired_token_};
+  for (const ClientId client_id : get_client_ids()) {
+    const Client& client = clients_.at(client_id);
+    snapshot.clients.push_back({client_id, client.first_token});
+    for (const auto& [sequence, outcome] : client.outcomes) {
+      snapshot.client_outcomes.push_back(expand_outcome({client_id, sequence}, outcome));
+    }
+  }
+  for (const auto& [attempt_id, peer_outcome] : peer_outcomes_) {
+    snapshot.peer_outcomes.push_back(peer_outcome.outcome);
+  }
+  for (const auto& [vote, attempt_id] : pending_votes_) {
+    snapshot.pending_votes.push_back({vote.first, vote.second, attempt_id});
+  }
+  return snapshot;
+}
+
+bool OutcomeTable::restore_snapshot(Snapshot snapshot) {
+  expired_token_ = snapshot.expired_token;
+  for (const ClientArrivalRecord& client : snapshot.clients) {
+    add_client(client.client_id, client.token);
+  }
+  for (Outcome& outcome : snapshot.client_outcomes) add_client_outcome(std::move(outcome));
+  for (Outcome& outcome : snapshot.peer_outcomes) {
+    PeerOutcome& peer_outcome = peer_outcomes_[outcome.attempt_id];
+    peer_outcome.outcome = std::move(outcome);
+  }
+  for (const Snapshot::PendingVote& vote : snapshot.pending_votes) {
+    const auto peer_outcome = peer_outcomes_.find(vote.attempt_id);
+    if (peer_outcome == peer_outcomes_.end() || vote.node_id >= kMaxNodeCount) return false;
+    add_pending_vote(vote.node_id, vote.lsn, peer_outcome->second);
+  }
+  return true;
+}
+
+}  // namespace minitx

@@ -1,0 +1,111 @@
+// The committed outcomes that a client or another participant may still ask for (S5).
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "node/state/records.h"
+
+namespace minitx {
+
+// An outcome is kept for its client until the client confirms it or expires, and, separately, for
+// the other participants until each has persisted its own outcome record.
+class OutcomeTable {
+ public:
+  struct Outcome {
+    AttemptId attempt_id;
+    Token token = 0;
+    Lsn commit_lsn = 0;
+    Lsn local_lsn = 0;
+    Bytes reads;
+    std::vector<VoteSummary> votes;
+    MINITX_FIELDS(attempt_id, token, commit_lsn, local_lsn, reads, votes)
+  };
+  struct Snapshot {
+    struct PendingVote {
+      NodeId node_id = 0;
+      Lsn lsn = 0;
+      AttemptId attempt_id;
+      MINITX_FIELDS(node_id, lsn, attempt_id)
+    };
+    Token expired_token = 0;
+    std::vector<ClientArrivalRecord> clients;
+    std::vector<Outcome> client_outcomes;
+    std::vector<Outcome> peer_outcomes;
+    std::vector<PendingVote> pending_votes;
+    MINITX_FIELDS(expired_token, clients, client_outcomes, peer_outcomes, pending_votes)
+  };
+
+  explicit OutcomeTable(NodeId node_id) : node_id_(node_id) {}
+
+  void add_client(ClientId client_id, Token first_token);
+  void confirm_outcomes(ClientId client_id, const Confirmation& confirmation);
+  void expire_client(ClientId client_id);
+  void add_outcome(Lsn commit_lsn, const CommitRecord& record);
+  void remove_outcome(const AttemptId& attempt_id);
+  void apply_peer_progress(NodeId node_id, const Progress& progress);
+
+  bool has_client(ClientId client_id) const { return clients_.contains(client_id); }
+  std::optional<Outcome> find_client_outcome(const AttemptId& attempt_id) const;
+  std::optional<Outcome> find_peer_outcome(const AttemptId& attempt_id) const;
+  // Returns whether an outcome of the client's connection `token` may have been dropped
+  // unconfirmed.
+  bool may_have_expired(ClientId client_id, Token token) const;
+
+  // In ascending order.
+  std::vector<ClientId> get_client_ids() const;
+  // By node id: how many outcomes wait for that participant.
+  const std::vector<uint32_t>& get_pending_vote_counts() const { return pending_vote_counts_; }
+  size_t get_client_count() const { return clients_.size(); }
+  size_t get_peer_outcome_count() const { return peer_outcomes_.size(); }
+  size_t get_outcome_count() const { return client_outcome_count_ + peer_outcomes_.size(); }
+
+  Snapshot make_snapshot() const;
+  // Returns false if `snapshot` is inconsistent.
+  bool restore_snapshot(Snapshot snapshot);
+
+ private:
+  // An Outcome that needs no allocation if it has no results.
+  struct ClientOutcome {
+    struct Results {
+      Bytes reads;
+      std::vector<VoteSummary> votes;
+    };
+    Token token;
+    Lsn commit_lsn;
+    Lsn local_lsn;
+    std::unique_ptr<Results> results;
+  };
+  struct Client {
+    Token first_token = 0;
+    absl::btree_map<uint64_t, ClientOutcome> outcomes;  // By sequence.
+  };
+  struct PeerOutcome {
+    Outcome outcome;
+    size_t pending_vote_count = 0;
+  };
+  using PendingVotes = absl::btree_map<std::pair<NodeId, Lsn>, AttemptId>;
+
+  static Outcome expand_outcome(const AttemptId& attempt_id, const ClientOutcome& outcome);
+  void add_client_outcome(Outcome outcome);
+  void add_pending_vote(NodeId node_id, Lsn lsn, PeerOutcome& peer_outcome);
+  PendingVotes::iterator remove_pending_vote(PendingVotes::iterator vote);
+
+  const NodeId node_id_;
+  absl::flat_hash_map<ClientId, Client> clients_;
+  size_t client_outcome_count_ = 0;
+  // The highest token of any outcome that was dropped unconfirmed. It stands in for a list of the
+  // expired clients, which would grow without bound.
+  Token expired_token_ = 0;
+  absl::btree_map<AttemptId, PeerOutcome> peer_outcomes_;
+  // The other participants' votes that are not known to have a persisted outcome record.
+  PendingVotes pending_votes_;
+  std::vector<uint32_t> pending_vote_counts_;
+};
+
+}  // namespace minitx

@@ -1,0 +1,134 @@
+// The payloads of a node's log records: a RecordType byte, then the struct. Every change of the
+// image is logged as the resulting bytes, so replay over a fuzzy checkpoint is idempotent.
+#pragma once
+
+#include <vector>
+
+#include "node/locking/access.h"
+#include "protocol/transaction_messages.h"
+
+namespace minitx {
+
+enum class RecordType : uint8_t {
+  kVote = 1,
+  kCommit,
+  kAbort,
+  kUndo,
+  kFailures,
+  kWatermarks,
+  kPeerProgress,
+  kClientArrival,
+  kClientConfirmation,
+  kClientExpiry,
+  kResize,
+};
+
+struct ImageWrite {
+  uint64_t offset = 0;
+  ByteView data;
+  MINITX_FIELDS(offset, data)
+};
+
+// Reverts one modification without disturbing later ones that do not conflict with it.
+struct UndoItem {
+  uint64_t offset = 0;
+  AccessMode mode = AccessMode::kWrite;
+  uint64_t operand = 0;
+  // For kMaximize: the integer without this item and without the later speculative ones.
+  uint64_t previous_value = 0;
+  // For kWrite. An empty mask selects every bit.
+  Bytes previous_data;
+  Bytes mask;
+  MINITX_FIELDS(offset, mode, operand, previous_value, previous_data, mask)
+};
+
+// A yes vote in an update with several participants.
+struct VoteRecord {
+  static constexpr RecordType kType = RecordType::kVote;
+  AttemptId attempt_id;
+  ByteView prepare;  // The encoded Prepare.
+  DependencyVector vector;
+  ByteView reads;
+  std::vector<uint64_t> allocations;
+  MINITX_FIELDS(attempt_id, prepare, vector, reads, allocations)
+};
+
+struct CommitRecord {
+  static constexpr RecordType kType = RecordType::kCommit;
+  AttemptId attempt_id;
+  Token token = 0;
+  Confirmation confirmation;
+  // The points that the commit depends on: on this node (0 if persisted), and on others.
+  Lsn local_lsn = 0;
+  DependencyVector remote_points;
+  std::vector<ImageWrite> writes;
+  // Without remote points, only the loss of this record undoes the commit, and only the maximize
+  // items are listed.
+  std::vector<UndoItem> undo_items;
+  ByteView reads;
+  std::vector<VoteSummary> votes;  // As in Reply.
+  MINITX_FIELDS(attempt_id, token, confirmation, local_lsn, remote_points, writes, undo_items,
+                reads, votes)
+};
+
+// Closes a vote that was aborted, revoked or lost.
+struct AbortRecord {
+  static constexpr RecordType kType = RecordType::kAbort;
+  AttemptId attempt_id;
+  MINITX_FIELDS(attempt_id)
+};
+
+struct UndoRecord {
+  static constexpr RecordType kType = RecordType::kUndo;
+  Lsn commit_lsn = 0;
+  std::vector<ImageWrite> writes;
+  MINITX_FIELDS(commit_lsn, writes)
+};
+
+struct FailuresRecord {
+  static constexpr RecordType kType = RecordType::kFailures;
+  FailureEntries failures;
+  MINITX_FIELDS(failures)
+};
+
+// Points of other nodes that the primary has learned to be persisted.
+struct WatermarksRecord {
+  static constexpr RecordType kType = RecordType::kWatermarks;
+  std::vector<Point> points;
+  MINITX_FIELDS(points)
+};
+
+struct PeerProgressRecord {
+  static constexpr RecordType kType = RecordType::kPeerProgress;
+  NodeId node_id = 0;
+  Progress progress;
+  MINITX_FIELDS(node_id, progress)
+};
+
+struct ClientArrivalRecord {
+  static constexpr RecordType kType = RecordType::kClientArrival;
+  ClientId client_id = 0;
+  Token token = 0;
+  MINITX_FIELDS(client_id, token)
+};
+
+struct ClientConfirmationRecord {
+  static constexpr RecordType kType = RecordType::kClientConfirmation;
+  ClientId client_id = 0;
+  Confirmation confirmation;
+  MINITX_FIELDS(client_id, confirmation)
+};
+
+struct ClientExpiryRecord {
+  static constexpr RecordType kType = RecordType::kClientExpiry;
+  ClientId client_id = 0;
+  MINITX_FIELDS(client_id)
+};
+
+struct ResizeRecord {
+  static constexpr RecordType kType = RecordType::kResize;
+  uint64_t size_bytes = 0;
+  MINITX_FIELDS(size_bytes)
+};
+
+}  // namespace minitx

@@ -1,0 +1,109 @@
+#include "node/state/speculative_commits.h"
+
+namespace minitx {
+
+Access get_undo_access(const UndoItem& item) {
+  const size_t length =
+      item.mode == AccessMode::kWrite ? item.previous_data.size() : sizeof(uint64_t);
+  return {item.offset, static_cast<uint32_t>(length), item.mode,
+          item.mask.empty() ? nullptr : item.mask.data()};
+}
+
+void SpeculativeCommits::add_commit(Commit commit) {
+  if (!await_next_point(commit)) {
+    for (const UndoItem& item : commit.undo_items) keep_maximum(item, nullptr);
+    return;
+  }
+  auto entry = std::make_unique<Entry>(Entry{std::move(commit), {}});
+  entry->changes.reserve(entry->commit.undo_items.size());
+  for (UndoItem& item : entry->commit.undo_items) {
+    entry->changes.push_back({&entry->commit, &item});
+    index_.insert_access(get_undo_access(item), &entry->changes.back());
+  }
+  const Lsn lsn = entry->commit.lsn;
+  entries_.emplace_hint(entries_.end(), lsn, std::move(entry));
+}
+
+bool SpeculativeCommits::await_next_point(Commit& commit) {
+  durability_.prune_vector(commit.remote_points);
+  if (commit.remote_points.empty()) return false;
+  // A lost point is never pruned, and its commit stays until remove_lost_commit.
+  if (!durability_.is_lost(commit.remote_points)) {
+    waiters_.add_waiter(commit.remote_points.front(), commit.lsn);
+  }
+  return true;
+}
+
+void SpeculativeCommits::retire_commits(NodeId node_id) {
+  while (const auto lsn = waiters_.pop_waiter(node_id, durability_.get_persisted_lsn(node_id))) {
+    const auto found = entries_.find(*lsn);
+    if (await_next_point(found->second->commit)) continue;
+    for (const Change& change : found->second->changes) {
+      keep_maximum(*change.item, &change);
+      index_.remove_access(get_undo_access(*change.item), &change);
+    }
+    entries_.erase(found);
+  }
+}
+
+// A maximize item that can no longer be undone must outlast the undo of the earlier ones.
+void SpeculativeCommits::keep_maximum(const UndoItem& item, const Change* change) {
+  if (item.mode != AccessMode::kMaximize) return;
+  for (const auto& entry : index_.get_bucket_entries(item.offset)) {
+    if (entry.owner == change) break;
+    UndoItem& earlier = *entry.owner->item;
+    if (earlier.mode == AccessMode::kMaximize && earlier.offset == item.offset) {
+      earlier.previous_value = std::max(earlier.previous_value, item.operand);
+    }
+  }
+}
+
+// Recomputes the later maximize items of the integer as if `change` had never been applied, and
+// leaves the resulting integer in the previous_value of `change`.
+void SpeculativeCommits::exclude_maximum(const Change& change) {
+  UndoItem& item = *change.item;
+  bool is_later = false;
+  for (const auto& entry : index_.get_bucket_entries(item.offset)) {
+    UndoItem& other = *entry.owner->item;
+    if (is_later && other.mode == AccessMode::kMaximize && other.offset == item.offset) {
+      other.previous_value = item.previous_value;
+      item.previous_value = std::max(item.previous_value, other.operand);
+    }
+    is_later = is_later || entry.owner == &change;
+  }
+}
+
+void SpeculativeCommits::remove_lost_commit(Lsn lsn,
+                                            absl::FunctionRef<void(const UndoItem&)> revert_item) {
+  const auto found = entries_.find(lsn);
+  Entry& entry = *found->second;
+  waiters_.remove_waiter(entry.commit.remote_points.front(), lsn);
+  for (auto change = entry.changes.rbegin(); change != entry.changes.rend(); ++change) {
+    if (change->item->mode == AccessMode::kMaximize) exclude_maximum(*change);
+    revert_item(*change->item);
+    index_.remove_access(get_undo_access(*change->item), &*change);
+  }
+  entries_.erase(found);
+}
+
+void SpeculativeCommits::inherit_points(std::span<const Access> accesses,
+                                        DependencyVector& vector) const {
+  index_.find_conflict(accesses, [&](const Change& change) {
+    durability_.merge_vector(change.commit->remote_points, vector);
+    return false;
+  });
+}
+
+const SpeculativeCommits::Commit* SpeculativeCommits::find_commit(Lsn lsn) const {
+  const auto found = entries_.find(lsn);
+  return found == entries_.end() ? nullptr : &found->second->commit;
+}
+
+std::vector<const SpeculativeCommits::Commit*> SpeculativeCommits::get_commits() const {
+  std::vector<const Commit*> commits;
+  commits.reserve(entries_.size());
+  for (const auto& [lsn, entry] : entries_) commits.push_back(&entry->commit);
+  return commits;
+}
+
+}  // namespace minitx
