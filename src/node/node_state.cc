@@ -16,7 +16,7 @@ struct Snapshot {
   std::vector<Lsn> persisted_lsns;
   std::vector<NodeState::OpenVote> open_votes;
   std::vector<SpeculativeCommits::Commit> speculative_commits;
-  OutcomeTable::Snapshot outcomes;
+  OutcomeSnapshot outcomes;
   MINITX_FIELDS(image_bytes, failures, persisted_lsns, open_votes, speculative_commits, outcomes)
 };
 

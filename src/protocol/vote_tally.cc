@@ -14,7 +14,7 @@ std::optional<size_t> find_participant(const ParticipantList& participants, Node
 
 void VoteTally::reset(AttemptId attempt_id, size_t participant_count) {
   decision_.attempt_id = attempt_id;
-  decision_.is_commit = false;
+  decision_.is_commit = participant_count == 0;
   decision_.vector.clear();
   decision_.votes.clear();
   decision_.votes.resize(participant_count);

@@ -55,8 +55,11 @@ bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
   } else if (const Status status = check_admission(request); !status.ok()) {
     reply_abort(request, status);
   } else {
-    // A read between two attempts keeps the turn.
-    if (has_turn && prepare.is_update) reservations_.release_reservation(session);
+    // A read between two attempts keeps the turn. An update ends it, even if it fails again.
+    if (has_turn && prepare.is_update) {
+      reservations_.release_reservation(session);
+      prepare.reservation_us = 0;
+    }
     examine_request(request, has_turn);
   }
   run_ready_waiters();

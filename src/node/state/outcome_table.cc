@@ -106,8 +106,7 @@ void OutcomeTable::apply_peer_progress(NodeId node_id, const Progress& progress)
   }
 }
 
-OutcomeTable::Outcome OutcomeTable::expand_outcome(const AttemptId& attempt_id,
-                                                   const ClientOutcome& outcome) {
+Outcome OutcomeTable::expand_outcome(const AttemptId& attempt_id, const ClientOutcome& outcome) {
   Outcome expanded{attempt_id, outcome.token, outcome.commit_lsn, outcome.local_lsn, {}, {}};
   if (outcome.results) {
     expanded.reads = outcome.results->reads;
@@ -116,8 +115,7 @@ OutcomeTable::Outcome OutcomeTable::expand_outcome(const AttemptId& attempt_id,
   return expanded;
 }
 
-std::optional<OutcomeTable::Outcome> OutcomeTable::find_client_outcome(
-    const AttemptId& attempt_id) const {
+std::optional<Outcome> OutcomeTable::find_client_outcome(const AttemptId& attempt_id) const {
   const auto client = clients_.find(attempt_id.client_id);
   if (client == clients_.end()) return std::nullopt;
   const auto outcome = client->second.outcomes.find(attempt_id.sequence);
@@ -125,8 +123,7 @@ std::optional<OutcomeTable::Outcome> OutcomeTable::find_client_outcome(
   return expand_outcome(attempt_id, outcome->second);
 }
 
-std::optional<OutcomeTable::Outcome> OutcomeTable::find_peer_outcome(
-    const AttemptId& attempt_id) const {
+std::optional<Outcome> OutcomeTable::find_peer_outcome(const AttemptId& attempt_id) const {
   const auto found = peer_outcomes_.find(attempt_id);
   if (found == peer_outcomes_.end()) return std::nullopt;
   return found->second.outcome;
@@ -147,8 +144,8 @@ std::vector<ClientId> OutcomeTable::get_client_ids() const {
   return client_ids;
 }
 
-OutcomeTable::Snapshot OutcomeTable::make_snapshot() const {
-  Snapshot snapshot{.expired_token = expired_token_};
+OutcomeSnapshot OutcomeTable::make_snapshot() const {
+  OutcomeSnapshot snapshot{.expired_token = expired_token_};
   for (const ClientId client_id : get_client_ids()) {
     const Client& client = clients_.at(client_id);
     snapshot.clients.push_back({client_id, client.first_token});
@@ -165,7 +162,7 @@ OutcomeTable::Snapshot OutcomeTable::make_snapshot() const {
   return snapshot;
 }
 
-bool OutcomeTable::restore_snapshot(Snapshot snapshot) {
+bool OutcomeTable::restore_snapshot(OutcomeSnapshot snapshot) {
   expired_token_ = snapshot.expired_token;
   for (const ClientArrivalRecord& client : snapshot.clients) {
     add_client(client.client_id, client.token);
@@ -175,7 +172,7 @@ bool OutcomeTable::restore_snapshot(Snapshot snapshot) {
     PeerOutcome& peer_outcome = peer_outcomes_[outcome.attempt_id];
     peer_outcome.outcome = std::move(outcome);
   }
-  for (const Snapshot::PendingVote& vote : snapshot.pending_votes) {
+  for (const PendingVote& vote : snapshot.pending_votes) {
     const auto peer_outcome = peer_outcomes_.find(vote.attempt_id);
     if (peer_outcome == peer_outcomes_.end() || vote.node_id >= kMaxNodeCount) return false;
     add_pending_vote(vote.node_id, vote.lsn, peer_outcome->second);

@@ -13,34 +13,37 @@
 
 namespace minitx {
 
+struct Outcome {
+  AttemptId attempt_id;
+  Token token = 0;
+  Lsn commit_lsn = 0;
+  Lsn local_lsn = 0;
+  Bytes reads;
+  std::vector<VoteSummary> votes;
+  MINITX_FIELDS(attempt_id, token, commit_lsn, local_lsn, reads, votes)
+};
+
+// Another participant's vote that is not known to have a persisted outcome record.
+struct PendingVote {
+  NodeId node_id = 0;
+  Lsn lsn = 0;
+  AttemptId attempt_id;
+  MINITX_FIELDS(node_id, lsn, attempt_id)
+};
+
+struct OutcomeSnapshot {
+  Token expired_token = 0;
+  std::vector<ClientArrivalRecord> clients;
+  std::vector<Outcome> client_outcomes;
+  std::vector<Outcome> peer_outcomes;
+  std::vector<PendingVote> pending_votes;
+  MINITX_FIELDS(expired_token, clients, client_outcomes, peer_outcomes, pending_votes)
+};
+
 // An outcome is kept for its client until the client confirms it or expires, and, separately, for
 // the other participants until each has persisted its own outcome record.
 class OutcomeTable {
  public:
-  struct Outcome {
-    AttemptId attempt_id;
-    Token token = 0;
-    Lsn commit_lsn = 0;
-    Lsn local_lsn = 0;
-    Bytes reads;
-    std::vector<VoteSummary> votes;
-    MINITX_FIELDS(attempt_id, token, commit_lsn, local_lsn, reads, votes)
-  };
-  struct Snapshot {
-    struct PendingVote {
-      NodeId node_id = 0;
-      Lsn lsn = 0;
-      AttemptId attempt_id;
-      MINITX_FIELDS(node_id, lsn, attempt_id)
-    };
-    Token expired_token = 0;
-    std::vector<ClientArrivalRecord> clients;
-    std::vector<Outcome> client_outcomes;
-    std::vector<Outcome> peer_outcomes;
-    std::vector<PendingVote> pending_votes;
-    MINITX_FIELDS(expired_token, clients, client_outcomes, peer_outcomes, pending_votes)
-  };
-
   explicit OutcomeTable(NodeId node_id) : node_id_(node_id) {}
 
   void add_client(ClientId client_id, Token first_token);
@@ -65,9 +68,9 @@ class OutcomeTable {
   size_t get_peer_outcome_count() const { return peer_outcomes_.size(); }
   size_t get_outcome_count() const { return client_outcome_count_ + peer_outcomes_.size(); }
 
-  Snapshot make_snapshot() const;
+  OutcomeSnapshot make_snapshot() const;
   // Returns false if `snapshot` is inconsistent.
-  bool restore_snapshot(Snapshot snapshot);
+  bool restore_snapshot(OutcomeSnapshot snapshot);
 
  private:
   // An Outcome that needs no allocation if it has no results.
@@ -103,7 +106,6 @@ class OutcomeTable {
   // expired clients, which would grow without bound.
   Token expired_token_ = 0;
   absl::btree_map<AttemptId, PeerOutcome> peer_outcomes_;
-  // The other participants' votes that are not known to have a persisted outcome record.
   PendingVotes pending_votes_;
   std::vector<uint32_t> pending_vote_counts_;
 };

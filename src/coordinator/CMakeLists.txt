@@ -1,0 +1,1 @@
+minitx_add_module(coordinator DEPENDS minitx_protocol)

@@ -1,0 +1,418 @@
+#include "coordinator/attempt_runner.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "protocol/backoff.h"
+
+namespace minitx {
+namespace {
+
+using Stage = Transaction::Stage;
+
+constexpr Duration kInitialRetryBackoff = 1ms;
+constexpr Duration kMaxRetryBackoff = 100ms;
+// Forced aborts are retried at once this many times.
+constexpr uint32_t kImmediateAttemptCount = 8;
+// A node can learn of its enlargement after the client, and refuse a valid range until then.
+constexpr uint32_t kInvalidArgumentAttemptCount = 7;
+
+// An attempt that blocks a waiter is revoked if a participant is silent for at least this long.
+constexpr Duration kMinSilence = 20ms;
+constexpr Duration kSilenceCheckInterval = 5ms;
+// Replies also wait for locks and syncs, which say nothing about the node's liveness.
+constexpr Duration kMaxResponseTimeSample = 25ms;
+
+// Results of this size are confirmed at once, and not only with the next prepare.
+constexpr uint64_t kEagerConfirmationBytes = 16384;
+
+// Estimates how long the slowest prepare of an attempt can trail the first. It doubles with each
+// attempt, so that a large minitransaction is not forced to abort forever.
+Duration get_arrival_timeout(const Transaction& transaction) {
+  const Duration estimate =
+      1ms + 50us * transaction.plan.get_shares().size() + 10ns * transaction.plan.get_total_bytes();
+  return double_duration(estimate, transaction.attempt_count - 1, 2s);
+}
+
+Status make_malformed_reply_error(const Transaction& transaction, StatusCode code) {
+  return make_error(code, "a reply does not match the items: transaction_id={}", transaction.id);
+}
+
+}  // namespace
+
+AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durability,
+                             NodeLinks& links, Scheduler& scheduler, OutcomeCallback on_outcome)
+    : client_id_(client_id),
+      durability_(durability),
+      links_(links),
+      scheduler_(scheduler),
+      on_outcome_(std::move(on_outcome)) {}
+
+void AttemptRunner::start_attempt(Transaction& transaction) {
+  transaction.stage = Stage::kIdle;
+  if (durability_.is_lost(transaction.session_vector)) {
+    return fail_transaction(
+        transaction, make_error(StatusCode::kRollback,
+                                "the session was rolled back: transaction_id={} failure_epoch={}",
+                                transaction.id, durability_.get_failure_log().get_epoch()));
+  }
+  if (transaction.is_expiring) {
+    return fail_transaction(
+        transaction,
+        make_error(StatusCode::kAborted, "not committed within the timeout: transaction_id={}: {}",
+                   transaction.id, transaction.last_error.message()));
+  }
+  if (!await_links(transaction)) send_prepares(transaction);
+}
+
+// No prepare is sent until every participant has issued a token (S1) and is responsive, so the
+// transaction waits for a failed node without holding locks.
+bool AttemptRunner::await_links(Transaction& transaction) {
+  for (const TransactionPlan::Share& share : transaction.plan.get_shares()) {
+    NodeLink& link = links_.get_link(share.node_id);
+    if (link.is_ready() && !link.is_unresponsive(kMinSilence)) continue;
+    link.probe_primary();
+    transaction.stage = Stage::kAwaitingLink;
+    transaction.awaited_node_id = share.node_id;
+  }
+  if (transaction.stage != Stage::kAwaitingLink) return false;
+  traffic_[transaction.awaited_node_id].link_waiters.emplace(transaction.id, &transaction);
+  return true;
+}
+
+void AttemptRunner::send_prepares(Transaction& transaction) {
+  const std::span<const TransactionPlan::Share> shares = transaction.plan.get_shares();
+  transaction.stage = Stage::kVoting;
+  ++transaction.attempt_count;
+  transaction.sequence = next_sequence_++;
+  transaction.send_time = scheduler_.get_time();
+  transaction.tally.reset({client_id_, transaction.sequence}, shares.size());
+  transaction.share_states.assign(shares.size(), {});
+  transaction.read_data.assign(shares.size(), {});
+  transaction.participants.clear();
+  for (const TransactionPlan::Share& share : shares) {
+    transaction.participants.push_back({share.node_id, links_.get_link(share.node_id).get_token()});
+  }
+  durability_.prune_vector(transaction.session_vector);
+  attempts_.emplace(transaction.sequence, &transaction);
+
+  prepare_.sequence = transaction.sequence;
+  prepare_.session_id = transaction.session_id;
+  prepare_.start_time = transaction.retry.start_time;
+  prepare_.is_update = transaction.plan.is_update();
+  // Read locks are not worth holding across a sync: the client can wait for it afterwards.
+  prepare_.await_persistence =
+      transaction.ack == Acknowledgment::kDurable && (prepare_.is_update || shares.size() == 1);
+  prepare_.arrival_timeout_us = get_arrival_timeout(transaction) / 1us;
+  prepare_.reservation_us = transaction.retry.reservation_duration / 1us;
+  prepare_.participants = transaction.participants;
+  prepare_.vector = transaction.session_vector;
+  for (const TransactionPlan::Share& share : shares) {
+    traffic_[share.node_id].voting_sequences.insert(transaction.sequence);
+    fill_confirmation(share.node_id, prepare_.confirmation);
+    transaction.plan.fill_prepare(share, prepare_);
+    links_.get_link(share.node_id).send(prepare_);
+  }
+  if (shares.empty()) conclude_if_decided(transaction);
+}
+
+// An attempt in resolution can stay open for as long as a node is down, so it is listed by itself
+// and does not hold back `end_sequence`.
+void AttemptRunner::fill_confirmation(NodeId node_id, Confirmation& confirmation) {
+  const NodeTraffic& traffic = traffic_[node_id];
+  confirmation.end_sequence =
+      traffic.voting_sequences.empty() ? next_sequence_ : *traffic.voting_sequences.begin();
+  confirmation.open_sequences.assign(traffic.resolving_sequences.begin(),
+                                     traffic.resolving_sequences.end());
+}
+
+void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
+  const auto found = attempts_.find(reply.attempt_id.sequence);
+  if (found == attempts_.end()) return;
+  Transaction& transaction = *found->second;
+  const std::optional<size_t> index = find_participant(transaction.participants, node_id);
+  if (!index) return;
+  if (transaction.stage == Stage::kVoting) {
+    links_.get_link(node_id).record_response_time(
+        std::min(scheduler_.get_time() - transaction.send_time, kMaxResponseTimeSample));
+  }
+  switch (reply.verdict) {
+    case Verdict::kYes:
+    case Verdict::kSealed:
+    case Verdict::kCommitted:
+      return handle_vote(transaction, *index, reply);
+    case Verdict::kFailed:
+      abort_attempt(transaction, *index);
+      return handle_failure(transaction, *index, reply);
+    case Verdict::kRefused:
+      abort_attempt(transaction, *index);
+      return handle_refusal(transaction, reply);
+    case Verdict::kAborted:
+      abort_attempt(transaction, *index);
+      if (transaction.is_expiring) return start_attempt(transaction);
+      return retry_transaction(transaction,
+                               make_error(StatusCode::kAborted, "aborted by node_id={}", node_id),
+                               transaction.attempt_count >= kImmediateAttemptCount);
+    case Verdict::kUnknown:
+      transaction.share_states[*index].has_expired = true;
+      return conclude_if_decided(transaction);
+    default:
+      return;
+  }
+}
+
+void AttemptRunner::handle_vote(Transaction& transaction, size_t participant_index, Reply& reply) {
+  transaction.share_states[participant_index].has_read_data = true;
+  transaction.read_data[participant_index].swap(reply.data);
+  if (transaction.stage == Stage::kVoting || reply.verdict != Verdict::kYes) {
+    transaction.tally.add_reply(participant_index, reply, durability_);
+  }
+  conclude_if_decided(transaction);
+}
+
+void AttemptRunner::conclude_if_decided(Transaction& transaction) {
+  const Decision& decision = transaction.tally.get_decision();
+  if (durability_.is_lost(decision.vector)) return check_for_loss(transaction);
+
+  bool has_result = transaction.tally.is_complete();
+  for (size_t index = 0; index < transaction.participants.size(); ++index) {
+    const Transaction::ShareState& state = transaction.share_states[index];
+    const bool needs_data =
+        !state.has_read_data && transaction.plan.get_shares()[index].read_bytes > 0;
+    if (transaction.tally.has_vote(index) && !needs_data) continue;
+    if (!state.has_expired) return;
+    has_result = false;
+  }
+  if (!has_result) {
+    close_attempt(transaction, nullptr);
+    return fail_transaction(
+        transaction, make_error(StatusCode::kOutcomeUnknown,
+                                "the client was disconnected for longer than client_expiry, and "
+                                "the outcome was dropped: transaction_id={}",
+                                transaction.id));
+  }
+  if (!transaction.plan.is_update() && has_failed_participant(transaction)) {
+    abort_attempt(transaction);
+    return retry_transaction(transaction, {StatusCode::kAborted, "a participant failed"}, false);
+  }
+
+  close_attempt(transaction, &decision);
+  transaction.result = {};
+  transaction.vector = decision.vector;
+  if (!transaction.plan.fill_success({transaction.read_data.data(), transaction.read_data.size()},
+                                     decision.votes, transaction.result)) {
+    return fail_transaction(transaction,
+                            make_malformed_reply_error(transaction, StatusCode::kOutcomeUnknown));
+  }
+  on_outcome_(transaction);
+}
+
+// A new primary does not have the read locks of the old one (S6).
+bool AttemptRunner::has_failed_participant(const Transaction& transaction) const {
+  if (transaction.participants.size() == 1 || !is_rule_enabled(SafetyRule::kReadFailoverCheck)) {
+    return false;
+  }
+  return std::any_of(transaction.participants.begin(), transaction.participants.end(),
+                     [this](const ParticipantToken& participant) {
+                       const FailureEntry* entry =
+                           durability_.get_failure_log().find_latest_entry(participant.node_id);
+                       return entry->ballot > get_lsn_ballot(participant.token);
+                     });
+}
+
+void AttemptRunner::handle_failure(Transaction& transaction, size_t participant_index,
+                                   const Reply& reply) {
+  transaction.result = {};
+  transaction.vector = reply.vector;
+  if (!transaction.plan.fill_failure(transaction.plan.get_shares()[participant_index], reply,
+                                     transaction.result)) {
+    return fail_transaction(transaction,
+                            make_malformed_reply_error(transaction, StatusCode::kAborted));
+  }
+  on_outcome_(transaction);
+}
+
+void AttemptRunner::handle_refusal(Transaction& transaction, const Reply& reply) {
+  const bool is_invalid = reply.refusal_code == StatusCode::kInvalidArgument;
+  if (reply.refusal_code == StatusCode::kUnavailable ||
+      (is_invalid && transaction.attempt_count < kInvalidArgumentAttemptCount)) {
+    return retry_transaction(transaction, {reply.refusal_code, reply.data}, true);
+  }
+  fail_transaction(transaction,
+                   {is_invalid ? StatusCode::kInvalidArgument : StatusCode::kAborted, reply.data});
+}
+
+void AttemptRunner::check_for_loss(Transaction& transaction) {
+  const bool has_attempt =
+      transaction.stage == Stage::kVoting || transaction.stage == Stage::kResolving;
+  if (!has_attempt || !(durability_.is_lost(transaction.tally.get_decision().vector) ||
+                        durability_.is_lost(transaction.session_vector))) {
+    return;
+  }
+  abort_attempt(transaction);
+  retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"}, false);
+}
+
+void AttemptRunner::close_attempt(Transaction& transaction, const Decision* decision,
+                                  size_t skipped_index) {
+  attempts_.erase(transaction.sequence);
+  transaction.stage_timer.cancel();
+  const bool is_resolving = std::exchange(transaction.stage, Stage::kIdle) == Stage::kResolving;
+  // With one participant, only a prepare that is still queued needs to hear of an abort.
+  const bool is_announced =
+      decision != nullptr && (transaction.participants.size() > 1 || !decision->is_commit);
+  for (size_t index = 0; index < transaction.participants.size(); ++index) {
+    const TransactionPlan::Share& share = transaction.plan.get_shares()[index];
+    NodeTraffic& traffic = traffic_[share.node_id];
+    (is_resolving ? traffic.resolving_sequences : traffic.voting_sequences)
+        .erase(transaction.sequence);
+    NodeLink& link = links_.get_link(share.node_id);
+    if (!link.is_ready() || index == skipped_index) continue;
+    if (is_announced) link.send(*decision);
+    if (transaction.plan.is_update() && share.read_bytes >= kEagerConfirmationBytes) {
+      fill_confirmation(share.node_id, prepare_.confirmation);
+      link.send(prepare_.confirmation);
+    }
+  }
+}
+
+void AttemptRunner::abort_attempt(Transaction& transaction, size_t skipped_index) {
+  const Decision decision{.attempt_id = {client_id_, transaction.sequence}};
+  close_attempt(transaction, &decision, skipped_index);
+}
+
+void AttemptRunner::retry_transaction(Transaction& transaction, Status reason, bool backs_off) {
+  transaction.last_error = std::move(reason);
+  if (!backs_off || transaction.is_expiring) return start_attempt(transaction);
+  transaction.stage = Stage::kBackoff;
+  transaction.stage_timer.start_after(
+      draw_backoff(scheduler_, kInitialRetryBackoff, transaction.attempt_count, kMaxRetryBackoff),
+      [this, &transaction] { start_attempt(transaction); });
+}
+
+void AttemptRunner::fail_transaction(Transaction& transaction, Status status) {
+  transaction.stage = Stage::kIdle;
+  transaction.result = {.status = std::move(status)};
+  on_outcome_(transaction);
+}
+
+void AttemptRunner::expire_transaction(Transaction& transaction) {
+  transaction.is_expiring = true;
+  if (transaction.stage == Stage::kVoting) {
+    probe_missing_participants(transaction);
+    size_t missing_index = transaction.participants.size() - 1;
+    while (missing_index > 0 && transaction.tally.has_vote(missing_index)) --missing_index;
+    transaction.last_error = make_error(StatusCode::kTimeout, "no reply from node_id={}",
+                                        transaction.participants[missing_index].node_id);
+    return start_resolution(transaction);
+  }
+  if (transaction.stage == Stage::kAwaitingLink) {
+    traffic_[transaction.awaited_node_id].link_waiters.erase(transaction.id);
+    const Status& link_error = links_.get_link(transaction.awaited_node_id).get_last_error();
+    transaction.last_error = link_error.ok()
+                                 ? make_error(StatusCode::kUnavailable, "no answer from node_id={}",
+                                              transaction.awaited_node_id)
+                                 : link_error;
+  } else if (transaction.stage != Stage::kBackoff) {
+    return;
+  }
+  transaction.stage_timer.cancel();
+  start_attempt(transaction);
+}
+
+// Precondition: the transaction is in Stage::kVoting.
+void AttemptRunner::start_resolution(Transaction& transaction) {
+  if (!transaction.plan.is_update()) {
+    abort_attempt(transaction);
+    return start_attempt(transaction);
+  }
+  transaction.stage = Stage::kResolving;
+  transaction.stage_timer.cancel();
+  transaction.tally.reset({client_id_, transaction.sequence}, transaction.participants.size());
+  for (size_t index = 0; index < transaction.participants.size(); ++index) {
+    NodeTraffic& traffic = traffic_[transaction.participants[index].node_id];
+    traffic.voting_sequences.erase(transaction.sequence);
+    traffic.resolving_sequences.insert(transaction.sequence);
+    send_revocation(transaction, index);
+  }
+}
+
+void AttemptRunner::send_revocation(const Transaction& transaction, size_t participant_index) {
+  const ParticipantToken& participant = transaction.participants[participant_index];
+  NodeLink& link = links_.get_link(participant.node_id);
+  if (link.is_ready()) {
+    link.send(Query{{client_id_, transaction.sequence}, participant.token, QueryMode::kRevoke, {}});
+  }
+  link.probe_primary();
+}
+
+void AttemptRunner::handle_blocking(uint64_t sequence) {
+  const auto found = attempts_.find(sequence);
+  if (found == attempts_.end()) return;
+  Transaction& transaction = *found->second;
+  if (transaction.stage != Stage::kVoting || transaction.stage_timer.is_pending()) return;
+  for (size_t index = 0; index < transaction.participants.size(); ++index) {
+    if (transaction.ack == Acknowledgment::kDurable && !transaction.tally.has_vote(index)) {
+      links_.get_link(transaction.participants[index].node_id).send(Hurry{sequence});
+    }
+  }
+  transaction.stage_timer.start_after(
+      kSilenceCheckInterval, [this, &transaction] { check_silent_participants(transaction); });
+}
+
+void AttemptRunner::check_silent_participants(Transaction& transaction) {
+  for (size_t index = 0; index < transaction.participants.size(); ++index) {
+    if (!transaction.tally.has_vote(index) &&
+        links_.get_link(transaction.participants[index].node_id).is_unresponsive(kMinSilence)) {
+      return start_resolution(transaction);
+    }
+  }
+  probe_missing_participants(transaction);
+  const Duration age = scheduler_.get_time() - transaction.send_time;
+  transaction.stage_timer.start_after(
+      std::clamp(age / 4, kSilenceCheckInterval, kMaxRetryBackoff),
+      [this, &transaction] { check_silent_participants(transaction); });
+}
+
+void AttemptRunner::probe_missing_participants(const Transaction& transaction) {
+  for (size_t index = 0; index < transaction.participants.size(); ++index) {
+    if (!transaction.tally.has_vote(index)) {
+      links_.get_link(transaction.participants[index].node_id).probe_primary();
+    }
+  }
+}
+
+void AttemptRunner::handle_link_up(NodeId node_id, bool is_new_connection) {
+  NodeTraffic& traffic = traffic_[node_id];
+  if (is_new_connection) {
+    for (const uint64_t sequence : traffic.resolving_sequences) {
+      const Transaction& transaction = *attempts_.at(sequence);
+      send_revocation(transaction, *find_participant(transaction.participants, node_id));
+    }
+  }
+  for (const auto& [id, transaction] : std::exchange(traffic.link_waiters, {})) {
+    start_attempt(*transaction);
+  }
+}
+
+void AttemptRunner::handle_link_down(NodeId node_id, bool was_ready) {
+  NodeTraffic& traffic = traffic_[node_id];
+  NodeLink& link = links_.get_link(node_id);
+  if (was_ready) {
+    for (const uint64_t sequence : absl::btree_set<uint64_t>(traffic.voting_sequences)) {
+      Transaction& transaction = *attempts_.at(sequence);
+      // A vote that has arrived stays valid; its participant resolves the attempt itself.
+      if (transaction.tally.has_vote(*find_participant(transaction.participants, node_id)))
+        continue;
+      transaction.last_error = link.get_last_error();
+      start_resolution(transaction);
+    }
+  }
+  if (!traffic.resolving_sequences.empty()) link.probe_primary();
+  if (!is_permanent_failure(link.get_last_error())) return;
+  for (const auto& [id, transaction] : std::exchange(traffic.link_waiters, {})) {
+    fail_transaction(*transaction, {StatusCode::kAborted, link.get_last_error().message()});
+  }
+}
+
+}  // namespace minitx

@@ -1,0 +1,80 @@
+// The commit protocol of a client.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "coordinator/transaction.h"
+#include "protocol/node_links.h"
+
+namespace minitx {
+
+// Sends attempts of a transaction until one commits or fails a compare, or none may start. Another
+// attempt starts only after the last one is certainly aborted.
+class AttemptRunner {
+ public:
+  // Called with the transaction in Stage::kIdle, and its `result` and `vector` set. It may be
+  // called inside any method, and may destroy that transaction but no other.
+  using OutcomeCallback = absl::AnyInvocable<void(Transaction&)>;
+
+  AttemptRunner(ClientId client_id, const DurabilityTable& durability, NodeLinks& links,
+                Scheduler& scheduler, OutcomeCallback on_outcome);
+
+  // Precondition: the transaction has no open attempt.
+  void start_attempt(Transaction& transaction);
+  // Sets `is_expiring`, and aborts the transaction or, if that is too late, finds out its outcome.
+  void expire_transaction(Transaction& transaction);
+  // Retries the transaction if a new failure entry has lost its current attempt.
+  void check_for_loss(Transaction& transaction);
+
+  void handle_reply(NodeId node_id, Reply& reply);
+  void handle_blocking(uint64_t sequence);
+  void handle_link_up(NodeId node_id, bool is_new_connection);
+  void handle_link_down(NodeId node_id, bool was_ready);
+
+ private:
+  struct NodeTraffic {
+    // The sequences of the unfinished attempts on the node, by stage.
+    absl::btree_set<uint64_t> voting_sequences;
+    absl::btree_set<uint64_t> resolving_sequences;
+    absl::btree_map<TransactionId, Transaction*> link_waiters;
+  };
+
+  bool await_links(Transaction& transaction);
+  void send_prepares(Transaction& transaction);
+  void fill_confirmation(NodeId node_id, Confirmation& confirmation);
+  void start_resolution(Transaction& transaction);
+  void send_revocation(const Transaction& transaction, size_t participant_index);
+  void check_silent_participants(Transaction& transaction);
+  void probe_missing_participants(const Transaction& transaction);
+
+  void handle_vote(Transaction& transaction, size_t participant_index, Reply& reply);
+  void handle_failure(Transaction& transaction, size_t participant_index, const Reply& reply);
+  void handle_refusal(Transaction& transaction, const Reply& reply);
+  void conclude_if_decided(Transaction& transaction);
+  bool has_failed_participant(const Transaction& transaction) const;
+
+  // Sends `decision`, if any, to the participants other than `skipped_index`, and forgets the
+  // attempt.
+  void close_attempt(Transaction& transaction, const Decision* decision,
+                     size_t skipped_index = kNoParticipant);
+  void abort_attempt(Transaction& transaction, size_t skipped_index = kNoParticipant);
+  void retry_transaction(Transaction& transaction, Status reason, bool backs_off);
+  void fail_transaction(Transaction& transaction, Status status);
+
+  static constexpr size_t kNoParticipant = ~size_t{0};
+
+  const ClientId client_id_;
+  const DurabilityTable& durability_;
+  NodeLinks& links_;
+  Scheduler& scheduler_;
+  OutcomeCallback on_outcome_;
+  uint64_t next_sequence_ = 1;
+  absl::flat_hash_map<uint64_t, Transaction*> attempts_;  // By sequence.
+  absl::node_hash_map<NodeId, NodeTraffic> traffic_;
+  Prepare prepare_;  // Reused for its capacity.
+};
+
+}  // namespace minitx

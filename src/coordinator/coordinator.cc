@@ -1,0 +1,312 @@
+#include "coordinator/coordinator.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+using Stage = Transaction::Stage;
+
+constexpr SessionId kNoSession = 0;
+constexpr Duration kMaxTimeout = std::chrono::hours(24 * 365);
+// An update is revoked this long before its deadline, or an eighth of its timeout if that is less,
+// so that the caller usually gets a definite outcome.
+constexpr Duration kMaxRevocationLead = 100ms;
+// A result that depends on more points is acknowledged only when durable.
+constexpr size_t kMaxEarlyPointCount = 64;
+constexpr size_t kMaxFreeTransactionCount = 256;
+constexpr uint64_t kMaxReusedTransactionBytes = 16384;
+
+Duration clamp_timeout(Duration timeout) {
+  return std::clamp(timeout, Duration::zero(), kMaxTimeout);
+}
+
+template <typename Map>
+std::vector<typename Map::key_type> get_sorted_keys(const Map& map) {
+  std::vector<typename Map::key_type> keys;
+  keys.reserve(map.size());
+  for (const auto& entry : map) keys.push_back(entry.first);
+  std::sort(keys.begin(), keys.end());
+  return keys;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(const ClusterConfig& config, Scheduler& scheduler, Network& network)
+    : scheduler_(scheduler),
+      client_id_(scheduler.generate_random()),
+      links_({.cluster_id = config.cluster_id,
+              .purpose = ConnectionPurpose::kClient,
+              .sender_id = client_id_},
+             config.nodes, durability_, scheduler, network, *this),
+      runner_(client_id_, durability_, links_, scheduler,
+              [this](Transaction& transaction) { handle_outcome(transaction); }),
+      callbacks_(scheduler,
+                 [this](SessionId id) { return id == kNoSession || sessions_.contains(id); }),
+      session_context_{durability_, scheduler, callbacks_, {}},
+      subscription_(config, durability_.get_failure_log(), scheduler, network, *this),
+      connect_timer_(scheduler) {}
+
+void Coordinator::wait_until_connected(Duration timeout, StatusCallback callback) {
+  connect_callback_ = std::move(callback);
+  if (is_connected_) return finish_connecting({});
+  connect_timer_.start_after(clamp_timeout(timeout), [this, timeout] {
+    finish_connecting(make_error(StatusCode::kUnavailable,
+                                 "no manager or node of the cluster answered: timeout_ms={}: {}",
+                                 timeout / 1ms, subscription_error_.message()));
+  });
+}
+
+void Coordinator::finish_connecting(const Status& status) {
+  is_connected_ = is_connected_ || status.ok();
+  if (!connect_callback_) return;
+  connect_timer_.cancel();
+  callbacks_.post_call(kNoSession, std::exchange(connect_callback_, nullptr), status);
+}
+
+void Coordinator::handle_membership(Membership membership) {
+  if (membership.version >= membership_version_ && membership.nodes.size() >= get_nodes().size()) {
+    membership_version_ = membership.version;
+    links_.set_nodes(std::move(membership.nodes));
+  }
+  finish_connecting({});
+}
+
+void Coordinator::handle_subscription_failure(const Status& reason) {
+  subscription_error_ = reason;
+  if (is_connected_ || get_nodes().empty()) return;
+  if (is_permanent_failure(reason)) return finish_connecting(reason);
+  links_.get_link(scheduler_.generate_random() % get_nodes().size()).probe_primary();
+}
+
+void Coordinator::handle_link_up(NodeId node_id, bool is_new_connection) {
+  finish_connecting({});
+  runner_.handle_link_up(node_id, is_new_connection);
+}
+
+void Coordinator::handle_link_down(NodeId node_id, bool was_ready) {
+  const Status& reason = links_.get_link(node_id).get_last_error();
+  if (!is_connected_ && is_permanent_failure(reason)) finish_connecting(reason);
+  runner_.handle_link_down(node_id, was_ready);
+}
+
+void Coordinator::handle_blocking(NodeId /*node_id*/, const Blocking& message) {
+  runner_.handle_blocking(message.sequence);
+}
+
+SessionId Coordinator::create_session(SessionOptions options) {
+  const SessionId id = ++last_session_id_;
+  sessions_.emplace(id, std::make_unique<SessionState>(id, std::move(options), session_context_));
+  return id;
+}
+
+SessionState* Coordinator::find_session(SessionId session_id) const {
+  const auto found = sessions_.find(session_id);
+  return found == sessions_.end() ? nullptr : found->second.get();
+}
+
+void Coordinator::wait_until_durable(SessionId session_id, Duration timeout,
+                                     StatusCallback callback) {
+  sessions_.at(session_id)->wait_until_durable(clamp_timeout(timeout), std::move(callback));
+}
+
+void Coordinator::get_outcome(SessionId session_id, TransactionId transaction_id, Duration timeout,
+                              ResultCallback callback) {
+  sessions_.at(session_id)
+      ->get_outcome(transaction_id, clamp_timeout(timeout), std::move(callback));
+}
+
+std::optional<RollbackNotice> Coordinator::get_rollback_notice(SessionId session_id) const {
+  return sessions_.at(session_id)->get_rollback_notice();
+}
+
+Status Coordinator::acknowledge_rollback(SessionId session_id, FailureEpoch failure_epoch) {
+  return sessions_.at(session_id)->acknowledge_rollback(failure_epoch);
+}
+
+Transaction& Coordinator::create_transaction() {
+  std::unique_ptr<Transaction>& transaction = transactions_[++last_transaction_id_];
+  if (free_transactions_.empty()) {
+    transaction = std::make_unique<Transaction>(scheduler_);
+  } else {
+    transaction = std::move(free_transactions_.back());
+    free_transactions_.pop_back();
+  }
+  transaction->id = last_transaction_id_;
+  transaction->is_expiring = false;
+  transaction->is_overdue = false;
+  transaction->stage = Stage::kIdle;
+  transaction->attempt_count = 0;
+  transaction->last_error = {};
+  transaction->vector.clear();
+  return *transaction;
+}
+
+TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& minitransaction,
+                                   const ExecuteOptions& options, ResultCallback callback) {
+  SessionState& session = *sessions_.at(session_id);
+  Transaction& transaction = create_transaction();
+  const TransactionId id = transaction.id;
+  transaction.session_id = session_id;
+  transaction.ack = options.ack;
+  transaction.callback = std::move(callback);
+
+  Status status = session.check_rollback();
+  if (status.ok() && options.timeout <= Duration::zero()) {
+    status = make_error(StatusCode::kInvalidArgument, "timeout must be positive: timeout_ns={}",
+                        options.timeout.count());
+  }
+  if (status.ok()) status = transaction.plan.assign_transaction(minitransaction, get_nodes());
+  if (!status.ok()) {
+    transaction.result = {.status = std::move(status)};
+    finish_transaction(transaction);
+    return id;
+  }
+  transaction.session_vector = session.get_vector();
+  transaction.retry = session.get_compare_streak().classify_transaction(
+      minitransaction, scheduler_.get_time(), scheduler_.get_wall_time());
+  start_deadline_timer(transaction, clamp_timeout(options.timeout));
+  runner_.start_attempt(transaction);
+  return id;
+}
+
+void Coordinator::start_deadline_timer(Transaction& transaction, Duration timeout) {
+  const TimePoint deadline = scheduler_.get_time() + timeout;
+  const Duration lead =
+      transaction.plan.is_update() ? std::min(timeout / 8, kMaxRevocationLead) : Duration::zero();
+  transaction.deadline_timer.start_at(deadline - lead, [this, &transaction, deadline] {
+    transaction.deadline_timer.start_at(deadline,
+                                        [this, &transaction] { handle_deadline(transaction); });
+    runner_.expire_transaction(transaction);
+  });
+}
+
+// The transaction is in resolution, or waits for durability.
+void Coordinator::handle_deadline(Transaction& transaction) {
+  if (transaction.stage == Stage::kAwaitingDurability &&
+      !(transaction.plan.is_update() && transaction.result.committed)) {
+    durability_waiters_.remove_waiter(transaction.vector.front(), transaction.id);
+    transaction.result = {
+        .status = make_error(StatusCode::kAborted,
+                             "nothing was changed, and the bytes read were not durable within the "
+                             "timeout: transaction_id={} awaited_node_id={}",
+                             transaction.id, transaction.vector.front().node_id)};
+    return finish_transaction(transaction);
+  }
+  transaction.is_overdue = true;
+  if (SessionState* session = find_session(transaction.session_id)) {
+    session->add_unknown_outcome(transaction.id);
+    TransactionResult result = make_unknown_result(transaction.id);
+    result.attempt_count = transaction.attempt_count;
+    callbacks_.post_result(transaction.session_id, std::exchange(transaction.callback, nullptr),
+                           std::move(result));
+  }
+}
+
+void Coordinator::handle_outcome(Transaction& transaction) {
+  if (!transaction.result.status.ok()) return finish_transaction(transaction);
+  durability_.merge_vector(transaction.session_vector, transaction.vector);
+  durability_.prune_vector(transaction.vector);
+  if (!durability_.is_lost(transaction.vector)) {
+    links_.watch_points(transaction.vector);
+    if (may_acknowledge_early(transaction)) return finish_transaction(transaction);
+  }
+  await_durability(transaction);
+}
+
+bool Coordinator::may_acknowledge_early(const Transaction& transaction) const {
+  // A session that has its turn at a contended range must retry before the turn ends.
+  const bool has_turn = transaction.retry.reservation_duration != Duration::zero() &&
+                        !transaction.result.failed_compares.empty();
+  const bool is_recent =
+      get_oldest_birth_time(transaction.vector) >= scheduler_.get_time() - kSpeculationLimit ||
+      !is_rule_enabled(SafetyRule::kSpeculationLimit);
+  return (transaction.ack == Acknowledgment::kEarly || has_turn) && is_recent &&
+         !transaction.is_overdue && transaction.vector.size() <= kMaxEarlyPointCount;
+}
+
+// Precondition: the transaction is not in durability_waiters_.
+void Coordinator::await_durability(Transaction& transaction) {
+  durability_.prune_vector(transaction.vector);
+  if (transaction.vector.empty()) return finish_transaction(transaction);
+  if (durability_.is_lost(transaction.vector)) {
+    transaction.last_error = {StatusCode::kAborted, "a crash lost the attempt"};
+    return runner_.start_attempt(transaction);
+  }
+  transaction.stage = Stage::kAwaitingDurability;
+  durability_waiters_.add_waiter(transaction.vector.front(), transaction.id);
+}
+
+void Coordinator::finish_transaction(Transaction& transaction) {
+  TransactionResult& result = transaction.result;
+  result.transaction_id = transaction.id;
+  result.attempt_count = transaction.attempt_count;
+  result.durable = result.status.ok() && transaction.vector.empty();
+  if (SessionState* session = find_session(transaction.session_id)) {
+    deliver_result(transaction, *session);
+  }
+  transaction.deadline_timer.cancel();
+  transaction.callback = nullptr;
+  const auto found = transactions_.find(transaction.id);
+  if (free_transactions_.size() < kMaxFreeTransactionCount &&
+      transaction.plan.get_total_bytes() <= kMaxReusedTransactionBytes) {
+    free_transactions_.push_back(std::move(found->second));
+  }
+  transactions_.erase(found);
+}
+
+void Coordinator::deliver_result(Transaction& transaction, SessionState& session) {
+  TransactionResult& result = transaction.result;
+  if (transaction.is_overdue) {
+    if (result.status.code() == StatusCode::kRollback) {
+      result.status = {StatusCode::kAborted, result.status.message()};
+    }
+    return session.set_outcome(std::move(result));
+  }
+  if (result.status.ok()) {
+    if (!result.durable) session.add_early_result(transaction.id, transaction.vector);
+    session.get_compare_streak().record_result(transaction.plan.get_transaction(), result,
+                                               transaction.retry, scheduler_.get_time());
+  } else if (result.status.code() == StatusCode::kOutcomeUnknown) {
+    session.add_unknown_outcome(transaction.id);
+    session.set_outcome(result);
+  }
+  callbacks_.post_result(transaction.session_id, std::move(transaction.callback),
+                         std::move(result));
+}
+
+void Coordinator::handle_persisted_lsn(NodeId node_id, Lsn lsn) {
+  if (!durability_.advance_persisted_lsn(node_id, lsn)) return;
+  while (const auto session_id = session_context_.point_waiters.pop_waiter(node_id, lsn)) {
+    sessions_.at(*session_id)->handle_persisted_point();
+  }
+  while (const auto transaction_id = durability_waiters_.pop_waiter(node_id, lsn)) {
+    await_durability(*transactions_.at(*transaction_id));
+  }
+}
+
+Status Coordinator::merge_failure_entries(const FailureEntries& message) {
+  const auto entries =
+      durability_.get_failure_log().find_missing_entries(message.start_epoch, message.entries);
+  if (!entries.ok() || entries->empty()) return entries.status();
+  durability_.append_failure_entries(*entries);
+  for (const SessionId session_id : get_sorted_keys(sessions_)) {
+    sessions_.at(session_id)->handle_failure_entries();
+  }
+  // First, so that no retry goes to a replaced primary.
+  links_.follow_failure_entries(*entries);
+  for (const TransactionId transaction_id : get_sorted_keys(transactions_)) {
+    Transaction& transaction = *transactions_.at(transaction_id);
+    if (transaction.stage == Stage::kAwaitingDurability) {
+      durability_waiters_.remove_waiter(transaction.vector.front(), transaction_id);
+      await_durability(transaction);
+    } else {
+      runner_.check_for_loss(transaction);
+    }
+  }
+  return {};
+}
+
+}  // namespace minitx

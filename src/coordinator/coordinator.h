@@ -1,0 +1,88 @@
+// The protocol logic of a client: sessions, timeouts and acknowledgments over an AttemptRunner.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "coordinator/attempt_runner.h"
+#include "coordinator/manager_subscription.h"
+#include "coordinator/session_state.h"
+
+namespace minitx {
+
+// The methods mirror those of minitx::Session. Callbacks never run inside the call that registered
+// them, and may call any method but the destructor. Precondition: each `session_id` is open.
+class Coordinator final : private LinkObserver, private ManagerSubscription::Observer {
+ public:
+  Coordinator(const ClusterConfig& config, Scheduler& scheduler, Network& network);
+
+  // Succeeds once a manager or a node of the cluster has answered. One call at a time.
+  void wait_until_connected(Duration timeout, StatusCallback callback);
+  // Lets the nodes drop this client's outcomes. Call it once, before destruction.
+  void say_goodbye() { links_.broadcast_message(Goodbye{}); }
+
+  SessionId create_session(SessionOptions options);
+  // Drops the session's callbacks. Its transactions run to completion.
+  void close_session(SessionId session_id) { sessions_.erase(session_id); }
+
+  TransactionId execute(SessionId session_id, const Minitransaction& minitransaction,
+                        const ExecuteOptions& options, ResultCallback callback);
+  void wait_until_durable(SessionId session_id, Duration timeout, StatusCallback callback);
+  void get_outcome(SessionId session_id, TransactionId transaction_id, Duration timeout,
+                   ResultCallback callback);
+  std::optional<RollbackNotice> get_rollback_notice(SessionId session_id) const;
+  Status acknowledge_rollback(SessionId session_id, FailureEpoch failure_epoch);
+
+  const std::vector<NodeConfig>& get_nodes() const { return links_.get_nodes(); }
+  FailureEpoch get_failure_epoch() const { return durability_.get_failure_log().get_epoch(); }
+  // Counts the unfinished transactions, those past their timeout included.
+  size_t get_transaction_count() const { return transactions_.size(); }
+
+ private:
+  Status merge_failure_entries(const FailureEntries& message) override;
+  void handle_persisted_lsn(NodeId node_id, Lsn lsn) override;
+  void handle_reply(NodeId node_id, Reply& reply) override { runner_.handle_reply(node_id, reply); }
+  void handle_blocking(NodeId node_id, const Blocking& message) override;
+  void handle_link_up(NodeId node_id, bool is_new_connection) override;
+  void handle_link_down(NodeId node_id, bool was_ready) override;
+  void handle_membership(Membership membership) override;
+  void handle_subscription_failure(const Status& reason) override;
+  void finish_connecting(const Status& status);
+
+  SessionState* find_session(SessionId session_id) const;
+  Transaction& create_transaction();
+  void start_deadline_timer(Transaction& transaction, Duration timeout);
+  void handle_deadline(Transaction& transaction);
+  void handle_outcome(Transaction& transaction);
+  bool may_acknowledge_early(const Transaction& transaction) const;
+  void await_durability(Transaction& transaction);
+  void finish_transaction(Transaction& transaction);
+  void deliver_result(Transaction& transaction, SessionState& session);
+
+  Scheduler& scheduler_;
+  const ClientId client_id_;
+  DurabilityTable durability_;
+  NodeLinks links_;
+  AttemptRunner runner_;
+  CallbackQueue callbacks_;
+  SessionState::Context session_context_;
+  absl::flat_hash_map<SessionId, std::unique_ptr<SessionState>> sessions_;
+  SessionId last_session_id_ = 0;
+
+  absl::flat_hash_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
+  std::vector<std::unique_ptr<Transaction>> free_transactions_;
+  TransactionId last_transaction_id_ = 0;
+  PointWaiters<TransactionId> durability_waiters_;
+
+  ManagerSubscription subscription_;
+  uint64_t membership_version_ = 0;
+  bool is_connected_ = false;
+  Status subscription_error_;
+  StatusCallback connect_callback_;
+  Timer connect_timer_;
+};
+
+}  // namespace minitx

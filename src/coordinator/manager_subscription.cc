@@ -1,0 +1,70 @@
+#include "coordinator/manager_subscription.h"
+
+#include "base/errors.h"
+#include "protocol/backoff.h"
+
+namespace minitx {
+namespace {
+
+constexpr Duration kInitialBackoff = 20ms;
+constexpr Duration kMaxBackoff = 1s;
+constexpr Duration kInitialAnswerTimeout = 1s;
+constexpr Duration kMaxAnswerTimeout = 8s;
+
+}  // namespace
+
+ManagerSubscription::ManagerSubscription(const ClusterConfig& config, const FailureLog& failure_log,
+                                         Scheduler& scheduler, Network& network, Observer& observer)
+    : cluster_id_(config.cluster_id),
+      managers_(config.managers),
+      failure_log_(failure_log),
+      scheduler_(scheduler),
+      network_(network),
+      observer_(observer),
+      timer_(scheduler) {
+  if (!managers_.empty()) open_connection();
+}
+
+void ManagerSubscription::open_connection() {
+  connection_ = network_.connect(managers_[manager_index_].address, *this);
+  send_message(*connection_,
+               Hello{.cluster_id = cluster_id_,
+                     .purpose = ConnectionPurpose::kSubscriber,
+                     .failure_epoch = failure_log_.get_epoch(),
+                     .chain_hash = failure_log_.get_chain_hash(failure_log_.get_epoch())});
+  const Duration timeout =
+      double_duration(kInitialAnswerTimeout, failure_count_ / managers_.size(), kMaxAnswerTimeout);
+  timer_.start_after(timeout, [this, timeout] {
+    handle_close(make_error(StatusCode::kUnavailable, "no answer: timeout_ms={}", timeout / 1ms));
+  });
+}
+
+void ManagerSubscription::handle_message(ByteView message) {
+  if (const auto entries = decode_message<FailureEntries>(message)) {
+    if (const Status status = observer_.merge_failure_entries(*entries); !status.ok()) {
+      handle_close(status);
+    }
+  } else if (auto membership = decode_message<Membership>(message)) {
+    timer_.cancel();
+    failure_count_ = 0;
+    observer_.handle_membership(*std::move(membership));
+  } else if (const auto refusal = decode_message<Refusal>(message)) {
+    handle_close({refusal->code, refusal->message});
+  } else {
+    handle_close(make_error(StatusCode::kInvalidArgument, "unexpected message: type={}",
+                            get_message_type(message)));
+  }
+}
+
+void ManagerSubscription::handle_close(const Status& reason) {
+  const Status error = make_error(reason.code(), "manager address={}: {}",
+                                  managers_[manager_index_].address, reason.message());
+  connection_.reset();
+  manager_index_ = (manager_index_ + 1) % managers_.size();
+  timer_.start_after(
+      draw_backoff(scheduler_, kInitialBackoff, failure_count_++ / managers_.size(), kMaxBackoff),
+      [this] { open_connection(); });
+  observer_.handle_subscription_failure(error);
+}
+
+}  // namespace minitx

@@ -1,0 +1,44 @@
+// A client's connection to the manager, which pushes failure entries and membership changes.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "env/scheduler.h"
+#include "protocol/handshake.h"
+
+namespace minitx {
+
+// Tries the managers in turn, with backoff, until one answers. Commits never wait for it.
+class ManagerSubscription final : private ConnectionHandler {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual Status merge_failure_entries(const FailureEntries& message) = 0;
+    virtual void handle_membership(Membership membership) = 0;
+    virtual void handle_subscription_failure(const Status& reason) = 0;
+  };
+
+  ManagerSubscription(const ClusterConfig& config, const FailureLog& failure_log,
+                      Scheduler& scheduler, Network& network, Observer& observer);
+
+ private:
+  void open_connection();
+  void handle_message(ByteView message) override;
+  void handle_close(const Status& reason) override;
+
+  const ClusterId cluster_id_;
+  const std::vector<ManagerConfig> managers_;
+  const FailureLog& failure_log_;
+  Scheduler& scheduler_;
+  Network& network_;
+  Observer& observer_;
+  std::unique_ptr<Connection> connection_;
+  size_t manager_index_ = 0;
+  uint32_t failure_count_ = 0;
+  // The backoff, or the timeout of the first answer.
+  Timer timer_;
+};
+
+}  // namespace minitx

@@ -1,0 +1,185 @@
+#include "coordinator/session_state.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/safety_rules.h"
+
+namespace minitx {
+namespace {
+
+constexpr Duration kDurabilityDeadline = 2 * kSpeculationLimit;
+// get_outcome forgets the oldest of more transactions than this.
+constexpr size_t kMaxLateOutcomeCount = 65536;
+
+}  // namespace
+
+TransactionResult make_unknown_result(TransactionId transaction_id) {
+  return {
+      .status = make_error(StatusCode::kOutcomeUnknown,
+                           "the timeout expired before the outcome was known: transaction_id={}",
+                           transaction_id),
+      .transaction_id = transaction_id};
+}
+
+SessionState::SessionState(SessionId id, SessionOptions options, Context& context)
+    : id_(id), options_(std::move(options)), context_(context), overdue_timer_(context.scheduler) {}
+
+SessionState::~SessionState() { stop_awaiting_point(); }
+
+const DependencyVector& SessionState::get_vector() {
+  context_.durability.prune_vector(vector_);
+  if (!is_rule_enabled(SafetyRule::kSessionDependencies)) vector_.clear();
+  return vector_;
+}
+
+void SessionState::add_early_result(TransactionId transaction_id, const DependencyVector& vector) {
+  early_results_.push_back({transaction_id, vector, context_.scheduler.get_time(), ++last_serial_});
+  context_.durability.merge_vector(vector, vector_);
+  if (!awaited_point_) handle_persisted_point();
+  if (options_.on_durability_overdue && !overdue_timer_.is_pending()) report_overdue_results();
+}
+
+void SessionState::stop_awaiting_point() {
+  if (awaited_point_) context_.point_waiters.remove_waiter(*awaited_point_, id_);
+  awaited_point_.reset();
+}
+
+void SessionState::handle_persisted_point() {
+  stop_awaiting_point();
+  for (; !early_results_.empty(); early_results_.pop_front()) {
+    DependencyVector& vector = early_results_.front().vector;
+    context_.durability.prune_vector(vector);
+    if (vector.empty()) continue;
+    awaited_point_ = vector.front();
+    context_.point_waiters.add_waiter(vector.front(), id_);
+    break;
+  }
+  while (
+      !durability_waiters_.empty() &&
+      (early_results_.empty() || durability_waiters_.front().key < early_results_.front().serial)) {
+    context_.callbacks.post_call(id_, std::move(durability_waiters_.front().callback), Status());
+    durability_waiters_.pop_front();
+  }
+}
+
+void SessionState::handle_failure_entries() {
+  const DurabilityTable& durability = context_.durability;
+  std::vector<TransactionId> lost_ids;
+  vector_.clear();
+  std::erase_if(early_results_, [&](const EarlyResult& result) {
+    if (durability.is_lost(result.vector)) {
+      lost_ids.push_back(result.transaction_id);
+      return true;
+    }
+    durability.merge_vector(result.vector, vector_);
+    return false;
+  });
+  if (!lost_ids.empty()) raise_rollback(lost_ids);
+  handle_persisted_point();
+}
+
+void SessionState::raise_rollback(const std::vector<TransactionId>& lost_ids) {
+  if (!notice_) notice_.emplace();
+  notice_->failure_epoch = context_.durability.get_failure_log().get_epoch();
+  notice_->transaction_ids.insert(notice_->transaction_ids.end(), lost_ids.begin(), lost_ids.end());
+  if (options_.on_rollback) context_.callbacks.post_call(id_, options_.on_rollback, *notice_);
+  for (Waiter<StatusCallback>& waiter : durability_waiters_) {
+    context_.callbacks.post_call(id_, std::move(waiter.callback), check_rollback());
+  }
+  durability_waiters_.clear();
+}
+
+void SessionState::report_overdue_results() {
+  auto result = std::partition_point(
+      early_results_.begin(), early_results_.end(),
+      [this](const EarlyResult& other) { return other.serial <= last_overdue_serial_; });
+  for (; result != early_results_.end(); ++result) {
+    const TimePoint deadline = result->ack_time + kDurabilityDeadline;
+    if (deadline > context_.scheduler.get_time()) {
+      return overdue_timer_.start_at(deadline, [this] { report_overdue_results(); });
+    }
+    last_overdue_serial_ = result->serial;
+    DependencyVector vector = result->vector;
+    context_.durability.prune_vector(vector);
+    if (!vector.empty()) {
+      context_.callbacks.post_call(id_, options_.on_durability_overdue, result->transaction_id);
+    }
+  }
+}
+
+void SessionState::wait_until_durable(Duration timeout, StatusCallback callback) {
+  if (notice_ || early_results_.empty()) {
+    return context_.callbacks.post_call(id_, std::move(callback), check_rollback());
+  }
+  const auto waiter = durability_waiters_.emplace(durability_waiters_.end(), last_serial_,
+                                                  std::move(callback), context_.scheduler);
+  waiter->timer.start_after(timeout, [this, waiter, timeout] {
+    context_.callbacks.post_call(
+        id_, std::move(waiter->callback),
+        make_error(StatusCode::kTimeout, "not durable yet: timeout_ms={} awaited_node_id={}",
+                   timeout / 1ms, awaited_point_->node_id));
+    durability_waiters_.erase(waiter);
+  });
+}
+
+Status SessionState::check_rollback() const {
+  if (!notice_) return {};
+  return make_error(StatusCode::kRollback,
+                    "the session has an unacknowledged rollback notice: failure_epoch={} "
+                    "transaction_count={}",
+                    notice_->failure_epoch, notice_->transaction_ids.size());
+}
+
+Status SessionState::acknowledge_rollback(FailureEpoch failure_epoch) {
+  const FailureEpoch current_epoch = context_.durability.get_failure_log().get_epoch();
+  if (failure_epoch > current_epoch) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "no such failure epoch: failure_epoch={} current_failure_epoch={}",
+                      failure_epoch, current_epoch);
+  }
+  if (notice_ && failure_epoch >= notice_->failure_epoch) notice_.reset();
+  return check_rollback();
+}
+
+void SessionState::add_unknown_outcome(TransactionId transaction_id) {
+  late_outcomes_.emplace(transaction_id, std::nullopt);
+  if (late_outcomes_.size() > kMaxLateOutcomeCount) late_outcomes_.erase(late_outcomes_.begin());
+}
+
+void SessionState::set_outcome(TransactionResult result) {
+  outcome_waiters_.remove_if([&](Waiter<ResultCallback>& waiter) {
+    if (waiter.key != result.transaction_id) return false;
+    context_.callbacks.post_result(id_, std::move(waiter.callback), TransactionResult(result));
+    return true;
+  });
+  const auto found = late_outcomes_.find(result.transaction_id);
+  if (found != late_outcomes_.end()) found->second = std::move(result);
+}
+
+void SessionState::get_outcome(TransactionId transaction_id, Duration timeout,
+                               ResultCallback callback) {
+  const auto found = late_outcomes_.find(transaction_id);
+  if (found == late_outcomes_.end()) {
+    return context_.callbacks.post_result(
+        id_, std::move(callback),
+        {.status = make_error(StatusCode::kInvalidArgument,
+                              "transaction_id={} is not among the last {} minitransactions of this "
+                              "session whose outcome was unknown",
+                              transaction_id, kMaxLateOutcomeCount),
+         .transaction_id = transaction_id});
+  }
+  if (found->second) {
+    return context_.callbacks.post_result(id_, std::move(callback),
+                                          TransactionResult(*found->second));
+  }
+  const auto waiter = outcome_waiters_.emplace(outcome_waiters_.end(), transaction_id,
+                                               std::move(callback), context_.scheduler);
+  waiter->timer.start_after(timeout, [this, waiter] {
+    context_.callbacks.post_result(id_, std::move(waiter->callback),
+                                   make_unknown_result(waiter->key));
+    outcome_waiters_.erase(waiter);
+  });
+}
+
+}  // namespace minitx

@@ -1,0 +1,96 @@
+// What a client remembers about one session.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <list>
+#include <optional>
+
+#include "coordinator/callback_queue.h"
+#include "coordinator/compare_streak.h"
+#include "protocol/point_waiters.h"
+
+namespace minitx {
+
+// Tracks the results that were acknowledged before they were durable, until they become durable or
+// enter a rollback notice, and the outcomes that were unknown at their timeout.
+class SessionState {
+ public:
+  struct Context {
+    const DurabilityTable& durability;
+    Scheduler& scheduler;
+    CallbackQueue& callbacks;
+    // The owner calls handle_persisted_point for each session that it pops.
+    PointWaiters<SessionId> point_waiters;
+  };
+
+  SessionState(SessionId id, SessionOptions options, Context& context);
+  SessionState(const SessionState&) = delete;
+  SessionState& operator=(const SessionState&) = delete;
+  ~SessionState();
+
+  // Returns the unpersisted points of everything that the session has been shown (S8).
+  const DependencyVector& get_vector();
+  CompareStreak& get_compare_streak() { return compare_streak_; }
+
+  // Precondition: `vector` is pruned, not empty, not lost, and watched.
+  void add_early_result(TransactionId transaction_id, const DependencyVector& vector);
+  void handle_persisted_point();
+  void handle_failure_entries();
+  void wait_until_durable(Duration timeout, StatusCallback callback);
+
+  const std::optional<RollbackNotice>& get_rollback_notice() const { return notice_; }
+  // Fails with kRollback while a notice is unacknowledged.
+  Status check_rollback() const;
+  Status acknowledge_rollback(FailureEpoch failure_epoch);
+
+  void add_unknown_outcome(TransactionId transaction_id);
+  void set_outcome(TransactionResult result);
+  void get_outcome(TransactionId transaction_id, Duration timeout, ResultCallback callback);
+
+ private:
+  struct EarlyResult {
+    TransactionId transaction_id;
+    DependencyVector vector;
+    TimePoint ack_time;
+    uint64_t serial;
+  };
+  // Waits for the early results up to the serial `key`, or for the outcome of the transaction
+  // `key`.
+  template <typename Callback>
+  struct Waiter {
+    Waiter(uint64_t waited_key, Callback waiting_callback, Scheduler& scheduler)
+        : key(waited_key), callback(std::move(waiting_callback)), timer(scheduler) {}
+    uint64_t key;
+    Callback callback;
+    Timer timer;
+  };
+
+  void stop_awaiting_point();
+  void raise_rollback(const std::vector<TransactionId>& lost_ids);
+  void report_overdue_results();
+
+  const SessionId id_;
+  const SessionOptions options_;
+  Context& context_;
+  CompareStreak compare_streak_;
+
+  std::deque<EarlyResult> early_results_;
+  uint64_t last_serial_ = 0;
+  DependencyVector vector_;
+  // A point of the oldest early result.
+  std::optional<Point> awaited_point_;
+  std::list<Waiter<StatusCallback>> durability_waiters_;
+  uint64_t last_overdue_serial_ = 0;
+  Timer overdue_timer_;
+  std::optional<RollbackNotice> notice_;
+
+  absl::btree_map<TransactionId, std::optional<TransactionResult>> late_outcomes_;
+  std::list<Waiter<ResultCallback>> outcome_waiters_;
+};
+
+// Returns the result of a transaction whose outcome is not known yet.
+TransactionResult make_unknown_result(TransactionId transaction_id);
+
+}  // namespace minitx

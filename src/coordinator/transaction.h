@@ -1,0 +1,62 @@
+// The state of one minitransaction in a client.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "coordinator/compare_streak.h"
+#include "coordinator/transaction_plan.h"
+#include "minitx/session_options.h"
+#include "protocol/vote_tally.h"
+
+namespace minitx {
+
+struct Transaction {
+  enum class Stage : uint8_t {
+    kIdle,
+    kAwaitingLink,
+    kBackoff,
+    kVoting,
+    kResolving,  // The client has sent revocations, and counts only sealed votes (S2).
+    kAwaitingDurability,
+  };
+  // What is known of one participant in the current attempt.
+  struct ShareState {
+    bool has_read_data = false;
+    bool has_expired = false;  // It answered Verdict::kUnknown.
+  };
+
+  explicit Transaction(Scheduler& scheduler) : deadline_timer(scheduler), stage_timer(scheduler) {}
+
+  TransactionId id = 0;
+  SessionId session_id = 0;
+  Acknowledgment ack = Acknowledgment::kDurable;
+  TransactionPlan plan;
+  DependencyVector session_vector;  // At submission (S8).
+  CompareStreak::Retry retry;
+  ResultCallback callback;
+  Timer deadline_timer;
+  // No further attempt starts.
+  bool is_expiring = false;
+  // The caller has been told that the outcome is unknown.
+  bool is_overdue = false;
+
+  Stage stage = Stage::kIdle;
+  Timer stage_timer;
+  NodeId awaited_node_id = 0;  // In kAwaitingLink.
+  uint32_t attempt_count = 0;
+  Status last_error;  // Why the last attempt did not commit.
+
+  // The current attempt.
+  uint64_t sequence = 0;
+  TimePoint send_time;
+  ParticipantList participants;
+  VoteTally tally;
+  absl::InlinedVector<ShareState, 3> share_states;
+  absl::InlinedVector<Bytes, 3> read_data;
+
+  // The outcome, and the points that it depends on.
+  TransactionResult result;
+  DependencyVector vector;
+};
+
+}  // namespace minitx

@@ -1,0 +1,172 @@
+#include "coordinator/transaction_plan.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+#include "base/errors.h"
+#include "protocol/item_validation.h"
+
+namespace minitx {
+
+Status TransactionPlan::assign_transaction(const Minitransaction& transaction,
+                                           std::span<const NodeConfig> nodes) {
+  const std::vector<Minitransaction::Item>& items = transaction.get_items();
+  ItemValidator validator;
+  size_t reference_count = 0;
+  for (size_t index = 0; index < items.size(); ++index) {
+    if (items[index].node_id >= nodes.size()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "item names an unknown node: item_index={} node_id={} node_count={}", index,
+                        items[index].node_id, nodes.size());
+    }
+    MINITX_RETURN_IF_ERROR(
+        validator.validate_item(items[index], nodes[items[index].node_id].size_bytes));
+    reference_count += items[index].reference_count;
+  }
+  if (reference_count > kMaxAllocatedBitCount) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "too many allocation references: reference_count={} max_reference_count={}",
+                      reference_count, kMaxAllocatedBitCount);
+  }
+  transaction_ = transaction;
+  assign_shares();
+  for (size_t index = 0; reference_count > 0 && index < items.size(); ++index) {
+    MINITX_RETURN_IF_ERROR(validate_references(index));
+  }
+  return {};
+}
+
+void TransactionPlan::assign_shares() {
+  const std::vector<Minitransaction::Item>& items = transaction_.get_items();
+  std::array<uint32_t, static_cast<size_t>(ItemKind::kAllocate) + 1> kind_counts{};
+  kind_indexes_.clear();
+  total_bytes_ = 0;
+  is_update_ = false;
+  for (const Minitransaction::Item& item : items) {
+    kind_indexes_.push_back(kind_counts[static_cast<size_t>(item.kind)]++);
+    total_bytes_ += item.length;
+    is_update_ = is_update_ || is_modification(item.kind);
+  }
+  read_count_ = kind_counts[static_cast<size_t>(ItemKind::kRead)];
+  allocations_.resize(kind_counts[static_cast<size_t>(ItemKind::kAllocate)]);
+
+  sorted_indexes_.resize(items.size());
+  std::iota(sorted_indexes_.begin(), sorted_indexes_.end(), 0);
+  std::sort(sorted_indexes_.begin(), sorted_indexes_.end(), [&](uint32_t left, uint32_t right) {
+    return std::pair(items[left].node_id, left) < std::pair(items[right].node_id, right);
+  });
+  shares_.clear();
+  for (uint32_t position = 0; position < items.size(); ++position) {
+    const Minitransaction::Item& item = items[sorted_indexes_[position]];
+    if (shares_.empty() || shares_.back().node_id != item.node_id) {
+      shares_.push_back({.node_id = item.node_id, .begin = position});
+    }
+    Share& share = shares_.back();
+    share.end = position + 1;
+    if (item.kind == ItemKind::kRead) share.read_bytes += item.length;
+    if (item.kind == ItemKind::kAllocate) {
+      const auto count = static_cast<uint32_t>(item.operand);
+      allocations_[kind_indexes_[sorted_indexes_[position]]] = {
+          static_cast<uint32_t>(shares_.size() - 1), share.allocated_bit_count, count};
+      share.allocated_bit_count += count;
+    }
+  }
+}
+
+Status TransactionPlan::validate_references(size_t item_index) const {
+  const Minitransaction::Item& item = transaction_.get_items()[item_index];
+  const auto reject = [&](const std::string& values) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "write item has an invalid allocation reference: item_index={} {}",
+                      item_index, values);
+  };
+  for (const AllocationReference& reference : transaction_.get_references(item)) {
+    if (reference.allocate_index >= allocations_.size()) {
+      return reject(fmt::format("allocate_index={} allocate_item_count={}",
+                                reference.allocate_index, allocations_.size()));
+    }
+    const uint32_t count = allocations_[reference.allocate_index].count;
+    if (reference.result_index >= count) {
+      return reject(fmt::format("result_index={} count={}", reference.result_index, count));
+    }
+    if (reference.width == 0 || reference.width > sizeof(uint64_t)) {
+      return reject(fmt::format("width={} min_width=1 max_width=8", reference.width));
+    }
+    if (uint64_t{reference.data_offset} + reference.width > item.length) {
+      return reject(fmt::format("data_offset={} width={} length={}", reference.data_offset,
+                                reference.width, item.length));
+    }
+  }
+  return {};
+}
+
+void TransactionPlan::fill_prepare(const Share& share, Prepare& prepare) const {
+  prepare.items.clear();
+  prepare.substitutions.clear();
+  for (uint32_t position = share.begin; position < share.end; ++position) {
+    const Minitransaction::Item& item = transaction_.get_items()[sorted_indexes_[position]];
+    prepare.items.push_back({item.kind, item.offset, static_cast<uint32_t>(item.length),
+                             item.operand, transaction_.get_data(item),
+                             transaction_.get_mask(item)});
+    for (const AllocationReference& reference : transaction_.get_references(item)) {
+      const Allocation& allocation = allocations_[reference.allocate_index];
+      prepare.substitutions.push_back(
+          {position - share.begin, reference.data_offset, reference.width, allocation.share_index,
+           allocation.position + reference.result_index, reference.base, reference.scale});
+    }
+  }
+}
+
+bool TransactionPlan::fill_success(std::span<Bytes> read_data, std::span<const VoteSummary> votes,
+                                   TransactionResult& result) const {
+  result.committed = true;
+  result.reads.resize(read_count_);
+  for (size_t share_index = 0; share_index < shares_.size(); ++share_index) {
+    const Share& share = shares_[share_index];
+    Bytes& data = read_data[share_index];
+    if (data.size() != share.read_bytes ||
+        votes[share_index].allocations.size() != share.allocated_bit_count) {
+      return false;
+    }
+    size_t data_position = 0;
+    for (uint32_t position = share.begin; data_position < share.read_bytes; ++position) {
+      const Minitransaction::Item& item = transaction_.get_items()[sorted_indexes_[position]];
+      if (item.kind != ItemKind::kRead) continue;
+      Bytes& read = result.reads[kind_indexes_[sorted_indexes_[position]]];
+      if (item.length == share.read_bytes) {
+        read.swap(data);
+      } else {
+        read.assign(data, data_position, item.length);
+      }
+      data_position += item.length;
+    }
+  }
+  for (const Allocation& allocation : allocations_) {
+    const auto first = votes[allocation.share_index].allocations.begin() + allocation.position;
+    result.allocations.emplace_back(first, first + allocation.count);
+  }
+  return true;
+}
+
+bool TransactionPlan::fill_failure(const Share& share, const Reply& reply,
+                                   TransactionResult& result) const {
+  ByteView data = reply.data;
+  for (const uint32_t position : reply.failed_positions) {
+    if (position >= share.end - share.begin) return false;
+    const uint32_t item_index = sorted_indexes_[share.begin + position];
+    const Minitransaction::Item& item = transaction_.get_items()[item_index];
+    if (item.kind == ItemKind::kAllocate) {
+      result.failed_allocations.push_back(kind_indexes_[item_index]);
+    } else if (item.kind == ItemKind::kCompare && item.length <= data.size()) {
+      result.failed_compares.push_back(
+          {kind_indexes_[item_index], Bytes(data.substr(0, item.length))});
+      data.remove_prefix(item.length);
+    } else {
+      return false;
+    }
+  }
+  return data.empty();
+}
+
+}  // namespace minitx
