@@ -18,6 +18,7 @@ namespace minitx {
 class Image;
 class NodeState;
 class Participant;
+class ReplicaCore;
 
 // Marks the empty directory `disk` as a replica of a new node, whose bytes are all zero. A replica
 // treats an unformatted directory as a lost disk. Fails with kFailedPrecondition if the directory
@@ -53,8 +54,10 @@ class Replica {
   Image* get_image();
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  FatalErrorCallback on_fatal_error_;
+  Timer fatal_error_timer_;
+  // Null after a fatal error.
+  std::unique_ptr<ReplicaCore> core_;
 };
 
 }  // namespace minitx

@@ -29,7 +29,7 @@ struct ReplicaOptions {
   // A replica reports to the manager at this interval, and tries the next manager after
   // manager_timeout without an answer.
   Duration report_interval = 1s;
-  Duration manager_timeout = 2500ms;
+  Duration manager_timeout = 2s;
   // A disk that has completed no sync for this long is stalled, and its primary hands over.
   Duration disk_stall_timeout = 500ms;
 

@@ -1,0 +1,253 @@
+#include "replica/follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/safety_rules.h"
+
+namespace minitx {
+namespace {
+
+// Bound values from the wire.
+constexpr Duration kMaxLeaseDuration = 60s;
+constexpr size_t kMaxReassembledBytes = 2 * kMaxMessageBytes;
+
+}  // namespace
+
+Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCopy& copy,
+                   Observer& observer)
+    : options_(options),
+      scheduler_(scheduler),
+      copy_(copy),
+      observer_(observer),
+      channel_(
+          [this](ByteView message) {
+            return dispatch_message<Append, Lead, Erase, BeginCopy, BeginLog, Resign>(
+                message, [this](const auto& decoded) { return handle_message(decoded); });
+          },
+          [this] { disconnect(); }),
+      silence_detector_(scheduler, options.primary_timeout,
+                        [this] {
+                          spdlog::warn("the primary is silent: address={} ballot={}",
+                                       session_.primary_address, session_.ballot);
+                          observer_.handle_follower_change();
+                        }),
+      lease_timer_(scheduler),
+      flush_timer_(scheduler),
+      acknowledgment_timer_(scheduler) {}
+
+void Follower::accept_connection(std::unique_ptr<Connection> connection, Ballot ballot) {
+  disconnect();
+  session_.ballot = ballot;
+  channel_.adopt(std::move(connection));
+}
+
+void Follower::disconnect() {
+  channel_.close();
+  silence_detector_.cancel();
+  acknowledgment_timer_.cancel();
+  ++session_id_;
+  // Only an erasure ends an incomplete import.
+  if (std::exchange(session_, {}).phase == Phase::kImporting) copy_.erase();
+  if (lease_expiry_time_ > scheduler_.get_time() &&
+      is_rule_enabled(SafetyRule::kLeaseExpiryBeforeFailover)) {
+    lease_timer_.start_at(lease_expiry_time_, [this] { observer_.handle_follower_change(); });
+  } else {
+    lease_timer_.cancel();
+  }
+  observer_.handle_follower_change();
+}
+
+void Follower::check_membership() {
+  if (session_.phase != Phase::kAwaitingLead && !observer_.is_member(session_.primary_address)) {
+    disconnect();
+  }
+}
+
+bool Follower::handle_message(const Lead& lead) {
+  if (session_.phase != Phase::kAwaitingLead || copy_.is_busy() ||
+      !observer_.is_member(lead.primary_address)) {
+    return false;
+  }
+  session_.primary_address = lead.primary_address;
+  session_.phase = Phase::kPreparing;
+  if (!copy_.is_loaded()) {
+    erase_copy();
+    return true;
+  }
+  const Log& log = copy_.get_log();
+  // Records of this ballot came from this primary, although a delayed Lead may not list them.
+  const Lsn common_lsn = get_lsn_ballot(log.get_last_lsn()) == session_.ballot
+                             ? log.get_last_lsn()
+                             : find_common_lsn(log.get_ballot_ends(), lead.ballot_ends);
+  if (common_lsn < log.get_last_lsn()) {
+    copy_.truncate_log(common_lsn);
+  } else {
+    handle_copy_change();
+  }
+  return true;
+}
+
+bool Follower::handle_message(const Erase&) {
+  if (session_.phase != Phase::kPrepared) return false;
+  session_.phase = Phase::kPreparing;
+  erase_copy();
+  return true;
+}
+
+void Follower::erase_copy() {
+  is_voter_ = false;
+  copy_.erase();
+  observer_.handle_follower_change();
+}
+
+void Follower::handle_copy_change() {
+  if (!copy_.is_loaded()) is_voter_ = false;
+  if (session_.phase != Phase::kPreparing && session_.phase != Phase::kImporting) return;
+  session_.phase = Phase::kPrepared;
+  if (!copy_.is_loaded()) return disconnect();
+  channel_.send(Follow{copy_.get_log().get_last_lsn(), copy_.is_erased()});
+}
+
+bool Follower::handle_message(const BeginCopy& begin) {
+  if (session_.phase != Phase::kPrepared || !copy_.is_erased()) return false;
+  session_.phase = Phase::kImporting;
+  session_.copy_total_bytes = begin.total_bytes;
+  copy_.begin_import();
+  return true;
+}
+
+bool Follower::handle_message(const BeginLog& begin) {
+  if (session_.phase != Phase::kPrepared) return false;
+  session_.phase = Phase::kStreaming;
+  session_.rejoin_lsn = std::max(begin.rejoin_lsn, copy_.get_storage().get_consistent_lsn());
+  session_.copied_bytes = session_.copy_total_bytes = 0;
+  if (!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum)) is_voter_ = true;
+  record_progress();
+  complete_catch_up();
+  schedule_acknowledgment(Duration::zero());
+  return true;
+}
+
+bool Follower::handle_message(const Resign&) {
+  lease_expiry_time_ = TimePoint::min();
+  return false;
+}
+
+bool Follower::handle_message(const Append& append) {
+  if (session_.phase == Phase::kAwaitingLead || append.lease_duration > kMaxLeaseDuration) {
+    return false;
+  }
+  session_.send_time = append.send_time;
+  session_.arrival_time = scheduler_.get_time();
+  session_.round_trip_time = append.round_trip_time;
+  lease_expiry_time_ = std::max(lease_expiry_time_, session_.arrival_time + append.lease_duration);
+  // The fragments of a large batch are all sent before any of them is acknowledged.
+  if (std::exchange(session_.received_count, append.received_count) != append.received_count ||
+      append.kind == AppendKind::kFragment) {
+    record_progress();
+  }
+
+  bool is_valid = true;
+  if (append.kind == AppendKind::kHeartbeat) {
+    schedule_acknowledgment(Duration::zero());
+  } else if (append.kind == AppendKind::kFragment) {
+    session_.fragments += append.data;
+    is_valid = session_.fragments.size() <= kMaxReassembledBytes;
+    schedule_acknowledgment(Duration::zero());
+  } else {
+    Bytes reassembled = std::exchange(session_.fragments, {});
+    const ByteView data = reassembled.empty() ? append.data : reassembled.append(append.data);
+    is_valid = append.kind == AppendKind::kBatch ? handle_batch(data) : handle_piece(data);
+  }
+  if (is_valid && session_.phase == Phase::kStreaming) {
+    Log& log = copy_.get_log();
+    copy_.raise_persisted_lsn(std::min(append.persisted_lsn, log.get_last_lsn()));
+    log.set_retained_lsn(append.retained_lsn);
+  }
+  return is_valid;
+}
+
+bool Follower::handle_batch(ByteView batch) {
+  if (session_.phase != Phase::kStreaming) return false;
+  if (const Status status = copy_.append_batch(batch); !status.ok()) {
+    spdlog::warn("a batch from the primary is refused: {}", status.message());
+    return false;
+  }
+  if (!flush_timer_.is_pending()) {
+    flush_timer_.defer([this] {
+      if (copy_.is_loaded()) copy_.flush_log();
+    });
+  }
+  const bool is_sync_fast = copy_.get_sync_latency() <= session_.round_trip_time;
+  schedule_acknowledgment(is_sync_fast ? options_.acknowledgment_delay : Duration::zero());
+  return true;
+}
+
+bool Follower::handle_piece(ByteView piece) {
+  if (session_.phase != Phase::kImporting) return false;
+  session_.copied_bytes = std::min(session_.copied_bytes + piece.size(), session_.copy_total_bytes);
+  copy_.import_piece(piece, [this, session_id = session_id_] {
+    if (session_id != session_id_) return;
+    ++session_.written_piece_count;
+    schedule_acknowledgment(Duration::zero());
+  });
+  return true;
+}
+
+void Follower::record_progress() {
+  const bool had_primary = has_primary();
+  silence_detector_.record_progress();
+  if (!had_primary) observer_.handle_follower_change();
+}
+
+void Follower::handle_storage_progress() {
+  if (session_.phase != Phase::kStreaming) return;
+  complete_catch_up();
+  if (copy_.get_log().get_synced_lsn() > session_.acknowledged_synced_lsn) {
+    schedule_acknowledgment(Duration::zero());
+  }
+}
+
+void Follower::complete_catch_up() {
+  if (is_voter_ && copy_.is_intact()) return;
+  if (session_.is_marking_intact || copy_.get_log().get_synced_lsn() < session_.rejoin_lsn) return;
+  const auto become_voter = [this, session_id = session_id_] {
+    if (session_id != session_id_) return;
+    spdlog::info("the replica has caught up: ballot={} rejoin_lsn={:#x}", session_.ballot,
+                 session_.rejoin_lsn);
+    is_voter_ = true;
+    schedule_acknowledgment(Duration::zero());
+    observer_.handle_follower_change();
+  };
+  if (copy_.is_intact()) return become_voter();
+  session_.is_marking_intact = true;
+  copy_.mark_intact(become_voter);
+}
+
+void Follower::schedule_acknowledgment(Duration delay) {
+  const TimePoint deadline =
+      delay == Duration::zero() ? TimePoint::min() : scheduler_.get_time() + delay;
+  if (acknowledgment_timer_.is_pending() && acknowledgment_timer_.get_deadline() <= deadline)
+    return;
+  acknowledgment_timer_.start_at(deadline, [this] { send_acknowledgment(); });
+}
+
+void Follower::send_acknowledgment() {
+  AppendReply acknowledgment{.append_send_time = session_.send_time,
+                             .hold_time = scheduler_.get_time() - session_.arrival_time,
+                             .written_piece_count = session_.written_piece_count,
+                             .is_disk_healthy = copy_.is_disk_healthy()};
+  if (session_.phase == Phase::kStreaming) {
+    acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
+    acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();
+    acknowledgment.is_voter = is_voter_;
+  }
+  session_.acknowledged_synced_lsn = acknowledgment.synced_lsn;
+  ++acknowledgment_count_;
+  channel_.send(acknowledgment);
+}
+
+}  // namespace minitx

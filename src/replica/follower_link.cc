@@ -1,0 +1,234 @@
+#include "replica/follower_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "protocol/backoff.h"
+
+namespace minitx {
+namespace {
+
+constexpr int kMaxReconnectFactor = 8;
+// The primary gives up one part in this many of each lease, which covers clock drift.
+constexpr int kLeaseMarginDivisor = 16;
+
+}  // namespace
+
+FollowerLink::FollowerLink(Context& context, std::string address)
+    : context_(context),
+      address_(std::move(address)),
+      channel_(
+          [this](ByteView message) {
+            ++session_.received_count;
+            session_.silent_heartbeat_count = 0;
+            return dispatch_message<AppendReply, Follow, Depose>(
+                message, [this](const auto& decoded) { return handle_message(decoded); });
+          },
+          [this] { reconnect(); }),
+      retained_lsn_(context.copy.get_log().get_start_lsn()),
+      timer_(context.scheduler) {
+  connect();
+}
+
+void FollowerLink::connect() {
+  channel_.connect(context_.network, address_);
+  channel_.send(context_.hello);
+  channel_.send(Lead{context_.primary_address, context_.copy.get_log().get_ballot_ends()});
+}
+
+void FollowerLink::reconnect() {
+  if (session_.phase != Phase::kConnecting) spdlog::warn("follower lost: address={}", address_);
+  channel_.close();
+  session_ = {};
+  progress_ = {};
+  const Duration interval = context_.options.reconnect_interval;
+  timer_.start_after(
+      draw_backoff(context_.scheduler, interval, retry_count_++, interval * kMaxReconnectFactor),
+      [this] { connect(); });
+}
+
+void FollowerLink::send_heartbeat() {
+  if (!channel_.is_open()) return;
+  // Counting heartbeats, not time, ignores a pause of this process.
+  if (++session_.silent_heartbeat_count * context_.options.heartbeat_interval >
+      context_.options.follower_timeout) {
+    return reconnect();
+  }
+  // Heartbeats also keep the connection while the follower truncates or erases its log.
+  send_append(AppendKind::kHeartbeat, {});
+}
+
+bool FollowerLink::handle_message(const Depose& depose) {
+  context_.observer.handle_higher_ballot(depose.ballot);
+  return false;
+}
+
+bool FollowerLink::handle_message(const Follow& follow) {
+  const Log& log = context_.copy.get_log();
+  if (session_.phase > Phase::kAwaitingFollow || follow.last_lsn > log.get_sealed_lsn()) {
+    return false;
+  }
+  retry_count_ = 0;
+  if (follow.last_lsn >= log.get_start_lsn()) {
+    begin_log(follow.last_lsn);
+  } else if (follow.is_erased) {
+    begin_copy();
+  } else {
+    session_.phase = Phase::kAwaitingFollow;
+    channel_.send(Erase{});
+  }
+  return true;
+}
+
+void FollowerLink::begin_copy() {
+  session_.phase = Phase::kCopying;
+  session_.checkpoint = context_.copy.get_storage().export_checkpoint();
+  // Keeps the log after the checkpoint until begin_log.
+  session_.reader =
+      std::make_unique<LogReader>(context_.copy.get_log(), session_.checkpoint->get_lsn());
+  spdlog::info("copying the checkpoint to a follower: address={} total_bytes={}", address_,
+               session_.checkpoint->get_total_bytes());
+  channel_.send(BeginCopy{session_.checkpoint->get_total_bytes()});
+  read_next();
+}
+
+void FollowerLink::begin_log(Lsn last_lsn) {
+  Log& log = context_.copy.get_log();
+  session_.rejoin_lsn = log.get_sealed_lsn();
+  session_.sent_lsn = last_lsn;
+  session_.window = {};
+  session_.reader.reset();
+  session_.phase = last_lsn == log.get_sealed_lsn() ? Phase::kStreaming : Phase::kReading;
+  // A restarted follower must grant a new lease before it votes: it has forgotten the last one.
+  send_append(AppendKind::kHeartbeat, {});
+  channel_.send(BeginLog{session_.rejoin_lsn});
+  read_next();
+}
+
+bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
+  const TimePoint now = context_.scheduler.get_time();
+  if (acknowledgment.append_send_time > now || acknowledgment.received_lsn > session_.sent_lsn ||
+      acknowledgment.synced_lsn > acknowledgment.received_lsn) {
+    return false;
+  }
+  missed_bytes_ = 0;
+  if (session_.phase < Phase::kReading) {
+    session_.window.release_bytes(acknowledgment.written_piece_count);
+    read_next();
+    return true;
+  }
+  session_.window.release_bytes(acknowledgment.synced_lsn);
+  retained_lsn_ = acknowledgment.synced_lsn;
+  read_next();
+  if (!acknowledgment.is_voter) return true;
+
+  const Duration lease = context_.options.lease_duration;
+  progress_ = {acknowledgment.received_lsn, acknowledgment.synced_lsn,
+               acknowledgment.append_send_time + (lease - lease / kLeaseMarginDivisor), true,
+               acknowledgment.is_disk_healthy};
+  if (now < progress_.lease_expiry_time) {
+    const Duration elapsed = now - acknowledgment.append_send_time;
+    round_trip_time_.add_sample(elapsed - std::clamp(acknowledgment.hold_time, {}, elapsed));
+  }
+  context_.observer.handle_follower_progress();
+  return true;
+}
+
+void FollowerLink::handle_sealed_batch(ByteView batch) {
+  if (session_.phase == Phase::kStreaming) {
+    if (!is_window_full()) return send_batch(batch);
+    // The next acknowledgment resumes from the log.
+    session_.phase = Phase::kReading;
+  }
+  missed_bytes_ += batch.size();
+  if (missed_bytes_ > context_.options.min_retained_log_bytes &&
+      missed_bytes_ > context_.copy.get_storage().get_statistics().checkpoint_stored_bytes) {
+    retained_lsn_ = std::numeric_limits<Lsn>::max();
+  }
+}
+
+bool FollowerLink::is_window_full() const {
+  return session_.window.get_byte_count() >= context_.options.follower_window_bytes;
+}
+
+void FollowerLink::read_next() {
+  if (session_.phase != Phase::kCopying && session_.phase != Phase::kReading) return;
+  if (session_.is_reading || is_window_full()) return;
+  if (context_.scheduler.get_time() < session_.next_read_time) {
+    return timer_.start_at(session_.next_read_time, [this] { read_next(); });
+  }
+  session_.is_reading = true;
+  if (session_.phase == Phase::kCopying) {
+    return session_.checkpoint->read_piece([this](StatusOr<Bytes> piece) { handle_piece(piece); });
+  }
+  if (!session_.reader) {
+    session_.reader = std::make_unique<LogReader>(context_.copy.get_log(), session_.sent_lsn);
+  }
+  session_.reader->read_batches(
+      [this](StatusOr<std::vector<Bytes>> batches) { handle_batches(batches); });
+}
+
+void FollowerLink::handle_piece(const StatusOr<Bytes>& piece) {
+  if (!piece.ok()) return handle_read_failure(piece.status());
+  session_.is_reading = false;
+  send_append(AppendKind::kCheckpointPiece, *piece);
+  session_.window.add_bytes(++session_.sent_piece_count, piece->size());
+  limit_rate(piece->size());
+  if (!session_.checkpoint->is_finished()) return read_next();
+  session_.checkpoint.reset();
+  session_.phase = Phase::kAwaitingFollow;
+}
+
+void FollowerLink::handle_batches(const StatusOr<std::vector<Bytes>>& batches) {
+  if (!batches.ok()) return handle_read_failure(batches.status());
+  session_.is_reading = false;
+  for (const Bytes& batch : *batches) {
+    // A limit on the newer log could keep the follower behind for good.
+    if (!progress_.is_voter && session_.sent_lsn < session_.rejoin_lsn) limit_rate(batch.size());
+    send_batch(batch);
+  }
+  if (session_.sent_lsn < context_.copy.get_log().get_sealed_lsn()) return read_next();
+  session_.reader.reset();
+  session_.phase = Phase::kStreaming;
+}
+
+void FollowerLink::handle_read_failure(const Status& failure) {
+  // After kNotFound, the next connection copies the checkpoint.
+  if (failure.code() != StatusCode::kNotFound) context_.copy.handle_storage_failure(failure);
+  reconnect();
+}
+
+void FollowerLink::limit_rate(size_t byte_count) {
+  const auto duration = std::chrono::duration<double>(static_cast<double>(byte_count) /
+                                                      context_.options.catch_up_bytes_per_second);
+  // The read itself counts toward the interval.
+  session_.next_read_time =
+      std::max(session_.next_read_time + std::chrono::duration_cast<Duration>(duration),
+               context_.scheduler.get_time());
+}
+
+void FollowerLink::send_batch(ByteView batch) {
+  session_.sent_lsn = get_batch_header(batch).get_last_lsn();
+  session_.window.add_bytes(session_.sent_lsn, batch.size());
+  send_append(AppendKind::kBatch, batch);
+}
+
+void FollowerLink::send_append(AppendKind kind, ByteView data) {
+  Append append{.send_time = context_.scheduler.get_time(),
+                .lease_duration = context_.options.lease_duration,
+                .received_count = session_.received_count,
+                .round_trip_time = round_trip_time_.get_value(),
+                .persisted_lsn = context_.copy.get_persisted_lsn(),
+                .retained_lsn = context_.observer.get_retained_lsn()};
+  do {
+    append.data = data.substr(0, context_.options.max_fragment_bytes);
+    data.remove_prefix(append.data.size());
+    append.kind = data.empty() ? kind : AppendKind::kFragment;
+    channel_.send(append);
+    ++context_.sent_append_count;
+  } while (!data.empty());
+}
+
+}  // namespace minitx

@@ -1,0 +1,108 @@
+// The primary's connection to one follower. It sends the checkpoint and old log that the follower
+// lacks, then each new batch. A follower that is slow or gone costs no memory: the link falls back
+// to reading the log.
+#pragma once
+
+#include "control/message_channel.h"
+#include "replica/byte_window.h"
+#include "replica/local_copy.h"
+#include "replica/replication_messages.h"
+
+namespace minitx {
+
+// What a follower has confirmed on its current connection. All zero unless it is a voter.
+struct FollowerProgress {
+  Lsn received_lsn = 0;
+  Lsn synced_lsn = 0;
+  // On the primary's clock.
+  TimePoint lease_expiry_time = TimePoint::min();
+  bool is_voter = false;
+  bool is_disk_healthy = false;
+};
+
+class FollowerLink {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual Lsn get_retained_lsn() const = 0;
+    virtual void handle_follower_progress() = 0;
+    // Must not destroy the link.
+    virtual void handle_higher_ballot(Ballot ballot) = 0;
+  };
+
+  // What the links of one primary share.
+  struct Context {
+    const ReplicaOptions& options;
+    Scheduler& scheduler;
+    Network& network;
+    LocalCopy& copy;
+    Observer& observer;
+    Hello hello;
+    std::string primary_address;
+    uint64_t sent_append_count = 0;
+  };
+
+  // Connects, and reconnects after each failure. `context` must outlive the link.
+  FollowerLink(Context& context, std::string address);
+
+  const std::string& get_address() const { return address_; }
+  const FollowerProgress& get_progress() const { return progress_; }
+  // Returns the LSN after which the log is worth keeping for this follower.
+  Lsn get_retained_lsn() const { return retained_lsn_; }
+
+  void handle_sealed_batch(ByteView batch);
+  // Call once per heartbeat_interval.
+  void send_heartbeat();
+  void send_resignation() { channel_.send(Resign{}); }
+
+ private:
+  enum class Phase : uint8_t { kConnecting, kAwaitingFollow, kCopying, kReading, kStreaming };
+  // The state of one connection.
+  struct Session {
+    Phase phase = Phase::kConnecting;
+    uint64_t received_count = 0;
+    uint32_t silent_heartbeat_count = 0;
+    Lsn rejoin_lsn = 0;
+    Lsn sent_lsn = 0;
+    uint64_t sent_piece_count = 0;
+    // By piece count while copying, by LSN afterwards.
+    ByteWindow window;
+    std::unique_ptr<CheckpointExport> checkpoint;
+    std::unique_ptr<LogReader> reader;
+    bool is_reading = false;
+    // The rate limit allows the next read from this time on.
+    TimePoint next_read_time = TimePoint::min();
+  };
+
+  void connect();
+  void reconnect();
+  bool handle_message(const Follow& follow);
+  bool handle_message(const AppendReply& acknowledgment);
+  bool handle_message(const Depose& depose);
+  void begin_copy();
+  void begin_log(Lsn last_lsn);
+  bool is_window_full() const;
+  void read_next();
+  void handle_piece(const StatusOr<Bytes>& piece);
+  void handle_batches(const StatusOr<std::vector<Bytes>>& batches);
+  void handle_read_failure(const Status& failure);
+  void limit_rate(size_t byte_count);
+  void send_batch(ByteView batch);
+  void send_append(AppendKind kind, ByteView data);
+
+  Context& context_;
+  const std::string address_;
+  MessageChannel channel_;
+  Session session_;
+  FollowerProgress progress_;
+  SmoothedDuration round_trip_time_;
+  uint32_t retry_count_ = 0;
+  Lsn retained_lsn_;
+  // Log bytes since the follower last answered.
+  uint64_t missed_bytes_ = 0;
+  // Reconnects, or resumes reading.
+  Timer timer_;
+};
+
+}  // namespace minitx

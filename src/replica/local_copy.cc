@@ -1,0 +1,216 @@
+#include "replica/local_copy.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+// ReplicaMetadata::replica_state of a copy that has not caught up since it was erased.
+constexpr char kIncompleteState[] = "incomplete";
+constexpr char kForeignPrefix[] = "foreign-";
+
+// Renames the files of `disk`, so that an erasure spares them.
+Status set_files_aside(Disk& disk, const std::string& prefix) {
+  const StatusOr<std::vector<std::string>> names = disk.list_files();
+  if (!names.ok()) return names.status();
+  for (const std::string& name : *names) {
+    if (name.starts_with(kForeignPrefix)) continue;
+    MINITX_RETURN_IF_ERROR(disk.rename_file(name, prefix + name));
+  }
+  return {};
+}
+
+}  // namespace
+
+LocalCopy::LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions& options,
+                     Scheduler& scheduler, Disk& disk, Observer& observer)
+    : cluster_id_(cluster_id),
+      node_id_(node_id),
+      options_(options),
+      scheduler_(scheduler),
+      disk_(disk),
+      observer_(observer),
+      storage_(options.storage, disk, scheduler, *this),
+      operation_timer_(scheduler),
+      checkpoint_timer_(scheduler) {}
+
+void LocalCopy::open() {
+  begin_operation();
+  const StatusOr<ReplicaMetadata> metadata = read_metadata(disk_);
+  Status status = metadata.status();
+  if (metadata.ok() && (metadata->cluster_id != cluster_id_ || metadata->node_id != node_id_)) {
+    foreign_file_prefix_ =
+        fmt::format("{}{:016x}-{}-", kForeignPrefix, metadata->cluster_id, metadata->node_id);
+    status = make_error(StatusCode::kNotFound,
+                        "the data directory is foreign: directory={} cluster_id={:016x} "
+                        "node_id={} expected_cluster_id={:016x} expected_node_id={}",
+                        disk_.get_directory(), metadata->cluster_id, metadata->node_id, cluster_id_,
+                        node_id_);
+  } else if (metadata.ok() && !metadata->replica_state.empty()) {
+    // An interrupted erasure may have left another node's log under this metadata.
+    status = make_error(StatusCode::kNotFound, "the copy is incomplete: directory={}",
+                        disk_.get_directory());
+  }
+  if (!status.ok()) return operation_timer_.defer([this, status] { finish_operation(status); });
+  ballot_ = metadata->promised_ballot;
+  storage_.open([this](Status result) { finish_operation(std::move(result)); });
+}
+
+void LocalCopy::truncate_log(Lsn last_lsn) {
+  spdlog::info("the log has diverged and is truncated: node_id={} last_lsn={:#x} common_lsn={:#x}",
+               node_id_, get_log().get_last_lsn(), last_lsn);
+  begin_operation();
+  storage_.truncate_log(last_lsn, [this](Status status) {
+    if (status.code() == StatusCode::kFailedPrecondition) {
+      status = {StatusCode::kCorruption, status.message()};
+    }
+    finish_operation(std::move(status));
+  });
+}
+
+void LocalCopy::erase() {
+  spdlog::info("the data directory is erased for a copy from the primary: directory={}",
+               disk_.get_directory());
+  begin_operation();
+  persisted_lsn_ = 0;
+  if (!foreign_file_prefix_.empty()) {
+    const Status status = set_files_aside(disk_, std::exchange(foreign_file_prefix_, {}));
+    if (!status.ok()) return observer_.handle_fatal_error(status);
+  }
+  storage_.format({cluster_id_, node_id_, ballot_, kIncompleteState},
+                  [this](Status status) { finish_operation(std::move(status)); });
+}
+
+void LocalCopy::begin_import() {
+  begin_operation();
+  storage_.begin_import([this](Status status) { finish_operation(std::move(status)); });
+}
+
+void LocalCopy::import_piece(ByteView piece, Task on_written) {
+  storage_.import_piece(piece, std::move(on_written));
+}
+
+void LocalCopy::begin_operation() {
+  is_busy_ = true;
+  missing_reason_ = {};
+  state_.reset();
+  pending_sync_.reset();
+  flushed_lsn_ = 0;
+  operation_timer_.cancel();
+  checkpoint_timer_.cancel();
+}
+
+void LocalCopy::finish_operation(Status status) {
+  is_busy_ = false;
+  if (status.ok()) status = reload();
+  if (!status.ok()) {
+    state_.reset();
+    missing_reason_ = status;
+    if (status.code() != StatusCode::kNotFound && status.code() != StatusCode::kCorruption) {
+      return observer_.handle_fatal_error(std::move(status));
+    }
+    spdlog::warn("no usable copy: node_id={}: {}", node_id_, status.message());
+  }
+  observer_.handle_copy_change();
+}
+
+Status LocalCopy::reload() {
+  state_ = std::make_unique<NodeState>(node_id_, storage_.get_image());
+  MINITX_RETURN_IF_ERROR(
+      storage_.reload([&](ByteView snapshot) { return state_->restore_snapshot(snapshot); },
+                      [&](Lsn lsn, ByteView payload) { return apply_record(lsn, payload); }));
+  const Lsn last_lsn = get_log().get_last_lsn();
+  persisted_lsn_ = std::min(persisted_lsn_, last_lsn);
+  raise_ballot(get_lsn_ballot(last_lsn));
+  return {};
+}
+
+Status LocalCopy::apply_record(Lsn lsn, ByteView payload) {
+  return get_lsn_index(lsn) == 0 ? Status() : state_->apply_record(lsn, payload);
+}
+
+bool LocalCopy::is_intact() const {
+  return is_loaded() && storage_.get_metadata().replica_state.empty();
+}
+
+bool LocalCopy::is_erased() { return is_loaded() && !is_intact() && get_log().get_last_lsn() == 0; }
+
+void LocalCopy::mark_intact(Task on_durable) {
+  storage_.save_metadata({cluster_id_, node_id_, ballot_}, std::move(on_durable));
+}
+
+Ballot LocalCopy::raise_ballot(Ballot ballot) {
+  ballot_ = std::max(ballot_, ballot);
+  if (is_loaded() && storage_.get_metadata().promised_ballot < ballot_) {
+    ReplicaMetadata metadata = storage_.get_metadata();
+    metadata.promised_ballot = ballot_;
+    storage_.save_metadata(metadata, [] {});
+  }
+  return ballot_;
+}
+
+bool LocalCopy::is_disk_healthy() const {
+  if (!is_loaded()) return true;
+  if (storage_.get_write_status().code() == StatusCode::kResourceExhausted) return false;
+  return !pending_sync_ ||
+         scheduler_.get_time() - pending_sync_->start_time < options_.disk_stall_timeout;
+}
+
+Status LocalCopy::append_batch(ByteView batch) {
+  MINITX_RETURN_IF_ERROR(get_log().append_batch(batch));
+  Status status =
+      visit_records(batch, [&](Lsn lsn, ByteView payload) { return apply_record(lsn, payload); });
+  if (!status.ok()) observer_.handle_fatal_error(status);
+  return status;
+}
+
+void LocalCopy::flush_log() {
+  Log& log = get_log();
+  log.flush();
+  flushed_lsn_ = log.get_last_lsn();
+  if (!pending_sync_ && log.get_synced_lsn() < flushed_lsn_) {
+    pending_sync_ = {flushed_lsn_, scheduler_.get_time()};
+  }
+}
+
+void LocalCopy::raise_persisted_lsn(Lsn lsn) {
+  if (lsn <= persisted_lsn_) return;
+  persisted_lsn_ = lsn;
+  storage_.set_persisted_lsn(lsn);
+}
+
+void LocalCopy::handle_storage_progress() {
+  if (!is_loaded()) return;
+  const Lsn synced_lsn = get_log().get_synced_lsn();
+  if (pending_sync_ && pending_sync_->lsn <= synced_lsn) {
+    const TimePoint now = scheduler_.get_time();
+    sync_latency_.add_sample(now - pending_sync_->start_time);
+    pending_sync_.reset();
+    if (synced_lsn < flushed_lsn_) pending_sync_ = {flushed_lsn_, now};
+  }
+  if (storage_.is_checkpoint_due()) checkpoint_timer_.defer([this] { start_due_checkpoint(); });
+  observer_.handle_storage_progress();
+}
+
+void LocalCopy::start_due_checkpoint() {
+  // After an import, the image is ahead of the log until the consistent LSN.
+  if (storage_.is_checkpoint_due() && get_log().get_last_lsn() >= storage_.get_consistent_lsn()) {
+    storage_.begin_checkpoint(state_->serialize_snapshot());
+  }
+}
+
+void LocalCopy::handle_storage_failure(const Status& failure) {
+  if (failure.code() != StatusCode::kCorruption) return observer_.handle_fatal_error(failure);
+  if (!is_loaded()) return;
+  operation_timer_.defer([this, failure] {
+    observer_.handle_copy_loss();
+    begin_operation();
+    finish_operation(failure);
+  });
+}
+
+}  // namespace minitx

@@ -1,0 +1,111 @@
+// The replica's copy of its node: the storage engine, and the NodeState that its log produces. A
+// restart, a truncation and an import all end in the same reload from checkpoint and log.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "node/node_state.h"
+#include "replica/replica_options.h"
+#include "replica/smoothed_duration.h"
+#include "storage/storage.h"
+
+namespace minitx {
+
+class LocalCopy final : private StorageHandler {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // open, truncate_log, erase or an import has ended: the copy is loaded or missing.
+    virtual void handle_copy_change() = 0;
+    // The loaded copy is damaged. Drop every use of it; it is missing after this call.
+    virtual void handle_copy_loss() = 0;
+    // As in StorageHandler.
+    virtual void handle_sealed_batch(ByteView batch) = 0;
+    virtual void handle_storage_progress() = 0;
+    virtual void handle_image_progress() = 0;
+    virtual void handle_fatal_error(Status error) = 0;
+  };
+
+  // The references must outlive the copy.
+  LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions& options,
+            Scheduler& scheduler, Disk& disk, Observer& observer);
+
+  // The copy is busy from each of these calls until handle_copy_change. Only erase may interrupt.
+  void open();
+  void truncate_log(Lsn last_lsn);
+  // Leaves an empty copy that is not intact until mark_intact. Foreign files are only renamed.
+  void erase();
+  // Precondition: is_erased().
+  void begin_import();
+  void import_piece(ByteView piece, Task on_written);
+
+  bool is_busy() const { return is_busy_; }
+  bool is_loaded() const { return state_ != nullptr; }
+  // Returns why the directory holds no usable copy; ok if it is loaded or busy.
+  const Status& get_missing_reason() const { return missing_reason_; }
+  // Returns whether the copy is loaded and has once been complete. It may be old.
+  bool is_intact() const;
+  bool is_erased();
+  // Durably records a lower bound for the node's ballot, without waiting. Returns the bound.
+  Ballot raise_ballot(Ballot ballot);
+  // Returns the highest LSN that is known to be persisted on a majority.
+  Lsn get_persisted_lsn() const { return persisted_lsn_; }
+  // Returns whether the disk is neither full nor stalled.
+  bool is_disk_healthy() const;
+  // Returns the smoothed time from flush_log until the end of the sync.
+  Duration get_sync_latency() const { return sync_latency_.get_value(); }
+
+  // The remaining methods require is_loaded().
+  Storage& get_storage() { return storage_; }
+  Log& get_log() { return storage_.get_log(); }
+  NodeState& get_state() { return *state_; }
+  // Appends and applies a batch from the primary. Fails without effect if it is malformed or does
+  // not continue the log.
+  Status append_batch(ByteView batch);
+  void flush_log();
+  void raise_persisted_lsn(Lsn lsn);
+  void mark_intact(Task on_durable);
+  // Treats a failure of a LogReader or a CheckpointExport as one of the storage engine.
+  void handle_storage_failure(const Status& failure) override;
+
+ private:
+  void handle_sealed_batch(ByteView batch) override { observer_.handle_sealed_batch(batch); }
+  void handle_storage_progress() override;
+  void handle_image_progress() override { observer_.handle_image_progress(); }
+
+  void begin_operation();
+  void finish_operation(Status status);
+  Status reload();
+  Status apply_record(Lsn lsn, ByteView payload);
+  void start_due_checkpoint();
+
+  const ClusterId cluster_id_;
+  const NodeId node_id_;
+  const ReplicaOptions& options_;
+  Scheduler& scheduler_;
+  Disk& disk_;
+  Observer& observer_;
+  Storage storage_;
+  std::unique_ptr<NodeState> state_;
+  bool is_busy_ = false;
+  Status missing_reason_;
+  // Set while the directory holds another node's files.
+  std::string foreign_file_prefix_;
+  Ballot ballot_ = 0;
+  Lsn persisted_lsn_ = 0;
+
+  // The oldest flush that is not yet synced.
+  struct PendingSync {
+    Lsn lsn;
+    TimePoint start_time;
+  };
+  std::optional<PendingSync> pending_sync_;
+  Lsn flushed_lsn_ = 0;
+  SmoothedDuration sync_latency_;
+  Timer operation_timer_;
+  Timer checkpoint_timer_;
+};
+
+}  // namespace minitx

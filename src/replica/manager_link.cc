@@ -1,0 +1,63 @@
+#include "replica/manager_link.h"
+
+#include "protocol/backoff.h"
+
+namespace minitx {
+namespace {
+
+constexpr int kMaxReconnectFactor = 6;
+
+}  // namespace
+
+ManagerLink::ManagerLink(const std::vector<ManagerConfig>& managers, const ReplicaOptions& options,
+                         Scheduler& scheduler, Network& network, Observer& observer)
+    : managers_(managers),
+      options_(options),
+      scheduler_(scheduler),
+      network_(network),
+      observer_(observer),
+      channel_(
+          [this](ByteView message) {
+            unanswered_report_count_ = 0;
+            if (get_message_type(message) == CurrentBallot::kType) retry_count_ = 0;
+            return observer_.handle_manager_message(message);
+          },
+          [this] { try_next_manager(); }),
+      timer_(scheduler),
+      report_timer_(scheduler) {}
+
+void ManagerLink::start() {
+  if (!timer_.is_pending()) connect();
+}
+
+void ManagerLink::connect() {
+  channel_.connect(network_, managers_[manager_index_].address);
+  unanswered_report_count_ = 0;
+  observer_.send_registration(channel_);
+  send_periodic_report();
+}
+
+void ManagerLink::try_next_manager() {
+  channel_.close();
+  manager_index_ = (manager_index_ + 1) % managers_.size();
+  const Duration interval = options_.reconnect_interval;
+  const Duration delay = draw_backoff(scheduler_, interval, retry_count_++ / managers_.size(),
+                                      interval * kMaxReconnectFactor);
+  timer_.start_after(delay / managers_.size(), [this] { connect(); });
+}
+
+void ManagerLink::send_periodic_report() {
+  // Counting reports, not time, ignores a pause of this process.
+  if (unanswered_report_count_++ * options_.report_interval >= options_.manager_timeout) {
+    return try_next_manager();
+  }
+  timer_.start_after(options_.report_interval, [this] { send_periodic_report(); });
+  channel_.send(observer_.create_report());
+}
+
+void ManagerLink::schedule_report() {
+  if (report_timer_.is_pending()) return;
+  report_timer_.defer([this] { channel_.send(observer_.create_report()); });
+}
+
+}  // namespace minitx

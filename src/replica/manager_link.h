@@ -1,0 +1,51 @@
+// A replica's connection to the leading manager, which it finds by trying the managers in turn.
+#pragma once
+
+#include "control/control_messages.h"
+#include "control/message_channel.h"
+#include "replica/replica_options.h"
+
+namespace minitx {
+
+class ManagerLink {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // Sends Hello and Registration on a new connection.
+    virtual void send_registration(MessageChannel& channel) = 0;
+    virtual Report create_report() = 0;
+    // As MessageChannel::MessageCallback.
+    virtual bool handle_manager_message(ByteView message) = 0;
+  };
+
+  // The references must outlive the link.
+  ManagerLink(const std::vector<ManagerConfig>& managers, const ReplicaOptions& options,
+              Scheduler& scheduler, Network& network, Observer& observer);
+
+  // Does nothing if the link has been started.
+  void start();
+  // Sends a report at the end of this pass.
+  void schedule_report();
+  MessageChannel& get_channel() { return channel_; }
+
+ private:
+  void connect();
+  void try_next_manager();
+  void send_periodic_report();
+
+  const std::vector<ManagerConfig>& managers_;
+  const ReplicaOptions& options_;
+  Scheduler& scheduler_;
+  Network& network_;
+  Observer& observer_;
+  MessageChannel channel_;
+  size_t manager_index_ = 0;
+  uint32_t retry_count_ = 0;
+  uint32_t unanswered_report_count_ = 0;
+  // Sends the next periodic report, or reconnects.
+  Timer timer_;
+  Timer report_timer_;
+};
+
+}  // namespace minitx

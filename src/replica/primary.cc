@@ -1,0 +1,187 @@
+#include "replica/primary.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <functional>
+#include <limits>
+
+#include "base/errors.h"
+#include "base/safety_rules.h"
+#include "control/quorum.h"
+
+namespace minitx {
+namespace {
+
+// Returns the last record of `log` that does not start a ballot, or 0.
+Lsn find_end_lsn(const Log& log) {
+  const std::vector<Lsn>& ends = log.get_ballot_ends();
+  const auto found =
+      std::find_if(ends.rbegin(), ends.rend(), [](Lsn lsn) { return get_lsn_index(lsn) != 0; });
+  return found == ends.rend() ? 0 : *found;
+}
+
+}  // namespace
+
+Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& options,
+                 Scheduler& scheduler, Network& network, LocalCopy& copy, Observer& observer)
+    : options_(options),
+      scheduler_(scheduler),
+      copy_(copy),
+      observer_(observer),
+      ballot_(static_cast<Ballot>(hello.sender_id)),
+      end_lsn_(find_end_lsn(copy.get_log())),
+      context_{options, scheduler, network, copy, *this, hello, std::move(address)},
+      last_lsn_(make_lsn(ballot_, 0)),
+      flush_timer_(scheduler),
+      lazy_flush_timer_(scheduler),
+      heartbeat_timer_(scheduler),
+      term_end_timer_(scheduler) {
+  copy_.get_log().append_record(last_lsn_, 0, [](char*) {});
+  copy_.flush_log();
+  commit_groups_.push_back({last_lsn_, scheduler_.get_time()});
+}
+
+void Primary::update_followers(const NodeConfig& node) {
+  std::vector<std::unique_ptr<FollowerLink>> old_links = std::exchange(links_, {});
+  for (const ReplicaConfig& replica : node.replicas) {
+    if (replica.address == context_.primary_address) continue;
+    const auto found = std::find_if(old_links.begin(), old_links.end(), [&](const auto& link) {
+      return link && link->get_address() == replica.address;
+    });
+    links_.push_back(found != old_links.end()
+                         ? std::move(*found)
+                         : std::make_unique<FollowerLink>(context_, replica.address));
+  }
+  if (!links_.empty() && !heartbeat_timer_.is_pending()) {
+    heartbeat_timer_.start_after(options_.heartbeat_interval, [this] { send_heartbeats(); });
+  }
+}
+
+Lsn Primary::append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) {
+  copy_.get_log().append_record(++last_lsn_, size, fill);
+  if (urgency == Urgency::kImmediate) {
+    expedite_records();
+  } else if (!flush_timer_.is_pending() && !lazy_flush_timer_.is_pending()) {
+    lazy_flush_timer_.start_after(options_.lazy_record_delay, [this] { flush_log(); });
+  }
+  return last_lsn_;
+}
+
+void Primary::expedite_records() {
+  const Lsn expedited_lsn =
+      commit_groups_.empty() ? get_persisted_lsn() : commit_groups_.back().last_lsn;
+  if (expedited_lsn == last_lsn_) return;
+  if (flush_timer_.is_pending() && !commit_groups_.empty()) {
+    commit_groups_.back().last_lsn = last_lsn_;
+    return;
+  }
+  commit_groups_.push_back({last_lsn_, scheduler_.get_time()});
+  flush_timer_.defer([this] { flush_log(); });
+}
+
+void Primary::flush_log() {
+  lazy_flush_timer_.cancel();
+  copy_.flush_log();
+}
+
+void Primary::handle_sealed_batch(ByteView batch) {
+  unpersisted_bytes_.add_bytes(get_batch_header(batch).get_last_lsn(), batch.size());
+  for (const auto& link : links_) link->handle_sealed_batch(batch);
+}
+
+template <typename Value>
+Value Primary::get_majority_value(Value own_value, Value FollowerProgress::*field) const {
+  absl::InlinedVector<Value, kMaxReplicaCount> values{own_value};
+  for (const auto& link : links_) values.push_back(link->get_progress().*field);
+  const auto median = values.begin() + (get_majority_count(values.size()) - 1);
+  std::nth_element(values.begin(), median, values.end(), std::greater<>());
+  return *median;
+}
+
+void Primary::update_positions() {
+  lease_expiry_time_ =
+      std::max(lease_expiry_time_,
+               get_majority_value(TimePoint::max(), &FollowerProgress::lease_expiry_time));
+  replicated_lsn_ =
+      std::max(replicated_lsn_, get_majority_value(last_lsn_, &FollowerProgress::received_lsn));
+  const Lsn synced_lsn =
+      get_majority_value(copy_.get_log().get_synced_lsn(), &FollowerProgress::synced_lsn);
+  // An earlier ballot's record can lose an election although a majority has it.
+  if (get_lsn_ballot(synced_lsn) == ballot_) {
+    copy_.raise_persisted_lsn(synced_lsn);
+    unpersisted_bytes_.release_bytes(synced_lsn);
+    while (!commit_groups_.empty() && commit_groups_.front().last_lsn <= synced_lsn) {
+      sync_latency_.add_sample(scheduler_.get_time() - commit_groups_.front().start_time);
+      commit_groups_.pop_front();
+    }
+  }
+  if (is_handing_over_) check_hand_over();
+  observer_.handle_log_progress();
+}
+
+TimePoint Primary::get_oldest_unpersisted_time() const {
+  return commit_groups_.empty() ? scheduler_.get_time() : commit_groups_.front().start_time;
+}
+
+bool Primary::has_read_lease() {
+  return links_.empty() || scheduler_.read_clock() < lease_expiry_time_ ||
+         !is_rule_enabled(SafetyRule::kReadLease);
+}
+
+Status Primary::get_write_status() const {
+  MINITX_RETURN_IF_ERROR(copy_.get_storage().get_write_status());
+  if (unpersisted_bytes_.get_byte_count() <= options_.max_unpersisted_bytes) return {};
+  return make_error(StatusCode::kUnavailable,
+                    "the followers lag: unpersisted_bytes={} max_unpersisted_bytes={}",
+                    unpersisted_bytes_.get_byte_count(), options_.max_unpersisted_bytes);
+}
+
+Lsn Primary::get_retained_lsn() const {
+  Lsn lsn = std::numeric_limits<Lsn>::max();
+  for (const auto& link : links_) lsn = std::min(lsn, link->get_retained_lsn());
+  return lsn;
+}
+
+void Primary::send_heartbeats() {
+  heartbeat_timer_.start_after(options_.heartbeat_interval, [this] { send_heartbeats(); });
+  copy_.get_log().set_retained_lsn(get_retained_lsn());
+  size_t healthy_count = 0;
+  for (const auto& link : links_) {
+    link->send_heartbeat();
+    const FollowerProgress& progress = link->get_progress();
+    healthy_count += progress.is_disk_healthy && scheduler_.get_time() < progress.lease_expiry_time;
+  }
+  if (!copy_.is_disk_healthy() && healthy_count >= get_majority_count(links_.size() + 1)) {
+    observer_.handle_disk_failure();
+  }
+}
+
+void Primary::start_hand_over() {
+  if (std::exchange(is_handing_over_, true)) return;
+  if (!term_end_timer_.is_pending()) {
+    term_end_timer_.start_after(options_.hand_over_timeout,
+                                [this] { observer_.handle_term_end(ballot_); });
+  }
+  flush_log();
+  check_hand_over();
+}
+
+// Once every voter has the whole log, any of them can win the election and none has to truncate.
+void Primary::check_hand_over() {
+  const bool is_complete = std::all_of(links_.begin(), links_.end(), [&](const auto& link) {
+    return !link->get_progress().is_voter || link->get_progress().received_lsn == last_lsn_;
+  });
+  if (is_complete) term_end_timer_.defer([this] { observer_.handle_term_end(ballot_); });
+}
+
+void Primary::handle_higher_ballot(Ballot ballot) {
+  if (ballot <= ballot_ || ballot > kMaxBallot) return;
+  term_end_timer_.defer([this, ballot] { observer_.handle_term_end(ballot); });
+}
+
+void Primary::send_resignation() {
+  for (const auto& link : links_) link->send_resignation();
+}
+
+}  // namespace minitx

@@ -1,0 +1,103 @@
+// A replica's term as the primary of one ballot: group commit, the majority positions, the read
+// lease and the hand-over.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "node/replicated_log.h"
+#include "replica/follower_link.h"
+
+namespace minitx {
+
+class Primary final : public ReplicatedLog, private FollowerLink::Observer {
+ public:
+  // No method may destroy the Primary, except handle_term_end.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // See ReplicatedLog.
+    virtual void handle_log_progress() = 0;
+    // The disk is unhealthy, and the followers can go on without it.
+    virtual void handle_disk_failure() = 0;
+    // The hand-over is complete, or a follower knows a higher ballot. `ballot` is the highest
+    // known.
+    virtual void handle_term_end(Ballot ballot) = 0;
+  };
+
+  // Appends the record that starts the ballot in `hello.sender_id`. The references must outlive the
+  // primary. Call update_followers next.
+  Primary(const Hello& hello, std::string address, const ReplicaOptions& options,
+          Scheduler& scheduler, Network& network, LocalCopy& copy, Observer& observer);
+
+  void update_followers(const NodeConfig& node);
+  void handle_sealed_batch(ByteView batch);
+  void handle_storage_progress() { update_positions(); }
+  // Ends the term once the followers have the whole log, or after hand_over_timeout. No record may
+  // be appended afterwards.
+  void start_hand_over();
+  // Tells the followers that the leases are void. Precondition: nothing is served any more.
+  void send_resignation();
+
+  bool is_handing_over() const { return is_handing_over_; }
+  // Returns whether the log is persisted under this ballot, which makes get_end_lsn final.
+  bool is_established() const { return get_persisted_lsn() >= make_lsn(ballot_, 0); }
+  // Returns FailureEntry::end_lsn for this ballot.
+  Lsn get_end_lsn() const { return end_lsn_; }
+  uint64_t get_sent_append_count() const { return context_.sent_append_count; }
+
+  Ballot get_ballot() const override { return ballot_; }
+  Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) override;
+  void expedite_records() override;
+  Lsn get_last_lsn() const override { return last_lsn_; }
+  Lsn get_replicated_lsn() const override { return links_.empty() ? last_lsn_ : replicated_lsn_; }
+  Lsn get_persisted_lsn() const override { return copy_.get_persisted_lsn(); }
+  TimePoint get_oldest_unpersisted_time() const override;
+  Duration get_sync_latency() const override { return sync_latency_.get_value(); }
+  bool has_read_lease() override;
+  Status get_write_status() const override;
+
+ private:
+  // The immediate records of one pass.
+  struct CommitGroup {
+    Lsn last_lsn;
+    TimePoint start_time;
+  };
+
+  Lsn get_retained_lsn() const override;
+  void handle_follower_progress() override { update_positions(); }
+  void handle_higher_ballot(Ballot ballot) override;
+
+  // Returns the highest value that a majority of the replicas has reached.
+  template <typename Value>
+  Value get_majority_value(Value own_value, Value FollowerProgress::*field) const;
+  void flush_log();
+  void update_positions();
+  void check_hand_over();
+  void send_heartbeats();
+
+  const ReplicaOptions& options_;
+  Scheduler& scheduler_;
+  LocalCopy& copy_;
+  Observer& observer_;
+  const Ballot ballot_;
+  const Lsn end_lsn_;
+  FollowerLink::Context context_;
+  std::vector<std::unique_ptr<FollowerLink>> links_;
+
+  Lsn last_lsn_;
+  Lsn replicated_lsn_ = 0;
+  TimePoint lease_expiry_time_ = TimePoint::min();
+  // One per pass with an unpersisted record, so max_unpersisted_bytes bounds it.
+  std::deque<CommitGroup> commit_groups_;
+  ByteWindow unpersisted_bytes_;
+  SmoothedDuration sync_latency_;
+  bool is_handing_over_ = false;
+  Timer flush_timer_;
+  Timer lazy_flush_timer_;
+  Timer heartbeat_timer_;
+  Timer term_end_timer_;
+};
+
+}  // namespace minitx

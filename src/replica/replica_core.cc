@@ -1,0 +1,253 @@
+#include "replica/replica_core.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/safety_rules.h"
+#include "control/administration_messages.h"
+
+namespace minitx {
+namespace {
+
+// A primary with fewer LSNs left than this hands over, which starts a new ballot.
+constexpr uint64_t kReservedLsnCount = uint64_t{1} << 32;
+
+}  // namespace
+
+ReplicaCore::ReplicaCore(ClusterConfig config, NodeId node_id, std::string address, uint32_t pid,
+                         Scheduler& scheduler, Network& network, Disk& disk,
+                         const ReplicaOptions& options, FatalErrorCallback on_fatal_error)
+    : config_(std::move(config)),
+      node_id_(node_id),
+      address_(std::move(address)),
+      pid_(pid),
+      options_(options),
+      scheduler_(scheduler),
+      network_(network),
+      on_fatal_error_(std::move(on_fatal_error)),
+      copy_(config_.cluster_id, node_id, options_, scheduler, disk, *this),
+      follower_(options_, scheduler, copy_, *this),
+      manager_(config_.managers, options_, scheduler, network, *this),
+      acceptor_(config_.cluster_id, scheduler,
+                [this](std::unique_ptr<Connection> connection, const Hello& hello) {
+                  accept_connection(std::move(connection), hello);
+                }),
+      stop_timer_(scheduler) {}
+
+Status ReplicaCore::start() {
+  if (config_.managers.empty()) {
+    return {StatusCode::kInvalidArgument, "the cluster has no manager: manager_count=0"};
+  }
+  MINITX_RETURN_IF_ERROR(acceptor_.listen(network_, address_));
+  follower_.set_voter(!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum));
+  copy_.open();
+  return {};
+}
+
+void ReplicaCore::stop(Task on_stopped) {
+  is_stopping_ = true;
+  on_stopped_ = std::move(on_stopped);
+  if (primary_) return start_hand_over("it is stopping");
+  follower_.disconnect();
+  continue_stop();
+}
+
+void ReplicaCore::continue_stop() {
+  if (!on_stopped_ || primary_) return;
+  // A copy that is not loaded has nothing unsynced, unless it is being truncated.
+  if (copy_.is_busy() && follower_.is_voter()) return;
+  if (copy_.is_loaded()) {
+    copy_.flush_log();
+    if (copy_.get_log().get_synced_lsn() < copy_.get_log().get_last_lsn()) return;
+  }
+  manager_.schedule_report();
+  stop_timer_.defer(std::exchange(on_stopped_, nullptr));
+}
+
+const NodeConfig* ReplicaCore::find_node() const {
+  return node_id_ < config_.nodes.size() ? &config_.nodes[node_id_] : nullptr;
+}
+
+bool ReplicaCore::is_member(const std::string& address) const {
+  const NodeConfig* node = find_node();
+  return node != nullptr &&
+         std::any_of(node->replicas.begin(), node->replicas.end(),
+                     [&](const ReplicaConfig& replica) { return replica.address == address; });
+}
+
+Hello ReplicaCore::create_hello(ConnectionPurpose purpose) const {
+  return {.cluster_id = config_.cluster_id,
+          .purpose = purpose,
+          .node_id = node_id_,
+          .sender_id = ballot_,
+          .failure_epoch = failure_log_.get_epoch(),
+          .chain_hash = failure_log_.get_chain_hash(failure_log_.get_epoch())};
+}
+
+void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
+  if (hello.node_id != node_id_ || hello.purpose == ConnectionPurpose::kSubscriber ||
+      hello.purpose == ConnectionPurpose::kControl) {
+    return send_refusal(
+        *connection,
+        make_error(StatusCode::kFailedPrecondition,
+                   "the server is a replica of another node: address={} "
+                   "node_id={} requested_node_id={} purpose={}",
+                   address_, node_id_, hello.node_id, static_cast<int>(hello.purpose)));
+  }
+  if (hello.purpose == ConnectionPurpose::kReplication) {
+    return accept_primary(std::move(connection), hello);
+  }
+  if (hello.purpose == ConnectionPurpose::kAdministration)
+    return accept_tool(std::move(connection));
+  if (participant_) return participant_->accept_connection(std::move(connection), hello);
+  if (!merge_logged_failures()) return;
+  send_failure_entries(*connection, failure_log_, hello.failure_epoch);
+  send_refusal(*connection,
+               make_error(StatusCode::kUnavailable,
+                          "the replica is not the serving primary: node_id={} address={}", node_id_,
+                          address_));
+}
+
+void ReplicaCore::accept_primary(std::unique_ptr<Connection> connection, const Hello& hello) {
+  if (hello.sender_id < ballot_) return send_message(*connection, Depose{ballot_});
+  const bool is_ballot_known =
+      has_current_ballot_ || !is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum);
+  if (hello.sender_id > kMaxBallot || !is_ballot_known || is_stopping_) return;
+  raise_ballot(static_cast<Ballot>(hello.sender_id));
+  if (primary_) return;
+  // This ends an import whose connection is dead, so that a later attempt finds the copy idle.
+  follower_.disconnect();
+  if (!copy_.is_busy()) follower_.accept_connection(std::move(connection), ballot_);
+}
+
+void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
+  const uint64_t id = next_tool_id_++;
+  const auto on_message = [this, id](ByteView message) {
+    if (!decode_message<GetReplicaStatus>(message)) return false;
+    tools_.at(id).send(ReplicaStatusReply{get_status()});
+    return true;
+  };
+  const auto on_close = [this, id] { tools_.erase(uint64_t{id}); };
+  tools_.try_emplace(id, on_message, on_close).first->second.adopt(std::move(connection));
+}
+
+void ReplicaCore::raise_ballot(Ballot ballot) {
+  if (ballot <= ballot_) return;
+  ballot_ = copy_.raise_ballot(ballot);
+  step_down();
+  follower_.disconnect();
+}
+
+bool ReplicaCore::handle_message(const Promote& promotion) {
+  if (promotion.ballot != ballot_ || primary_ || is_stopping_ || !follower_.is_fenced() ||
+      !copy_.is_intact() || copy_.get_log().get_last_lsn() != promotion.last_lsn ||
+      get_lsn_ballot(promotion.last_lsn) >= ballot_ || !is_member(address_)) {
+    return true;
+  }
+  spdlog::info("the replica is promoted: node_id={} ballot={} last_lsn={:#x}", node_id_, ballot_,
+               promotion.last_lsn);
+  ++promotion_count_;
+  follower_.set_voter(true);
+  has_reported_end_lsn_ = false;
+  primary_ = std::make_unique<Primary>(create_hello(ConnectionPurpose::kReplication), address_,
+                                       options_, scheduler_, network_, copy_,
+                                       static_cast<Primary::Observer&>(*this));
+  primary_->update_followers(*find_node());
+  manager_.schedule_report();
+  return true;
+}
+
+void ReplicaCore::handle_log_progress() {
+  if (participant_) {
+    if (participant_->is_deposed()) return start_hand_over("another primary has been elected");
+    if (get_lsn_index(primary_->get_last_lsn()) > kMaxLsnIndex - kReservedLsnCount) {
+      return start_hand_over("its ballot has few LSNs left");
+    }
+    participant_->handle_log_progress();
+  } else if (primary_->is_established() && !std::exchange(has_reported_end_lsn_, true)) {
+    manager_.schedule_report();
+  }
+}
+
+void ReplicaCore::start_serving() {
+  if (!primary_ || participant_ || primary_->is_handing_over() || !primary_->is_established() ||
+      !merge_logged_failures()) {
+    return;
+  }
+  const FailureEntry* entry = failure_log_.find_latest_entry(node_id_);
+  if (entry == nullptr || entry->ballot != ballot_) return;
+  spdlog::info("the primary serves: node_id={} ballot={} failure_epoch={}", node_id_, ballot_,
+               failure_log_.get_epoch());
+  participant_ = std::make_unique<Participant>(node_id_, config_, failure_log_, copy_.get_state(),
+                                               *primary_, scheduler_, network_);
+  manager_.schedule_report();
+}
+
+void ReplicaCore::start_hand_over(std::string_view reason) {
+  if (primary_->is_handing_over()) return;
+  spdlog::info("the primary hands over because {}: node_id={} ballot={}", reason, node_id_,
+               ballot_);
+  participant_.reset();
+  primary_->start_hand_over();
+}
+
+void ReplicaCore::handle_term_end(Ballot ballot) {
+  raise_ballot(ballot);
+  step_down();
+}
+
+void ReplicaCore::step_down() {
+  if (!primary_) return;
+  spdlog::info("the primary steps down: node_id={} ballot={}", node_id_, primary_->get_ballot());
+  participant_.reset();
+  copy_.flush_log();
+  primary_->send_resignation();
+  primary_.reset();
+  manager_.schedule_report();
+  continue_stop();
+}
+
+void ReplicaCore::handle_copy_change() {
+  raise_ballot(copy_.raise_ballot(0));
+  follower_.handle_copy_change();
+  if (!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum)) follower_.set_voter(true);
+  check_missing_copy();
+  manager_.start();
+  manager_.schedule_report();
+  continue_stop();
+}
+
+void ReplicaCore::check_missing_copy() {
+  const Status& reason = copy_.get_missing_reason();
+  if (reason.ok() || find_node() == nullptr || find_node()->replicas.size() > 1) return;
+  handle_fatal_error(make_error(
+      reason.code(), "the node's only replica has no usable data directory: node_id={}: {}",
+      node_id_, reason.message()));
+}
+
+void ReplicaCore::handle_copy_loss() {
+  step_down();
+  follower_.disconnect();
+}
+
+void ReplicaCore::handle_sealed_batch(ByteView batch) {
+  if (primary_) primary_->handle_sealed_batch(batch);
+}
+
+void ReplicaCore::handle_storage_progress() {
+  if (primary_) return primary_->handle_storage_progress();
+  follower_.handle_storage_progress();
+  continue_stop();
+}
+
+void ReplicaCore::handle_image_progress() {
+  if (participant_) participant_->handle_image_progress();
+}
+
+void ReplicaCore::handle_fatal_error(Status error) {
+  if (on_fatal_error_) std::exchange(on_fatal_error_, nullptr)(std::move(error));
+}
+
+}  // namespace minitx

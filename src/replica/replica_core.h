@@ -1,0 +1,114 @@
+// The state machine behind Replica: moves between the roles of follower and primary as the manager
+// and the other replicas demand, and routes connections and storage events to the current role.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "control/hello_acceptor.h"
+#include "node/participant.h"
+#include "replica/follower.h"
+#include "replica/manager_link.h"
+#include "replica/primary.h"
+
+namespace minitx {
+
+class ReplicaCore final : private LocalCopy::Observer,
+                          private Follower::Observer,
+                          private Primary::Observer,
+                          private ManagerLink::Observer {
+ public:
+  using FatalErrorCallback = absl::AnyInvocable<void(Status)>;
+
+  // See Replica. After `on_fatal_error`, the core must be destroyed before the end of the pass.
+  ReplicaCore(ClusterConfig config, NodeId node_id, std::string address, uint32_t pid,
+              Scheduler& scheduler, Network& network, Disk& disk, const ReplicaOptions& options,
+              FatalErrorCallback on_fatal_error);
+
+  Status start();
+  void stop(Task on_stopped);
+
+  // Includes the statistics.
+  ReplicaStatus get_status();
+  const Participant* get_participant() const { return participant_.get(); }
+  LocalCopy& get_copy() { return copy_; }
+
+ private:
+  // Connections, in replica_core.cc.
+  void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
+  void accept_primary(std::unique_ptr<Connection> connection, const Hello& hello);
+  void accept_tool(std::unique_ptr<Connection> connection);
+
+  // Roles, in replica_core.cc.
+  void raise_ballot(Ballot ballot);
+  void start_serving();
+  void start_hand_over(std::string_view reason);
+  void step_down();
+  void check_missing_copy();
+  void continue_stop();
+  const NodeConfig* find_node() const;
+  Hello create_hello(ConnectionPurpose purpose) const;
+
+  void handle_copy_change() override;
+  void handle_copy_loss() override;
+  void handle_sealed_batch(ByteView batch) override;
+  void handle_storage_progress() override;
+  void handle_image_progress() override;
+  void handle_fatal_error(Status error) override;
+  bool is_member(const std::string& address) const override;
+  void handle_follower_change() override { manager_.schedule_report(); }
+  void handle_log_progress() override;
+  void handle_disk_failure() override { start_hand_over("its disk is full or stalled"); }
+  void handle_term_end(Ballot ballot) override;
+
+  // The exchange with the manager, in replica_core_control.cc.
+  void send_registration(MessageChannel& channel) override;
+  Report create_report() override;
+  bool handle_manager_message(ByteView message) override;
+  bool handle_message(const CurrentBallot& current);
+  bool handle_message(const Promote& promotion);
+  bool handle_message(const HandOver& hand_over);
+  bool handle_message(const FailureEntries& entries);
+  bool handle_message(const Membership& membership);
+  bool handle_message(const Poll& poll);
+  bool handle_message(const GetNewerState& request);
+  bool handle_message(const Refusal& refusal);
+  // Extends failure_log_ by the copy in the replicated state. Returns false after a divergence.
+  bool merge_logged_failures();
+  std::string describe_problem();
+  void add_statistics(ReplicaStatus& status);
+
+  // `nodes` is the membership of membership_version_.
+  ClusterConfig config_;
+  const NodeId node_id_;
+  const std::string address_;
+  const uint32_t pid_;
+  const ReplicaOptions options_;
+  Scheduler& scheduler_;
+  Network& network_;
+  FatalErrorCallback on_fatal_error_;
+
+  // 0 until a manager has sent the membership.
+  uint64_t membership_version_ = 0;
+  FailureLog failure_log_;
+  // Primaries with a lower ballot are refused.
+  Ballot ballot_ = 0;
+  // ballot_ is at least what the manager had issued when this process started (S14).
+  bool has_current_ballot_ = false;
+  bool is_stopping_ = false;
+  Task on_stopped_;
+  uint64_t promotion_count_ = 0;
+
+  LocalCopy copy_;
+  Follower follower_;
+  std::unique_ptr<Primary> primary_;
+  bool has_reported_end_lsn_ = false;
+  std::unique_ptr<Participant> participant_;
+  ManagerLink manager_;
+  HelloAcceptor acceptor_;
+  uint64_t next_tool_id_ = 0;
+  std::map<uint64_t, MessageChannel> tools_;
+  Timer stop_timer_;
+};
+
+}  // namespace minitx

@@ -1,0 +1,191 @@
+// The part of ReplicaCore that answers the manager and describes the replica.
+#include <algorithm>
+
+#include "base/errors.h"
+#include "replica/replica_core.h"
+
+namespace minitx {
+
+void ReplicaCore::send_registration(MessageChannel& channel) {
+  merge_logged_failures();
+  channel.send(create_hello(ConnectionPurpose::kControl));
+  channel.send(Registration{address_, membership_version_});
+}
+
+bool ReplicaCore::handle_manager_message(ByteView message) {
+  return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, HandOver, Membership,
+                          GetNewerState, Refusal>(
+      message, [this](const auto& decoded) { return handle_message(decoded); });
+}
+
+bool ReplicaCore::handle_message(const CurrentBallot& current) {
+  if (current.ballot > kMaxBallot) return false;
+  raise_ballot(current.ballot);
+  has_current_ballot_ = true;
+  return true;
+}
+
+bool ReplicaCore::handle_message(const HandOver& hand_over) {
+  if (primary_ && hand_over.ballot == ballot_) start_hand_over("the preferred replica is back");
+  return true;
+}
+
+bool ReplicaCore::handle_message(const FailureEntries& entries) {
+  Status status = failure_log_.merge_entries(entries.start_epoch, entries.entries);
+  if (status.ok() && participant_) status = participant_->merge_failure_entries(entries);
+  if (status.code() == StatusCode::kCorruption) handle_fatal_error(status);
+  if (!status.ok()) return false;
+  if (const FailureEntry* entry = failure_log_.find_latest_entry(node_id_)) {
+    raise_ballot(entry->ballot);
+  }
+  start_serving();
+  return true;
+}
+
+bool ReplicaCore::merge_logged_failures() {
+  if (!copy_.is_loaded()) return true;
+  const FailureLog& logged = copy_.get_state().get_failure_log();
+  // One overlapping entry suffices to compare the hash chains.
+  const FailureEpoch common_epoch = std::min(logged.get_epoch(), failure_log_.get_epoch());
+  const FailureEpoch start_epoch = std::max<FailureEpoch>(common_epoch, 1) - 1;
+  const Status status =
+      failure_log_.merge_entries(start_epoch, logged.get_entries_after(start_epoch));
+  if (!status.ok()) handle_fatal_error(status);
+  return status.ok();
+}
+
+bool ReplicaCore::handle_message(const Membership& membership) {
+  if (membership.version <= membership_version_) return true;
+  membership_version_ = membership.version;
+  config_.nodes = membership.nodes;
+  if (!is_member(address_)) step_down();
+  if (primary_) primary_->update_followers(*find_node());
+  if (participant_) participant_->update_membership(config_.nodes);
+  follower_.check_membership();
+  check_missing_copy();
+  return true;
+}
+
+bool ReplicaCore::handle_message(const Poll& poll) {
+  Report report = create_report();
+  add_statistics(report.status);
+  manager_.get_channel().send(report);
+  PollReply reply{poll.poll_id};
+  for (const NodeId node_id : poll.node_ids) {
+    const Lsn lsn = copy_.is_loaded() ? copy_.get_state().get_known_persisted_lsn(node_id) : 0;
+    if (lsn != 0) reply.known_lsns.push_back({node_id, lsn});
+  }
+  manager_.get_channel().send(reply);
+  return true;
+}
+
+bool ReplicaCore::handle_message(const GetNewerState& request) {
+  MessageChannel& channel = manager_.get_channel();
+  // The membership goes first, because the entries may name its new nodes.
+  if (membership_version_ > request.membership_version) {
+    channel.send(Membership{membership_version_, config_.nodes});
+  }
+  send_failure_entries(channel.get_connection(), failure_log_, request.failure_epoch);
+  return true;
+}
+
+bool ReplicaCore::handle_message(const Refusal& refusal) {
+  if (refusal.code != StatusCode::kUnavailable && refusal.code != StatusCode::kResourceExhausted) {
+    handle_fatal_error({refusal.code, "the manager refuses the replica: " + refusal.message});
+  }
+  return false;
+}
+
+Report ReplicaCore::create_report() {
+  Report report;
+  ReplicaStatus& status = report.status;
+  status.role = primary_               ? ReplicaRole::kPrimary
+                : is_stopping_         ? ReplicaRole::kDown
+                : follower_.is_voter() ? ReplicaRole::kFollower
+                                       : ReplicaRole::kRecovering;
+  status.pid = pid_;
+  status.ballot = ballot_;
+  status.is_serving = participant_ != nullptr;
+  status.has_primary = primary_ || follower_.has_primary();
+  status.is_fenced = !primary_ && follower_.is_fenced() && !copy_.is_busy();
+  status.is_intact = copy_.is_intact();
+  status.declines_promotion = is_stopping_ || !copy_.is_disk_healthy();
+  status.persisted_lsn = copy_.get_persisted_lsn();
+  status.copied_bytes = follower_.get_copied_bytes();
+  status.copy_total_bytes = follower_.get_copy_total_bytes();
+  status.problem = describe_problem();
+  if (copy_.is_loaded()) {
+    status.last_lsn = copy_.get_log().get_last_lsn();
+    status.synced_lsn = copy_.get_log().get_synced_lsn();
+    status.checkpoint_lsn = copy_.get_storage().get_checkpoint_lsn();
+  }
+  if (primary_ && !participant_ && !primary_->is_handing_over()) {
+    report.awaits_failure_entry = primary_->is_established();
+    report.end_lsn = primary_->get_end_lsn();
+  }
+  return report;
+}
+
+std::string ReplicaCore::describe_problem() {
+  if (is_stopping_) return "stopping";
+  if (!copy_.get_missing_reason().ok()) return copy_.get_missing_reason().message();
+  if (!copy_.is_disk_healthy()) {
+    const Status status = copy_.get_storage().get_write_status();
+    return status.code() == StatusCode::kResourceExhausted ? status.message()
+                                                           : "the disk is stalled";
+  }
+  if (primary_) return participant_ ? "" : "the primary waits for its followers or the manager";
+  if (follower_.is_catching_up()) return "catching up with the primary";
+  return follower_.has_primary() ? "" : "no contact with a primary";
+}
+
+ReplicaStatus ReplicaCore::get_status() {
+  ReplicaStatus status = create_report().status;
+  add_statistics(status);
+  return status;
+}
+
+void ReplicaCore::add_statistics(ReplicaStatus& status) {
+  const auto add = [&](const char* name, uint64_t value) {
+    status.statistics.push_back({name, value});
+  };
+  add("promotion_count", promotion_count_);
+  add("sent_append_count", primary_ ? primary_->get_sent_append_count() : 0);
+  add("sent_acknowledgment_count", follower_.get_acknowledgment_count());
+  add("disk_sync_latency_us", copy_.get_sync_latency() / 1us);
+  if (copy_.is_loaded()) {
+    const StorageStatistics storage = copy_.get_storage().get_statistics();
+    add("replay_log_bytes", storage.replay_log_bytes);
+    add("log_written_bytes", storage.log_written_bytes);
+    add("log_sync_count", storage.log_sync_count);
+    add("checkpoint_count", storage.checkpoint_count);
+    add("checkpoint_written_bytes", storage.checkpoint_written_bytes);
+    add("checkpoint_stored_bytes", storage.checkpoint_stored_bytes);
+    add("checkpoint_age_us", (scheduler_.get_time() - storage.checkpoint_time) / 1us);
+    add("unloaded_bytes", storage.unloaded_bytes);
+  }
+  if (!participant_) return;
+  add("majority_sync_latency_us", primary_->get_sync_latency() / 1us);
+  add("durability_lag_us", (scheduler_.get_time() - primary_->get_oldest_unpersisted_time()) / 1us);
+  const ParticipantStatistics statistics = participant_->get_statistics();
+  status.lock_count = statistics.lock_count;
+  add("lock_count", statistics.lock_count);
+  add("waiter_count", statistics.waiter_count);
+  add("open_vote_count", statistics.open_vote_count);
+  add("speculative_commit_count", statistics.speculative_commit_count);
+  add("kept_outcome_count", statistics.kept_outcome_count);
+  add("client_count", statistics.client_count);
+  add("connection_count", statistics.connection_count);
+  add("commit_count", statistics.commit_count);
+  add("read_only_count", statistics.read_only_count);
+  add("failed_compare_count", statistics.failed_compare_count);
+  add("forced_abort_count", statistics.forced_abort_count);
+  add("revocation_count", statistics.revocation_count);
+  add("refusal_count", statistics.refusal_count);
+  add("lock_wait_count", statistics.lock_wait_count);
+  add("dependency_wait_count", statistics.dependency_wait_count);
+  add("resolution_count", statistics.resolution_count);
+  add("undone_count", statistics.undone_count);
+}
+
+}  // namespace minitx

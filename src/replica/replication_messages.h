@@ -1,0 +1,111 @@
+// Messages of ConnectionPurpose::kReplication. The primary connects, with its ballot as the Hello's
+// sender_id. docs/replication.md describes the exchange:
+//
+//   primary                          follower
+//   Lead                       ->    truncates what diverges
+//                              <-    Follow
+//   Erase                      ->    only if the primary no longer has the log after that point
+//                              <-    Follow
+//   BeginCopy, Append (pieces) ->
+//                              <-    Follow
+//   BeginLog, Append (batches) ->
+//                              <-    AppendReply
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "env/scheduler.h"
+#include "protocol/handshake.h"
+
+namespace minitx {
+
+struct Lead {
+  static constexpr MessageType kType = 64;
+  std::string primary_address;
+  // Log::get_ballot_ends() of the primary.
+  std::vector<Lsn> ballot_ends;
+  MINITX_FIELDS(primary_address, ballot_ends)
+};
+
+// The follower's log is a prefix of the primary's, and ends at `last_lsn`.
+struct Follow {
+  static constexpr MessageType kType = 65;
+  Lsn last_lsn = 0;
+  // The directory is empty and marked as incomplete, so it can take a checkpoint.
+  bool is_erased = false;
+  MINITX_FIELDS(last_lsn, is_erased)
+};
+
+struct Erase {
+  static constexpr MessageType kType = 66;
+  MINITX_FIELDS()
+};
+
+struct BeginCopy {
+  static constexpr MessageType kType = 67;
+  uint64_t total_bytes = 0;
+  MINITX_FIELDS(total_bytes)
+};
+
+struct BeginLog {
+  static constexpr MessageType kType = 68;
+  // A recovering follower becomes a voter once it has synced this LSN (S14).
+  Lsn rejoin_lsn = 0;
+  MINITX_FIELDS(rejoin_lsn)
+};
+
+enum class AppendKind : uint8_t {
+  kHeartbeat,
+  kFragment,  // The next Append that is not a heartbeat continues `data`.
+  kBatch,
+  kCheckpointPiece,
+};
+
+struct Append {
+  static constexpr MessageType kType = 69;
+  AppendKind kind = AppendKind::kHeartbeat;
+  // On the primary's clock.
+  TimePoint send_time;
+  // The follower lets no other primary be elected for this long after the arrival (S13).
+  Duration lease_duration{};
+  // The number of messages received from the follower. Its growth shows that both directions work.
+  uint64_t received_count = 0;
+  Duration round_trip_time{};
+  Lsn persisted_lsn = 0;
+  // Some follower needs the log after this LSN, also from the next primary.
+  Lsn retained_lsn = 0;
+  ByteView data;
+  MINITX_FIELDS(kind, send_time, lease_duration, received_count, round_trip_time, persisted_lsn,
+                retained_lsn, data)
+};
+
+struct AppendReply {
+  static constexpr MessageType kType = 70;
+  // The send_time of the latest Append, whose lease is granted, and the time since its arrival.
+  TimePoint append_send_time;
+  Duration hold_time{};
+  Lsn received_lsn = 0;
+  Lsn synced_lsn = 0;
+  // Of the checkpoint pieces on this connection.
+  uint64_t written_piece_count = 0;
+  bool is_voter = false;
+  bool is_disk_healthy = false;
+  MINITX_FIELDS(append_send_time, hold_time, received_lsn, synced_lsn, written_piece_count,
+                is_voter, is_disk_healthy)
+};
+
+// The primary has stopped serving for good, so its leases are void.
+struct Resign {
+  static constexpr MessageType kType = 71;
+  MINITX_FIELDS()
+};
+
+// The follower knows a ballot above the primary's.
+struct Depose {
+  static constexpr MessageType kType = 72;
+  Ballot ballot = 0;
+  MINITX_FIELDS(ballot)
+};
+
+}  // namespace minitx

@@ -1,0 +1,22 @@
+// An exponentially weighted moving average.
+#pragma once
+
+#include "minitx/types.h"
+
+namespace minitx {
+
+class SmoothedDuration {
+ public:
+  void add_sample(Duration sample) {
+    value_ = value_ == Duration::zero() ? sample : value_ + (sample - value_) / kWeightDivisor;
+  }
+  // Returns zero before the first sample.
+  Duration get_value() const { return value_; }
+
+ private:
+  static constexpr int kWeightDivisor = 8;
+
+  Duration value_{};
+};
+
+}  // namespace minitx
