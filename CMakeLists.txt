@@ -40,4 +40,4 @@ foreach(module_list IN LISTS module_lists)
 endforeach()
 
 # What users install: everything but the tests and the simulator.
-add_custom_target(product DEPENDS minitx_program)
+add_custom_target(product DEPENDS minitx_program minitx)

@@ -1,0 +1,227 @@
+"""Clients and sessions. Both are thread-safe, and release the GIL while they wait."""
+
+from __future__ import annotations
+
+import atexit
+import ctypes
+import os
+import struct
+import threading
+import weakref
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any, Literal
+
+from minitx._arguments import UINT32, UINT64, check_integer, convert_timeout, create_argument_error
+from minitx._library import Call, OverdueCallback, RollbackCallback, call_checked, load_library
+from minitx.errors import RollbackError
+from minitx.minitransaction import Minitransaction
+from minitx.result import Result, decode_reply
+
+Acknowledgment = Literal["durable", "early"]
+DEFAULT_TIMEOUT = 10.0
+
+# A wait returns to the interpreter this often, so that signal handlers run.
+_WAIT_INTERVAL_US = 50_000
+_EXECUTE, _WAIT_UNTIL_DURABLE, _GET_OUTCOME = range(3)
+_pack_execute_header = struct.Struct("<BQB").pack
+_ACKNOWLEDGMENTS = ("durable", "early")
+
+_live_clients: weakref.WeakSet[Client] = weakref.WeakSet()
+
+
+@atexit.register
+def _close_clients() -> None:
+    """Stops the callbacks before the interpreter shuts down."""
+    for client in list(_live_clients):
+        client.close()
+
+
+def _destroy_with_owner(owner: object, destroy: Callable[[], object]) -> None:
+    """Frees a handle once no thread can be using it; close() alone never frees it."""
+    weakref.finalize(owner, destroy).atexit = False
+
+
+def connect(cluster_file: str | os.PathLike[str], timeout: float = DEFAULT_TIMEOUT) -> Client:
+    """Connects to the cluster that `cluster_file` (a cluster.toml, or its directory) describes."""
+    is_path = isinstance(cluster_file, (str, os.PathLike))
+    if not is_path or b"\0" in os.fsencode(cluster_file):
+        raise create_argument_error("cluster_file", cluster_file, "a path")
+    timeout_us = convert_timeout(timeout)
+    library = load_library()
+    future: Future[Client] = Future()
+
+    def run_connect() -> None:
+        handle = ctypes.c_void_p()
+        try:
+            path = os.fsencode(cluster_file)
+            call_checked(library.minitx_client_connect, path, timeout_us, ctypes.byref(handle))
+            future.set_result(Client(handle.value))
+        except Exception as error:
+            future.set_exception(error)
+
+    # The foreign call cannot be interrupted, but the wait for its thread can.
+    threading.Thread(target=run_connect, name="minitx-connect", daemon=True).start()
+    return future.result()
+
+
+class Client:
+    """The connections of this process to one cluster. Create it with minitx.connect."""
+
+    def __init__(self, handle: int | None) -> None:
+        self._library = library = load_library()
+        self._handle = handle
+        _destroy_with_owner(self, lambda: library.minitx_client_destroy(handle))
+        _live_clients.add(self)
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __reduce__(self) -> Any:
+        raise TypeError("a minitx.Client cannot be copied or pickled; call minitx.connect again")
+
+    def close(self) -> None:
+        """Closes the client and its sessions. Idempotent."""
+        self._library.minitx_client_close(self._handle)
+
+    def create_session(
+        self,
+        on_rollback: Callable[[RollbackError], object] | None = None,
+        on_durability_overdue: Callable[[int], object] | None = None,
+    ) -> Session:
+        """Creates an ordered stream of minitransactions.
+
+        on_rollback gets each rollback notice. on_durability_overdue gets the transaction_id of
+        each early acknowledgment that is not durable after 200 ms. Both run on the client's
+        thread; they may call acknowledge_rollback, but no method that has a timeout.
+        """
+        return Session(self, on_rollback, on_durability_overdue)
+
+    def get_node_count(self) -> int:
+        return self._get_integer(self._library.minitx_client_get_node_count, ctypes.c_uint32())
+
+    def get_node_size(self, node_id: int) -> int:
+        """Returns the size of the node's address space in bytes."""
+        node_id = check_integer("node_id", node_id, UINT32)
+        function = self._library.minitx_client_get_node_size
+        return self._get_integer(function, ctypes.c_uint64(), node_id)
+
+    def get_failure_epoch(self) -> int:
+        return self._get_integer(self._library.minitx_client_get_failure_epoch, ctypes.c_uint32())
+
+    def _get_integer(self, function: Any, output: Any, *arguments: int) -> int:
+        call_checked(function, self._handle, *arguments, ctypes.byref(output))
+        return int(output.value)
+
+
+def _convert_notice(handle: int) -> RollbackError:
+    library = load_library()
+    failure_epoch = library.minitx_notice_get_failure_epoch(handle)
+    count = ctypes.c_size_t()
+    ids = library.minitx_notice_get_transaction_ids(handle, ctypes.byref(count))[:count.value]
+    message = f"rolled back: failure_epoch={failure_epoch} transaction_count={count.value}"
+    return RollbackError(message, failure_epoch, ids)
+
+
+def _wrap_callback(name: str, callback: Any, c_type: Any, convert: Callable[[int], object]) -> Any:
+    if callback is None:
+        return None
+    if not callable(callback):
+        raise create_argument_error(name, callback, "callable")
+    return c_type(lambda _context, value: callback(convert(value)))
+
+
+class Session:
+    """Each minitransaction depends on every result that its session received before it."""
+
+    def __init__(
+        self,
+        client: Client,
+        on_rollback: Callable[[RollbackError], object] | None,
+        on_durability_overdue: Callable[[int], object] | None,
+    ) -> None:
+        self._client = client
+        self._library = library = load_library()
+        callbacks = (
+            _wrap_callback("on_rollback", on_rollback, RollbackCallback, _convert_notice),
+            _wrap_callback("on_durability_overdue", on_durability_overdue, OverdueCallback, int),
+        )
+        handle = ctypes.c_void_p()
+        create = library.minitx_session_create
+        call_checked(create, client._handle, *callbacks, None, ctypes.byref(handle))
+        self._handle = handle.value
+        # The finalizer owns the callbacks, so they outlive the last call from the library.
+        _destroy_with_owner(self, lambda: (library.minitx_session_destroy(handle), callbacks))
+
+    def __enter__(self) -> Session:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __reduce__(self) -> Any:
+        raise TypeError("a minitx.Session cannot be copied or pickled")
+
+    def close(self) -> None:
+        """Minitransactions in flight run to completion. Idempotent."""
+        self._library.minitx_session_close(self._handle)
+
+    def execute(
+        self,
+        transaction: Minitransaction,
+        ack: Acknowledgment = "durable",
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Result:
+        """Executes `transaction`. After KeyboardInterrupt it may still commit.
+
+        Raises InvalidArgumentError, AbortedError, OutcomeUnknownError or RollbackError.
+        """
+        if not isinstance(transaction, Minitransaction):
+            raise create_argument_error("transaction", transaction, "a Minitransaction")
+        if ack not in _ACKNOWLEDGMENTS:
+            raise create_argument_error("ack", ack, "'durable' or 'early'")
+        header = _pack_execute_header(_EXECUTE, convert_timeout(timeout), ack == "early")
+        return self._run_request(b"".join([header, *transaction._parts]))
+
+    def wait_until_durable(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Waits until every result so far is durable. Raises WaitTimeoutError or RollbackError."""
+        self._run_request(struct.pack("<BQ", _WAIT_UNTIL_DURABLE, convert_timeout(timeout)))
+
+    def get_outcome(self, transaction_id: int, timeout: float = DEFAULT_TIMEOUT) -> Result:
+        """Returns or raises the durable outcome of an execute that raised OutcomeUnknownError."""
+        transaction_id = check_integer("transaction_id", transaction_id, UINT64)
+        request = struct.pack("<BQQ", _GET_OUTCOME, convert_timeout(timeout), transaction_id)
+        return self._run_request(request)
+
+    def get_rollback_notice(self) -> RollbackError | None:
+        """Returns the unacknowledged notice, if there is one."""
+        handle = self._library.minitx_session_get_rollback_notice(self._handle)
+        try:
+            return _convert_notice(handle) if handle else None
+        finally:
+            self._library.minitx_notice_destroy(handle)
+
+    def acknowledge_rollback(self, failure_epoch: int) -> None:
+        """Raises RollbackError if the notice has grown past `failure_epoch`."""
+        failure_epoch = check_integer("failure_epoch", failure_epoch, UINT32)
+        try:
+            function = self._library.minitx_session_acknowledge_rollback
+            call_checked(function, self._handle, failure_epoch)
+        except RollbackError as error:
+            raise self.get_rollback_notice() or error from None
+
+    def _run_request(self, request: bytes) -> Result:
+        library = self._library
+        handle = library.minitx_call_start(self._handle, request, len(request), _WAIT_INTERVAL_US)
+        try:
+            call = Call.from_address(handle)
+            while not call.reply:
+                library.minitx_call_wait(handle, _WAIT_INTERVAL_US)
+            return decode_reply(ctypes.string_at(call.reply, call.reply_length))
+        except RollbackError as error:
+            raise self.get_rollback_notice() or error from None
+        finally:
+            library.minitx_call_destroy(handle)

@@ -1,0 +1,70 @@
+"""The result of a minitransaction, decoded from a reply of minitx/c_packed.h."""
+
+from __future__ import annotations
+
+import struct
+from typing import NamedTuple
+
+from minitx.errors import create_error
+
+# The fixed part of a reply, and the length or count that always follows it.
+_HEADER = struct.Struct("<BQ??II")
+_unpack_count = struct.Struct("<I").unpack_from
+_unpack_two_counts = struct.Struct("<II").unpack_from
+
+
+class FailedCompare(NamedTuple):
+    """`index` counts the compare items. Bits of `actual` outside the item's mask are zero."""
+
+    index: int  # type: ignore[assignment]  # Hides tuple.index.
+    actual: bytes
+
+
+class Result(NamedTuple):
+    # False if a compare or an allocation failed.
+    committed: bool
+    transaction_id: int
+    # False if a rollback notice can still name this minitransaction.
+    durable: bool
+    attempt_count: int
+    # If committed: the bytes of each read item, and the bit indexes of each allocate item.
+    reads: list[bytes]
+    allocations: list[list[int]]
+    # If not committed: the failures on one of the participants.
+    failed_compares: list[FailedCompare]
+    failed_allocations: list[int]
+
+
+def decode_reply(reply: bytes) -> Result:
+    """Raises the reply's error, if it has one."""
+    code, transaction_id, committed, durable, attempt_count, count = _HEADER.unpack_from(reply)
+    if code != 0:
+        raise create_error(code, reply[_HEADER.size:], transaction_id)
+    result = Result(committed, transaction_id, durable, attempt_count, [], [], [], [])
+    (_decode_commit if committed else _decode_failure)(reply, count, result)
+    return result
+
+
+def _decode_commit(reply: bytes, read_count: int, result: Result) -> None:
+    end = _HEADER.size
+    for _ in range(read_count):
+        start = end + 4
+        end = start + _unpack_count(reply, end)[0]
+        result.reads.append(reply[start:end])
+    (allocation_count,) = _unpack_count(reply, end)
+    end += 4
+    for _ in range(allocation_count):
+        (bit_count,) = _unpack_count(reply, end)
+        result.allocations.append(list(struct.unpack_from(f"<{bit_count}Q", reply, end + 4)))
+        end += 4 + 8 * bit_count
+
+
+def _decode_failure(reply: bytes, compare_count: int, result: Result) -> None:
+    end = _HEADER.size
+    for _ in range(compare_count):
+        index, length = _unpack_two_counts(reply, end)
+        start = end + 8
+        end = start + length
+        result.failed_compares.append(FailedCompare(index, reply[start:end]))
+    (allocation_count,) = _unpack_count(reply, end)
+    result.failed_allocations.extend(struct.unpack_from(f"<{allocation_count}I", reply, end + 4))

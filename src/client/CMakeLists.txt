@@ -1,0 +1,23 @@
+minitx_add_module(client DEPENDS minitx_config minitx_coordinator minitx_runtime)
+
+# libminitx.so: the client and the file-system library, with only the public API exported.
+add_library(minitx SHARED $<TARGET_OBJECTS:minitx_client> $<TARGET_OBJECTS:minitx_fs>)
+target_link_libraries(minitx PRIVATE minitx_client minitx_fs)
+target_include_directories(minitx INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_compile_features(minitx INTERFACE cxx_std_20)
+target_link_options(minitx PRIVATE
+  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map LINKER:--as-needed)
+set_target_properties(minitx PROPERTIES
+  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+  VERSION ${PROJECT_VERSION}
+  SOVERSION ${PROJECT_VERSION_MAJOR})
+
+if(MINITX_BUILD_TESTS)
+  # Needs a cluster, so tests/integration/test_client_api.py runs it.
+  file(GLOB api_test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/integration/client_api/*.cc)
+  add_executable(client_api_test ${api_test_sources})
+  target_link_libraries(client_api_test PRIVATE minitx GTest::gmock GTest::gtest_main)
+  set_target_properties(client_api_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  add_subdirectory(${PROJECT_SOURCE_DIR}/examples ${PROJECT_BINARY_DIR}/examples)
+  add_subdirectory(${PROJECT_SOURCE_DIR}/benchmarks/interfaces ${PROJECT_BINARY_DIR}/benchmarks/interfaces)
+endif()

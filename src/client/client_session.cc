@@ -1,0 +1,189 @@
+#include "client/client_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+
+namespace minitx {
+
+ClientSession::ClientSession(std::shared_ptr<SharedClient> client, SessionOptions options)
+    : client_(std::move(client)), options_(std::make_shared<SessionOptions>(std::move(options))) {
+  const auto lock = client_->lock();
+  if (!lock.ok()) return;
+  SessionOptions forwarders;
+  if (options_->on_rollback) {
+    forwarders.on_rollback = [this](const RollbackNotice& notice) {
+      client_->get_driver().queue_callback(
+          this, [options = options_, notice] { options->on_rollback(notice); });
+    };
+  }
+  if (options_->on_durability_overdue) {
+    forwarders.on_durability_overdue = [this](TransactionId id) {
+      client_->get_driver().queue_callback(
+          this, [options = options_, id] { options->on_durability_overdue(id); });
+    };
+  }
+  session_id_ = client_->get_coordinator().create_session(std::move(forwarders));
+  client_->register_session(*this);
+}
+
+void ClientSession::close() {
+  if (client_->is_inherited()) return;
+  // Declared before the lock, so destroyed after it.
+  std::vector<Task> queued_callbacks;
+  decltype(pending_requests_) pending_requests;
+  LoopDriver::Lock lock = client_->get_driver().lock();
+  if (session_id_) {
+    detach();
+    client_->unregister_session(*this);
+    client_->get_driver().flush();
+  }
+  pending_requests.swap(pending_requests_);
+  queued_callbacks = client_->get_driver().cancel_callbacks(lock, this);
+}
+
+void ClientSession::detach() {
+  client_->get_coordinator().close_session(*std::exchange(session_id_, std::nullopt));
+  for (auto& [request_number, pending] : pending_requests_) {
+    if (pending.future == nullptr) continue;
+    pending.future->result.status = {StatusCode::kOutcomeUnknown,
+                                     "the session was closed while the request was in flight"};
+    client_->get_driver().set_flag(pending.future->is_done);
+  }
+}
+
+StatusOr<LoopDriver::Lock> ClientSession::lock_if_open() {
+  auto lock = client_->lock();
+  if (lock.ok() && !session_id_) {
+    return Status(StatusCode::kFailedPrecondition, "the session is closed");
+  }
+  return lock;
+}
+
+TransactionId ClientSession::submit_request(const Request& request, PendingRequest pending) {
+  const uint64_t number = next_request_number_++;
+  pending_requests_.emplace(number, std::move(pending));
+  auto complete = [this, number](TransactionResult result) {
+    complete_request(number, std::move(result));
+  };
+  Coordinator& coordinator = client_->get_coordinator();
+  const Duration timeout = clamp_timeout(request.timeout);
+  if (const auto* execute = std::get_if<ExecuteRequest>(&request.operation)) {
+    return coordinator.execute(*session_id_, execute->transaction, {execute->ack, timeout},
+                               complete);
+  }
+  if (const auto* outcome = std::get_if<OutcomeRequest>(&request.operation)) {
+    coordinator.get_outcome(*session_id_, outcome->transaction_id, timeout, complete);
+    return outcome->transaction_id;
+  }
+  coordinator.wait_until_durable(*session_id_, timeout,
+                                 [complete](Status status) { complete({std::move(status)}); });
+  return 0;
+}
+
+void ClientSession::complete_request(uint64_t request_number, TransactionResult result) {
+  PendingRequest pending = std::move(pending_requests_.extract(request_number).mapped());
+  if (pending.future != nullptr) {
+    pending.future->result = std::move(result);
+    client_->get_driver().set_flag(pending.future->is_done);
+  } else if (pending.callback) {
+    client_->get_driver().queue_callback(
+        this, [callback = std::move(pending.callback), result = std::move(result)]() mutable {
+          callback(std::move(result));
+        });
+  }
+}
+
+ClientSession::StartedFuture ClientSession::start_future(const Request& request,
+                                                         Duration wait_time) {
+  auto future = std::make_shared<Future>();
+  auto lock = lock_if_open();
+  LoopDriver& driver = client_->get_driver();
+  if (!lock.ok() || driver.is_in_callback()) {
+    future->result.status = !lock.ok() ? lock.status()
+                                       : Status(StatusCode::kFailedPrecondition,
+                                                "a callback must not make a blocking call");
+    future->is_done = true;
+    return {future, true};
+  }
+  future->result.transaction_id = submit_request(request, {.future = future});
+  driver.wait_for_flag(*lock, future->is_done, wait_time);
+  return {future, future->is_done};
+}
+
+bool ClientSession::wait_for_future(const Future& future, Duration wait_time) {
+  if (client_->is_inherited()) return future.is_done;
+  LoopDriver& driver = client_->get_driver();
+  LoopDriver::Lock lock = driver.lock();
+  if (!future.is_done && !driver.is_in_callback()) {
+    driver.wait_for_flag(lock, future.is_done, clamp_timeout(wait_time));
+  }
+  return future.is_done;
+}
+
+TransactionResult ClientSession::run_request(const Request& request) {
+  return std::move(start_future(request, Duration::max()).future->result);
+}
+
+StatusOr<TransactionId> ClientSession::start_with_callback(const Request& request,
+                                                           ResultCallback callback) {
+  const auto lock = lock_if_open();
+  if (!lock.ok()) return lock.status();
+  const TransactionId transaction_id = submit_request(request, {.callback = std::move(callback)});
+  client_->get_driver().flush();
+  return transaction_id;
+}
+
+TransactionId ClientSession::start_or_log(const Request& request, ResultCallback callback) {
+  const StatusOr<TransactionId> transaction_id = start_with_callback(request, std::move(callback));
+  if (transaction_id.ok()) return *transaction_id;
+  spdlog::error("minitx dropped an asynchronous request: {}", transaction_id.status().message());
+  return 0;
+}
+
+TransactionResult ClientSession::execute(const Minitransaction& transaction,
+                                         const ExecuteOptions& options) {
+  return run_request({ExecuteRequest{transaction, options.ack}, options.timeout});
+}
+
+TransactionId ClientSession::execute_async(const Minitransaction& transaction,
+                                           const ExecuteOptions& options, ResultCallback callback) {
+  return start_or_log({ExecuteRequest{transaction, options.ack}, options.timeout},
+                      std::move(callback));
+}
+
+Status ClientSession::wait_until_durable(Duration timeout) {
+  return run_request({DurabilityRequest{}, timeout}).status;
+}
+
+void ClientSession::wait_until_durable_async(Duration timeout, StatusCallback callback) {
+  start_or_log({DurabilityRequest{}, timeout},
+               [callback = std::move(callback)](TransactionResult result) {
+                 if (callback) callback(std::move(result.status));
+               });
+}
+
+TransactionResult ClientSession::get_outcome(TransactionId transaction_id, Duration timeout) {
+  return run_request({OutcomeRequest{transaction_id}, timeout});
+}
+
+void ClientSession::get_outcome_async(TransactionId transaction_id, Duration timeout,
+                                      ResultCallback callback) {
+  start_or_log({OutcomeRequest{transaction_id}, timeout}, std::move(callback));
+}
+
+std::optional<RollbackNotice> ClientSession::get_rollback_notice() {
+  const auto lock = lock_if_open();
+  if (!lock.ok()) return std::nullopt;
+  return client_->get_coordinator().get_rollback_notice(*session_id_);
+}
+
+Status ClientSession::acknowledge_rollback(FailureEpoch failure_epoch) {
+  const auto lock = lock_if_open();
+  if (!lock.ok()) return lock.status();
+  Status status = client_->get_coordinator().acknowledge_rollback(*session_id_, failure_epoch);
+  client_->get_driver().flush();
+  return status;
+}
+
+}  // namespace minitx

@@ -1,0 +1,88 @@
+// The implementation of minitx::Session.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <variant>
+
+#include "client/shared_client.h"
+
+namespace minitx {
+
+// The result of a request, for which a thread can wait. The result of wait_until_durable has only a
+// status.
+struct Future {
+  bool is_done = false;
+  TransactionResult result;
+};
+
+class ClientSession final : public Session {
+ public:
+  struct ExecuteRequest {
+    const Minitransaction& transaction;
+    Acknowledgment ack;
+  };
+  struct DurabilityRequest {};
+  struct OutcomeRequest {
+    TransactionId transaction_id;
+  };
+  struct Request {
+    std::variant<ExecuteRequest, DurabilityRequest, OutcomeRequest> operation;
+    Duration timeout;
+  };
+  struct StartedFuture {
+    std::shared_ptr<Future> future;
+    bool is_done;
+  };
+
+  ClientSession(std::shared_ptr<SharedClient> client, SessionOptions options);
+  ~ClientSession() override { close(); }
+
+  // Ends the pending futures with kOutcomeUnknown and drops the callbacks. Idempotent.
+  void close();
+  // The part of close that uses the coordinator. Requires the mutex.
+  void detach();
+
+  // Starts `request` and waits for it for up to `wait_time`.
+  StartedFuture start_future(const Request& request, Duration wait_time);
+  // Returns future.is_done. Another thread may write `future` until it is known to be done.
+  bool wait_for_future(const Future& future, Duration wait_time);
+  TransactionResult run_request(const Request& request);
+  // Returns the transaction id of an ExecuteRequest. After an error, `callback` is never called.
+  StatusOr<TransactionId> start_with_callback(const Request& request, ResultCallback callback);
+
+  TransactionResult execute(const Minitransaction& transaction,
+                            const ExecuteOptions& options) override;
+  TransactionId execute_async(const Minitransaction& transaction, const ExecuteOptions& options,
+                              ResultCallback callback) override;
+  Status wait_until_durable(Duration timeout) override;
+  void wait_until_durable_async(Duration timeout, StatusCallback callback) override;
+  TransactionResult get_outcome(TransactionId transaction_id, Duration timeout) override;
+  void get_outcome_async(TransactionId transaction_id, Duration timeout,
+                         ResultCallback callback) override;
+  std::optional<RollbackNotice> get_rollback_notice() override;
+  Status acknowledge_rollback(FailureEpoch failure_epoch) override;
+
+ private:
+  // Has a future or a callback. The coordinator never owns the application's callbacks, so their
+  // destructors never run under the mutex.
+  struct PendingRequest {
+    std::shared_ptr<Future> future;
+    ResultCallback callback;
+  };
+
+  StatusOr<LoopDriver::Lock> lock_if_open();
+  TransactionId submit_request(const Request& request, PendingRequest pending);
+  void complete_request(uint64_t request_number, TransactionResult result);
+  TransactionId start_or_log(const Request& request, ResultCallback callback);
+
+  const std::shared_ptr<SharedClient> client_;
+  // Shared with queued callbacks, one of which may destroy the session.
+  const std::shared_ptr<const SessionOptions> options_;
+  std::optional<SessionId> session_id_;  // Empty once closed.
+  absl::flat_hash_map<uint64_t, PendingRequest> pending_requests_;
+  uint64_t next_request_number_ = 0;
+};
+
+}  // namespace minitx

@@ -1,0 +1,226 @@
+#include "client/loop_driver.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+int update_epoll(int epoll_descriptor, int operation, int descriptor, uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = descriptor}};
+  return epoll_ctl(epoll_descriptor, operation, descriptor, &event);
+}
+
+}  // namespace
+
+StatusOr<std::shared_ptr<LoopDriver>> LoopDriver::create(bool use_background_thread) {
+  auto loop = EventLoop::create();
+  if (!loop.ok()) return loop.status();
+  std::shared_ptr<LoopDriver> driver(new LoopDriver(*std::move(loop)));
+  if (use_background_thread) MINITX_RETURN_IF_ERROR(driver->start_background_thread(driver));
+  return driver;
+}
+
+LoopDriver::LoopDriver(std::unique_ptr<EventLoop> loop)
+    : loop_(std::move(loop)), callback_timer_(*loop_) {
+  loop_->set_mutex(mutex_);
+}
+
+void LoopDriver::flush() {
+  if (!is_in_callback()) loop_->flush();
+}
+
+void LoopDriver::wait_for_flag(Lock& lock, const bool& flag, Duration timeout) {
+  const TimePoint deadline =
+      timeout == Duration::max() ? TimePoint::max() : loop_->read_clock() + timeout;
+  Waiter waiter{.flag = &flag};
+  do {
+    if (leader_thread_id_ == std::thread::id()) {
+      lead_until(flag, deadline);
+      break;
+    }
+    loop_->flush();
+    if (flag) break;
+    followers_.push_back(&waiter);
+    waiter.condition.wait_for(lock, std::min<Duration>(deadline - loop_->read_clock(), 1h));
+    std::erase(followers_, &waiter);
+  } while (!flag && loop_->read_clock() < deadline);
+  hand_over_loop();
+}
+
+void LoopDriver::set_flag(bool& flag) {
+  flag = true;
+  if (&flag == leader_flag_ && !is_leader()) loop_->wake();
+  for (Waiter* follower : followers_) {
+    if (follower->flag == &flag) follower->condition.notify_one();
+  }
+}
+
+void LoopDriver::poll(Lock& lock, Duration timeout) {
+  has_run_callback_ = false;
+  wait_for_flag(lock, has_run_callback_, timeout);
+}
+
+void LoopDriver::lead_until(const bool& flag, TimePoint deadline) {
+  leader_thread_id_ = std::this_thread::get_id();
+  leader_flag_ = &flag;
+  // Before the request leaves, so that the reply cannot wake the background thread.
+  set_standby_enabled(false);
+  if (!callbacks_.empty()) schedule_callbacks();
+  loop_->flush();
+  // A poll whose callbacks were already queued still reads the sockets, or they could starve.
+  if (flag && leader_flag_ == &has_run_callback_) loop_->run_pass(0s);
+  while (!flag) {
+    loop_->run_pass(deadline == TimePoint::max() ? Duration::max()
+                                                 : std::max(deadline - loop_->get_time(), 0ns));
+    if (loop_->get_time() >= deadline) break;
+  }
+  leader_thread_id_ = {};
+  leader_flag_ = nullptr;
+}
+
+void LoopDriver::hand_over_loop() {
+  if (leader_thread_id_ != std::thread::id()) return;
+  // A follower that wakes, for whatever reason, either leads or calls this function.
+  if (!followers_.empty()) {
+    followers_.back()->condition.notify_one();
+  } else if (has_background_thread()) {
+    loop_->flush();  // Arms the timer descriptor.
+    set_standby_enabled(true);
+  }
+}
+
+void LoopDriver::queue_callback(const void* owner, Task callback) {
+  callbacks_.push_back({owner, std::move(callback)});
+  schedule_callbacks();
+}
+
+void LoopDriver::schedule_callbacks() {
+  if (has_background_thread()) return wake_background_thread();
+  if (callback_timer_.is_pending()) return;
+  // Inside the pass, so that the callbacks' requests share packets with the pass's decisions.
+  callback_timer_.defer([this] {
+    if (is_leader()) {
+      run_callbacks();
+    } else if (leader_flag_ != nullptr) {
+      loop_->post_task([this] { schedule_callbacks(); });
+    }
+  });
+}
+
+void LoopDriver::run_callbacks() {
+  callback_thread_id_ = std::this_thread::get_id();
+  for (size_t count = callbacks_.size(); count > 0 && !callbacks_.empty(); --count) {
+    QueuedCallback callback = std::move(callbacks_.front());
+    callbacks_.pop_front();
+    running_owner_ = callback.owner;
+    const bool is_dropped = is_stopped_;
+    mutex_.unlock();
+    [&]() noexcept {
+      if (!is_dropped) callback.task();
+      callback.task = nullptr;
+    }();
+    mutex_.lock();
+    running_owner_ = nullptr;
+    callback_finished_.notify_all();
+  }
+  callback_thread_id_ = {};
+  set_flag(has_run_callback_);
+}
+
+std::vector<Task> LoopDriver::cancel_callbacks(Lock& lock, const void* owner) {
+  const auto matches = [&](const void* other) { return owner == kEveryOwner || other == owner; };
+  std::vector<Task> tasks;
+  for (QueuedCallback& callback : callbacks_) {
+    if (matches(callback.owner)) tasks.push_back(std::move(callback.task));
+  }
+  std::erase_if(callbacks_, [&](const auto& callback) { return matches(callback.owner); });
+  callback_finished_.wait(lock, [&] {
+    return running_owner_ == nullptr || !matches(running_owner_) || is_in_callback();
+  });
+  return tasks;
+}
+
+void LoopDriver::stop(Lock lock) {
+  is_stopped_ = true;
+  set_flag(has_run_callback_);
+  if (!background_thread_.joinable()) return;
+  if (is_in_callback()) return background_thread_.detach();
+  wake_background_thread();
+  std::thread thread = std::move(background_thread_);
+  lock.unlock();
+  thread.join();
+}
+
+Status LoopDriver::start_background_thread(std::shared_ptr<LoopDriver> self) {
+  standby_epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  standby_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  for (const int descriptor : {standby_event_.get(), loop_->get_epoll_descriptor()}) {
+    if (update_epoll(standby_epoll_.get(), EPOLL_CTL_ADD, descriptor, EPOLLIN) != 0) {
+      return make_error(StatusCode::kResourceExhausted,
+                        "cannot create the descriptors of the background thread: {}",
+                        std::strerror(errno));
+    }
+  }
+  // The thread inherits the mask, so the application's signals go to its own threads.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  Status status;
+  try {
+    background_thread_ = std::thread([self = std::move(self)] { self->run_background_thread(); });
+  } catch (const std::system_error& error) {
+    status = make_error(StatusCode::kResourceExhausted, "cannot start the background thread: {}",
+                        error.what());
+  }
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return status;
+}
+
+void LoopDriver::run_background_thread() {
+  pthread_setname_np(pthread_self(), "minitx-client");
+  Lock lock(mutex_);
+  while (!is_stopped_) {
+    const int timeout_ms = callbacks_.empty() ? -1 : 0;
+    is_background_thread_awake_ = timeout_ms == 0;
+    lock.unlock();
+    epoll_event event{};
+    if (epoll_wait(standby_epoll_.get(), &event, 1, timeout_ms) == 1 &&
+        event.data.fd == standby_event_.get()) {
+      eventfd_t value = 0;
+      eventfd_read(standby_event_.get(), &value);
+    }
+    lock.lock();
+    is_background_thread_awake_ = true;
+    if (is_standby_enabled_) {
+      leader_thread_id_ = std::this_thread::get_id();
+      loop_->run_pass(0s);
+      leader_thread_id_ = {};
+      hand_over_loop();
+    }
+    if (callbacks_.empty()) continue;
+    run_callbacks();
+    loop_->flush();
+  }
+}
+
+void LoopDriver::set_standby_enabled(bool is_enabled) {
+  if (!has_background_thread() || is_enabled == is_standby_enabled_) return;
+  is_standby_enabled_ = is_enabled;
+  const int result = update_epoll(standby_epoll_.get(), EPOLL_CTL_MOD,
+                                  loop_->get_epoll_descriptor(), is_enabled ? EPOLLIN : 0U);
+  MINITX_CHECK(result == 0, "epoll_ctl failed: {}", std::strerror(errno));
+}
+
+void LoopDriver::wake_background_thread() {
+  if (!std::exchange(is_background_thread_awake_, true)) eventfd_write(standby_event_.get(), 1);
+}
+
+}  // namespace minitx

@@ -1,0 +1,98 @@
+// Decides which thread runs a client's event loop, and where the application's callbacks run.
+//
+// A blocked caller runs the loop itself if no other thread does, so its reply wakes it directly.
+// The background thread covers the rest of the time. It sleeps on a second epoll instance that
+// contains the loop's, so a caller can take the loop from it without waking it.
+//
+// Callbacks run without the mutex, one at a time: on the background thread if there is one, and
+// otherwise on the thread that runs the loop.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "runtime/event_loop.h"
+
+namespace minitx {
+
+// Every method but lock requires the mutex.
+class LoopDriver {
+ public:
+  using Lock = std::unique_lock<std::mutex>;
+
+  static constexpr const void* kEveryOwner = nullptr;
+
+  // With `use_background_thread`, the driver lives at least until stop is called.
+  static StatusOr<std::shared_ptr<LoopDriver>> create(bool use_background_thread);
+
+  Lock lock() { return Lock(mutex_); }
+  EventLoop& get_loop() { return *loop_; }
+  bool has_background_thread() const { return standby_epoll_.get() >= 0; }
+  bool is_in_callback() const { return callback_thread_id_ == std::this_thread::get_id(); }
+
+  // Sends the queued messages. A callback's messages wait for the callbacks behind it.
+  void flush();
+  // Flushes and waits until set_flag(flag) or `timeout`. Precondition: !is_in_callback().
+  void wait_for_flag(Lock& lock, const bool& flag, Duration timeout);
+  void set_flag(bool& flag);
+  // Waits until a callback has run or `timeout` expires. Precondition: !is_in_callback().
+  void poll(Lock& lock, Duration timeout);
+
+  void queue_callback(const void* owner, Task callback);
+  // Removes the queued callbacks of `owner` and waits for one that runs on another thread. The
+  // caller destroys the result after it unlocks, because the destructors are the application's.
+  [[nodiscard]] std::vector<Task> cancel_callbacks(Lock& lock, const void* owner);
+
+  // Unlocks, and ends the background thread.
+  void stop(Lock lock);
+
+ private:
+  struct Waiter {
+    const bool* flag;
+    std::condition_variable condition;
+  };
+  struct QueuedCallback {
+    const void* owner;
+    Task task;
+  };
+
+  explicit LoopDriver(std::unique_ptr<EventLoop> loop);
+  Status start_background_thread(std::shared_ptr<LoopDriver> self);
+  void run_background_thread();
+  void set_standby_enabled(bool is_enabled);
+  void wake_background_thread();
+
+  bool is_leader() const { return leader_thread_id_ == std::this_thread::get_id(); }
+  void lead_until(const bool& flag, TimePoint deadline);
+  void hand_over_loop();
+  void schedule_callbacks();
+  void run_callbacks();
+
+  std::mutex mutex_;
+  std::unique_ptr<EventLoop> loop_;
+
+  // The leader is the thread that runs passes; the followers sleep on their condition variables.
+  std::thread::id leader_thread_id_;
+  const bool* leader_flag_ = nullptr;
+  std::vector<Waiter*> followers_;
+
+  std::deque<QueuedCallback> callbacks_;
+  Timer callback_timer_;
+  std::thread::id callback_thread_id_;
+  const void* running_owner_ = nullptr;
+  std::condition_variable callback_finished_;
+  bool has_run_callback_ = false;
+
+  std::thread background_thread_;
+  FileDescriptor standby_epoll_;
+  FileDescriptor standby_event_;
+  bool is_standby_enabled_ = true;
+  bool is_background_thread_awake_ = false;
+  bool is_stopped_ = false;
+};
+
+}  // namespace minitx

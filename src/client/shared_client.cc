@@ -1,0 +1,147 @@
+#include "client/shared_client.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/errors.h"
+#include "client/client_session.h"
+#include "config/cluster_file.h"
+#include "runtime/tcp_network.h"
+
+namespace minitx {
+namespace {
+
+constexpr Duration kMaxTimeout = 24h * 365;
+
+// Returns the number of forks between the first call, in any ancestor, and this process.
+uint64_t get_fork_count() {
+  static std::atomic<uint64_t> fork_count = 0;
+  [[maybe_unused]] static const int kResult =
+      pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
+  return fork_count.load(std::memory_order_relaxed);
+}
+
+}  // namespace
+
+Duration clamp_timeout(Duration timeout) { return std::clamp<Duration>(timeout, 0s, kMaxTimeout); }
+
+StatusOr<std::shared_ptr<SharedClient>> SharedClient::connect(const std::string& cluster_file,
+                                                              const ClientOptions& options) {
+  const StatusOr<ClusterConfig> config = load_cluster_config(cluster_file);
+  if (!config.ok()) return config.status();
+  auto driver = LoopDriver::create(options.use_background_thread);
+  if (!driver.ok()) return driver.status();
+  // The child of a fork leaks an inherited client: its destructor would change the epoll instance
+  // and the connections that the parent still uses.
+  std::shared_ptr<SharedClient> client(new SharedClient(*std::move(driver)), [](auto* pointer) {
+    if (!pointer->is_inherited()) delete pointer;
+  });
+  if (Status status = client->start_coordinator(*config, options.connect_timeout); !status.ok()) {
+    client->close();
+    return status;
+  }
+  return client;
+}
+
+SharedClient::SharedClient(std::shared_ptr<LoopDriver> driver)
+    : fork_count_(get_fork_count()), driver_(std::move(driver)) {}
+
+Status SharedClient::start_coordinator(const ClusterConfig& config, Duration timeout) {
+  LoopDriver::Lock lock = driver_->lock();
+  auto network = create_tcp_network(driver_->get_loop(),
+                                    {.credentials_directory = config.credentials_directory});
+  if (!network.ok()) return network.status();
+  network_ = *std::move(network);
+  driver_->get_loop().read_clock();
+  coordinator_ = std::make_unique<Coordinator>(config, driver_->get_loop(), *network_);
+  Status result;
+  bool is_done = false;
+  coordinator_->wait_until_connected(clamp_timeout(timeout), [&](Status status) {
+    result = std::move(status);
+    driver_->set_flag(is_done);
+  });
+  driver_->wait_for_flag(lock, is_done, Duration::max());
+  return result;
+}
+
+void SharedClient::close() {
+  if (is_inherited()) return;
+  std::vector<Task> dropped_callbacks;
+  LoopDriver::Lock lock = driver_->lock();
+  if (coordinator_ != nullptr) {
+    for (ClientSession* session : std::exchange(sessions_, {})) session->detach();
+    coordinator_->say_goodbye();
+    driver_->get_loop().flush();
+  }
+  coordinator_.reset();
+  network_.reset();
+  dropped_callbacks = driver_->cancel_callbacks(lock, LoopDriver::kEveryOwner);
+  driver_->stop(std::move(lock));
+}
+
+bool SharedClient::is_inherited() const { return fork_count_ != get_fork_count(); }
+
+StatusOr<LoopDriver::Lock> SharedClient::lock() {
+  if (is_inherited()) {
+    return Status(StatusCode::kFailedPrecondition,
+                  "the client was created before a fork; connect again in the child process");
+  }
+  LoopDriver::Lock lock = driver_->lock();
+  if (coordinator_ == nullptr) {
+    return Status(StatusCode::kFailedPrecondition, "the client is closed");
+  }
+  driver_->get_loop().read_clock();
+  return lock;
+}
+
+StatusOr<uint32_t> SharedClient::get_node_count() {
+  const auto guard = lock();
+  if (!guard.ok()) return guard.status();
+  return static_cast<uint32_t>(coordinator_->get_nodes().size());
+}
+
+StatusOr<uint64_t> SharedClient::get_node_size(NodeId node_id) {
+  const auto guard = lock();
+  if (!guard.ok()) return guard.status();
+  const std::vector<NodeConfig>& nodes = coordinator_->get_nodes();
+  if (node_id >= nodes.size()) {
+    return make_error(StatusCode::kInvalidArgument, "unknown node: node_id={} node_count={}",
+                      node_id, nodes.size());
+  }
+  return nodes[node_id].size_bytes;
+}
+
+StatusOr<FailureEpoch> SharedClient::get_failure_epoch() {
+  const auto guard = lock();
+  if (!guard.ok()) return guard.status();
+  return coordinator_->get_failure_epoch();
+}
+
+Status SharedClient::schedule_callback(Duration delay, std::function<void()> callback) {
+  const auto guard = lock();
+  if (!guard.ok()) return guard.status();
+  EventLoop& loop = driver_->get_loop();
+  // The nanosecond makes it a timer, not a deferred task, so that a callback that schedules itself
+  // cannot keep a pass from ending.
+  loop.start_timer(loop.get_time() + clamp_timeout(delay) + 1ns,
+                   [driver = driver_.get(), callback = std::move(callback)]() mutable {
+                     driver->queue_callback(driver, std::move(callback));
+                   });
+  driver_->flush();
+  return {};
+}
+
+Status SharedClient::poll(Duration timeout) {
+  auto guard = lock();
+  if (!guard.ok()) return guard.status();
+  if (driver_->has_background_thread() || driver_->is_in_callback()) {
+    return {StatusCode::kFailedPrecondition,
+            "poll requires use_background_thread=false, and cannot run inside a callback"};
+  }
+  driver_->poll(*guard, clamp_timeout(timeout));
+  return {};
+}
+
+}  // namespace minitx

@@ -1,0 +1,58 @@
+// The implementation of minitx::Client.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+
+#include "client/loop_driver.h"
+#include "coordinator/coordinator.h"
+#include "minitx/client.h"
+
+namespace minitx {
+
+class ClientSession;
+
+// The state that a client shares with its sessions, so that they can be closed and destroyed in any
+// order and from any thread.
+class SharedClient {
+ public:
+  static StatusOr<std::shared_ptr<SharedClient>> connect(const std::string& cluster_file,
+                                                         const ClientOptions& options);
+
+  // Closes the sessions and the connections. Idempotent.
+  void close();
+
+  // In the child of a fork the mutex may be locked forever, and the sockets are the parent's.
+  bool is_inherited() const;
+  // Takes the mutex. Fails with kFailedPrecondition after close, and in the child of a fork.
+  StatusOr<LoopDriver::Lock> lock();
+
+  // These require the result of lock.
+  LoopDriver& get_driver() { return *driver_; }
+  Coordinator& get_coordinator() { return *coordinator_; }
+  void register_session(ClientSession& session) { sessions_.insert(&session); }
+  void unregister_session(ClientSession& session) { sessions_.erase(&session); }
+
+  // These take the mutex.
+  StatusOr<uint32_t> get_node_count();
+  StatusOr<uint64_t> get_node_size(NodeId node_id);
+  StatusOr<FailureEpoch> get_failure_epoch();
+  Status schedule_callback(Duration delay, std::function<void()> callback);
+  Status poll(Duration timeout);
+
+ private:
+  explicit SharedClient(std::shared_ptr<LoopDriver> driver);
+  Status start_coordinator(const ClusterConfig& config, Duration timeout);
+
+  const uint64_t fork_count_;
+  const std::shared_ptr<LoopDriver> driver_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<Coordinator> coordinator_;  // Null once closed.
+  absl::flat_hash_set<ClientSession*> sessions_;
+};
+
+// Maps `timeout` into a range that cannot overflow when added to a time.
+Duration clamp_timeout(Duration timeout);
+
+}  // namespace minitx
