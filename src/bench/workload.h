@@ -117,6 +117,8 @@ class Workload {
   virtual Status set_up(Client& client, const BenchOptions& options) = 0;
   // Runs in each client process before the warm-up, and may block.
   virtual StatusOr<std::unique_ptr<Worker>> create_worker(ClientContext& context) = 0;
+  // Runs in the parent process in the middle of the measured duration, and must not block.
+  virtual void inject_fault() {}
   // Runs in the parent process after this host's clients have exited, `killed_client_count` of
   // them in the middle of their work. May add to `counters`. An error makes `verified` false.
   virtual Status verify(Client& client, uint32_t killed_client_count, Counters& counters) = 0;

@@ -1,0 +1,23 @@
+// Runs a workload (bench/workload.h) in real client processes and measures it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <vector>
+
+#include "bench/measurements.h"
+#include "bench/workload.h"
+
+namespace minitx::bench {
+
+// Returns the pids of the cluster's servers on this host.
+using ServerPidSource = std::function<std::vector<pid_t>()>;
+
+// Prints progress and the first few errors to the standard error. A client that dies of SIGKILL or
+// SIGTERM is counted; any other abnormal exit counts as a wrong answer. Fails if the run cannot
+// start. Precondition: the calling process has a single thread.
+StatusOr<Measurements> run_benchmark(Workload& workload, BenchOptions options,
+                                     const ServerPidSource& list_server_pids);
+
+}  // namespace minitx::bench

@@ -1,0 +1,54 @@
+// The scenarios of `minitx bench hot`. Node 0 holds the hot range. See docs/benchmarks.md.
+#pragma once
+
+#include <functional>
+
+#include "bench/measurements.h"
+#include "bench/slot.h"
+
+namespace minitx::bench {
+
+// Three-node minitransactions that allocate from one bitmap.
+struct AllocateOptions {
+  uint64_t bitmap_bytes = uint64_t{2} << 20;
+  double fill_fraction = 0;
+  // Each slot alternates between allocating a bit and freeing its oldest one.
+  bool frees_bits = false;
+};
+std::unique_ptr<Workload> create_allocate_workload(const AllocateOptions& options);
+
+// The baselines use a new session for each attempt, so the node never queues them.
+enum class RetryPolicy : uint8_t {
+  kImmediate,  // Retries at once in the same session.
+  kUnqueued,   // Baseline: retries at once.
+  kBackoff,    // Baseline: sleeps for a random, exponentially growing time, and reads again.
+};
+
+// Increments one word with a plain compare and write.
+std::unique_ptr<Workload> create_compare_workload(uint32_t nodes_per_update, RetryPolicy policy);
+
+// One slot reads and clears `range_bytes` on `node_count` nodes (0: all) in one minitransaction,
+// while the others transfer amounts between the words of those ranges.
+std::unique_ptr<Workload> create_large_workload(uint32_t node_count, uint64_t range_bytes);
+
+// Reads and writes the same word of several nodes, which lock it in different orders.
+std::unique_ptr<Workload> create_deadlock_workload(uint32_t nodes_per_update);
+
+// Updates over many nodes with dependencies between them. Node options.watched_node_id crashes.
+struct RollbackOptions {
+  uint32_t nodes_per_update = 8;
+  uint32_t range_count = 10'000;  // Per node.
+  double zipf_exponent = 0.8;
+  Duration downtime = std::chrono::seconds(1);
+  std::function<void()> kill_node;
+  // Runs on its own thread.
+  std::function<Status()> restart_node;
+};
+std::unique_ptr<Workload> create_rollback_workload(RollbackOptions options);
+
+// Repeatedly stops a coordinator process after each message of a three-node commit, sends it
+// `signal_number` (SIGKILL or SIGSTOP), and times a conflicting minitransaction from that moment.
+StatusOr<Measurements> run_dead_coordinator_benchmark(const BenchOptions& options,
+                                                      int signal_number);
+
+}  // namespace minitx::bench
