@@ -140,13 +140,15 @@ bool Follower::handle_message(const Append& append) {
   if (session_.phase == Phase::kAwaitingLead || append.lease_duration > kMaxLeaseDuration) {
     return false;
   }
-  session_.send_time = append.send_time;
-  session_.arrival_time = scheduler_.get_time();
   session_.round_trip_time = append.round_trip_time;
-  lease_expiry_time_ = std::max(lease_expiry_time_, session_.arrival_time + append.lease_duration);
   // The fragments of a large batch are all sent before any of them is acknowledged.
   if (std::exchange(session_.received_count, append.received_count) != append.received_count ||
       append.kind == AppendKind::kFragment) {
+    // A primary that does not hear this follower gets no lease, which would delay its replacement.
+    session_.send_time = append.send_time;
+    session_.arrival_time = scheduler_.get_time();
+    lease_expiry_time_ =
+        std::max(lease_expiry_time_, session_.arrival_time + append.lease_duration);
     record_progress();
   }
 

@@ -57,7 +57,7 @@ class Follower {
     Lsn rejoin_lsn = 0;
     bool is_marking_intact = false;
     Bytes fragments;
-    // Of the latest Append.
+    // Of the latest Append whose lease is granted.
     TimePoint send_time = TimePoint::min();
     TimePoint arrival_time;
     uint64_t received_count = 0;

@@ -82,7 +82,7 @@ struct Append {
 
 struct AppendReply {
   static constexpr MessageType kType = 70;
-  // The send_time of the latest Append, whose lease is granted, and the time since its arrival.
+  // The send_time of the latest Append whose lease is granted, and the time since its arrival.
   TimePoint append_send_time;
   Duration hold_time{};
   Lsn received_lsn = 0;

@@ -1,0 +1,95 @@
+// Restarts of the manager, and changes of the membership.
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+using AdministrationTest = TestCluster;
+
+TEST_F(AdministrationTest, ManagerCrashAtAnyMomentOfAFailoverOnlyDelaysIt) {
+  manager_options_.adoption_timeout = 100ms;
+  manager_options_.failback_delay = 10ms;
+  start_cluster(3);
+  uint64_t expected_count = 0;
+  for (Duration delay = 0us; delay < 4ms; delay += 200us) {
+    wait_until([&] { return get_replica(0).get_status().is_serving; });
+    stop_gracefully(get_replica(0));
+    world_.run_for(delay);
+    get_manager().lose_power();
+    start(get_manager());
+    increment_counter();
+    EXPECT_EQ(read_counter(), ++expected_count);
+    start(get_replica(0));
+  }
+}
+
+TEST_F(AdministrationTest, ManagerWithAnOldFileAdoptsTheReplicasState) {
+  start_cluster(3);
+  const SimulatedDisk::Snapshot old_disk = get_manager().disk.take_snapshot();
+  ASSERT_TRUE(administer(EnlargeNode{0, 2 * kNodeBytes}).ok());
+  ASSERT_TRUE(administer(AppendMarker{}).ok());
+  get_replica(0).kill();
+  increment_counter();
+  for (const SimulatedDisk::Snapshot& snapshot : {old_disk, SimulatedDisk::Snapshot{}}) {
+    get_manager().kill();
+    get_manager().disk.restore_snapshot(snapshot);
+    start(get_manager());
+    world_.run_for(5s);
+    EXPECT_EQ(get_failure_epoch(), 3);
+    EXPECT_EQ(get_node_status().ballot, 2);
+    EXPECT_EQ(get_node_status().config.size_bytes, 2 * kNodeBytes);
+  }
+}
+
+TEST_F(AdministrationTest, ManagerStopsWhenFailureLogsDiverge) {
+  start_cluster(1);
+  const SimulatedDisk::Snapshot old_disk = get_manager().disk.take_snapshot();
+  get_replica(0).kill();
+  start(get_replica(0));
+  increment_counter();
+  get_manager().kill();
+  get_manager().disk.restore_snapshot(old_disk);
+  isolate(get_replica(0));
+  start(get_manager());
+  world_.run_for(manager_options_.adoption_timeout + 1s);
+  ASSERT_TRUE(administer(AppendMarker{}).ok());
+  world_.get_network().heal_partitions();
+  wait_until([&] { return !get_manager().fatal_error.ok(); });
+  EXPECT_EQ(get_manager().fatal_error.code(), StatusCode::kCorruption);
+}
+
+TEST_F(AdministrationTest, ReplacedPrimaryStopsAndItsSuccessorCatchesUp) {
+  start_cluster(3);
+  write_bulk_data();
+  increment_counter();
+  TestMachine& spare = add_machine("spare:1", 0);
+  ASSERT_TRUE(administer(ReplaceReplica{0, get_replica(0).address, {spare.address}}).ok());
+  start(spare);
+  wait_until([&] { return spare.get_status().is_serving; });
+  EXPECT_EQ(get_replica(0).fatal_error.code(), StatusCode::kNotFound);
+  EXPECT_EQ(read_counter(), 1);
+  expect_equal_images();
+}
+
+TEST_F(AdministrationTest, AddedAndEnlargedNodesServe) {
+  start_cluster(1);
+  TestMachine& added = add_machine("added:1", 1);
+  format_directory(added, config_.cluster_id);
+  ASSERT_TRUE(administer(AddNodes{1, {{kNodeBytes, {{added.address}}}}}).ok());
+  ASSERT_TRUE(administer(EnlargeNode{0, 2 * kNodeBytes}).ok());
+  start(added);
+  wait_until_healthy();
+  const TransactionResult result = execute(Minitransaction().add(0, kNodeBytes, 1).add(1, 0, 1));
+  EXPECT_TRUE(result.committed) << result.status.message();
+}
+
+TEST_F(AdministrationTest, InvalidRequestsAreRefused) {
+  start_cluster(1);
+  EXPECT_EQ(administer(ForceRecovery{5}).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(administer(EnlargeNode{0, 1}).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(administer(GetReplicaStatus{}).code(), StatusCode::kInvalidArgument);
+  EXPECT_TRUE(administer(GetClusterStatus{}).ok());
+}
+
+}  // namespace
+}  // namespace minitx

@@ -1,0 +1,178 @@
+// Replicas that return with old, empty, foreign or damaged disks (S14).
+#include <gmock/gmock.h>
+
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+using testing::HasSubstr;
+
+class CatchUpTest : public TestCluster {
+ protected:
+  void restart_with_disk(TestMachine& machine, const SimulatedDisk::Snapshot& snapshot) {
+    machine.kill();
+    machine.disk.restore_snapshot(snapshot);
+    start(machine);
+  }
+
+  // Proves that replica 2 has everything, by making it half of the only quorum.
+  void expect_replica_2_to_catch_up() {
+    wait_until_healthy();
+    expect_equal_images();
+    get_replica(0).kill();
+    increment_counter();
+    EXPECT_EQ(read_counter(), 2);
+  }
+
+  void expect_fatal_error(TestMachine& machine, const std::string& text) {
+    wait_until([&] { return !machine.fatal_error.ok(); });
+    EXPECT_THAT(machine.fatal_error.message(), HasSubstr(text));
+  }
+};
+
+TEST_F(CatchUpTest, EmptyDiskGetsCheckpointAndLog) {
+  start_cluster(3);
+  write_bulk_data();
+  increment_counter();
+  restart_with_disk(get_replica(2), {});
+  wait_until([&] { return get_replica(2).get_status().copied_bytes > 0; });
+  EXPECT_EQ(get_replica(2).get_status().role, ReplicaRole::kRecovering);
+  write_bulk_data();
+  expect_replica_2_to_catch_up();
+}
+
+TEST_F(CatchUpTest, OldDiskCatchesUp) {
+  start_cluster(3);
+  const SimulatedDisk::Snapshot old_disk = get_replica(2).disk.take_snapshot();
+  write_bulk_data();
+  increment_counter();
+  restart_with_disk(get_replica(2), old_disk);
+  expect_replica_2_to_catch_up();
+}
+
+TEST_F(CatchUpTest, InterruptedCopyStartsAgain) {
+  replica_options_.catch_up_bytes_per_second = 1 << 20;
+  start_cluster(3);
+  write_bulk_data();
+  increment_counter();
+  restart_with_disk(get_replica(2), {});
+  const auto is_copying = [&] { return get_replica(2).get_status().copied_bytes > (128 << 10); };
+  wait_until(is_copying);
+  world_.get_network().reset_connections(get_replica(2).address);
+  wait_until([&] { return !is_copying(); });
+  wait_until(is_copying);
+  get_replica(2).lose_power();
+  start(get_replica(2));
+  expect_replica_2_to_catch_up();
+}
+
+TEST_F(CatchUpTest, ForeignFilesAreKept) {
+  start_cluster(3);
+  increment_counter();
+  get_replica(2).kill();
+  get_replica(2).disk.restore_snapshot();
+  format_directory(get_replica(2), 0xabc);
+  start(get_replica(2));
+  expect_replica_2_to_catch_up();
+  EXPECT_NE(get_replica(2).disk.find_file("foreign-0000000000000abc-0-metadata.0"), nullptr);
+}
+
+TEST_F(CatchUpTest, DamagedDiskIsRepaired) {
+  start_cluster(3);
+  write_bulk_data();
+  increment_counter();
+  get_replica(2).kill();
+  for (int index = 0; index < 100; ++index) get_replica(2).disk.flip_random_bit();
+  start(get_replica(2));
+  world_.run_for(1s);
+  expect_replica_2_to_catch_up();
+}
+
+TEST_F(CatchUpTest, PowerLossOfEveryMachineKeepsDurableUpdates) {
+  start_cluster(3);
+  increment_counter();
+  for (TestMachine& machine : machines_) machine.lose_power();
+  get_replica(0).disk.restore_snapshot();
+  for (TestMachine& machine : machines_) start(machine);
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(CatchUpTest, RestartedMajorityWaitsForTheMissingReplica) {
+  start_cluster(3);
+  increment_counter();
+  for (const size_t index : {0, 1, 2}) get_replica(index).kill();
+  for (const size_t index : {1, 2}) start(get_replica(index));
+  wait_until_operator_is_needed();
+  EXPECT_THAT(get_node_status().wait_reason, HasSubstr(get_replica(0).address + " is down"));
+  start(get_replica(0));
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(CatchUpTest, ForcedRecoveryNeedsAMajorityAndAnUnavailableNode) {
+  start_cluster(3);
+  increment_counter();
+  EXPECT_EQ(administer(ForceRecovery{0}).code(), StatusCode::kFailedPrecondition);
+  get_replica(0).kill();
+  get_replica(2).kill();
+  wait_until_operator_is_needed();
+  EXPECT_EQ(administer(ForceRecovery{0}).code(), StatusCode::kFailedPrecondition);
+  restart_with_disk(get_replica(2), {});
+  wait_until_operator_is_needed();
+  EXPECT_TRUE(administer(ForceRecovery{0}).ok());
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(CatchUpTest, OnlyReplicaRefusesAnEmptyOrForeignDirectory) {
+  start_cluster(1, 2);
+  restart_with_disk(get_replica(0), {});
+  expect_fatal_error(get_replica(0), "no usable data directory");
+  restart_with_disk(get_replica(0), get_replica(0, 1).disk.take_snapshot());
+  expect_fatal_error(get_replica(0), "foreign");
+}
+
+TEST_F(CatchUpTest, OnlyReplicaWaitsIfAPeerHasSeenMoreOfItsLog) {
+  start_cluster(1, 2);
+  increment_counter();
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  get_manager().kill();
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
+  world_.run_for(1s);
+  const SimulatedDisk::Snapshot current_disk = get_replica(0).disk.take_snapshot();
+  restart_with_disk(get_replica(0), old_disk);
+  start(get_manager());
+  wait_until_operator_is_needed();
+  EXPECT_THAT(get_node_status().wait_reason, HasSubstr("the data directory is old"));
+  restart_with_disk(get_replica(0), current_disk);
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), 2);
+}
+
+TEST_F(CatchUpTest, OnlyReplicaResumesAfterAFullDisk) {
+  start_cluster(1);
+  get_replica(0).disk.set_full(true);
+  const Minitransaction large_write = Minitransaction().write(0, 8, Bytes(256 << 10, 'x'));
+  while (execute(large_write, {.timeout = 1s}).committed) {
+  }
+  wait_until([&] { return get_replica(0).get_status().declines_promotion; });
+  get_replica(0).disk.set_full(false);
+  world_.run_for(1s);
+  increment_counter();
+  EXPECT_EQ(get_node_status().ballot, 1);
+}
+
+TEST_F(CatchUpTest, GracefulStopSyncsEarlyAcknowledgments) {
+  start_cluster(1);
+  get_replica(0).disk.stall_for(50ms);
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly}).committed);
+  stop_gracefully(get_replica(0));
+  get_replica(0).disk.lose_power(0);
+  start(get_replica(0));
+  EXPECT_EQ(read_counter(), 1);
+  EXPECT_EQ(rollback_count_, 0);
+}
+
+}  // namespace
+}  // namespace minitx

@@ -1,0 +1,207 @@
+#include "unit/replica/test_cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "base/errors.h"
+#include "manager/file_state_store.h"
+#include "storage/image.h"
+
+namespace minitx {
+
+void TestMachine::kill() {
+  if (process && process->is_alive()) process->kill();
+  replica.reset();
+  manager.reset();
+  store.reset();
+  mount.reset();
+  process.reset();
+}
+
+void TestMachine::lose_power() {
+  process->lose_power();
+  kill();
+  disk.lose_power(0);
+}
+
+TestCluster::TestCluster() {
+  if (std::getenv("MINITX_TEST_LOG") == nullptr) spdlog::set_level(spdlog::level::off);
+  config_.cluster_id = 7;
+  config_.managers = {{"manager:1"}};
+  replica_options_.min_retained_log_bytes = 64 << 10;
+  replica_options_.follower_window_bytes = 256 << 10;
+  replica_options_.max_fragment_bytes = 16 << 10;
+  replica_options_.storage = {.min_segment_bytes = 64 << 10,
+                              .max_segment_bytes = 128 << 10,
+                              .min_checkpoint_log_bytes = 256 << 10,
+                              .max_checkpoint_log_bytes = 512 << 10,
+                              .chunk_bytes = 64 << 10,
+                              .step_bytes = 32 << 10};
+}
+
+void TestCluster::start_cluster(size_t replica_count, size_t node_count) {
+  add_machine(config_.managers[0].address, std::nullopt);
+  for (NodeId node_id = 0; node_id < node_count; ++node_id) {
+    config_.nodes.push_back({kNodeBytes});
+    for (size_t index = 0; index < replica_count; ++index) {
+      TestMachine& machine = add_machine(fmt::format("node{}-{}:1", node_id, index), node_id);
+      config_.nodes.back().replicas.push_back({machine.address});
+      format_directory(machine, config_.cluster_id);
+    }
+  }
+  for (TestMachine& machine : machines_) start(machine);
+  coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
+  session_id_ = coordinator_->create_session(
+      {.on_rollback = [this](const RollbackNotice&) { ++rollback_count_; }});
+  wait_until_healthy();
+}
+
+TestMachine& TestCluster::add_machine(const std::string& address, std::optional<NodeId> node_id) {
+  return machines_.emplace_back(world_, address, node_id);
+}
+
+void TestCluster::format_directory(TestMachine& machine, ClusterId cluster_id) {
+  SimulatedProcess process(world_, machine.address);
+  const std::unique_ptr<Disk> mount = machine.disk.mount(process);
+  std::optional<Status> result;
+  format_replica_directory(cluster_id, *machine.node_id, process, *mount,
+                           [&](const Status& status) { result = status; });
+  wait_until([&] { return result.has_value(); });
+  ASSERT_TRUE(result->ok()) << result->message();
+}
+
+void TestCluster::start(TestMachine& machine) {
+  machine.fatal_error = {};
+  machine.process = std::make_unique<SimulatedProcess>(world_, machine.address);
+  SimulatedProcess& process = *machine.process;
+  machine.mount = machine.disk.mount(process);
+  const auto on_fatal_error = [&machine](const Status& error) { machine.fatal_error = error; };
+  Status status;
+  if (machine.node_id) {
+    machine.replica = std::make_unique<Replica>(config_, *machine.node_id, machine.address, 1,
+                                                process, process, *machine.mount, replica_options_);
+    status = machine.replica->start(on_fatal_error);
+  } else {
+    machine.store = create_file_state_store(process, *machine.mount);
+    machine.manager = std::make_unique<Manager>(config_, machine.address, 1, process, process,
+                                                *machine.store, manager_options_);
+    status = machine.manager->start(on_fatal_error);
+  }
+  ASSERT_TRUE(status.ok()) << status.message();
+}
+
+void TestCluster::stop_gracefully(TestMachine& machine) {
+  bool is_stopped = false;
+  machine.replica->stop([&] { is_stopped = true; });
+  wait_until([&] { return is_stopped; });
+  machine.kill();
+}
+
+void TestCluster::isolate(const TestMachine& machine) {
+  for (const TestMachine& other : machines_) {
+    if (&other != &machine) world_.get_network().partition_hosts(machine.address, other.address);
+  }
+  world_.get_network().partition_hosts(machine.address, client_process_.get_host_name());
+}
+
+TestMachine& TestCluster::get_replica(size_t index, NodeId node_id) {
+  return machines_[1 + node_id * config_.nodes[0].replicas.size() + index];
+}
+
+NodeStatus TestCluster::get_node_status(NodeId node_id) {
+  const Manager& manager = *get_manager().manager;
+  return manager.is_leader() ? manager.get_cluster_status().nodes.at(node_id) : NodeStatus{};
+}
+
+void TestCluster::wait_until(absl::FunctionRef<bool()> condition) {
+  if (world_.run_until(condition, kTimeout)) return;
+  // GoogleTest reports the exception, which also ends the test from inside any helper.
+  throw std::runtime_error("the condition is still false after kTimeout; wait_reason=" +
+                           (get_manager().manager ? get_node_status().wait_reason : ""));
+}
+
+void TestCluster::wait_until_healthy() {
+  const auto is_healthy = [](const NodeStatus& node) {
+    return node.is_available &&
+           std::all_of(node.replicas.begin(), node.replicas.end(), [](const ReplicaStatus& status) {
+             return status.role >= ReplicaRole::kFollower && status.has_primary;
+           });
+  };
+  // The manager first has to see the connections of killed processes close.
+  world_.run_for(1ms);
+  wait_until([&] {
+    if (!get_manager().manager->is_leader()) return false;
+    const std::vector<NodeStatus> nodes = get_manager().manager->get_cluster_status().nodes;
+    return std::all_of(nodes.begin(), nodes.end(), is_healthy);
+  });
+}
+
+void TestCluster::wait_until_operator_is_needed(NodeId node_id) {
+  world_.run_for(5s);
+  EXPECT_FALSE(get_node_status(node_id).is_available);
+  EXPECT_TRUE(get_node_status(node_id).needs_operator);
+}
+
+TransactionResult TestCluster::execute(const Minitransaction& transaction, ExecuteOptions options) {
+  std::optional<TransactionResult> result;
+  coordinator_->execute(session_id_, transaction, options,
+                        [&](TransactionResult value) { result = std::move(value); });
+  wait_until([&] { return result.has_value(); });
+  return *result;
+}
+
+Duration TestCluster::increment_counter(NodeId node_id) {
+  const WorldTime start_time = world_.get_time();
+  const TransactionResult result = execute(Minitransaction().add(node_id, 0, 1));
+  EXPECT_TRUE(result.committed) << result.status.message();
+  return world_.get_time() - start_time;
+}
+
+uint64_t TestCluster::read_counter(NodeId node_id) {
+  const TransactionResult result = execute(Minitransaction().read(node_id, 0, sizeof(uint64_t)));
+  EXPECT_TRUE(result.committed) << result.status.message();
+  return result.committed ? *decode<uint64_t>(result.reads[0]) : UINT64_MAX;
+}
+
+void TestCluster::write_bulk_data() {
+  constexpr uint64_t kWriteBytes = 32 << 10;
+  for (uint64_t index = 0; index < 128; ++index) {
+    const Bytes data(kWriteBytes, static_cast<char>(client_process_.generate_random() | 1));
+    ASSERT_TRUE(
+        execute(Minitransaction().write(0, (1 + index % 16) * kWriteBytes, data)).committed);
+  }
+}
+
+void TestCluster::expect_equal_images() {
+  world_.run_for(1s);
+  std::optional<Bytes> expected;
+  for (TestMachine& machine : machines_) {
+    if (machine.node_id != 0 || !machine.replica || !machine.fatal_error.ok()) continue;
+    Image* image = machine.replica->get_image();
+    ASSERT_NE(image, nullptr) << machine.address;
+    wait_until([&] { return image->load_range(0, kNodeBytes); });
+    if (!expected) expected = image->read(0, kNodeBytes);
+    EXPECT_TRUE(image->read(0, kNodeBytes) == *expected) << machine.address;
+  }
+}
+
+Status TestCluster::send_administration_request(ByteView request) {
+  std::optional<Status> result;
+  MessageChannel channel(
+      [&](ByteView message) {
+        const std::optional<Refusal> refusal = decode_message<Refusal>(message);
+        result = refusal ? Status(refusal->code, refusal->message) : Status();
+        return true;
+      },
+      [] {});
+  channel.connect(client_process_, get_manager().address);
+  channel.send(
+      Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+  channel.send_encoded(request);
+  wait_until([&] { return result.has_value(); });
+  return *result;
+}
+
+}  // namespace minitx

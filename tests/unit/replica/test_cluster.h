@@ -1,0 +1,94 @@
+// A simulated cluster for scenario tests: one manager, a few nodes and one client.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "control/message_channel.h"
+#include "coordinator/coordinator.h"
+#include "manager/manager.h"
+#include "replica/replica.h"
+#include "simulated_env/disk.h"
+
+namespace minitx {
+
+// A machine that runs one replica or the manager. Its host name is its address.
+struct TestMachine {
+  TestMachine(SimulatedWorld& world, const std::string& address, std::optional<NodeId> node_id)
+      : address(address), node_id(node_id), disk(world, "/data/" + address) {}
+
+  // These end the process. Only lose_power drops unsynced writes and leaves the sockets open.
+  void kill();
+  void lose_power();
+  ReplicaStatus get_status() const { return replica ? replica->get_status() : ReplicaStatus{}; }
+
+  const std::string address;
+  const std::optional<NodeId> node_id;
+  SimulatedDisk disk;
+  Status fatal_error;
+  std::unique_ptr<SimulatedProcess> process;
+  std::unique_ptr<Disk> mount;
+  std::unique_ptr<StateStore> store;
+  std::unique_ptr<Manager> manager;
+  std::unique_ptr<Replica> replica;
+};
+
+class TestCluster : public testing::Test {
+ protected:
+  static constexpr uint64_t kNodeBytes = 1 << 20;
+  // Simulated time, far above what any step needs.
+  static constexpr Duration kTimeout = 30s;
+
+  TestCluster();
+
+  // Starts everything and waits until it is healthy.
+  void start_cluster(size_t replica_count, size_t node_count = 1);
+  TestMachine& add_machine(const std::string& address, std::optional<NodeId> node_id);
+  void format_directory(TestMachine& machine, ClusterId cluster_id);
+  void start(TestMachine& machine);
+  void stop_gracefully(TestMachine& machine);
+  void isolate(const TestMachine& machine);
+
+  TestMachine& get_manager() { return machines_.front(); }
+  TestMachine& get_replica(size_t index, NodeId node_id = 0);
+  NodeStatus get_node_status(NodeId node_id = 0);
+  FailureEpoch get_failure_epoch() { return get_manager().manager->get_failure_log().get_epoch(); }
+
+  void wait_until(absl::FunctionRef<bool()> condition);
+  // Waits until every node is available and every replica is a voter with a primary.
+  void wait_until_healthy();
+  void wait_until_operator_is_needed(NodeId node_id = 0);
+
+  TransactionResult execute(const Minitransaction& transaction, ExecuteOptions options = {});
+  // Durably adds 1 to the counter at offset 0, and returns the latency.
+  Duration increment_counter(NodeId node_id = 0);
+  uint64_t read_counter(NodeId node_id = 0);
+  // Writes several checkpoints' worth of log.
+  void write_bulk_data();
+  // Expects that every replica of node 0 ends up with the same image.
+  void expect_equal_images();
+
+  // Returns the manager's Refusal, or ok.
+  template <typename Request>
+  Status administer(const Request& request) {
+    return send_administration_request(encode(Request::kType, request));
+  }
+
+  SimulatedWorld world_{1};
+  ClusterConfig config_;
+  ReplicaOptions replica_options_;
+  ManagerOptions manager_options_;
+  std::deque<TestMachine> machines_;
+  SimulatedProcess client_process_{world_, "client"};
+  std::unique_ptr<Coordinator> coordinator_;
+  SessionId session_id_ = 0;
+  size_t rollback_count_ = 0;
+
+ private:
+  Status send_administration_request(ByteView request);
+};
+
+}  // namespace minitx
