@@ -41,3 +41,7 @@ endforeach()
 
 # What users install: everything but the tests and the simulator.
 add_custom_target(product DEPENDS minitx_program minitx)
+
+if(MINITX_BUILD_TESTS)
+  add_subdirectory(tests/promises/fault_disk)
+endif()

@@ -1,0 +1,205 @@
+"""The command line of scripts/check-promises."""
+
+import argparse
+import concurrent.futures
+import contextlib
+import gc
+import itertools
+import random
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+from promises.campaign import RunOptions, execute_run
+from promises.checks import check_history
+from promises.checks.violation import Violation
+from promises.clients import ClientPool
+from promises.faults import FAULTS
+from promises.final_state import save_final_state
+from promises.history import load_history
+from promises.network import Host
+from promises.overload import MIN_GOODPUT_RATIO, measure_overload
+from promises.recorder import run_client
+from promises.records import CLOCKS, RecordWriter
+from promises.soak import run_soak
+from promises.summary import format_counts, merge_totals, summarize_history
+
+
+def report_violations(violations: list[Violation]) -> int:
+    """Returns the exit code."""
+    for violation in violations:
+        print(violation, flush=True)
+    print(f"violation_count={len(violations)}", flush=True)
+    return 1 if violations else 0
+
+
+def get_output_directory(arguments: argparse.Namespace) -> Path:
+    return Path(arguments.directory or tempfile.mkdtemp(prefix="minitx-promises-")).resolve()
+
+
+def run_campaign(arguments: argparse.Namespace) -> int:
+    directory = get_output_directory(arguments)
+    first_faults = range(0, arguments.faults, arguments.faults_per_run)
+    runs = [
+        RunOptions(
+            directory / f"seed-{seed}", replica_count,
+            min(arguments.faults_per_run, arguments.faults - first_fault), seed,
+            tuple(arguments.only), arguments.max_overlap, arguments.rate, arguments.etcd,
+            arguments.keep,
+        )
+        for first_fault, seed, replica_count in zip(
+            first_faults, itertools.count(arguments.seed), itertools.cycle(arguments.replicas)
+        )
+    ]
+    fault_counts: Counter[str] = Counter()
+    totals: Counter[str] = Counter()
+    violation_count = 0
+    with concurrent.futures.ProcessPoolExecutor(arguments.jobs) as executor:
+        futures = [executor.submit(execute_run, options) for options in runs]
+        for future in concurrent.futures.as_completed(futures):
+            report = future.result()
+            print(
+                f"directory={report.options.directory} replicas={report.options.replica_count} "
+                f"faults={report.fault_counts.total()} {format_counts(report.totals)}"
+            )
+            if report.skipped_faults:
+                print(f"SKIPPED for lack of privileges: {' '.join(report.skipped_faults)}")
+            report_violations(report.violations)
+            violation_count += len(report.violations)
+            fault_counts += report.fault_counts
+            merge_totals(totals, report.totals)
+    print(f"faults: {format_counts(fault_counts)}\nhistory: {format_counts(totals)}")
+    print(f"total: fault_count={fault_counts.total()} violation_count={violation_count}")
+    return 1 if violation_count else 0
+
+
+def run_soak_command(arguments: argparse.Namespace) -> int:
+    return report_violations(
+        run_soak(get_output_directory(arguments), arguments.replicas, arguments.seconds)
+    )
+
+
+def run_overload_command(arguments: argparse.Namespace) -> int:
+    directory = get_output_directory(arguments)
+    result = measure_overload(directory, arguments.replicas, arguments.seconds)
+    print(f"{result} goodput_ratio={result.goodput_ratio:.2f}")
+    violations = list(result.check_safety())
+    if result.goodput_ratio < MIN_GOODPUT_RATIO:
+        violations.append(Violation("goodput", f"minimum_ratio={MIN_GOODPUT_RATIO}"))
+    return report_violations(violations)
+
+
+def record_history(arguments: argparse.Namespace) -> int:
+    pool = ClientPool(
+        arguments.cluster, arguments.history, [Host("127.0.0.1")] * arguments.clients,
+        arguments.rate, arguments.clock, arguments.first_client_id,
+    )
+    with contextlib.closing(pool):
+        deadline = time.monotonic() + arguments.seconds
+        while time.monotonic() < deadline:
+            pool.replace_exited_clients()
+            time.sleep(0.1)
+        pool.drain_clients()
+    return 0
+
+
+def record_episode(arguments: argparse.Namespace) -> int:
+    path = arguments.history / f"faults-{arguments.start_time:.3f}.jsonl"
+    with contextlib.closing(RecordWriter(path, "wall")) as writer:
+        writer.append_record(
+            "episode", faults=[arguments.description], start_time=arguments.start_time,
+            time=arguments.end_time, crash_time=arguments.crash_time,
+        )
+    return 0
+
+
+def check_recorded_history(arguments: argparse.Namespace) -> int:
+    history = load_history(arguments.history, arguments.clock_uncertainty_ms / 1000)
+    print(f"episodes={len(history.episodes)} {format_counts(summarize_history(history))}")
+    return report_violations(check_history(history))
+
+
+def add_local_commands(commands: "argparse._SubParsersAction[argparse.ArgumentParser]") -> None:
+    run = commands.add_parser("run", help="inject faults into new local clusters and check them")
+    run.set_defaults(handler=run_campaign)
+    run.add_argument("--faults", type=int, default=100, help="total number of faults")
+    run.add_argument("--faults-per-run", type=int, default=50, help="faults per cluster")
+    run.add_argument("--jobs", type=int, default=2, help="clusters at a time")
+    run.add_argument("--replicas", type=int, nargs="+", choices=[1, 3], default=[1, 3])
+    run.add_argument("--only", nargs="+", default=[], choices=[fault.name for fault in FAULTS],
+                     metavar="FAULT", help="inject only these faults")
+    run.add_argument("--max-overlap", type=int, choices=[1, 2, 3], default=3)
+    run.add_argument("--rate", type=float, default=400, help="operations per second per client")
+    run.add_argument("--seed", type=int, default=random.randrange(10**6))
+    run.add_argument("--etcd", action="store_true", help="run two managers on etcd")
+    run.add_argument("--keep", action="store_true", help="keep the files of passing runs")
+
+    soak = commands.add_parser("soak", help="track resource use under client churn")
+    soak.set_defaults(handler=run_soak_command)
+    soak.add_argument("--seconds", type=float, default=1800)
+
+    overload = commands.add_parser("overload", help="offer 4 times the sustainable load")
+    overload.set_defaults(handler=run_overload_command)
+    overload.add_argument("--seconds", type=int, default=10, help="duration of each load")
+
+    for command in (soak, overload):
+        command.add_argument("--replicas", type=int, choices=[1, 3], default=3)
+    for command in (run, soak, overload):
+        command.add_argument("--directory", help="output directory; default: a temporary one")
+
+
+def add_remote_commands(commands: "argparse._SubParsersAction[argparse.ArgumentParser]") -> None:
+    record = commands.add_parser("record", help="run recording clients on an existing cluster")
+    record.set_defaults(handler=record_history)
+    record.add_argument("--seconds", type=float, default=60)
+    record.add_argument("--clients", type=int, default=2, help="number of processes")
+    record.add_argument("--first-client-id", type=int, default=0,
+                        help="each process start takes the next id; ids must be unique")
+
+    client = commands.add_parser("client", help="run one recording client until SIGTERM")
+    client.set_defaults(handler=lambda arguments: run_client(
+        arguments.cluster, arguments.history, arguments.client_id, arguments.rate, arguments.clock
+    ))
+    client.add_argument("--client-id", type=int, required=True)
+
+    episode = commands.add_parser("episode", help="record an externally injected fault")
+    episode.set_defaults(handler=record_episode)
+    episode.add_argument("description")
+    episode.add_argument("--start-time", type=float, required=True, help="Unix time")
+    episode.add_argument("--end-time", type=float, required=True, help="Unix time of recovery")
+    episode.add_argument("--crash-time", type=float, help="Unix time; permits rollbacks")
+
+    snapshot = commands.add_parser("snapshot", help="save the final state of a cluster")
+    snapshot.set_defaults(
+        handler=lambda arguments: save_final_state(arguments.cluster, arguments.output)
+    )
+    snapshot.add_argument("--output", type=Path, default="final-state.json")
+
+    check = commands.add_parser("check", help="check a history directory")
+    check.set_defaults(handler=check_recorded_history)
+    check.add_argument("--clock-uncertainty-ms", type=float, default=0)
+
+    for command in (record, client):
+        command.add_argument("--rate", type=float, default=400, help="per second and client")
+        command.add_argument("--clock", choices=CLOCKS, default="wall")
+    for command in (record, client, snapshot):
+        command.add_argument("--cluster", type=Path, required=True)
+    for command in (record, client, episode, check):
+        command.add_argument("--history", type=Path, required=True, help="directory")
+
+
+def main() -> int:
+    # With the default threshold, collections dominate the time to check a large history.
+    gc.set_threshold(1_000_000)
+    parser = argparse.ArgumentParser(prog="check-promises")
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+    add_local_commands(commands)
+    add_remote_commands(commands)
+    arguments = parser.parse_args(sys.argv[1:] or ["run"])
+    return arguments.handler(arguments) or 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,98 @@
+"""Keeps a number of recording client processes running, replacing those that exit."""
+
+import os
+import signal
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from promises.environment import PYTHON_PATH
+from promises.network import Host
+from promises.recorder import DRAIN_TIMEOUT_SECONDS, get_session_files
+
+
+@dataclass
+class ClientProcess:
+    client_id: int
+    host: Host
+    process: "subprocess.Popen[bytes]"
+
+
+def start_command(host: Host, *arguments: object) -> "subprocess.Popen[bytes]":
+    """Starts a subcommand of this package on `host`."""
+    return subprocess.Popen(
+        host.wrap_command([sys.executable, "-m", "promises", *map(str, arguments)]),
+        env=os.environ | {"PYTHONPATH": PYTHON_PATH},
+    )
+
+
+class ClientPool:
+    def __init__(
+        self, cluster_file: Path, directory: Path, hosts: list[Host], rate: float,
+        clock: str = "monotonic", first_client_id: int = 0,
+    ) -> None:
+        """Runs one client per entry of `hosts`, each at up to `rate` operations per second."""
+        directory.mkdir(parents=True, exist_ok=True)
+        self._directory = directory
+        self._arguments = [
+            "client", "--cluster", cluster_file, "--history", directory, "--rate", rate,
+            "--clock", clock,
+        ]
+        self._next_client_id = first_client_id
+        self.clients = [self._start_client(host) for host in hosts]
+
+    def replace_exited_clients(self) -> None:
+        for index, client in enumerate(self.clients):
+            if client.process.poll() is not None:
+                self._check_exit_code(client)
+                self.clients[index] = self._start_client(client.host)
+
+    def get_history_sizes(self) -> dict[Path, int]:
+        return {path: path.stat().st_size for path in self._get_session_files() if path.exists()}
+
+    def has_progress_since(self, history_sizes: dict[Path, int]) -> bool:
+        """Whether each running session has recorded a commit beyond its size in the argument."""
+        self.replace_exited_clients()
+        for path in self._get_session_files():
+            if not path.exists():
+                return False
+            with path.open("rb") as file:
+                file.seek(history_sizes.get(path, 0))
+                if b'"committed"' not in file.read():
+                    return False
+        return True
+
+    def drain_clients(self) -> None:
+        """Stops each client after it has learned the durable outcome of all its operations."""
+        for client in self.clients:
+            client.process.terminate()
+        for client in self.clients:
+            client.process.wait(DRAIN_TIMEOUT_SECONDS + 15)
+            self._check_exit_code(client)
+
+    def close(self) -> None:
+        for client in self.clients:
+            client.process.kill()
+            client.process.wait()
+
+    def _get_session_files(self) -> list[Path]:
+        return [
+            path
+            for client in self.clients
+            for path in get_session_files(self._directory, client.client_id).values()
+        ]
+
+    def _start_client(self, host: Host) -> ClientProcess:
+        client_id = self._next_client_id
+        self._next_client_id += 1
+        process = start_command(host, *self._arguments, "--client-id", client_id)
+        return ClientProcess(client_id, host, process)
+
+    @staticmethod
+    def _check_exit_code(client: ClientProcess) -> None:
+        # SIGTERM kills a client that has not installed its handler yet.
+        if client.process.returncode not in (0, -signal.SIGKILL, -signal.SIGTERM):
+            raise ChildProcessError(
+                f"client_id={client.client_id} exit_code={client.process.returncode}"
+            )

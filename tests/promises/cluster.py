@@ -1,0 +1,202 @@
+"""A cluster made with `minitx init`, whose processes, disks and network the test controls."""
+
+import contextlib
+import json
+import re
+import subprocess
+import tomllib
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from promises.disk import FaultDisk, can_mount_disks
+from promises.environment import MINITX, wait_until
+from promises.network import Host, Network, can_create_namespaces, create_loopback_hosts
+from promises.server import Server
+
+NODE_COUNT = 4
+REPLICA_HOST_COUNT = 4
+CLIENT_HOST_COUNT = 3
+# Frequent checkpoints make faults coincide with checkpoints and log truncation.
+DEFAULT_SETTINGS: dict[str, object] = {"checkpoint_log_bytes": "256KiB"}
+
+
+@dataclass(frozen=True)
+class ClusterOptions:
+    replica_count: int
+    node_size: str = "8MiB"
+    use_etcd: bool = False
+    # Without namespaces the hosts are loopback addresses, which the calling process can reach.
+    use_namespaces: bool = True
+    use_fault_disks: bool = True
+    # Hosts in namespaces always use TLS.
+    use_tls: bool = False
+    descriptor_limit: int | None = None
+    settings: Mapping[str, object] = field(default_factory=dict)
+
+
+class Cluster:
+    """Starts on entry. On exit, removes every process, mount and namespace, and keeps the files."""
+
+    def __init__(self, directory: Path, options: ClusterOptions) -> None:
+        self.directory = directory.resolve()
+        self.cluster_file = self.directory / "cluster.toml"
+        self.options = options
+        self.replicas: list[Server] = []
+        # With etcd, this includes the etcd process.
+        self.managers: list[Server] = []
+        self._use_namespaces = options.use_namespaces and can_create_namespaces()
+        self._use_fault_disks = options.use_fault_disks and can_mount_disks()
+        self._network: Network | None = None
+
+    def __enter__(self) -> "Cluster":
+        with contextlib.ExitStack() as resources:
+            self._resources = resources
+            self._create_hosts()
+            self._create_servers(self._create_cluster_file())
+            self.run_command("format")
+            self.start_servers()
+            self._resources = resources.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._resources.close()
+
+    def get_capabilities(self) -> set[str]:
+        available = {
+            "network": self._use_namespaces,
+            "disk": self._use_fault_disks,
+            "replicas": self.options.replica_count > 1,
+        }
+        return {name for name, is_available in available.items() if is_available}
+
+    def get_network(self) -> Network:
+        assert self._network, "the cluster has no namespaces"
+        return self._network
+
+    def get_servers(self) -> list[Server]:
+        return self.managers + self.replicas
+
+    def get_replicas(self, node_id: int) -> list[Server]:
+        return [server for server in self.replicas if server.node_id == node_id]
+
+    def start_servers(self) -> None:
+        for server in self.get_servers():
+            server.start_process()
+
+    def run_command(self, *arguments: object, check: bool = True) -> str:
+        """Runs a minitx command with --cluster on the control host, and returns its output."""
+        command = [MINITX, *map(str, arguments), "--cluster", str(self.cluster_file)]
+        result = subprocess.run(
+            self.control_host.wrap_command(command), capture_output=True, text=True, timeout=120
+        )
+        if check and result.returncode != 0:
+            raise ChildProcessError(f"command={command} output={result.stdout}{result.stderr}")
+        return result.stdout
+
+    def get_status(self) -> Any:
+        output = self.run_command("status", "--json", check=False)
+        return json.loads(output) if output else {"nodes": []}
+
+    def wait_until_unlocked(self) -> None:
+        wait_until(
+            lambda: [node["lock_count"] for node in self.get_status()["nodes"]] == [0] * NODE_COUNT,
+            "lock_count=0 on every node",
+        )
+
+    def wait_until_healthy(self) -> list[Server]:
+        """Waits until every replica serves, and returns the primary of each node."""
+        primaries: list[Server] = []
+
+        def is_healthy() -> bool:
+            for server in self.get_servers():
+                server.check_process()
+            status = self.get_status()
+            (self.directory / "status.json").write_text(json.dumps(status, indent=1))
+            roles = {
+                replica["pid"]: replica["role"]
+                for node in status["nodes"] if node["available"] for replica in node["replicas"]
+            }
+            server_roles = [(server, roles.get(server.get_pid())) for server in self.replicas]
+            primaries[:] = [server for server, role in server_roles if role == "primary"]
+            return len(primaries) == NODE_COUNT and all(
+                role in ("primary", "follower") for _, role in server_roles
+            )
+
+        wait_until(is_healthy, "a healthy cluster")
+        return primaries
+
+    def _create_hosts(self) -> None:
+        host_count = REPLICA_HOST_COUNT + CLIENT_HOST_COUNT + 3
+        if self._use_namespaces:
+            self._network = self._resources.enter_context(contextlib.closing(Network(host_count)))
+        self.hosts = self._network.hosts if self._network else create_loopback_hosts(host_count)
+        self.client_hosts = self.hosts[REPLICA_HOST_COUNT:REPLICA_HOST_COUNT + CLIENT_HOST_COUNT]
+        self._manager_hosts = self.hosts[-3:-1] if self.options.use_etcd else [self.hosts[-3]]
+        self.control_host = self.hosts[-1]
+
+    def _create_cluster_file(self) -> dict[str, Any]:
+        data_root = self.directory / ("mounts" if self._use_fault_disks else "disks")
+        options = {
+            "--dir": self.directory,
+            "--hosts": ",".join(host.address for host in self.hosts[:REPLICA_HOST_COUNT]),
+            "--manager-hosts": ",".join(host.address for host in self._manager_hosts),
+            "--nodes": NODE_COUNT,
+            "--replicas": self.options.replica_count,
+            "--node-size": self.options.node_size,
+            "--data-root": data_root,
+        }
+        if self.options.use_etcd:
+            options["--etcd"] = self._get_etcd_url(2379)
+        arguments = [str(word) for option in options.items() for word in option]
+        if self.options.use_tls:
+            arguments.append("--tls")
+        subprocess.run([MINITX, "init", *arguments], check=True, stdout=subprocess.DEVNULL)
+        lines = []
+        for line in self.cluster_file.read_text().splitlines():
+            # A data directory is a subdirectory of its disk, as in a deployment.
+            lines.append(re.sub(f"({re.escape(str(data_root))}/[\\w-]+)", r"\1/data", line))
+            if line == "[settings]":
+                settings = {**DEFAULT_SETTINGS, **self.options.settings}
+                lines += [f"{key} = {json.dumps(value)}" for key, value in settings.items()]
+        self.cluster_file.write_text("\n".join(lines) + "\n")
+        return tomllib.loads(self.cluster_file.read_text())
+
+    def _get_etcd_url(self, port: int) -> str:
+        return f"http://{self.control_host.address}:{port}"
+
+    def _create_servers(self, config: dict[str, Any]) -> None:
+        if self.options.use_etcd:
+            client_url, peer_url = self._get_etcd_url(2379), self._get_etcd_url(2380)
+            command = [
+                "etcd", f"--data-dir={self.directory}/disks/etcd",
+                f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}",
+                f"--listen-peer-urls={peer_url}", f"--initial-advertise-peer-urls={peer_url}",
+                f"--initial-cluster=default={peer_url}",
+            ]
+            self.managers.append(self._add_server("etcd", self.control_host, command))
+        for index, manager in enumerate(config["managers"]):
+            self.managers.append(self._add_minitx_server(manager, "manager", "--manager", index))
+        for node_id, node in enumerate(config["nodes"]):
+            for index, replica in enumerate(node["replicas"]):
+                arguments = ("node", "--node", node_id, "--replica", index)
+                self.replicas.append(self._add_minitx_server(replica, *arguments))
+                self.replicas[-1].node_id = node_id
+
+    def _add_minitx_server(self, config: dict[str, str], *arguments: object) -> Server:
+        address, _, port = config["address"].rpartition(":")
+        host = next(host for host in self.hosts if host.address == address)
+        command = [MINITX, *map(str, arguments), "--cluster", str(self.cluster_file)]
+        if self.options.descriptor_limit:
+            command = ["prlimit", f"--nofile={self.options.descriptor_limit}", *command]
+        mount_point = Path(config["data_directory"]).parent
+        server = self._add_server(mount_point.name, host, command)
+        server.port = int(port)
+        if self._use_fault_disks:
+            server.disk = FaultDisk(server.backing_directory, mount_point)
+        return server
+
+    def _add_server(self, name: str, host: Host, command: list[str]) -> Server:
+        server = Server(name, host, command, self.directory)
+        return self._resources.enter_context(contextlib.closing(server))

@@ -1,0 +1,370 @@
+"""The faults. Each is a generator that injects, yields while the fault lasts, and then heals."""
+
+import contextlib
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+from promises.clients import ClientPool
+from promises.cluster import Cluster
+from promises.disk import NORMAL_SYNC_LATENCY_US, flip_bits
+from promises.network import Host
+from promises.server import Server
+
+# A fault yields a description of its targets.
+Steps = Iterator[str]
+
+
+@dataclass
+class FaultContext:
+    """The state of one episode."""
+
+    cluster: Cluster
+    pool: ClientPool
+    generator: random.Random
+    primaries: list[Server]
+    # Most faults of an episode hit this node, so that they interact.
+    focus_node_id: int
+    crashed: set[Server] = field(default_factory=set)
+    # Whether a fault may have stopped a replica from making its log durable.
+    is_durability_blocked: bool = False
+    # Time of the first crash or blocking fault.
+    failure_time: float | None = None
+
+    def choose_replica(self) -> Server:
+        if self.generator.random() < 0.25:
+            return self.generator.choice(self.cluster.replicas)
+        if self.generator.random() < 0.5:
+            return self.primaries[self.focus_node_id]
+        return self.generator.choice(self.cluster.get_replicas(self.focus_node_id))
+
+    def record_crash(self, servers: list[Server]) -> None:
+        self.crashed.update(servers)
+        self.failure_time = self.failure_time or time.monotonic()
+
+    def record_blocked_durability(self) -> None:
+        self.is_durability_blocked = True
+        self.failure_time = self.failure_time or time.monotonic()
+
+    def get_crash_time(self) -> float | None:
+        """With three replicas, one crash alone must undo nothing."""
+        node_ids = [server.node_id for server in self.crashed if server.node_id is not None]
+        is_replicated = self.cluster.options.replica_count > 1
+        is_majority_crash = not is_replicated or len(set(node_ids)) < len(node_ids)
+        may_roll_back = node_ids and (is_majority_crash or self.is_durability_blocked)
+        return self.failure_time if may_roll_back else None
+
+
+def get_names(servers: list[Server]) -> str:
+    return ",".join(server.name for server in servers)
+
+
+def kill_servers(context: FaultContext, servers: list[Server]) -> None:
+    context.record_crash(servers)
+    for server in servers:
+        server.kill_process()
+
+
+def cut_power(context: FaultContext, servers: list[Server]) -> None:
+    """Freezes the disks first, so that no process can react to an I/O error."""
+    context.record_crash(servers)
+    for server in servers:
+        server.send_disk_command("freeze")
+    # Early acknowledgments continue briefly, as they would during one slow sync.
+    time.sleep(context.generator.choice([0, 0.01, 0.03]))
+    kill_servers(context, servers)
+    for server in servers:
+        server.send_disk_command("power_off")
+    for server in servers:
+        server.wait_for_exit()
+
+
+def start_servers(context: FaultContext, servers: list[Server]) -> None:
+    for server in context.generator.sample(servers, len(servers)):
+        server.start_process()
+        time.sleep(context.generator.choice([0, 0, 0, 0.1]))
+
+
+def crash_servers(
+    context: FaultContext, servers: list[Server],
+    crash: Callable[[FaultContext, list[Server]], None],
+) -> Steps:
+    crash(context, servers)
+    yield get_names(servers)
+    start_servers(context, servers)
+
+
+def kill_replica(context: FaultContext) -> Steps:
+    return crash_servers(context, [context.choose_replica()], kill_servers)
+
+
+def kill_node(context: FaultContext) -> Steps:
+    return crash_servers(context, context.cluster.get_replicas(context.focus_node_id), kill_servers)
+
+
+def kill_manager(context: FaultContext) -> Steps:
+    manager = context.generator.choice(context.cluster.managers)
+    return crash_servers(context, [manager], kill_servers)
+
+
+def lose_replica_power(context: FaultContext) -> Steps:
+    return crash_servers(context, [context.choose_replica()], cut_power)
+
+
+def lose_node_power(context: FaultContext) -> Steps:
+    return crash_servers(context, context.cluster.get_replicas(context.focus_node_id), cut_power)
+
+
+def lose_subset_power(context: FaultContext) -> Steps:
+    servers = context.cluster.get_servers()
+    count = context.generator.randint(2, len(servers) - 1)
+    return crash_servers(context, context.generator.sample(servers, count), cut_power)
+
+
+def lose_cluster_power(context: FaultContext) -> Steps:
+    return crash_servers(context, context.cluster.get_servers(), cut_power)
+
+
+def lose_host_silently(context: FaultContext) -> Steps:
+    """No reset or close reaches the peers."""
+    host = context.choose_replica().host
+    servers = [server for server in context.cluster.replicas if server.host == host]
+    context.record_crash(servers)
+    with context.cluster.get_network().drop_packets(get_links(host, context.cluster.hosts)):
+        cut_power(context, servers)
+        yield get_names(servers)
+    start_servers(context, servers)
+
+
+def crash_during_recovery(context: FaultContext) -> Steps:
+    servers = context.cluster.get_replicas(context.focus_node_id)
+    cut_power(context, servers)
+    for _ in range(context.generator.randint(1, 3)):
+        start_servers(context, servers)
+        time.sleep(context.generator.uniform(0.01, 0.4))
+        cut_power(context, servers)
+    yield get_names(servers)
+    start_servers(context, servers)
+
+
+def restart_gracefully(context: FaultContext) -> Steps:
+    server = context.choose_replica()
+    server.request_stop()
+    server.wait_for_exit()
+    yield server.name
+    server.start_process()
+
+
+def pause_server(context: FaultContext, server: Server) -> Steps:
+    context.record_blocked_durability()
+    server.send_signal(signal.SIGSTOP)
+    yield server.name
+    server.send_signal(signal.SIGCONT)
+
+
+def pause_replica(context: FaultContext) -> Steps:
+    return pause_server(context, context.choose_replica())
+
+
+def pause_manager(context: FaultContext) -> Steps:
+    return pause_server(context, context.generator.choice(context.cluster.managers))
+
+
+def kill_client(context: FaultContext) -> Steps:
+    client = context.generator.choice(context.pool.clients)
+    client.process.kill()
+    yield f"client-{client.client_id}"
+
+
+def pause_client(context: FaultContext) -> Steps:
+    client = context.generator.choice(context.pool.clients)
+    client.process.send_signal(signal.SIGSTOP)
+    yield f"client-{client.client_id}"
+    client.process.send_signal(signal.SIGCONT)
+
+
+def get_links(host: Host, peers: list[Host]) -> list[tuple[Host, Host]]:
+    return [link for peer in peers if peer != host for link in ((host, peer), (peer, host))]
+
+
+def drop_packets(
+    context: FaultContext, links: list[tuple[Host, Host]], percent: int = 100
+) -> Steps:
+    context.record_blocked_durability()
+    with context.cluster.get_network().drop_packets(links, percent):
+        indexes = {host: index for index, host in enumerate(context.cluster.hosts)}
+        yield " ".join(f"{indexes[source]}>{indexes[target]}" for source, target in links)
+
+
+def isolate_host(context: FaultContext) -> Steps:
+    return drop_packets(context, get_links(context.choose_replica().host, context.cluster.hosts))
+
+
+def isolate_host_from_servers(context: FaultContext) -> Steps:
+    """Clients still reach the host, so a deposed primary gets the chance to answer them."""
+    peers = list(dict.fromkeys(server.host for server in context.cluster.get_servers()))
+    return drop_packets(context, get_links(context.choose_replica().host, peers))
+
+
+def isolate_client(context: FaultContext) -> Steps:
+    """Cuts a coordinator off from some of its participants."""
+    host = context.generator.choice(context.pool.clients).host
+    peers = context.generator.sample(context.cluster.hosts, context.generator.randint(2, 6))
+    return drop_packets(context, get_links(host, peers))
+
+
+def partition_hosts(context: FaultContext) -> Steps:
+    hosts = context.generator.sample(context.cluster.hosts, len(context.cluster.hosts))
+    count = context.generator.randint(2, len(hosts) // 2)
+    links = [link for host in hosts[:count] for link in get_links(host, hosts[count:])]
+    return drop_packets(context, links)
+
+
+def partition_one_way(context: FaultContext) -> Steps:
+    peers = context.generator.sample(context.cluster.hosts, context.generator.randint(2, 6))
+    links = get_links(context.choose_replica().host, peers)
+    return drop_packets(context, links[context.generator.randrange(2)::2])
+
+
+def lose_packets(context: FaultContext) -> Steps:
+    links = get_links(context.choose_replica().host, context.cluster.hosts)
+    return drop_packets(context, links, context.generator.choice([2, 10, 30]))
+
+
+def slow_syncs(context: FaultContext) -> Steps:
+    """Does not count as blocking: the 200 ms bound must hold on a slow disk."""
+    server = context.choose_replica()
+    latency_us = context.generator.choice([10_000, 30_000])
+    server.send_disk_command(f"latency {latency_us}")
+    yield f"{server.name} latency_us={latency_us}"
+    server.send_disk_command(f"latency {NORMAL_SYNC_LATENCY_US}")
+
+
+def set_disk_mode(context: FaultContext, server: Server, mode: str) -> Steps:
+    context.record_blocked_durability()
+    server.send_disk_command(mode)
+    yield server.name
+    server.start_process()
+
+
+def stall_syncs(context: FaultContext) -> Steps:
+    return set_disk_mode(context, context.choose_replica(), "stall")
+
+
+def fill_disk(context: FaultContext) -> Steps:
+    return set_disk_mode(context, context.choose_replica(), "full")
+
+
+def fail_syncs(context: FaultContext) -> Steps:
+    """The replica may exit, so this counts as a crash."""
+    server = context.choose_replica()
+    context.record_crash([server])
+    server.is_exit_expected = True
+    server.send_disk_command("sync_error")
+    yield server.name
+    server.start_process()
+
+
+def stop_for_damage(context: FaultContext, server: Server) -> None:
+    kill_servers(context, [server])
+    server.send_disk_command("heal")
+    server.wait_for_exit()
+    server.send_disk_command("sync")
+
+
+def flip_disk_bits(context: FaultContext) -> Steps:
+    server = context.choose_replica()
+    stop_for_damage(context, server)
+    positions = flip_bits(server.backing_directory, context.generator, count=3)
+    yield f"{server.name} {' '.join(positions)}"
+    server.start_process()
+
+
+def erase_disk(server: Server) -> None:
+    """Keeps the directory itself, which fault_disk has open."""
+    subprocess.run(["find", server.backing_directory, "-mindepth", "1", "-delete"], check=True)
+
+
+def empty_disk(context: FaultContext) -> Steps:
+    server = context.choose_replica()
+    stop_for_damage(context, server)
+    erase_disk(server)
+    yield server.name
+    server.start_process()
+
+
+def restore_old_disk(context: FaultContext) -> Steps:
+    """Takes a crash-consistent copy, lets the replica continue, and then puts the copy back."""
+    server = context.choose_replica()
+    copy = server.backing_directory.with_suffix(".old")
+    context.record_blocked_durability()
+    server.send_disk_command("freeze")
+    subprocess.run(["cp", "-r", server.backing_directory, copy], check=True)
+    server.send_disk_command("heal")
+    time.sleep(context.generator.uniform(0.1, 1.0))
+    stop_for_damage(context, server)
+    erase_disk(server)
+    subprocess.run(["cp", "-rT", copy, server.backing_directory], check=True)
+    shutil.rmtree(copy)
+    yield server.name
+    server.start_process()
+
+
+def step_wall_clock(context: FaultContext) -> Steps:
+    """The offset stays until a later step replaces it."""
+    server = context.generator.choice(context.cluster.get_servers())
+    seconds = context.generator.choice([-1, 1]) * context.generator.choice([1, 30, 3600, 10**6])
+    server.set_clock_offset(seconds)
+    yield f"{server.name} seconds={seconds}"
+
+
+@dataclass(frozen=True)
+class Fault:
+    function: Callable[[FaultContext], Steps]
+    # Any of "network", "disk" and "replicas".
+    requirements: tuple[str, ...] = ()
+    # Destroys a disk, or waits for the cluster. Only the first fault of an episode may.
+    must_be_first: bool = False
+
+    @property
+    def name(self) -> str:
+        return self.function.__name__
+
+    def inject(self, context: FaultContext) -> contextlib.AbstractContextManager[str]:
+        return contextlib.contextmanager(self.function)(context)
+
+
+FAULTS = [
+    Fault(kill_replica),
+    Fault(kill_node),
+    Fault(kill_manager),
+    Fault(kill_client),
+    Fault(pause_replica),
+    Fault(pause_manager),
+    Fault(pause_client),
+    Fault(restart_gracefully, must_be_first=True),
+    Fault(step_wall_clock),
+    Fault(isolate_host, ("network",)),
+    Fault(isolate_host_from_servers, ("network",)),
+    Fault(isolate_client, ("network",)),
+    Fault(partition_hosts, ("network",)),
+    Fault(partition_one_way, ("network",)),
+    Fault(lose_packets, ("network",)),
+    Fault(lose_host_silently, ("network", "disk")),
+    Fault(lose_replica_power, ("disk",)),
+    Fault(lose_node_power, ("disk",)),
+    Fault(lose_subset_power, ("disk",)),
+    Fault(lose_cluster_power, ("disk",)),
+    Fault(crash_during_recovery, ("disk",)),
+    Fault(slow_syncs, ("disk",)),
+    Fault(stall_syncs, ("disk",)),
+    Fault(fail_syncs, ("disk",)),
+    Fault(fill_disk, ("disk",)),
+    Fault(flip_disk_bits, ("replicas",), must_be_first=True),
+    Fault(empty_disk, ("replicas",), must_be_first=True),
+    Fault(restore_old_disk, ("replicas", "disk"), must_be_first=True),
+]

@@ -1,0 +1,86 @@
+"""Test hosts: network namespaces on a private bridge, or loopback addresses without privileges."""
+
+import contextlib
+import itertools
+import random
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Host:
+    address: str
+    namespace: str | None = None
+
+    def wrap_command(self, command: list[str]) -> list[str]:
+        """The result keeps its process id, and is killed when the calling thread exits."""
+        prefix = ["nsenter", f"--net=/run/netns/{self.namespace}"] if self.namespace else []
+        return [*prefix, "setpriv", "--pdeathsig", "KILL", *command]
+
+
+def can_create_namespaces() -> bool:
+    script = "ip link add bridge0 type bridge && nft add table bridge probe"
+    probe = subprocess.run(["unshare", "--net", "--mount", "sh", "-c", script], capture_output=True)
+    return probe.returncode == 0
+
+
+def create_loopback_hosts(host_count: int) -> list[Host]:
+    """A random prefix keeps the ports of concurrent clusters apart."""
+    prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    return [Host(f"{prefix}.{index + 1}") for index in range(host_count)]
+
+
+def run_ip_commands(commands: list[str], namespace: str | None = None) -> None:
+    options = ["-netns", namespace] if namespace else []
+    script = "\n".join(commands)
+    subprocess.run(["ip", *options, "-batch", "-"], input=script, text=True, check=True)
+
+
+class Network:
+    """The bridge has a namespace of its own, so no packet can leave the test hosts."""
+
+    def __init__(self, host_count: int) -> None:
+        self._bridge_namespace = f"promises-{random.getrandbits(32):08x}"
+        self._table_ids = itertools.count()
+        self.hosts = [
+            Host(f"10.213.0.{index + 1}", f"{self._bridge_namespace}-{index}")
+            for index in range(host_count)
+        ]
+        self._namespaces = [self._bridge_namespace, *(host.namespace for host in self.hosts)]
+        run_ip_commands([f"netns add {namespace}" for namespace in self._namespaces])
+        commands = ["link add bridge0 up type bridge"]
+        for index, host in enumerate(self.hosts):
+            commands += [
+                f"link add port{index} type veth peer name eth0 netns {host.namespace}",
+                f"link set port{index} master bridge0 up",
+            ]
+        run_ip_commands(commands, self._bridge_namespace)
+        for host in self.hosts:
+            run_ip_commands(
+                [f"address add {host.address}/24 dev eth0", "link set eth0 up", "link set lo up"],
+                host.namespace,
+            )
+
+    def close(self) -> None:
+        run_ip_commands([f"netns delete {namespace}" for namespace in self._namespaces])
+
+    @contextlib.contextmanager
+    def drop_packets(self, links: list[tuple[Host, Host]], percent: int = 100) -> Iterator[None]:
+        """Silently drops `percent` of the packets on each (source, destination) link."""
+        table = f"bridge fault{next(self._table_ids)}"
+        pairs = ", ".join(f"{source.address} . {target.address}" for source, target in links)
+        condition = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+        self._run_nft(
+            f"add table {table}\n"
+            f"add chain {table} forward {{ type filter hook forward priority 0; }}\n"
+            f"add rule {table} forward ip saddr . ip daddr {{ {pairs} }} {condition} drop\n"
+        )
+        try:
+            yield
+        finally:
+            self._run_nft(f"delete table {table}\n")
+
+    def _run_nft(self, script: str) -> None:
+        command = Host("", self._bridge_namespace).wrap_command(["nft", "-f", "-"])
+        subprocess.run(command, input=script, text=True, check=True)

@@ -1,0 +1,64 @@
+"""Measures the peak rate of `minitx bench kv`, and then offers a multiple of it."""
+
+import json
+import shutil
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from promises.checks.violation import Violation
+from promises.cluster import Cluster, ClusterOptions
+from promises.resources import get_resident_bytes
+
+LOAD_FACTOR = 4
+MIN_GOODPUT_RATIO = 0.8
+BUFFER_SETTINGS = {"max_buffer_bytes": "64MiB"}
+NODE_SIZE = "64MiB"
+# The data, the buffers, and 128 MiB for the rest of the process.
+MAX_RESIDENT_BYTES = (64 + 64 + 128) << 20
+
+
+def get_peak_resident_bytes(cluster: Cluster) -> int:
+    for server in cluster.get_servers():
+        server.check_process()
+    return max(get_resident_bytes(server, "VmHWM") for server in cluster.get_servers())
+
+
+@dataclass
+class OverloadResult:
+    peak_rate: float
+    overloaded_rate: float
+    peak_resident_bytes: int
+    is_verified: bool
+
+    @property
+    def goodput_ratio(self) -> float:
+        return self.overloaded_rate / self.peak_rate
+
+    def check_safety(self) -> Iterator[Violation]:
+        if self.peak_resident_bytes > MAX_RESIDENT_BYTES:
+            yield Violation("bounded_memory", f"{self} limit={MAX_RESIDENT_BYTES}")
+        if not self.is_verified:
+            yield Violation("client_error", f"the benchmark saw a wrong answer: {self}")
+
+
+def measure_overload(directory: Path, replica_count: int, seconds: int) -> OverloadResult:
+    options = ClusterOptions(
+        replica_count, NODE_SIZE, use_namespaces=False, use_fault_disks=False,
+        settings={"checkpoint_log_bytes": "64MiB", **BUFFER_SETTINGS},
+    )
+    command = ["bench", "kv", "--json", "--clients", 4, "--duration", f"{seconds}s"]
+    with Cluster(directory, options) as cluster:
+        cluster.wait_until_healthy()
+        peak = json.loads(cluster.run_command(*command, "--depth", 256))
+        rate = int(LOAD_FACTOR * peak["updates_per_second"])
+        overloaded = json.loads(
+            cluster.run_command(*command, "--depth", 4096, "--rate", rate, check=False)
+        )
+        cluster.wait_until_unlocked()
+        result = OverloadResult(
+            peak["updates_per_second"], overloaded["updates_per_second"],
+            get_peak_resident_bytes(cluster), peak["verified"] and overloaded["verified"],
+        )
+    shutil.rmtree(directory / "disks")
+    return result

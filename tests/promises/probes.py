@@ -1,0 +1,24 @@
+"""Small minitransactions that show whether a cluster still serves."""
+
+import os
+
+import minitx
+
+from promises.cluster import NODE_COUNT
+
+
+def read_bytes(session: minitx.Session, node_id: int, length: int, timeout: float = 30.0) -> bytes:
+    transaction = minitx.Minitransaction().read(node_id, 0, length)
+    return session.execute(transaction, timeout=timeout).reads[0]
+
+
+def check_service(session: minitx.Session, length: int = 64) -> bytes:
+    """Writes random bytes to offset 0 of every node, reads them back, and returns them."""
+    data = os.urandom(length)
+    transaction = minitx.Minitransaction()
+    for node_id in range(NODE_COUNT):
+        transaction.write(node_id, 0, data)
+    assert session.execute(transaction, timeout=30.0).committed
+    for node_id in range(NODE_COUNT):
+        assert read_bytes(session, node_id, length) == data, f"node_id={node_id}"
+    return data

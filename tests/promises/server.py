@@ -1,0 +1,104 @@
+"""One manager, replica or etcd process, with its host, disk and wall clock."""
+
+import os
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+from promises.disk import FaultDisk
+from promises.network import Host
+
+STOP_TIMEOUT_SECONDS = 60.0
+
+
+class Server:
+    def __init__(self, name: str, host: Host, command: list[str], directory: Path) -> None:
+        self.name = name
+        self.host = host
+        self.node_id: int | None = None
+        self.port = 0
+        # The real location of the files, also when `disk` mirrors them elsewhere.
+        self.backing_directory = directory / "disks" / name
+        self.disk: FaultDisk | None = None
+        self.log_file = directory / f"{name}.log"
+        # Whether a fault explains an exit of the current process.
+        self.is_exit_expected = False
+        self._command = command
+        self._clock_file = directory / f"{name}.clock"
+        self._process: subprocess.Popen[bytes] | None = None
+        self.set_clock_offset(0)
+
+    def get_pid(self) -> int | None:
+        return self._process.pid if self._process and self._process.poll() is None else None
+
+    def start_process(self) -> None:
+        """Heals the disk and starts the process, unless a healthy one is running."""
+        self.send_disk_command("heal")
+        if self._process and not self.is_exit_expected:
+            self.check_process()
+            return
+        self.kill_process()
+        self.wait_for_exit()
+        self.is_exit_expected = False
+        environment = os.environ | {
+            "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+            "FAKETIME_TIMESTAMP_FILE": str(self._clock_file),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+        }
+        with self.log_file.open("a") as log:
+            print(f"--- start: monotonic_time={time.monotonic():.4f}", file=log, flush=True)
+            self._process = subprocess.Popen(
+                self.host.wrap_command(self._command),
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment,
+            )
+
+    def check_process(self) -> None:
+        """Raises ChildProcessError if the process exited without a fault, or crashed under one."""
+        exit_code = self._process.poll() if self._process else None
+        if exit_code is None:
+            return
+        if not self.is_exit_expected or -exit_code in (signal.SIGSEGV, signal.SIGBUS):
+            last_lines = self.log_file.read_text(errors="replace").splitlines()[-5:]
+            raise ChildProcessError(f"server={self.name} exit_code={exit_code} log={last_lines}")
+
+    def send_signal(self, signal_number: int) -> None:
+        if self._process:
+            self._process.send_signal(signal_number)
+
+    def kill_process(self) -> None:
+        self.check_process()
+        self.is_exit_expected = True
+        self.send_signal(signal.SIGKILL)
+
+    def request_stop(self) -> None:
+        self.check_process()
+        self.is_exit_expected = True
+        self.send_signal(signal.SIGTERM)
+
+    def wait_for_exit(self) -> None:
+        """A killed process exits only after the disk has answered its requests."""
+        if self._process:
+            self._process.wait(STOP_TIMEOUT_SECONDS)
+
+    def connect_socket(self) -> socket.socket:
+        assert self.host.namespace is None, f"only loopback hosts are reachable: host={self.host}"
+        return socket.create_connection((self.host.address, self.port), timeout=30)
+
+    def send_disk_command(self, command: str) -> None:
+        if self.disk:
+            self.disk.send_command(command)
+
+    def set_clock_offset(self, seconds: int) -> None:
+        temporary_file = self._clock_file.with_suffix(".tmp")
+        temporary_file.write_text(f"{seconds:+d}\n")
+        temporary_file.replace(self._clock_file)
+
+    def close(self) -> None:
+        self.send_signal(signal.SIGKILL)
+        if self.disk:
+            self.disk.close()
+        self.wait_for_exit()

@@ -1,0 +1,34 @@
+"""Counts that show how much a history exercised."""
+
+from collections import Counter
+
+from promises.checks.rollback import get_rollback_age, iterate_rollbacks
+from promises.history import History
+
+# The one figure that combines across runs by maximum.
+MAX_AGE_KEY = "max_rollback_age_ms"
+
+
+def summarize_history(history: History) -> Counter[str]:
+    totals: Counter[str] = Counter()
+    for operation in history.iterate_operations():
+        totals["operations"] += 1
+        totals[operation.status] += 1
+        totals["late_outcomes"] += operation.is_late
+        totals["named_in_notices"] += operation.notice is not None
+    for session in history.sessions:
+        for operation, notice_time in iterate_rollbacks(session):
+            totals["rollbacks"] += 1
+            age = get_rollback_age(history, operation, notice_time) or 0.0
+            totals[MAX_AGE_KEY] = max(totals[MAX_AGE_KEY], round(age * 1000))
+    return totals
+
+
+def merge_totals(totals: Counter[str], other: Counter[str]) -> None:
+    max_age = max(totals[MAX_AGE_KEY], other[MAX_AGE_KEY])
+    totals.update(other)
+    totals[MAX_AGE_KEY] = max_age
+
+
+def format_counts(counts: Counter[str]) -> str:
+    return " ".join(f"{name}={count}" for name, count in sorted(counts.items()))

@@ -1,0 +1,248 @@
+"""The checks accept correct histories and reject a planted example of each violation."""
+
+import random
+
+import pytest
+
+from promises import layout
+from promises.checks import check_history
+from promises.history import Item
+from promises.model import Model
+from promises.records import RecordWriter, read_records
+from promises.workload import Workload
+
+WRITE_X, WRITE_Y = Item("write", 0, 1), Item("write", 1, 1)
+READ_X, READ_Y = Item("read", 0, 1), Item("read", 1, 1)
+TRANSFER = (Item("transfer", 0, value=-5), Item("transfer", 1, value=5))
+ALLOCATE = (Item("allocate", 0, value=1), Item("record", 1, 0, 1))
+
+
+def create_model(operation_count):
+    """Returns a model after a random workload, on registers that planted violations reuse."""
+    model = Model()
+    generator = random.Random(1)
+    workloads = {session_id: Workload(2, generator) for session_id in range(10, 18)}
+    for _ in range(operation_count):
+        session_id = generator.choice(list(workloads))
+        items = workloads[session_id].generate_items()
+        result = model.execute_items(session_id, *items, durable=generator.random() < 0.5)
+        workloads[session_id].observe_result(
+            result["transaction_id"], items, result["registers"], result["bits"]
+        )
+    for session_id in workloads:
+        model.append_record(session_id, "durable")
+    return model
+
+
+def get_register(model, node_id):
+    return [node_id, 1, *model.nodes[node_id].registers[1]]
+
+
+def execute_lost_write(model):
+    return model.execute_items(0, WRITE_X, applied_nodes=[], durable=False)
+
+
+def send_notice(model, *results):
+    transaction_ids = [result["transaction_id"] for result in results]
+    model.append_record(0, "notice", failure_epoch=1, transaction_ids=transaction_ids)
+    model.append_record(0, "acknowledge")
+
+
+def plant_partial_commit(model):
+    model.execute_items(0, WRITE_X, WRITE_Y, applied_nodes=[0], status="unknown")
+
+
+def plant_unrequested_write(model):
+    model.nodes[0].slots[5][0] = 1
+
+
+def plant_applied_abort(model):
+    model.execute_items(0, WRITE_X, status="aborted")
+
+
+def plant_false_compare_failure(model):
+    register = get_register(model, 0)
+    model.execute_items(0, Item("compare", *register), status="failed", registers=[register])
+
+
+def plant_lost_durable_write(model):
+    model.execute_items(0, WRITE_X, applied_nodes=[])
+    model.record_crash()
+
+
+def plant_silent_loss(model):
+    execute_lost_write(model)
+    model.record_crash()
+    model.append_record(0, "durable")
+
+
+def plant_notice_of_survivor(model):
+    result = model.execute_items(0, WRITE_X, durable=False)
+    model.record_crash()
+    send_notice(model, result)
+
+
+def plant_rollback_without_crash(model):
+    model.record_crash()
+    model.time += 5
+    send_notice(model, execute_lost_write(model))
+
+
+def plant_old_rollback(model):
+    result = execute_lost_write(model)
+    model.time += 0.201
+    model.record_crash()
+    send_notice(model, result)
+
+
+def plant_session_gap(model):
+    result = execute_lost_write(model)
+    model.execute_items(0, WRITE_Y, durable=False)
+    model.record_crash()
+    send_notice(model, result)
+
+
+def plant_torn_register(model):
+    model.execute_items(0, READ_X, registers=[[0, 1, 1, layout.TORN_TAG]])
+
+
+def plant_fractured_read(model):
+    old_y = get_register(model, 1)
+    model.execute_items(0, WRITE_X, WRITE_Y)
+    model.execute_items(1, READ_X, READ_Y, registers=[get_register(model, 0), old_y])
+    model.execute_items(2, READ_Y)
+
+
+def plant_fractured_failed_compare(model):
+    old_x = get_register(model, 0)
+    model.execute_items(0, WRITE_X, Item("write", 0, 2))
+    compares = [Item("compare", 0, key, 10**9, 10**9) for key in (1, 2)]
+    model.execute_items(1, *compares)["registers"][0] = old_x
+
+
+def plant_write_skew(model):
+    old_x = get_register(model, 0)
+    model.execute_items(0, READ_Y, WRITE_X)
+    model.execute_items(1, READ_X, WRITE_Y, registers=[old_x])
+
+
+def plant_stale_read(model):
+    old_x = get_register(model, 0)
+    model.execute_items(0, WRITE_X)
+    model.execute_items(1, READ_X, registers=[old_x])
+
+
+def plant_stale_audit(model):
+    old_account = [0, *model.nodes[0].account]
+    model.execute_items(0, *TRANSFER)
+    model.execute_items(1, Item("audit", 0), accounts=[old_account])
+
+
+def plant_read_of_undone_write(model):
+    result = execute_lost_write(model)
+    version = model.nodes[0].registers[1][0] + 1
+    model.execute_items(1, READ_X, registers=[[0, 1, version, result["transaction_id"]]])
+    model.record_crash()
+    send_notice(model, result)
+
+
+def plant_lost_update(model):
+    old_x = get_register(model, 0)
+    model.execute_items(0, READ_X, WRITE_X)
+    model.execute_items(1, READ_X, WRITE_X, registers=[old_x])
+
+
+def plant_partial_audit(model):
+    model.execute_items(0, Item("audit", 0), Item("audit", 1))["accounts"][0][1] += 5
+
+
+def plant_repeated_add(model):
+    model.nodes[0].apply_item(TRANSFER[0], 0, 0, [])
+
+
+def plant_double_allocation(model):
+    bit = model.execute_items(0, *ALLOCATE)["bits"][0]
+    model.nodes[0].bitmap &= ~(1 << bit)
+    second = model.execute_items(1, *ALLOCATE)
+    model.execute_items(1, Item("free", 0, bit, tag=second["transaction_id"]))
+    model.nodes[0].bitmap |= 1 << bit
+
+
+def plant_leaked_bit(model):
+    model.nodes[0].bitmap |= 1 << 2000
+
+
+def plant_wrong_reference(model):
+    model.execute_items(0, *ALLOCATE, bits=[2000])
+
+
+def plant_client_error(model):
+    model.append_record(0, "error", message="session did not drain")
+
+
+PLANTED_VIOLATIONS = {
+    plant_partial_commit: "atomicity",
+    plant_unrequested_write: "unrequested_write",
+    plant_applied_abort: "aborted_applied",
+    plant_false_compare_failure: "failed_compare",
+    plant_lost_durable_write: "durable_survival",
+    plant_silent_loss: "silent_loss",
+    plant_notice_of_survivor: "exact_notice",
+    plant_rollback_without_crash: "rollback_without_crash",
+    plant_old_rollback: "rollback_age",
+    plant_session_gap: "session_prefix",
+    plant_torn_register: "partial_read",
+    plant_partial_audit: "partial_read",
+    plant_fractured_read: "serializability",
+    plant_fractured_failed_compare: "serializability",
+    plant_write_skew: "serializability",
+    plant_stale_read: "real_time_order",
+    plant_stale_audit: "real_time_order",
+    plant_read_of_undone_write: "dirty_read",
+    plant_lost_update: "lost_update",
+    plant_repeated_add: "final_account",
+    plant_double_allocation: "allocation",
+    plant_leaked_bit: "allocation",
+    plant_wrong_reference: "allocation",
+    plant_client_error: "client_error",
+}
+
+
+@pytest.mark.parametrize("plant_violation", PLANTED_VIOLATIONS, ids=lambda each: each.__name__)
+def test_planted_violation_is_rejected_with_a_small_counterexample(plant_violation):
+    model = create_model(500)
+    plant_violation(model)
+    violation = check_history(model.get_history())[0]
+    assert violation.check == PLANTED_VIOLATIONS[plant_violation]
+    assert len(violation.counterexample) <= 4
+
+
+def test_serial_history_is_accepted():
+    assert check_history(create_model(20000).get_history()) == []
+
+
+def test_recent_rollback_with_an_exact_notice_is_accepted():
+    model = create_model(500)
+    results = [execute_lost_write(model), model.execute_items(0, READ_Y, durable=False)]
+    model.time += 0.19
+    model.record_crash()
+    send_notice(model, *results)
+    model.execute_items(0, WRITE_X)
+    assert check_history(model.get_history()) == []
+
+
+def test_unknown_outcome_may_go_either_way():
+    model = create_model(500)
+    model.execute_items(0, WRITE_X, WRITE_Y, status="unknown")
+    model.execute_items(0, WRITE_X, WRITE_Y, applied_nodes=[], status="unknown")
+    model.execute_items(0, READ_X, READ_Y)
+    assert check_history(model.get_history()) == []
+
+
+def test_record_that_a_kill_truncated_is_ignored(tmp_path):
+    path = tmp_path / "session-0.jsonl"
+    writer = RecordWriter(path, "monotonic")
+    writer.append_record("durable")
+    writer.close()
+    path.write_text(path.read_text() + '{"event":"dur')
+    assert [record["event"] for record in read_records(path)] == ["durable"]
