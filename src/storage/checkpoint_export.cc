@@ -36,7 +36,7 @@ void CheckpointExport::start_read() {
     return deliver_piece({}, ByteView(header_).substr(exported_bytes_, piece_bytes));
   }
   if (file_ == nullptr) {
-    auto file = context_.disk.open_file(kExtentFileName, OpenMode::kExisting);
+    auto file = open_extent_file(context_.disk);
     if (!file.ok()) return deliver_piece(file.status(), {});
     file_ = std::move(*file);
   }

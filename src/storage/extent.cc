@@ -51,6 +51,12 @@ bool visit_runs(ByteView runs, uint64_t chunk_bytes,
   return true;
 }
 
+StatusOr<std::unique_ptr<File>> open_extent_file(Disk& disk) {
+  auto file = disk.open_file(kExtentFileName, OpenMode::kExisting);
+  if (file.status().code() != StatusCode::kNotFound) return file;
+  return make_damage_error(disk, kExtentFileName, 0, "the file is missing");
+}
+
 uint64_t sum_padded_sizes(std::span<const Extent> extents) {
   uint64_t total_bytes = 0;
   for (const Extent& extent : extents) total_bytes += extent.get_padded_size();

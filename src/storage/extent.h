@@ -33,6 +33,9 @@ struct RunHeader {
 [[nodiscard]] bool visit_runs(ByteView runs, uint64_t chunk_bytes,
                               absl::FunctionRef<void(uint32_t chunk_offset, ByteView)> visitor);
 
+// Fails with kCorruption if the file is missing.
+StatusOr<std::unique_ptr<File>> open_extent_file(Disk& disk);
+
 // In the remaining functions, a buffer holds the contents of `extents` back to back, each padded.
 
 uint64_t sum_padded_sizes(std::span<const Extent> extents);

@@ -18,9 +18,8 @@ class LogScanner {
               .ballot_ends = anchor.ballot_ends} {}
 
   StatusOr<LogScan> scan_directory() {
-    const auto file_names = disk_.list_files();
-    if (!file_names.ok()) return file_names.status();
-    for (const std::string& name : *file_names) {
+    MINITX_ASSIGN_OR_RETURN(const auto file_names, disk_.list_files());
+    for (const std::string& name : file_names) {
       if (name.starts_with(kSegmentNamePrefix)) MINITX_RETURN_IF_ERROR(classify_file(name));
     }
     std::ranges::sort(live_segments_, {}, &LogSegment::sequence);
@@ -35,11 +34,10 @@ class LogScanner {
 
  private:
   Status classify_file(const std::string& name) {
-    const auto file = disk_.open_file(name, OpenMode::kExisting);
-    if (!file.ok()) return file.status();
-    MINITX_RETURN_IF_ERROR((*file)->read_blocking(0, buffer_.reset(kDiskBlockBytes)));
+    MINITX_ASSIGN_OR_RETURN(const auto file, disk_.open_file(name, OpenMode::kExisting));
+    MINITX_RETURN_IF_ERROR(file->read_blocking(0, buffer_.reset(kDiskBlockBytes)));
     const std::optional<FrameHeader> header = decode_header_at(0);
-    LogSegment segment{name, round_up_to_block((*file)->get_size())};
+    LogSegment segment{name, round_up_to_block(file->get_size())};
     if (header && header->segment_sequence >= anchor_.first_segment_sequence) {
       segment.sequence = header->segment_sequence;
       segment.previous_lsn = header->synced_lsn;
@@ -182,9 +180,8 @@ Status replay_log_index(Disk& disk, uint64_t log_id, const LogIndex& index, Lsn 
   AlignedBuffer buffer;
   while (const LogSpan* span = index.find_span_after(after_lsn)) {
     const std::string& file_name = index.get_file_name(*span);
-    const auto file = disk.open_file(file_name, OpenMode::kExisting);
-    if (!file.ok()) return file.status();
-    MINITX_RETURN_IF_ERROR((*file)->read_blocking(span->offset, buffer.reset(span->size)));
+    MINITX_ASSIGN_OR_RETURN(const auto file, disk.open_file(file_name, OpenMode::kExisting));
+    MINITX_RETURN_IF_ERROR(file->read_blocking(span->offset, buffer.reset(span->size)));
     MINITX_RETURN_IF_ERROR(
         visit_span_batches(disk, file_name, log_id, *span, buffer.get_view(), after_lsn,
                            [&](ByteView batch) { return visit_records(batch, visitor); }));

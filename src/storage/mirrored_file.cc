@@ -33,10 +33,9 @@ StatusOr<MirroredValue> read_copy(Disk& disk, const std::string& copy_name) {
 }  // namespace
 
 Status read_whole_file(Disk& disk, const std::string& name, AlignedBuffer& buffer) {
-  auto file = disk.open_file(name, OpenMode::kExisting);
-  if (!file.ok()) return file.status();
-  const std::span<char> contents = buffer.reset(round_up_to_block((*file)->get_size()));
-  return contents.empty() ? Status() : (*file)->read_blocking(0, contents);
+  MINITX_ASSIGN_OR_RETURN(const auto file, disk.open_file(name, OpenMode::kExisting));
+  const std::span<char> contents = buffer.reset(round_up_to_block(file->get_size()));
+  return contents.empty() ? Status() : file->read_blocking(0, contents);
 }
 
 StatusOr<MirroredValue> decode_mirrored_copy(ByteView contents) {

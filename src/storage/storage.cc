@@ -10,7 +10,6 @@
 namespace minitx {
 namespace {
 
-constexpr const char* kMetadataName = "metadata";
 // The size of a LogSpan, in units of step_bytes.
 constexpr uint64_t kSpanStepCount = 4;
 // Updates wait for a running checkpoint at this multiple of max_checkpoint_log_bytes.
@@ -21,9 +20,8 @@ bool is_data_file(const std::string& name) {
 }
 
 Status remove_data_files(Disk& disk) {
-  const auto names = disk.list_files();
-  if (!names.ok()) return names.status();
-  for (const std::string& name : *names) {
+  MINITX_ASSIGN_OR_RETURN(const auto names, disk.list_files());
+  for (const std::string& name : names) {
     if (is_data_file(name)) MINITX_RETURN_IF_ERROR(disk.remove_file(name));
   }
   return {};
@@ -40,9 +38,8 @@ StatusOr<MirroredValue> read_value_to_overwrite(Disk& disk, const std::string& n
 StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored) {
   StatusOr<MirroredValue> value = read_mirrored_value(disk, kMetadataName);
   if (value.status().code() == StatusCode::kNotFound) {
-    const auto names = disk.list_files();
-    if (!names.ok()) return names.status();
-    if (std::ranges::any_of(*names, is_data_file)) {
+    MINITX_ASSIGN_OR_RETURN(const auto names, disk.list_files());
+    if (std::ranges::any_of(names, is_data_file)) {
       return Status(StatusCode::kCorruption, value.status().message());
     }
   }
@@ -227,12 +224,7 @@ Status Storage::reload(absl::FunctionRef<Status(ByteView)> restore_snapshot,
   const Manifest& manifest = store_->get_manifest();
   std::unique_ptr<File> extent_file;
   if (!manifest.chunks.empty()) {
-    auto file = context_.disk.open_file(kExtentFileName, OpenMode::kExisting);
-    if (file.status().code() == StatusCode::kNotFound) {
-      return make_damage_error(context_.disk, kExtentFileName, 0, "the file is missing");
-    }
-    if (!file.ok()) return file.status();
-    extent_file = std::move(*file);
+    MINITX_ASSIGN_OR_RETURN(extent_file, open_extent_file(context_.disk));
   }
   loader_ = std::make_unique<ImageLoader>(context_, manifest, image_, std::move(extent_file));
   writer_ = std::make_unique<CheckpointWriter>(context_, *store_, image_, *log_);

@@ -19,6 +19,8 @@
 
 namespace minitx {
 
+inline constexpr const char* kMetadataName = "metadata";
+
 struct ReplicaMetadata {
   ClusterId cluster_id = 0;
   NodeId node_id = 0;
