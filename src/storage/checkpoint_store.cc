@@ -47,6 +47,7 @@ void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate
     if (manifest.chunks.empty() || manifest.chunks.back().chunk_index != update.chunk_index) {
       manifest.chunks.push_back({update.chunk_index});
     }
+    manifest.chunks.back().is_dense = update.is_dense;
     std::vector<Extent>& extents = manifest.chunks.back().extents;
     if (update.replaces_extents) {
       retired.extents.insert(retired.extents.end(), extents.begin(), extents.end());

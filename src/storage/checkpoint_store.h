@@ -14,6 +14,7 @@ namespace minitx {
 // Changes to the extents of one chunk.
 struct ChunkUpdate {
   uint32_t chunk_index = 0;
+  bool is_dense = false;
   bool replaces_extents = false;
   std::vector<Extent> new_extents;
 };

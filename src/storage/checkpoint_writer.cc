@@ -107,7 +107,8 @@ bool CheckpointWriter::copy_next_extent() {
     const uint32_t chunk_index = chunk_indexes_[updates_.size()];
     if (!image_.load_range(chunk_index * manifest_.chunk_bytes, 1)) return false;
     const ChunkUsage usage = image_.measure_chunk(chunk_index);
-    updates_.push_back({chunk_index, choose_full_copy(chunk_index, usage)});
+    if (usage.is_dense) image_.use_huge_page(chunk_index);
+    updates_.push_back({chunk_index, usage.is_dense, choose_full_copy(chunk_index, usage)});
   }
   ChunkUpdate& update = updates_.back();
   const size_t start_offset = step_buffer_.get_size();

@@ -9,10 +9,8 @@ ImageLoader::ImageLoader(StorageContext& context, const Manifest& manifest, Memo
       image_(image),
       file_(std::move(file)),
       timer_(context.scheduler) {
-  image_.reset(manifest.chunk_bytes);
-  image_.grow(manifest.image_bytes);
+  image_.reset(manifest);
   for (const ChunkRecord& chunk : manifest.chunks) {
-    image_.mark_unloaded(chunk.chunk_index);
     unread_chunks_.insert(unread_chunks_.end(), chunk.chunk_index);
   }
   context_.statistics.unloaded_bytes = context_.statistics.checkpoint_stored_bytes;

@@ -67,9 +67,9 @@ Status LogReader::collect_batch(ByteView batch) {
 
 void LogReader::deliver_result(const Status& status) {
   if (status.ok() && !batches_.empty()) lsn_ = get_batch_header(batches_.back()).get_last_lsn();
-  StatusOr<std::vector<Bytes>> result = std::exchange(batches_, {});
-  if (!status.ok()) result = status;
-  std::exchange(callback_, nullptr)(std::move(result));
+  using Result = StatusOr<std::vector<Bytes>>;
+  std::vector<Bytes> batches = std::exchange(batches_, {});
+  std::exchange(callback_, nullptr)(status.ok() ? Result(std::move(batches)) : Result(status));
 }
 
 }  // namespace minitx

@@ -11,8 +11,10 @@ inline constexpr uint64_t kMaxChunkBytes = uint64_t{2} << 20;
 
 struct ChunkRecord {
   uint32_t chunk_index = 0;
+  // Nearly all of its pages have been written, so it is loaded into a huge page.
+  bool is_dense = false;
   std::vector<Extent> extents;  // Oldest first.
-  MINITX_FIELDS(chunk_index, extents)
+  MINITX_FIELDS(chunk_index, is_dense, extents)
 };
 
 struct Manifest {

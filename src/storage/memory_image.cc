@@ -13,6 +13,9 @@ constexpr uint64_t kPageLineCount = 64;
 constexpr uint64_t kPageBytes = kLineBytes * kPageLineCount;
 // A huge page then adds at most 1/15 to the resident memory of its chunk.
 constexpr uint64_t kMinHugePageResidentBytes = kHugePageBytes / 16 * 15;
+// The chunk after this many dense ones gets a huge page on its first write, which makes a bulk load
+// faster. A wrong guess adds 1/16 to their resident memory.
+constexpr uint32_t kBulkLoadChunkCount = 16;
 
 // Returns a word with bits `first` to `last` set.
 uint64_t make_mask(uint64_t first, uint64_t last) {
@@ -43,16 +46,24 @@ class RunWriter {
 
 }  // namespace
 
-void MemoryImage::reset(uint64_t chunk_bytes) {
+void MemoryImage::reset(const Manifest& manifest) {
   size_ = 0;
-  chunk_shift_ = std::countr_zero(chunk_bytes);
+  chunk_shift_ = std::countr_zero(manifest.chunk_bytes);
   bytes_.clear();
   changed_lines_.clear();
   written_pages_.clear();
   chunks_.clear();
   changed_chunks_.clear();
-  unloaded_count_ = 0;
   deferred_runs_.clear();
+  grow(manifest.image_bytes);
+  unloaded_count_ = manifest.chunks.size();
+  std::vector<size_t> dense_offsets;
+  for (const ChunkRecord& chunk : manifest.chunks) {
+    const bool is_huge_page = chunk.is_dense && manifest.chunk_bytes == kHugePageBytes;
+    chunks_[chunk.chunk_index] = {.is_unloaded = true, .is_huge_page = is_huge_page};
+    if (is_huge_page) dense_offsets.push_back(chunk.chunk_index * kHugePageBytes);
+  }
+  bytes_.populate_huge_pages(std::move(dense_offsets));
 }
 
 void MemoryImage::grow(uint64_t size) {
@@ -125,43 +136,45 @@ void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
     get_changed_lines()[line / kPageLineCount] |=
         make_mask(line % kPageLineCount, page_last_line % kPageLineCount);
     const auto chunk_index = static_cast<uint32_t>((line * kLineBytes) >> chunk_shift_);
-    if (!chunks_[chunk_index].is_changed) {
-      chunks_[chunk_index].is_changed = true;
-      changed_chunks_.push_back(chunk_index);
-    }
+    if (!chunks_[chunk_index].is_changed) mark_chunk_changed(chunk_index);
     line = page_last_line + 1;
   }
 }
 
-void MemoryImage::mark_unloaded(uint32_t chunk_index) {
-  chunks_[chunk_index].is_unloaded = true;
-  ++unloaded_count_;
+void MemoryImage::mark_chunk_changed(uint32_t chunk_index) {
+  ChunkState& chunk = chunks_[chunk_index];
+  chunk.is_changed = true;
+  changed_chunks_.push_back(chunk_index);
+  if (chunk.was_ever_changed || chunk.is_huge_page || chunk_index < kBulkLoadChunkCount) return;
+  chunk.was_ever_changed = true;
+  for (uint32_t distance = 1; distance <= kBulkLoadChunkCount; ++distance) {
+    if (!measure_chunk(chunk_index - distance).is_dense) return;
+  }
+  use_huge_page(chunk_index);
+}
+
+void MemoryImage::use_huge_page(uint32_t chunk_index) {
+  if (chunks_[chunk_index].is_huge_page) return;
+  chunks_[chunk_index].is_huge_page = true;
+  bytes_.use_huge_page(uint64_t{chunk_index} << chunk_shift_);
 }
 
 void MemoryImage::install_chunk(uint32_t chunk_index, std::span<const Extent> extents,
                                 ByteView buffer) {
-  const auto deferred = deferred_runs_.extract(chunk_index);
-  std::vector<ByteView> run_lists;
+  const auto apply_runs = [&](ByteView runs) {
+    const bool is_valid = visit_runs(runs, get_chunk_bytes(), [&](uint32_t offset, ByteView data) {
+      const uint64_t start = (uint64_t{chunk_index} << chunk_shift_) + offset;
+      std::fill(get_written_pages() + start / kPageBytes,
+                get_written_pages() + (start + data.size() - 1) / kPageBytes + 1, true);
+      std::memcpy(bytes_.get_data() + start, data.data(), data.size());
+    });
+    MINITX_CHECK(is_valid, "malformed runs: chunk_index={}", chunk_index);
+  };
   for (const Extent& extent : extents) {
-    run_lists.push_back(buffer.substr(0, extent.size));
+    apply_runs(buffer.substr(0, extent.size));
     buffer.remove_prefix(extent.get_padded_size());
   }
-  if (!deferred.empty()) run_lists.emplace_back(deferred.mapped());
-  const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
-  const auto visit_all_runs = [&](absl::FunctionRef<void(uint32_t, ByteView)> visitor) {
-    for (const ByteView runs : run_lists) {
-      MINITX_CHECK(visit_runs(runs, get_chunk_bytes(), visitor), "chunk_index={}", chunk_index);
-    }
-  };
-  visit_all_runs([&](uint32_t offset, ByteView data) {
-    std::fill(get_written_pages() + (base + offset) / kPageBytes,
-              get_written_pages() + (base + offset + data.size() - 1) / kPageBytes + 1, true);
-  });
-  // Choosing the page size before the copy replaces 512 page faults by one allocation.
-  measure_chunk(chunk_index);
-  visit_all_runs([&](uint32_t offset, ByteView data) {
-    std::memcpy(bytes_.get_data() + base + offset, data.data(), data.size());
-  });
+  if (const auto deferred = deferred_runs_.extract(chunk_index)) apply_runs(deferred.mapped());
   chunks_[chunk_index].is_unloaded = false;
   --unloaded_count_;
 }
@@ -180,10 +193,7 @@ ChunkUsage MemoryImage::measure_chunk(uint32_t chunk_index) {
     if (lines != 0) usage.changed_bytes += std::popcount(lines) * kLineBytes;
     if (lines != 0 || get_written_pages()[page]) usage.resident_bytes += kPageBytes;
   }
-  if (usage.resident_bytes >= kMinHugePageResidentBytes && !chunks_[chunk_index].is_huge_page) {
-    chunks_[chunk_index].is_huge_page = true;
-    bytes_.use_huge_page(base);
-  }
+  usage.is_dense = usage.resident_bytes >= kMinHugePageResidentBytes;
   return usage;
 }
 

@@ -7,8 +7,8 @@
 
 #include <vector>
 
-#include "storage/extent.h"
 #include "storage/image.h"
+#include "storage/manifest.h"
 #include "storage/sparse_memory.h"
 
 namespace minitx {
@@ -16,6 +16,7 @@ namespace minitx {
 struct ChunkUsage {
   uint64_t changed_bytes = 0;
   uint64_t resident_bytes = 0;  // In pages that have ever been written.
+  bool is_dense = false;        // A huge page would hardly add to resident_bytes.
 };
 
 class MemoryImage final : public Image {
@@ -32,17 +33,16 @@ class MemoryImage final : public Image {
   char* modify(uint64_t offset, uint64_t length) override;
   void write(uint64_t offset, ByteView data) override;
 
-  // Makes the image empty.
-  void reset(uint64_t chunk_bytes);
-  void mark_unloaded(uint32_t chunk_index);
+  // Gives the image the size of `manifest`, with zeros outside its chunks, which are unloaded.
+  void reset(const Manifest& manifest);
   // Loads a chunk from `buffer`, the verified contents of `extents`, and then applies the writes
   // that it has received meanwhile.
   void install_chunk(uint32_t chunk_index, std::span<const Extent> extents, ByteView buffer);
 
   // Returns, in ascending order, the chunks that have changed since the last call.
   std::vector<uint32_t> take_changed_chunks();
-  // Also moves a dense chunk to a huge page. Precondition: the chunk is loaded.
   ChunkUsage measure_chunk(uint32_t chunk_index);
+  void use_huge_page(uint32_t chunk_index);
   // Appends runs to `output`, from page `page_index` of the chunk on, until it has added about
   // `max_bytes`. The runs hold the changed lines, or under `is_full_copy` the non-zero lines, and
   // the pages then count as unchanged. Returns the next page index, or 0 at the end of the chunk.
@@ -52,6 +52,7 @@ class MemoryImage final : public Image {
  private:
   struct ChunkState {
     bool is_changed : 1 = false;
+    bool was_ever_changed : 1 = false;
     bool is_unloaded : 1 = false;
     bool is_requested : 1 = false;
     bool is_huge_page : 1 = false;
@@ -59,11 +60,12 @@ class MemoryImage final : public Image {
 
   void check_range(uint64_t offset, uint64_t length) const;
   void mark_changed(uint64_t offset, uint64_t length);
+  void mark_chunk_changed(uint32_t chunk_index);
   uint64_t find_nonzero_lines(uint64_t page) const;
   uint64_t get_chunk_bytes() const { return uint64_t{1} << chunk_shift_; }
   // One bit per line, so one word per page.
   uint64_t* get_changed_lines() { return reinterpret_cast<uint64_t*>(changed_lines_.get_data()); }
-  // Whether a page had been written when its chunk was last loaded, measured or copied.
+  // Whether a page had been written when its chunk was last loaded or copied.
   bool* get_written_pages() { return reinterpret_cast<bool*>(written_pages_.get_data()); }
 
   LoadRequest request_load_;

@@ -3,6 +3,7 @@
 #include <linux/mman.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <cstdint>
@@ -11,6 +12,13 @@
 
 namespace minitx {
 namespace {
+
+constexpr size_t kPopulateThreadCount = 4;
+// Each range splits the mapping, and a process has about 65,000 mappings at most.
+constexpr size_t kMaxHugeRangeCount = 4096;
+
+// Makes the page at `address` resident without changing it.
+void touch_page(char* address) { std::atomic_ref(*address).fetch_or(0, std::memory_order_relaxed); }
 
 size_t round_up_to_huge_page(size_t size) {
   return (size + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
@@ -35,18 +43,24 @@ void SparseMemory::grow(size_t size) {
   size = round_up_to_huge_page(size);
   if (size <= size_) return;
   char* data = map_aligned(size);
+  threads_.clear();
   if (data_ == nullptr) {
     // A huge page on the first write would make a sparse image resident in full.
     madvise(data, size, MADV_NOHUGEPAGE);
   } else {
+    // Equal flags merge the parts of the mapping, which mremap requires.
+    madvise(data_, size_, MADV_NOHUGEPAGE);
     MINITX_CHECK(mremap(data_, size_, size, MREMAP_MAYMOVE | MREMAP_FIXED, data) != MAP_FAILED,
                  "mremap failed: old_size={} size={} errno={}", size_, size, errno);
   }
   data_ = data;
   size_ = size;
+  start_populating();
 }
 
 void SparseMemory::clear() {
+  threads_.clear();
+  populated_offsets_.clear();
   if (data_ != nullptr) munmap(data_, size_);
   data_ = nullptr;
   size_ = 0;
@@ -55,11 +69,40 @@ void SparseMemory::clear() {
 void SparseMemory::use_huge_page(size_t offset) {
   char* page = data_ + offset;
   // MADV_COLLAPSE needs one resident page.
-  std::atomic_ref(*page).fetch_or(0, std::memory_order_relaxed);
-  // Restoring the flag merges the mapping again, which mremap requires. A refusal only costs speed.
+  touch_page(page);
+  // Restoring the flag keeps the number of mappings constant. A refusal only costs speed.
   madvise(page, kHugePageBytes, MADV_HUGEPAGE);
   madvise(page, kHugePageBytes, MADV_COLLAPSE);
   madvise(page, kHugePageBytes, MADV_NOHUGEPAGE);
+}
+
+void SparseMemory::populate_huge_pages(std::vector<size_t> offsets) {
+  threads_.clear();
+  populated_offsets_ = std::move(offsets);
+  start_populating();
+}
+
+void SparseMemory::start_populating() {
+  const std::vector<size_t>& offsets = populated_offsets_;
+  if (offsets.empty()) return;
+  // The kernel can merge the parts of a mapping only if it was written before the split.
+  touch_page(data_ + size_ - 1);
+  for (size_t index = 0, count = 0; index < offsets.size() && count < kMaxHugeRangeCount; ++count) {
+    const size_t start_offset = offsets[index];
+    size_t length = 0;
+    for (; index < offsets.size() && offsets[index] == start_offset + length; ++index) {
+      length += kHugePageBytes;
+    }
+    madvise(data_ + start_offset, length, MADV_HUGEPAGE);
+  }
+  for (size_t first = 0; first < std::min(kPopulateThreadCount, offsets.size()); ++first) {
+    threads_.emplace_back([data = data_, &offsets, first](const std::stop_token& token) {
+      for (size_t index = first; index < offsets.size() && !token.stop_requested();
+           index += kPopulateThreadCount) {
+        madvise(data + offsets[index], kHugePageBytes, MADV_POPULATE_WRITE);
+      }
+    });
+  }
 }
 
 }  // namespace minitx

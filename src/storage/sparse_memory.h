@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstddef>
+#include <thread>
+#include <vector>
 
 namespace minitx {
 
@@ -20,10 +22,17 @@ class SparseMemory {
   void clear();
   // Asks the kernel to back the kHugePageBytes at `offset`, a multiple of that, by one huge page.
   void use_huge_page(size_t offset);
+  // Like use_huge_page for ascending `offsets` that have not been written yet. Background threads
+  // make them resident, because zeroing pages can be slower than the disk that fills them.
+  void populate_huge_pages(std::vector<size_t> offsets);
 
  private:
+  void start_populating();
+
   char* data_ = nullptr;
   size_t size_ = 0;
+  std::vector<size_t> populated_offsets_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace minitx

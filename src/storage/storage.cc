@@ -203,7 +203,7 @@ void Storage::truncate_log(Lsn last_lsn, StorageCallback callback) {
 void Storage::begin_import(StorageCallback callback) {
   begin_exclusive_operation(std::move(callback));
   log_.reset();
-  image_.reset(context_.options.chunk_bytes);
+  image_.reset({.chunk_bytes = context_.options.chunk_bytes});
   import_ = std::make_unique<CheckpointImport>(context_, [this](const Status& status) {
     if (!status.ok()) return finish_exclusive_operation(status);
     // Reopening registers the imported extents with the allocator.

@@ -134,6 +134,20 @@ TEST_F(CheckpointTest, SparseImageOfTheMaximumSizeStoresOnlyItsData) {
   EXPECT_EQ(get_storage().get_image().read(kMaxNodeBytes - 3, 3), "end");
 }
 
+TEST_F(CheckpointTest, ImageWithHugePagesGrowsWhileItLoads) {
+  TestReplica replica(world_, {});
+  ASSERT_THAT(replica.start(), IsOk());
+  replica.append_write(0, Bytes(18 * kMaxChunkBytes, 'x'));
+  replica.append_write(20 * kMaxChunkBytes, Bytes(kMaxChunkBytes + 1, 'y'));
+  replica.complete_checkpoint();
+  replica.lose_power();
+  ASSERT_THAT(replica.start(), IsOk());
+  for (const uint64_t chunk_index : {25, 30}) {
+    replica.append_write(chunk_index * kMaxChunkBytes, "grown");
+    replica.check_contents();
+  }
+}
+
 TEST_F(CheckpointTest, ExportAndLogReaderCatchUpAFollowerUnderLoad) {
   replica_.sync_random_writes(1000);
   const auto source = get_storage().export_checkpoint();
@@ -150,6 +164,7 @@ TEST_F(CheckpointTest, ExportAndLogReaderCatchUpAFollowerUnderLoad) {
   while (!is_caught_up || is_reading) {
     if (!std::exchange(is_reading, true)) {
       reader.read_batches([&](StatusOr<std::vector<Bytes>> batches) {
+        ASSERT_TRUE(batches.ok());
         for (const Bytes& batch : *batches) follower.append_batch(batch);
         is_reading = false;
         is_caught_up = reader.get_lsn() == get_storage().get_log().get_sealed_lsn();
