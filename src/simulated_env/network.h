@@ -3,6 +3,7 @@
 // ends, they are delivered or the connection is reset.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -49,7 +50,7 @@ struct MessageEvent {
 
 class SimulatedNetwork {
  public:
-  using Observer = absl::AnyInvocable<void(const MessageEvent&)>;
+  using Observer = std::function<void(const MessageEvent&)>;
 
   explicit SimulatedNetwork(SimulatedWorld& world) : world_(world) {}
 

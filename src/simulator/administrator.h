@@ -1,0 +1,38 @@
+// Changes the membership as the command-line tool does, from a host that has no faults.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "simulated_env/process.h"
+#include "simulator/simulation_state.h"
+
+namespace minitx::simulator {
+
+class Administrator final : private ConnectionHandler {
+ public:
+  explicit Administrator(SimulationState& state)
+      : state_(state), process_(state.world, "operator"), timer_(process_) {}
+
+  // Sends the encoded `request` until a manager confirms it, and then runs `on_done` outside every
+  // pass. Requests are sent one at a time.
+  void submit_request(Bytes request, Task on_done);
+
+ private:
+  struct Request {
+    Bytes message;
+    Task on_done;
+  };
+
+  void send_request();
+  void handle_message(ByteView message) override;
+  void handle_close(const Status& /*reason*/) override {}
+
+  SimulationState& state_;
+  SimulatedProcess process_;
+  Timer timer_;
+  std::unique_ptr<Connection> connection_;
+  std::deque<Request> requests_;
+};
+
+}  // namespace minitx::simulator

@@ -1,0 +1,80 @@
+#include "simulator/clients.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace minitx::simulator {
+
+void ClientHost::post_to_sessions(void (ClientSession::*action)(), size_t max_session_count) {
+  for (size_t index = 0; index < std::min(sessions_.size(), max_session_count); ++index) {
+    get_process().post_event(state_.world.get_time() + state_.random.draw_duration({0us, 100us}),
+                             [session = sessions_[index].get(), action] { (session->*action)(); });
+  }
+}
+
+bool ClientHost::is_settled() const {
+  return !is_running() || (coordinator_->get_transaction_count() == 0 &&
+                           std::all_of(sessions_.begin(), sessions_.end(),
+                                       [](const auto& session) { return session->is_settled(); }));
+}
+
+void ClientHost::exit_gracefully() {
+  if (!is_running()) return;
+  coordinator_->say_goodbye();
+  destroy_program();
+  crash(CrashKind::kKill);
+}
+
+void ClientHost::start_program() {
+  coordinator_ = std::make_unique<Coordinator>(state_.config, get_process(), get_process());
+  for (uint32_t index = 0; index < state_.scenario.sessions_per_client; ++index) {
+    sessions_.push_back(std::make_unique<ClientSession>(state_, workload_, *this, *coordinator_));
+  }
+  post_to_sessions(&ClientSession::submit_operations);
+}
+
+void ClientHost::destroy_program() {
+  coordinator_.reset();
+  sessions_.clear();
+}
+
+SimulatedClients::SimulatedClients(SimulationState& state) : state_(state), workload_(state) {
+  for (uint32_t index = 0; index < state.scenario.client_count; ++index) {
+    hosts_.push_back(
+        std::make_unique<ClientHost>(state, fmt::format("client{}", index), workload_));
+    hosts_.back()->start();
+  }
+}
+
+SimulatedClients::~SimulatedClients() {
+  for (const auto& host : hosts_) host->crash(CrashKind::kKill);
+}
+
+void SimulatedClients::start_burst(uint32_t operation_count) {
+  workload_.burst_operation_count = operation_count;
+  for (const auto& host : hosts_) host->post_to_sessions(&ClientSession::submit_operations);
+}
+
+void SimulatedClients::declare_healed() {
+  workload_.is_healed = true;
+  start_burst(0);
+}
+
+bool SimulatedClients::is_settled() const {
+  return workload_.burst_operation_count == 0 &&
+         std::all_of(hosts_.begin(), hosts_.end(),
+                     [](const auto& host) { return host->is_settled(); });
+}
+
+void SimulatedClients::exit_gracefully() {
+  for (const auto& host : hosts_) host->exit_gracefully();
+}
+
+void SimulatedClients::start_final_read() {
+  ClientHost& host = *state_.random.draw_element(hosts_);
+  host.start();
+  host.post_to_sessions(&ClientSession::submit_final_read, 1);
+}
+
+}  // namespace minitx::simulator

@@ -1,0 +1,182 @@
+#include "simulator/cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/errors.h"
+#include "node/node_state.h"
+#include "storage/image.h"
+
+namespace minitx::simulator {
+namespace {
+
+constexpr Duration kImpairmentPollInterval = 25ms;
+// After a fault has ended, held messages and syncs need this long to catch up.
+constexpr Duration kImpairmentTail = 100ms;
+
+constexpr std::array kDrainingStatistics = {"lock_count",         "waiter_count",
+                                            "open_vote_count",    "speculative_commit_count",
+                                            "kept_outcome_count", "client_count"};
+
+// Leaves out the persisted LSNs, which a primary learns before its followers.
+Bytes encode_tables(const Replica& replica) {
+  const NodeState& state = *replica.get_node_state();
+  return encode(state.get_failure_log().get_entries_after(0), state.get_outcomes().make_snapshot(),
+                state.get_open_votes().size(), state.get_speculative_commits().get_commit_count());
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(SimulationState& state)
+    : state_(state), nodes_(state.scenario.node_count) {
+  state.config.cluster_id = state.random.draw_bits();
+  state.config.settings = state.scenario.settings;
+  for (uint32_t index = 0; index < state.scenario.manager_count; ++index) {
+    const auto& host = managers_.emplace_back(
+        std::make_unique<ManagerHost>(state, fmt::format("manager{}", index), shared_store_));
+    state.config.managers.push_back({host->get_address()});
+    hosts_.push_back(host.get());
+  }
+  if (managers_.size() > 1) state.config.etcd_endpoints = {"store:1"};
+  for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) add_node(node_id);
+  for (Host* host : hosts_) host->start();
+  poll_impairments();
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  for (Host* host : hosts_) host->Host::crash(CrashKind::kKill);
+}
+
+ReplicaHost* SimulatedCluster::find_primary(NodeId node_id) const {
+  for (const auto& host : nodes_[node_id].replicas) {
+    if (host->is_serving()) return host.get();
+  }
+  return nullptr;
+}
+
+void SimulatedCluster::update_impairments() {
+  for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) update_impairment(node_id);
+}
+
+bool SimulatedCluster::is_healthy() const {
+  for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
+    if (!is_node_healthy(node_id)) return false;
+  }
+  return std::any_of(managers_.begin(), managers_.end(),
+                     [](const auto& host) { return host->get_leader() != nullptr; });
+}
+
+std::string SimulatedCluster::describe_replicas() const {
+  std::string text;
+  for (const Node& node : nodes_) {
+    for (const auto& host : node.replicas) {
+      const ReplicaStatus status =
+          host->is_running() ? host->get_replica()->get_status() : ReplicaStatus();
+      text += fmt::format(
+          "\n  {} role={} ballot={} is_serving={} last_lsn={:#x} "
+          "persisted_lsn={:#x} lock_count={} {}",
+          host->get_name(), get_role_name(status.role), status.ballot, status.is_serving,
+          status.last_lsn, status.persisted_lsn, status.lock_count, status.problem);
+    }
+  }
+  return text;
+}
+
+Status SimulatedCluster::check_health() const {
+  return is_healthy() ? Status() : make_violation("no_progress", "unhealthy" + describe_replicas());
+}
+
+Status SimulatedCluster::check_tables_drained() const {
+  MINITX_RETURN_IF_ERROR(check_health());
+  for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
+    const auto statistics = find_primary(node_id)->get_replica()->get_status().statistics;
+    for (const char* name : kDrainingStatistics) {
+      const auto statistic = std::find_if(statistics.begin(), statistics.end(),
+                                          [&](const Statistic& item) { return item.name == name; });
+      MINITX_CHECK(statistic != statistics.end(), "missing statistic: name={}", name);
+      if (statistic->value != 0) {
+        return make_violation("table_not_drained",
+                              fmt::format("node_id={} {}={}", node_id, name, statistic->value));
+      }
+    }
+  }
+  return {};
+}
+
+Status SimulatedCluster::check_replicas_identical() const {
+  MINITX_RETURN_IF_ERROR(check_health());
+  const uint64_t size = state_.layout.get_node_bytes();
+  for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
+    Replica& primary = *find_primary(node_id)->get_replica();
+    for (const auto& host : nodes_[node_id].replicas) {
+      Replica& replica = *host->get_replica();
+      Image* image = replica.get_image();
+      if (image == nullptr || image->get_size() < size || !image->load_range(0, size) ||
+          !primary.get_image()->load_range(0, size) ||
+          image->read(0, size) != primary.get_image()->read(0, size) ||
+          encode_tables(replica) != encode_tables(primary)) {
+        return make_violation("replicas_differ", host->get_name() + describe_replicas());
+      }
+    }
+  }
+  return {};
+}
+
+void SimulatedCluster::add_node(NodeId node_id) {
+  NodeConfig& config = state_.config.nodes.emplace_back(NodeConfig{state_.layout.get_node_bytes()});
+  for (size_t index = 0; index < state_.scenario.replica_count; ++index) {
+    const auto& host = nodes_[node_id].replicas.emplace_back(std::make_unique<ReplicaHost>(
+        state_, fmt::format("node{}{:c}", node_id, 'a' + static_cast<int>(index)), node_id,
+        [this, node_id, index] { record_crash(node_id, index); }));
+    config.replicas.push_back({host->get_address()});
+    hosts_.push_back(host.get());
+    host->format_directory();
+  }
+}
+
+bool SimulatedCluster::is_node_healthy(NodeId node_id) const {
+  const ReplicaHosts& replicas = nodes_[node_id].replicas;
+  return find_primary(node_id) != nullptr &&
+         std::all_of(replicas.begin(), replicas.end(),
+                     [](const auto& host) { return host->is_healthy(); });
+}
+
+void SimulatedCluster::update_impairment(NodeId node_id) {
+  Node& node = nodes_[node_id];
+  const WorldTime now = state_.world.get_time();
+  if (!is_node_healthy(node_id)) {
+    node.last_impaired_time = now;
+    if (node.impairment == nullptr) {
+      node.impairment = &state_.history.impairments.emplace_back(Impairment{now});
+    }
+  } else if (now >= node.last_impaired_time + kImpairmentTail) {
+    node.impairment = nullptr;
+    node.crashed_replica_indexes.clear();
+    for (const auto& host : node.replicas) host->has_replaced_disk = false;
+  }
+}
+
+void SimulatedCluster::record_crash(NodeId node_id, size_t replica_index) {
+  update_impairment(node_id);
+  Node& node = nodes_[node_id];
+  node.crashed_replica_indexes.insert(replica_index);
+  for (size_t index = 0; index < node.replicas.size(); ++index) {
+    // It discards its copy whenever it finds the damage.
+    if (node.replicas[index]->has_flipped_bit) node.crashed_replica_indexes.insert(index);
+  }
+  node.impairment->last_crash_time = state_.world.get_time();
+  ++node.impairment->crash_count;
+  node.impairment->has_majority_crashed =
+      node.crashed_replica_indexes.size() > node.replicas.size() / 2;
+}
+
+void SimulatedCluster::poll_impairments() {
+  for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
+    if (nodes_[node_id].impairment != nullptr) update_impairment(node_id);
+  }
+  state_.world.schedule_task(kImpairmentPollInterval, [this] { poll_impairments(); });
+}
+
+}  // namespace minitx::simulator

@@ -1,0 +1,209 @@
+#include "simulator/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace minitx::simulator {
+
+FaultInjector::FaultInjector(SimulationState& state, SimulatedCluster& cluster,
+                             SimulatedClients& clients)
+    : state_(state),
+      random_(state.random),
+      cluster_(cluster),
+      clients_(clients),
+      administrator_(state),
+      hosts_(cluster.get_hosts()) {
+  for (const auto& host : clients.get_hosts()) hosts_.push_back(host.get());
+  for (NodeId node_id = 0; node_id < state.scenario.node_count; ++node_id) {
+    for (const auto& host : cluster.get_replicas(node_id)) replicas_.push_back(host.get());
+  }
+  state.world.get_network().add_observer([this](const auto& event) { observe_message(event); });
+}
+
+void FaultInjector::run_faults() {
+  const Scenario& scenario = state_.scenario;
+  // Most runs begin with a serving cluster; the others interrupt its first elections.
+  if (random_.draw_chance(0.9)) {
+    state_.world.run_until([&] { return cluster_.find_primary(0) != nullptr; }, 5s);
+    state_.world.run_for(30ms);
+  }
+  for (uint32_t index = 0; index < scenario.fault_count && state_.violation.ok(); ++index) {
+    clients_.start_burst(scenario.burst_operation_count);
+    wait_for_trigger();
+    if (random_.draw_chance(0.3)) target_node_id_ = random_.draw_index(scenario.node_count);
+    inject_fault(random_.draw_element(scenario.fault_kinds));
+    if (random_.draw_chance(0.6)) state_.world.run_for(2 * draw_fault_duration());
+  }
+  wait_until_faults_end();
+}
+
+void FaultInjector::wait_until_faults_end() {
+  if (!state_.world.run_until([&] { return active_fault_count_ == 0 || !state_.violation.ok(); },
+                              60s)) {
+    state_.report_violation(
+        make_violation("no_progress", "no manager confirms a membership change"));
+  }
+}
+
+void FaultInjector::observe_message(const MessageEvent& event) {
+  if (event.is_delivery) return;
+  seen_message_types_.insert(event.data.front());
+  if (event.data.front() == trigger_type_ && remaining_message_count_ > 0 &&
+      --remaining_message_count_ == 0) {
+    trigger_host_names_ = {event.source_host, event.destination_host};
+  }
+}
+
+void FaultInjector::wait_for_trigger() {
+  const Duration round_trip = 2 * state_.scenario.network.delay.max;
+  trigger_host_names_.clear();
+  if (seen_message_types_.empty() || random_.draw_chance(0.4)) {
+    return state_.world.run_for(random_.draw_duration({0ns, 8 * round_trip}));
+  }
+  trigger_type_ = random_.draw_element(seen_message_types_);
+  remaining_message_count_ = random_.draw_choice({1, 1, 2, 5, 12});
+  // An election or a restart takes long, but only a fault that is still active leads to one.
+  state_.world.run_until([&] { return remaining_message_count_ == 0; },
+                         active_fault_count_ > 0 ? 300ms : 16 * round_trip);
+  remaining_message_count_ = 0;
+  if (random_.draw_chance(0.6)) state_.world.run_for(random_.draw_duration({0ns, round_trip}));
+}
+
+void FaultInjector::inject_fault(FaultKind kind) {
+  switch (kind) {
+    case FaultKind::kCrashReplica:
+      return crash_hosts({&draw_replica()}, draw_crash_kind());
+    case FaultKind::kCrashNode:
+      return crash_hosts(draw_node_replicas(), draw_crash_kind());
+    case FaultKind::kCrashCluster:
+      return crash_hosts(cluster_.get_hosts(), draw_crash_kind());
+    case FaultKind::kRestartReplica:
+      draw_replica().restart_gracefully(draw_fault_duration());
+      return cluster_.update_impairments();
+    case FaultKind::kPauseReplica:
+      return pause_host(draw_replica());
+    case FaultKind::kCrashClient:
+      return crash_hosts({&draw_host(clients_.get_hosts())}, draw_crash_kind());
+    case FaultKind::kPauseClient:
+      return pause_host(draw_host(clients_.get_hosts()));
+    case FaultKind::kCrashManager:
+      return crash_hosts({&draw_host(cluster_.get_managers())}, draw_crash_kind());
+    case FaultKind::kPauseManager:
+      return pause_host(draw_host(cluster_.get_managers()));
+    case FaultKind::kOldManagerState:
+      return restore_old_manager_state();
+    case FaultKind::kStoreOutage:
+      return interrupt_shared_store();
+    case FaultKind::kIsolateHost:
+      return isolate_hosts({&draw_any_host()});
+    case FaultKind::kCutLink:
+      return cut_link();
+    case FaultKind::kSplitNetwork:
+      return split_network();
+    case FaultKind::kResetConnections: {
+      const std::string& name = draw_any_host().get_name();
+      spdlog::debug("reset connections of {}", name);
+      return state_.world.get_network().reset_connections(name, random_.draw_choice({0.3, 1.0}));
+    }
+    case FaultKind::kStallDisk:
+      return stall_disk(draw_replica(), draw_fault_duration());
+    case FaultKind::kSlowDisk:
+      return slow_disk(draw_replica());
+    case FaultKind::kLoseLogTail:
+      return lose_log_tail();
+    case FaultKind::kFailSync:
+      return set_disk_fault(draw_any_host(), &SimulatedDisk::set_sync_failure);
+    case FaultKind::kFillDisk:
+      return set_disk_fault(draw_replica(), &SimulatedDisk::set_full);
+    case FaultKind::kFlipBit:
+    case FaultKind::kEmptyDisk:
+    case FaultKind::kOldDisk:
+      return damage_disk(kind);
+    case FaultKind::kReplaceReplica:
+      return replace_replica();
+    case FaultKind::kEnlargeNode:
+      return enlarge_node();
+    case FaultKind::kStepWallClock:
+      return step_wall_clock();
+  }
+}
+
+void FaultInjector::begin_fault(const std::vector<Host*>& hosts, Duration duration,
+                                Task end_fault) {
+  ++active_fault_count_;
+  for (Host* host : hosts) ++host->active_fault_count;
+  cluster_.update_impairments();
+  state_.world.schedule_task(duration, [this, hosts, end_fault = std::move(end_fault)]() mutable {
+    cluster_.update_impairments();
+    end_fault();
+    for (Host* host : hosts) --host->active_fault_count;
+    --active_fault_count_;
+    if (random_.draw_chance(0.3)) clients_.start_burst(state_.scenario.burst_operation_count / 2);
+  });
+}
+
+template <typename HostType>
+HostType* FaultInjector::find_trigger_host(const std::vector<HostType*>& candidates) {
+  if (trigger_host_names_.empty() || random_.draw_chance(0.2)) return nullptr;
+  if (random_.draw_chance(0.5)) std::swap(trigger_host_names_[0], trigger_host_names_[1]);
+  for (const std::string& name : trigger_host_names_) {
+    for (HostType* host : candidates) {
+      if (host->get_name() == name) return host;
+    }
+  }
+  return nullptr;
+}
+
+template <typename HostType>
+HostType& FaultInjector::draw_host(const std::vector<std::unique_ptr<HostType>>& candidates) {
+  std::vector<HostType*> pointers;
+  pointers.reserve(candidates.size());
+  for (const auto& host : candidates) pointers.push_back(host.get());
+  HostType* host = find_trigger_host(pointers);
+  return host != nullptr ? *host : *random_.draw_element(pointers);
+}
+
+ReplicaHost& FaultInjector::draw_replica() {
+  ReplicaHost* host = find_trigger_host(replicas_);
+  if (host == nullptr && random_.draw_chance(0.6)) host = cluster_.find_primary(target_node_id_);
+  if (host == nullptr) host = random_.draw_element(cluster_.get_replicas(target_node_id_)).get();
+  target_node_id_ = host->get_node_id();
+  return *host;
+}
+
+Host& FaultInjector::draw_any_host() {
+  if (Host* host = find_trigger_host(hosts_)) return *host;
+  return random_.draw_chance(0.5) ? draw_replica() : *random_.draw_element(hosts_);
+}
+
+Host& FaultInjector::draw_other_host(const Host& host) {
+  std::vector<Host*> others = hosts_;
+  std::erase(others, &host);
+  Host* other = find_trigger_host(others);
+  return other != nullptr ? *other : *random_.draw_element(others);
+}
+
+// Returns all replicas of a node, or all but one.
+std::vector<Host*> FaultInjector::draw_node_replicas() {
+  const ReplicaHost& included = draw_replica();
+  const auto& replicas = cluster_.get_replicas(included.get_node_id());
+  const ReplicaHost* excluded = random_.draw_element(replicas).get();
+  std::vector<Host*> hosts;
+  for (const auto& host : replicas) {
+    if (host.get() == &included || host.get() != excluded) hosts.push_back(host.get());
+  }
+  return hosts;
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  const Duration limit = state_.scenario.max_fault_duration / random_.draw_choice({1, 1, 8, 100});
+  return random_.draw_duration({10us, limit});
+}
+
+CrashKind FaultInjector::draw_crash_kind() {
+  return random_.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss, CrashKind::kPowerLoss});
+}
+
+}  // namespace minitx::simulator

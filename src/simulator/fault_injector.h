@@ -1,0 +1,85 @@
+// Injects the faults of a scenario. Each comes with a burst of operations, often right after a
+// message of a randomly chosen type, so that rare protocol steps are interrupted as often as common
+// ones. Faults overlap, and each ends by itself.
+//
+// It stays within what the system promises to survive: at most one replica of a node has lost
+// synced data, a node with one replica never has, and a manager gets an old state only while it can
+// reach every replica.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulator/administrator.h"
+#include "simulator/clients.h"
+#include "simulator/cluster.h"
+
+namespace minitx::simulator {
+
+class FaultInjector {
+ public:
+  // Must live as long as the world runs.
+  FaultInjector(SimulationState& state, SimulatedCluster& cluster, SimulatedClients& clients);
+
+  // Runs the world until every fault has been injected and has ended, or until a violation.
+  void run_faults();
+
+ private:
+  void observe_message(const MessageEvent& event);
+  void wait_for_trigger();
+  void wait_until_faults_end();
+  void inject_fault(FaultKind kind);
+  // Counts a fault on `hosts` for `duration`, and then runs `end_fault`.
+  void begin_fault(const std::vector<Host*>& hosts, Duration duration, Task end_fault);
+
+  // These prefer the two ends of the triggering message.
+  template <typename HostType>
+  HostType* find_trigger_host(const std::vector<HostType*>& candidates);
+  template <typename HostType>
+  HostType& draw_host(const std::vector<std::unique_ptr<HostType>>& candidates);
+  ReplicaHost& draw_replica();
+  Host& draw_any_host();
+  Host& draw_other_host(const Host& host);
+  std::vector<Host*> draw_node_replicas();
+  Duration draw_fault_duration();
+  CrashKind draw_crash_kind();
+
+  void crash_hosts(const std::vector<Host*>& hosts, CrashKind kind);
+  void pause_host(Host& host);
+  void restore_old_manager_state();
+  void interrupt_shared_store();
+  void block_links(const std::vector<Host*>& side, const std::vector<Host*>& other_side);
+  void isolate_hosts(const std::vector<Host*>& side);
+  void cut_link();
+  void split_network();
+  void stall_disk(Host& host, Duration duration);
+  void slow_disk(Host& host);
+  void lose_log_tail();
+  void set_disk_fault(Host& host, void (SimulatedDisk::*set_fault)(bool));
+  bool may_lose_disk(const ReplicaHost& host);
+  void damage_disk(FaultKind kind);
+  void replace_replica();
+  void enlarge_node();
+  void step_wall_clock();
+
+  SimulationState& state_;
+  Random& random_;
+  SimulatedCluster& cluster_;
+  SimulatedClients& clients_;
+  Administrator administrator_;
+  std::vector<Host*> hosts_;
+  std::vector<ReplicaHost*> replicas_;
+  uint32_t active_fault_count_ = 0;
+  // Successive faults tend to hit the same node.
+  NodeId target_node_id_ = 0;
+  uint64_t enlargement_count_ = 0;
+
+  std::set<char> seen_message_types_;
+  char trigger_type_ = 0;
+  // The trigger fires when this many more messages of trigger_type_ have been sent.
+  uint32_t remaining_message_count_ = 0;
+  std::vector<std::string> trigger_host_names_;
+};
+
+}  // namespace minitx::simulator

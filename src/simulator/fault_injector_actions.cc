@@ -1,0 +1,199 @@
+// The faults themselves; fault_injector.cc chooses their times and targets.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "simulator/fault_injector.h"
+
+namespace minitx::simulator {
+namespace {
+
+// A manager with an old state learns every replica's copy within this time.
+constexpr Duration kManagerAdoptionTime = 500ms;
+constexpr DurationRange kSlowSyncLatency{10ms, 300ms};
+
+}  // namespace
+
+void FaultInjector::crash_hosts(const std::vector<Host*>& hosts, CrashKind kind) {
+  for (Host* host : hosts) {
+    host->crash(kind);
+    begin_fault({host}, draw_fault_duration(), [host] { host->start(); });
+  }
+}
+
+void FaultInjector::pause_host(Host& host) {
+  host.pause();
+  begin_fault({&host}, draw_fault_duration(), [&host] { host.resume(); });
+}
+
+// The first such fault only saves the state that a later one restores.
+void FaultInjector::restore_old_manager_state() {
+  if (cluster_.get_managers().size() > 1) return;
+  ManagerHost& host = *cluster_.get_managers().front();
+  if (!host.old_disk) {
+    host.old_disk =
+        random_.draw_chance(0.3) ? SimulatedDisk::Snapshot() : host.get_disk().take_snapshot();
+    return;
+  }
+  wait_until_faults_end();
+  state_.world.run_for(kManagerAdoptionTime);
+  if (!cluster_.is_healthy()) return;
+  spdlog::debug("restore old state of {}", host.get_name());
+  host.crash(CrashKind::kKill);
+  host.get_disk().restore_snapshot(*host.old_disk);
+  host.start();
+  state_.world.run_for(kManagerAdoptionTime);
+}
+
+void FaultInjector::interrupt_shared_store() {
+  spdlog::debug("store outage");
+  ++cluster_.get_shared_store().outage_count;
+  begin_fault({}, draw_fault_duration(), [this] { --cluster_.get_shared_store().outage_count; });
+}
+
+void FaultInjector::block_links(const std::vector<Host*>& side,
+                                const std::vector<Host*>& other_side) {
+  const bool blocks_outbound = random_.draw_chance(0.75);
+  const bool blocks_inbound = !blocks_outbound || random_.draw_chance(0.67);
+  std::vector<std::pair<std::string, std::string>> links;
+  for (const Host* host : side) {
+    spdlog::debug("partition {} from {} hosts, first {}: blocks_outbound={} blocks_inbound={}",
+                  host->get_name(), other_side.size(), other_side.front()->get_name(),
+                  blocks_outbound, blocks_inbound);
+    for (const Host* other : other_side) {
+      if (blocks_outbound) links.emplace_back(host->get_name(), other->get_name());
+      if (blocks_inbound) links.emplace_back(other->get_name(), host->get_name());
+    }
+  }
+  SimulatedNetwork& network = state_.world.get_network();
+  for (const auto& [source, destination] : links) network.block_link(source, destination);
+  begin_fault(side, draw_fault_duration(), [&network, links, name = side.front()->get_name()] {
+    spdlog::debug("heal partition of {}", name);
+    for (const auto& [source, destination] : links) network.unblock_link(source, destination);
+  });
+}
+
+void FaultInjector::isolate_hosts(const std::vector<Host*>& side) {
+  std::vector<Host*> others = hosts_;
+  for (Host* host : side) std::erase(others, host);
+  if (!others.empty()) block_links(side, others);
+}
+
+void FaultInjector::cut_link() {
+  Host& host = draw_any_host();
+  block_links({&host}, {&draw_other_host(host)});
+}
+
+// One side is a replica and some clients and managers, which then still reach a deposed primary.
+void FaultInjector::split_network() {
+  std::vector<Host*> side = {&draw_replica()};
+  const double replica_probability = random_.draw_choice({0.0, 0.4});
+  for (Host* host : hosts_) {
+    const bool is_replica = std::find(replicas_.begin(), replicas_.end(), host) != replicas_.end();
+    if (host != side.front() && random_.draw_chance(is_replica ? replica_probability : 0.35)) {
+      side.push_back(host);
+    }
+  }
+  isolate_hosts(side);
+}
+
+void FaultInjector::stall_disk(Host& host, Duration duration) {
+  spdlog::debug("stall disk of {} for {} us", host.get_name(), duration / 1us);
+  host.get_disk().stall_for(duration);
+  begin_fault({&host}, duration, [] {});
+}
+
+void FaultInjector::slow_disk(Host& host) {
+  const Duration latency = random_.draw_duration(kSlowSyncLatency);
+  spdlog::debug("slow disk of {} to {} us", host.get_name(), latency / 1us);
+  host.get_disk().get_options().sync_latency = {latency / 2, latency};
+  const Duration duration = draw_fault_duration();
+  begin_fault({&host}, duration,
+              [this, &host] { host.get_disk().get_options() = state_.scenario.disk; });
+  // The last slow sync ends later.
+  begin_fault({&host}, duration + latency, [] {});
+}
+
+void FaultInjector::lose_log_tail() {
+  const Duration duration = draw_fault_duration();
+  std::vector<Host*> hosts;
+  for (const auto& host : cluster_.get_replicas(draw_replica().get_node_id())) {
+    hosts.push_back(host.get());
+    stall_disk(*host, duration);
+  }
+  begin_fault(hosts, duration - 1ns, [this, hosts] { crash_hosts(hosts, CrashKind::kPowerLoss); });
+}
+
+void FaultInjector::set_disk_fault(Host& host, void (SimulatedDisk::*set_fault)(bool)) {
+  spdlog::debug("disk of {}: {}", host.get_name(),
+                set_fault == &SimulatedDisk::set_full ? "full" : "syncs fail");
+  (host.get_disk().*set_fault)(true);
+  begin_fault({&host}, draw_fault_duration(), [&host, set_fault] {
+    spdlog::debug("disk of {} works again", host.get_name());
+    (host.get_disk().*set_fault)(false);
+  });
+}
+
+bool FaultInjector::may_lose_disk(const ReplicaHost& host) {
+  const auto& replicas = cluster_.get_replicas(host.get_node_id());
+  return replicas.size() > 1 && std::none_of(replicas.begin(), replicas.end(), [&](auto& other) {
+           return other.get() != &host && (other->has_replaced_disk || other->has_flipped_bit);
+         });
+}
+
+void FaultInjector::damage_disk(FaultKind kind) {
+  ReplicaHost& host = draw_replica();
+  if (!may_lose_disk(host)) return;
+  if (kind == FaultKind::kOldDisk && !host.old_disk) {
+    host.old_disk = host.get_disk().take_snapshot();
+  } else if (kind == FaultKind::kFlipBit) {
+    spdlog::debug("flip a bit of {}", host.get_name());
+    host.has_flipped_bit |= host.get_disk().flip_random_bit();
+    if (random_.draw_chance(0.7)) crash_hosts({&host}, draw_crash_kind());
+  } else {
+    spdlog::debug("replace disk of {}: is_empty={}", host.get_name(), kind != FaultKind::kOldDisk);
+    crash_hosts({&host}, draw_crash_kind());
+    host.get_disk().restore_snapshot(kind == FaultKind::kOldDisk ? *host.old_disk
+                                                                 : SimulatedDisk::Snapshot());
+    host.has_replaced_disk = true;
+  }
+}
+
+void FaultInjector::replace_replica() {
+  ReplicaHost& host = draw_replica();
+  if (std::exchange(host.is_out_of_service, true)) return;
+  spdlog::debug("replace {}", host.get_name());
+  host.crash(draw_crash_kind());
+  if (may_lose_disk(host)) {
+    host.get_disk().restore_snapshot();
+    host.has_replaced_disk = true;
+  }
+  ReplaceReplica request{host.get_node_id(), host.get_address()};
+  ++host.port;
+  request.new_replica.address = host.get_address();
+  ++active_fault_count_;
+  administrator_.submit_request(encode(ReplaceReplica::kType, request), [this, &host] {
+    host.is_out_of_service = false;
+    host.start();
+    --active_fault_count_;
+  });
+}
+
+void FaultInjector::enlarge_node() {
+  const uint64_t size_bytes = state_.layout.get_node_bytes() + ++enlargement_count_ * 10'000;
+  ++active_fault_count_;
+  administrator_.submit_request(
+      encode(EnlargeNode::kType, EnlargeNode{target_node_id_, size_bytes}),
+      [this] { --active_fault_count_; });
+}
+
+void FaultInjector::step_wall_clock() {
+  Host& host = draw_any_host();
+  if (!host.is_running()) return;
+  const Duration step =
+      random_.draw_choice<Duration>({5ms, 1s, 24h}) * random_.draw_choice({-1, 1});
+  spdlog::debug("step wall clock of {} by {} ms", host.get_name(), step / 1ms);
+  host.get_process().step_wall_clock(step);
+}
+
+}  // namespace minitx::simulator

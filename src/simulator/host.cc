@@ -1,0 +1,64 @@
+#include "simulator/host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace minitx::simulator {
+
+Host::Host(SimulationState& state, std::string name)
+    : state_(state), name_(std::move(name)), disk_(state.world, "/" + name_) {
+  disk_.get_options() = state.scenario.disk;
+}
+
+void Host::start() {
+  if (is_running() || is_out_of_service) return;
+  spdlog::debug("start {}", name_);
+  ++start_count_;
+  process_ = std::make_unique<SimulatedProcess>(state_.world, name_);
+  process_->set_pass_duration({1us, state_.random.draw_choice<Duration>({5us, 5us, 200us})});
+  mount_ = disk_.mount(*process_);
+  start_program();
+}
+
+void Host::crash(CrashKind kind) {
+  const bool is_power_loss = kind == CrashKind::kPowerLoss;
+  spdlog::debug("crash {} is_power_loss={}", name_, is_power_loss);
+  if (is_running()) {
+    is_power_loss ? process_->lose_power() : process_->kill();
+    destroy_program();
+    mount_.reset();
+    process_.reset();
+  }
+  if (is_power_loss) disk_.lose_power();
+}
+
+void Host::pause() {
+  spdlog::debug("pause {}", name_);
+  if (is_running()) process_->pause();
+}
+
+void Host::resume() {
+  spdlog::debug("resume {}", name_);
+  last_resume_time_ = state_.world.get_time();
+  if (is_running()) process_->resume();
+}
+
+void Host::schedule_after_pass(Task task) {
+  state_.world.schedule_task(0ns, [this, count = start_count_, task = std::move(task)]() mutable {
+    if (is_running() && count == start_count_) task();
+  });
+}
+
+void Host::handle_fatal_error(const Status& error) {
+  if (error.code() != StatusCode::kIoError) {
+    state_.report_violation(
+        make_violation("fatal_error", fmt::format("host={} {}", name_, error.message())));
+  }
+  schedule_after_pass([this] {
+    crash(CrashKind::kKill);
+    state_.world.schedule_task(state_.random.draw_duration({1ms, 100ms}), [this] { start(); });
+  });
+}
+
+}  // namespace minitx::simulator

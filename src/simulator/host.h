@@ -1,0 +1,63 @@
+// A simulated machine that runs one program: a replica, a manager or a client. Call its methods
+// outside every pass.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "simulated_env/disk.h"
+#include "simulator/simulation_state.h"
+
+namespace minitx::simulator {
+
+enum class CrashKind : uint8_t { kKill, kPowerLoss };
+
+class Host {
+ public:
+  Host(SimulationState& state, std::string name);
+  virtual ~Host() = default;
+
+  // Does nothing if the program is running.
+  void start();
+  // Stops the program, if it is running. A power loss also affects the disk if it is not.
+  virtual void crash(CrashKind kind);
+  void pause();
+  void resume();
+
+  bool is_running() const { return process_ != nullptr; }
+  const std::string& get_name() const { return name_; }
+  std::string get_address() const { return name_ + ":" + std::to_string(port); }
+  WorldTime get_last_resume_time() const { return last_resume_time_; }
+  SimulatedDisk& get_disk() { return disk_; }
+  // Precondition: is_running().
+  SimulatedProcess& get_process() { return *process_; }
+
+  // The injected faults that affect this host now.
+  uint32_t active_fault_count = 0;
+  uint32_t port = 1;
+  // While set, start does nothing.
+  bool is_out_of_service = false;
+
+ protected:
+  virtual void start_program() = 0;
+  virtual void destroy_program() = 0;
+
+  // For callbacks of the program: runs `task` after this pass, unless the program stops first.
+  void schedule_after_pass(Task task);
+  // Restarts the program after an injected sync failure; any other error is a violation.
+  void handle_fatal_error(const Status& error);
+  Disk& get_mount() { return *mount_; }
+  uint32_t get_start_count() const { return start_count_; }
+
+  SimulationState& state_;
+
+ private:
+  const std::string name_;
+  SimulatedDisk disk_;
+  std::unique_ptr<SimulatedProcess> process_;
+  std::unique_ptr<Disk> mount_;
+  uint32_t start_count_ = 0;
+  WorldTime last_resume_time_{0};
+};
+
+}  // namespace minitx::simulator

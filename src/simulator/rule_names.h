@@ -1,0 +1,34 @@
+// The values of --disable-rule.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/safety_rules.h"
+
+namespace minitx::simulator {
+
+inline const std::map<std::string, SafetyRule> kSafetyRulesByName = {
+    {"forced_abort_fence", SafetyRule::kForcedAbortFence},
+    {"vote_sealing", SafetyRule::kVoteSealing},
+    {"persisted_revocation", SafetyRule::kPersistedRevocation},
+    {"recovered_vote_locks", SafetyRule::kRecoveredVoteLocks},
+    {"recovered_vote_sealing", SafetyRule::kRecoveredVoteSealing},
+    {"outcome_retention", SafetyRule::kOutcomeRetention},
+    {"expired_client_unknown", SafetyRule::kExpiredClientUnknown},
+    {"read_lock_resolution", SafetyRule::kReadLockResolution},
+    {"read_failover_check", SafetyRule::kReadFailoverCheck},
+    {"dependency_inheritance", SafetyRule::kDependencyInheritance},
+    {"session_dependencies", SafetyRule::kSessionDependencies},
+    {"failure_log_first", SafetyRule::kFailureLogFirst},
+    {"loss_check_before_merge", SafetyRule::kLossCheckBeforeMerge},
+    {"speculation_limit", SafetyRule::kSpeculationLimit},
+    {"replicate_before_reply", SafetyRule::kReplicateBeforeReply},
+    {"read_lease", SafetyRule::kReadLease},
+    {"lease_expiry_before_failover", SafetyRule::kLeaseExpiryBeforeFailover},
+    {"best_log_election", SafetyRule::kBestLogElection},
+    {"catch_up_before_quorum", SafetyRule::kCatchUpBeforeQuorum},
+    {"persist_log_before_checkpoint", SafetyRule::kPersistLogBeforeCheckpoint},
+};
+
+}  // namespace minitx::simulator

@@ -1,0 +1,72 @@
+// The parameters of one simulation. Each seed enables a different subset of the item kinds and the
+// faults, which reaches more states than enabling all of them in every run.
+#pragma once
+
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "manager/manager_options.h"
+#include "replica/replica_options.h"
+#include "simulated_env/disk.h"
+#include "simulator/operation_generator.h"
+
+namespace minitx::simulator {
+
+enum class FaultKind : uint8_t {
+  kCrashReplica,    // A kill or a power loss.
+  kCrashNode,       // Of most or all of its replicas at once.
+  kCrashCluster,    // Of every server at once.
+  kRestartReplica,  // Gracefully.
+  kPauseReplica,
+  kCrashClient,
+  kPauseClient,
+  kCrashManager,
+  kPauseManager,
+  kOldManagerState,
+  kStoreOutage,  // Of the store that several managers share.
+  kIsolateHost,  // In one or both directions.
+  kCutLink,      // Likewise.
+  kSplitNetwork,
+  kResetConnections,
+  kStallDisk,
+  kSlowDisk,
+  kLoseLogTail,  // Every disk of a node stalls, and then loses power.
+  kFailSync,
+  kFillDisk,
+  kFlipBit,
+  kEmptyDisk,
+  kOldDisk,
+  kReplaceReplica,  // By one at a new address; with several replicas, on an empty disk.
+  kEnlargeNode,
+  kStepWallClock,
+};
+inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kStepWallClock) + 1;
+
+struct Scenario {
+  uint32_t node_count = 3;
+  uint32_t replica_count = 3;
+  // More than one manager share a compare-and-swap store.
+  uint32_t manager_count = 1;
+  uint32_t client_count = 3;
+  uint32_t sessions_per_client = 2;
+  uint32_t max_pipeline_depth = 1;
+  OperationMix mix;
+
+  // Drawn uniformly; an element may repeat.
+  std::vector<FaultKind> fault_kinds;
+  uint32_t fault_count = 8;
+  // The operations that accompany each fault.
+  uint32_t burst_operation_count = 30;
+  Duration max_fault_duration = 500ms;
+  bool has_final_power_loss = false;
+
+  NetworkOptions network;
+  DiskOptions disk;
+  Settings settings;
+  ReplicaOptions replica;
+  ManagerOptions manager;
+};
+
+Scenario generate_scenario(Random& random);
+
+}  // namespace minitx::simulator

@@ -1,0 +1,71 @@
+#include "simulator/server_hosts.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/file_state_store.h"
+
+namespace minitx::simulator {
+
+void ReplicaHost::format_directory() {
+  SimulatedProcess process(state_.world, get_name());
+  const std::unique_ptr<Disk> mount = get_disk().mount(process);
+  std::optional<Status> result;
+  format_replica_directory(state_.config.cluster_id, node_id_, process, *mount,
+                           [&](Status status) { result = std::move(status); });
+  state_.world.run_until([&] { return result.has_value(); }, 10s);
+  state_.report_violation(result.value_or(make_violation("no_progress", "formatting")));
+}
+
+void ReplicaHost::crash(CrashKind kind) {
+  Host::crash(kind);
+  on_crash_();
+}
+
+void ReplicaHost::restart_gracefully(Duration downtime) {
+  if (!is_running() || get_process().is_paused() || std::exchange(is_stopping_, true)) return;
+  spdlog::debug("stop {}", get_name());
+  replica_->stop([this, downtime] {
+    schedule_after_pass([this, downtime] {
+      // Not a crash for the checkers: a graceful stop may roll nothing back.
+      Host::crash(CrashKind::kKill);
+      state_.world.schedule_task(downtime, [this] { start(); });
+    });
+  });
+}
+
+bool ReplicaHost::is_healthy() const {
+  if (!replica_ || is_stopping_ || active_fault_count > 0) return false;
+  const ReplicaStatus status = replica_->get_status();
+  return status.problem.empty() && (status.is_serving || status.role == ReplicaRole::kFollower);
+}
+
+void ReplicaHost::start_program() {
+  replica_ =
+      std::make_unique<Replica>(state_.config, node_id_, get_address(), get_start_count(),
+                                get_process(), get_process(), get_mount(), state_.scenario.replica);
+  const Status status = replica_->start([this](const Status& error) { handle_fatal_error(error); });
+  if (!status.ok()) handle_fatal_error(status);
+}
+
+void ReplicaHost::destroy_program() {
+  replica_.reset();
+  is_stopping_ = false;
+}
+
+void ManagerHost::start_program() {
+  store_ = state_.scenario.manager_count > 1
+               ? connect_shared_store(state_.world, get_process(), shared_store_)
+               : create_file_state_store(get_process(), get_mount());
+  manager_ =
+      std::make_unique<Manager>(state_.config, get_address(), get_start_count(), get_process(),
+                                get_process(), *store_, state_.scenario.manager);
+  const Status status = manager_->start([this](const Status& error) { handle_fatal_error(error); });
+  if (!status.ok()) handle_fatal_error(status);
+}
+
+void ManagerHost::destroy_program() {
+  manager_.reset();
+  store_.reset();
+}
+
+}  // namespace minitx::simulator

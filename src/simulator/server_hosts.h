@@ -1,0 +1,70 @@
+// The hosts that run the production Replica and Manager.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "manager/manager.h"
+#include "replica/replica.h"
+#include "simulator/host.h"
+#include "simulator/shared_state_store.h"
+
+namespace minitx::simulator {
+
+class ReplicaHost final : public Host {
+ public:
+  // `on_crash` runs after each crash.
+  ReplicaHost(SimulationState& state, std::string name, NodeId node_id, Task on_crash)
+      : Host(state, std::move(name)), node_id_(node_id), on_crash_(std::move(on_crash)) {}
+
+  // Runs the world until the directory is formatted. Precondition: !is_running().
+  void format_directory();
+  void crash(CrashKind kind) override;
+  // Starts a graceful stop; the program starts again `downtime` after its end.
+  void restart_gracefully(Duration downtime);
+
+  NodeId get_node_id() const { return node_id_; }
+  // Returns nullptr unless is_running().
+  Replica* get_replica() { return replica_.get(); }
+  bool is_serving() const { return replica_ && replica_->get_participant() != nullptr; }
+  // Returns whether it has no fault and counts toward the quorum of a primary.
+  bool is_healthy() const;
+
+  // Its disk may lack data that it had synced. At most one replica of a node may.
+  bool has_replaced_disk = false;
+  bool has_flipped_bit = false;
+  std::optional<SimulatedDisk::Snapshot> old_disk;
+
+ private:
+  void start_program() override;
+  void destroy_program() override;
+
+  const NodeId node_id_;
+  Task on_crash_;
+  std::unique_ptr<Replica> replica_;
+  bool is_stopping_ = false;
+};
+
+class ManagerHost final : public Host {
+ public:
+  // Uses `shared_store` if the cluster has several managers, and otherwise its disk.
+  ManagerHost(SimulationState& state, std::string name, SharedStore& shared_store)
+      : Host(state, std::move(name)), shared_store_(shared_store) {}
+
+  // Returns nullptr unless the manager runs and leads.
+  const Manager* get_leader() const {
+    return manager_ && manager_->is_leader() ? manager_.get() : nullptr;
+  }
+
+  std::optional<SimulatedDisk::Snapshot> old_disk;
+
+ private:
+  void start_program() override;
+  void destroy_program() override;
+
+  SharedStore& shared_store_;
+  std::unique_ptr<StateStore> store_;
+  std::unique_ptr<Manager> manager_;
+};
+
+}  // namespace minitx::simulator

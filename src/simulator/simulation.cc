@@ -1,0 +1,106 @@
+#include "simulator/simulation.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+#include "simulator/fault_injector.h"
+#include "simulator/order_checker.h"
+#include "simulator/trace.h"
+
+namespace minitx::simulator {
+namespace {
+
+// Once the faults have ended, each step of a run must finish within this simulated time.
+constexpr Duration kProgressTimeout = 30s;
+constexpr uint32_t kHealedOperationCount = 20;
+
+class Simulation {
+ public:
+  explicit Simulation(SimulationState& state)
+      : state_(state), cluster_(state), clients_(state), faults_(state, cluster_, clients_) {}
+
+  Status run() {
+    faults_.run_faults();
+    MINITX_RETURN_IF_ERROR(finish_workload());
+    clients_.exit_gracefully();
+    MINITX_RETURN_IF_ERROR(wait_for_success([&] { return cluster_.check_tables_drained(); }));
+    if (state_.scenario.has_final_power_loss) {
+      for (Host* host : cluster_.get_hosts()) host->crash(CrashKind::kPowerLoss);
+      for (Host* host : cluster_.get_hosts()) host->start();
+      MINITX_RETURN_IF_ERROR(wait_until_healthy());
+    }
+    clients_.start_final_read();
+    MINITX_RETURN_IF_ERROR(wait_until_settled());
+    const auto outcomes = check_outcomes(state_.layout, state_.history);
+    if (!outcomes.ok()) return outcomes.status();
+    MINITX_RETURN_IF_ERROR(check_serial_order(state_.layout, state_.history, *outcomes));
+    return wait_for_success([&] { return cluster_.check_replicas_identical(); });
+  }
+
+ private:
+  // Runs the world until `check` passes. Fails with the first violation, or at kProgressTimeout.
+  Status wait_for_success(absl::FunctionRef<Status()> check) {
+    const WorldTime start_time = state_.world.get_time();
+    while (state_.violation.ok()) {
+      const Duration elapsed = state_.world.get_time() - start_time;
+      state_.world.run_for(10ms + elapsed / 4);
+      Status status = check();
+      if (state_.violation.ok() && (status.ok() || elapsed > kProgressTimeout)) return status;
+    }
+    return state_.violation;
+  }
+
+  Status wait_until_healthy() {
+    return wait_for_success([&] { return cluster_.check_health(); });
+  }
+
+  Status wait_until_settled() {
+    return wait_for_success([&] {
+      if (clients_.is_settled()) return Status();
+      return make_violation("no_progress", "clients are waiting" + cluster_.describe_replicas());
+    });
+  }
+
+  Status finish_workload() {
+    MINITX_RETURN_IF_ERROR(wait_until_healthy());
+    spdlog::debug("healed");
+    clients_.declare_healed();
+    MINITX_RETURN_IF_ERROR(wait_until_settled());
+    clients_.start_burst(kHealedOperationCount);
+    return wait_until_settled();
+  }
+
+  SimulationState& state_;
+  SimulatedCluster cluster_;
+  SimulatedClients clients_;
+  FaultInjector faults_;
+};
+
+SimulationCounters count_events(SimulationState& state) {
+  SimulationCounters counters;
+  counters.operation_count = state.history.operations.size();
+  counters.message_count = state.world.get_network().get_delivered_message_count();
+  for (const Operation& operation : state.history.operations) {
+    counters.commit_count += operation.is_committed();
+    counters.rollback_count += operation.notice_time.has_value();
+  }
+  for (const Impairment& impairment : state.history.impairments) {
+    counters.crash_count += impairment.crash_count;
+  }
+  return counters;
+}
+
+}  // namespace
+
+SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options) {
+  Random scenario_random(seed);
+  Scenario scenario = generate_scenario(scenario_random);
+  if (options.adjust_scenario) options.adjust_scenario(scenario);
+  SimulationState state(scenario_random.draw_bits(), std::move(scenario));
+  state.world.get_network().get_options() = state.scenario.network;
+  const TraceScope trace(state, options.is_tracing);
+  Status status = Simulation(state).run();
+  return {std::move(status), state.world.get_digest(), count_events(state)};
+}
+
+}  // namespace minitx::simulator

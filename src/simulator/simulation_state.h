@@ -1,0 +1,31 @@
+// What the parts of one simulation share.
+#pragma once
+
+#include <utility>
+
+#include "simulated_env/world.h"
+#include "simulator/history.h"
+#include "simulator/scenario.h"
+
+namespace minitx::simulator {
+
+struct SimulationState {
+  SimulationState(uint64_t seed, Scenario run_scenario)
+      : world(seed), scenario(std::move(run_scenario)), layout(random) {}
+
+  // Keeps the first error.
+  void report_violation(Status status) {
+    if (violation.ok()) violation = std::move(status);
+  }
+
+  SimulatedWorld world;
+  Random& random = world.get_random();
+  const Scenario scenario;
+  const Layout layout;
+  // SimulatedCluster fills it in.
+  ClusterConfig config;
+  History history;
+  Status violation;
+};
+
+}  // namespace minitx::simulator

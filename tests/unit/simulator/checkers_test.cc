@@ -1,0 +1,239 @@
+// Plants each kind of violation in a small history, and expects the checker that names it.
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "simulator/operation_generator.h"
+#include "simulator/order_checker.h"
+
+namespace minitx::simulator {
+namespace {
+
+constexpr uint32_t kNodeCount = 2;
+constexpr CellRange kRegister0{0, RegionKind::kNarrowRegisters};
+constexpr CellRange kRegister1{1, RegionKind::kNarrowRegisters};
+constexpr CellRange kCounter{0, RegionKind::kCounters};
+constexpr CellRange kMaximum{0, RegionKind::kMaxima};
+constexpr CellRange kBitmap{0, RegionKind::kBitmap, 0, 8};
+
+class CheckersTest : public testing::Test {
+ protected:
+  // Appends a durable commit, in its own session, that starts after all earlier ones have ended.
+  Operation& commit(std::vector<Access> accesses, std::vector<Bytes> reads = {}) {
+    const auto id = static_cast<OperationId>(history_.operations.size() + 1);
+    Operation& operation = history_.operations.emplace_back(Operation{id, id, std::move(accesses)});
+    operation.submit_event = ++history_.event_count;
+    operation.result = {.committed = true, .attempt_count = 1, .reads = std::move(reads)};
+    operation.result_event = ++history_.event_count;
+    operation.result_time = 1s;
+    operation.is_durable = true;
+    for (const Access& access : operation.accesses) {
+      if (access.kind == AccessKind::kRead) continue;
+      operation.receipt_node_ids.insert(access.range.node_id);
+      set_marker(operation, access.range.node_id, 1);
+    }
+    return operation;
+  }
+
+  Operation& write_register(const CellRange& range) {
+    Operation& operation = commit({{AccessKind::kWrite, range}});
+    set_final_bytes(range, encode_value(operation.id));
+    return operation;
+  }
+
+  Operation& allocate_first_bit() {
+    Operation& operation = commit({{AccessKind::kAllocate, kBitmap, {}, 1}});
+    operation.result->allocations = {{0}};
+    set_final_bytes({0, RegionKind::kReceipts, operation.id},
+                    encode(uint64_t{1}, kReceiptResultBase));
+    set_final_bytes(kBitmap, "\x01");
+    return operation;
+  }
+
+  // Appends an early acknowledgment of an add that the final state lacks.
+  Operation& commit_lost_add(WorldTime result_time = 1s) {
+    Operation& operation =
+        commit({{AccessKind::kAdd, kCounter, {}, 1U << history_.operations.size()}});
+    operation.result_time = result_time;
+    roll_back(operation);
+    return operation;
+  }
+
+  void roll_back(Operation& operation) {
+    operation.is_durable = false;
+    operation.notice_time = 5s;
+    for (const NodeId node_id : operation.receipt_node_ids) set_marker(operation, node_id, 0);
+  }
+
+  void make_all_concurrent() {
+    for (Operation& operation : history_.operations) {
+      operation.submit_event = operation.id;
+      operation.result_event = ++history_.event_count;
+    }
+  }
+
+  void record_crash(WorldTime start_time = 1s, WorldTime crash_time = 1s) {
+    history_.impairments.push_back({start_time, crash_time, 1, true});
+  }
+  void set_marker(const Operation& operation, NodeId node_id, uint64_t marker) {
+    set_final_bytes({node_id, RegionKind::kReceipts, operation.id}, encode(marker));
+  }
+  void set_final_bytes(const CellRange& range, const Bytes& data) {
+    images_[range.node_id].replace(layout_.get_offset(range), data.size(), data);
+  }
+  static Bytes encode_value(OperationId id) { return encode(static_cast<uint16_t>(id)); }
+
+  // Appends the final read, and returns the name of the failed check, or "".
+  std::string find_violation() {
+    Operation& final_read = commit({});
+    OperationGenerator(layout_, {}, kNodeCount, random_).generate_final_read(final_read);
+    for (const Access& access : final_read.accesses) {
+      final_read.result->reads.push_back(images_[access.range.node_id].substr(
+          layout_.get_offset(access.range), layout_.get_length(access.range)));
+    }
+    const auto outcomes = check_outcomes(layout_, history_);
+    const Status status =
+        outcomes.ok() ? check_serial_order(layout_, history_, *outcomes) : outcomes.status();
+    return status.message().substr(0, status.message().find(':'));
+  }
+
+  Random random_{1};
+  Layout layout_{random_};
+  History history_;
+  std::vector<Bytes> images_{kNodeCount, Bytes(layout_.get_node_bytes(), '\0')};
+};
+
+TEST_F(CheckersTest, AcceptsCorrectHistoryWithRollback) {
+  write_register(kRegister0);
+  commit({{AccessKind::kRead, kRegister0}}, {encode_value(1)});
+  write_register(kRegister0);
+  allocate_first_bit();
+  commit({{AccessKind::kAdd, kCounter, {}, ~uint64_t{0}}});
+  set_final_bytes(kCounter, encode(~uint64_t{0}));
+  commit_lost_add();
+  record_crash();
+  EXPECT_EQ(find_violation(), "");
+}
+
+TEST_F(CheckersTest, RejectsCommitOnOneOfTwoNodes) {
+  set_marker(commit({{AccessKind::kWrite, kRegister0}, {AccessKind::kWrite, kRegister1}}), 1, 0);
+  EXPECT_EQ(find_violation(), "partial_commit");
+}
+
+TEST_F(CheckersTest, RejectsSecondApplication) {
+  set_marker(write_register(kRegister0), 0, 2);
+  EXPECT_EQ(find_violation(), "applied_twice");
+}
+
+TEST_F(CheckersTest, RejectsAppliedAbort) {
+  write_register(kRegister0).result = {.status = {StatusCode::kAborted, ""}};
+  EXPECT_EQ(find_violation(), "aborted_but_applied");
+}
+
+TEST_F(CheckersTest, RejectsLostDurableUpdate) {
+  set_marker(write_register(kRegister0), 0, 0);
+  EXPECT_EQ(find_violation(), "durable_update_lost");
+}
+
+TEST_F(CheckersTest, RejectsNoticeForSurvivor) {
+  write_register(kRegister0).notice_time = 1s;
+  EXPECT_EQ(find_violation(), "notice_names_survivor");
+}
+
+TEST_F(CheckersTest, RejectsRollbackAfterCrashOfMinority) {
+  commit_lost_add();
+  history_.impairments.push_back({1s, 1s, 1, false});
+  EXPECT_EQ(find_violation(), "rollback_without_crash");
+}
+
+TEST_F(CheckersTest, RejectsRollbackOfAcknowledgmentLongBeforeFailure) {
+  commit_lost_add(799ms);
+  record_crash();
+  EXPECT_EQ(find_violation(), "rollback_without_crash");
+}
+
+TEST_F(CheckersTest, RejectsAcknowledgmentsThroughoutStall) {
+  commit_lost_add(1000ms);
+  commit_lost_add(1201ms);
+  record_crash(1s, 2s);
+  EXPECT_EQ(find_violation(), "rollback_too_deep");
+}
+
+TEST_F(CheckersTest, RejectsSurvivorAfterUndoneOperationOfSession) {
+  const uint32_t session_index = commit_lost_add().session_index;
+  write_register(kRegister1).session_index = session_index;
+  record_crash();
+  EXPECT_EQ(find_violation(), "session_prefix");
+}
+
+TEST_F(CheckersTest, RejectsStaleRead) {
+  write_register(kRegister0);
+  commit({{AccessKind::kRead, kRegister0}}, {encode_value(0)});
+  EXPECT_EQ(find_violation(), "dependency_cycle");
+}
+
+TEST_F(CheckersTest, AcceptsOldValueInConcurrentRead) {
+  write_register(kRegister0);
+  commit({{AccessKind::kRead, kRegister0}}, {encode_value(0)});
+  make_all_concurrent();
+  EXPECT_EQ(find_violation(), "");
+}
+
+TEST_F(CheckersTest, RejectsWriteSkew) {
+  commit({{AccessKind::kRead, kRegister0}, {AccessKind::kWrite, kRegister1}}, {encode_value(0)});
+  commit({{AccessKind::kRead, kRegister1}, {AccessKind::kWrite, kRegister0}}, {encode_value(0)});
+  set_final_bytes(kRegister1, encode_value(1));
+  set_final_bytes(kRegister0, encode_value(2));
+  make_all_concurrent();
+  EXPECT_EQ(find_violation(), "dependency_cycle");
+}
+
+TEST_F(CheckersTest, RejectsSurvivingReadOfUndoneWrite) {
+  roll_back(commit({{AccessKind::kWrite, kRegister0}}));
+  commit({{AccessKind::kRead, kRegister0}}, {encode_value(1)});
+  record_crash();
+  EXPECT_EQ(find_violation(), "read_of_unapplied_write");
+}
+
+TEST_F(CheckersTest, RejectsUndoneReadOfPartOfUpdate) {
+  roll_back(commit({{AccessKind::kWrite, kRegister0}, {AccessKind::kWrite, kRegister1}}));
+  roll_back(commit({{AccessKind::kRead, kRegister0}, {AccessKind::kRead, kRegister1}},
+                   {encode_value(1), encode_value(0)}));
+  record_crash();
+  EXPECT_EQ(find_violation(), "partial_read");
+}
+
+TEST_F(CheckersTest, RejectsInexactSum) {
+  commit({{AccessKind::kAdd, kCounter, {}, 1}});
+  set_final_bytes(kCounter, encode(uint64_t{2}));
+  EXPECT_EQ(find_violation(), "value_without_writer");
+}
+
+TEST_F(CheckersTest, RejectsMaximumBelowSurvivingOperand) {
+  commit({{AccessKind::kMaximize, kMaximum, {}, 9}});
+  commit({{AccessKind::kMaximize, kMaximum, {}, 5}});
+  set_final_bytes(kMaximum, encode(uint64_t{5}));
+  EXPECT_EQ(find_violation(), "dependency_cycle");
+}
+
+TEST_F(CheckersTest, RejectsBitAllocatedTwice) {
+  allocate_first_bit();
+  allocate_first_bit();
+  make_all_concurrent();
+  EXPECT_EQ(find_violation(), "dependency_cycle");
+}
+
+TEST_F(CheckersTest, RejectsLeakedBit) {
+  allocate_first_bit();
+  set_final_bytes(kBitmap, "\x03");
+  EXPECT_EQ(find_violation(), "wrong_bitmap_bit");
+}
+
+TEST_F(CheckersTest, RejectsFailedAllocationFromEmptyBitmap) {
+  Operation& operation = commit({{AccessKind::kAllocate, kBitmap, {}, 1}});
+  operation.result = {.failed_allocations = {0}};
+  set_marker(operation, 0, 0);
+  EXPECT_EQ(find_violation(), "allocation_failed_with_clear_bits");
+}
+
+}  // namespace
+}  // namespace minitx::simulator
