@@ -16,8 +16,10 @@ enum class Urgency : uint8_t {
   kLazy,
 };
 
-// Participant::handle_log_progress is called, outside these methods, whenever an LSN advances, the
-// lease is regained, or get_write_status may have changed.
+using ReadTicket = uint64_t;
+
+// Participant::handle_log_progress is called, outside these methods, whenever an LSN advances, a
+// read is confirmed, or get_write_status may have changed.
 class ReplicatedLog {
  public:
   virtual ~ReplicatedLog() = default;
@@ -39,8 +41,11 @@ class ReplicatedLog {
   // Returns the smoothed time from the append of an immediate record to its persistence.
   virtual Duration get_sync_latency() const = 0;
 
-  // Reads the clock, and returns whether no other primary can have been elected yet.
-  virtual bool has_read_lease() = 0;
+  // Call after a read, before its reply. Tickets never decrease, and are not 0.
+  virtual ReadTicket register_read() = 0;
+  // Returns whether no other primary can have been elected before that read (S13): the lease holds
+  // now, or a majority has answered a later message.
+  virtual bool is_read_confirmed(ReadTicket ticket) = 0;
   // kUnavailable: too many bytes are unpersisted, so updates should wait. kResourceExhausted: the
   // disk is full, so updates should fail with this status.
   virtual Status get_write_status() const = 0;

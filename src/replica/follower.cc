@@ -141,6 +141,7 @@ bool Follower::handle_message(const Append& append) {
     return false;
   }
   session_.round_trip_time = append.round_trip_time;
+  session_.read_round = append.read_round;
   // The fragments of a large batch are all sent before any of them is acknowledged.
   if (std::exchange(session_.received_count, append.received_count) != append.received_count ||
       append.kind == AppendKind::kFragment) {
@@ -240,6 +241,7 @@ void Follower::schedule_acknowledgment(Duration delay) {
 void Follower::send_acknowledgment() {
   AppendReply acknowledgment{.append_send_time = session_.send_time,
                              .hold_time = scheduler_.get_time() - session_.arrival_time,
+                             .read_round = session_.read_round,
                              .written_piece_count = session_.written_piece_count,
                              .is_disk_healthy = copy_.is_disk_healthy()};
   if (session_.phase == Phase::kStreaming) {

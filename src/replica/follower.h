@@ -61,6 +61,7 @@ class Follower {
     TimePoint send_time = TimePoint::min();
     TimePoint arrival_time;
     uint64_t received_count = 0;
+    uint64_t read_round = 0;
     Duration round_trip_time{};
     Lsn acknowledged_synced_lsn = 0;
     uint64_t written_piece_count = 0;

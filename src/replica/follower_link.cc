@@ -60,6 +60,11 @@ void FollowerLink::send_heartbeat() {
   send_append(AppendKind::kHeartbeat, {});
 }
 
+void FollowerLink::send_read_round() {
+  // The heartbeats carry the round to a follower that is behind or silent.
+  if (progress_.is_voter && is_responsive()) send_append(AppendKind::kHeartbeat, {});
+}
+
 bool FollowerLink::handle_message(const Depose& depose) {
   context_.observer.handle_higher_ballot(depose.ballot);
   return false;
@@ -125,10 +130,13 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   if (!acknowledgment.is_voter) return true;
 
   const Duration lease = context_.options.lease_duration;
-  progress_ = {acknowledgment.received_lsn, acknowledgment.synced_lsn,
-               acknowledgment.append_send_time + (lease - lease / kLeaseMarginDivisor), true,
+  progress_ = {acknowledgment.received_lsn,
+               acknowledgment.synced_lsn,
+               acknowledgment.append_send_time + (lease - lease / kLeaseMarginDivisor),
+               acknowledgment.read_round,
+               true,
                acknowledgment.is_disk_healthy};
-  if (now < progress_.lease_expiry_time) {
+  if (acknowledgment.append_send_time > now - context_.options.primary_timeout) {
     const Duration elapsed = now - acknowledgment.append_send_time;
     round_trip_time_.add_sample(elapsed - std::clamp(acknowledgment.hold_time, {}, elapsed));
   }
@@ -219,6 +227,7 @@ void FollowerLink::send_append(AppendKind kind, ByteView data) {
   Append append{.send_time = context_.scheduler.get_time(),
                 .lease_duration = context_.options.lease_duration,
                 .received_count = session_.received_count,
+                .read_round = context_.read_round,
                 .round_trip_time = round_trip_time_.get_value(),
                 .persisted_lsn = context_.copy.get_persisted_lsn(),
                 .retained_lsn = context_.observer.get_retained_lsn()};

@@ -16,6 +16,7 @@ struct FollowerProgress {
   Lsn synced_lsn = 0;
   // On the primary's clock.
   TimePoint lease_expiry_time = TimePoint::min();
+  uint64_t read_round = 0;
   bool is_voter = false;
   bool is_disk_healthy = false;
 };
@@ -40,6 +41,7 @@ class FollowerLink {
     Observer& observer;
     Hello hello;
     std::string primary_address;
+    uint64_t read_round = 0;
     uint64_t sent_append_count = 0;
   };
 
@@ -48,12 +50,15 @@ class FollowerLink {
 
   const std::string& get_address() const { return address_; }
   const FollowerProgress& get_progress() const { return progress_; }
+  // Returns whether the follower has answered one of the last two heartbeats.
+  bool is_responsive() const { return session_.silent_heartbeat_count < 2; }
   // Returns the LSN after which the log is worth keeping for this follower.
   Lsn get_retained_lsn() const { return retained_lsn_; }
 
   void handle_sealed_batch(ByteView batch);
   // Call once per heartbeat_interval.
   void send_heartbeat();
+  void send_read_round();
   void send_resignation() { channel_.send(Resign{}); }
 
  private:

@@ -7,7 +7,6 @@
 #include <limits>
 
 #include "base/errors.h"
-#include "base/safety_rules.h"
 #include "control/quorum.h"
 
 namespace minitx {
@@ -35,6 +34,7 @@ Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& 
       last_lsn_(make_lsn(ballot_, 0)),
       flush_timer_(scheduler),
       lazy_flush_timer_(scheduler),
+      read_round_timer_(scheduler),
       heartbeat_timer_(scheduler),
       term_end_timer_(scheduler) {
   copy_.get_log().append_record(last_lsn_, 0, [](char*) {});
@@ -103,6 +103,9 @@ void Primary::update_positions() {
   lease_expiry_time_ =
       std::max(lease_expiry_time_,
                get_majority_value(TimePoint::max(), &FollowerProgress::lease_expiry_time));
+  confirmed_read_round_ =
+      std::max(confirmed_read_round_,
+               get_majority_value(context_.read_round, &FollowerProgress::read_round));
   replicated_lsn_ =
       std::max(replicated_lsn_, get_majority_value(last_lsn_, &FollowerProgress::received_lsn));
   const Lsn synced_lsn =
@@ -124,9 +127,19 @@ TimePoint Primary::get_oldest_unpersisted_time() const {
   return commit_groups_.empty() ? scheduler_.get_time() : commit_groups_.front().start_time;
 }
 
-bool Primary::has_read_lease() {
-  return links_.empty() || scheduler_.read_clock() < lease_expiry_time_ ||
-         !is_rule_enabled(SafetyRule::kReadLease);
+ReadTicket Primary::register_read() {
+  if (options_.lease_duration == Duration::zero() && !read_round_timer_.is_pending()) {
+    read_round_timer_.defer([this] {
+      ++context_.read_round;
+      for (const auto& link : links_) link->send_read_round();
+    });
+  }
+  return context_.read_round + 1;
+}
+
+bool Primary::is_read_confirmed(ReadTicket ticket) {
+  return links_.empty() || ticket <= confirmed_read_round_ ||
+         scheduler_.read_clock() < lease_expiry_time_;
 }
 
 Status Primary::get_write_status() const {
@@ -148,9 +161,8 @@ void Primary::send_heartbeats() {
   copy_.get_log().set_retained_lsn(get_retained_lsn());
   size_t healthy_count = 0;
   for (const auto& link : links_) {
+    healthy_count += link->is_responsive() && link->get_progress().is_disk_healthy;
     link->send_heartbeat();
-    const FollowerProgress& progress = link->get_progress();
-    healthy_count += progress.is_disk_healthy && scheduler_.get_time() < progress.lease_expiry_time;
   }
   if (!copy_.is_disk_healthy() && healthy_count >= get_majority_count(links_.size() + 1)) {
     observer_.handle_disk_failure();

@@ -55,7 +55,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Lsn get_persisted_lsn() const override { return copy_.get_persisted_lsn(); }
   TimePoint get_oldest_unpersisted_time() const override;
   Duration get_sync_latency() const override { return sync_latency_.get_value(); }
-  bool has_read_lease() override;
+  ReadTicket register_read() override;
+  bool is_read_confirmed(ReadTicket ticket) override;
   Status get_write_status() const override;
 
  private:
@@ -89,6 +90,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Lsn last_lsn_;
   Lsn replicated_lsn_ = 0;
   TimePoint lease_expiry_time_ = TimePoint::min();
+  uint64_t confirmed_read_round_ = 0;
   // One per pass with an unpersisted record, so max_unpersisted_bytes bounds it.
   std::deque<CommitGroup> commit_groups_;
   ByteWindow unpersisted_bytes_;
@@ -96,6 +98,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   bool is_handing_over_ = false;
   Timer flush_timer_;
   Timer lazy_flush_timer_;
+  Timer read_round_timer_;
   Timer heartbeat_timer_;
   Timer term_end_timer_;
 };

@@ -13,6 +13,10 @@ struct ReplicaOptions {
   Duration heartbeat_interval = 50ms;
   // The read lease that each message asks for. It must exceed heartbeat_interval plus a round
   // trip, and it delays a failover by up to its length.
+  //
+  // Zero replaces leases by a confirmation of each pass's reads by a majority. That assumes nothing
+  // about clocks and replaces a killed primary sooner, but adds a round trip to every read, so it
+  // is off by default. Use it where clocks can stop. See journal/read-leases.md.
   Duration lease_duration = 150ms;
   // A follower reports the primary after it has run this long without an exchange with it.
   Duration primary_timeout = 200ms;

@@ -71,13 +71,15 @@ struct Append {
   Duration lease_duration{};
   // The number of messages received from the follower. Its growth shows that both directions work.
   uint64_t received_count = 0;
+  // Grows after each pass that has reads to confirm without a lease.
+  uint64_t read_round = 0;
   Duration round_trip_time{};
   Lsn persisted_lsn = 0;
   // Some follower needs the log after this LSN, also from the next primary.
   Lsn retained_lsn = 0;
   ByteView data;
-  MINITX_FIELDS(kind, send_time, lease_duration, received_count, round_trip_time, persisted_lsn,
-                retained_lsn, data)
+  MINITX_FIELDS(kind, send_time, lease_duration, received_count, read_round, round_trip_time,
+                persisted_lsn, retained_lsn, data)
 };
 
 struct AppendReply {
@@ -85,14 +87,15 @@ struct AppendReply {
   // The send_time of the latest Append whose lease is granted, and the time since its arrival.
   TimePoint append_send_time;
   Duration hold_time{};
+  uint64_t read_round = 0;
   Lsn received_lsn = 0;
   Lsn synced_lsn = 0;
   // Of the checkpoint pieces on this connection.
   uint64_t written_piece_count = 0;
   bool is_voter = false;
   bool is_disk_healthy = false;
-  MINITX_FIELDS(append_send_time, hold_time, received_lsn, synced_lsn, written_piece_count,
-                is_voter, is_disk_healthy)
+  MINITX_FIELDS(append_send_time, hold_time, read_round, received_lsn, synced_lsn,
+                written_piece_count, is_voter, is_disk_healthy)
 };
 
 // The primary has stopped serving for good, so its leases are void.

@@ -13,7 +13,8 @@ void ReplyQueue::send_reply(Token token, Reply&& reply, const ReplyCondition& co
   const Lsn local_lsn = find_point_lsn(reply.vector, context_.node_id);
   const Lsn required_lsn =
       std::max(condition.persisted_lsn, condition.await_persistence ? local_lsn : 0);
-  HeldReply held_reply{local_lsn, token, condition.await_lease, std::move(reply)};
+  const ReadTicket read_ticket = condition.await_lease ? context_.log.register_read() : 0;
+  HeldReply held_reply{local_lsn, token, read_ticket, std::move(reply)};
   if (required_lsn > context_.get_persisted_lsn()) {
     held_reply.lsn = required_lsn;
     hold_reply(awaiting_persistence_, std::move(held_reply));
@@ -45,8 +46,9 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply) {
     hold_reply(awaiting_replication_, std::move(held_reply));
     return;
   }
-  if (held_reply.await_lease && is_rule_enabled(SafetyRule::kReadLease) &&
-      !context_.log.has_read_lease()) {
+  if (held_reply.read_ticket != 0 && is_rule_enabled(SafetyRule::kReadLease) &&
+      !context_.log.is_read_confirmed(held_reply.read_ticket)) {
+    held_reply.lsn = 0;  // It is replicated, so the queue keeps the order of arrival.
     hold_reply(awaiting_lease_, std::move(held_reply));
     return;
   }
@@ -94,8 +96,9 @@ void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {
 
 void ReplyQueue::handle_log_progress() {
   const Lsn persisted_lsn = context_.get_persisted_lsn();
-  if (!awaiting_lease_.empty() && context_.log.has_read_lease()) {
-    // The lease can expire again meanwhile, which refills awaiting_lease_.
+  if (!awaiting_lease_.empty() &&
+      context_.log.is_read_confirmed(awaiting_lease_.front().read_ticket)) {
+    // The reads that are not yet confirmed refill awaiting_lease_.
     Queue replies = std::exchange(awaiting_lease_, {});
     release_replies(replies, ~Lsn{0});
   }

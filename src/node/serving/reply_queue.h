@@ -37,7 +37,7 @@ class ReplyQueue {
   struct HeldReply {
     Lsn lsn;
     Token token;
-    bool await_lease;
+    ReadTicket read_ticket;  // 0 unless the reply awaits the lease.
     Reply reply;
   };
   // By `lsn`. Nearly every insertion is at the end.

@@ -155,5 +155,21 @@ TEST_F(FailoverTest, IdleNodeExchangesOnlyHeartbeatsAndReports) {
   EXPECT_LE(world_.get_network().get_delivered_message_count() - start_count, expected_count + 20);
 }
 
+using ReadConfirmationTest = TestCluster;
+
+TEST_F(ReadConfirmationTest, WithoutLeasesEachReadNeedsAMajorityAndNoFailoverWaits) {
+  replica_options_.lease_duration = 0ms;
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(1s);
+  get_replica(1).process->pause();
+  EXPECT_EQ(read_counter(), 1);
+  get_replica(2).process->pause();
+  EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8), {.timeout = 10ms}).status.ok());
+  for (const size_t index : {1, 2}) get_replica(index).process->resume();
+  get_replica(0).kill();
+  EXPECT_LT(increment_counter(), replica_options_.heartbeat_interval);
+}
+
 }  // namespace
 }  // namespace minitx
