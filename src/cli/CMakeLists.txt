@@ -2,7 +2,9 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 minitx_add_module(cli DEPENDS
   CLI11::CLI11
-  minitx_config
+  minitx_client
+  minitx_monitoring
+  minitx_server
   nlohmann_json::nlohmann_json
 )
 

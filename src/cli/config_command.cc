@@ -1,23 +1,61 @@
-// minitx config: validates cluster.toml.
-#include <fmt/core.h>
-
+// minitx config: validates, updates and lists cluster.toml.
+#include "administration/administration_client.h"
 #include "cli/commands.h"
 #include "config/cluster_file.h"
+#include "server/process_filter.h"
 
 namespace minitx::cli {
+namespace {
+
+struct ConfigOptions {
+  std::string cluster_file;
+  bool should_update = false;
+  bool prints_units = false;
+};
+
+Status update_cluster_file(const ClusterConfig& config, const std::string& cluster_file) {
+  MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
+  MINITX_ASSIGN_OR_RETURN(const ManagerState state, client->get_manager_state());
+  const bool is_current = encode(config.nodes) == encode(client->get_config().nodes);
+  if (!is_current) MINITX_RETURN_IF_ERROR(save_cluster_config(client->get_config(), cluster_file));
+  fmt::print("{} {} membership version {}\n", cluster_file, is_current ? "already has" : "now has",
+             state.membership.version);
+  return {};
+}
+
+Status print_unit_names(const ClusterConfig& config) {
+  MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, {}));
+  for (const ClusterProcess& process : processes) {
+    if (process.is_manager()) {
+      fmt::print("minitx-manager.service\n");
+    } else {
+      fmt::print("minitx-node@{}.service\n", *process.node_id);
+    }
+  }
+  return {};
+}
+
+Status run_config(const ConfigOptions& options) {
+  const std::string cluster_file = resolve_cluster_file(options.cluster_file);
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(cluster_file));
+  if (options.should_update) return update_cluster_file(config, cluster_file);
+  if (options.prints_units) return print_unit_names(config);
+  fmt::print("{}", format_cluster_config(config, cluster_file));
+  return {};
+}
+
+}  // namespace
 
 void register_config_command(CLI::App& app) {
-  auto cluster_file = std::make_shared<std::string>();
+  auto options = std::make_shared<ConfigOptions>();
   CLI::App& command =
       *app.add_subcommand("config", "Validate cluster.toml and print it normalized");
-  add_cluster_option(command, *cluster_file);
-  set_action(command, [cluster_file] {
-    const StatusOr<ClusterConfig> config = load_cluster_config(*cluster_file);
-    if (config.ok()) {
-      fmt::print("{}", format_cluster_config(*config, resolve_cluster_file(*cluster_file)));
-    }
-    return config.status();
-  });
+  add_cluster_option(command, options->cluster_file);
+  CLI::Option* update = command.add_flag("--update", options->should_update,
+                                         "Replace the file's nodes with the manager's membership");
+  command.add_flag("--units", options->prints_units, "List the systemd units of this machine")
+      ->excludes(update);
+  set_action(command, [options] { return run_config(*options); });
 }
 
 }  // namespace minitx::cli

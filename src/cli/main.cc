@@ -10,8 +10,15 @@ namespace {
 
 // In the order of --help.
 void register_commands(CLI::App& app) {
-  // One line per command.
+  register_lifecycle_commands(app);
+  register_status_command(app);
+  register_transaction_commands(app);
+  register_load_command(app);
+  register_init_command(app);
+  register_server_commands(app);
   register_config_command(app);
+  register_membership_commands(app);
+  register_monitoring_commands(app);
 }
 
 int run_program(int argument_count, char** arguments) {

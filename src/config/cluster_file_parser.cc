@@ -22,10 +22,11 @@ class ClusterFileParser {
       : directory_(std::filesystem::absolute(path).parent_path()) {}
 
   ClusterConfig parse_cluster(const toml::table& root) {
-    const toml::node& version = get_value(root, "version");
-    if (version.value_exact<int64_t>() != kClusterFileVersion) {
-      fail(version, fmt::format("unsupported version: this program reads version = {}",
-                                kClusterFileVersion));
+    if (const uint64_t version = get_integer(root, "version", INT32_MAX);
+        version != kClusterFileVersion) {
+      fail(get_value(root, "version"),
+           fmt::format("unsupported version={}: this program reads version={}", version,
+                       kClusterFileVersion));
     }
     get_table(root, {"version", "cluster_id", "credentials_directory", "etcd_endpoints", "managers",
                      "settings", "nodes"});
@@ -115,7 +116,7 @@ class ClusterFileParser {
     const toml::node& value = get_value(table, key);
     const int64_t integer = value.value_exact<int64_t>().value_or(-1);
     if (integer < 0 || static_cast<uint64_t>(integer) > max_value) {
-      fail(value, fmt::format("{} must be an integer from 0 to {}", key, max_value));
+      fail(value, fmt::format("{} must be an unquoted integer from 0 to {}", key, max_value));
     }
     return integer;
   }

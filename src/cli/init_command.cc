@@ -1,0 +1,109 @@
+// minitx init: writes the cluster.toml and the credentials of a cluster on many hosts.
+#include <algorithm>
+#include <filesystem>
+
+#include "base/errors.h"
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "config/address.h"
+#include "config/cluster_file.h"
+#include "config/cluster_process.h"
+#include "config/files.h"
+#include "runtime/credentials.h"
+
+namespace minitx::cli {
+namespace {
+
+constexpr size_t kDefaultEtcdManagerCount = 3;
+
+struct InitOptions {
+  std::string directory;
+  PlacementOptions placement{.data_root = "/var/lib/minitx"};
+  std::vector<std::string> manager_hosts;
+  std::vector<std::string> etcd_endpoints;
+  uint16_t base_port = kDefaultBasePort;
+  bool uses_tls = false;
+};
+
+// Takes the first host of each zone before a second host of any.
+std::vector<std::string> choose_manager_hosts(const std::vector<Host>& hosts, size_t count) {
+  std::map<std::string, size_t> counts_by_zone;
+  std::multimap<size_t, std::string> names_by_rank;
+  for (const Host& host : hosts) names_by_rank.emplace(counts_by_zone[host.zone]++, host.name);
+  std::vector<std::string> names;
+  for (const auto& [rank, name] : names_by_rank) {
+    if (names.size() < count) names.push_back(name);
+  }
+  return names;
+}
+
+void print_next_steps(const ClusterConfig& config, const std::string& cluster_file) {
+  fmt::print("wrote {}: {} of {}, {}\n", cluster_file, format_count(config.nodes.size(), "node"),
+             format_count(config.nodes.front().replicas.size(), "replica"),
+             format_count(config.managers.size(), "manager"));
+  if (!config.credentials_directory.empty()) {
+    fmt::print("wrote {0}/{1} for servers and administrators, and {0}/{2} for clients\n",
+               config.credentials_directory, kClusterCredentialFile, kClientCredentialFile);
+  }
+  fmt::print(
+      "next: copy the directory to every host, and run there:\n"
+      "  minitx up --format --cluster {}\n",
+      cluster_file);
+}
+
+Status run_init(InitOptions options) {
+  const std::filesystem::path directory =
+      std::filesystem::absolute(options.directory).lexically_normal();
+  const std::string cluster_file = directory / kClusterFileName;
+  if (options.placement.hosts.empty()) {
+    return {StatusCode::kInvalidArgument, "no host is listed; pass --hosts or --hosts-file"};
+  }
+  if (std::filesystem::exists(cluster_file)) {
+    return make_error(StatusCode::kFailedPrecondition, "{} already exists", cluster_file);
+  }
+  if (options.manager_hosts.empty()) {
+    options.manager_hosts = choose_manager_hosts(
+        options.placement.hosts, options.etcd_endpoints.empty() ? 1 : kDefaultEtcdManagerCount);
+  } else if (options.manager_hosts.size() > 1 && options.etcd_endpoints.empty()) {
+    return {StatusCode::kInvalidArgument, "several --manager-hosts require --etcd"};
+  }
+  MINITX_ASSIGN_OR_RETURN(ClusterConfig config,
+                          plan_cluster(options.placement, options.manager_hosts,
+                                       create_sequential_allocator({}, options.base_port)));
+  config.etcd_endpoints = options.etcd_endpoints;
+  for (const ClusterProcess& process : list_processes(config)) {
+    options.uses_tls |= !is_loopback_host(get_address_host(process.address));
+  }
+  MINITX_RETURN_IF_ERROR(create_directory(directory.string()));
+  if (options.uses_tls) {
+    config.credentials_directory = directory / "credentials";
+    MINITX_RETURN_IF_ERROR(generate_credentials(config.credentials_directory));
+  }
+  MINITX_RETURN_IF_ERROR(save_cluster_config(config, cluster_file));
+  print_next_steps(config, cluster_file);
+  return {};
+}
+
+}  // namespace
+
+void register_init_command(CLI::App& app) {
+  auto options = std::make_shared<InitOptions>();
+  CLI::App& command =
+      *app.add_subcommand("init", "Write cluster.toml and credentials for a list of hosts");
+  command.add_option("--dir", options->directory, "Output directory")->required();
+  add_node_options(command, options->placement)->required();
+  add_host_options(command, options->placement);
+  command
+      .add_option("--manager-hosts", options->manager_hosts,
+                  "Default: the first host; with --etcd, three hosts in different zones")
+      ->delimiter(',');
+  command.add_option("--etcd", options->etcd_endpoints, "etcd endpoints for the managers' state")
+      ->delimiter(',');
+  command.add_option("--base-port", options->base_port, "First port on each host")
+      ->check(CLI::Range(1, 65535))
+      ->capture_default_str();
+  command.add_flag("--tls", options->uses_tls, "Use TLS even if every host is a loopback address");
+  set_action(command, [options] { return run_init(*options); });
+}
+
+}  // namespace minitx::cli

@@ -1,0 +1,157 @@
+// minitx up, down and format: act on the processes of this machine.
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "administration/health.h"
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "config/cluster_file.h"
+#include "config/files.h"
+#include "server/local_addresses.h"
+#include "server/local_cluster.h"
+#include "server/server.h"
+
+namespace minitx::cli {
+namespace {
+
+constexpr const char* kLoopbackHost = "127.0.0.1";
+
+struct LifecycleOptions {
+  std::string cluster_file;
+  ProcessFilter filter;
+  PlacementOptions placement;
+  bool should_format = false;
+  bool should_kill = false;
+  Duration timeout = 120s;
+};
+
+// Makes concurrent `up` and `down` commands on one cluster run one after the other.
+StatusOr<FileDescriptor> lock_cluster_directory(const std::string& cluster_file) {
+  const std::string directory = get_parent_directory(cluster_file);
+  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (descriptor.is_open() && flock(descriptor.get(), LOCK_EX) == 0) return descriptor;
+  return make_system_error("lock", directory);
+}
+
+Status create_loopback_cluster(const std::string& cluster_file, PlacementOptions placement,
+                               PortReservations& ports) {
+  placement.hosts = {{kLoopbackHost}};
+  placement.data_root = get_parent_directory(cluster_file);
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config,
+                          plan_cluster(placement, {kLoopbackHost}, [&](const std::string& host) {
+                            return ports.reserve_address(host);
+                          }));
+  const std::vector<ClusterProcess> processes = list_processes(config);
+  for (const ClusterProcess& process : processes) {
+    if (std::filesystem::exists(process.data_directory) &&
+        !std::filesystem::is_empty(process.data_directory)) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "{} holds data, but {} is missing; restore the file or use another --dir",
+                        process.data_directory, cluster_file);
+    }
+  }
+  MINITX_RETURN_IF_ERROR(format_replicas(config.cluster_id, processes).status());
+  return save_cluster_config(config, cluster_file);
+}
+
+// Repeating the command that created a cluster is fine; asking for another shape is an error.
+Status check_existing_shape(const CLI::App& command, const PlacementOptions& placement,
+                            const ClusterConfig& config) {
+  const NodeConfig& node = config.nodes.front();
+  if ((command.count("--nodes") == 0 || placement.node_count == config.nodes.size()) &&
+      (command.count("--replicas") == 0 || placement.replica_count == node.replicas.size()) &&
+      (command.count("--node-size") == 0 || placement.node_size_bytes == node.size_bytes)) {
+    return {};
+  }
+  return make_error(StatusCode::kInvalidArgument,
+                    "the cluster exists with node_count={} replica_count={} node_size={}; omit "
+                    "--nodes to start it, or grow it with `minitx add-nodes` and `minitx enlarge`",
+                    config.nodes.size(), node.replicas.size(), node.size_bytes);
+}
+
+Status run_format(const LifecycleOptions& options) {
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+  MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
+  MINITX_ASSIGN_OR_RETURN(const size_t count, format_new_replicas(config, processes));
+  fmt::print("formatted {}\n", format_count(count, "replica"));
+  return {};
+}
+
+Status run_up(const CLI::App& command, LifecycleOptions options) {
+  const bool may_create = options.placement.node_count > 0;
+  if (std::filesystem::path(options.cluster_file).extension() != ".toml" &&
+      !std::filesystem::is_regular_file(options.cluster_file)) {
+    options.cluster_file = std::filesystem::path(options.cluster_file) / kClusterFileName;
+  }
+  const std::string cluster_file = resolve_cluster_file(options.cluster_file);
+  if (may_create) {
+    MINITX_RETURN_IF_ERROR(validate_node_size(options.placement.node_size_bytes));
+    MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(cluster_file)));
+  } else if (!std::filesystem::exists(cluster_file)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "{} does not exist; pass --nodes N to create a cluster", cluster_file);
+  }
+  MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(cluster_file));
+  PortReservations ports;
+  if (!std::filesystem::exists(cluster_file)) {
+    MINITX_RETURN_IF_ERROR(create_loopback_cluster(cluster_file, options.placement, ports));
+  }
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(cluster_file));
+  MINITX_RETURN_IF_ERROR(check_existing_shape(command, options.placement, config));
+  if (options.should_format) MINITX_RETURN_IF_ERROR(run_format(options));
+  MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
+  MINITX_ASSIGN_OR_RETURN(const size_t started_count,
+                          start_local_processes(cluster_file, config, processes, options.timeout));
+
+  MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
+  const ClusterReport report = client->get_cluster_report();
+  fmt::print("started {} of {}\n{}", format_count(started_count, "process"), cluster_file,
+             format_health(report, assess_health(report), 0));
+  return {};
+}
+
+Status run_down(const LifecycleOptions& options) {
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+  MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock,
+                          lock_cluster_directory(resolve_cluster_file(options.cluster_file)));
+  MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
+  MINITX_ASSIGN_OR_RETURN(
+      const size_t count,
+      stop_local_processes(config, processes, options.should_kill ? SIGKILL : SIGTERM,
+                           options.timeout));
+  fmt::print("stopped {}\n", format_count(count, "process"));
+  return {};
+}
+
+}  // namespace
+
+void register_lifecycle_commands(CLI::App& app) {
+  auto options = std::make_shared<LifecycleOptions>();
+
+  CLI::App& up = *app.add_subcommand(
+      "up", "Start this machine's processes in the background; with --nodes, create a cluster");
+  add_directory_option(up, options->cluster_file);
+  add_node_options(up, options->placement);
+  add_process_filter_options(up, options->filter);
+  up.add_flag("--format", options->should_format, "First run `minitx format`");
+  add_duration_option(up, "--timeout", options->timeout, "Limit on the wait until it serves");
+  set_action(up, [&up, options] { return run_up(up, *options); });
+
+  CLI::App& down = *app.add_subcommand("down", "Stop this machine's processes gracefully");
+  add_directory_option(down, options->cluster_file);
+  add_process_filter_options(down, options->filter);
+  down.add_flag("--kill", options->should_kill, "Send SIGKILL, which is equivalent to a crash");
+  add_duration_option(down, "--timeout", options->timeout, "Send SIGKILL after this long");
+  set_action(down, [options] { return run_down(*options); });
+
+  CLI::App& format = *app.add_subcommand(
+      "format", "Prepare this machine's data directories for the first start of their nodes");
+  add_directory_option(format, options->cluster_file);
+  add_replica_filter_options(format, options->filter);
+  set_action(format, [options] { return run_format(*options); });
+}
+
+}  // namespace minitx::cli

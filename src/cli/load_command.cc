@@ -1,0 +1,154 @@
+// minitx load: copies a file into a node with pipelined minitransactions.
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "cli/item_parser.h"
+#include "config/files.h"
+#include "config/units.h"
+#include "minitx/client.h"
+#include "runtime/file_descriptor.h"
+
+namespace minitx::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kProgressInterval = std::chrono::seconds(1);
+
+struct LoadOptions {
+  std::string cluster_file;
+  NodeId node_id = 0;
+  std::string offset;
+  std::string input_path;
+  uint64_t chunk_bytes = uint64_t{1} << 20;
+  uint32_t depth = 8;
+  Duration timeout = std::chrono::seconds(60);
+};
+
+class Loader {
+ public:
+  Loader(const LoadOptions& options, Client& client, uint64_t offset)
+      : options_(options), client_(client), session_(client.create_session()), offset_(offset) {}
+
+  Status load_file(const FileDescriptor& input) {
+    Bytes buffer(options_.chunk_bytes, '\0');
+    while (error_.ok()) {
+      MINITX_ASSIGN_OR_RETURN(const size_t length, fill_buffer(input, buffer));
+      if (length == 0) break;
+      submit_chunk(ByteView(buffer).substr(0, length));
+      wait_for_chunks(options_.depth - 1);
+    }
+    wait_for_chunks(0);
+    if (!error_.ok()) {
+      return make_error(error_.code(), "the load is complete only below offset={}: {}",
+                        failed_offset_, error_.message());
+    }
+    fmt::print("loaded {}\n", describe_progress());
+    return {};
+  }
+
+ private:
+  StatusOr<size_t> fill_buffer(const FileDescriptor& input, Bytes& buffer) const {
+    size_t length = 0;
+    while (length < buffer.size()) {
+      const ssize_t count = read(input.get(), buffer.data() + length, buffer.size() - length);
+      if (count < 0) return make_system_error("read", options_.input_path);
+      if (count == 0) break;
+      length += count;
+    }
+    return length;
+  }
+
+  void submit_chunk(ByteView chunk) {
+    transaction_.clear();
+    transaction_.write(options_.node_id, offset_, chunk);
+    ++pending_count_;
+    session_->execute_async(
+        transaction_, {.timeout = options_.timeout},
+        [this, offset = offset_, length = chunk.size()](TransactionResult result) {
+          --pending_count_;
+          if (result.status.ok()) {
+            loaded_bytes_ += length;
+          } else if (offset < failed_offset_) {
+            failed_offset_ = offset;
+            error_ = std::move(result.status);
+          }
+        });
+    offset_ += chunk.size();
+  }
+
+  void wait_for_chunks(uint32_t max_pending_count) {
+    client_.poll(Duration::zero());
+    while (pending_count_ > max_pending_count) client_.poll(kProgressInterval);
+    if (Clock::now() >= progress_time_) {
+      fmt::print(stderr, "loading: {}\n", describe_progress());
+      progress_time_ = Clock::now() + kProgressInterval;
+    }
+  }
+
+  std::string describe_progress() const {
+    const double seconds = std::chrono::duration<double>(Clock::now() - start_time_).count();
+    return fmt::format("{} in {:.2f} s ({}/s)", format_approximate_size(loaded_bytes_), seconds,
+                       format_approximate_size(loaded_bytes_ / seconds));
+  }
+
+  const LoadOptions& options_;
+  Client& client_;
+  std::unique_ptr<Session> session_;
+  Minitransaction transaction_;
+  uint64_t offset_;
+  uint64_t loaded_bytes_ = 0;
+  uint32_t pending_count_ = 0;
+  // Of the failed chunk with the lowest offset.
+  uint64_t failed_offset_ = UINT64_MAX;
+  Status error_;
+  Clock::time_point start_time_ = Clock::now();
+  Clock::time_point progress_time_ = start_time_ + kProgressInterval;
+};
+
+Status run_load(const LoadOptions& options) {
+  MINITX_ASSIGN_OR_RETURN(const uint64_t offset,
+                          parse_number(options.offset, "offset", kMaxNodeBytes));
+  if (options.chunk_bytes == 0 || options.chunk_bytes > kMaxTransactionBytes) {
+    return make_error(StatusCode::kInvalidArgument, "invalid --chunk-size {}: expected 1B to {}",
+                      format_size(options.chunk_bytes), format_size(kMaxTransactionBytes));
+  }
+  const FileDescriptor input(options.input_path == "-"
+                                 ? dup(STDIN_FILENO)
+                                 : open(options.input_path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat attributes = {};
+  if (!input.is_open() || fstat(input.get(), &attributes) != 0) {
+    return make_system_error("open", options.input_path);
+  }
+  MINITX_ASSIGN_OR_RETURN(const auto client,
+                          Client::connect(options.cluster_file, {.use_background_thread = false}));
+  MINITX_ASSIGN_OR_RETURN(const uint64_t node_bytes, client->get_node_size(options.node_id));
+  if (offset + attributes.st_size > node_bytes) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "{} does not fit: node_id={} offset={} length={} address_space_bytes={}",
+                      options.input_path, options.node_id, offset, attributes.st_size, node_bytes);
+  }
+  return Loader(options, *client, offset).load_file(input);
+}
+
+}  // namespace
+
+void register_load_command(CLI::App& app) {
+  auto options = std::make_shared<LoadOptions>();
+  CLI::App& command =
+      *app.add_subcommand("load", "Copy a file into a node: durable, but not atomic");
+  add_cluster_option(command, options->cluster_file);
+  command.add_option("node", options->node_id, "Node id")->required();
+  command.add_option("offset", options->offset, "Byte offset in the node")->required();
+  command.add_option("file", options->input_path, "Input file, or - for stdin")->required();
+  add_size_option(command, "--chunk-size", options->chunk_bytes, "Bytes per minitransaction");
+  command.add_option("--depth", options->depth, "Minitransactions in flight")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  add_duration_option(command, "--timeout", options->timeout, "Limit on each minitransaction");
+  set_action(command, [options] { return run_load(*options); });
+}
+
+}  // namespace minitx::cli

@@ -1,0 +1,62 @@
+// minitx manager and node: run one server process in the foreground.
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "config/cluster_file.h"
+#include "server/process_filter.h"
+#include "server/server.h"
+
+namespace minitx::cli {
+namespace {
+
+struct ServerOptions {
+  std::string cluster_file;
+  ProcessFilter filter;
+  std::string log_level = "info";
+};
+
+Status run_selected_server(const ServerOptions& options) {
+  spdlog::set_level(spdlog::level::from_str(options.log_level));
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+  MINITX_ASSIGN_OR_RETURN(auto processes, select_processes(config, options.filter));
+  const bool is_manager = !options.filter.node_id.has_value();
+  std::erase_if(processes, [&](const auto& process) { return process.is_manager() != is_manager; });
+  if (processes.size() > 1) processes = keep_local_processes(processes);
+  if (processes.size() != 1) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "{} matching processes have an address of this machine; select one with {}",
+                      processes.size(), is_manager ? "--manager INDEX" : "--replica INDEX");
+  }
+  return run_server(config, processes.front());
+}
+
+CLI::App& add_server_command(CLI::App& app, const std::string& name, const std::string& description,
+                             const std::shared_ptr<ServerOptions>& options) {
+  CLI::App& command = *app.add_subcommand(name, description);
+  add_cluster_option(command, options->cluster_file);
+  command.add_option("--log-level", options->log_level, "Least severe level to log")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+      ->envname("MINITX_LOG_LEVEL")
+      ->capture_default_str();
+  set_action(command, [options] { return run_selected_server(*options); });
+  return command;
+}
+
+}  // namespace
+
+void register_server_commands(CLI::App& app) {
+  auto options = std::make_shared<ServerOptions>();
+
+  CLI::App& manager =
+      add_server_command(app, "manager", "Run a manager in the foreground", options);
+  manager.add_option("--manager", options->filter.manager_index,
+                     "Index in cluster.toml; default: the manager of this machine");
+
+  CLI::App& node = add_server_command(app, "node", "Run a replica in the foreground", options);
+  node.add_option("--node", options->filter.node_id, "Node id")->required();
+  node.add_option("--replica", options->filter.replica_index,
+                  "Index in cluster.toml; default: the node's replica on this machine");
+}
+
+}  // namespace minitx::cli

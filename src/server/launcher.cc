@@ -1,0 +1,175 @@
+#include "server/launcher.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <deque>
+#include <filesystem>
+#include <fstream>
+
+#include "base/errors.h"
+#include "config/files.h"
+#include "config/units.h"
+#include "runtime/tcp_network.h"
+#include "server/process_lock.h"
+
+namespace minitx {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kQuotedLogLineCount = 3;
+constexpr size_t kMaxReportedFailureCount = 5;
+constexpr Duration kKillTimeout = 30s;
+
+std::string get_log_path(const ClusterProcess& process) { return process.data_directory + ".log"; }
+
+std::vector<std::string> build_arguments(const std::string& cluster_file,
+                                         const ClusterProcess& process) {
+  const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
+  const std::string index = std::to_string(process.index);
+  if (process.is_manager()) {
+    return {executable, "manager", "--cluster", cluster_file, "--manager", index};
+  }
+  const std::string node_id = std::to_string(*process.node_id);
+  return {executable, "node", "--cluster", cluster_file, "--node", node_id, "--replica", index};
+}
+
+std::string describe_exit(const ClusterProcess& process, int wait_status, uint64_t log_offset) {
+  std::ifstream log(get_log_path(process));
+  log.seekg(static_cast<std::streamoff>(log_offset));
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(log, line);) {
+    lines.push_back(std::move(line));
+    if (lines.size() > kQuotedLogLineCount) lines.pop_front();
+  }
+  const std::string cause = WIFSIGNALED(wait_status)
+                                ? fmt::format("received SIG{}", sigabbrev_np(WTERMSIG(wait_status)))
+                                : fmt::format("exited with code {}", WEXITSTATUS(wait_status));
+  return fmt::format("{} {}; {} ends with:\n  {}", process.get_name(), cause, get_log_path(process),
+                     fmt::join(lines, "\n  "));
+}
+
+// Succeeds if the process has already exited.
+bool send_signal(const FileDescriptor& process, int signal_number) {
+  return syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0) == 0 ||
+         errno == ESRCH;
+}
+
+bool wait_for_exit(const FileDescriptor& process, Clock::time_point deadline) {
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  pollfd request{.fd = process.get(), .events = POLLIN};
+  return poll(&request, 1, std::clamp<int64_t>(timeout.count(), 0, INT32_MAX)) == 1;
+}
+
+}  // namespace
+
+ProcessLauncher::ProcessLauncher(std::string cluster_file,
+                                 std::span<const ClusterProcess> processes)
+    : cluster_file_(std::move(cluster_file)) {
+  for (const ClusterProcess& process : processes) children_.push_back({process});
+}
+
+Status ProcessLauncher::start_stopped_processes() {
+  for (Child& child : children_) {
+    if (child.pid == 0 && !find_process_id(child.process)) {
+      MINITX_RETURN_IF_ERROR(spawn_child(child));
+    }
+  }
+  return {};
+}
+
+Status ProcessLauncher::spawn_child(Child& child) const {
+  const std::string log_path = get_log_path(child.process);
+  MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(log_path)));
+  const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!log.is_open()) return make_system_error("open", log_path);
+  child.log_offset = lseek(log.get(), 0, SEEK_END);
+
+  posix_spawn_file_actions_t actions;
+  posix_spawnattr_t attributes;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawnattr_init(&attributes);
+  const absl::Cleanup destroy_settings = [&] {
+    posix_spawn_file_actions_destroy(&actions);
+    posix_spawnattr_destroy(&attributes);
+  };
+  posix_spawn_file_actions_adddup2(&actions, log.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, log.get(), STDERR_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+
+  std::vector<std::string> arguments = build_arguments(cluster_file_, child.process);
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::transform(arguments.begin(), arguments.end(), pointers.begin(),
+                 [](std::string& argument) { return argument.data(); });
+  errno = posix_spawn(&child.pid, pointers[0], &actions, &attributes, pointers.data(), environ);
+  return errno == 0 ? Status() : make_system_error("start", child.process.get_name());
+}
+
+Status ProcessLauncher::check_started_processes() {
+  std::vector<std::string> failures;
+  for (Child& child : children_) {
+    int wait_status = 0;
+    if (child.pid != 0 && child.failure.empty() && waitpid(child.pid, &wait_status, WNOHANG) > 0) {
+      child.failure = describe_exit(child.process, wait_status, child.log_offset);
+    }
+    if (!child.failure.empty()) failures.push_back(child.failure);
+  }
+  if (failures.empty()) return {};
+  const size_t failure_count = failures.size();
+  failures.resize(std::min(failure_count, kMaxReportedFailureCount));
+  return make_error(StatusCode::kUnavailable, "{} of {} processes failed to start\n{}",
+                    failure_count, get_started_count(), fmt::join(failures, "\n"));
+}
+
+size_t ProcessLauncher::get_started_count() const {
+  return std::count_if(children_.begin(), children_.end(),
+                       [](const Child& child) { return child.pid != 0; });
+}
+
+std::vector<ClusterProcess> ProcessLauncher::get_remaining_processes() const {
+  std::vector<ClusterProcess> processes;
+  for (const Child& child : children_) {
+    if (child.failure.empty()) processes.push_back(child.process);
+  }
+  return processes;
+}
+
+StatusOr<size_t> stop_processes(std::span<const ClusterProcess> processes, int signal_number,
+                                Duration timeout) {
+  raise_descriptor_limit();
+  std::vector<std::pair<std::string, FileDescriptor>> targets;
+  for (const ClusterProcess& process : processes) {
+    MINITX_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_process(process));
+    if (descriptor.is_open()) targets.emplace_back(process.get_name(), std::move(descriptor));
+  }
+  for (const auto& [name, descriptor] : targets) {
+    // A paused process handles the signal only after SIGCONT.
+    if (!send_signal(descriptor, signal_number) || !send_signal(descriptor, SIGCONT)) {
+      return make_system_error("signal", name);
+    }
+  }
+  const Clock::time_point deadline = Clock::now() + timeout;
+  std::vector<std::string> killed_names;
+  for (const auto& [name, descriptor] : targets) {
+    if (wait_for_exit(descriptor, deadline)) continue;
+    send_signal(descriptor, SIGKILL);
+    wait_for_exit(descriptor, deadline + kKillTimeout);
+    killed_names.push_back(name);
+  }
+  if (killed_names.empty()) return targets.size();
+  return make_error(StatusCode::kTimeout, "sent SIGKILL after timeout={} to {}",
+                    format_duration(timeout), fmt::join(killed_names, ", "));
+}
+
+}  // namespace minitx

@@ -1,0 +1,161 @@
+#include "server/local_cluster.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "administration/health.h"
+#include "config/units.h"
+#include "server/launcher.h"
+#include "server/server.h"
+
+namespace minitx {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kProgressInterval = 5s;
+// Once only catch-up is left, or only an operator can help, the start waits this much longer.
+constexpr Duration kSettleTimeout = 5s;
+constexpr size_t kMaxReportedProblemCount = 5;
+
+// Ordered from the furthest from ready.
+enum class Readiness : uint8_t { kStarting, kNeedsOperator, kCatchingUp, kReady };
+
+// Observes the start of some of a cluster's processes.
+class StartMonitor {
+ public:
+  explicit StartMonitor(AdministrationClient& client) : client_(client) {}
+
+  Readiness poll_readiness(std::span<const ClusterProcess> processes) {
+    local_addresses_.clear();
+    for (const ClusterProcess& process : processes) local_addresses_.insert(process.address);
+    report_ = client_.poll_managers();
+    Readiness readiness = get_manager_readiness();
+    if (!report_.has_leader()) {
+      return readiness == Readiness::kReady ? poll_replica_readiness(processes) : readiness;
+    }
+    for (const NodeStatus& node : report_.status.nodes) {
+      readiness = std::min(readiness, get_node_readiness(node));
+    }
+    return readiness;
+  }
+
+  std::string describe_cluster() {
+    const ClusterReport report = client_.get_cluster_report();
+    std::string text = format_health(report, assess_health(report), kMaxReportedProblemCount);
+    text.pop_back();
+    return text;
+  }
+
+ private:
+  Readiness get_manager_readiness() const {
+    for (const ManagerStatus& manager : report_.managers) {
+      const bool is_starting = manager.role == ManagerRole::kDown
+                                   ? local_addresses_.contains(manager.address)
+                                   : !report_.has_leader();
+      if (is_starting) return Readiness::kStarting;
+    }
+    return Readiness::kReady;
+  }
+
+  Readiness poll_replica_readiness(std::span<const ClusterProcess> processes) {
+    std::vector<std::pair<NodeId, std::string>> targets;
+    targets.reserve(processes.size());
+    for (const ClusterProcess& process : processes) {
+      if (!process.is_manager()) targets.emplace_back(*process.node_id, process.address);
+    }
+    for (const ReplicaStatus& replica : client_.poll_replicas(targets)) {
+      if (replica.role == ReplicaRole::kDown) return Readiness::kStarting;
+    }
+    return Readiness::kReady;
+  }
+
+  Readiness get_node_readiness(const NodeStatus& node) const {
+    bool has_local_replica = false;
+    bool has_down_replica = false;
+    bool is_catching_up = false;
+    for (size_t index = 0; index < node.replicas.size(); ++index) {
+      const bool is_local = local_addresses_.contains(node.config.replicas[index].address);
+      const ReplicaRole role = node.replicas[index].role;
+      if (is_local && role == ReplicaRole::kDown) return Readiness::kStarting;
+      has_local_replica |= is_local;
+      has_down_replica |= role == ReplicaRole::kDown;
+      is_catching_up |=
+          is_local && (role == ReplicaRole::kRecovering || !node.replicas[index].problem.empty());
+    }
+    if (node.is_available) return is_catching_up ? Readiness::kCatchingUp : Readiness::kReady;
+    if (!has_local_replica || has_down_replica) return Readiness::kReady;
+    return node.needs_operator ? Readiness::kNeedsOperator : Readiness::kStarting;
+  }
+
+  AdministrationClient& client_;
+  absl::flat_hash_set<std::string> local_addresses_;
+  ClusterReport report_;
+};
+
+}  // namespace
+
+StatusOr<size_t> format_new_replicas(const ClusterConfig& config,
+                                     std::span<const ClusterProcess> processes) {
+  MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
+  std::vector<ClusterProcess> new_replicas(processes.begin(), processes.end());
+  if (const StatusOr<ManagerState> state = client->get_manager_state(0s); state.ok()) {
+    std::erase_if(new_replicas, [&](const ClusterProcess& process) {
+      return process.is_manager() || state->failure_log.find_latest_entry(*process.node_id);
+    });
+  }
+  return format_replicas(config.cluster_id, new_replicas);
+}
+
+StatusOr<size_t> start_local_processes(const std::string& cluster_file, const ClusterConfig& config,
+                                       std::span<const ClusterProcess> processes,
+                                       Duration timeout) {
+  MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
+  ProcessLauncher launcher(cluster_file, processes);
+  StartMonitor monitor(*client);
+  const Clock::time_point deadline = Clock::now() + timeout;
+  Clock::time_point progress_time = Clock::now() + kProgressInterval;
+  Clock::time_point settle_deadline = Clock::now() + kSettleTimeout;
+  while (true) {
+    MINITX_RETURN_IF_ERROR(launcher.start_stopped_processes());
+    std::this_thread::sleep_for(kPollInterval);
+    const Readiness readiness = monitor.poll_readiness(launcher.get_remaining_processes());
+    const Status failures = launcher.check_started_processes();
+    const Clock::time_point now = Clock::now();
+    if (readiness == Readiness::kStarting && failures.ok()) settle_deadline = now + kSettleTimeout;
+    if (readiness == Readiness::kReady || now >= std::min(deadline, settle_deadline)) {
+      MINITX_RETURN_IF_ERROR(failures);
+      if (readiness >= Readiness::kCatchingUp) return launcher.get_started_count();
+      return make_error(StatusCode::kUnavailable, "the cluster does not serve{}\n{}",
+                        now >= deadline ? " after timeout=" + format_duration(timeout) : "",
+                        monitor.describe_cluster());
+    }
+    if (now >= progress_time) {
+      const std::string description = monitor.describe_cluster();
+      fmt::print(stderr, "waiting; {}\n", description.substr(0, description.find('\n')));
+      progress_time = now + kProgressInterval;
+    }
+  }
+}
+
+StatusOr<size_t> stop_local_processes(const ClusterConfig& config,
+                                      std::span<const ClusterProcess> processes, int signal_number,
+                                      Duration timeout) {
+  // A hand-over needs a manager. If the whole cluster stops, elections would only delay it.
+  const bool stops_managers_first = processes.size() == list_processes(config).size();
+  std::vector<ClusterProcess> first_group;
+  std::vector<ClusterProcess> second_group;
+  for (const ClusterProcess& process : processes) {
+    (process.is_manager() == stops_managers_first ? first_group : second_group).push_back(process);
+  }
+  const StatusOr<size_t> first_count = stop_processes(first_group, signal_number, timeout);
+  MINITX_ASSIGN_OR_RETURN(const size_t second_count,
+                          stop_processes(second_group, signal_number, timeout));
+  MINITX_RETURN_IF_ERROR(first_count.status());
+  return *first_count + second_count;
+}
+
+}  // namespace minitx

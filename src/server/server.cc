@@ -1,0 +1,165 @@
+#include "server/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/errors.h"
+#include "etcd/etcd_state_store.h"
+#include "manager/file_state_store.h"
+#include "manager/manager.h"
+#include "replica/replica.h"
+#include "runtime/linux_disk.h"
+#include "runtime/signal_watcher.h"
+#include "runtime/tcp_network.h"
+#include "server/process_lock.h"
+
+namespace minitx {
+namespace {
+
+constexpr size_t kFormatBatchSize = 32;
+
+NetworkOptions get_network_options(const ClusterConfig& config) {
+  NetworkOptions options{.credentials_directory = config.credentials_directory,
+                         .credential = Credential::kCluster};
+  options.max_buffer_bytes = config.settings.max_buffer_bytes.value_or(options.max_buffer_bytes);
+  return options;
+}
+
+ReplicaOptions get_replica_options(const Settings& settings) {
+  ReplicaOptions options;
+  options.primary_timeout = settings.primary_timeout.value_or(options.primary_timeout);
+  options.lease_duration = settings.lease_duration.value_or(options.lease_duration);
+  options.heartbeat_interval = std::min(
+      options.heartbeat_interval, std::min(options.primary_timeout, options.lease_duration) / 3);
+  options.catch_up_bytes_per_second =
+      settings.catch_up_bytes_per_second.value_or(options.catch_up_bytes_per_second);
+  if (settings.checkpoint_log_bytes) {
+    StorageOptions& storage = options.storage;
+    storage.max_checkpoint_log_bytes =
+        *settings.checkpoint_log_bytes / kDiskBlockBytes * kDiskBlockBytes;
+    storage.min_checkpoint_log_bytes =
+        std::min(storage.min_checkpoint_log_bytes, storage.max_checkpoint_log_bytes);
+  }
+  return options;
+}
+
+class Server {
+ public:
+  Server(const ClusterConfig& config, const ClusterProcess& process)
+      : config_(config), process_(process) {}
+
+  Status run() {
+    raise_descriptor_limit();
+    MINITX_ASSIGN_OR_RETURN(loop_, EventLoop::create());
+    MINITX_ASSIGN_OR_RETURN(signal_watcher_,
+                            SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
+                                                  [this](int number) { handle_signal(number); }));
+    MINITX_ASSIGN_OR_RETURN(lock_, acquire_process_lock(process_));
+    MINITX_ASSIGN_OR_RETURN(disk_,
+                            open_disk(*loop_, process_.data_directory, OpenMode::kCreateIfMissing));
+    MINITX_ASSIGN_OR_RETURN(network_, create_tcp_network(*loop_, get_network_options(config_)));
+    MINITX_RETURN_IF_ERROR(process_.is_manager() ? start_manager() : start_replica());
+    spdlog::info("started {}: pid={} cluster_id={:016x} data_directory={}", process_.get_name(),
+                 getpid(), config_.cluster_id, process_.data_directory);
+    loop_->run();
+    if (exit_status_.ok()) spdlog::info("stopped");
+    return exit_status_;
+  }
+
+ private:
+  Status start_manager() {
+    if (config_.etcd_endpoints.empty()) {
+      store_ = create_file_state_store(*loop_, *disk_);
+    } else {
+      MINITX_ASSIGN_OR_RETURN(store_, create_etcd_state_store(*loop_, config_));
+    }
+    manager_ =
+        std::make_unique<Manager>(config_, process_.address, getpid(), *loop_, *network_, *store_);
+    return manager_->start([this](Status error) { stop_loop(std::move(error)); });
+  }
+
+  Status start_replica() {
+    replica_ =
+        std::make_unique<Replica>(config_, *process_.node_id, process_.address, getpid(), *loop_,
+                                  *network_, *disk_, get_replica_options(config_.settings));
+    return replica_->start([this](Status error) { stop_loop(std::move(error)); });
+  }
+
+  void handle_signal(int signal_number) {
+    spdlog::info("stopping on signal {}", signal_number);
+    if (replica_ == nullptr) {
+      stop_loop({});
+    } else if (std::exchange(is_stopping_, true)) {
+      stop_loop({StatusCode::kAborted, "a second signal interrupted the graceful stop"});
+    } else {
+      replica_->stop([this] { stop_loop({}); });
+    }
+  }
+
+  void stop_loop(Status status) {
+    if (exit_status_.ok()) exit_status_ = std::move(status);
+    loop_->stop();
+  }
+
+  const ClusterConfig& config_;
+  const ClusterProcess& process_;
+  bool is_stopping_ = false;
+  Status exit_status_;
+  // Released last: once it is free, so are the address and the directory.
+  FileDescriptor lock_;
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<SignalWatcher> signal_watcher_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<StateStore> store_;
+  std::unique_ptr<Manager> manager_;
+  std::unique_ptr<Replica> replica_;
+};
+
+StatusOr<size_t> format_batch(ClusterId cluster_id, std::span<const ClusterProcess> processes) {
+  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  std::vector<std::pair<NodeId, std::unique_ptr<Disk>>> disks;
+  for (const ClusterProcess& process : processes) {
+    if (process.is_manager() || find_process_id(process).has_value()) continue;
+    MINITX_ASSIGN_OR_RETURN(auto disk,
+                            open_disk(*loop, process.data_directory, OpenMode::kCreateIfMissing));
+    disks.emplace_back(*process.node_id, std::move(disk));
+  }
+  size_t finished_count = 0;
+  size_t formatted_count = 0;
+  Status error;
+  for (const auto& [node_id, disk] : disks) {
+    format_replica_directory(cluster_id, node_id, *loop, *disk, [&](Status status) {
+      ++finished_count;
+      formatted_count += status.ok();
+      if (!status.ok() && status.code() != StatusCode::kFailedPrecondition) {
+        error = std::move(status);
+      }
+    });
+  }
+  loop->run_until([&] { return finished_count == disks.size(); });
+  MINITX_RETURN_IF_ERROR(error);
+  return formatted_count;
+}
+
+}  // namespace
+
+Status run_server(const ClusterConfig& config, const ClusterProcess& process) {
+  return Server(config, process).run();
+}
+
+StatusOr<size_t> format_replicas(ClusterId cluster_id, std::span<const ClusterProcess> processes) {
+  size_t formatted_count = 0;
+  while (!processes.empty()) {
+    const size_t batch_size = std::min(processes.size(), kFormatBatchSize);
+    MINITX_ASSIGN_OR_RETURN(const size_t count,
+                            format_batch(cluster_id, processes.first(batch_size)));
+    formatted_count += count;
+    processes = processes.subspan(batch_size);
+  }
+  return formatted_count;
+}
+
+}  // namespace minitx
