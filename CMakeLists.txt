@@ -1,5 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
-project(minitx VERSION 0.1.0 LANGUAGES C CXX)
+project(minitx VERSION 0.1.0 LANGUAGES C CXX
+  DESCRIPTION "Distributed memory store with minitransactions")
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -15,7 +16,8 @@ endif()
 option(MINITX_BUILD_TESTS "Build the tests and the simulator" ON)
 set(MINITX_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -g1 -fno-semantic-interposition)
+# GCC 12 reports -Wrestrict falsely inside std::string.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-restrict -g1 -fno-semantic-interposition)
 if(MINITX_SANITIZERS)
   add_compile_options(-fsanitize=${MINITX_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${MINITX_SANITIZERS})
@@ -45,3 +47,4 @@ add_custom_target(product DEPENDS minitx_program minitx)
 if(MINITX_BUILD_TESTS)
   add_subdirectory(tests/promises/fault_disk)
 endif()
+include(cmake/packaging.cmake)

@@ -1,5 +1,6 @@
 """Fixtures that start local clusters and always stop them."""
 
+import itertools
 import shutil
 
 import pytest
@@ -14,17 +15,17 @@ def replica_count(request):
 
 
 @pytest.fixture
-def start_cluster(tmp_path):
-    """Returns a function that creates and starts a LocalCluster."""
+def allocate_cluster(tmp_path):
+    """Returns a function that returns a LocalCluster in a directory that does not exist yet."""
     clusters = []
+    indexes = itertools.count()
 
-    def start(node_count=3, replica_count=3, node_size="64MiB"):
-        cluster = LocalCluster(tmp_path / f"cluster-{len(clusters)}")
+    def allocate():
+        cluster = LocalCluster(tmp_path / f"cluster-{next(indexes)}")
         clusters.append(cluster)
-        cluster.start("--nodes", node_count, "--replicas", replica_count, "--node-size", node_size)
         return cluster
 
-    yield start
+    yield allocate
     for cluster in clusters:
         if cluster.cluster_file.exists():
             cluster.stop("--kill")
@@ -33,6 +34,18 @@ def start_cluster(tmp_path):
             lines = log_file.read_text(errors="replace").splitlines()
             print(f"--- {log_file.name}", *lines[-LOG_TAIL_LINE_COUNT:], sep="\n")
         shutil.rmtree(cluster.directory, ignore_errors=True)
+
+
+@pytest.fixture
+def start_cluster(allocate_cluster):
+    """Returns a function that creates and starts a LocalCluster."""
+
+    def start(node_count=3, replica_count=3, node_size="64MiB"):
+        cluster = allocate_cluster()
+        cluster.start("--nodes", node_count, "--replicas", replica_count, "--node-size", node_size)
+        return cluster
+
+    return start
 
 
 @pytest.fixture

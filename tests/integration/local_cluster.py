@@ -1,8 +1,11 @@
 """Runs the minitx program, and clusters of real processes on loopback."""
 
+import contextlib
 import json
 import os
+import random
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -20,6 +23,27 @@ def run_minitx(*arguments, check=True, input=None, text=True, timeout=120):
         f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
     )
     return result
+
+
+@contextlib.contextmanager
+def run_in_background(*command):
+    """Yields the Popen, and kills the process on exit."""
+    with subprocess.Popen(list(map(str, command))) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def find_free_ports(port_count):
+    """Returns the first of consecutive free ports, below those that `minitx up` chooses."""
+    while True:
+        first_port = random.SystemRandom().randrange(2000, 9900)
+        with contextlib.suppress(OSError):
+            for port in range(first_port, first_port + port_count):
+                with socket.socket() as probe:
+                    probe.bind(("", port))
+            return first_port
 
 
 def wait_until(predicate, description, timeout=60.0):

@@ -1,0 +1,5 @@
+cmake_minimum_required(VERSION 3.16)
+project(installed_client CXX)
+find_package(minitx 0.1 REQUIRED)
+add_executable(installed_client client.cc)
+target_link_libraries(installed_client PRIVATE minitx::minitx)

@@ -1,0 +1,92 @@
+"""Clients that are built outside the checkout, against installed files."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from local_cluster import BUILD_DIRECTORY, REPOSITORY
+
+PYTHON_CLIENT = """
+import sys, minitx
+assert minitx.__file__.startswith(sys.argv[2]), minitx.__file__
+with minitx.connect(sys.argv[1]) as client:
+    transaction = minitx.Minitransaction()
+    transaction.add(0, 0, 1)
+    assert client.create_session().execute(transaction).committed
+"""
+
+
+def run_tool(*command, **variables):
+    environment = {**os.environ, **{name: str(value) for name, value in variables.items()}}
+    result = subprocess.run(
+        list(map(str, command)), env=environment, capture_output=True, text=True, timeout=600
+    )
+    assert result.returncode == 0, f"{command}:\n{result.stdout}{result.stderr}"
+    return result.stdout
+
+
+@pytest.fixture(scope="module")
+def package_root(tmp_path_factory):
+    """The unpacked Debian package."""
+    directory = tmp_path_factory.mktemp("package")
+    run_tool("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
+    (package_file,) = directory.glob("minitx_*.deb")
+    run_tool("dpkg-deb", "--raw-extract", package_file, directory / "root")
+    return directory / "root"
+
+
+@pytest.fixture
+def source_directory(tmp_path):
+    return shutil.copytree(Path(__file__).parent / "installed_client", tmp_path / "source")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(node_count=1, replica_count=1)
+
+
+def read_counter(prefix, cluster):
+    return run_tool(prefix / "bin/minitx", "read", "--cluster", cluster.cluster_file, 0, 0, 1)
+
+
+def test_cmake_client_builds_against_cmake_install(cluster, source_directory, tmp_path):
+    prefix, build_directory = tmp_path / "prefix", tmp_path / "build"
+    run_tool("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix)
+    run_tool("cmake", "-S", source_directory, "-B", build_directory, CMAKE_PREFIX_PATH=prefix)
+    run_tool("cmake", "--build", build_directory)
+    run_tool(build_directory / "installed_client", cluster.cluster_file)
+    assert read_counter(prefix, cluster) == "01\n"
+
+
+def test_pkg_config_client_builds_against_the_package(cluster, source_directory, package_root):
+    prefix, program = package_root / "usr", source_directory / "client"
+    flags = run_tool(
+        "pkg-config", "--cflags", "--libs", "minitx", PKG_CONFIG_PATH=prefix / "lib/pkgconfig"
+    )
+    run_tool("g++", "-std=c++20", source_directory / "client.cc", "-o", program, *flags.split())
+    run_tool(program, cluster.cluster_file, LD_LIBRARY_PATH=prefix / "lib")
+    assert read_counter(prefix, cluster) == "01\n"
+
+
+def test_python_client_runs_from_the_package_and_from_pip(cluster, package_root, tmp_path):
+    prefix, source_directory = package_root / "usr", tmp_path / "source"
+    shutil.copytree(REPOSITORY / "python", source_directory / "python")
+    shutil.copy(REPOSITORY / "pyproject.toml", source_directory)
+    run_tool(sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation",
+             "--target", tmp_path / "site", source_directory)
+    for directory in [prefix / "lib/python3/dist-packages", tmp_path / "site"]:
+        run_tool(sys.executable, "-c", PYTHON_CLIENT, cluster.cluster_file, directory,
+                 PYTHONPATH=directory, LD_LIBRARY_PATH=prefix / "lib")
+    assert read_counter(prefix, cluster) == "02\n"
+
+
+def test_package_declares_its_libraries_and_units(package_root):
+    assert "libssl3" in (package_root / "DEBIAN/control").read_text()
+    unit_directory = package_root / "usr/lib/systemd/system"
+    assert sorted(path.name for path in unit_directory.iterdir()) == [
+        "minitx-exporter.service", "minitx-manager.service", "minitx-node@.service", "minitx.target"
+    ]
+    assert "minitx node --node %i" in (unit_directory / "minitx-node@.service").read_text()
