@@ -41,6 +41,10 @@ foreach(module_list IN LISTS module_lists)
   add_subdirectory(${module_directory})
 endforeach()
 
+if(MINITX_BUILD_TESTS)
+  add_subdirectory(benchmarks)
+endif()
+
 # What users install: everything but the tests and the simulator.
 add_custom_target(product DEPENDS minitx_program minitx)
 

@@ -1,0 +1,14 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+function(minitx_add_benchmark name)
+  add_executable(${name} ${ARGN})
+  target_include_directories(${name} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(${name} PRIVATE minitx_runtime CLI11::CLI11 nlohmann_json::nlohmann_json)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)
+endfunction()
+
+minitx_add_benchmark(floor_probe
+  floor_probe/client.cc floor_probe/main.cc floor_probe/server.cc floor_probe/stream.cc)
+minitx_add_benchmark(sync_cost sync_cost.cc)
+minitx_add_benchmark(tls_cost tls_cost.cc)

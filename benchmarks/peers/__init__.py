@@ -1,0 +1,1 @@
+"""Other systems running the transaction of `minitx bench kv`."""
