@@ -1,0 +1,121 @@
+// Lock queues, reservations and allocation.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/node/scripted_cluster.h"
+
+namespace minitx {
+namespace {
+
+using testing::ElementsAre;
+
+class ContentionTest : public testing::Test {
+ protected:
+  // Returns the attempt after its prepare has reached node 0.
+  ScriptedClient::Attempt start_attempt(const Minitransaction& transaction) {
+    ScriptedClient::Attempt attempt = client_.create_attempt(transaction);
+    // Long enough that no waiter forces an abort during the script.
+    attempt.prepare.arrival_timeout_us = 1000000;
+    client_.deliver_prepare(attempt, 0);
+    return attempt;
+  }
+  void finish_attempt(ScriptedClient::Attempt& attempt) {
+    other_client_.deliver_prepare(attempt, 1);
+    for (const NodeId node_id : {0, 1}) other_client_.deliver_commit(attempt, node_id);
+  }
+  // Returns an attempt of the other client that holds locks on node 0.
+  ScriptedClient::Attempt hold_locks(Minitransaction transaction) {
+    ScriptedClient::Attempt attempt = other_client_.create_attempt(transaction.add(1, 0, 1));
+    attempt.prepare.arrival_timeout_us = 1000000;
+    EXPECT_EQ(other_client_.deliver_prepare(attempt, 0), Verdict::kYes);
+    return attempt;
+  }
+  void reserve_first_byte() {
+    ScriptedClient::Attempt attempt =
+        other_client_.create_attempt(Minitransaction().compare(0, 0, "x").write(0, 0, "y"));
+    attempt.prepare.reservation_us = 5000;
+    ASSERT_EQ(other_client_.deliver_prepare(attempt, 0), Verdict::kFailed);
+  }
+
+  ScriptedCluster cluster_{2};
+  ScriptedClient client_{cluster_, 1};
+  ScriptedClient other_client_{cluster_, 2};
+};
+
+TEST_F(ContentionTest, OnlyOverlappingBitsWait) {
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().write(0, 0, "\xff", "\x01"));
+  const auto disjoint = start_attempt(Minitransaction().write(0, 0, "\xff", "\x02"));
+  const auto overlapping = start_attempt(Minitransaction().read(0, 0, 1));
+  EXPECT_EQ(client_.get_verdict(disjoint, 0), Verdict::kCommitted);
+  EXPECT_EQ(client_.get_verdict(overlapping, 0), std::nullopt);
+  finish_attempt(holder);
+  EXPECT_EQ(client_.get_reply(overlapping, 0).data, "\x03");
+}
+
+TEST_F(ContentionTest, YoungerVoterQueuesBehindAnOlderWaiter) {
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().write(0, 0, "a"));
+  const auto wide = start_attempt(Minitransaction().write(0, 0, Bytes(4096, 'b')));
+  const auto narrow = start_attempt(Minitransaction().read(0, 3000, 1).add(1, 8, 1));
+  EXPECT_EQ(client_.get_verdict(narrow, 0), std::nullopt);
+  finish_attempt(holder);
+  EXPECT_EQ(client_.get_verdict(wide, 0), Verdict::kCommitted);
+  EXPECT_EQ(client_.get_reply(narrow, 0).data, "b");
+}
+
+TEST_F(ContentionTest, AllocateSkipsLockedBits) {
+  hold_locks(Minitransaction().allocate(0, 0, 1, 3));
+  const auto attempt = start_attempt(Minitransaction().allocate(0, 0, 1, 2).allocate(0, 0, 1, 1));
+  EXPECT_THAT(client_.get_reply(attempt, 0).votes[0].allocations, ElementsAre(3, 4, 5));
+}
+
+TEST_F(ContentionTest, AllocateWaitsForAFreeInsteadOfFailing) {
+  start_attempt(Minitransaction().write(0, 0, "\xff"));
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().write(0, 0, Bytes(1, 0), "\x10"));
+  const auto first = start_attempt(Minitransaction().allocate(0, 0, 1));
+  const auto second = start_attempt(Minitransaction().allocate(0, 0, 1));
+  finish_attempt(holder);
+  EXPECT_THAT(client_.get_reply(first, 0).votes[0].allocations, ElementsAre(4));
+  EXPECT_EQ(client_.get_verdict(second, 0), Verdict::kFailed);
+}
+
+TEST_F(ContentionTest, AllocationResultIsStoredOnAnotherParticipant) {
+  start_attempt(Minitransaction().write(0, 0, "\x1f"));
+  const AllocationReference reference{.data_offset = 1, .width = 1, .base = 'a', .scale = 2};
+  client_.execute_transaction(
+      Minitransaction().allocate(0, 0, 1).write(1, 0, "<?>", {}, {&reference, 1}));
+  EXPECT_EQ(cluster_.read_image(1, 0, 3), "<k>");
+}
+
+TEST_F(ContentionTest, ReservationDelaysWritersButNotReadsOrFirstFailures) {
+  reserve_first_byte();
+  const auto writer = start_attempt(Minitransaction().write(0, 0, "w"));
+  const auto reader = start_attempt(Minitransaction().read(0, 0, 1));
+  const auto loser = start_attempt(Minitransaction().compare(0, 0, "z").write(0, 0, "z"));
+  EXPECT_EQ(client_.get_verdict(writer, 0), std::nullopt);
+  EXPECT_EQ(client_.get_verdict(reader, 0), Verdict::kCommitted);
+  EXPECT_EQ(client_.get_verdict(loser, 0), Verdict::kFailed);
+  EXPECT_EQ(other_client_.execute_transaction(
+                Minitransaction().compare(0, 0, Bytes(1, 0)).write(0, 0, "y")),
+            Verdict::kCommitted);
+  EXPECT_EQ(cluster_.read_image(0, 0, 1), "w");
+}
+
+TEST_F(ContentionTest, AbandonedReservationExpires) {
+  reserve_first_byte();
+  const auto writer = start_attempt(Minitransaction().write(0, 0, "w"));
+  cluster_.run_for(6ms);
+  EXPECT_EQ(client_.get_verdict(writer, 0), Verdict::kCommitted);
+  EXPECT_EQ(cluster_.get_statistics(0).lock_count, 0);
+}
+
+TEST_F(ContentionTest, WaiterReleasesAVoteThatAwaitsPersistence) {
+  ScriptedClient::Attempt holder =
+      other_client_.create_attempt(Minitransaction().write(0, 0, "a").write(1, 0, "a"));
+  holder.prepare.await_persistence = true;
+  EXPECT_EQ(other_client_.deliver_prepare(holder, 0), std::nullopt);
+  start_attempt(Minitransaction().read(0, 0, 1));
+  EXPECT_EQ(other_client_.get_verdict(holder, 0), Verdict::kYes);
+}
+
+}  // namespace
+}  // namespace minitx

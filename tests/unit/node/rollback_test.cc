@@ -1,0 +1,89 @@
+// Selective undo: node 0 applies commits that depend on node 1, which then loses its log tail.
+#include <gtest/gtest.h>
+
+#include "unit/node/scripted_cluster.h"
+
+namespace minitx {
+namespace {
+
+class RollbackTest : public testing::Test {
+ protected:
+  void commit(const Minitransaction& transaction) {
+    ASSERT_EQ(client_.execute_transaction(transaction), Verdict::kCommitted);
+  }
+  // Commits `transaction` together with an add on `node_id`, which conflicts with no other.
+  void commit_with_node(Minitransaction transaction, NodeId node_id) {
+    commit(transaction.add(node_id, 1024, 1));
+  }
+  uint64_t read_integer() { return *decode<uint64_t>(cluster_.read_image(0, 0, 8)); }
+
+  ScriptedCluster cluster_{3};
+  ScriptedClient client_{cluster_, 1};
+};
+
+TEST_F(RollbackTest, UndoesDependentsAndKeepsTheRest) {
+  commit(Minitransaction().write(0, 0, "abc"));
+  commit_with_node(Minitransaction().write(0, 0, "X"), 1);
+  commit(Minitransaction().compare(0, 0, "X").write(0, 1, "Y"));
+  commit(Minitransaction().write(0, 2, "Z"));
+  cluster_.crash_node(1);
+  EXPECT_EQ(cluster_.read_image(0, 0, 3), "abZ");
+  EXPECT_EQ(cluster_.get_statistics(0).undone_count, 2);
+}
+
+TEST_F(RollbackTest, RestoresOnlyItsOwnBits) {
+  commit_with_node(Minitransaction().write(0, 0, "\xff", "\x0f"), 1);
+  commit(Minitransaction().write(0, 0, "\xff", "\x30"));
+  cluster_.crash_node(1);
+  EXPECT_EQ(read_integer(), 0x30);
+}
+
+TEST_F(RollbackTest, SubtractsOnlyItsOwnDelta) {
+  commit_with_node(Minitransaction().add(0, 0, 5), 1);
+  commit(Minitransaction().add(0, 0, 30));
+  commit_with_node(Minitransaction().add(0, 0, -100), 1);
+  cluster_.crash_node(1);
+  EXPECT_EQ(read_integer(), 30);
+}
+
+TEST_F(RollbackTest, KeepsTheHighestSurvivingMaximum) {
+  commit_with_node(Minitransaction().maximize(0, 0, 90), 1);
+  commit(Minitransaction().maximize(0, 0, 20));
+  commit_with_node(Minitransaction().maximize(0, 0, 50), 2);
+  commit_with_node(Minitransaction().maximize(0, 0, 70), 1);
+  cluster_.crash_node(1);
+  EXPECT_EQ(read_integer(), 50);
+  cluster_.crash_node(2);
+  EXPECT_EQ(read_integer(), 20);
+}
+
+TEST_F(RollbackTest, UndoesAfterItsOwnRestart) {
+  commit_with_node(Minitransaction().write(0, 0, "\x07"), 1);
+  cluster_.persist_log(0);
+  cluster_.crash_node(0);
+  EXPECT_EQ(read_integer(), 7);
+  cluster_.crash_node(1);
+  EXPECT_EQ(read_integer(), 0);
+}
+
+TEST_F(RollbackTest, KeepsACommitWhoseVoteWasPersisted) {
+  commit_with_node(Minitransaction().write(0, 0, "\x07"), 1);
+  cluster_.persist_log(1);
+  EXPECT_EQ(cluster_.get_statistics(0).speculative_commit_count, 0);
+  cluster_.crash_node(1);
+  EXPECT_EQ(read_integer(), 7);
+}
+
+TEST_F(RollbackTest, RequestWaitsInsteadOfInheritingAnOldPoint) {
+  commit_with_node(Minitransaction().write(0, 0, "\x07"), 1);
+  cluster_.run_for(2 * kSpeculationLimit);
+  ScriptedClient::Attempt attempt = client_.create_attempt(Minitransaction().add(0, 0, 1));
+  EXPECT_EQ(client_.deliver_prepare(attempt, 0), std::nullopt);
+  EXPECT_EQ(cluster_.get_statistics(0).lock_count, 0);
+  cluster_.crash_node(1);
+  EXPECT_EQ(client_.get_verdict(attempt, 0), Verdict::kCommitted);
+  EXPECT_EQ(read_integer(), 1);
+}
+
+}  // namespace
+}  // namespace minitx

@@ -1,0 +1,127 @@
+// Participants whose logs persist on command, and a client that sends single messages, so that a
+// test can script one race step by step.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "coordinator/transaction_plan.h"
+#include "node/participant.h"
+#include "simulated_env/process.h"
+#include "unit/node/vector_image.h"
+
+namespace minitx {
+
+inline constexpr uint64_t kScriptedNodeBytes = 4096;
+
+// The log of a node with one replica.
+class ManualLog final : public ReplicatedLog {
+ public:
+  explicit ManualLog(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  Ballot get_ballot() const override { return get_lsn_ballot(last_lsn_); }
+  Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) override;
+  void expedite_records() override {}
+  Lsn get_last_lsn() const override { return last_lsn_; }
+  Lsn get_replicated_lsn() const override { return last_lsn_; }
+  Lsn get_persisted_lsn() const override { return persisted_lsn_; }
+  TimePoint get_oldest_unpersisted_time() const override {
+    return oldest_unpersisted_time_.value_or(scheduler_.get_time());
+  }
+  // Long enough that no script meets the inheritance limit by accident.
+  Duration get_sync_latency() const override { return kSpeculationLimit; }
+  bool has_read_lease() override { return true; }
+  Status get_write_status() const override { return {}; }
+
+  void persist_records();
+  // Drops the unpersisted records, and returns the LSN of the last one left.
+  Lsn start_next_ballot();
+  const std::map<Lsn, Bytes>& get_records() const { return records_; }
+
+ private:
+  Scheduler& scheduler_;
+  std::map<Lsn, Bytes> records_;
+  Lsn last_lsn_ = 0;
+  Lsn persisted_lsn_ = 0;
+  std::optional<TimePoint> oldest_unpersisted_time_;
+};
+
+class ScriptedCluster {
+ public:
+  explicit ScriptedCluster(NodeId node_count);
+
+  void run_for(Duration duration) { world_.run_for(duration); }
+  // Runs long enough for two round trips.
+  void deliver_messages() { run_for(100us); }
+  void persist_log(NodeId node_id);
+  // Restarts the node from its persisted records, and announces that to every node.
+  void crash_node(NodeId node_id);
+
+  Bytes read_image(NodeId node_id, uint64_t offset, uint64_t length);
+  ParticipantStatistics get_statistics(NodeId node_id) const;
+
+ private:
+  friend class ScriptedClient;
+  struct Node {
+    Node(SimulatedWorld& world, const std::string& address)
+        : process(world, address), log(process) {}
+    SimulatedProcess process;
+    ManualLog log;
+    std::unique_ptr<VectorImage> image;
+    std::unique_ptr<NodeState> state;
+    std::unique_ptr<Participant> participant;
+    std::unique_ptr<Listener> listener;
+  };
+  class Greeter;
+
+  SimulatedWorld world_{1};
+  ClusterConfig config_;
+  FailureLog failure_log_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  std::vector<std::shared_ptr<Greeter>> greeters_;
+};
+
+// Each method delivers its message, and returns the reply that has arrived by then, if any.
+class ScriptedClient final : private LinkObserver {
+ public:
+  struct Attempt {
+    TransactionPlan plan;
+    Prepare prepare;
+  };
+
+  ScriptedClient(ScriptedCluster& cluster, ClientId client_id);
+
+  // Attempts are older in the order of these calls.
+  Attempt create_attempt(const Minitransaction& transaction);
+  std::optional<Verdict> deliver_prepare(Attempt& attempt, NodeId node_id);
+  std::optional<Verdict> deliver_revocation(const Attempt& attempt, NodeId node_id);
+  // Requires a yes vote from every participant.
+  void deliver_commit(const Attempt& attempt, NodeId node_id);
+  std::optional<Verdict> get_verdict(const Attempt& attempt, NodeId node_id) const;
+  const Reply& get_reply(const Attempt& attempt, NodeId node_id) const;
+  // Runs every step of `transaction`, and returns the last verdict.
+  std::optional<Verdict> execute_transaction(const Minitransaction& transaction);
+
+ private:
+  Status merge_failure_entries(const FailureEntries& message) override;
+  void handle_persisted_lsn(NodeId /*node_id*/, Lsn /*lsn*/) override {}
+  void handle_reply(NodeId node_id, Reply& reply) override;
+  void handle_link_up(NodeId /*node_id*/, bool /*is_new_connection*/) override {}
+  void handle_link_down(NodeId /*node_id*/, bool /*was_ready*/) override {}
+
+  template <typename Message>
+  void deliver_message(NodeId node_id, const Message& message);
+  void connect_node(NodeId node_id);
+
+  ScriptedCluster& cluster_;
+  const ClientId client_id_;
+  SimulatedProcess process_;
+  DurabilityTable durability_;
+  NodeLinks links_;
+  uint64_t last_sequence_ = 0;
+  std::map<std::pair<uint64_t, NodeId>, Reply> replies_;
+};
+
+}  // namespace minitx
