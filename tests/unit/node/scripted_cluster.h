@@ -32,7 +32,8 @@ class ManualLog final : public ReplicatedLog {
   }
   // Long enough that no script meets the inheritance limit by accident.
   Duration get_sync_latency() const override { return kSpeculationLimit; }
-  bool has_read_lease() override { return true; }
+  ReadTicket register_read() override { return 1; }
+  bool is_read_confirmed(ReadTicket /*ticket*/) override { return true; }
   Status get_write_status() const override { return {}; }
 
   void persist_records();
