@@ -1,0 +1,117 @@
+// minitx bench hot: the contention and failure scenarios.
+#include <csignal>
+
+#include "bench/hot_workloads.h"
+#include "cli/bench_command.h"
+#include "config/cluster_file.h"
+#include "server/local_cluster.h"
+#include "server/process_lock.h"
+
+namespace minitx::cli {
+namespace {
+
+using bench::BenchOptions;
+using Report = StatusOr<bench::Measurements>;
+
+constexpr uint64_t kWideRangeBytes = 64;
+constexpr uint64_t kLongRangeBytes = uint64_t{2} << 20;
+constexpr Duration kRestartTimeout = std::chrono::seconds(60);
+
+struct HotOptions {
+  std::string scenario = "allocate";
+  std::optional<uint32_t> nodes_per_update;
+  bench::AllocateOptions allocate;
+  std::string retry_policy = "immediate";
+  bench::RollbackOptions rollback;
+};
+
+const std::map<std::string, bench::RetryPolicy> kRetryPolicies = {
+    {"immediate", bench::RetryPolicy::kImmediate},
+    {"unqueued", bench::RetryPolicy::kUnqueued},
+    {"backoff", bench::RetryPolicy::kBackoff}};
+
+Report run_rollback(const HotOptions& hot, BenchOptions options) {
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+  const NodeId node_id = options.watched_node_id.value_or(0);
+  options.watched_node_id = node_id;
+  std::vector<ClusterProcess> replicas = list_processes(config);
+  std::erase_if(replicas, [&](const ClusterProcess& other) { return other.node_id != node_id; });
+  std::vector<pid_t> pids;
+  for (const ClusterProcess& replica : replicas) {
+    if (const std::optional<pid_t> pid = find_process_id(replica)) pids.push_back(*pid);
+  }
+  if (pids.empty() || pids.size() != replicas.size()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "every replica of the node to crash must run on this host: node_id={} "
+                      "replica_count={} running_count={}",
+                      node_id, replicas.size(), pids.size());
+  }
+  bench::RollbackOptions rollback = hot.rollback;
+  rollback.nodes_per_update = hot.nodes_per_update.value_or(
+      std::min<uint32_t>(rollback.nodes_per_update, config.nodes.size()));
+  rollback.kill_node = [&] {
+    for (const ClusterProcess& replica : replicas) {
+      if (const std::optional<pid_t> pid = find_process_id(replica)) kill(*pid, SIGKILL);
+    }
+  };
+  rollback.restart_node = [&] {
+    const std::string cluster_file = resolve_cluster_file(options.cluster_file);
+    return start_local_processes(cluster_file, config, replicas, kRestartTimeout).status();
+  };
+  return run_workload(*bench::create_rollback_workload(rollback), options);
+}
+
+// Returns null for a scenario that needs more than a workload.
+std::unique_ptr<bench::Workload> create_workload(const HotOptions& hot) {
+  if (hot.scenario == "allocate") return bench::create_allocate_workload(hot.allocate);
+  if (hot.scenario == "compare") {
+    return bench::create_compare_workload(hot.nodes_per_update.value_or(1),
+                                          kRetryPolicies.at(hot.retry_policy));
+  }
+  if (hot.scenario == "all-nodes") return bench::create_large_workload(0, kWideRangeBytes);
+  if (hot.scenario == "long-range") return bench::create_large_workload(2, kLongRangeBytes);
+  if (hot.scenario == "deadlock") {
+    return bench::create_deadlock_workload(hot.nodes_per_update.value_or(2));
+  }
+  return nullptr;
+}
+
+Report run_scenario(const HotOptions& hot, const BenchOptions& options) {
+  if (const auto workload = create_workload(hot)) return run_workload(*workload, options);
+  if (hot.scenario == "rollback") return run_rollback(hot, options);
+  return bench::run_dead_coordinator_benchmark(
+      options, hot.scenario == "killed-coordinator" ? SIGKILL : SIGSTOP);
+}
+
+}  // namespace
+
+void register_hot_benchmark(CLI::App& bench) {
+  auto hot = std::make_shared<HotOptions>();
+  CLI::App& command = *add_bench_subcommand(
+      bench, "hot", "Contention and failure scenarios; overwrites the first 4 MiB of the nodes",
+      [hot](const BenchOptions& options) { return run_scenario(*hot, options); });
+  command.option_defaults()->group("Scenarios");
+  command
+      .add_option("--scenario", hot->scenario, "`rollback` kills and restarts --watch-node, or 0")
+      ->check(CLI::IsMember({"allocate", "compare", "all-nodes", "long-range", "deadlock",
+                             "killed-coordinator", "stopped-coordinator", "rollback"}))
+      ->capture_default_str();
+  command
+      .add_option("--nodes-per-update", hot->nodes_per_update,
+                  "Participants; default: 1 for compare, 2 for deadlock, 8 for rollback")
+      ->check(CLI::Range(1U, kMaxNodeCount));
+  add_size_option(command, "--bitmap-size", hot->allocate.bitmap_bytes, "allocate: the hot range");
+  command
+      .add_option("--fill", hot->allocate.fill_fraction, "allocate: fraction of bits set at first")
+      ->check(create_range_validator(0, 1));
+  command.add_flag("--free", hot->allocate.frees_bits, "allocate: free as many bits as allocated");
+  command.add_option("--retry", hot->retry_policy, "compare: the last two bypass the node's queue")
+      ->check(CLI::IsMember({"immediate", "unqueued", "backoff"}))
+      ->capture_default_str();
+  command.add_option("--ranges", hot->rollback.range_count, "rollback: Zipf 0.8 ranges per node")
+      ->check(CLI::Range(uint64_t{1}, bench::kScratchBytes / bench::kWordBytes - 1))
+      ->capture_default_str();
+  add_duration_option(command, "--downtime", hot->rollback.downtime, "rollback: until the restart");
+}
+
+}  // namespace minitx::cli

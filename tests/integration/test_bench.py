@@ -1,0 +1,115 @@
+"""`minitx bench kv`, `hot` and `merge`: what they report and check, never how fast they run."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import minitx
+import pytest
+from local_cluster import MINITX, is_process_running, run_minitx, wait_until
+
+SHORT_RUN = ["--duration", "300ms", "--warm-up", "50ms", "--clients", "4"]
+
+
+def run_bench(cluster, *arguments):
+    report = cluster.run_json("bench", *arguments, *SHORT_RUN)
+    assert (report["verified"], report["error_count"]) == (True, 0)
+    return report
+
+
+def start_bench(cluster, *arguments):
+    command = [MINITX, "bench", *arguments, "--cluster", cluster.cluster_file, "--json"]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def list_children(pid):
+    return [int(word) for word in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+
+
+def test_kv_report(cluster):
+    report = run_bench(cluster, "kv", "--depth", "4")
+    latency = report["update_latency_us"]
+    assert 0 < latency["p50"] <= latency["p99"] <= latency["p999"] <= latency["max"]
+    assert report["server_cpu_seconds"] > 0
+    assert (report["attempts_per_commit"], report["node_mix"]["one"]) == (1, 1)
+    assert len(report["timeline"]) == 3
+
+    arguments = "--rate 1000 --nodes-per-update 2 --watch-node 1 --seed 1".split()
+    report = run_bench(cluster, "kv", *arguments)
+    # The arrivals depend only on the schedule: 300 are expected, with a standard deviation of 17.
+    count = report["update_latency_us"]["count"]
+    assert 200 < count < 400
+    assert 0 < report["affected_update_latency_us"]["count"] < count
+    assert report["node_mix"]["two"] == 1
+
+
+def test_hot_scenarios(cluster):
+    for arguments in [
+        "allocate --depth 4",
+        "allocate --bitmap-size 4KiB --fill 0.98 --free --ack early",
+        "compare --depth 4",
+        "compare --nodes-per-update 3",
+        "compare --retry backoff",
+        "all-nodes",
+        "long-range",
+        "deadlock --nodes-per-update 3",
+        "killed-coordinator",
+        "stopped-coordinator",
+    ]:
+        report = run_bench(cluster, "hot", "--scenario", *arguments.split())
+        assert report["benchmark"].startswith("hot"), arguments
+
+
+def test_rollback_scenario(cluster):
+    arguments = "--scenario rollback --ack early --downtime 0 --rate 2000".split()
+    report = run_bench(cluster, "hot", *arguments)
+    assert report["counters"]["max_undone_age_us"] <= 200_000
+    assert cluster.get_status()["nodes"][0]["available"]
+
+
+def test_hosts_share_a_run_and_their_reports_merge(start_cluster, tmp_path):
+    cluster = start_cluster(replica_count=1)
+    arguments = [*SHORT_RUN, "--total-clients", "8", "--start-at", str(time.time() + 3)]
+    hosts = [start_bench(cluster, "kv", *arguments, "--first-client", index) for index in "04"]
+    paths = [tmp_path / f"{index}.json" for index in range(2)]
+    for path, host in zip(paths, hosts):
+        path.write_text(host.communicate(timeout=60)[0])
+    merged = json.loads(run_minitx("bench", "merge", *paths, "--json").stdout)
+    counts = [json.loads(path.read_text())["update_latency_us"]["count"] for path in paths]
+    assert (merged["client_count"], merged["verified"]) == (8, True)
+    assert merged["update_latency_us"]["count"] == sum(counts)
+
+
+def test_run_survives_killed_clients(cluster):
+    report = run_bench(cluster, "hot", "--scenario", "deadlock", "--kill-fraction", "0.5")
+    assert report["killed_client_count"] == 2
+
+
+def test_clients_end_with_the_benchmark(start_cluster):
+    with start_bench(start_cluster(replica_count=1), "kv", "--rate", "10") as process:
+        wait_until(lambda: len(list_children(process.pid)) == 8, "the clients")
+        pids = list_children(process.pid)
+        os.kill(process.pid, signal.SIGKILL)
+    wait_until(lambda: not any(map(is_process_running, pids)), "the exit of the clients", timeout=5)
+
+
+@pytest.mark.parametrize("arguments", [["kv"], ["hot", "--scenario", "compare"], ["hot"]])
+def test_foreign_write_is_detected(start_cluster, arguments):
+    cluster = start_cluster(replica_count=1)
+    with start_bench(cluster, *arguments, "--rate", "200", "--duration", "1s") as process:
+        assert process.stderr.readline().startswith("warm-up")
+        with minitx.connect(cluster.cluster_file) as client:
+            client.create_session().execute(minitx.Minitransaction().add(0, 0, 1 << 40))
+        assert json.loads(process.communicate(timeout=60)[0])["verified"] is False
+    assert process.returncode == 1
+
+
+@pytest.mark.parametrize(
+    "arguments", ["--clients 0", "--rate nan", "--duration 0", "--first-client 1", "--ack fast"]
+)
+def test_bad_option_is_rejected(tmp_path, arguments):
+    result = run_minitx("bench", "kv", "--cluster", tmp_path, *arguments.split(), check=False)
+    assert result.returncode == 2, result.stderr
