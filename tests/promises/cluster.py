@@ -55,7 +55,8 @@ class Cluster:
             self._resources = resources
             self._create_hosts()
             self._create_servers(self._create_cluster_file())
-            self.run_command("format")
+            for host in self.hosts[:REPLICA_HOST_COUNT]:
+                self.run_command("format", "--host", host.address, host=host)
             self.start_servers()
             self._resources = resources.pop_all()
         return self
@@ -85,11 +86,12 @@ class Cluster:
         for server in self.get_servers():
             server.start_process()
 
-    def run_command(self, *arguments: object, check: bool = True) -> str:
-        """Runs a minitx command with --cluster on the control host, and returns its output."""
+    def run_command(self, *arguments: object, check: bool = True, host: Host | None = None) -> str:
+        """Runs a minitx command with --cluster (default host: control), and returns its output."""
         command = [MINITX, *map(str, arguments), "--cluster", str(self.cluster_file)]
         result = subprocess.run(
-            self.control_host.wrap_command(command), capture_output=True, text=True, timeout=120
+            (host or self.control_host).wrap_command(command),
+            capture_output=True, text=True, timeout=120,
         )
         if check and result.returncode != 0:
             raise ChildProcessError(f"command={command} output={result.stdout}{result.stderr}")
@@ -156,7 +158,7 @@ class Cluster:
         lines = []
         for line in self.cluster_file.read_text().splitlines():
             # A data directory is a subdirectory of its disk, as in a deployment.
-            lines.append(re.sub(f"({re.escape(str(data_root))}/[\\w-]+)", r"\1/data", line))
+            lines.append(re.sub(r'(data_directory = "[^"]+)', r"\1/data", line))
             if line == "[settings]":
                 settings = {**DEFAULT_SETTINGS, **self.options.settings}
                 lines += [f"{key} = {json.dumps(value)}" for key, value in settings.items()]
@@ -190,7 +192,7 @@ class Cluster:
         command = [MINITX, *map(str, arguments), "--cluster", str(self.cluster_file)]
         if self.options.descriptor_limit:
             command = ["prlimit", f"--nofile={self.options.descriptor_limit}", *command]
-        mount_point = Path(config["data_directory"]).parent
+        mount_point = (self.directory / config["data_directory"]).parent
         server = self._add_server(mount_point.name, host, command)
         server.port = int(port)
         if self._use_fault_disks:

@@ -169,6 +169,8 @@ int main(int argument_count, char** arguments) {
   serve_commands();
   disk.sync_all();
   disk.set_mode("power_off");
+  // The worker threads would report that the unmount closed their device.
+  close(STDERR_FILENO);
   fuse_unmount(file_system);
   _exit(0);
 }
