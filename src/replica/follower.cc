@@ -107,6 +107,7 @@ void Follower::handle_copy_change() {
   if (!copy_.is_loaded()) is_voter_ = false;
   if (session_.phase != Phase::kPreparing && session_.phase != Phase::kImporting) return;
   session_.phase = Phase::kPrepared;
+  session_.written_piece_count = session_.copied_bytes = session_.copy_total_bytes = 0;
   if (!copy_.is_loaded()) return disconnect();
   channel_.send(Follow{copy_.get_log().get_last_lsn(), copy_.is_erased()});
 }
@@ -123,7 +124,6 @@ bool Follower::handle_message(const BeginLog& begin) {
   if (session_.phase != Phase::kPrepared) return false;
   session_.phase = Phase::kStreaming;
   session_.rejoin_lsn = std::max(begin.rejoin_lsn, copy_.get_storage().get_consistent_lsn());
-  session_.copied_bytes = session_.copy_total_bytes = 0;
   if (!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum)) is_voter_ = true;
   record_progress();
   complete_catch_up();

@@ -76,6 +76,9 @@ bool FollowerLink::handle_message(const Follow& follow) {
     return false;
   }
   retry_count_ = 0;
+  // Follow is the only answer to the last piece of a copy.
+  session_.window = {};
+  session_.sent_piece_count = 0;
   if (follow.last_lsn >= log.get_start_lsn()) {
     begin_log(follow.last_lsn);
   } else if (follow.is_erased) {
@@ -103,7 +106,6 @@ void FollowerLink::begin_log(Lsn last_lsn) {
   Log& log = context_.copy.get_log();
   session_.rejoin_lsn = log.get_sealed_lsn();
   session_.sent_lsn = last_lsn;
-  session_.window = {};
   session_.reader.reset();
   session_.phase = last_lsn == log.get_sealed_lsn() ? Phase::kStreaming : Phase::kReading;
   // A restarted follower must grant a new lease before it votes: it has forgotten the last one.

@@ -90,7 +90,7 @@ struct AppendReply {
   uint64_t read_round = 0;
   Lsn received_lsn = 0;
   Lsn synced_lsn = 0;
-  // Of the checkpoint pieces on this connection.
+  // Of the checkpoint pieces since BeginCopy.
   uint64_t written_piece_count = 0;
   bool is_voter = false;
   bool is_disk_healthy = false;

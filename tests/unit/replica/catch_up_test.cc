@@ -67,6 +67,19 @@ TEST_F(CatchUpTest, InterruptedCopyStartsAgain) {
   expect_replica_2_to_catch_up();
 }
 
+TEST_F(CatchUpTest, CopyIsRepeatedIfItsLogIsRecycledMeanwhile) {
+  replica_options_.catch_up_bytes_per_second = 256 << 10;
+  replica_options_.follower_window_bytes = 4 << 10;
+  replica_options_.storage.max_retained_log_bytes = 64 << 10;
+  start_cluster(3);
+  write_bulk_data();
+  increment_counter();
+  restart_with_disk(get_replica(2), {});
+  wait_until([&] { return get_replica(2).get_status().copied_bytes > 0; });
+  write_bulk_data();
+  expect_replica_2_to_catch_up();
+}
+
 TEST_F(CatchUpTest, ForeignFilesAreKept) {
   start_cluster(3);
   increment_counter();
