@@ -1,0 +1,130 @@
+"""Three managers on a real three-member etcd."""
+
+import os
+import signal
+import subprocess
+
+import minitx
+import pytest
+from local_cluster import kill_process, wait_until
+from loopback_hosts import choose_hosts, start_on_hosts
+
+TIMEOUT_SECONDS = 60
+
+
+@pytest.fixture
+def hosts():
+    return choose_hosts()
+
+
+@pytest.fixture
+def etcd_members(hosts, tmp_path):
+    initial_cluster = ",".join(f"{host}=http://{host}:7380" for host in hosts)
+    members = []
+    for host in hosts:
+        command = (
+            f"etcd --name {host} --data-dir {host} --initial-cluster {initial_cluster} "
+            f"--listen-client-urls http://{host}:7379 --advertise-client-urls http://{host}:7379 "
+            f"--listen-peer-urls http://{host}:7380 "
+            f"--initial-advertise-peer-urls http://{host}:7380"
+        )
+        members.append(subprocess.Popen(command.split(), cwd=tmp_path, stderr=subprocess.DEVNULL))
+    yield members
+    for member in members:
+        member.kill()
+        member.wait()
+
+
+@pytest.fixture
+def cluster(allocate_cluster, hosts, etcd_members):
+    endpoints = ",".join(f"http://{host}:7379" for host in hosts)
+    return start_on_hosts(allocate_cluster(), hosts, "--etcd", endpoints)
+
+
+class Counter:
+    """A word on each of two nodes; both must equal the number of acknowledged increments."""
+
+    def __init__(self, session):
+        self.session = session
+        self.expected_value = 0
+
+    def increment(self):
+        wait_until(self.try_increment, "a commit", TIMEOUT_SECONDS)
+
+    def try_increment(self):
+        transaction = minitx.Minitransaction()
+        for node_id in (0, 1):
+            transaction.compare(node_id, 0, self.expected_value.to_bytes(8, "little"))
+            transaction.add(node_id, 0, 1)
+        try:
+            result = self.session.execute(transaction, timeout=TIMEOUT_SECONDS)
+        except minitx.AbortedError:
+            return False
+        assert result.committed, f"expected_value={self.expected_value} result={result}"
+        self.expected_value += 1
+        return True
+
+
+@pytest.fixture
+def counter(cluster):
+    with minitx.connect(cluster.cluster_file) as client:
+        counter = Counter(client.create_session())
+        counter.increment()
+        yield counter
+        counter.increment()
+
+
+def get_manager_roles(cluster):
+    return sorted(manager["role"] for manager in cluster.get_status()["managers"])
+
+
+def wait_for_leader_pid(cluster, excluded_pid=None):
+    def find_pid():
+        managers = cluster.get_status()["managers"]
+        pids = {manager["pid"] for manager in managers if manager["role"] == "leader"}
+        return next(iter(pids - {excluded_pid}), None)
+
+    return wait_until(find_pid, "a leading manager")
+
+
+def fail_over_primary(cluster, counter, node_id):
+    old_failure_epoch = cluster.get_status()["failure_epoch"]
+    kill_process(cluster.get_primary(node_id)["pid"])
+    counter.increment()
+    wait_until(
+        lambda: cluster.get_status()["failure_epoch"] > old_failure_epoch, "a new failure epoch"
+    )
+
+
+def test_a_standby_replaces_a_killed_manager_and_then_a_killed_primary(cluster, counter):
+    assert get_manager_roles(cluster) == ["leader", "standby", "standby"]
+    old_pid = wait_for_leader_pid(cluster)
+    kill_process(old_pid)
+    counter.increment()
+    wait_for_leader_pid(cluster, excluded_pid=old_pid)
+    assert get_manager_roles(cluster) == ["down", "leader", "standby"]
+    fail_over_primary(cluster, counter, node_id=0)
+    cluster.start()
+    cluster.wait_until_healthy()
+
+
+def test_a_paused_leader_returns_as_a_standby(cluster, counter):
+    old_pid = wait_for_leader_pid(cluster)
+    primary_pid = cluster.get_primary(1)["pid"]
+    os.kill(old_pid, signal.SIGSTOP)
+    kill_process(primary_pid)
+    counter.increment()
+    os.kill(old_pid, signal.SIGCONT)
+    wait_until(
+        lambda: get_manager_roles(cluster) == ["leader", "standby", "standby"], "a single leader"
+    )
+    fail_over_primary(cluster, counter, node_id=0)
+
+
+def test_failover_needs_a_majority_of_etcd_and_commits_need_none(cluster, counter, etcd_members):
+    etcd_members[0].kill()
+    fail_over_primary(cluster, counter, node_id=0)
+    for member in etcd_members:
+        member.kill()
+    wait_until(lambda: "leader" not in get_manager_roles(cluster), "the leader to step down")
+    counter.increment()

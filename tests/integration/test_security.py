@@ -1,0 +1,48 @@
+"""The credentials of a TLS cluster, as its users meet them."""
+
+import shutil
+
+import minitx
+import pytest
+from local_cluster import LocalCluster, kill_process, run_minitx
+from loopback_hosts import choose_hosts, start_on_hosts
+
+
+@pytest.fixture
+def cluster(allocate_cluster):
+    return start_on_hosts(allocate_cluster(), choose_hosts(), "--tls")
+
+
+def create_client_host(cluster, directory, credential_file):
+    """Returns the view of a host that has only cluster.toml and credential_file."""
+    (directory / "credentials").mkdir(parents=True)
+    shutil.copy(credential_file, directory / "credentials")
+    text = cluster.cluster_file.read_text().replace(str(cluster.directory), str(directory))
+    (directory / "cluster.toml").write_text(text)
+    return LocalCluster(directory)
+
+
+def test_the_client_credential_commits_across_a_failover_but_cannot_administer(cluster, tmp_path):
+    client_file = cluster.directory / "credentials" / "client.pem"
+    host = create_client_host(cluster, tmp_path / "client", client_file)
+    data = bytes(range(256)) * 8192
+    with minitx.connect(host.cluster_file) as client:
+        transaction = minitx.Minitransaction().write(0, 0, data).write(1, 0, data)
+        assert client.create_session().execute(transaction).committed
+    kill_process(cluster.get_primary(0)["pid"])
+    assert host.run("read", 0, 0, len(data), "--raw", "--timeout", "60s", text=False).stdout == data
+
+    result = host.run("status", check=False)
+    assert result.returncode != 0
+    assert "cluster.pem" in result.stderr
+
+
+def test_the_credential_of_another_cluster_is_rejected(cluster, tmp_path):
+    run_minitx("init", "--dir", tmp_path / "other", "--nodes", 1, "--replicas", 1, "--tls",
+               "--hosts", "127.0.0.1")
+    other_file = tmp_path / "other" / "credentials" / "client.pem"
+    host = create_client_host(cluster, tmp_path / "client", other_file)
+    result = host.run("write", 0, 0, "intruder", "--timeout", "3s", check=False)
+    assert result.returncode != 0
+    assert "certificate differs" in result.stderr
+    assert cluster.run("read", 0, 0, 8, "--raw", text=False).stdout == bytes(8)
