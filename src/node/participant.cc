@@ -45,6 +45,11 @@ Participant::Participant(NodeId node_id, const ClusterConfig& config, const Fail
   handle_image_progress();
 }
 
+// In token order: the order of the hash table differs between runs of one simulator seed.
+void Participant::close_connections() {
+  for (const Token token : get_tokens()) connections_.erase(token);
+}
+
 bool Participant::load_recovered_ranges() {
   Image& image = context_.state.get_image();
   bool is_loaded = true;
@@ -121,9 +126,7 @@ Status Participant::merge_failure_entries(const FailureEntries& message) {
   context_.apply_record(
       FailuresRecord{{failure_log.get_epoch(), {entries->begin(), entries->end()}}},
       Urgency::kLazy);
-  if (is_deposed()) {
-    for (const Token token : get_tokens()) connections_.erase(token);
-  }
+  if (is_deposed()) close_connections();
   if (is_serving_) roll_back_lost_work();
   links_.follow_failure_entries(*entries);
   return {};

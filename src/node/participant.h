@@ -18,6 +18,7 @@ class Participant final : private InboundObserver, private LinkObserver {
   // of that ballot and extends the state's copy; `config.nodes` is the current membership.
   Participant(NodeId node_id, const ClusterConfig& config, const FailureLog& failure_log,
               NodeState& state, ReplicatedLog& log, Scheduler& scheduler, Network& network);
+  ~Participant() override { close_connections(); }
 
   // Precondition: `hello` passed check_hello, names this node, and has purpose kClient or kPeer.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
@@ -45,6 +46,7 @@ class Participant final : private InboundObserver, private LinkObserver {
   void roll_back_lost_work();
   void send_welcome(InboundConnection& connection);
   std::vector<Token> get_tokens() const;
+  void close_connections();
   bool dispatch_message(InboundConnection& connection, ByteView message);
   bool dispatch_client_message(InboundConnection& connection, ByteView message);
 
