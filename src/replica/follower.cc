@@ -116,6 +116,7 @@ bool Follower::handle_message(const BeginCopy& begin) {
   if (session_.phase != Phase::kPrepared || !copy_.is_erased()) return false;
   session_.phase = Phase::kImporting;
   session_.copy_total_bytes = begin.total_bytes;
+  session_.copied_bytes = session_.written_piece_count = 0;
   copy_.begin_import();
   return true;
 }

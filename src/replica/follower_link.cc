@@ -92,6 +92,9 @@ bool FollowerLink::handle_message(const Follow& follow) {
 
 void FollowerLink::begin_copy() {
   session_.phase = Phase::kCopying;
+  // The last piece of an earlier copy on this connection was answered by Follow, not counted.
+  session_.window = {};
+  session_.sent_piece_count = 0;
   session_.checkpoint = context_.copy.get_storage().export_checkpoint();
   // Keeps the log after the checkpoint until begin_log.
   session_.reader =
