@@ -220,11 +220,13 @@ bool Coordinator::may_acknowledge_early(const Transaction& transaction) const {
   // A session that has its turn at a contended range must retry before the turn ends.
   const bool has_turn = transaction.retry.reservation_duration != Duration::zero() &&
                         !transaction.result.failed_compares.empty();
-  const bool is_recent =
-      get_oldest_birth_time(transaction.vector) >= scheduler_.get_time() - kSpeculationLimit ||
-      !is_rule_enabled(SafetyRule::kSpeculationLimit);
-  return (transaction.ack == Acknowledgment::kEarly || has_turn) && is_recent &&
-         !transaction.is_overdue && transaction.vector.size() <= kMaxEarlyPointCount;
+  if ((transaction.ack != Acknowledgment::kEarly && !has_turn) || transaction.is_overdue ||
+      transaction.vector.size() > kMaxEarlyPointCount) {
+    return false;
+  }
+  // Not the cached time: the process may have been paused since the reply arrived.
+  return get_oldest_birth_time(transaction.vector) >= scheduler_.read_clock() - kSpeculationLimit ||
+         !is_rule_enabled(SafetyRule::kSpeculationLimit);
 }
 
 // Precondition: the transaction is not in durability_waiters_.
