@@ -72,6 +72,8 @@ ReplicaOptions generate_replica_options(Random& random) {
     options.follower_timeout = 300ms;
     options.reconnect_interval = 15ms;
   }
+  // Reads are then confirmed by a majority.
+  if (random.draw_chance(0.15)) options.lease_duration = 0ms;
   options.acknowledgment_delay = random.draw_choice<Duration>({20us, 1ms});
   options.lazy_record_delay = random.draw_choice<Duration>({1ms, 5ms, 30ms});
   options.storage = generate_storage_options(random);

@@ -10,7 +10,7 @@
 #include <cstdlib>
 
 #include "control/control_messages.h"
-#include "protocol/transaction_messages.h"
+#include "protocol/channel.h"
 #include "replica/replication_messages.h"
 
 namespace minitx::simulator {
@@ -64,7 +64,9 @@ std::string format_value(const T& value) {
 // Sets `text` to the name and the fields of `data`, if it is a `Message`.
 template <typename Message>
 bool try_format_message(ByteView data, std::string& text) {
-  const auto message = decode_message<Message>(data);
+  if (get_message_type(data) != Message::kType) return false;
+  const bool has_envelope = Message::kType >= Confirmation::kType && Message::kType < Lead::kType;
+  const auto message = decode<Message>(has_envelope ? Channel::get_body(data) : data.substr(1));
   if (!message) return false;
   const std::unique_ptr<char, void (*)(void*)> name(
       abi::__cxa_demangle(typeid(Message).name(), nullptr, nullptr, nullptr), std::free);
