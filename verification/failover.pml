@@ -180,6 +180,10 @@ inline follow(primary_id) {
        append_record(primary.log[self.length]);
        self.has_granted_lease = true
      }
+  :: d_step { /* A copy of the checkpoint begins, and a voter stays one. */
+       FOLLOWS(primary_id) && self.length < persisted_length && self.length < primary.length ->
+       truncate_log(0)
+     }
   :: d_step { /* A heartbeat and its acknowledgment. */
        FOLLOWS(primary_id) && self.is_voter ->
        self.has_granted_lease = true;

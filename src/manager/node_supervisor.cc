@@ -192,13 +192,13 @@ void NodeSupervisor::finish_election() {
 
 bool NodeSupervisor::can_fail_back() const {
   const std::optional<size_t> index = find_primary();
-  const ReplicaStatus& preferred = replicas_[0].report.status;
-  // The hand-over needs every replica that is connected, so none may be catching up.
-  const bool is_any_recovering = std::any_of(replicas_.begin(), replicas_.end(), [](const auto& r) {
-    return r.report.status.role == ReplicaRole::kRecovering;
+  // A new primary would start each catch-up again.
+  const bool is_any_unready = std::any_of(replicas_.begin(), replicas_.end(), [](const auto& view) {
+    return view.report.status.declines_promotion &&
+           view.report.status.role != ReplicaRole::kPrimary;
   });
-  return index && replicas_[*index].report.status.is_serving && is_following(preferred) &&
-         !preferred.declines_promotion && !is_any_recovering;
+  return index && replicas_[*index].report.status.is_serving &&
+         is_following(replicas_[0].report.status) && !is_any_unready;
 }
 
 void NodeSupervisor::schedule_failback() {

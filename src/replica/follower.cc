@@ -24,7 +24,7 @@ Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCop
       observer_(observer),
       channel_(
           [this](ByteView message) {
-            return dispatch_message<Append, Lead, Erase, BeginCopy, BeginLog, Resign>(
+            return dispatch_message<Append, Lead, BeginCopy, BeginLog, Resign>(
                 message, [this](const auto& decoded) { return handle_message(decoded); });
           },
           [this] { disconnect(); }),
@@ -49,8 +49,7 @@ void Follower::disconnect() {
   silence_detector_.cancel();
   acknowledgment_timer_.cancel();
   ++session_id_;
-  // Only an erasure ends an incomplete import.
-  if (std::exchange(session_, {}).phase == Phase::kImporting) copy_.erase();
+  if (std::exchange(session_, {}).phase == Phase::kImporting) copy_.abort_import();
   if (lease_expiry_time_ > scheduler_.get_time() &&
       is_rule_enabled(SafetyRule::kLeaseExpiryBeforeFailover)) {
     lease_timer_.start_at(lease_expiry_time_, [this] { observer_.handle_follower_change(); });
@@ -58,6 +57,11 @@ void Follower::disconnect() {
     lease_timer_.cancel();
   }
   observer_.handle_follower_change();
+}
+
+bool Follower::is_catching_up() const {
+  return channel_.is_open() && (!is_voter_ || session_.phase != Phase::kStreaming ||
+                                copy_.get_log().get_last_lsn() < session_.rejoin_lsn);
 }
 
 void Follower::check_membership() {
@@ -74,7 +78,7 @@ bool Follower::handle_message(const Lead& lead) {
   session_.primary_address = lead.primary_address;
   session_.phase = Phase::kPreparing;
   if (!copy_.is_loaded()) {
-    erase_copy();
+    copy_.erase();
     return true;
   }
   const Log& log = copy_.get_log();
@@ -90,34 +94,22 @@ bool Follower::handle_message(const Lead& lead) {
   return true;
 }
 
-bool Follower::handle_message(const Erase&) {
-  if (session_.phase != Phase::kPrepared) return false;
-  session_.phase = Phase::kPreparing;
-  erase_copy();
-  return true;
-}
-
-void Follower::erase_copy() {
-  is_voter_ = false;
-  copy_.erase();
-  observer_.handle_follower_change();
-}
-
 void Follower::handle_copy_change() {
   if (!copy_.is_loaded()) is_voter_ = false;
   if (session_.phase != Phase::kPreparing && session_.phase != Phase::kImporting) return;
   session_.phase = Phase::kPrepared;
   session_.written_piece_count = session_.copied_bytes = session_.copy_total_bytes = 0;
   if (!copy_.is_loaded()) return disconnect();
-  channel_.send(Follow{copy_.get_log().get_last_lsn(), copy_.is_erased()});
+  channel_.send(Follow{copy_.get_log().get_last_lsn()});
 }
 
+// A voter stays one: the others have persisted a later record without it, and so all that it held.
 bool Follower::handle_message(const BeginCopy& begin) {
-  if (session_.phase != Phase::kPrepared || !copy_.is_erased()) return false;
+  if (session_.phase != Phase::kPrepared) return false;
   session_.phase = Phase::kImporting;
   session_.copy_total_bytes = begin.total_bytes;
-  session_.copied_bytes = session_.written_piece_count = 0;
   copy_.begin_import();
+  observer_.handle_follower_change();
   return true;
 }
 

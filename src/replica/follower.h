@@ -35,14 +35,14 @@ class Follower {
   void handle_copy_change();
   void handle_storage_progress();
 
-  // A voter has every record that it has acknowledged as persisted or replicated, and so counts
-  // toward quorums. A restart or a lost copy ends that (S14).
+  // A voter has forgotten nothing that a quorum relies on it for, and so counts toward quorums. A
+  // restart or a lost copy ends that (S14).
   bool is_voter() const { return is_voter_; }
   void set_voter(bool is_voter) { is_voter_ = is_voter; }
   bool has_primary() const { return silence_detector_.is_waiting(); }
   // Returns whether it follows no primary, and all its leases have expired.
   bool is_fenced() const { return !channel_.is_open() && !lease_timer_.is_pending(); }
-  bool is_catching_up() const { return channel_.is_open() && !is_voter_; }
+  bool is_catching_up() const;
   uint64_t get_copied_bytes() const { return session_.copied_bytes; }
   uint64_t get_copy_total_bytes() const { return session_.copy_total_bytes; }
   uint64_t get_acknowledgment_count() const { return acknowledgment_count_; }
@@ -70,14 +70,12 @@ class Follower {
   };
 
   bool handle_message(const Lead& lead);
-  bool handle_message(const Erase& erase);
   bool handle_message(const BeginCopy& begin);
   bool handle_message(const BeginLog& begin);
   bool handle_message(const Append& append);
   bool handle_message(const Resign& resign);
   bool handle_batch(ByteView batch);
   bool handle_piece(ByteView piece);
-  void erase_copy();
   void record_progress();
   void complete_catch_up();
   void schedule_acknowledgment(Duration delay);

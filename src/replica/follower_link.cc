@@ -81,20 +81,14 @@ bool FollowerLink::handle_message(const Follow& follow) {
   session_.sent_piece_count = 0;
   if (follow.last_lsn >= log.get_start_lsn()) {
     begin_log(follow.last_lsn);
-  } else if (follow.is_erased) {
-    begin_copy();
   } else {
-    session_.phase = Phase::kAwaitingFollow;
-    channel_.send(Erase{});
+    begin_copy();
   }
   return true;
 }
 
 void FollowerLink::begin_copy() {
   session_.phase = Phase::kCopying;
-  // The last piece of an earlier copy on this connection was answered by Follow, not counted.
-  session_.window = {};
-  session_.sent_piece_count = 0;
   session_.checkpoint = context_.copy.get_storage().export_checkpoint();
   // Keeps the log after the checkpoint until begin_log.
   session_.reader =

@@ -90,6 +90,11 @@ void LocalCopy::begin_import() {
   storage_.begin_import([this](Status status) { finish_operation(std::move(status)); });
 }
 
+void LocalCopy::abort_import() {
+  const ReplicaMetadata metadata = storage_.get_metadata();
+  storage_.format(metadata, [this](Status status) { finish_operation(std::move(status)); });
+}
+
 void LocalCopy::import_piece(ByteView piece, Task on_written) {
   storage_.import_piece(piece, std::move(on_written));
 }
@@ -136,8 +141,6 @@ Status LocalCopy::apply_record(Lsn lsn, ByteView payload) {
 bool LocalCopy::is_intact() const {
   return is_loaded() && storage_.get_metadata().replica_state.empty();
 }
-
-bool LocalCopy::is_erased() { return is_loaded() && !is_intact() && get_log().get_last_lsn() == 0; }
 
 void LocalCopy::mark_intact(Task on_durable) {
   storage_.save_metadata({cluster_id_, node_id_, ballot_}, std::move(on_durable));
@@ -197,8 +200,7 @@ void LocalCopy::handle_storage_progress() {
 }
 
 void LocalCopy::start_due_checkpoint() {
-  // After an import, the image is ahead of the log until the consistent LSN.
-  if (storage_.is_checkpoint_due() && get_log().get_last_lsn() >= storage_.get_consistent_lsn()) {
+  if (storage_.is_checkpoint_due() && is_consistent()) {
     storage_.begin_checkpoint(state_->serialize_snapshot());
   }
 }

@@ -32,13 +32,14 @@ class LocalCopy final : private StorageHandler {
   LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions& options,
             Scheduler& scheduler, Disk& disk, Observer& observer);
 
-  // The copy is busy from each of these calls until handle_copy_change. Only erase may interrupt.
+  // The copy is busy from each of these calls until handle_copy_change.
   void open();
   void truncate_log(Lsn last_lsn);
   // Leaves an empty copy that is not intact until mark_intact. Foreign files are only renamed.
   void erase();
-  // Precondition: is_erased().
+  // These keep an intact copy intact, although it may end up empty.
   void begin_import();
+  void abort_import();
   void import_piece(ByteView piece, Task on_written);
 
   bool is_busy() const { return is_busy_; }
@@ -47,7 +48,6 @@ class LocalCopy final : private StorageHandler {
   const Status& get_missing_reason() const { return missing_reason_; }
   // Returns whether the copy is loaded and has once been complete. It may be old.
   bool is_intact() const;
-  bool is_erased();
   // Durably records a lower bound for the node's ballot, without waiting. Returns the bound.
   Ballot raise_ballot(Ballot ballot);
   // Returns the highest LSN that is known to be persisted on a majority.
@@ -58,6 +58,8 @@ class LocalCopy final : private StorageHandler {
   Duration get_sync_latency() const { return sync_latency_.get_value(); }
 
   // The remaining methods require is_loaded().
+  // After an import, the image is ahead of the log for a while.
+  bool is_consistent() { return get_log().get_last_lsn() >= storage_.get_consistent_lsn(); }
   Storage& get_storage() { return storage_; }
   Log& get_log() { return storage_.get_log(); }
   NodeState& get_state() { return *state_; }

@@ -109,12 +109,14 @@ Report ReplicaCore::create_report() {
   status.has_primary = primary_ || follower_.has_primary();
   status.is_fenced = !primary_ && follower_.is_fenced() && !copy_.is_busy();
   status.is_intact = copy_.is_intact();
-  status.declines_promotion = is_stopping_ || !copy_.is_disk_healthy();
+  status.declines_promotion =
+      is_stopping_ || !copy_.is_disk_healthy() || follower_.is_catching_up();
   status.persisted_lsn = copy_.get_persisted_lsn();
   status.copied_bytes = follower_.get_copied_bytes();
   status.copy_total_bytes = follower_.get_copy_total_bytes();
   status.problem = describe_problem();
-  if (copy_.is_loaded()) {
+  // An inconsistent copy stands for election as an empty one, and so never wins.
+  if (copy_.is_loaded() && copy_.is_consistent()) {
     status.last_lsn = copy_.get_log().get_last_lsn();
     status.synced_lsn = copy_.get_log().get_synced_lsn();
     status.checkpoint_lsn = copy_.get_storage().get_checkpoint_lsn();

@@ -4,9 +4,7 @@
 //   primary                          follower
 //   Lead                       ->    truncates what diverges
 //                              <-    Follow
-//   Erase                      ->    only if the primary no longer has the log after that point
-//                              <-    Follow
-//   BeginCopy, Append (pieces) ->
+//   BeginCopy, Append (pieces) ->    only if the primary no longer has the log after that point
 //                              <-    Follow
 //   BeginLog, Append (batches) ->
 //                              <-    AppendReply
@@ -32,24 +30,17 @@ struct Lead {
 struct Follow {
   static constexpr MessageType kType = 65;
   Lsn last_lsn = 0;
-  // The directory is empty and marked as incomplete, so it can take a checkpoint.
-  bool is_erased = false;
-  MINITX_FIELDS(last_lsn, is_erased)
-};
-
-struct Erase {
-  static constexpr MessageType kType = 66;
-  MINITX_FIELDS()
+  MINITX_FIELDS(last_lsn)
 };
 
 struct BeginCopy {
-  static constexpr MessageType kType = 67;
+  static constexpr MessageType kType = 66;
   uint64_t total_bytes = 0;
   MINITX_FIELDS(total_bytes)
 };
 
 struct BeginLog {
-  static constexpr MessageType kType = 68;
+  static constexpr MessageType kType = 67;
   // A recovering follower becomes a voter once it has synced this LSN (S14).
   Lsn rejoin_lsn = 0;
   MINITX_FIELDS(rejoin_lsn)
@@ -63,7 +54,7 @@ enum class AppendKind : uint8_t {
 };
 
 struct Append {
-  static constexpr MessageType kType = 69;
+  static constexpr MessageType kType = 68;
   AppendKind kind = AppendKind::kHeartbeat;
   // On the primary's clock.
   TimePoint send_time;
@@ -83,7 +74,7 @@ struct Append {
 };
 
 struct AppendReply {
-  static constexpr MessageType kType = 70;
+  static constexpr MessageType kType = 69;
   // The send_time of the latest Append whose lease is granted, and the time since its arrival.
   TimePoint append_send_time;
   Duration hold_time{};
@@ -100,13 +91,13 @@ struct AppendReply {
 
 // The primary has stopped serving for good, so its leases are void.
 struct Resign {
-  static constexpr MessageType kType = 71;
+  static constexpr MessageType kType = 70;
   MINITX_FIELDS()
 };
 
 // The follower knows a ballot above the primary's.
 struct Depose {
-  static constexpr MessageType kType = 72;
+  static constexpr MessageType kType = 71;
   Ballot ballot = 0;
   MINITX_FIELDS(ballot)
 };
