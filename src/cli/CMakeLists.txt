@@ -4,7 +4,9 @@ minitx_add_module(cli DEPENDS
   CLI11::CLI11
   minitx_bench
   minitx_client
+  minitx_fs_bench
   minitx_monitoring
+  minitx_mount
   minitx_server
   nlohmann_json::nlohmann_json
 )

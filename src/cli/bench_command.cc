@@ -164,6 +164,7 @@ CLI::Validator create_range_validator(double min, double max) {
 void register_bench_command(CLI::App& app) {
   CLI::App& bench = *app.add_subcommand("bench", "Measure a cluster, checking every answer");
   bench.require_subcommand(1);
+  register_fs_benchmark(bench);
   register_kv_benchmark(bench);
   register_hot_benchmark(bench);
   register_merge_command(bench);

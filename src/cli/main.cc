@@ -16,6 +16,7 @@ void register_commands(CLI::App& app) {
   register_load_command(app);
   register_init_command(app);
   register_server_commands(app);
+  register_fs_command(app);
   register_bench_command(app);
   register_config_command(app);
   register_membership_commands(app);

@@ -9,7 +9,6 @@
 namespace minitx::fs {
 namespace {
 
-constexpr uint64_t kMaxBlockCount = kMaxFileBytes / kBlockBytes;
 // An allocate item takes its blocks from one bitmap, so larger or repeated requests claim theirs.
 constexpr size_t kMaxAllocateItemBlockCount = 64;
 constexpr uint32_t kMaxAllocateItemAttemptCount = 2;
@@ -39,15 +38,13 @@ BlockRange get_covering_blocks(uint64_t offset, size_t length) {
   return {offset / kBlockBytes, divide_up(offset + length, kBlockBytes) - offset / kBlockBytes};
 }
 
-// `unit_bytes` is the unit of `offset` and `length`.
-std::optional<Error> check_range(uint64_t offset, uint64_t length, uint64_t unit_bytes) {
-  if (length > kMaxTransferBytes / unit_bytes) {
-    return make_errno(EINVAL, "range too long: length={} limit={}", length,
-                      kMaxTransferBytes / unit_bytes);
+std::optional<Error> check_range(uint64_t offset, uint64_t length) {
+  if (length > kMaxTransferBytes) {
+    return make_errno(EINVAL, "range too long: length={} limit={}", length, kMaxTransferBytes);
   }
-  if (offset > kMaxFileBytes / unit_bytes - length) {
+  if (offset > kMaxFileBytes - length) {
     return make_errno(EFBIG, "range beyond the maximum file size: offset={} length={} limit={}",
-                      offset, length, kMaxFileBytes / unit_bytes);
+                      offset, length, kMaxFileBytes);
   }
   return std::nullopt;
 }
@@ -60,7 +57,7 @@ void finish_write(Transaction& transaction, BlockMap& map, InodeId id, uint64_t 
 
 // Returns whether the file reaches `size` in this transaction.
 Task<bool> change_size(Transaction& transaction, InodeId id, uint64_t size) {
-  if (auto error = check_range(size, 0, 1)) co_return *error;
+  if (auto error = check_range(size, 0)) co_return *error;
   const Inode inode = co_await load_regular_file(transaction, id);
   BlockMap map(transaction, id, inode);
   const std::optional<uint64_t> stop_index =
@@ -109,7 +106,7 @@ Task<std::string> read_link_target(Transaction& transaction, InodeId id) {
 }
 
 Task<Bytes> read_contents(Transaction& transaction, InodeId id, uint64_t offset, size_t length) {
-  if (auto error = check_range(0, length, 1)) co_return *error;
+  if (auto error = check_range(0, length)) co_return *error;
   offset = std::min(offset, kMaxFileBytes);
   length = std::min(length, kMaxFileBytes - offset);
   const Inode inode = co_await load_regular_file(transaction, id);
@@ -139,7 +136,7 @@ Task<Bytes> read_contents(Transaction& transaction, InodeId id, uint64_t offset,
 }
 
 Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, ByteView data) {
-  if (auto error = check_range(offset, data.size(), 1)) co_return *error;
+  if (auto error = check_range(offset, data.size())) co_return *error;
   const Inode inode = co_await load_regular_file(transaction, id);
   BlockMap map(transaction, id, inode);
   const MappedBlocks blocks =
@@ -170,9 +167,9 @@ Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, Byt
   co_return kDone;
 }
 
-Task<> allocate_range(Transaction& transaction, InodeId id, BlockRange range,
+Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uint64_t length,
                       BlockPlacement placement) {
-  if (auto error = check_range(range.first_index, range.count, kBlockBytes)) co_return *error;
+  if (auto error = check_range(offset, length)) co_return *error;
   Volume& volume = transaction.get_volume();
   const NodeId node_id = placement.node_id.value_or(id.get_node_id());
   if (!volume.channel.contains(get_group_address(node_id, 0))) {
@@ -181,7 +178,8 @@ Task<> allocate_range(Transaction& transaction, InodeId id, BlockRange range,
   }
   const Inode inode = co_await load_regular_file(transaction, id);
   BlockMap map(transaction, id, inode);
-  const MappedBlocks blocks = co_await map_blocks(map, range, BlockMap::Access::kExtend);
+  const MappedBlocks blocks =
+      co_await map_blocks(map, get_covering_blocks(offset, length), BlockMap::Access::kExtend);
   absl::InlinedVector<Field, 4> holes;
   for (const MappedBlock& mapped : blocks) {
     if (mapped.pointer == 0) holes.push_back(mapped.field);
@@ -198,8 +196,7 @@ Task<> allocate_range(Transaction& transaction, InodeId id, BlockRange range,
   } else {
     for (const Field& hole : holes) co_await map.add_block(hole, node_id, kUnwrittenFlag);
   }
-  if (!blocks.empty())
-    finish_write(transaction, map, id, (range.first_index + range.count) * kBlockBytes);
+  if (!blocks.empty()) finish_write(transaction, map, id, offset + length);
   co_await transaction.commit();
   co_return kDone;
 }

@@ -9,6 +9,8 @@
 
 namespace minitx::fs {
 
+inline constexpr uint64_t kMaxBlockCount = kMaxFileBytes / kBlockBytes;
+
 struct BlockRange {
   uint64_t first_index = 0;
   uint64_t count = 0;
@@ -18,7 +20,7 @@ Task<Attributes> read_attributes(Transaction& transaction, InodeId id);
 Task<std::string> read_link_target(Transaction& transaction, InodeId id);
 Task<Bytes> read_contents(Transaction& transaction, InodeId id, uint64_t offset, size_t length);
 Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, ByteView data);
-Task<> allocate_range(Transaction& transaction, InodeId id, BlockRange range,
+Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uint64_t length,
                       BlockPlacement placement);
 // These two return whether the change is complete. If not, they committed a part of it.
 Task<bool> change_attributes(Transaction& transaction, InodeId id, const AttributeChanges& changes);

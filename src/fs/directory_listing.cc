@@ -99,6 +99,7 @@ Task<std::vector<DirectoryEntry>> list_entries(Volume& volume, InodeId directory
   std::sort(page.entries.begin(), page.entries.end(), [](const auto& left, const auto& right) {
     return left.next_cursor < right.next_cursor;
   });
+  if (!page.entries.empty()) page.entries.back().next_cursor = page.end_cursor;
   co_return std::move(page.entries);
 }
 

@@ -1,5 +1,6 @@
 #include "minitx/fs/file_system.h"
 
+#include <algorithm>
 #include <future>
 #include <utility>
 
@@ -186,8 +187,17 @@ Task<> FileSystem::write(InodeId inode, uint64_t offset, Bytes data) {
 
 Task<> FileSystem::allocate_blocks(InodeId inode, uint64_t first_block, uint64_t block_count,
                                    BlockPlacement placement) {
+  // Out-of-range arguments stay out of range, without an overflow.
+  const uint64_t offset = std::min(first_block, kMaxBlockCount + 1) * kBlockBytes;
+  const uint64_t length = std::min(block_count, kMaxBlockCount) * kBlockBytes;
   return run_transaction(*volume_, [=](Transaction& transaction) {
-    return allocate_range(transaction, inode, {first_block, block_count}, placement);
+    return allocate_range(transaction, inode, offset, length, placement);
+  });
+}
+
+Task<> FileSystem::allocate_bytes(InodeId inode, uint64_t offset, uint64_t length) {
+  return run_transaction(*volume_, [=](Transaction& transaction) {
+    return allocate_range(transaction, inode, offset, length, {});
   });
 }
 

@@ -3,6 +3,18 @@
 #include <algorithm>
 
 namespace minitx::fs {
+namespace {
+
+// Leaves the cache alone if it no longer has `cached`: a commit may be newer than the read.
+Task<> refresh_object(Volume& volume, Address object, Bytes cached) {
+  Bytes current =
+      co_await volume.channel.read(object, cached.size(), volume.channel.make_deadline());
+  Bytes* entry = volume.cache.find(object);
+  if (entry != nullptr && *entry == cached) *entry = std::move(current);
+  co_return kDone;
+}
+
+}  // namespace
 
 Timestamp get_current_time() {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -49,12 +61,12 @@ bool Transaction::is_valid_address(Table table, Address address, size_t count) {
 
 void Transaction::expect(Field field, ByteView expected) {
   items_.compare(get_node_id(field.object), get_offset(field.get_address()), expected);
-  guards_.push_back({Guard::Kind::kEvict, field.object, 0});
+  guards_.push_back({Guard::Kind::kField, field.object, field.offset});
 }
 
 void Transaction::expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask) {
   items_.compare(get_node_id(field.object), get_offset(field.get_address()), expected, mask);
-  guards_.push_back({Guard::Kind::kCorrect, key, field.offset});
+  guards_.push_back({Guard::Kind::kGuess, key, field.offset});
 }
 
 void Transaction::write(Field field, ByteView data) {
@@ -206,14 +218,18 @@ void Transaction::handle_commit(const TransactionResult& result) {
 void Transaction::handle_failure(const TransactionResult& result) {
   for (const FailedCompare& failure : result.failed_compares) {
     const Guard& guard = guards_[failure.index];
-    if (guard.kind == Guard::Kind::kEvict) {
-      volume_.cache.erase(guard.key);
-    } else if (guard.kind == Guard::Kind::kCorrect) {
+    if (guard.kind != Guard::Kind::kClaim) {
       record_cache_update(CacheUpdate::Kind::kWrite, {guard.key, guard.offset}, failure.actual);
       apply_to_cache(cache_updates_.back());
+      const Bytes* object = volume_.cache.find(guard.key);
+      if (guard.kind == Guard::Kind::kField && object && object->size() > failure.actual.size()) {
+        volume_.channel.start_background_task(guard.key,
+                                              refresh_object(volume_, guard.key, *object));
+      }
     } else {
       TableBits& claim = claims_[guard.key];
-      const BitmapBits used_bits = {claim.bits.word_address, parse_bytes<uint64_t>(failure.actual)};
+      const BitmapBits used_bits = {claim.bits.word_address,
+                                    parse_bytes<uint64_t>(failure.actual) & claim.bits.mask};
       claim.bits.mask &= ~used_bits.mask;
       volume_.free_space.end_claim(used_bits);
       volume_.free_space.handle_wrong_guess(claim.table, used_bits);

@@ -47,10 +47,10 @@ class Transaction {
   // Returns whether `count` units of `table` can be at `address`. A stale pointer can be anything.
   bool is_valid_address(Table table, Address address, size_t count = 1);
 
-  // Compares a field. A mismatch evicts its object.
+  // Compares a field. A mismatch corrects it in the cached object, so that the next attempt needs
+  // no read, and refreshes the rest of the object in the background.
   void expect(Field field, ByteView expected);
-  // Compares a field whose value is a guess. A mismatch stores the actual bytes at the same offset
-  // of the cache entry `key`, if it exists, so the next attempt needs no read.
+  // Like expect, for an object that is cached under `key` and needs no refresh.
   void expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask = {});
 
   // The commit applies these three to the cached object too.
@@ -86,7 +86,7 @@ class Transaction {
 
  private:
   struct Guard {
-    enum class Kind : uint8_t { kEvict, kCorrect, kClaim } kind;
+    enum class Kind : uint8_t { kField, kGuess, kClaim } kind;
     uint64_t key;  // The cache key, or the index into claims_.
     uint32_t offset;
   };

@@ -60,9 +60,10 @@ class FileSystem {
   Task<> set_attributes(InodeId inode, AttributeChanges changes);
   Task<> truncate(InodeId inode, uint64_t size);
   Task<> write(InodeId inode, uint64_t offset, Bytes data);
-  // Backs the holes in the range with blocks that read as zeros, and extends the file to its end.
+  // These two back the holes in the range with zeroed blocks, and extend the file to its end.
   Task<> allocate_blocks(InodeId inode, uint64_t first_block, uint64_t block_count,
                          BlockPlacement placement = {});
+  Task<> allocate_bytes(InodeId inode, uint64_t offset, uint64_t length);
   // Turns the range into a hole, up to 32 MiB in each minitransaction. The size does not change.
   Task<> free_blocks(InodeId inode, uint64_t first_block, uint64_t block_count);
 

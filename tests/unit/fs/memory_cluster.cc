@@ -176,8 +176,7 @@ void MemoryCluster::evaluate_item(const Minitransaction& transaction,
   } else if (item.kind == ItemKind::kCompare) {
     const ByteView mask = transaction.get_mask(item);
     if (merge_bits(current, transaction.get_data(item), mask) != current) {
-      result.failed_compares.push_back(
-          {compare_count, merge_bits(Bytes(item.length, '\0'), current, mask)});
+      result.failed_compares.push_back({compare_count, current});
     }
     ++compare_count;
   } else if (item.kind == ItemKind::kAllocate) {

@@ -1,0 +1,49 @@
+// minitx bench fs.
+#include "cli/bench_command.h"
+#include "fs_bench/workload.h"
+
+namespace minitx::cli {
+
+void register_fs_benchmark(CLI::App& bench) {
+  using fs_bench::Scenario;
+  static const std::map<std::string, Scenario> kScenarios = {
+      {"mixed", Scenario::kMixed},
+      {"shared-directory", Scenario::kSharedDirectory},
+      {"separate-directories", Scenario::kSeparateDirectories}};
+  auto options = std::make_shared<fs_bench::FsOptions>();
+  CLI::App& command =
+      *add_bench_subcommand(bench, "fs", "Update file-system metadata; formats an empty cluster",
+                            [options] { return fs_bench::create_workload(*options); });
+  command
+      .add_option_function<std::string>(
+          "--scenario",
+          [options](const std::string& name) { options->scenario = kScenarios.at(name); },
+          "The directory scenarios only create and unlink files, on node 0")
+      ->check(CLI::IsMember(kScenarios))
+      ->default_str("mixed");
+  command.add_option("--read-ratio", options->reads_per_update, "Reads per update")
+      ->check(create_range_validator(0, 1000));
+  command
+      .add_option("--node-mix", options->node_mix,
+                  "Weights of updates on 1, 2, and 3 or more nodes")
+      ->delimiter(',')
+      ->check(create_range_validator(0, 100))
+      ->default_str("70,24,6");
+  command
+      .add_option("--zipf", options->zipf_exponent, "Skew of directories and bitmaps; 0 is uniform")
+      ->check(create_range_validator(0, 10))
+      ->capture_default_str();
+  command
+      .add_option("--directories-per-node", options->directories_per_node,
+                  "Directories on each node")
+      ->check(CLI::Range(1, 4096))
+      ->capture_default_str();
+  command.add_option("--files-per-client", options->files_per_client, "Default: 16 to 256")
+      ->check(CLI::Range(1, 1 << 16));
+  command.add_flag("--creates-only", options->creates_only,
+                   "In a directory scenario, never unlink");
+  command.add_option("--journal", options->journal_path,
+                     "Record acknowledged updates in this file, for `fs check --journal`");
+}
+
+}  // namespace minitx::cli

@@ -1,0 +1,175 @@
+// minitx fs: format, check and mount.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "fs/status.h"
+#include "fs_bench/journal.h"
+#include "minitx/fs/check.h"
+#include "mount/mount.h"
+
+namespace minitx::cli {
+namespace {
+
+struct CheckOptions {
+  std::string cluster_file;
+  std::string journal_path;
+  bool reclaims_unlinked_inodes = false;
+  bool prints_json = false;
+};
+
+// Connects, and calls `action` with the file system.
+Status use_file_system(const std::string& cluster_file, std::optional<fs::FormatOptions> format,
+                       const std::function<Status(fs::FileSystem&)>& action) {
+  MINITX_ASSIGN_OR_RETURN(const auto client,
+                          Client::connect(cluster_file, {.use_background_thread = false}));
+  MINITX_ASSIGN_OR_RETURN(const auto file_system,
+                          make_status_or(fs::FileSystem::open(
+                              *client, {.use_background_thread = false, .format = format})));
+  return action(*file_system);
+}
+
+fs::CheckProgressCallback make_progress_printer() {
+  using Clock = std::chrono::steady_clock;
+  constexpr Duration kInterval = std::chrono::seconds(2);
+  return [=, next_time = Clock::now() + kInterval](uint64_t checked_bytes,
+                                                   uint64_t total_bytes) mutable {
+    if (Clock::now() < next_time) return;
+    next_time = Clock::now() + kInterval;
+    fmt::print(stderr, "checked {}% of {} MiB\n", checked_bytes * 100 / total_bytes,
+               total_bytes >> 20);
+  };
+}
+
+void print_json_report(const fs::CheckReport& report, uint64_t verified_file_count) {
+  nlohmann::ordered_json json = {{"consistent", report.is_consistent()},
+                                 {"inode_count", report.inode_count},
+                                 {"directory_count", report.directory_count},
+                                 {"entry_count", report.entry_count},
+                                 {"block_count", report.block_count},
+                                 {"unlinked_inode_count", report.unlinked_inodes.size()},
+                                 {"journal_file_count", verified_file_count},
+                                 {"modified_during_check", report.was_modified},
+                                 {"problem_counts", nlohmann::json::object()},
+                                 {"problems", nlohmann::json::array()}};
+  for (const auto& [kind, count] : report.problem_counts) {
+    json["problem_counts"][std::string(get_problem_name(kind))] = count;
+  }
+  for (const fs::Problem& problem : report.problems) {
+    json["problems"].push_back(
+        {{"kind", get_problem_name(problem.kind)}, {"message", problem.message}});
+  }
+  fmt::print("{}\n", json.dump());
+}
+
+void print_text_report(const fs::CheckReport& report, uint64_t verified_file_count) {
+  for (const fs::Problem& problem : report.problems) {
+    fmt::print("{}: {}\n", get_problem_name(problem.kind), problem.message);
+  }
+  for (const auto& [kind, count] : report.problem_counts) {
+    fmt::print("{}: {} in total\n", get_problem_name(kind), count);
+  }
+  fmt::print("{}: {} inodes, {} directories, {} entries, {} blocks\n",
+             report.is_consistent() ? "consistent" : "NOT consistent", report.inode_count,
+             report.directory_count, report.entry_count, report.block_count);
+  if (!report.unlinked_inodes.empty()) {
+    fmt::print("{} inodes are unlinked but open, or were open when their process died\n",
+               report.unlinked_inodes.size());
+  }
+  if (verified_file_count > 0) fmt::print("{} files match the journal\n", verified_file_count);
+}
+
+Status run_check(const CheckOptions& options, fs::FileSystem& file_system) {
+  uint64_t verified_file_count = 0;
+  if (!options.journal_path.empty()) {
+    MINITX_ASSIGN_OR_RETURN(const auto journal, fs_bench::Journal::open(options.journal_path));
+    MINITX_ASSIGN_OR_RETURN(verified_file_count, journal->verify(file_system));
+  }
+  MINITX_ASSIGN_OR_RETURN(
+      const fs::CheckReport report,
+      make_status_or(file_system.wait(check_file_system(file_system, make_progress_printer()))));
+  (options.prints_json ? print_json_report : print_text_report)(report, verified_file_count);
+  if (report.was_modified) {
+    return {StatusCode::kUnavailable,
+            "the file system changed during the check; stop its clients and repeat it"};
+  }
+  if (!report.is_consistent()) return {StatusCode::kCorruption, "the file system is damaged"};
+  if (!options.reclaims_unlinked_inodes) return {};
+  for (const fs::InodeId inode : report.unlinked_inodes) {
+    MINITX_RETURN_IF_ERROR(make_status(file_system.wait(file_system.reclaim(inode)).error()));
+  }
+  return {};
+}
+
+void register_check_command(CLI::App& parent) {
+  auto options = std::make_shared<CheckOptions>();
+  CLI::App& command =
+      *parent.add_subcommand("check", "Verify the metadata; no client may update it meanwhile");
+  add_cluster_option(command, options->cluster_file);
+  command.add_option("--journal", options->journal_path,
+                     "Also verify the acknowledged updates of `bench fs --journal`");
+  command.add_flag("--reclaim", options->reclaims_unlinked_inodes,
+                   "Free the unlinked inodes, even if a process has them open");
+  command.add_flag("--json", options->prints_json, "Print JSON");
+  set_action(command, [options] {
+    return use_file_system(options->cluster_file, std::nullopt, [&](fs::FileSystem& file_system) {
+      return run_check(*options, file_system);
+    });
+  });
+}
+
+Status print_usage(fs::FileSystem& file_system) {
+  MINITX_ASSIGN_OR_RETURN(const fs::Usage usage,
+                          make_status_or(file_system.wait(file_system.get_usage())));
+  fmt::print("{} of {} inodes and {} of {} blocks are free\n", usage.free_inode_count,
+             usage.inode_count, usage.free_block_count, usage.block_count);
+  return {};
+}
+
+void register_format_command(CLI::App& parent) {
+  auto cluster_file = std::make_shared<std::string>();
+  auto options = std::make_shared<fs::FormatOptions>();
+  CLI::App& command = *parent.add_subcommand("format", "Create the file system, unless it exists");
+  add_cluster_option(command, *cluster_file);
+  command
+      .add_option("--inodes-per-group", options->inodes_per_group,
+                  "Inodes in each 4 MiB; a multiple of 64 up to 8192")
+      ->capture_default_str();
+  set_action(command, [=] { return use_file_system(*cluster_file, *options, print_usage); });
+}
+
+void register_mount_command(CLI::App& parent) {
+  auto cluster_file = std::make_shared<std::string>();
+  auto options = std::make_shared<mount::MountOptions>();
+  CLI::App& command =
+      *parent.add_subcommand("mount", "Mount the file system with FUSE, in the foreground");
+  add_cluster_option(command, *cluster_file);
+  command.add_option("mount-point", options->mount_point, "An existing directory")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command.add_flag_callback(
+      "--sync", [options] { options->ack = Acknowledgment::kDurable; },
+      "Make every change durable before it returns, not only at fsync");
+  add_duration_option(
+      command, "--cache-timeout", options->cache_timeout,
+      "Let the kernel cache names and attributes, hiding other mounts' changes for this long");
+  command.add_flag("--allow-other", options->allows_other_users, "Give other users access");
+  set_action(command, [=]() -> Status {
+    MINITX_ASSIGN_OR_RETURN(const auto client, Client::connect(*cluster_file));
+    return mount::run_mount(*client, *options);
+  });
+}
+
+}  // namespace
+
+void register_fs_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("fs", "Use the file system in a cluster");
+  command.require_subcommand(1);
+  register_format_command(command);
+  register_check_command(command);
+  register_mount_command(command);
+}
+
+}  // namespace minitx::cli

@@ -1,0 +1,1 @@
+minitx_add_module(fs_bench DEPENDS minitx_bench minitx_fs)

@@ -1,0 +1,59 @@
+#include "fs_bench/file_state.h"
+
+#include <fmt/compile.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <tuple>
+
+namespace minitx::fs_bench {
+
+uint32_t FileState::get_block_count() const {
+  return name.exists() && type == S_IFDIR ? 1 : data_block_count;
+}
+
+std::string make_run_prefix(uint32_t run_id) { return fmt::format(FMT_COMPILE("{:08x}-"), run_id); }
+
+std::string make_name(FileKey key, const Location& location) {
+  return fmt::format(FMT_COMPILE("{}shot{}.{}.exr"), make_run_prefix(key.run_id), key.file_index,
+                     location.sequence);
+}
+
+std::string make_link_target(FileKey key) { return fmt::format("../shot{}", key.file_index); }
+
+std::string compare_attributes(const FileState& expected, const fs::Attributes& found) {
+  const uint64_t link_count = expected.type == S_IFDIR || expected.link.exists() ? 2 : 1;
+  const bool has_right_inode = expected.inode.number == 0 || found.inode == expected.inode;
+  if (has_right_inode && found.mode == (expected.type | expected.permissions) &&
+      found.link_count == link_count && found.block_count == expected.get_block_count()) {
+    return {};
+  }
+  return fmt::format(
+      "inode_number={} mode={:#o} link_count={} block_count={}, expected inode_number={} "
+      "mode={:#o} link_count={} block_count={}",
+      found.inode.number, found.mode, found.link_count, found.block_count, expected.inode.number,
+      expected.type | expected.permissions, link_count, expected.get_block_count());
+}
+
+Task<std::string> compare_file(fs::FileSystem& file_system, FileKey key, FileState expected,
+                               FileState other) {
+  const std::array locations = {expected.name, expected.link, other.name, other.link};
+  for (size_t index = 0; index < locations.size(); ++index) {
+    const Location& location = locations[index];
+    const bool is_expected = location == expected.name || location == expected.link;
+    if (!location.exists() || (is_expected && index >= 2)) continue;
+    const std::string name = make_name(key, location);
+    const auto found = co_await file_system.lookup(location.directory, name).capture();
+    if (!found.ok() && found.error().number != ENOENT) co_return found.error();
+    std::string difference;
+    if (found.ok() != is_expected) {
+      difference = is_expected ? "missing" : "exists, expected no entry";
+    } else if (is_expected) {
+      difference = compare_attributes(expected, *found);
+    }
+    if (!difference.empty()) co_return fmt::format("name={}: {}", name, difference);
+  }
+  co_return std::string();
+}
+
+}  // namespace minitx::fs_bench

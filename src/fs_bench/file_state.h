@@ -1,0 +1,56 @@
+// The benchmark's model. Each client owns a fixed number of files, so it knows every right answer
+// about them although their directories and bitmaps are shared.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "minitx/fs/file_system.h"
+
+namespace minitx::fs_bench {
+
+using fs::InodeId;
+using fs::Task;
+
+// Unique over all runs and hosts.
+struct FileKey {
+  uint32_t run_id = 0;
+  uint32_t file_index = 0;
+};
+
+struct Location {
+  InodeId directory;
+  // Distinguishes the successive names of one file. 0: no name.
+  uint32_t sequence = 0;
+
+  bool exists() const { return sequence != 0; }
+  bool operator==(const Location&) const = default;
+};
+
+struct FileState {
+  Location name;
+  Location link;  // A second hard link.
+  uint32_t type = 0;
+  uint32_t permissions = 0;
+  // Number 0 until the creation is acknowledged.
+  InodeId inode;
+  uint32_t last_sequence = 0;
+  uint32_t data_block_count = 0;
+  NodeId block_node_id = 0;
+
+  uint32_t get_block_count() const;
+};
+
+// Every name of a run starts with this.
+std::string make_run_prefix(uint32_t run_id);
+std::string make_name(FileKey key, const Location& location);
+std::string make_link_target(FileKey key);
+
+// Returns how `found` differs from `expected`, or an empty string.
+std::string compare_attributes(const FileState& expected, const fs::Attributes& found);
+// Returns how the file system differs from `expected`, or an empty string. The names that only
+// `other` has must be absent.
+Task<std::string> compare_file(fs::FileSystem& file_system, FileKey key, FileState expected,
+                               FileState other);
+
+}  // namespace minitx::fs_bench

@@ -1,0 +1,81 @@
+// The operations of the benchmark: how one is chosen, executed and checked.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "bench/zipf.h"
+#include "fs_bench/journal.h"
+
+namespace minitx::fs_bench {
+
+enum class Operation : uint8_t {
+  kCreate,
+  kMkdir,
+  kSymlink,
+  kLink,
+  kUnlink,
+  kRmdir,
+  kRename,
+  kSetattr,
+  kAllocate,
+  kFree,
+  // The reads.
+  kLookup,
+  kGetattr,
+  kReadlink,
+  kReaddir,
+};
+inline constexpr std::array kOperationNames = {
+    "create",  "mkdir",    "symlink", "link",   "unlink",  "rmdir",    "rename",
+    "setattr", "allocate", "free",    "lookup", "getattr", "readlink", "readdir"};
+constexpr bool is_update(Operation operation) { return operation < Operation::kLookup; }
+
+struct Plan {
+  Operation operation = Operation::kCreate;
+  FileRecord* record = nullptr;
+  FileState next_state;
+  // The name that the operation adds, removes or looks up.
+  Location location;
+  // Of the new inode, or of the new blocks.
+  NodeId node_id = 0;
+  uint64_t bitmap_index = 0;
+  // The expected number of participants.
+  size_t node_count = 1;
+};
+
+// Chooses the operations of one client.
+class Planner {
+ public:
+  // Draws directories uniformly from `directories`, which may have repetitions.
+  Planner(std::vector<InodeId> directories, uint32_t node_count, double zipf_exponent,
+          bench::RandomEngine& random);
+
+  // Returns any update that applies to the file. It adds at most `spare_block_count` blocks.
+  Plan plan_update(FileRecord& record, int64_t spare_block_count);
+  // Creates a regular file on its directory's node, or removes it.
+  Plan plan_create_or_unlink(FileRecord& record);
+  Plan plan_read(FileRecord& record);
+
+ private:
+  bool draw_chance(uint32_t percent) { return random_() % 100 < percent; }
+  Location draw_location(FileState& state);
+  void plan_creation(Plan& plan, Operation operation, bool is_remote);
+  void plan_removal(Plan& plan);
+  void plan_rename(Plan& plan);
+  void plan_allocation(Plan& plan, int64_t spare_block_count);
+
+  std::vector<InodeId> directories_;
+  uint32_t node_count_;
+  bench::ZipfDistribution local_bitmaps_;
+  bench::ZipfDistribution all_bitmaps_;
+  bench::RandomEngine& random_;
+};
+
+// Executes `plan`, and keeps its record up to date. Returns a description of a wrong answer, or an
+// empty string. Fails only with an error of the cluster or with ENOSPC.
+Task<std::string> execute_plan(fs::FileSystem& file_system, FileKey key, const Plan& plan);
+
+}  // namespace minitx::fs_bench

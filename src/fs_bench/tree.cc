@@ -1,0 +1,117 @@
+#include "fs_bench/tree.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <map>
+
+#include "minitx/fs/parallel.h"
+
+namespace minitx::fs_bench {
+namespace {
+
+constexpr size_t kMaxRunningDirectoryCount = 32;
+constexpr size_t kMaxRunningRemovalCount = 32;
+
+using Entries = std::vector<fs::DirectoryEntry>;
+
+Task<InodeId> open_directory(fs::FileSystem& file_system, InodeId parent, std::string name,
+                             NodeId node_id = 0) {
+  const fs::CreateOptions options = {.permissions = 0755, .node_id = node_id};
+  const auto created = co_await file_system.make_directory(parent, name, options).capture();
+  if (created.ok()) co_return created->inode;
+  if (created.error().number != EEXIST) co_return created.error();
+  const fs::Attributes found = co_await file_system.lookup(parent, name);
+  co_return found.inode;
+}
+
+Task<InodeId> open_top_directory(fs::FileSystem& file_system) {
+  return open_directory(file_system, file_system.get_root(), "bench");
+}
+
+Task<InodeId> open_marker_directory(fs::FileSystem& file_system) {
+  const InodeId top = co_await open_top_directory(file_system);
+  co_return co_await open_directory(file_system, top, "finished");
+}
+
+Task<> open_missing_directory(fs::FileSystem& file_system, InodeId top, const DirectorySpec& spec,
+                              InodeId& directory) {
+  if (directory.number == 0)
+    directory = co_await open_directory(file_system, top, spec.name, spec.node_id);
+  co_return fs::kDone;
+}
+
+Task<Entries> list_directory(fs::FileSystem& file_system, InodeId directory) {
+  Entries entries;
+  while (true) {
+    const uint64_t cursor = entries.empty() ? 0 : entries.back().next_cursor;
+    const Entries page = co_await file_system.read_directory(directory, cursor);
+    if (page.empty()) co_return entries;
+    entries.insert(entries.end(), page.begin(), page.end());
+  }
+}
+
+// Another host may remove the entry first.
+Task<> remove_entry(fs::FileSystem& file_system, InodeId directory,
+                    const fs::DirectoryEntry& entry) {
+  const auto remove = entry.inode.get_type() == S_IFDIR ? &fs::FileSystem::remove_directory
+                                                        : &fs::FileSystem::unlink;
+  const fs::Result<> removed = co_await (file_system.*remove)(directory, entry.name).capture();
+  if (!removed.ok() && removed.error().number != ENOENT) co_return removed.error();
+  co_return fs::kDone;
+}
+
+// Removes the entries of `directory` whose name starts with that of a marker.
+Task<> remove_marked_entries(fs::FileSystem& file_system, InodeId directory,
+                             const Entries& markers) {
+  Entries entries = co_await list_directory(file_system, directory);
+  std::erase_if(entries, [&](const fs::DirectoryEntry& entry) {
+    return std::none_of(markers.begin(), markers.end(),
+                        [&](const auto& marker) { return entry.name.starts_with(marker.name); });
+  });
+  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+    return remove_entry(file_system, directory, entries[index]);
+  };
+  co_return co_await fs::run_in_parallel(entries.size(), kMaxRunningRemovalCount, make_task);
+}
+
+}  // namespace
+
+Task<std::vector<InodeId>> open_directories(fs::FileSystem& file_system,
+                                            std::span<const DirectorySpec> specs) {
+  const InodeId top = co_await open_top_directory(file_system);
+  const Entries entries = co_await list_directory(file_system, top);
+  std::map<std::string_view, InodeId> existing;
+  for (const fs::DirectoryEntry& entry : entries) existing[entry.name] = entry.inode;
+  std::vector<InodeId> directories;
+  for (const DirectorySpec& spec : specs) directories.push_back(existing[spec.name]);
+  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+    return open_missing_directory(file_system, top, specs[index], directories[index]);
+  };
+  co_await fs::run_in_parallel(specs.size(), kMaxRunningDirectoryCount, make_task);
+  co_return directories;
+}
+
+Task<> mark_run_finished(fs::FileSystem& file_system, uint32_t run_id) {
+  const InodeId marker_directory = co_await open_marker_directory(file_system);
+  co_await file_system.create(marker_directory, make_run_prefix(run_id));
+  co_return fs::kDone;
+}
+
+Task<> remove_finished_runs(fs::FileSystem& file_system) {
+  const InodeId marker_directory = co_await open_marker_directory(file_system);
+  const Entries markers = co_await list_directory(file_system, marker_directory);
+  if (markers.empty()) co_return fs::kDone;
+  const InodeId top = co_await open_top_directory(file_system);
+  Entries directories = co_await list_directory(file_system, top);
+  std::erase_if(directories, [&](const fs::DirectoryEntry& entry) {
+    return entry.inode == marker_directory || entry.inode.get_type() != S_IFDIR;
+  });
+  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+    return remove_marked_entries(file_system, directories[index].inode, markers);
+  };
+  co_await fs::run_in_parallel(directories.size(), kMaxRunningDirectoryCount, make_task);
+  co_return co_await remove_marked_entries(file_system, marker_directory, markers);
+}
+
+}  // namespace minitx::fs_bench

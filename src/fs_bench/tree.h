@@ -1,0 +1,27 @@
+// The directories of the benchmark, under /bench. Any number of runs may use them at once.
+//
+// A run leaves its files, so that `fs check` has something to check, and records in /bench/finished
+// that the next run may remove them.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "fs_bench/file_state.h"
+
+namespace minitx::fs_bench {
+
+struct DirectorySpec {
+  std::string name;
+  NodeId node_id = 0;
+};
+
+// Returns the directories, and creates those that are missing.
+Task<std::vector<InodeId>> open_directories(fs::FileSystem& file_system,
+                                            std::span<const DirectorySpec> specs);
+Task<> mark_run_finished(fs::FileSystem& file_system, uint32_t run_id);
+Task<> remove_finished_runs(fs::FileSystem& file_system);
+
+}  // namespace minitx::fs_bench

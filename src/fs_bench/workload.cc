@@ -1,0 +1,184 @@
+#include "fs_bench/workload.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/errors.h"
+#include "fs/status.h"
+#include "fs_bench/operations.h"
+#include "fs_bench/tree.h"
+#include "fs_bench/worker.h"
+#include "minitx/fs/parallel.h"
+
+namespace minitx::fs_bench {
+namespace {
+
+// A client works in this many draws from the Zipf distribution, so all clients share the hottest
+// directories, and a few share each cold one.
+constexpr size_t kDirectoryDrawsPerClient = 128;
+constexpr uint64_t kDefaultTotalFileCount = 16384;
+constexpr uint64_t kMinDefaultFilesPerClient = 16;
+constexpr uint64_t kMaxDefaultFilesPerClient = 256;
+// A run uses at most this fraction of the free inodes and blocks.
+constexpr uint64_t kFreeSpaceDivisor = 3;
+constexpr size_t kMaxRunningCreationCount = 256;
+
+class FsWorkload : public bench::Workload {
+ public:
+  explicit FsWorkload(FsOptions options) : options_(std::move(options)) {}
+
+  std::string get_name() const override { return "fs"; }
+  std::vector<bench::OperationKind> get_operation_kinds() const override {
+    std::vector<bench::OperationKind> kinds;
+    for (size_t index = 0; index < kOperationNames.size(); ++index) {
+      kinds.push_back({kOperationNames[index], is_update(static_cast<Operation>(index))});
+    }
+    return kinds;
+  }
+  std::vector<std::string> get_counter_names() const override {
+    return {kCounterNames.begin(), kCounterNames.end()};
+  }
+  double get_operations_per_update() const override { return 1 + options_.reads_per_update; }
+  std::optional<std::vector<NodeId>> get_used_node_ids() const override {
+    if (options_.scenario == Scenario::kMixed) return std::nullopt;
+    return std::vector<NodeId>{0};
+  }
+
+  Status set_up(Client& client, const bench::BenchOptions& options) override {
+    if (options_.creates_only && options_.scenario == Scenario::kMixed) {
+      return {StatusCode::kInvalidArgument, "--creates-only requires a directory --scenario"};
+    }
+    if (std::accumulate(options_.node_mix.begin(), options_.node_mix.end(), 0.0) <= 0) {
+      return {StatusCode::kInvalidArgument, "--node-mix needs a positive weight"};
+    }
+    bench_options_ = &options;
+    MINITX_ASSIGN_OR_RETURN(const auto file_system, open_file_system(client));
+    MINITX_RETURN_IF_ERROR(
+        make_status(file_system->wait(remove_finished_runs(*file_system)).error()));
+    const std::vector<DirectorySpec> specs = list_directories(client.get_node_count());
+    MINITX_ASSIGN_OR_RETURN(
+        const std::vector<InodeId> directories,
+        make_status_or(file_system->wait(open_directories(*file_system, specs))));
+    MINITX_ASSIGN_OR_RETURN(const fs::Usage usage,
+                            make_status_or(file_system->wait(file_system->get_usage())));
+    MINITX_RETURN_IF_ERROR(create_shares(directories, usage, client.get_node_count()));
+    return make_status(file_system->wait(create_files(*file_system)).error());
+  }
+
+  StatusOr<std::unique_ptr<bench::Worker>> create_worker(bench::ClientContext& context) override {
+    const uint32_t index = context.get_client_index() - bench_options_->first_client_index;
+    return fs_bench::create_worker(context, options_, shares_[index]);
+  }
+
+  Status verify(Client& client, uint32_t, bench::Counters& counters) override {
+    MINITX_ASSIGN_OR_RETURN(const auto file_system, open_file_system(client));
+    MINITX_ASSIGN_OR_RETURN(counters["files_verified"], journal_->verify(*file_system));
+    if (!options_.journal_path.empty() || options_.creates_only) return {};
+    return make_status(file_system->wait(mark_run_finished(*file_system, run_id_)).error());
+  }
+
+ private:
+  // Set-up and verification wait out a failure for longer than a measured operation does.
+  static StatusOr<std::unique_ptr<fs::FileSystem>> open_file_system(Client& client) {
+    return make_status_or(fs::FileSystem::open(
+        client, {.use_background_thread = false, .format = fs::FormatOptions()}));
+  }
+
+  // For kMixed, in the order of their Zipf ranks.
+  std::vector<DirectorySpec> list_directories(uint32_t node_count) const {
+    if (options_.scenario == Scenario::kSharedDirectory) return {{"shared", 0}};
+    std::vector<DirectorySpec> specs;
+    if (options_.scenario == Scenario::kSeparateDirectories) {
+      for (uint32_t index = 0; index < bench_options_->client_count; ++index) {
+        specs.push_back({fmt::format("client{}", bench_options_->first_client_index + index), 0});
+      }
+      return specs;
+    }
+    for (uint32_t rank = 0; rank < node_count * options_.directories_per_node; ++rank) {
+      specs.push_back(
+          {fmt::format("node{}.{}", rank % node_count, rank / node_count), rank % node_count});
+    }
+    return specs;
+  }
+
+  StatusOr<uint32_t> choose_files_per_client(uint64_t free_inode_count) const {
+    const uint64_t client_count = bench_options_->total_client_count;
+    const uint64_t limit = free_inode_count / kFreeSpaceDivisor / client_count;
+    const uint64_t busy_count = bench_options_->rate == 0 ? bench_options_->depth : 0;
+    const uint64_t default_count =
+        std::max(2 * busy_count, std::clamp(kDefaultTotalFileCount / client_count,
+                                            kMinDefaultFilesPerClient, kMaxDefaultFilesPerClient));
+    const uint64_t count =
+        options_.files_per_client != 0 ? options_.files_per_client : std::min(default_count, limit);
+    if (count > 0 && count <= limit) return static_cast<uint32_t>(count);
+    return make_error(StatusCode::kResourceExhausted,
+                      "too few free inodes: free_inode_count={} client_count={} "
+                      "files_per_client={} limit={}",
+                      free_inode_count, client_count, std::max<uint64_t>(count, 1), limit);
+  }
+
+  Status create_shares(const std::vector<InodeId>& directories, const fs::Usage& usage,
+                       uint32_t node_count) {
+    const uint32_t unused_factor = options_.scenario == Scenario::kMixed ? 1 : node_count;
+    MINITX_ASSIGN_OR_RETURN(const uint32_t file_count,
+                            choose_files_per_client(usage.free_inode_count / unused_factor));
+    const uint32_t client_count = bench_options_->client_count;
+    MINITX_ASSIGN_OR_RETURN(
+        journal_, Journal::create(options_.journal_path, run_id_, client_count * file_count));
+    random_.seed(bench_options_->seed + bench_options_->first_client_index);
+    const bench::ZipfDistribution ranks(directories.size(), options_.zipf_exponent);
+    for (uint32_t index = 0; index < client_count; ++index) {
+      ClientShare& share = shares_.emplace_back();
+      share.journal = journal_.get();
+      share.records = journal_->get_records().subspan(index * file_count, file_count);
+      share.max_block_count =
+          usage.free_block_count / kFreeSpaceDivisor / bench_options_->total_client_count;
+      share.directories = {
+          directories[options_.scenario == Scenario::kSeparateDirectories ? index : 0]};
+      while (options_.scenario == Scenario::kMixed &&
+             share.directories.size() < kDirectoryDrawsPerClient) {
+        share.directories.push_back(directories[ranks.generate_rank(random_)]);
+      }
+    }
+    return {};
+  }
+
+  // Creates about as many files as exist in the steady state.
+  Task<> create_files(fs::FileSystem& file_system) {
+    const uint32_t percent = options_.scenario == Scenario::kMixed ? 75 : 50;
+    std::vector<Plan> plans;
+    for (const ClientShare& share : shares_) {
+      Planner planner(share.directories, 1, 0, random_);
+      for (FileRecord& record : share.records) {
+        if (random_() % 100 < percent) plans.push_back(planner.plan_create_or_unlink(record));
+      }
+    }
+    const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+      return create_file(file_system, plans[index]);
+    };
+    co_return co_await fs::run_in_parallel(plans.size(), kMaxRunningCreationCount, make_task);
+  }
+
+  Task<> create_file(fs::FileSystem& file_system, const Plan& plan) {
+    const std::string difference =
+        co_await execute_plan(file_system, journal_->get_key(*plan.record), plan);
+    if (!difference.empty()) co_return fs::Error{EIO, difference};
+    co_return fs::kDone;
+  }
+
+  FsOptions options_;
+  const bench::BenchOptions* bench_options_ = nullptr;
+  // Independent of the seed, so that a repeated run has new names.
+  uint32_t run_id_ = std::random_device()();
+  bench::RandomEngine random_;
+  std::unique_ptr<Journal> journal_;
+  std::vector<ClientShare> shares_;
+};
+
+}  // namespace
+
+std::unique_ptr<bench::Workload> create_workload(FsOptions options) {
+  return std::make_unique<FsWorkload>(std::move(options));
+}
+
+}  // namespace minitx::fs_bench

@@ -1,0 +1,36 @@
+// `minitx bench fs`: the metadata traffic of a render farm. docs/filesystem.md describes it.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+
+#include "bench/workload.h"
+
+namespace minitx::fs_bench {
+
+enum class Scenario : uint8_t {
+  kMixed,
+  // Only create and unlink, on node 0: in one directory, or in one for each client.
+  kSharedDirectory,
+  kSeparateDirectories,
+};
+
+struct FsOptions {
+  Scenario scenario = Scenario::kMixed;
+  // The weights of updates on one node, on two, and on three or more.
+  std::array<double, 3> node_mix = {70, 24, 6};
+  double reads_per_update = 0;
+  double zipf_exponent = 0.8;
+  uint32_t directories_per_node = 16;
+  // 0: chosen from the number of clients and the free space.
+  uint32_t files_per_client = 0;
+  // Never removes a file, so the directories grow. Not for kMixed.
+  bool creates_only = false;
+  // Keeps the acknowledged states in this file, for `minitx fs check --journal`.
+  std::string journal_path;
+};
+
+std::unique_ptr<bench::Workload> create_workload(FsOptions options);
+
+}  // namespace minitx::fs_bench

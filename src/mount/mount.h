@@ -1,0 +1,24 @@
+// `minitx fs mount`: the file-system library behind libfuse3's low-level interface.
+#pragma once
+
+#include <string>
+
+#include "minitx/client.h"
+
+namespace minitx::mount {
+
+struct MountOptions {
+  std::string mount_point;
+  // With kEarly, only fsync waits for durability, as on a local disk.
+  Acknowledgment ack = Acknowledgment::kEarly;
+  // How long the kernel may use names and attributes without asking. With 0, each system call sees
+  // the changes of other mounts.
+  Duration cache_timeout = Duration::zero();
+  bool allows_other_users = false;
+};
+
+// Formats the cluster if it is empty, and serves until the file system is unmounted or the process
+// gets SIGINT, SIGTERM or SIGHUP. `client` must have a background thread.
+Status run_mount(Client& client, const MountOptions& options);
+
+}  // namespace minitx::mount
