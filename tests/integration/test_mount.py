@@ -1,0 +1,159 @@
+"""`minitx fs mount` under real programs."""
+
+import contextlib
+import errno
+import filecmp
+import mmap
+import os
+import shutil
+import stat
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from local_cluster import MINITX, REPOSITORY, kill_process, wait_until
+
+pytestmark = pytest.mark.skipif(
+    not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="no access to /dev/fuse"
+)
+
+
+@contextlib.contextmanager
+def mount_file_system(cluster, mount_point):
+    """Yields the Popen. On exit, unmounts and asserts that a process still running exits with 0."""
+    mount_point.mkdir(exist_ok=True)
+    command = [MINITX, "fs", "mount", "--cluster", cluster.cluster_file, mount_point]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: mount_point.is_mount() or process.poll() is not None, "the mount")
+            assert process.poll() is None
+            yield process
+        finally:
+            was_running = process.poll() is None
+            subprocess.run(["fusermount3", "-u", "-z", mount_point])
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(timeout=60)
+            process.kill()
+    assert not was_running or process.returncode == 0
+
+
+@pytest.fixture
+def small_cluster(start_cluster):
+    return start_cluster(replica_count=1)
+
+
+def run_program(*command, directory):
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def assert_clean(cluster):
+    report = cluster.run_json("fs", "check")
+    assert report["consistent"] and report["unlinked_inode_count"] == 0
+    return report
+
+
+def test_two_mounts_see_each_others_changes(small_cluster, tmp_path):
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(small_cluster, left), mount_file_system(small_cluster, right):
+        assert not (right / "directory").exists()
+        (left / "directory").mkdir()
+        data = os.urandom(3 << 20)
+        (left / "directory/file").write_bytes(data)
+        with open(right / "directory/file", "rb", buffering=0) as reader:
+            assert reader.read() == data
+            (left / "directory/file").write_bytes(b"short")
+            assert os.pread(reader.fileno(), 100, 0) == b"short"
+        (right / "directory/file").rename(right / "moved")
+        (right / "link").symlink_to("moved")
+        (right / "moved").chmod(0o600)
+        assert sorted(os.listdir(left)) == ["directory", "link", "moved"]
+        assert (left / "link").stat().st_mode == stat.S_IFREG | 0o600
+
+        def create_files(mount_point):
+            for index in range(1500):
+                os.close(os.open(mount_point / f"directory/{index}", os.O_CREAT | os.O_WRONLY))
+
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(create_files, [left, right]))
+        assert sorted(map(int, os.listdir(left / "directory"))) == list(range(1500))
+        shutil.rmtree(right / "directory")
+    assert assert_clean(small_cluster)["inode_count"] == 3
+
+
+def test_an_open_file_outlives_its_name(small_cluster, tmp_path):
+    root = tmp_path / "mount"
+    with mount_file_system(small_cluster, root), open(root / "file", "w+b", buffering=0) as file:
+        (root / "file").unlink()
+        os.posix_fallocate(file.fileno(), 0, 10000)
+        with mmap.mmap(file.fileno(), 0) as memory:
+            memory[5000:5004] = b"data"
+        assert file.read() == bytes(5000) + b"data" + bytes(4996)
+        assert os.fstat(file.fileno()).st_nlink == 0
+        assert small_cluster.run_json("fs", "check")["unlinked_inode_count"] == 1
+    assert assert_clean(small_cluster)["inode_count"] == 1
+
+
+def test_check_reclaims_the_open_files_of_a_killed_mount(small_cluster, tmp_path):
+    root = tmp_path / "mount"
+    with mount_file_system(small_cluster, root) as process:
+        descriptor = os.open(root / "file", os.O_CREAT | os.O_WRONLY)
+        (root / "file").unlink()
+        process.kill()
+        process.wait()
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+    assert small_cluster.run_json("fs", "check", "--reclaim")["unlinked_inode_count"] == 1
+    assert_clean(small_cluster)
+
+
+def test_a_full_file_system_gives_enospc(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1, node_size="8MiB")
+    root = tmp_path / "mount"
+    with mount_file_system(cluster, root):
+        with pytest.raises(OSError) as raised:
+            (root / "file").write_bytes(bytes(8 << 20))
+        assert raised.value.errno == errno.ENOSPC
+        (root / "file").write_bytes(bytes(4 << 20))
+    assert_clean(cluster)
+
+
+def test_synced_data_survives_the_death_of_every_process(cluster, tmp_path):
+    root = tmp_path / "mount"
+    data = os.urandom(100000)
+    with mount_file_system(cluster, root) as process:
+        with open(root / "file", "wb", buffering=0) as file:
+            file.write(data)
+            os.fsync(file.fileno())
+        process.kill()
+        process.wait()
+        cluster.stop("--kill")
+    cluster.start()
+    with mount_file_system(cluster, root):
+        assert (root / "file").read_bytes() == data
+
+
+def test_programs_run_while_a_primary_is_killed(start_cluster, tmp_path):
+    cluster = start_cluster(replica_count=3, node_size="128MiB")
+    source, root = tmp_path / "source", tmp_path / "mount"
+    shutil.copytree(REPOSITORY / "src" / "fs", source)
+    (source / "main.c").write_text('#include <stdio.h>\nint main() { puts("compiled"); }\n')
+    identity = ["-c", "user.name=test", "-c", "user.email=test@example.org"]
+    for arguments in [["init"], ["add", "."], [*identity, "commit", "-m", "Add the sources"]]:
+        run_program("git", *arguments, directory=source)
+    run_program("tar", "cf", "source.tar", "source", directory=tmp_path)
+
+    with mount_file_system(cluster, root), ThreadPoolExecutor() as executor:
+        dbench = executor.submit(run_program, "dbench", "-t", "3", "2", directory=root)
+        run_program("tar", "xf", tmp_path / "source.tar", directory=root)
+        wait_until((root / "clients").exists, "the start of dbench")
+        kill_process(cluster.get_primary(0)["pid"])
+        run_program("git", "clone", "source", "clone", directory=root)
+        run_program("cc", "main.c", "-o", "main", directory=root / "clone")
+        assert run_program("./main", directory=root / "clone") == "compiled\n"
+        run_program("git", "fsck", "--strict", directory=root / "clone")
+        names = [path.name for path in source.iterdir() if path.is_file()]
+        assert filecmp.cmpfiles(source, root / "clone", names, shallow=False)[0] == names
+        assert "Throughput" in dbench.result()
+    assert_clean(cluster)
