@@ -12,7 +12,7 @@ namespace {
 
 // Only a batch of one record is larger.
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
-// A frame buffer that has grown beyond this is freed after its write.
+// A frame buffer that has grown beyond this is freed when the log is idle.
 constexpr size_t kMaxKeptFrameBytes = size_t{4} << 20;
 // Bounds Log::recent_batches_, in units of step_bytes.
 constexpr uint64_t kMaxRecentStepCount = 16;
@@ -162,10 +162,18 @@ void Log::finish_write() {
   context_.statistics.log_written_bytes += frame_bytes;
   ++context_.statistics.log_sync_count;
   remember_written_batches();
-  written_frame_.clear(kMaxKeptFrameBytes);
+  written_frame_.clear();
+  if (frame_.batch_bytes == 0) shrink_frame_buffers();
   if (frame_.batch_bytes > 0 && !idle_timer_.is_pending()) schedule_idle_frame();
   start_next_write();
   on_synced_();
+}
+
+void Log::shrink_frame_buffers() {
+  written_frame_.clear(kMaxKeptFrameBytes);
+  if (open_frame_.get_size() > sizeof(FrameHeader)) return;
+  open_frame_.clear(kMaxKeptFrameBytes);
+  open_frame_.extend(sizeof(FrameHeader));
 }
 
 void Log::remember_written_batches() {

@@ -76,6 +76,7 @@ class Log {
   void start_write();
   void switch_segment(Lsn previous_lsn);
   void finish_write();
+  void shrink_frame_buffers();
   void remember_written_batches();
   void schedule_idle_frame();
   // Returns the concatenations of sealed batches that are in memory, in log order.
