@@ -13,9 +13,6 @@ constexpr uint64_t kPageLineCount = 64;
 constexpr uint64_t kPageBytes = kLineBytes * kPageLineCount;
 // A huge page then adds at most 1/15 to the resident memory of its chunk.
 constexpr uint64_t kMinHugePageResidentBytes = kHugePageBytes / 16 * 15;
-// The chunk after this many dense ones gets a huge page on its first write, which makes a bulk load
-// faster. A wrong guess adds 1/16 to their resident memory.
-constexpr uint32_t kBulkLoadChunkCount = 16;
 
 // Returns a word with bits `first` to `last` set.
 uint64_t make_mask(uint64_t first, uint64_t last) {
@@ -136,21 +133,12 @@ void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
     get_changed_lines()[line / kPageLineCount] |=
         make_mask(line % kPageLineCount, page_last_line % kPageLineCount);
     const auto chunk_index = static_cast<uint32_t>((line * kLineBytes) >> chunk_shift_);
-    if (!chunks_[chunk_index].is_changed) mark_chunk_changed(chunk_index);
+    if (!chunks_[chunk_index].is_changed) {
+      chunks_[chunk_index].is_changed = true;
+      changed_chunks_.push_back(chunk_index);
+    }
     line = page_last_line + 1;
   }
-}
-
-void MemoryImage::mark_chunk_changed(uint32_t chunk_index) {
-  ChunkState& chunk = chunks_[chunk_index];
-  chunk.is_changed = true;
-  changed_chunks_.push_back(chunk_index);
-  if (chunk.was_ever_changed || chunk.is_huge_page || chunk_index < kBulkLoadChunkCount) return;
-  chunk.was_ever_changed = true;
-  for (uint32_t distance = 1; distance <= kBulkLoadChunkCount; ++distance) {
-    if (!measure_chunk(chunk_index - distance).is_dense) return;
-  }
-  use_huge_page(chunk_index);
 }
 
 void MemoryImage::use_huge_page(uint32_t chunk_index) {

@@ -52,7 +52,6 @@ class MemoryImage final : public Image {
  private:
   struct ChunkState {
     bool is_changed : 1 = false;
-    bool was_ever_changed : 1 = false;
     bool is_unloaded : 1 = false;
     bool is_requested : 1 = false;
     bool is_huge_page : 1 = false;
@@ -60,7 +59,6 @@ class MemoryImage final : public Image {
 
   void check_range(uint64_t offset, uint64_t length) const;
   void mark_changed(uint64_t offset, uint64_t length);
-  void mark_chunk_changed(uint32_t chunk_index);
   uint64_t find_nonzero_lines(uint64_t page) const;
   uint64_t get_chunk_bytes() const { return uint64_t{1} << chunk_shift_; }
   // One bit per line, so one word per page.
