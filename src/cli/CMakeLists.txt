@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 minitx_add_module(cli DEPENDS
   CLI11::CLI11
+  minitx_backup
   minitx_bench
   minitx_client
   minitx_fs_bench

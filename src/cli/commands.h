@@ -6,6 +6,7 @@
 namespace minitx::cli {
 
 void register_bench_command(CLI::App& app);
+void register_backup_commands(CLI::App& app);
 void register_config_command(CLI::App& app);
 void register_fs_command(CLI::App& app);
 void register_init_command(CLI::App& app);

@@ -21,6 +21,7 @@ void register_commands(CLI::App& app) {
   register_config_command(app);
   register_membership_commands(app);
   register_monitoring_commands(app);
+  register_backup_commands(app);
 }
 
 int run_program(int argument_count, char** arguments) {

@@ -125,12 +125,29 @@ void ReplicaCore::accept_primary(std::unique_ptr<Connection> connection, const H
 void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
   const uint64_t id = next_tool_id_++;
   const auto on_message = [this, id](ByteView message) {
+    if (BackupSource::is_request(message)) return handle_backup_request(id, message);
     if (!decode_message<GetReplicaStatus>(message)) return false;
     tools_.at(id).send(ReplicaStatusReply{get_status()});
     return true;
   };
-  const auto on_close = [this, id] { tools_.erase(uint64_t{id}); };
+  const auto on_close = [this, id] { close_tool(id); };
   tools_.try_emplace(id, on_message, on_close).first->second.adopt(std::move(connection));
+}
+
+bool ReplicaCore::handle_backup_request(uint64_t tool_id, ByteView message) {
+  MessageChannel& channel = tools_.at(tool_id);
+  if (!participant_) {
+    send_refusal(channel.get_connection(),
+                 {StatusCode::kUnavailable, "the replica is not the serving primary"});
+    return false;
+  }
+  return backup_sources_.try_emplace(tool_id, scheduler_, copy_, channel)
+      .first->second.handle_request(message);
+}
+
+void ReplicaCore::close_tool(uint64_t tool_id) {
+  backup_sources_.erase(tool_id);
+  tools_.erase(tool_id);
 }
 
 void ReplicaCore::raise_ballot(Ballot ballot) {
@@ -202,6 +219,7 @@ void ReplicaCore::step_down() {
   if (!primary_) return;
   spdlog::info("the primary steps down: node_id={} ballot={}", node_id_, primary_->get_ballot());
   participant_.reset();
+  while (!backup_sources_.empty()) close_tool(backup_sources_.begin()->first);
   copy_.flush_log();
   primary_->send_resignation();
   primary_.reset();

@@ -7,6 +7,7 @@
 
 #include "control/hello_acceptor.h"
 #include "node/participant.h"
+#include "replica/backup_source.h"
 #include "replica/follower.h"
 #include "replica/manager_link.h"
 #include "replica/primary.h"
@@ -38,6 +39,8 @@ class ReplicaCore final : private LocalCopy::Observer,
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   void accept_primary(std::unique_ptr<Connection> connection, const Hello& hello);
   void accept_tool(std::unique_ptr<Connection> connection);
+  bool handle_backup_request(uint64_t tool_id, ByteView message);
+  void close_tool(uint64_t tool_id);
 
   // Roles, in replica_core.cc.
   void raise_ballot(Ballot ballot);
@@ -108,6 +111,8 @@ class ReplicaCore final : private LocalCopy::Observer,
   HelloAcceptor acceptor_;
   uint64_t next_tool_id_ = 0;
   std::map<uint64_t, MessageChannel> tools_;
+  // By tool id. Empty unless the replica is the primary.
+  std::map<uint64_t, BackupSource> backup_sources_;
   Timer stop_timer_;
 };
 

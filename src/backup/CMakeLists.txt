@@ -1,0 +1,3 @@
+find_package(nlohmann_json REQUIRED)
+minitx_add_module(backup
+  DEPENDS minitx_administration minitx_node minitx_storage nlohmann_json::nlohmann_json)

@@ -1,0 +1,55 @@
+#include "backup/catalog.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "config/files.h"
+
+namespace minitx {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogNode, size_bytes, last_lsn)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Catalog, cluster_id, failure_epoch, time, nodes)
+
+namespace {
+
+constexpr int kCatalogVersion = 1;
+
+std::string get_catalog_path(const std::string& backup_directory) {
+  return backup_directory + "/backup.json";
+}
+
+}  // namespace
+
+std::string get_node_directory(const std::string& backup_directory, NodeId node_id) {
+  return fmt::format("{}/node-{}", backup_directory, node_id);
+}
+
+Status save_catalog(const Catalog& catalog, const std::string& backup_directory) {
+  nlohmann::json json = catalog;
+  json["version"] = kCatalogVersion;
+  return replace_file(get_catalog_path(backup_directory), json.dump(2) + "\n");
+}
+
+StatusOr<Catalog> load_catalog(const std::string& backup_directory) {
+  const std::string path = get_catalog_path(backup_directory);
+  const StatusOr<std::string> text = read_file(path);
+  if (!text.ok()) {
+    return make_error(text.status().code(), "{} is not a complete backup: {}", backup_directory,
+                      text.status().message());
+  }
+  try {
+    const nlohmann::json json = nlohmann::json::parse(*text);
+    if (json.at("version") != kCatalogVersion) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "unsupported backup format: path={} version={} supported_version={}", path,
+                        json.at("version").dump(), kCatalogVersion);
+    }
+    auto catalog = json.get<Catalog>();
+    if (!catalog.nodes.empty()) return catalog;
+    return make_error(StatusCode::kCorruption, "{} lists no node", path);
+  } catch (const nlohmann::json::exception& error) {
+    return make_error(StatusCode::kCorruption, "{} is malformed: {}", path, error.what());
+  }
+}
+
+}  // namespace minitx

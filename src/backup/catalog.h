@@ -1,0 +1,34 @@
+// backup.json, which describes a backup. It is written last, so it also marks the backup complete.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/lsn.h"
+#include "config/cluster_config.h"
+#include "minitx/status.h"
+
+namespace minitx {
+
+struct CatalogNode {
+  uint64_t size_bytes = 0;
+  Lsn last_lsn = 0;
+};
+
+struct Catalog {
+  ClusterId cluster_id = 0;
+  // Every node's copy has exactly this many failure entries.
+  FailureEpoch failure_epoch = 0;
+  // When the cut was taken, in RFC 3339 form.
+  std::string time;
+  std::vector<CatalogNode> nodes;
+};
+
+// Returns the data directory that holds the copy of `node_id`.
+std::string get_node_directory(const std::string& backup_directory, NodeId node_id);
+
+Status save_catalog(const Catalog& catalog, const std::string& backup_directory);
+// Fails with kNotFound if the backup is incomplete, or kCorruption.
+StatusOr<Catalog> load_catalog(const std::string& backup_directory);
+
+}  // namespace minitx

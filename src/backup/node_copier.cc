@@ -1,0 +1,195 @@
+#include "backup/node_copier.h"
+
+#include "base/errors.h"
+#include "node/state/records.h"
+
+namespace minitx {
+namespace {
+
+constexpr size_t kMaxUnwrittenPieceCount = 4;
+constexpr uint64_t kMaxUnsyncedLogBytes = uint64_t{8} << 20;
+// Intervals between requests at the end of the log, without and with a cut.
+constexpr Duration kFollowInterval = 200ms;
+constexpr Duration kCutPollInterval = 5ms;
+constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kReplyTimeout = 5s;
+
+// Returns the failure entries in a log record, if it has any.
+std::optional<FailureEntries> decode_failure_entries(ByteView record) {
+  Decoder decoder(record);
+  RecordType type{};
+  FailuresRecord failures;
+  if (!decoder.read(type) || type != FailuresRecord::kType || !decoder.read(failures)) {
+    return std::nullopt;
+  }
+  return failures.failures;
+}
+
+}  // namespace
+
+NodeCopier::NodeCopier(CopyContext& context, NodeId node_id, NodeConfig node,
+                       std::unique_ptr<Disk> disk)
+    : context_(context),
+      node_id_(node_id),
+      node_(std::move(node)),
+      reply_time_(context.scheduler.get_time()),
+      disk_(std::move(disk)),
+      storage_({.max_unsynced_bytes = kMaxUnsyncedLogBytes}, *disk_, context.scheduler, *this),
+      channel_([this](ByteView message) { return handle_message(message); },
+               [this] {
+                 retry_request({StatusCode::kUnavailable, "the connection failed"});
+               }),
+      timer_(context.scheduler) {
+  restart_copy();
+}
+
+void NodeCopier::restart_copy() {
+  phase_ = Phase::kCopyingCheckpoint;
+  is_importing_ = false;
+  checkpoint_bytes_ = received_checkpoint_bytes_ = unwritten_piece_count_ = 0;
+  // A newer checkpoint may lie after the cut.
+  cut_epoch_ = 0;
+  storage_.format({context_.cluster_id, node_id_}, [this](const Status& format_status) {
+    if (!format_status.ok()) return handle_storage_failure(format_status);
+    storage_.begin_import([this](const Status& import_status) {
+      if (!import_status.ok()) return handle_storage_failure(import_status);
+      if (phase_ == Phase::kCopyingCheckpoint) phase_ = Phase::kCatchingUp;
+      schedule_request();
+    });
+    is_importing_ = true;
+    schedule_request();
+  });
+}
+
+void NodeCopier::set_cut(FailureEpoch epoch, NodeConfig node) {
+  node_ = std::move(node);
+  cut_epoch_ = epoch;
+  has_reached_cut_ = is_cut_usable_ = false;
+  phase_ = Phase::kCatchingUp;
+  if (!has_request_) timer_.cancel();
+  schedule_request();
+}
+
+double NodeCopier::get_copied_fraction() const {
+  return checkpoint_bytes_ == 0 ? 0 : 1.0 * received_checkpoint_bytes_ / checkpoint_bytes_;
+}
+
+void NodeCopier::schedule_request(Duration delay) {
+  if (has_request_ || timer_.is_pending()) return;
+  timer_.start_at(std::max(context_.scheduler.get_time() + delay, context_.next_request_time),
+                  [this] { send_request(); });
+}
+
+void NodeCopier::send_request() {
+  const bool needs_piece = is_importing_ && get_copied_fraction() < 1 &&
+                           unwritten_piece_count_ < kMaxUnwrittenPieceCount;
+  const bool needs_log = !has_reached_cut_ && storage_.get_write_status().ok();
+  if (phase_ == Phase::kFailed || !(is_log_open() ? needs_log : needs_piece)) return;
+  if (!channel_.is_open()) {
+    replica_index_ %= node_.replicas.size();
+    channel_.connect(context_.network, node_.replicas[replica_index_].address);
+    channel_.send(Hello{.cluster_id = context_.cluster_id,
+                        .purpose = ConnectionPurpose::kAdministration,
+                        .node_id = node_id_});
+  }
+  if (is_log_open()) {
+    channel_.send(ReadPersistedLog{get_last_lsn()});
+  } else {
+    channel_.send(ReadCheckpointPiece{received_checkpoint_bytes_});
+  }
+  has_request_ = true;
+  timer_.start_after(kReplyTimeout, [this] {
+    retry_request({StatusCode::kTimeout, "the replica does not answer"});
+  });
+}
+
+void NodeCopier::retry_request(Status reason) {
+  if (phase_ == Phase::kFailed) return;
+  channel_.close();
+  has_request_ = false;
+  timer_.cancel();
+  error_ =
+      make_error(reason.code(), "address={}: {}",
+                 node_.replicas[replica_index_ % node_.replicas.size()].address, reason.message());
+  if (reason.code() == StatusCode::kNotFound) return restart_copy();
+  ++replica_index_;
+  schedule_request(kRetryDelay);
+}
+
+bool NodeCopier::handle_message(ByteView message) {
+  if (!std::exchange(has_request_, false) || phase_ == Phase::kFailed) return false;
+  timer_.cancel();
+  const TimePoint now = context_.scheduler.get_time();
+  if (get_message_type(message) != Refusal::kType) reply_time_ = now;
+  context_.received_bytes += message.size();
+  if (context_.max_bytes_per_second > 0) {
+    context_.next_request_time = std::max(context_.next_request_time, now) +
+                                 Duration(1s) * message.size() / context_.max_bytes_per_second;
+  }
+  const auto handler = [this](const auto& reply) { handle_reply(reply); };
+  return is_log_open() ? dispatch_message<PersistedLogReply, Refusal>(message, handler)
+                       : dispatch_message<CheckpointPieceReply, Refusal>(message, handler);
+}
+
+void NodeCopier::handle_reply(const Refusal& refusal) {
+  retry_request({refusal.code, refusal.message});
+}
+
+void NodeCopier::handle_reply(const CheckpointPieceReply& reply) {
+  checkpoint_bytes_ = reply.total_bytes;
+  received_checkpoint_bytes_ += reply.piece.size();
+  ++unwritten_piece_count_;
+  storage_.import_piece(reply.piece, [this] {
+    --unwritten_piece_count_;
+    schedule_request();
+  });
+  schedule_request();
+}
+
+void NodeCopier::handle_reply(const PersistedLogReply& reply) {
+  for (const ByteView batch : reply.batches) {
+    const Status status = append_until_cut(batch);
+    if (!status.ok()) return handle_storage_failure(status);
+    if (has_reached_cut_) break;
+  }
+  storage_.get_log().flush();
+  if (has_reached_cut_) return handle_storage_progress();
+  // A cut must not precede the changes that the fuzzy checkpoint already contains.
+  const Lsn required_lsn = std::max(reply.persisted_lsn, storage_.get_consistent_lsn());
+  const bool is_at_end = get_last_lsn() >= required_lsn;
+  if (is_at_end && cut_epoch_ == 0) phase_ = Phase::kFollowing;
+  if (!is_at_end && !reply.batches.empty()) return schedule_request();
+  schedule_request(phase_ == Phase::kFollowing ? kFollowInterval : kCutPollInterval);
+}
+
+Status NodeCopier::append_until_cut(ByteView batch) {
+  MINITX_ASSIGN_OR_RETURN(const BatchHeader header, verify_batch(batch));
+  Lsn last_lsn = header.previous_lsn;
+  std::ignore = visit_records(batch, [&](Lsn lsn, ByteView record) {
+    const auto failures = cut_epoch_ == 0 ? std::nullopt : decode_failure_entries(record);
+    if (!has_reached_cut_ && failures &&
+        failures->start_epoch + failures->entries.size() >= cut_epoch_) {
+      has_reached_cut_ = true;
+      is_cut_usable_ = failures->start_epoch + 1 == cut_epoch_;
+    }
+    if (!has_reached_cut_) last_lsn = lsn;
+    return Status();
+  });
+  const Bytes slice = slice_batch(batch, header.previous_lsn, last_lsn);
+  return slice.empty() ? Status() : storage_.get_log().append_batch(slice);
+}
+
+void NodeCopier::handle_storage_progress() {
+  const Status status = storage_.get_write_status();
+  if (status.code() == StatusCode::kResourceExhausted) return handle_storage_failure(status);
+  if (!is_log_open() || phase_ == Phase::kFailed) return;
+  if (!has_reached_cut_) return schedule_request();
+  if (storage_.get_log().get_synced_lsn() == get_last_lsn()) phase_ = Phase::kAtCut;
+}
+
+void NodeCopier::handle_storage_failure(const Status& failure) {
+  phase_ = Phase::kFailed;
+  error_ = failure;
+}
+
+}  // namespace minitx

@@ -1,0 +1,97 @@
+// Copies one node from its primary into a data directory: the checkpoint, then the persisted log.
+// It follows failovers by trying the node's replicas in turn.
+#pragma once
+
+#include "control/backup_messages.h"
+#include "control/message_channel.h"
+#include "storage/storage.h"
+
+namespace minitx {
+
+// What the copiers of one backup share.
+struct CopyContext {
+  ClusterId cluster_id = 0;
+  Scheduler& scheduler;
+  Network& network;
+  // 0 for no limit.
+  uint64_t max_bytes_per_second = 0;
+  uint64_t received_bytes = 0;
+  // No request is sent earlier, which enforces max_bytes_per_second.
+  TimePoint next_request_time;
+};
+
+class NodeCopier final : private FailureOnlyStorageHandler {
+ public:
+  enum class Phase : uint8_t {
+    kCopyingCheckpoint,
+    kCatchingUp,
+    // The copy has reached the end of the log, and keeps following it.
+    kFollowing,
+    // The copy ends just before the record with the cut's failure entry, and is durable.
+    kAtCut,
+    kFailed,
+  };
+
+  // Starts at once. `context` must outlive the copier.
+  NodeCopier(CopyContext& context, NodeId node_id, NodeConfig node, std::unique_ptr<Disk> disk);
+
+  // Makes the copy stop before failure entry number `epoch`, which must be newer than every record
+  // received so far. Precondition: the phase is kFollowing or kAtCut.
+  void set_cut(FailureEpoch epoch, NodeConfig node);
+  // Whether the copy ends at the cut with exactly the entries before it. If not, a new cut is
+  // needed once the phase is kFollowing or kAtCut.
+  bool is_cut_usable() const { return is_cut_usable_; }
+
+  Phase get_phase() const { return phase_; }
+  // The failure of kFailed, or else the latest reason for a retry.
+  const Status& get_error() const { return error_; }
+  // When a primary last answered, or the copy started.
+  TimePoint get_reply_time() const { return reply_time_; }
+  // Returns the share of the checkpoint that has been copied.
+  double get_copied_fraction() const;
+  // Precondition: the phase is kAtCut.
+  Lsn get_last_lsn() { return storage_.get_log().get_last_lsn(); }
+
+ private:
+  void handle_storage_progress() override;
+  void handle_storage_failure(const Status& failure) override;
+
+  void restart_copy();
+  // Sends the next request after `delay`, unless one is in flight or the disk lags.
+  void schedule_request(Duration delay = 0ms);
+  void send_request();
+  void retry_request(Status reason);
+  bool handle_message(ByteView message);
+  void handle_reply(const CheckpointPieceReply& reply);
+  void handle_reply(const PersistedLogReply& reply);
+  void handle_reply(const Refusal& refusal);
+  Status append_until_cut(ByteView batch);
+  bool is_log_open() const { return phase_ != Phase::kCopyingCheckpoint; }
+
+  CopyContext& context_;
+  const NodeId node_id_;
+  NodeConfig node_;
+  size_t replica_index_ = 0;
+  Phase phase_ = Phase::kCopyingCheckpoint;
+  Status error_;
+  TimePoint reply_time_;
+
+  bool is_importing_ = false;
+  uint64_t checkpoint_bytes_ = 0;
+  uint64_t received_checkpoint_bytes_ = 0;
+  size_t unwritten_piece_count_ = 0;
+
+  // 0 while there is no cut.
+  FailureEpoch cut_epoch_ = 0;
+  bool has_reached_cut_ = false;
+  bool is_cut_usable_ = false;
+
+  std::unique_ptr<Disk> disk_;
+  Storage storage_;
+  MessageChannel channel_;
+  bool has_request_ = false;
+  // Delays the next request, or limits the wait for a reply.
+  Timer timer_;
+};
+
+}  // namespace minitx

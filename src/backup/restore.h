@@ -1,0 +1,23 @@
+// Creates the data directories of a new cluster from a backup. These functions block.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "backup/catalog.h"
+#include "config/cluster_process.h"
+
+namespace minitx {
+
+// Checks that `config` is another cluster with the backup's nodes, and that the data directories
+// of `processes` are empty or missing.
+Status check_restore_target(const Catalog& catalog, const ClusterConfig& config,
+                            std::span<const ClusterProcess> processes);
+
+// Durably fills the directory of each of `replicas`. An interrupted one has no metadata, so its
+// replica treats it as lost. Calls `on_restored`, one call at a time, after each.
+Status restore_replicas(const std::string& backup_directory, ClusterId cluster_id,
+                        std::span<const ClusterProcess> replicas,
+                        const std::function<void()>& on_restored);
+
+}  // namespace minitx

@@ -1,0 +1,250 @@
+// minitx backup, restore and inspect.
+#include <absl/time/clock.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <numeric>
+#include <set>
+
+#include "backup/backup.h"
+#include "backup/restore.h"
+#include "backup/verification.h"
+#include "base/errors.h"
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "config/cluster_file.h"
+#include "config/files.h"
+#include "config/units.h"
+#include "server/local_addresses.h"
+
+namespace minitx::cli {
+namespace {
+
+struct BackupCommandOptions {
+  std::string cluster_file;
+  BackupOptions backup;
+};
+
+struct RestoreOptions {
+  std::string backup_directory;
+  std::string cluster_file;
+  uint32_t replica_count = 3;
+  ProcessFilter filter;
+};
+
+struct InspectOptions {
+  std::string directory;
+  bool prints_json = false;
+};
+
+// Prints "<verb> N of M <noun>s" to stderr, at most once a second.
+class ProgressPrinter {
+ public:
+  ProgressPrinter(const char* verb, size_t total_count, const char* noun)
+      : verb_(verb), total_(format_count(total_count, noun)) {}
+
+  void count_item() {
+    ++count_;
+    if (absl::Now() - print_time_ < absl::Seconds(1)) return;
+    print_time_ = absl::Now();
+    fmt::print(stderr, "{} {} of {}\n", verb_, count_, total_);
+  }
+
+ private:
+  const char* verb_;
+  std::string total_;
+  size_t count_ = 0;
+  absl::Time print_time_ = absl::Now();
+};
+
+std::vector<NodeId> list_node_ids(const Catalog& catalog) {
+  std::vector<NodeId> node_ids(catalog.nodes.size());
+  std::iota(node_ids.begin(), node_ids.end(), 0);
+  return node_ids;
+}
+
+// Returns the size of the verified checkpoints and log records.
+StatusOr<uint64_t> verify_nodes(const std::string& directory, const Catalog& catalog,
+                                const std::vector<NodeId>& node_ids) {
+  ProgressPrinter progress("verified", node_ids.size(), "node");
+  uint64_t total_bytes = 0;
+  MINITX_RETURN_IF_ERROR(
+      verify_backup(directory, catalog, node_ids, [&](NodeId, const NodeReport& report) {
+        total_bytes += report.storage.extent_bytes + report.storage.record_bytes;
+        progress.count_item();
+      }));
+  return total_bytes;
+}
+
+Status run_backup(BackupCommandOptions options) {
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+  const absl::Time start_time = absl::Now();
+  const auto get_seconds = [&] { return absl::ToDoubleSeconds(absl::Now() - start_time); };
+  options.backup.report_progress = [&](const BackupProgress& progress) {
+    fmt::print(stderr, "copied {:.1f} of {}, {} at {}/s\n", progress.copied_node_count,
+               format_count(progress.node_count, "node"),
+               format_approximate_size(progress.received_bytes),
+               format_approximate_size(progress.received_bytes / get_seconds()));
+  };
+  const std::string& directory = options.backup.output_directory;
+  MINITX_ASSIGN_OR_RETURN(const Catalog catalog, copy_cluster(config, options.backup));
+  const double copy_seconds = get_seconds();
+  MINITX_ASSIGN_OR_RETURN(const uint64_t total_bytes,
+                          verify_nodes(directory, catalog, list_node_ids(catalog)));
+  MINITX_RETURN_IF_ERROR(save_catalog(catalog, directory));
+  fmt::print("backed up {} as of {} to {}: {} copied in {:.2f} s and verified in {:.2f} s\n",
+             format_count(catalog.nodes.size(), "node"), catalog.time, directory,
+             format_approximate_size(total_bytes), copy_seconds, get_seconds() - copy_seconds);
+  return {};
+}
+
+StatusOr<ClusterConfig> plan_restored_cluster(const Catalog& catalog, uint32_t replica_count,
+                                              const std::string& directory) {
+  const std::string host = "127.0.0.1";
+  PortReservations ports;
+  const PlacementOptions placement{.hosts = {{host}},
+                                   .node_count = static_cast<uint32_t>(catalog.nodes.size()),
+                                   .replica_count = replica_count,
+                                   .data_root = directory};
+  MINITX_ASSIGN_OR_RETURN(ClusterConfig config, plan_cluster(placement, {host}, [&](const auto&) {
+                            return ports.reserve_address(host);
+                          }));
+  for (const NodeId node_id : list_node_ids(catalog)) {
+    config.nodes[node_id].size_bytes = catalog.nodes[node_id].size_bytes;
+  }
+  return config;
+}
+
+Status run_restore(const CLI::App& command, const RestoreOptions& options) {
+  MINITX_ASSIGN_OR_RETURN(const Catalog catalog, load_catalog(options.backup_directory));
+  std::filesystem::path path = std::filesystem::absolute(options.cluster_file).lexically_normal();
+  if (path.extension() != ".toml" && !std::filesystem::is_regular_file(path)) {
+    path /= kClusterFileName;
+  }
+  const bool creates_cluster = !std::filesystem::exists(path);
+  if (!creates_cluster && command.count("--replicas") > 0) {
+    return make_error(StatusCode::kInvalidArgument, "{} exists, so --replicas does not apply",
+                      path.native());
+  }
+  MINITX_ASSIGN_OR_RETURN(
+      const ClusterConfig config,
+      creates_cluster ? plan_restored_cluster(catalog, options.replica_count, path.parent_path())
+                      : load_cluster_config(path));
+  MINITX_ASSIGN_OR_RETURN(
+      auto replicas,
+      select_local_processes(config, creates_cluster ? ProcessFilter{} : options.filter));
+  MINITX_RETURN_IF_ERROR(check_restore_target(catalog, config, replicas));
+  std::erase_if(replicas, [](const ClusterProcess& process) { return process.is_manager(); });
+  std::set<NodeId> node_ids;
+  for (const ClusterProcess& replica : replicas) node_ids.insert(*replica.node_id);
+  MINITX_RETURN_IF_ERROR(
+      verify_nodes(options.backup_directory, catalog, {node_ids.begin(), node_ids.end()}).status());
+  ProgressPrinter progress("restored", replicas.size(), "replica");
+  MINITX_RETURN_IF_ERROR(restore_replicas(options.backup_directory, config.cluster_id, replicas,
+                                          [&] { progress.count_item(); }));
+  if (creates_cluster) MINITX_RETURN_IF_ERROR(save_cluster_config(config, path));
+  fmt::print("restored {} as of {}\nnext: minitx up --cluster {}\n",
+             format_count(replicas.size(), "replica"), catalog.time, path.native());
+  return {};
+}
+
+StatusOr<nlohmann::ordered_json> inspect_backup(const std::string& directory) {
+  MINITX_ASSIGN_OR_RETURN(const Catalog catalog, load_catalog(directory));
+  MINITX_ASSIGN_OR_RETURN(const uint64_t total_bytes,
+                          verify_nodes(directory, catalog, list_node_ids(catalog)));
+  return nlohmann::ordered_json{{"kind", "backup"},
+                                {"cluster_id", fmt::format("{:016x}", catalog.cluster_id)},
+                                {"time", catalog.time},
+                                {"failure_epoch", catalog.failure_epoch},
+                                {"node_count", catalog.nodes.size()},
+                                {"verified_bytes", total_bytes}};
+}
+
+StatusOr<nlohmann::ordered_json> inspect_replica(const std::string& directory) {
+  MINITX_ASSIGN_OR_RETURN(const NodeReport report, inspect_node_directory(directory));
+  const DirectoryReport& storage = report.storage;
+  const auto format_lsn = [](Lsn lsn) { return fmt::format("{:#x}", lsn); };
+  return nlohmann::ordered_json{{"kind", "replica"},
+                                {"cluster_id", fmt::format("{:016x}", storage.metadata.cluster_id)},
+                                {"node_id", storage.metadata.node_id},
+                                {"is_complete", storage.metadata.replica_state.empty()},
+                                {"promised_ballot", storage.metadata.promised_ballot},
+                                {"failure_epoch", report.failure_epoch},
+                                {"image_bytes", report.image_bytes},
+                                {"open_vote_count", report.open_vote_count},
+                                {"checkpoint_lsn", format_lsn(storage.checkpoint_lsn)},
+                                {"snapshot_bytes", storage.snapshot_bytes},
+                                {"extent_count", storage.extent_count},
+                                {"extent_bytes", storage.extent_bytes},
+                                {"last_lsn", format_lsn(storage.last_lsn)},
+                                {"segment_count", storage.segment_count},
+                                {"record_count", storage.record_count},
+                                {"record_bytes", storage.record_bytes},
+                                {"notes", storage.notes}};
+}
+
+Status run_inspect(const InspectOptions& options) {
+  const bool is_backup = std::filesystem::exists(get_node_directory(options.directory, 0));
+  MINITX_ASSIGN_OR_RETURN(
+      const nlohmann::ordered_json report,
+      is_backup ? inspect_backup(options.directory) : inspect_replica(options.directory));
+  if (options.prints_json) {
+    fmt::print("{}\n", report.dump(2));
+    return {};
+  }
+  for (const auto& field : report.items()) {
+    const auto& value = field.value();
+    fmt::print("{:<16} {}\n", field.key(),
+               value.is_string() ? value.get<std::string>() : value.dump());
+  }
+  fmt::print("{} is intact\n", options.directory);
+  return {};
+}
+
+void register_backup_command(CLI::App& app) {
+  auto options = std::make_shared<BackupCommandOptions>();
+  BackupOptions& backup = options->backup;
+  CLI::App& command = *app.add_subcommand("backup", "Copy a consistent cut of a running cluster");
+  add_cluster_option(command, options->cluster_file);
+  command.add_option("--output", backup.output_directory, "An empty or new directory")->required();
+  command.add_option("--parallel", backup.parallel_node_count, "Checkpoints copied at a time")
+      ->check(CLI::Range(1U, kMaxNodeCount))
+      ->capture_default_str();
+  add_size_option(command, "--max-rate", backup.max_bytes_per_second, "Bytes per second, in total");
+  add_duration_option(command, "--timeout", backup.timeout, "Wait for a node without a primary");
+  set_action(command, [options] { return run_backup(*options); });
+}
+
+void register_restore_command(CLI::App& app) {
+  auto options = std::make_shared<RestoreOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "restore",
+      "Fill this machine's replicas of a new cluster from a backup; creates a loopback cluster if "
+      "there is no cluster.toml");
+  command.add_option("--from", options->backup_directory, "The backup")->required();
+  add_directory_option(command, options->cluster_file);
+  command.add_option("--replicas", options->replica_count, "Replicas of a loopback cluster")
+      ->check(CLI::Range(size_t{1}, kMaxReplicaCount))
+      ->capture_default_str();
+  add_replica_filter_options(command, options->filter);
+  set_action(command, [&command, options] { return run_restore(command, *options); });
+}
+
+void register_inspect_command(CLI::App& app) {
+  auto options = std::make_shared<InspectOptions>();
+  CLI::App& command =
+      *app.add_subcommand("inspect", "Verify a backup, or the data directory of a stopped replica");
+  command.add_option("directory", options->directory)->required()->check(CLI::ExistingDirectory);
+  command.add_flag("--json", options->prints_json, "Print JSON");
+  set_action(command, [options] { return run_inspect(*options); });
+}
+
+}  // namespace
+
+void register_backup_commands(CLI::App& app) {
+  register_backup_command(app);
+  register_restore_command(app);
+  register_inspect_command(app);
+}
+
+}  // namespace minitx::cli

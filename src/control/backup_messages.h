@@ -1,0 +1,44 @@
+// Messages of ConnectionPurpose::kAdministration with which a backup copies a node from its serving
+// primary. The tool sends one request at a time.
+//
+// A Refusal with kNotFound means that the copy must start again from the checkpoint. After any
+// other refusal or a close, a log copy can continue on the node's next primary.
+#pragma once
+
+#include <vector>
+
+#include "protocol/handshake.h"
+
+namespace minitx {
+
+// Offset 0 pins the latest checkpoint and the log after it. Any other offset must be the sum of the
+// pieces received on this connection. Answered by CheckpointPieceReply.
+struct ReadCheckpointPiece {
+  static constexpr MessageType kType = 224;
+  uint64_t offset = 0;
+  MINITX_FIELDS(offset)
+};
+
+struct CheckpointPieceReply {
+  static constexpr MessageType kType = 225;
+  uint64_t total_bytes = 0;
+  ByteView piece;
+  MINITX_FIELDS(total_bytes, piece)
+};
+
+// Answered by PersistedLogReply.
+struct ReadPersistedLog {
+  static constexpr MessageType kType = 226;
+  Lsn after_lsn = 0;
+  MINITX_FIELDS(after_lsn)
+};
+
+struct PersistedLogReply {
+  static constexpr MessageType kType = 227;
+  // The node's persisted LSN, which no batch exceeds.
+  Lsn persisted_lsn = 0;
+  std::vector<ByteView> batches;
+  MINITX_FIELDS(persisted_lsn, batches)
+};
+
+}  // namespace minitx

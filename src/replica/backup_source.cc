@@ -1,0 +1,87 @@
+#include "replica/backup_source.h"
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+// A pinned checkpoint keeps later ones from reusing its disk space, so a silent tool loses its pin.
+constexpr Duration kIdleTimeout = 60s;
+
+}  // namespace
+
+bool BackupSource::is_request(ByteView message) {
+  const MessageType type = get_message_type(message);
+  return type == ReadCheckpointPiece::kType || type == ReadPersistedLog::kType;
+}
+
+bool BackupSource::handle_request(ByteView message) {
+  if (std::exchange(has_request_, true)) return false;
+  idle_timer_.start_after(kIdleTimeout, [this] { release_data(); });
+  return dispatch_message<ReadCheckpointPiece, ReadPersistedLog>(
+      message, [this](const auto& request) { start_request(request); });
+}
+
+void BackupSource::start_request(const ReadCheckpointPiece& request) {
+  if (request.offset == 0) {
+    release_data();
+    export_ = copy_.get_storage().export_checkpoint();
+    sent_lsn_ = export_->get_lsn();
+    reader_ = std::make_unique<LogReader>(copy_.get_log(), sent_lsn_);
+  } else if (export_ == nullptr || export_->get_exported_bytes() != request.offset) {
+    return refuse_request(
+        make_error(StatusCode::kNotFound, "no checkpoint is pinned at offset={}", request.offset));
+  }
+  export_->read_piece([this](StatusOr<Bytes> piece) {
+    if (!piece.ok()) return refuse_request(piece.status());
+    has_request_ = false;
+    channel_.send(CheckpointPieceReply{export_->get_total_bytes(), *piece});
+    if (export_->is_finished()) export_.reset();
+  });
+}
+
+void BackupSource::start_request(const ReadPersistedLog& request) {
+  if (reader_ == nullptr || request.after_lsn != sent_lsn_) {
+    Log& log = copy_.get_log();
+    if (find_common_lsn({request.after_lsn}, log.get_ballot_ends()) != request.after_lsn) {
+      return refuse_request(make_error(
+          StatusCode::kNotFound, "the log has no record with after_lsn={:#x}", request.after_lsn));
+    }
+    release_data();
+    sent_lsn_ = request.after_lsn;
+    reader_ = std::make_unique<LogReader>(log, sent_lsn_);
+  }
+  if (!unsent_batches_.empty()) return send_persisted_batches();
+  reader_->read_batches([this](StatusOr<std::vector<Bytes>> batches) {
+    if (!batches.ok()) return refuse_request(batches.status());
+    std::ranges::move(*batches, std::back_inserter(unsent_batches_));
+    send_persisted_batches();
+  });
+}
+
+void BackupSource::send_persisted_batches() {
+  PersistedLogReply reply{copy_.get_persisted_lsn()};
+  for (const Bytes& batch : unsent_batches_) {
+    const Lsn last_lsn = get_batch_header(batch).get_last_lsn();
+    if (last_lsn > reply.persisted_lsn) break;
+    reply.batches.emplace_back(batch);
+    sent_lsn_ = last_lsn;
+  }
+  has_request_ = false;
+  channel_.send(reply);
+  unsent_batches_.erase(unsent_batches_.begin(), unsent_batches_.begin() + reply.batches.size());
+}
+
+void BackupSource::refuse_request(const Status& reason) {
+  send_refusal(channel_.get_connection(), reason);
+  if (reason.code() != StatusCode::kNotFound) copy_.handle_storage_failure(reason);
+  release_data();
+}
+
+void BackupSource::release_data() {
+  export_.reset();
+  reader_.reset();
+  unsent_batches_.clear();
+}
+
+}  // namespace minitx

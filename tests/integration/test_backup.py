@@ -1,0 +1,221 @@
+"""minitx backup, restore and inspect on real processes."""
+
+import json
+import re
+import shutil
+import threading
+from pathlib import Path
+
+import pytest
+from local_cluster import MINITX, kill_process, run_in_background, run_minitx, wait_until
+
+import minitx
+
+NODE_COUNT = 3
+WRITER_COUNT = 4
+BULK_OFFSET = 1 << 20
+
+
+class CounterWorkload:
+    """Each writer adds 1 to its counter on every node, in one minitransaction."""
+
+    def __init__(self, cluster):
+        self.client = minitx.connect(str(cluster.cluster_file))
+        self.durable_counts = [0] * WRITER_COUNT
+        self.is_stopping = False
+        self.threads = [
+            threading.Thread(target=self.run_writer, args=(index,)) for index in range(WRITER_COUNT)
+        ]
+
+    def __enter__(self):
+        for thread in self.threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *exception):
+        self.is_stopping = True
+        for thread in self.threads:
+            thread.join()
+        self.client.close()
+
+    def run_writer(self, index):
+        session = self.client.create_session()
+        transaction = minitx.Minitransaction()
+        for node_id in range(NODE_COUNT):
+            transaction.add(node_id, 8 * index, 1)
+        # Half of the writers keep speculative commits open at the cut.
+        ack = "durable" if index % 2 == 0 else "early"
+        while not self.is_stopping:
+            try:
+                session.execute(transaction, ack=ack, timeout=30.0)
+                self.durable_counts[index] += ack == "durable"
+            except minitx.RollbackError as notice:
+                session.acknowledge_rollback(notice.failure_epoch)
+            except minitx.AbortedError:
+                pass
+
+
+def execute(cluster, transaction):
+    with minitx.connect(str(cluster.cluster_file)) as client:
+        return client.create_session().execute(transaction, timeout=60.0)
+
+
+def write_bulk_data(cluster, node_id=0):
+    """Writes enough for a checkpoint, and returns the data at BULK_OFFSET."""
+    data = bytes(range(256)) * (24 << 12)
+    transaction = minitx.Minitransaction()
+    transaction.write(node_id, BULK_OFFSET, data)
+    execute(cluster, transaction)
+    return data
+
+
+def read_bytes(cluster, node_id, offset, length):
+    transaction = minitx.Minitransaction()
+    transaction.read(node_id, offset, length)
+    return execute(cluster, transaction).reads[0]
+
+
+def check_counters(cluster, min_counts):
+    counters = [read_bytes(cluster, node_id, 0, 8 * WRITER_COUNT) for node_id in range(NODE_COUNT)]
+    assert counters == [counters[0]] * NODE_COUNT
+    for count, min_count in zip(memoryview(counters[0]).cast("Q"), min_counts):
+        assert count >= min_count
+
+
+def flip_bit(path, offset):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        byte = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([byte ^ 1]))
+
+
+@pytest.fixture
+def backup_directory(tmp_path):
+    yield tmp_path / "backup"
+    shutil.rmtree(tmp_path / "backup", ignore_errors=True)
+
+
+@pytest.fixture
+def restore_cluster(allocate_cluster):
+    def restore(directory, replica_count=1):
+        cluster = allocate_cluster()
+        run_minitx(
+            "restore", "--from", directory, "--dir", cluster.directory, "--replicas", replica_count
+        )
+        cluster.start()
+        return cluster
+
+    return restore
+
+
+def test_each_cut_is_atomic_and_has_the_earlier_durable_updates(
+    cluster, backup_directory, restore_cluster
+):
+    data = write_bulk_data(cluster)
+    min_counts = []
+    with CounterWorkload(cluster) as workload:
+        for index in range(3):
+            min_counts.append(list(workload.durable_counts))
+            cluster.run("backup", "--output", backup_directory / str(index))
+    assert min_counts[-1][0] > 0
+    for index, counts in enumerate(min_counts):
+        restored = restore_cluster(backup_directory / str(index))
+        check_counters(restored, counts)
+        assert read_bytes(restored, 0, BULK_OFFSET, len(data)) == data
+        restored.stop()
+
+
+def test_backup_survives_the_loss_of_a_primary(start_cluster, backup_directory, restore_cluster):
+    cluster = start_cluster()
+    write_bulk_data(cluster)
+    primary_pid = cluster.get_primary(0)["pid"]
+    with CounterWorkload(cluster) as workload, run_in_background(
+        MINITX, "backup", "--cluster", cluster.cluster_file, "--output", backup_directory,
+        "--max-rate", "12MiB",
+    ) as backup:
+        wait_until(lambda: (backup_directory / "node-0" / "extents").exists(), "the copy")
+        min_counts = list(workload.durable_counts)
+        kill_process(primary_pid)
+        assert backup.wait(timeout=120) == 0
+    check_counters(restore_cluster(backup_directory, replica_count=3), min_counts)
+
+
+def test_file_system_is_consistent_after_a_restore(
+    start_cluster, replica_count, backup_directory, restore_cluster
+):
+    cluster = start_cluster(node_count=4, replica_count=replica_count)
+    options = ("--cluster", cluster.cluster_file, "--clients", 2, "--duration", "60s")
+    with run_in_background(MINITX, "bench", "fs", *options) as bench:
+        wait_until(lambda: count_commits(cluster) > 5000, "load on the cluster")
+        cluster.run("backup", "--output", backup_directory)
+        assert bench.poll() is None
+    restore_cluster(backup_directory, replica_count).run("fs", "check")
+
+
+def count_commits(cluster):
+    nodes = cluster.get_status()["nodes"]
+    replicas = [replica for node in nodes for replica in node["replicas"]]
+    return sum(replica["statistics"].get("commit_count", 0) for replica in replicas)
+
+
+def test_client_of_the_old_cluster_is_refused(start_cluster, backup_directory, restore_cluster):
+    old = start_cluster(node_count=1, replica_count=1)
+    old.run("backup", "--output", backup_directory)
+    old.stop()
+    restored = restore_cluster(backup_directory)
+    # The old cluster's id with the new addresses, as after a restore on the same hosts.
+    old_id_line = re.search(r"^cluster_id.*", old.cluster_file.read_text(), re.MULTILINE)[0]
+    old.cluster_file.write_text(
+        re.sub(r"^cluster_id.*", old_id_line, restored.cluster_file.read_text(), flags=re.MULTILINE)
+    )
+    with pytest.raises(minitx.Error, match="cluster_id"):
+        read_bytes(old, 0, 0, 8)
+
+
+def test_unsafe_backup_and_restore_requests_are_refused(
+    start_cluster, backup_directory, restore_cluster, tmp_path
+):
+    def get_error(*arguments):
+        result = run_minitx(*arguments, check=False)
+        assert result.returncode != 0
+        return result.stderr
+
+    cluster = start_cluster(node_count=2, replica_count=1)
+    backup = ("backup", "--cluster", cluster.cluster_file, "--output")
+    restore = ("restore", "--from", backup_directory, "--dir")
+    assert "not a complete backup" in get_error(*restore, tmp_path / "new")
+    run_minitx(*backup, backup_directory)
+    assert "not an empty directory" in get_error(*backup, backup_directory)
+    assert "the cluster that was backed up" in get_error(*restore, cluster.directory)
+    assert "is not empty" in get_error(*restore, restore_cluster(backup_directory).directory)
+    run_minitx("init", "--dir", tmp_path / "other", "--nodes", 3, "--hosts", "127.0.0.1")
+    assert "node_count=3" in get_error(*restore, tmp_path / "other")
+
+    flip_bit(backup_directory / "node-1" / "log-000001", 100)
+    error = get_error(*restore, tmp_path / "new")
+    assert re.search("node-1/log-000001|node 1 does not match", error)
+    assert not (tmp_path / "new").exists()
+
+    kill_process(cluster.get_primary(1)["pid"])
+    assert "node 1 has no serving primary" in get_error(*backup, tmp_path / "b", "--timeout", "1s")
+    assert "not a complete backup" in get_error("inspect", tmp_path / "b")
+
+
+def test_inspect_reports_damage_with_file_and_offset(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    write_bulk_data(cluster)
+    replica = cluster.get_primary(0)
+    directory = Path(replica["data_directory"])
+    wait_until(lambda: cluster.get_primary(0)["statistics"]["checkpoint_count"], "a checkpoint")
+    assert "locked" in run_minitx("inspect", directory, check=False).stderr
+    cluster.stop()
+    report = json.loads(run_minitx("inspect", directory, "--json").stdout)
+    assert report["node_id"] == 0 and report["extent_bytes"] >= 24 << 20 and report["notes"] == []
+
+    flip_bit(directory / "manifest.1", 50)
+    assert "manifest.1 is invalid" in run_minitx("inspect", directory).stdout
+    flip_bit(directory / "extents", 5000)
+    result = run_minitx("inspect", directory, check=False)
+    assert result.returncode == 1
+    assert f"file={directory}/extents offset=0" in result.stderr
