@@ -83,7 +83,15 @@ void SessionState::raise_rollback(const std::vector<TransactionId>& lost_ids) {
   if (!notice_) notice_.emplace();
   notice_->failure_epoch = context_.durability.get_failure_log().get_epoch();
   notice_->transaction_ids.insert(notice_->transaction_ids.end(), lost_ids.begin(), lost_ids.end());
-  if (options_.on_rollback) context_.callbacks.post_call(id_, options_.on_rollback, *notice_);
+  if (options_.on_rollback) {
+    // An earlier callback may acknowledge the notice, and this one may close the session.
+    context_.callbacks.post_result(
+        id_,
+        [this, callback = options_.on_rollback](const TransactionResult&) {
+          if (notice_) callback(RollbackNotice(*notice_));
+        },
+        {});
+  }
   for (Waiter<StatusCallback>& waiter : durability_waiters_) {
     context_.callbacks.post_call(id_, std::move(waiter.callback), check_rollback());
   }
