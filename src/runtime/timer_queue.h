@@ -39,7 +39,9 @@ class TimerQueue {
   struct HeapEntry {
     TimePoint deadline;
     TimerId timer_id;
-    auto operator<=>(const HeapEntry&) const = default;
+    bool operator<(const HeapEntry& other) const {
+      return deadline != other.deadline ? deadline < other.deadline : timer_id < other.timer_id;
+    }
   };
 
   TimerId allocate_slot(Task task);
