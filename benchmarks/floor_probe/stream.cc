@@ -11,6 +11,7 @@ namespace minitx::probe {
 namespace {
 
 constexpr int kTimeoutMilliseconds = 10'000;
+constexpr uint32_t kReadEvents = EPOLLET | EPOLLIN | EPOLLRDHUP;
 
 SocketAddress get_socket_address(const std::string& address) {
   return require_value(resolve_address(require_value(split_address(address))));
@@ -27,14 +28,14 @@ void wait_for_socket(const FileDescriptor& descriptor, short events, const std::
 
 Stream::Stream(EventLoop& loop, FileDescriptor descriptor, InputCallback callback)
     : loop_(loop), descriptor_(std::move(descriptor)), callback_(std::move(callback)) {
-  require_ok(loop_.watch_descriptor(descriptor_.get(), EPOLLIN, *this));
+  require_ok(loop_.watch_descriptor(descriptor_.get(), kReadEvents, *this));
 }
 
 void Stream::send_bytes(ByteView data) {
   if (unsent_bytes_.empty()) {
     data.remove_prefix(write_socket(data));
     if (data.empty()) return;
-    loop_.change_events(descriptor_.get(), EPOLLIN | EPOLLOUT);
+    loop_.change_events(descriptor_.get(), kReadEvents | EPOLLOUT);
   }
   unsent_bytes_ += data;
 }
@@ -42,11 +43,14 @@ void Stream::send_bytes(ByteView data) {
 void Stream::handle_events(uint32_t events) {
   if ((events & EPOLLOUT) != 0) {
     unsent_bytes_.erase(0, write_socket(unsent_bytes_));
-    if (unsent_bytes_.empty()) loop_.change_events(descriptor_.get(), EPOLLIN);
+    if (unsent_bytes_.empty()) loop_.change_events(descriptor_.get(), kReadEvents);
   }
   if (events == EPOLLOUT) return;
   thread_local std::array<char, size_t{256} << 10> buffer;
   const ssize_t size = recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
+  if (size == std::ssize(buffer) || (events & EPOLLRDHUP) != 0) {
+    loop_.change_events(descriptor_.get(), kReadEvents | EPOLLOUT);  // Causes another edge.
+  }
   if (size > 0) return callback_({buffer.data(), static_cast<size_t>(size)});
   if (size < 0 && errno == EAGAIN) return;
   loop_.unwatch_descriptor(descriptor_.get());

@@ -14,6 +14,9 @@ namespace {
 // progress. An outgoing connection always reads, so two peers cannot block each other.
 constexpr size_t kBackpressureBytes = size_t{4} << 20;
 constexpr size_t kMaxVectorsPerWrite = 128;
+// Edge-triggered, which saves the kernel from polling each socket again in the next pass.
+constexpr uint32_t kReadEvents = EPOLLET | EPOLLIN | EPOLLRDHUP;
+constexpr uint32_t kWriteEvents = EPOLLET | EPOLLOUT;
 
 size_t get_total_size(std::span<const iovec> vectors) {
   size_t total_size = 0;
@@ -51,7 +54,7 @@ TcpConnection::TcpConnection(ConnectionSet& set, FileDescriptor descriptor)
       id_(set.add_connection(*this)) {
   set_.add_unidentified(id_);
   start_handshake_timer();
-  watch_socket(std::move(descriptor), EPOLLIN);
+  watch_socket(std::move(descriptor), kReadEvents);
 }
 
 TcpConnection::~TcpConnection() {
@@ -84,7 +87,7 @@ void TcpConnection::start_connect(const SocketAddress& address) {
   if (state_ == State::kClosed) return;
   auto descriptor = create_connecting_socket(address);
   if (!descriptor.ok()) return fail({StatusCode::kUnavailable, descriptor.status().message()});
-  watch_socket(*std::move(descriptor), EPOLLOUT);
+  watch_socket(*std::move(descriptor), kWriteEvents);
 }
 
 void TcpConnection::fail(const Status& reason) {
@@ -119,7 +122,7 @@ void TcpConnection::handle_events(uint32_t events) {
     write_socket();
     update_events();
   }
-  if (state_ == State::kOpen && (events != EPOLLOUT || is_reading_paused)) read_socket();
+  if (state_ == State::kOpen && (events != EPOLLOUT || is_reading_paused)) read_socket(events);
 }
 
 void TcpConnection::start_handshake_timer() {
@@ -164,13 +167,17 @@ void TcpConnection::schedule_flush() {
   if (!std::exchange(is_flush_scheduled_, true)) set_.schedule_flush(*this);
 }
 
-void TcpConnection::read_socket() {
+void TcpConnection::read_socket(uint32_t events) {
   const std::span<char> buffer = set_.get_read_buffer();
   const ssize_t size = recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
   if (size == 0) return fail({StatusCode::kUnavailable, "connection closed by the peer"});
   if (size < 0) {
     if (errno == EAGAIN) return;
     return fail({StatusCode::kUnavailable, make_system_error("read", "the socket").message()});
+  }
+  // No further edge announces unread bytes or the end of the stream, unless the socket is rearmed.
+  if (size == std::ssize(buffer) || (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
+    set_.get_loop().change_events(descriptor_.get(), watched_events_);
   }
   set_.get_loop().read_clock();
   if (consume_input({buffer.data(), static_cast<size_t>(size)})) set_.enforce_memory_limit();
@@ -223,8 +230,8 @@ void TcpConnection::write_socket() {
 void TcpConnection::update_events() {
   uint32_t events = 0;
   const bool has_backlog = is_write_blocked_ && get_queued_bytes() >= kBackpressureBytes;
-  if (!is_accepted_ || !has_backlog) events |= EPOLLIN;
-  if (is_write_blocked_) events |= EPOLLOUT;
+  if (!is_accepted_ || !has_backlog) events |= kReadEvents;
+  if (is_write_blocked_) events |= kWriteEvents;
   if (events == std::exchange(watched_events_, events)) return;
   set_.get_loop().change_events(descriptor_.get(), events);
 }

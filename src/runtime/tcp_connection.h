@@ -61,7 +61,7 @@ class TcpConnection : public Connection, private EventLoop::Watcher {
   void start_handshake_timer();
   void watch_socket(FileDescriptor descriptor, uint32_t events);
   void close_socket();
-  void read_socket();
+  void read_socket(uint32_t events);
   void write_socket();
   void update_events();
 

@@ -150,6 +150,14 @@ TEST_P(TransportTest, ClosesTheLargestConnectionAtTheMemoryLimit) {
   EXPECT_TRUE(is_echoed(small_client));
 }
 
+TEST_F(EchoTest, ReportsACloseThatArrivesTogetherWithTheLastMessage) {
+  on_server_message_ = nullptr;
+  start_server({});
+  send_raw_bytes(connect_raw_socket(address_), encode(Bytes("last")));
+  ASSERT_TRUE(wait_until_accepted_closes(0));
+  EXPECT_THAT(accepted_[0].messages, ElementsAre("last"));
+}
+
 TEST_F(EchoTest, StopsReadingFromAPeerThatDoesNotReadItsReplies) {
   on_server_message_ = [](Endpoint& endpoint, ByteView) {
     endpoint.send_message(Bytes(kMebibyte, 'x'));
