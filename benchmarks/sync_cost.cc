@@ -1,4 +1,4 @@
-// Compares ways to write and sync 4 KiB of a prewritten file; see journal/disk_io.md.
+// Compares ways to write and sync 4 KiB of a prewritten file; see journal/disk-io.md.
 // Usage: sync_cost DIRECTORY
 #include <fcntl.h>
 

@@ -179,7 +179,7 @@ void EventLoop::arm_timer(TimePoint deadline) {
 
 void EventLoop::update_timer(TimePoint deadline) {
   // Most timers are cancelled, so the kernel timer stays armed for too early a deadline until it is
-  // about to cause a needless wake-up; see journal/event_loop.md.
+  // about to cause a needless wake-up; see journal/event-loop.md.
   const bool is_expiry_near = armed_deadline_ - time_ < kWakeUpCostInRearms * mean_pass_interval_;
   if (deadline < armed_deadline_ || (deadline > armed_deadline_ && is_expiry_near)) {
     arm_timer(deadline);

@@ -1,5 +1,5 @@
 // Synced direct writes through io_uring, for a third of the CPU time that a worker thread needs.
-// See journal/disk_io.md.
+// See journal/disk-io.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,5 +1,6 @@
 #include "server/server.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -19,6 +20,13 @@ namespace minitx {
 namespace {
 
 constexpr size_t kFormatBatchSize = 32;
+
+// By default glibc raises its thresholds after the first large message, and then keeps the memory
+// of a burst of such messages for good.
+void configure_allocator() {
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  mallopt(M_TRIM_THRESHOLD, 8 << 20);
+}
 
 NetworkOptions get_network_options(const ClusterConfig& config) {
   NetworkOptions options{.credentials_directory = config.credentials_directory,
@@ -52,6 +60,7 @@ class Server {
 
   Status run() {
     raise_descriptor_limit();
+    configure_allocator();
     MINITX_ASSIGN_OR_RETURN(loop_, EventLoop::create());
     MINITX_ASSIGN_OR_RETURN(signal_watcher_,
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
