@@ -103,7 +103,7 @@ void NodeCopier::send_request() {
   });
 }
 
-void NodeCopier::retry_request(Status reason) {
+void NodeCopier::retry_request(const Status& reason) {
   if (phase_ == Phase::kFailed) return;
   channel_.close();
   has_request_ = false;

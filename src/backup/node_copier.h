@@ -60,7 +60,7 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   // Sends the next request after `delay`, unless one is in flight or the disk lags.
   void schedule_request(Duration delay = 0ms);
   void send_request();
-  void retry_request(Status reason);
+  void retry_request(const Status& reason);
   bool handle_message(ByteView message);
   void handle_reply(const CheckpointPieceReply& reply);
   void handle_reply(const PersistedLogReply& reply);

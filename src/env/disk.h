@@ -49,6 +49,9 @@ class Disk {
   virtual const std::string& get_directory() const = 0;
   // Fails with kNotFound if `name` is missing under OpenMode::kExisting.
   virtual StatusOr<std::unique_ptr<File>> open_file(const std::string& name, OpenMode mode) = 0;
+  // Creates `name` if it is missing. Unlike open_file, it does not block the caller while the file
+  // system's journal is busy. The callback runs unless the Disk is destroyed first.
+  virtual void create_file(const std::string& name, DiskCallback callback) = 0;
   // Returns the file names in ascending order.
   virtual StatusOr<std::vector<std::string>> list_files() = 0;
   // Atomically replaces `new_name`. Open files stay usable.

@@ -168,6 +168,16 @@ class LinuxDisk final : public Disk {
         loop_, pool_, ring_.get(), std::move(path), std::move(descriptor), attributes.st_size));
   }
 
+  void create_file(const std::string& name, DiskCallback callback) override {
+    operations_.start_operation(
+        [this, name] {
+          const FileDescriptor descriptor(
+              openat(descriptor_.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+          return descriptor.is_open() ? Status() : make_system_error("create", get_path(name));
+        },
+        std::move(callback));
+  }
+
   StatusOr<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
     std::error_code error;

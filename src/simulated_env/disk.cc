@@ -132,6 +132,12 @@ class SimulatedDisk::MountedDisk final : public Disk {
         std::make_unique<OpenFile>(disk_, poster_.get_process(), disk_.files_.at(name)));
   }
 
+  void create_file(const std::string& name, DiskCallback callback) override {
+    poster_.post_completion(
+        disk_.draw_completion_time(disk_.options_.transfer_latency), std::move(callback),
+        [this, name] { return open_file(name, OpenMode::kCreateIfMissing).status(); });
+  }
+
   StatusOr<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
     for (const auto& [name, file] : disk_.files_) names.push_back(name);

@@ -29,8 +29,15 @@ void DiskQueue::push_task(Task task) {
 }
 
 void DiskQueue::push_create(const std::string& name, std::unique_ptr<File>& file) {
+  push([this, name](DiskCallback callback) {
+    context_.disk.create_file(name, std::move(callback));
+  });
+  push_open(name, file);
+}
+
+void DiskQueue::push_open(const std::string& name, std::unique_ptr<File>& file) {
   push([this, name, &file](DiskCallback callback) {
-    auto result = context_.disk.open_file(name, OpenMode::kCreateIfMissing);
+    auto result = context_.disk.open_file(name, OpenMode::kExisting);
     if (result.ok()) file = std::move(*result);
     callback(result.status());
   });

@@ -23,7 +23,8 @@ class DiskQueue {
   // `task` runs inside this call if the queue is empty. It may destroy the queue.
   void push_task(Task task);
 
-  // These take the pointer by reference, and use it when their turn has come.
+  // The next three take the pointer by reference, and use it when their turn has come.
+  void push_open(const std::string& name, std::unique_ptr<File>& file);
   void push_create(const std::string& name, std::unique_ptr<File>& file);
   // A failed sync is never repeated, because the kernel may have dropped the data.
   void push_sync(const std::unique_ptr<File>& file);

@@ -149,7 +149,7 @@ void Log::switch_segment(Lsn previous_lsn) {
   segment_.sequence = sequence;
   segment_.previous_lsn = previous_lsn;
   offset_ = 0;
-  queue_.push_create(segment_.file_name, file_);
+  queue_.push_open(segment_.file_name, file_);
   pool_.replenish(index_.count_bytes_before(sequence) + segment_.file_bytes);
 }
 

@@ -88,7 +88,7 @@ MirroredFile::MirroredFile(StorageContext& context, std::string name, const Mirr
   for (size_t index = 0; index < copies_.size(); ++index) {
     if (index == current.stale_copy_index) continue;
     is_created_[index] = true;
-    queue_.push_create(get_copy_name(name_, index), copies_[index]);
+    queue_.push_open(get_copy_name(name_, index), copies_[index]);
     queue_.push_sync(copies_[index]);
   }
   queue_.push_directory_sync();

@@ -48,6 +48,8 @@ void SegmentPool::recycle_segment(LogSegment segment) {
     return;
   }
   queue_.push([this, name = std::move(segment.file_name)](DiskCallback callback) {
+    // The blocks of an open file are freed when it is closed, which happens off the event loop.
+    const auto file = context_.disk.open_file(name, OpenMode::kExisting);
     callback(context_.disk.remove_file(name));
   });
 }

@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cerrno>
 #include <cstdint>
 
@@ -17,8 +16,11 @@ constexpr size_t kPopulateThreadCount = 4;
 // Each range splits the mapping, and a process has about 65,000 mappings at most.
 constexpr size_t kMaxHugeRangeCount = 4096;
 
-// Makes the page at `address` resident without changing it.
-void touch_page(char* address) { std::atomic_ref(*address).fetch_or(0, std::memory_order_relaxed); }
+// Makes the page at `address` resident without changing it, even while another thread writes it.
+// MADV_POPULATE_WRITE would hold the process's mapping lock, and so block every heap extension.
+__attribute__((no_sanitize("thread"))) void touch_page(volatile char* address) {
+  __atomic_fetch_or(address, 0, __ATOMIC_RELAXED);
+}
 
 size_t round_up_to_huge_page(size_t size) {
   return (size + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
@@ -99,7 +101,7 @@ void SparseMemory::start_populating() {
     threads_.emplace_back([data = data_, &offsets, first](const std::stop_token& token) {
       for (size_t index = first; index < offsets.size() && !token.stop_requested();
            index += kPopulateThreadCount) {
-        madvise(data + offsets[index], kHugePageBytes, MADV_POPULATE_WRITE);
+        touch_page(data + offsets[index]);
       }
     });
   }

@@ -126,7 +126,7 @@ void Storage::open_log() {
   }
   if (!scan->index.get_segments().empty()) {
     // After a process crash, the last frame can be readable without being durable.
-    queue_->push_create(scan->index.get_segments().back().file_name, recovered_file_);
+    queue_->push_open(scan->index.get_segments().back().file_name, recovered_file_);
     queue_->push_sync(recovered_file_);
   }
   queue_->push_task([this, scan = *std::move(scan)]() mutable {
