@@ -74,7 +74,12 @@ void Participant::start_serving() {
     links_.watch_points(commit->remote_points);
   }
   for (const AttemptId& attempt_id : executor_.get_requests().get_attempt_ids()) {
-    resolver_.resolve_orphan(attempt_id);
+    // Resolution seals the vote too, so without the rule it is left to the sweep.
+    if (is_rule_enabled(SafetyRule::kRecoveredVoteSealing)) {
+      resolver_.resolve_orphan(attempt_id);
+    } else {
+      resolver_.handle_open_vote(*executor_.get_requests().find_request(attempt_id));
+    }
   }
   for (const Token token : get_tokens()) send_welcome(*connections_.at(token));
 }
