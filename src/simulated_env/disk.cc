@@ -38,8 +38,8 @@ class CompletionPoster {
 // An operation takes effect, and accesses its buffer, when it completes.
 class SimulatedDisk::OpenFile final : public File {
  public:
-  OpenFile(SimulatedDisk& disk, SimulatedProcess& process, FilePointer content)
-      : disk_(disk), poster_(process), content_(std::move(content)) {}
+  OpenFile(SimulatedDisk& disk, SimulatedProcess& process, const std::string& name)
+      : disk_(disk), poster_(process), name_(name), content_(disk.files_.at(name)) {}
 
   ~OpenFile() override {
     for (const auto& [id, write] : writes_in_flight_) {
@@ -73,6 +73,7 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   void sync(DiskCallback callback) override {
+    disk_.observer_(name_, true);
     poster_.post_completion(disk_.draw_completion_time(disk_.options_.sync_latency),
                             std::move(callback), [this, point = content_->get_sync_point()] {
                               if (!disk_.is_sync_failing_) content_->sync(point);
@@ -93,6 +94,7 @@ class SimulatedDisk::OpenFile final : public File {
 
   void start_write(const Write& write, DurationRange latency, DiskCallback callback) {
     check_alignment(write.offset, write.data.data(), write.data.size());
+    disk_.observer_(name_, write.is_synced);
     writes_in_flight_.emplace(++write_count_, write);
     poster_.post_completion(disk_.draw_completion_time(latency), std::move(callback),
                             [this, id = write_count_] { return finish_write(id); });
@@ -111,6 +113,7 @@ class SimulatedDisk::OpenFile final : public File {
 
   SimulatedDisk& disk_;
   CompletionPoster poster_;
+  const std::string name_;
   FilePointer content_;
   std::map<uint64_t, Write> writes_in_flight_;
   uint64_t write_count_ = 0;
@@ -128,8 +131,7 @@ class SimulatedDisk::MountedDisk final : public Disk {
       if (disk_.is_full_) return disk_.make_full_error();
       disk_.change_directory(std::make_shared<FileContent>(), name);
     }
-    return std::unique_ptr<File>(
-        std::make_unique<OpenFile>(disk_, poster_.get_process(), disk_.files_.at(name)));
+    return std::unique_ptr<File>(std::make_unique<OpenFile>(disk_, poster_.get_process(), name));
   }
 
   void create_file(const std::string& name, DiskCallback callback) override {
@@ -234,7 +236,9 @@ void SimulatedDisk::change_directory(FilePointer file, std::string new_name) {
 }
 
 WorldTime SimulatedDisk::draw_completion_time(DurationRange latency) {
-  return std::max(world_.get_time(), stalled_until_) + world_.get_random().draw_duration(latency);
+  Random& random = world_.get_random();
+  if (random.draw_chance(options_.spike_probability)) latency = options_.spike_latency;
+  return std::max(world_.get_time(), stalled_until_) + random.draw_duration(latency);
 }
 
 Status SimulatedDisk::get_sync_status() const {

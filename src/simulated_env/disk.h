@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -16,12 +17,16 @@ struct DiskOptions {
   // Of a read, or of a write without a sync.
   DurationRange transfer_latency{20us, 100us};
   DurationRange sync_latency{100us, 400us};
+  // Of one operation, which later ones then overtake.
+  double spike_probability = 0;
+  DurationRange spike_latency{1ms, 15ms};
 };
 
 class SimulatedDisk {
  public:
   // The content of each file, by name.
   using Snapshot = std::map<std::string, FileContent>;
+  using Observer = std::function<void(const std::string& file_name, bool is_synced)>;
 
   SimulatedDisk(SimulatedWorld& world, std::string directory)
       : world_(world), directory_(std::move(directory)) {}
@@ -33,6 +38,8 @@ class SimulatedDisk {
   std::unique_ptr<Disk> mount(SimulatedProcess& process);
 
   DiskOptions& get_options() { return options_; }
+  // `observer` is called when a write or a sync starts, and must not change the world.
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
   // No operation that starts in the next `duration` completes before its end. Zero ends a stall for
   // later operations.
   void stall_for(Duration duration) { stalled_until_ = world_.get_time() + duration; }
@@ -77,6 +84,7 @@ class SimulatedDisk {
   SimulatedWorld& world_;
   const std::string directory_;
   DiskOptions options_;
+  Observer observer_ = [](const std::string&, bool) {};
   WorldTime stalled_until_{0};
   bool is_sync_failing_ = false;
   bool is_full_ = false;

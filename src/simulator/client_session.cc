@@ -9,7 +9,8 @@
 namespace minitx::simulator {
 namespace {
 
-constexpr DurationRange kBackgroundInterval{20ms, 400ms};
+// Background operations go beyond the pipeline depth, so that a blocked session still tries others.
+constexpr uint32_t kMaxBackgroundDepth = 6;
 // Longer than any wait of a healed cluster.
 constexpr Duration kHealedTimeout = 20s;
 // The promised 200 ms, and a margin for clock drift and slow passes.
@@ -26,11 +27,12 @@ void trace_operation(std::string_view event, const Operation& operation) {
 }  // namespace
 
 ClientSession::ClientSession(SimulationState& state, Workload& workload, Host& host,
-                             Coordinator& coordinator)
+                             Coordinator& coordinator, bool is_reader)
     : state_(state),
       workload_(workload),
       host_(host),
       coordinator_(coordinator),
+      is_reader_(is_reader),
       index_(workload.session_count++),
       pipeline_depth_(state.random.draw_integer(1, state.scenario.max_pipeline_depth)),
       background_timer_(host.get_process()),
@@ -46,7 +48,7 @@ ClientSession::ClientSession(SimulationState& state, Workload& workload, Host& h
 }
 
 void ClientSession::submit_operations() {
-  while (workload_.burst_operation_count > 0 && can_submit()) {
+  while (workload_.burst_operation_count > 0 && can_submit(pipeline_depth_)) {
     --workload_.burst_operation_count;
     submit_random_operation();
   }
@@ -66,16 +68,17 @@ Operation& ClientSession::create_operation() {
 }
 
 void ClientSession::schedule_background_operation() {
-  background_timer_.start_after(state_.random.draw_duration(kBackgroundInterval), [this] {
-    if (workload_.is_healed) return;
-    if (can_submit()) submit_random_operation();
-    schedule_background_operation();
-  });
+  background_timer_.start_after(state_.random.draw_duration(state_.scenario.background_interval),
+                                [this] {
+                                  if (workload_.is_healed) return;
+                                  if (can_submit(kMaxBackgroundDepth)) submit_random_operation();
+                                  schedule_background_operation();
+                                });
 }
 
-bool ClientSession::can_submit() const {
+bool ClientSession::can_submit(uint32_t max_executing_count) const {
   const size_t max_id = kMaxOperationId - (workload_.is_healed ? 1 : kReservedOperationCount);
-  return executing_count_ < pipeline_depth_ && state_.history.operations.size() < max_id &&
+  return executing_count_ < max_executing_count && state_.history.operations.size() < max_id &&
          (!notice_timer_.is_pending() || state_.random.draw_chance(0.2));
 }
 
@@ -84,7 +87,7 @@ void ClientSession::submit_random_operation() {
   if (const Operation* failed = std::exchange(failed_operation_, nullptr)) {
     workload_.generator.generate_retry(operation, *failed);
   } else {
-    workload_.generator.generate_operation(operation, possible_frees_);
+    workload_.generator.generate_operation(operation, is_reader_, possible_frees_);
   }
   submit_operation(operation);
 }

@@ -25,7 +25,8 @@ struct Workload {
 
 class ClientSession {
  public:
-  ClientSession(SimulationState& state, Workload& workload, Host& host, Coordinator& coordinator);
+  ClientSession(SimulationState& state, Workload& workload, Host& host, Coordinator& coordinator,
+                bool is_reader);
 
   // Submits what the workload allows now.
   void submit_operations();
@@ -36,7 +37,7 @@ class ClientSession {
  private:
   Operation& create_operation();
   void schedule_background_operation();
-  bool can_submit() const;
+  bool can_submit(uint32_t max_executing_count) const;
   void submit_random_operation();
   void submit_operation(Operation& operation);
   void handle_result(Operation& operation, TransactionResult result, bool must_succeed);
@@ -51,6 +52,7 @@ class ClientSession {
   Workload& workload_;
   Host& host_;
   Coordinator& coordinator_;
+  const bool is_reader_;
   const uint32_t index_;
   const uint32_t pipeline_depth_;
   SessionId id_;

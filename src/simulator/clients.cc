@@ -28,8 +28,10 @@ void ClientHost::exit_gracefully() {
 
 void ClientHost::start_program() {
   coordinator_ = std::make_unique<Coordinator>(state_.config, get_process(), get_process());
+  const bool is_reader = state_.random.draw_chance(state_.scenario.reader_probability);
   for (uint32_t index = 0; index < state_.scenario.sessions_per_client; ++index) {
-    sessions_.push_back(std::make_unique<ClientSession>(state_, workload_, *this, *coordinator_));
+    sessions_.push_back(
+        std::make_unique<ClientSession>(state_, workload_, *this, *coordinator_, is_reader));
   }
   post_to_sessions(&ClientSession::submit_operations);
 }

@@ -1,9 +1,8 @@
 #include "simulator/fault_injector.h"
 
-#include <spdlog/spdlog.h>
-
-#include <algorithm>
 #include <utility>
+
+#include "control/control_messages.h"
 
 namespace minitx::simulator {
 
@@ -14,12 +13,17 @@ FaultInjector::FaultInjector(SimulationState& state, SimulatedCluster& cluster,
       cluster_(cluster),
       clients_(clients),
       administrator_(state),
-      hosts_(cluster.get_hosts()) {
+      hosts_(cluster.get_hosts()),
+      trigger_(state, cluster.get_hosts()) {
   for (const auto& host : clients.get_hosts()) hosts_.push_back(host.get());
   for (NodeId node_id = 0; node_id < state.scenario.node_count; ++node_id) {
     for (const auto& host : cluster.get_replicas(node_id)) replicas_.push_back(host.get());
   }
-  state.world.get_network().add_observer([this](const auto& event) { observe_message(event); });
+  // A new primary gets work at once, while other processes may not know of it yet.
+  state.world.get_network().add_observer([this](const MessageEvent& event) {
+    if (get_message_type(event.data) != Promote::kType || !event.is_delivery) return;
+    state_.world.schedule_task(0ns, [this] { start_extra_burst(); });
+  });
 }
 
 void FaultInjector::run_faults() {
@@ -31,12 +35,14 @@ void FaultInjector::run_faults() {
   }
   for (uint32_t index = 0; index < scenario.fault_count && state_.violation.ok(); ++index) {
     clients_.start_burst(scenario.burst_operation_count);
-    wait_for_trigger();
+    // An election or a restart takes long, but only a fault that is still active leads to one.
+    trigger_.wait_for_event(active_fault_count_ > 0 ? 300ms : 0ms);
     if (random_.draw_chance(0.3)) target_node_id_ = random_.draw_index(scenario.node_count);
     inject_fault(random_.draw_element(scenario.fault_kinds));
     if (random_.draw_chance(0.6)) state_.world.run_for(2 * draw_fault_duration());
   }
   wait_until_faults_end();
+  is_injecting_ = false;
 }
 
 void FaultInjector::wait_until_faults_end() {
@@ -47,28 +53,10 @@ void FaultInjector::wait_until_faults_end() {
   }
 }
 
-void FaultInjector::observe_message(const MessageEvent& event) {
-  if (event.is_delivery) return;
-  seen_message_types_.insert(event.data.front());
-  if (event.data.front() == trigger_type_ && remaining_message_count_ > 0 &&
-      --remaining_message_count_ == 0) {
-    trigger_host_names_ = {event.source_host, event.destination_host};
+void FaultInjector::start_extra_burst() {
+  if (is_injecting_ && random_.draw_chance(0.4)) {
+    clients_.start_burst(state_.scenario.burst_operation_count / 2);
   }
-}
-
-void FaultInjector::wait_for_trigger() {
-  const Duration round_trip = 2 * state_.scenario.network.delay.max;
-  trigger_host_names_.clear();
-  if (seen_message_types_.empty() || random_.draw_chance(0.4)) {
-    return state_.world.run_for(random_.draw_duration({0ns, 8 * round_trip}));
-  }
-  trigger_type_ = random_.draw_element(seen_message_types_);
-  remaining_message_count_ = random_.draw_choice({1, 1, 2, 5, 12});
-  // An election or a restart takes long, but only a fault that is still active leads to one.
-  state_.world.run_until([&] { return remaining_message_count_ == 0; },
-                         active_fault_count_ > 0 ? 300ms : 16 * round_trip);
-  remaining_message_count_ = 0;
-  if (random_.draw_chance(0.6)) state_.world.run_for(random_.draw_duration({0ns, round_trip}));
 }
 
 void FaultInjector::inject_fault(FaultKind kind) {
@@ -97,16 +85,17 @@ void FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kStoreOutage:
       return interrupt_shared_store();
     case FaultKind::kIsolateHost:
-      return isolate_hosts({&draw_any_host()});
+      return isolate_hosts({&draw_any_host()}, draw_fault_duration());
     case FaultKind::kCutLink:
       return cut_link();
     case FaultKind::kSplitNetwork:
       return split_network();
-    case FaultKind::kResetConnections: {
-      const std::string& name = draw_any_host().get_name();
-      spdlog::debug("reset connections of {}", name);
-      return state_.world.get_network().reset_connections(name, random_.draw_choice({0.3, 1.0}));
-    }
+    case FaultKind::kIsolatePrimary:
+      return isolate_primary();
+    case FaultKind::kCutManagers:
+      return cut_managers();
+    case FaultKind::kResetConnections:
+      return reset_connections();
     case FaultKind::kStallDisk:
       return stall_disk(draw_replica(), draw_fault_duration());
     case FaultKind::kSlowDisk:
@@ -140,20 +129,8 @@ void FaultInjector::begin_fault(const std::vector<Host*>& hosts, Duration durati
     end_fault();
     for (Host* host : hosts) --host->active_fault_count;
     --active_fault_count_;
-    if (random_.draw_chance(0.3)) clients_.start_burst(state_.scenario.burst_operation_count / 2);
+    start_extra_burst();
   });
-}
-
-template <typename HostType>
-HostType* FaultInjector::find_trigger_host(const std::vector<HostType*>& candidates) {
-  if (trigger_host_names_.empty() || random_.draw_chance(0.2)) return nullptr;
-  if (random_.draw_chance(0.5)) std::swap(trigger_host_names_[0], trigger_host_names_[1]);
-  for (const std::string& name : trigger_host_names_) {
-    for (HostType* host : candidates) {
-      if (host->get_name() == name) return host;
-    }
-  }
-  return nullptr;
 }
 
 template <typename HostType>
@@ -161,12 +138,12 @@ HostType& FaultInjector::draw_host(const std::vector<std::unique_ptr<HostType>>&
   std::vector<HostType*> pointers;
   pointers.reserve(candidates.size());
   for (const auto& host : candidates) pointers.push_back(host.get());
-  HostType* host = find_trigger_host(pointers);
+  HostType* host = trigger_.find_involved_host(pointers);
   return host != nullptr ? *host : *random_.draw_element(pointers);
 }
 
 ReplicaHost& FaultInjector::draw_replica() {
-  ReplicaHost* host = find_trigger_host(replicas_);
+  ReplicaHost* host = trigger_.find_involved_host(replicas_);
   if (host == nullptr && random_.draw_chance(0.6)) host = cluster_.find_primary(target_node_id_);
   if (host == nullptr) host = random_.draw_element(cluster_.get_replicas(target_node_id_)).get();
   target_node_id_ = host->get_node_id();
@@ -174,14 +151,14 @@ ReplicaHost& FaultInjector::draw_replica() {
 }
 
 Host& FaultInjector::draw_any_host() {
-  if (Host* host = find_trigger_host(hosts_)) return *host;
+  if (Host* host = trigger_.find_involved_host(hosts_)) return *host;
   return random_.draw_chance(0.5) ? draw_replica() : *random_.draw_element(hosts_);
 }
 
 Host& FaultInjector::draw_other_host(const Host& host) {
   std::vector<Host*> others = hosts_;
   std::erase(others, &host);
-  Host* other = find_trigger_host(others);
+  Host* other = trigger_.find_involved_host(others);
   return other != nullptr ? *other : *random_.draw_element(others);
 }
 

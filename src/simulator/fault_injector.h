@@ -1,19 +1,17 @@
-// Injects the faults of a scenario. Each comes with a burst of operations, often right after a
-// message of a randomly chosen type, so that rare protocol steps are interrupted as often as common
-// ones. Faults overlap, and each ends by itself.
+// Injects the faults of a scenario. Each comes with a burst of operations. Faults overlap, and each
+// ends by itself.
 //
 // It stays within what the system promises to survive: at most one replica of a node has lost
 // synced data, a node with one replica never has, and a manager gets an old state only while it can
 // reach every replica.
 #pragma once
 
-#include <set>
-#include <string>
 #include <vector>
 
 #include "simulator/administrator.h"
 #include "simulator/clients.h"
 #include "simulator/cluster.h"
+#include "simulator/fault_trigger.h"
 
 namespace minitx::simulator {
 
@@ -26,16 +24,13 @@ class FaultInjector {
   void run_faults();
 
  private:
-  void observe_message(const MessageEvent& event);
-  void wait_for_trigger();
   void wait_until_faults_end();
+  void start_extra_burst();
   void inject_fault(FaultKind kind);
   // Counts a fault on `hosts` for `duration`, and then runs `end_fault`.
   void begin_fault(const std::vector<Host*>& hosts, Duration duration, Task end_fault);
 
-  // These prefer the two ends of the triggering message.
-  template <typename HostType>
-  HostType* find_trigger_host(const std::vector<HostType*>& candidates);
+  // These prefer the hosts of the triggering event.
   template <typename HostType>
   HostType& draw_host(const std::vector<std::unique_ptr<HostType>>& candidates);
   ReplicaHost& draw_replica();
@@ -49,8 +44,12 @@ class FaultInjector {
   void pause_host(Host& host);
   void restore_old_manager_state();
   void interrupt_shared_store();
-  void block_links(const std::vector<Host*>& side, const std::vector<Host*>& other_side);
-  void isolate_hosts(const std::vector<Host*>& side);
+  void block_links(const std::vector<Host*>& side, const std::vector<Host*>& other_side,
+                   Duration duration);
+  void isolate_hosts(const std::vector<Host*>& side, Duration duration);
+  void isolate_primary();
+  void cut_managers();
+  void reset_connections();
   void cut_link();
   void split_network();
   void stall_disk(Host& host, Duration duration);
@@ -70,16 +69,12 @@ class FaultInjector {
   Administrator administrator_;
   std::vector<Host*> hosts_;
   std::vector<ReplicaHost*> replicas_;
+  FaultTrigger trigger_;
+  bool is_injecting_ = true;
   uint32_t active_fault_count_ = 0;
   // Successive faults tend to hit the same node.
   NodeId target_node_id_ = 0;
   uint64_t enlargement_count_ = 0;
-
-  std::set<char> seen_message_types_;
-  char trigger_type_ = 0;
-  // The trigger fires when this many more messages of trigger_type_ have been sent.
-  uint32_t remaining_message_count_ = 0;
-  std::vector<std::string> trigger_host_names_;
 };
 
 }  // namespace minitx::simulator

@@ -52,7 +52,7 @@ void FaultInjector::interrupt_shared_store() {
 }
 
 void FaultInjector::block_links(const std::vector<Host*>& side,
-                                const std::vector<Host*>& other_side) {
+                                const std::vector<Host*>& other_side, Duration duration) {
   const bool blocks_outbound = random_.draw_chance(0.75);
   const bool blocks_inbound = !blocks_outbound || random_.draw_chance(0.67);
   std::vector<std::pair<std::string, std::string>> links;
@@ -67,21 +67,21 @@ void FaultInjector::block_links(const std::vector<Host*>& side,
   }
   SimulatedNetwork& network = state_.world.get_network();
   for (const auto& [source, destination] : links) network.block_link(source, destination);
-  begin_fault(side, draw_fault_duration(), [&network, links, name = side.front()->get_name()] {
+  begin_fault(side, duration, [&network, links, name = side.front()->get_name()] {
     spdlog::debug("heal partition of {}", name);
     for (const auto& [source, destination] : links) network.unblock_link(source, destination);
   });
 }
 
-void FaultInjector::isolate_hosts(const std::vector<Host*>& side) {
+void FaultInjector::isolate_hosts(const std::vector<Host*>& side, Duration duration) {
   std::vector<Host*> others = hosts_;
   for (Host* host : side) std::erase(others, host);
-  if (!others.empty()) block_links(side, others);
+  if (!others.empty()) block_links(side, others, duration);
 }
 
 void FaultInjector::cut_link() {
   Host& host = draw_any_host();
-  block_links({&host}, {&draw_other_host(host)});
+  block_links({&host}, {&draw_other_host(host)}, draw_fault_duration());
 }
 
 // One side is a replica and some clients and managers, which then still reach a deposed primary.
@@ -94,7 +94,36 @@ void FaultInjector::split_network() {
       side.push_back(host);
     }
   }
-  isolate_hosts(side);
+  isolate_hosts(side, draw_fault_duration());
+}
+
+// Lasts long enough for a failover.
+void FaultInjector::isolate_primary() {
+  ReplicaHost* primary = cluster_.find_primary(target_node_id_);
+  if (primary == nullptr) return;
+  const ReplicaOptions& options = state_.scenario.replica;
+  const Duration failover_time = std::max(options.primary_timeout, options.lease_duration);
+  isolate_hosts({primary, &draw_host(clients_.get_hosts())},
+                random_.draw_duration({failover_time, 3 * failover_time}));
+  state_.world.run_for(failover_time);
+}
+
+void FaultInjector::cut_managers() {
+  std::vector<Host*> managers;
+  for (const auto& host : cluster_.get_managers()) managers.push_back(host.get());
+  std::vector<Host*> others;
+  for (const auto& host : clients_.get_hosts()) others.push_back(host.get());
+  for (ReplicaHost* host : replicas_) {
+    if (host->get_node_id() != target_node_id_) others.push_back(host);
+  }
+  std::erase_if(others, [&](Host*) { return random_.draw_chance(0.25); });
+  if (!others.empty()) block_links(others, managers, 100ms + 4 * draw_fault_duration());
+}
+
+void FaultInjector::reset_connections() {
+  const std::string& name = draw_any_host().get_name();
+  spdlog::debug("reset connections of {}", name);
+  state_.world.get_network().reset_connections(name, random_.draw_choice({0.3, 0.5, 1.0}));
 }
 
 void FaultInjector::stall_disk(Host& host, Duration duration) {

@@ -20,7 +20,7 @@ void set_nibble(Bytes& data, size_t index, uint32_t value) {
 
 }  // namespace
 
-Layout::Layout(Random& random) {
+Layout::Layout(uint32_t register_count, Random& random) {
   const auto append_region = [&](uint32_t cell_bits, uint32_t cell_count) {
     // Starts shortly before a page boundary, at any alignment.
     const uint64_t page_index = node_bytes_ / kDiskBlockBytes + random.draw_integer(2, 3);
@@ -28,7 +28,7 @@ Layout::Layout(Random& random) {
     regions_.push_back({offset, cell_bits, cell_count});
     node_bytes_ = offset + (uint64_t{cell_bits} * cell_count + 7) / 8;
   };
-  append_region(12, random.draw_choice({2, 4, 8, 32}));
+  append_region(12, register_count);
   append_region(12 * random.draw_choice({11, 101, 1001}), 3);
   append_region(64, kMaxOperationId / kAddsPerCounter);
   append_region(64, 2);

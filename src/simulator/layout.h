@@ -53,7 +53,8 @@ struct MaskedBytes {
 // All nodes have the same layout.
 class Layout {
  public:
-  explicit Layout(Random& random);
+  // Each node has `register_count` narrow registers.
+  Layout(uint32_t register_count, Random& random);
 
   uint64_t get_node_bytes() const { return node_bytes_; }
   uint32_t get_cell_count(RegionKind region) const { return get_region(region).cell_count; }

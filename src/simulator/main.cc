@@ -28,6 +28,7 @@ int main(int argc, char** argv) {
   CLI::App app("Runs minitx under simulated faults. Exits with 1 if a seed fails.");
   simulator::SearchOptions options;
   std::string rule_name;
+  std::string profile_name;
   app.option_defaults()->always_capture_default();
   auto* seeds = app.add_option("--seeds", options.seed_count, "Number of consecutive seeds")
                     ->check(CLI::PositiveNumber);
@@ -38,9 +39,13 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 100000));
   app.add_option("--disable-rule", rule_name, "Run without one safety rule")
       ->check(CLI::IsMember(simulator::kSafetyRulesByName));
+  app.add_option("--profile", profile_name, "Aim every seed at one part of the protocol")
+      ->check(CLI::IsMember(simulator::get_profiles()));
   app.add_flag("--trace", options.simulation.is_tracing, "Print every event of one seed")
       ->excludes(seeds);
   CLI11_PARSE(app, argc, argv);
+  if (!profile_name.empty())
+    options.simulation.profile = simulator::get_profiles().at(profile_name);
   if (!rule_name.empty()) options.disabled_rule = simulator::kSafetyRulesByName.at(rule_name);
 
   const simulator::SearchResult result = simulator::search_seeds(options);

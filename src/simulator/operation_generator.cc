@@ -13,9 +13,9 @@ constexpr uint32_t kMaxCellsPerAccess = 4;
 
 }  // namespace
 
-void OperationGenerator::generate_operation(Operation& operation,
+void OperationGenerator::generate_operation(Operation& operation, bool is_reader,
                                             std::vector<Access>& possible_frees) {
-  const bool is_read_only = random_.draw_chance(mix_.read_only_probability);
+  const bool is_read_only = is_reader || random_.draw_chance(mix_.read_only_probability);
   const bool is_multi_node = random_.draw_chance(mix_.multi_node_probability);
   const NodeId first_node_id = draw_node_id();
   const size_t access_count = random_.draw_integer(is_multi_node ? 2 : 1, mix_.max_access_count);

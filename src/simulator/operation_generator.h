@@ -26,8 +26,9 @@ class OperationGenerator {
       : layout_(layout), mix_(mix), random_(random), add_counts_(node_count) {}
 
   // Sets the accesses, receipts and options of `operation`. Each element of `possible_frees` that
-  // it uses is removed.
-  void generate_operation(Operation& operation, std::vector<Access>& possible_frees);
+  // it uses is removed. A reader submits no update.
+  void generate_operation(Operation& operation, bool is_reader,
+                          std::vector<Access>& possible_frees);
   // Repeats the register accesses of `failed`, with the latest known values as expected values.
   void generate_retry(Operation& operation, const Operation& failed);
   // Reads every region of every node, and the receipts of all earlier operations.

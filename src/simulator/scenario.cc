@@ -111,7 +111,9 @@ Scenario generate_scenario(Random& random) {
   scenario.client_count = random.draw_integer(2, 4);
   scenario.sessions_per_client = random.draw_integer(1, 3);
   scenario.max_pipeline_depth = random.draw_choice({1, 1, 4});
+  scenario.register_count = random.draw_choice({2, 4, 8, 32});
   scenario.mix = generate_mix(random);
+  scenario.reader_probability = random.draw_choice({0.0, 0.3});
   scenario.fault_kinds = generate_fault_kinds(random);
   scenario.fault_count = random.draw_integer(3, 12);
   scenario.burst_operation_count = random.draw_choice({10, 20, 40});
@@ -120,6 +122,7 @@ Scenario generate_scenario(Random& random) {
   scenario.network = generate_network_options(random);
   scenario.disk.sync_latency =
       random.draw_choice<DurationRange>({{50us, 200us}, {100us, 2ms}, {3ms, 10ms}});
+  scenario.disk.spike_probability = random.draw_choice({0.0, 0.03});
   if (random.draw_chance(0.3)) {
     scenario.settings.client_expiry = random.draw_choice<Duration>({5ms, 100ms});
   } else {

@@ -27,6 +27,8 @@ enum class FaultKind : uint8_t {
   kIsolateHost,  // In one or both directions.
   kCutLink,      // Likewise.
   kSplitNetwork,
+  kIsolatePrimary,  // With one client.
+  kCutManagers,     // Off some hosts, which then get failure entries only from their peers.
   kResetConnections,
   kStallDisk,
   kSlowDisk,
@@ -50,11 +52,18 @@ struct Scenario {
   uint32_t client_count = 3;
   uint32_t sessions_per_client = 2;
   uint32_t max_pipeline_depth = 1;
+  uint32_t register_count = 4;
   OperationMix mix;
+  // That a client only reads.
+  double reader_probability = 0;
+  // Between the operations of a session outside the bursts.
+  DurationRange background_interval{20ms, 400ms};
 
   // Drawn uniformly; an element may repeat.
   std::vector<FaultKind> fault_kinds;
   uint32_t fault_count = 8;
+  // If not empty, most faults follow a message of one of these types.
+  std::vector<uint32_t> trigger_message_types;
   // The operations that accompany each fault.
   uint32_t burst_operation_count = 30;
   Duration max_fault_duration = 500ms;

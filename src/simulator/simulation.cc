@@ -95,7 +95,11 @@ SimulationCounters count_events(SimulationState& state) {
 SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options) {
   Random scenario_random(seed);
   Scenario scenario = generate_scenario(scenario_random);
-  if (options.adjust_scenario) options.adjust_scenario(scenario);
+  if (options.profile != nullptr) {
+    options.profile(scenario, scenario_random);
+  } else if (scenario_random.draw_chance(0.5)) {
+    scenario_random.draw_element(get_profiles()).second(scenario, scenario_random);
+  }
   SimulationState state(scenario_random.draw_bits(), std::move(scenario));
   state.world.get_network().get_options() = state.scenario.network;
   const TraceScope trace(state, options.is_tracing);

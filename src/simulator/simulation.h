@@ -1,15 +1,13 @@
 // One run: a cluster and its clients under faults, then healing, then every check.
 #pragma once
 
-#include <functional>
-
-#include "simulator/scenario.h"
+#include "simulator/profiles.h"
 
 namespace minitx::simulator {
 
 struct SimulationOptions {
-  // Changes the scenario that the seed has generated.
-  std::function<void(Scenario&)> adjust_scenario;
+  // If null, the seed decides whether one applies, and which.
+  Profile profile = nullptr;
   // Prints every operation, fault, message and log line to standard output.
   bool is_tracing = false;
 };

@@ -11,7 +11,7 @@ namespace minitx::simulator {
 
 struct SimulationState {
   SimulationState(uint64_t seed, Scenario run_scenario)
-      : world(seed), scenario(std::move(run_scenario)), layout(random) {}
+      : world(seed), scenario(std::move(run_scenario)), layout(scenario.register_count, random) {}
 
   // Keeps the first error.
   void report_violation(Status status) {

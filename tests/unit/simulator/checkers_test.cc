@@ -97,7 +97,7 @@ class CheckersTest : public testing::Test {
   }
 
   Random random_{1};
-  Layout layout_{random_};
+  Layout layout_{2, random_};
   History history_;
   std::vector<Bytes> images_{kNodeCount, Bytes(layout_.get_node_bytes(), '\0')};
 };

@@ -1,0 +1,123 @@
+#include "simulator/profiles.h"
+
+#include "protocol/transaction_messages.h"
+
+namespace minitx::simulator {
+namespace {
+
+using enum FaultKind;
+
+// Nearly every minitransaction conflicts with the others, on several nodes.
+void concentrate_workload(Scenario& scenario, Random& random) {
+  scenario.node_count = random.draw_choice({2, 2, 3});
+  scenario.client_count = 4;
+  scenario.register_count = 2;
+  scenario.mix.multi_node_probability = 0.9;
+  scenario.mix.max_access_count = 3;
+  scenario.settings.max_queued_request_bytes = Settings().max_queued_request_bytes;
+  scenario.fault_count = 16;
+}
+
+// S1 to S5: coordinators, resolvers and recovery race for the outcome of one attempt.
+void stress_resolution(Scenario& scenario, Random& random) {
+  concentrate_workload(scenario, random);
+  scenario.replica_count = random.draw_choice({1, 1, 1, 3});
+  scenario.mix.read_only_probability = 0.05;
+  scenario.mix.short_timeout_probability = random.draw_choice({0.1, 0.5});
+  scenario.network.spike_probability = random.draw_choice({0.02, 0.1});
+  scenario.network.spike_delay = {200us, 5ms};
+  scenario.max_fault_duration = 30ms;
+  scenario.fault_kinds = {kCrashReplica, kCrashReplica, kCrashReplica,     kLoseLogTail,
+                          kPauseClient,  kCutLink,      kResetConnections, kResetConnections};
+  scenario.trigger_message_types = {Query::kType, Query::kType, Decision::kType, Reply::kType};
+}
+
+// S6: a read loses its locks on one node while its prepare to another is delayed.
+void stress_read_locks(Scenario& scenario, Random& random) {
+  concentrate_workload(scenario, random);
+  scenario.replica_count = random.draw_choice({1, 1, 1, 3});
+  scenario.mix.access_kinds = {AccessKind::kWrite};
+  scenario.mix.read_only_probability = 0.2;
+  scenario.mix.short_timeout_probability = 0;
+  scenario.reader_probability = 0.5;
+  scenario.burst_operation_count = 40;
+  scenario.network.delay = {10us, 100us};
+  scenario.network.spike_probability = 0.03;
+  scenario.network.spike_delay = {1ms, 20ms};
+  scenario.disk.sync_latency = {50us, 200us};
+  scenario.max_fault_duration = 10ms;
+  scenario.fault_kinds = {kResetConnections, kResetConnections, kCrashReplica, kRestartReplica};
+  scenario.trigger_message_types = {Reply::kType};
+}
+
+// S7 to S11: log tails are lost, and some processes learn of it only from their peers.
+void stress_rollback(Scenario& scenario, Random& random) {
+  concentrate_workload(scenario, random);
+  scenario.node_count = random.draw_choice({2, 3, 3});
+  scenario.replica_count = random.draw_choice({1, 1, 3});
+  scenario.register_count = random.draw_choice({2, 8});
+  scenario.mix.multi_node_probability = 0.5;
+  scenario.mix.early_probability = 0.9;
+  scenario.disk.sync_latency = {3ms, 10ms};
+  scenario.max_fault_duration = random.draw_choice<Duration>({30ms, 30ms, 800ms});
+  scenario.fault_kinds = {kLoseLogTail, kLoseLogTail, kCrashNode, kCutManagers};
+}
+
+// S12 and S13: a deposed primary still has clients.
+void stress_deposed_primary(Scenario& scenario, Random& random) {
+  scenario.node_count = random.draw_choice({1, 1, 2});
+  scenario.replica_count = 3;
+  scenario.client_count = 4;
+  scenario.reader_probability = 0.5;
+  scenario.background_interval = {5ms, 60ms};
+  scenario.fault_count = 4;
+  scenario.max_fault_duration = 1200ms;
+  scenario.fault_kinds = {kIsolatePrimary, kIsolatePrimary, kIsolatePrimary, kPauseReplica};
+}
+
+// S13 and S14: elections overlap with each other, with restarts and with lost disks.
+void stress_elections(Scenario& scenario, Random& random) {
+  scenario.node_count = random.draw_choice({1, 1, 2});
+  scenario.replica_count = 3;
+  scenario.fault_count = 24;
+  scenario.burst_operation_count = 10;
+  scenario.max_fault_duration = random.draw_choice<Duration>({100ms, 600ms});
+  scenario.fault_kinds = {kCrashReplica,   kCrashReplica, kCrashNode,     kPauseReplica,
+                          kIsolateHost,    kCutLink,      kSplitNetwork,  kStallDisk,
+                          kEmptyDisk,      kOldDisk,      kOldDisk,       kCrashManager,
+                          kReplaceReplica, kPauseManager, kRestartReplica};
+}
+
+// Crashes hit checkpoints, recovery and copies, while disk operations overtake each other.
+void stress_checkpoints(Scenario& scenario, Random& random) {
+  scenario.node_count = random.draw_choice({1, 2});
+  StorageOptions& storage = scenario.replica.storage;
+  storage.min_checkpoint_log_bytes = storage.max_checkpoint_log_bytes = kDiskBlockBytes;
+  scenario.mix.early_probability = 0.9;
+  scenario.mix.read_only_probability = 0.05;
+  scenario.disk.sync_latency = {50us, 500us};
+  scenario.replica_count = random.draw_choice({1, 1, 3});
+  storage.step_bytes = kDiskBlockBytes;
+  storage.max_unsynced_bytes = StorageOptions().max_unsynced_bytes;
+  scenario.max_pipeline_depth = 4;
+  scenario.background_interval = {2ms, 30ms};
+  scenario.disk.spike_probability = 0.08;
+  scenario.disk.spike_latency = {5ms, 30ms};
+  scenario.fault_count = 16;
+  scenario.max_fault_duration = 30ms;
+  scenario.fault_kinds = {kCrashReplica, kCrashReplica, kCrashNode, kCrashNode,
+                          kCrashNode,    kFailSync,     kFillDisk,  kFlipBit};
+}
+
+}  // namespace
+
+const std::map<std::string, Profile>& get_profiles() {
+  static const std::map<std::string, Profile> profiles = {
+      {"checkpoints", stress_checkpoints}, {"deposed_primary", stress_deposed_primary},
+      {"elections", stress_elections},     {"read_locks", stress_read_locks},
+      {"resolution", stress_resolution},   {"rollback", stress_rollback},
+  };
+  return profiles;
+}
+
+}  // namespace minitx::simulator

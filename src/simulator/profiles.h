@@ -1,0 +1,17 @@
+// Workloads and fault mixes that are aimed at one part of the protocol. Half of all seeds use one.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "simulator/scenario.h"
+
+namespace minitx::simulator {
+
+// Overrides some parameters of a random scenario.
+using Profile = void (*)(Scenario& scenario, Random& random);
+
+// The values of --profile.
+const std::map<std::string, Profile>& get_profiles();
+
+}  // namespace minitx::simulator

@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <thread>
+
+#include "simulator/rule_names.h"
+#include "simulator/seed_search.h"
+
+namespace minitx::simulator {
+namespace {
+
+constexpr uint64_t kQuickSeedCount = 1000;
+// The least sensitive rule fails about one seed in 200, so a miss has a probability below 1e-10.
+constexpr uint64_t kMaxRuleSeedCount = 5000;
+
+uint32_t get_job_count() { return std::clamp(std::thread::hardware_concurrency(), 1U, 8U); }
+
+TEST(SimulationTest, QuickSeedsPassAndReachRollbacks) {
+  const SearchResult result =
+      search_seeds({.seed_count = kQuickSeedCount, .job_count = get_job_count()});
+  for (const SeedFailure& failure : result.failures) {
+    ADD_FAILURE() << "seed=" << failure.seed << " " << failure.message;
+  }
+  EXPECT_EQ(result.run_count, kQuickSeedCount);
+  EXPECT_GT(result.counters.commit_count, result.counters.operation_count / 2);
+  EXPECT_GT(result.counters.rollback_count, kQuickSeedCount);
+}
+
+TEST(SimulationTest, SeedReproducesRun) {
+  std::vector<uint64_t> digests;
+  for (uint64_t seed = 0; seed < 60; ++seed) digests.push_back(run_simulation(seed).digest);
+  // In another order, so that the heap addresses, which seed the hash tables, differ.
+  for (uint64_t seed = digests.size(); seed-- > 0;) {
+    EXPECT_EQ(run_simulation(seed).digest, digests[seed]) << "seed=" << seed;
+  }
+  EXPECT_EQ(std::set(digests.begin(), digests.end()).size(), digests.size());
+}
+
+TEST(SimulationTest, TracingDoesNotChangeRun) {
+  testing::internal::CaptureStdout();
+  const uint64_t traced_digest = run_simulation(1, {.is_tracing = true}).digest;
+  EXPECT_THAT(testing::internal::GetCapturedStdout(), testing::HasSubstr(" Prepare{"));
+  EXPECT_EQ(run_simulation(1).digest, traced_digest);
+}
+
+TEST(SimulationTest, SearchReportsCrashedSeedsAndContinues) {
+  const SearchResult result = search_seeds(
+      {.seed_count = 2, .simulation = {.profile = [](Scenario&, Random&) { _exit(3); }}});
+  ASSERT_EQ(result.failures.size(), 2);
+  EXPECT_EQ(result.failures[1].seed, 2);
+  EXPECT_EQ(result.failures[1].message, "crashed: exit 3");
+}
+
+// For each rule, the profile that is aimed at it.
+const std::map<std::string, std::string> kProfilesByRule = {
+    {"forced_abort_fence", "resolution"},
+    {"vote_sealing", "resolution"},
+    {"persisted_revocation", "resolution"},
+    {"recovered_vote_locks", "resolution"},
+    {"recovered_vote_sealing", "resolution"},
+    {"outcome_retention", "resolution"},
+    {"expired_client_unknown", "resolution"},
+    {"read_lock_resolution", "read_locks"},
+    {"read_failover_check", "read_locks"},
+    {"dependency_inheritance", "rollback"},
+    {"session_dependencies", "rollback"},
+    {"failure_log_first", "rollback"},
+    {"loss_check_before_merge", "rollback"},
+    {"speculation_limit", "rollback"},
+    {"replicate_before_reply", "deposed_primary"},
+    {"read_lease", "deposed_primary"},
+    {"lease_expiry_before_failover", "deposed_primary"},
+    {"best_log_election", "elections"},
+    {"catch_up_before_quorum", "elections"},
+    {"persist_log_before_checkpoint", "checkpoints"},
+};
+
+// A stuck cluster or a broken invariant does not show that the checkers see a wrong answer.
+bool is_wrong_answer(const SeedFailure& failure) {
+  const std::string check_name = failure.message.substr(0, failure.message.find(':'));
+  return !std::set<std::string>{"no_progress", "crashed", "fatal_error", "table_not_drained",
+                                "outcome_never_known"}
+              .contains(check_name);
+}
+
+std::optional<SeedFailure> find_wrong_answer(SearchOptions options) {
+  options.max_failure_count = 1;
+  while (options.seed_count > 0) {
+    const SearchResult result = search_seeds(options);
+    const auto found =
+        std::find_if(result.failures.begin(), result.failures.end(), is_wrong_answer);
+    if (found != result.failures.end()) return *found;
+    options.first_seed += result.run_count;
+    options.seed_count -= result.run_count;
+  }
+  return std::nullopt;
+}
+
+class SafetyRuleTest : public testing::TestWithParam<std::pair<const std::string, SafetyRule>> {};
+
+TEST_P(SafetyRuleTest, ChecksFailWithoutRule) {
+  const SimulationOptions simulation{.profile =
+                                         get_profiles().at(kProfilesByRule.at(GetParam().first))};
+  const std::optional<SeedFailure> failure = find_wrong_answer({.seed_count = kMaxRuleSeedCount,
+                                                                .job_count = get_job_count(),
+                                                                .disabled_rule = GetParam().second,
+                                                                .simulation = simulation});
+  ASSERT_TRUE(failure.has_value());
+  EXPECT_EQ(run_simulation(failure->seed, simulation).status.message(), "")
+      << "seed=" << failure->seed << " also fails with the rule";
+}
+
+INSTANTIATE_TEST_SUITE_P(, SafetyRuleTest, testing::ValuesIn(kSafetyRulesByName),
+                         [](const auto& test) { return test.param.first; });
+
+}  // namespace
+}  // namespace minitx::simulator
