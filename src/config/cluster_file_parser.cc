@@ -134,7 +134,9 @@ class ClusterFileParser {
     if (!value.is_string()) fail(value, fmt::format("{} must be a duration, such as \"10s\"", key));
     const StatusOr<Duration> duration = parse_duration(get_string(table, key));
     check(value, key, duration.status());
-    if (*duration == Duration::zero()) fail(value, fmt::format("{} must be positive", key));
+    if (*duration == Duration::zero() && key != "lease_duration") {
+      fail(value, fmt::format("{} must be positive", key));
+    }
     return *duration;
   }
 

@@ -39,8 +39,10 @@ ReplicaOptions get_replica_options(const Settings& settings) {
   ReplicaOptions options;
   options.primary_timeout = settings.primary_timeout.value_or(options.primary_timeout);
   options.lease_duration = settings.lease_duration.value_or(options.lease_duration);
-  options.heartbeat_interval = std::min(
-      options.heartbeat_interval, std::min(options.primary_timeout, options.lease_duration) / 3);
+  for (const Duration timeout : {options.primary_timeout, options.lease_duration}) {
+    if (timeout > 0ms)
+      options.heartbeat_interval = std::min(options.heartbeat_interval, timeout / 3);
+  }
   options.catch_up_bytes_per_second =
       settings.catch_up_bytes_per_second.value_or(options.catch_up_bytes_per_second);
   if (settings.checkpoint_log_bytes) {
