@@ -156,7 +156,8 @@ bool Follower::handle_message(const Append& append) {
   } else {
     Bytes reassembled = std::exchange(session_.fragments, {});
     const ByteView data = reassembled.empty() ? append.data : reassembled.append(append.data);
-    is_valid = append.kind == AppendKind::kBatch ? handle_batch(data) : handle_piece(data);
+    is_valid = append.kind == AppendKind::kBatch ? handle_batch(data, append.awaits_receipt)
+                                                 : handle_piece(data);
   }
   if (is_valid && session_.phase == Phase::kStreaming) {
     Log& log = copy_.get_log();
@@ -166,7 +167,7 @@ bool Follower::handle_message(const Append& append) {
   return is_valid;
 }
 
-bool Follower::handle_batch(ByteView batch) {
+bool Follower::handle_batch(ByteView batch, bool awaits_receipt) {
   if (session_.phase != Phase::kStreaming) return false;
   if (const Status status = copy_.append_batch(batch); !status.ok()) {
     spdlog::warn("a batch from the primary is refused: {}", status.message());
@@ -177,8 +178,8 @@ bool Follower::handle_batch(ByteView batch) {
       if (copy_.is_loaded()) copy_.flush_log();
     });
   }
-  const bool is_sync_fast = copy_.get_sync_latency() <= session_.round_trip_time;
-  schedule_acknowledgment(is_sync_fast ? options_.acknowledgment_delay : Duration::zero());
+  const bool is_urgent = awaits_receipt && copy_.get_sync_latency() > session_.round_trip_time;
+  schedule_acknowledgment(is_urgent ? Duration::zero() : options_.acknowledgment_delay);
   return true;
 }
 

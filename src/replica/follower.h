@@ -74,7 +74,7 @@ class Follower {
   bool handle_message(const BeginLog& begin);
   bool handle_message(const Append& append);
   bool handle_message(const Resign& resign);
-  bool handle_batch(ByteView batch);
+  bool handle_batch(ByteView batch, bool awaits_receipt);
   bool handle_piece(ByteView piece);
   void record_progress();
   void complete_catch_up();

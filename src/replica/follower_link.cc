@@ -223,7 +223,8 @@ void FollowerLink::send_batch(ByteView batch) {
 }
 
 void FollowerLink::send_append(AppendKind kind, ByteView data) {
-  Append append{.send_time = context_.scheduler.get_time(),
+  Append append{.awaits_receipt = context_.observer.is_receipt_awaited(),
+                .send_time = context_.scheduler.get_time(),
                 .lease_duration = context_.options.lease_duration,
                 .received_count = session_.received_count,
                 .read_round = context_.read_round,

@@ -27,6 +27,7 @@ class FollowerLink {
    public:
     virtual ~Observer() = default;
     virtual Lsn get_retained_lsn() const = 0;
+    virtual bool is_receipt_awaited() const = 0;
     virtual void handle_follower_progress() = 0;
     // Must not destroy the link.
     virtual void handle_higher_ballot(Ballot ballot) = 0;

@@ -17,7 +17,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   class Observer {
    public:
     virtual ~Observer() = default;
-    // See ReplicatedLog.
+    // See Participant.
+    virtual bool is_awaiting_replication() const = 0;
     virtual void handle_log_progress() = 0;
     // The disk is unhealthy, and the followers can go on without it.
     virtual void handle_disk_failure() = 0;
@@ -67,6 +68,9 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   };
 
   Lsn get_retained_lsn() const override;
+  bool is_receipt_awaited() const override {
+    return is_handing_over_ || observer_.is_awaiting_replication();
+  }
   void handle_follower_progress() override { update_positions(); }
   void handle_higher_ballot(Ballot ballot) override;
 

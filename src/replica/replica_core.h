@@ -60,6 +60,9 @@ class ReplicaCore final : private LocalCopy::Observer,
   void handle_fatal_error(Status error) override;
   bool is_member(const std::string& address) const override;
   void handle_follower_change() override { manager_.schedule_report(); }
+  bool is_awaiting_replication() const override {
+    return participant_ && participant_->is_awaiting_replication();
+  }
   void handle_log_progress() override;
   void handle_disk_failure() override { start_hand_over("its disk is full or stalled"); }
   void handle_term_end(Ballot ballot) override;

@@ -23,8 +23,8 @@ struct ReplicaOptions {
   // The primary reconnects to a follower that has not answered for this long.
   Duration follower_timeout = 2s;
   Duration reconnect_interval = 50ms;
-  // While its syncs are faster than a round trip, a follower acknowledges a batch only after the
-  // sync, or after this delay if that sync is late.
+  // A follower acknowledges a batch only after its sync, or after this delay if the sync is late,
+  // unless a reply waits for the receipt and syncs are slower than a round trip.
   Duration acknowledgment_delay = 1ms;
   // Lazy records wait this long for an immediate one.
   Duration lazy_record_delay = 5ms;

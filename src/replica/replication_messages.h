@@ -56,6 +56,8 @@ enum class AppendKind : uint8_t {
 struct Append {
   static constexpr MessageType kType = 68;
   AppendKind kind = AppendKind::kHeartbeat;
+  // A reply waits for the follower to have the batch in memory, synced or not.
+  bool awaits_receipt = false;
   // On the primary's clock.
   TimePoint send_time;
   // The follower lets no other primary be elected for this long after the arrival (S13).
@@ -69,8 +71,8 @@ struct Append {
   // Some follower needs the log after this LSN, also from the next primary.
   Lsn retained_lsn = 0;
   ByteView data;
-  MINITX_FIELDS(kind, send_time, lease_duration, received_count, read_round, round_trip_time,
-                persisted_lsn, retained_lsn, data)
+  MINITX_FIELDS(kind, awaits_receipt, send_time, lease_duration, received_count, read_round,
+                round_trip_time, persisted_lsn, retained_lsn, data)
 };
 
 struct AppendReply {

@@ -31,6 +31,7 @@ class ReplyQueue {
   void add_watch(Token token, Lsn lsn);
   void handle_log_progress();
 
+  bool is_awaiting_replication() const { return !awaiting_replication_.empty(); }
   size_t get_held_bytes() const { return held_bytes_; }
 
  private:
