@@ -79,6 +79,7 @@ TEST_F(AdministrationTest, AddedAndEnlargedNodesServe) {
   ASSERT_TRUE(administer(EnlargeNode{0, 2 * kNodeBytes}).ok());
   start(added);
   wait_until_healthy();
+  wait_until([&] { return coordinator_->get_nodes()[0].size_bytes == 2 * kNodeBytes; });
   const TransactionResult result = execute(Minitransaction().add(0, kNodeBytes, 1).add(1, 0, 1));
   EXPECT_TRUE(result.committed) << result.status.message();
 }

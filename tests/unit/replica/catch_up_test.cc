@@ -1,6 +1,7 @@
 // Replicas that return with old, empty, foreign or damaged disks (S14).
 #include <gmock/gmock.h>
 
+#include "node/node_state.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -163,9 +164,11 @@ TEST_F(CatchUpTest, OnlyReplicaWaitsIfAPeerHasSeenMoreOfItsLog) {
   start_cluster(1, 2);
   increment_counter();
   const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  const Lsn old_lsn = get_replica(0).get_status().last_lsn;
   get_manager().kill();
   ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
-  world_.run_for(1s);
+  const NodeState& peer_state = *get_replica(0, 1).replica->get_node_state();
+  wait_until([&] { return peer_state.get_known_persisted_lsn(0) > old_lsn; });
   const SimulatedDisk::Snapshot current_disk = get_replica(0).disk.take_snapshot();
   restart_with_disk(get_replica(0), old_disk);
   start(get_manager());
