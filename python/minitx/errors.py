@@ -48,7 +48,7 @@ class UnavailableError(Error):
 
 
 class NotFoundError(Error):
-    """The cluster file, or the transaction_id of Session.get_outcome, does not exist."""
+    """The cluster file does not exist."""
 
 
 class PermissionDeniedError(Error):

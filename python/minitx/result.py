@@ -14,7 +14,7 @@ _unpack_two_counts = struct.Struct("<II").unpack_from
 
 
 class FailedCompare(NamedTuple):
-    """`index` counts the compare items. Bits of `actual` outside the item's mask are zero."""
+    """`index` counts the compare items. `actual` has the current bytes, whatever the mask."""
 
     index: int  # type: ignore[assignment]  # Hides tuple.index.
     actual: bytes

@@ -114,7 +114,7 @@ def test_bad_requests_apply_nothing(session):
             session.execute(Minitransaction().add(0, 0, 1), **options)
     with pytest.raises(minitx.InvalidArgumentError):
         session.execute("not a transaction")
-    with pytest.raises(minitx.Error):
+    with pytest.raises(minitx.InvalidArgumentError, match="123456"):
         session.get_outcome(123456)
     assert read_word(session, 0) == 0
 
