@@ -16,8 +16,6 @@ constexpr Duration kMaxTimeout = std::chrono::hours(24 * 365);
 constexpr Duration kMaxRevocationLead = 100ms;
 // A result that depends on more points is acknowledged only when durable.
 constexpr size_t kMaxEarlyPointCount = 64;
-constexpr size_t kMaxFreeTransactionCount = 256;
-constexpr uint64_t kMaxReusedTransactionBytes = 16384;
 
 Duration clamp_timeout(Duration timeout) {
   return std::clamp(timeout, Duration::zero(), kMaxTimeout);
@@ -128,12 +126,7 @@ Status Coordinator::acknowledge_rollback(SessionId session_id, FailureEpoch fail
 
 Transaction& Coordinator::create_transaction() {
   std::unique_ptr<Transaction>& transaction = transactions_[++last_transaction_id_];
-  if (free_transactions_.empty()) {
-    transaction = std::make_unique<Transaction>(scheduler_);
-  } else {
-    transaction = std::move(free_transactions_.back());
-    free_transactions_.pop_back();
-  }
+  transaction = transaction_pool_.take_object(scheduler_);
   transaction->id = last_transaction_id_;
   transaction->is_expiring = false;
   transaction->is_overdue = false;
@@ -252,10 +245,7 @@ void Coordinator::finish_transaction(Transaction& transaction) {
   transaction.deadline_timer.cancel();
   transaction.callback = nullptr;
   const auto found = transactions_.find(transaction.id);
-  if (free_transactions_.size() < kMaxFreeTransactionCount &&
-      transaction.plan.get_total_bytes() <= kMaxReusedTransactionBytes) {
-    free_transactions_.push_back(std::move(found->second));
-  }
+  transaction_pool_.recycle_object(std::move(found->second), transaction.plan.get_total_bytes());
   transactions_.erase(found);
 }
 

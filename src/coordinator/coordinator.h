@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/object_pool.h"
 #include "coordinator/attempt_runner.h"
 #include "coordinator/manager_subscription.h"
 #include "coordinator/session_state.h"
@@ -73,7 +74,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   SessionId last_session_id_ = 0;
 
   absl::flat_hash_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
-  std::vector<std::unique_ptr<Transaction>> free_transactions_;
+  ObjectPool<Transaction> transaction_pool_;
   TransactionId last_transaction_id_ = 0;
   PointWaiters<TransactionId> durability_waiters_;
 

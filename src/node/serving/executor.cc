@@ -18,13 +18,6 @@ constexpr Duration kMinPeerSilence = 50ms;
 
 }  // namespace
 
-Reply make_vote_reply(const Request& request, NodeId node_id, Verdict verdict, bool include_reads) {
-  Reply reply{.attempt_id = request.get_id(), .verdict = verdict, .vector = request.vector};
-  reply.votes.push_back({node_id, request.vote_lsn, request.allocations});
-  if (include_reads) reply.data = request.reads;
-  return reply;
-}
-
 Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies,
                    StateWriter& writer, VoteObserver& observer)
     : context_(context),
@@ -172,42 +165,42 @@ void Executor::execute_request(Request& request) {
     if (prepare.is_update) writer_.log_vote(request);
     enter_stage(request, Request::Stage::kVoted);
     locks_.acquire_locks(request, context_.scheduler.get_time());
-    replies_.send_reply(request.token,
-                        make_vote_reply(request, context_.node_id, Verdict::kYes, true), condition);
+    auto vote = replies_.create_reply(request.get_id(), Verdict::kYes);
+    fill_vote_reply(request, context_.node_id, true, *vote);
+    replies_.send_reply(request.token, std::move(vote), condition);
     return observer_.handle_open_vote(request);
   }
 
-  Reply reply{.attempt_id = request.get_id(), .verdict = Verdict::kCommitted};
+  auto reply = replies_.create_reply(request.get_id(), Verdict::kCommitted);
   if (!request.allocations.empty())
-    reply.votes.push_back({context_.node_id, 0, request.allocations});
-  if (!substitute_allocations(request, reply.votes)) {
+    reply->votes.push_back({context_.node_id, 0, request.allocations});
+  if (!substitute_allocations(request, reply->votes)) {
     return reply_abort(request, {StatusCode::kInvalidArgument, "malformed allocation reference"});
   }
-  if (prepare.is_update) writer_.commit_request(request, reply.votes);
-  reply.vector = request.vector;
-  if (!request.reads.empty()) reply.data = std::move(request.reads);
+  if (prepare.is_update) writer_.commit_request(request, reply->votes);
+  reply->vector = request.vector;
+  if (!request.reads.empty()) reply->data.swap(request.reads);
   replies_.send_reply(request.token, std::move(reply), condition);
   finish_request(request);
 }
 
 void Executor::reply_failure(Request& request) {
   const Prepare& prepare = request.prepare;
-  Reply reply{.attempt_id = request.get_id(),
-              .verdict = Verdict::kFailed,
-              .vector = request.vector,
-              .failed_positions = evaluator_.get_failed_positions()};
-  for (const uint32_t position : reply.failed_positions) {
+  auto reply = replies_.create_reply(request.get_id(), Verdict::kFailed);
+  reply->vector = request.vector;
+  reply->failed_positions = evaluator_.get_failed_positions();
+  for (const uint32_t position : reply->failed_positions) {
     const PrepareItem& item = prepare.items[position];
     if (item.kind == ItemKind::kCompare) {
-      reply.data.append(context_.state.get_image().read(item.offset, item.length));
+      reply->data.append(context_.state.get_image().read(item.offset, item.length));
     }
   }
-  const bool reserves = prepare.reservation_us != 0 && !reply.data.empty();
+  const bool reserves = prepare.reservation_us != 0 && !reply->data.empty();
   if (reserves) {
     reservations_.reserve_ranges({request.get_id().client_id, prepare.session_id}, request.accesses,
                                  std::chrono::microseconds(prepare.reservation_us));
   }
-  // The other participants hold their locks until the client has this reply.
+  // The other participants hold their locks until the client has this reply->
   const bool is_urgent = reserves || request.is_distributed();
   replies_.send_reply(
       request.token, std::move(reply),
@@ -218,11 +211,11 @@ void Executor::reply_failure(Request& request) {
 
 void Executor::reply_abort(Request& request, const Status& refusal) {
   if (!refusal.ok()) ++context_.statistics.refusal_count;
-  replies_.send_reply(request.token,
-                      {.attempt_id = request.get_id(),
-                       .verdict = refusal.ok() ? Verdict::kAborted : Verdict::kRefused,
-                       .refusal_code = refusal.code(),
-                       .data = refusal.message()});
+  auto reply =
+      replies_.create_reply(request.get_id(), refusal.ok() ? Verdict::kAborted : Verdict::kRefused);
+  reply->refusal_code = refusal.code();
+  reply->data = refusal.message();
+  replies_.send_reply(request.token, std::move(reply));
   finish_request(request);
 }
 

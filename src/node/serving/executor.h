@@ -77,7 +77,4 @@ class Executor {
   absl::btree_set<Priority> resource_waiters_;
 };
 
-// Returns the vote of `request`, with its reads if `include_reads`.
-Reply make_vote_reply(const Request& request, NodeId node_id, Verdict verdict, bool include_reads);
-
 }  // namespace minitx

@@ -9,8 +9,21 @@ size_t get_memory_bytes(const Reply& reply) { return sizeof(reply) + reply.data.
 
 }  // namespace
 
-void ReplyQueue::send_reply(Token token, Reply&& reply, const ReplyCondition& condition) {
-  const Lsn local_lsn = find_point_lsn(reply.vector, context_.node_id);
+std::unique_ptr<Reply> ReplyQueue::create_reply(const AttemptId& attempt_id, Verdict verdict) {
+  std::unique_ptr<Reply> reply = pool_.take_object();
+  reply->attempt_id = attempt_id;
+  reply->verdict = verdict;
+  reply->refusal_code = StatusCode::kOk;
+  reply->vector.clear();
+  reply->votes.clear();
+  reply->failed_positions.clear();
+  reply->data.clear();
+  return reply;
+}
+
+void ReplyQueue::send_reply(Token token, std::unique_ptr<Reply> reply,
+                            const ReplyCondition& condition) {
+  const Lsn local_lsn = find_point_lsn(reply->vector, context_.node_id);
   const Lsn required_lsn =
       std::max(condition.persisted_lsn, condition.await_persistence ? local_lsn : 0);
   const ReadTicket read_ticket = condition.await_lease ? context_.log.register_read() : 0;
@@ -29,7 +42,7 @@ ReplyQueue::Queue::iterator ReplyQueue::find_position(Queue& queue, Lsn lsn) {
 }
 
 void ReplyQueue::hold_reply(Queue& queue, HeldReply&& held_reply) {
-  held_bytes_ += get_memory_bytes(held_reply.reply);
+  held_bytes_ += get_memory_bytes(*held_reply.reply);
   if (queue.empty() || queue.back().lsn <= held_reply.lsn) {
     queue.push_back(std::move(held_reply));
   } else {
@@ -52,22 +65,23 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply) {
     hold_reply(awaiting_lease_, std::move(held_reply));
     return;
   }
-  Reply& reply = held_reply.reply;
+  Reply& reply = *held_reply.reply;
   context_.get_durability().prune_vector(reply.vector);
   reply.persisted_lsn = connection->reported_lsn = context_.get_persisted_lsn();
   connection->get_channel().send(reply);
   if (const Lsn lsn = find_point_lsn(reply.vector, context_.node_id); lsn > reply.persisted_lsn) {
     watches_.emplace(lsn, held_reply.token);
   }
+  pool_.recycle_object(std::move(held_reply.reply), reply.data.capacity());
 }
 
 void ReplyQueue::expedite_vote(const AttemptId& attempt_id, Lsn lsn) {
   Queue& queue = awaiting_persistence_;
   for (auto entry = find_position(queue, lsn); entry != queue.end() && entry->lsn == lsn; ++entry) {
-    if (entry->reply.attempt_id != attempt_id || entry->reply.verdict != Verdict::kYes) continue;
+    if (entry->reply->attempt_id != attempt_id || entry->reply->verdict != Verdict::kYes) continue;
     HeldReply held_reply = std::move(*entry);
     queue.erase(entry);
-    held_bytes_ -= get_memory_bytes(held_reply.reply);
+    held_bytes_ -= get_memory_bytes(*held_reply.reply);
     send_when_replicated(std::move(held_reply));
     return;
   }
@@ -88,7 +102,7 @@ void ReplyQueue::send_watermark(InboundConnection& connection) {
 
 void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {
   while (!queue.empty() && queue.front().lsn <= end_lsn) {
-    held_bytes_ -= get_memory_bytes(queue.front().reply);
+    held_bytes_ -= get_memory_bytes(*queue.front().reply);
     send_when_replicated(std::move(queue.front()));
     queue.pop_front();
   }

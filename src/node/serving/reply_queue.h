@@ -6,6 +6,7 @@
 #include <deque>
 #include <utility>
 
+#include "base/object_pool.h"
 #include "node/serving/inbound_connections.h"
 #include "node/serving/primary_context.h"
 
@@ -24,7 +25,9 @@ class ReplyQueue {
   ReplyQueue(PrimaryContext& context, const InboundConnections& connections)
       : context_(context), connections_(connections) {}
 
-  void send_reply(Token token, Reply&& reply, const ReplyCondition& condition = {});
+  // Returns an otherwise empty reply for send_reply.
+  std::unique_ptr<Reply> create_reply(const AttemptId& attempt_id, Verdict verdict);
+  void send_reply(Token token, std::unique_ptr<Reply> reply, const ReplyCondition& condition = {});
   // Cancels await_persistence of the attempt's yes vote, whose local point is `lsn`.
   void expedite_vote(const AttemptId& attempt_id, Lsn lsn);
   // Sends a Watermark once `lsn` is persisted.
@@ -39,7 +42,7 @@ class ReplyQueue {
     Lsn lsn;
     Token token;
     ReadTicket read_ticket;  // 0 unless the reply awaits the lease.
-    Reply reply;
+    std::unique_ptr<Reply> reply;
   };
   // By `lsn`. Nearly every insertion is at the end.
   using Queue = std::deque<HeldReply>;
@@ -56,6 +59,7 @@ class ReplyQueue {
   Queue awaiting_replication_;
   Queue awaiting_lease_;
   size_t held_bytes_ = 0;
+  ObjectPool<Reply> pool_;
   absl::btree_set<std::pair<Lsn, Token>> watches_;
 };
 

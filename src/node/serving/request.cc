@@ -137,6 +137,12 @@ void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request&
   collect_accesses(request);
 }
 
+void fill_vote_reply(const Request& vote, NodeId node_id, bool include_reads, Reply& reply) {
+  reply.vector = vote.vector;
+  reply.votes.push_back({node_id, vote.vote_lsn, vote.allocations});
+  if (include_reads) reply.data = vote.reads;
+}
+
 bool load_items(const Prepare& prepare, Image& image) {
   bool is_loaded = true;
   for (const PrepareItem& item : prepare.items) {

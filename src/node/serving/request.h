@@ -45,6 +45,9 @@ Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uin
 // Fills `request` from a vote in the log of `node_id`.
 void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request);
 
+// Sets the vector and the vote summary of `reply`, and its data if `include_reads`.
+void fill_vote_reply(const Request& vote, NodeId node_id, bool include_reads, Reply& reply);
+
 // Starts loading every range of `prepare`, and returns whether all are accessible.
 bool load_items(const Prepare& prepare, Image& image);
 

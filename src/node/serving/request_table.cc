@@ -3,26 +3,19 @@
 namespace minitx {
 namespace {
 
-constexpr size_t kMaxFreeRequestCount = 256;
-constexpr size_t kMaxReusedBufferBytes = 16384;
-
 size_t get_request_bytes(const Request& request) {
   return sizeof(request) + request.message.size() +
          request.prepare.items.size() * (sizeof(PrepareItem) + sizeof(Access));
 }
 
-bool is_worth_reusing(const Request& request) {
-  return request.message.capacity() + request.reads.capacity() <= kMaxReusedBufferBytes;
+size_t get_buffer_bytes(const Request& request) {
+  return request.message.capacity() + request.reads.capacity();
 }
 
 }  // namespace
 
 Request& RequestTable::start_request() {
-  if (!scratch_request_ && !free_requests_.empty()) {
-    scratch_request_ = std::move(free_requests_.back());
-    free_requests_.pop_back();
-  }
-  if (!scratch_request_) scratch_request_ = std::make_unique<Request>();
+  if (!scratch_request_) scratch_request_ = pool_.take_object();
   Request& request = *scratch_request_;
   request.stage = Request::Stage::kExamining;
   request.point_wait_count = 0;
@@ -41,14 +34,12 @@ void RequestTable::retain_request(Request& request) {
 
 void RequestTable::remove_request(Request& request) {
   if (&request == scratch_request_.get()) {
-    if (!is_worth_reusing(request)) scratch_request_.reset();
+    if (get_buffer_bytes(request) > kMaxPooledBufferBytes) scratch_request_.reset();
     return;
   }
   memory_bytes_ -= get_request_bytes(request);
   const auto found = requests_.find(request.get_id());
-  if (free_requests_.size() < kMaxFreeRequestCount && is_worth_reusing(request)) {
-    free_requests_.push_back(std::move(found->second));
-  }
+  pool_.recycle_object(std::move(found->second), get_buffer_bytes(request));
   requests_.erase(found);
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/object_pool.h"
 #include "node/serving/request.h"
 
 namespace minitx {
@@ -31,7 +32,7 @@ class RequestTable {
  private:
   absl::btree_map<AttemptId, std::unique_ptr<Request>> requests_;
   std::unique_ptr<Request> scratch_request_;
-  std::vector<std::unique_ptr<Request>> free_requests_;
+  ObjectPool<Request> pool_;
   size_t memory_bytes_ = 0;
 };
 

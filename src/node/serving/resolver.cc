@@ -120,8 +120,9 @@ void Resolver::run_round(Resolution& resolution) {
       vote.is_sealed = true;
     }
     resolution.tally.reset(vote.get_id(), participants.size());
-    resolution.tally.add_reply(*find_participant(participants, context_.node_id),
-                               make_vote_reply(vote, context_.node_id, Verdict::kYes, false),
+    Reply local_vote{.verdict = Verdict::kYes};
+    fill_vote_reply(vote, context_.node_id, false, local_vote);
+    resolution.tally.add_reply(*find_participant(participants, context_.node_id), local_vote,
                                context_.get_durability());
   }
   for (size_t index = 0; index < participants.size(); ++index) {
@@ -220,7 +221,7 @@ bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
     }
     if (!has_voted && may_keep_waiting(*request, query)) {
       replies_.send_reply(connection.get_token(),
-                          {.attempt_id = query.attempt_id, .verdict = Verdict::kWaiting});
+                          replies_.create_reply(query.attempt_id, Verdict::kWaiting));
       return true;
     }
     ++(has_voted ? context_.statistics.revocation_count : context_.statistics.forced_abort_count);
@@ -242,30 +243,31 @@ void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {
   if (mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) vote.is_sealed = true;
   const Verdict verdict =
       vote.is_sealed || mode == QueryMode::kSeal ? Verdict::kSealed : Verdict::kYes;
-  replies_.send_reply(token,
-                      make_vote_reply(vote, context_.node_id, verdict, mode == QueryMode::kRevoke));
+  auto reply = replies_.create_reply(vote.get_id(), verdict);
+  fill_vote_reply(vote, context_.node_id, mode == QueryMode::kRevoke, *reply);
+  replies_.send_reply(token, std::move(reply));
 }
 
 // The attempt has no request here: it has finished, or its prepare has not arrived.
 void Resolver::answer_for_outcome(InboundConnection& connection, const Query& query) {
   const OutcomeTable& outcomes = context_.state.get_outcomes();
   const AttemptId& attempt_id = query.attempt_id;
-  Reply reply{.attempt_id = attempt_id, .verdict = Verdict::kAborted};
+  auto reply = replies_.create_reply(attempt_id, Verdict::kAborted);
   ReplyCondition condition;
   if (auto outcome = connection.is_client() ? outcomes.find_client_outcome(attempt_id)
                                             : outcomes.find_peer_outcome(attempt_id)) {
-    reply.verdict = Verdict::kCommitted;
-    reply.votes = std::move(outcome->votes);
-    reply.data = std::move(outcome->reads);
+    reply->verdict = Verdict::kCommitted;
+    reply->votes = std::move(outcome->votes);
+    reply->data = std::move(outcome->reads);
     if (const auto* commit =
             context_.state.get_speculative_commits().find_commit(outcome->commit_lsn)) {
-      reply.vector = commit->remote_points;
+      reply->vector = commit->remote_points;
     }
     context_.get_durability().merge_point(context_.make_local_point(outcome->local_lsn),
-                                          reply.vector);
+                                          reply->vector);
   } else if (connection.is_client() &&
              outcomes.may_have_expired(attempt_id.client_id, query.token)) {
-    reply.verdict = Verdict::kUnknown;
+    reply->verdict = Verdict::kUnknown;
   } else {
     InboundConnection* prepare_connection = find_connection(connections_, query.token);
     if (prepare_connection != nullptr && is_rule_enabled(SafetyRule::kForcedAbortFence)) {
