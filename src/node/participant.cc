@@ -169,7 +169,7 @@ ParticipantStatistics Participant::get_statistics() const {
   statistics.waiter_count =
       executor_.get_requests().get_request_count() - statistics.open_vote_count;
   statistics.speculative_commit_count = state.get_speculative_commits().get_commit_count();
-  statistics.kept_outcome_count = state.get_outcomes().get_outcome_count();
+  statistics.kept_outcome_count = state.get_outcomes().count_outcomes();
   statistics.client_count = state.get_outcomes().get_client_count();
   statistics.connection_count = connections_.size();
   return statistics;

@@ -5,6 +5,24 @@
 #include "base/safety_rules.h"
 
 namespace minitx {
+namespace {
+
+std::unique_ptr<ClientOutcomes::Results> make_results(ByteView reads,
+                                                      const std::vector<VoteSummary>& votes) {
+  if (reads.empty() && votes.empty()) return nullptr;
+  return std::make_unique<ClientOutcomes::Results>(ClientOutcomes::Results{Bytes(reads), votes});
+}
+
+Outcome expand_entry(ClientId client_id, const ClientOutcomes::Entry& entry) {
+  Outcome outcome{{client_id, entry.sequence}, entry.token, entry.commit_lsn, entry.local_lsn};
+  if (entry.results) {
+    outcome.reads = entry.results->reads;
+    outcome.votes = entry.results->votes;
+  }
+  return outcome;
+}
+
+}  // namespace
 
 void OutcomeTable::add_client(ClientId client_id, Token first_token) {
   clients_.try_emplace(client_id, Client{first_token, {}});
@@ -12,60 +30,35 @@ void OutcomeTable::add_client(ClientId client_id, Token first_token) {
 
 void OutcomeTable::confirm_outcomes(ClientId client_id, const Confirmation& confirmation) {
   const auto client = clients_.find(client_id);
-  if (client == clients_.end()) return;
-  auto& outcomes = client->second.outcomes;
-  const std::vector<uint64_t>& open_sequences = confirmation.open_sequences;
-  for (auto entry = outcomes.begin();
-       entry != outcomes.end() && entry->first < confirmation.end_sequence;) {
-    if (std::binary_search(open_sequences.begin(), open_sequences.end(), entry->first)) {
-      ++entry;
-    } else {
-      entry = outcomes.erase(entry);
-      --client_outcome_count_;
-    }
-  }
+  if (client != clients_.end()) client->second.outcomes.remove_confirmed_entries(confirmation);
 }
 
 void OutcomeTable::expire_client(ClientId client_id) {
   const auto client = clients_.find(client_id);
   if (client == clients_.end()) return;
-  for (const auto& [sequence, outcome] : client->second.outcomes) {
-    expired_token_ = std::max(expired_token_, outcome.token);
+  for (const ClientOutcomes::Entry& entry : client->second.outcomes.get_entries()) {
+    expired_token_ = std::max(expired_token_, entry.token);
   }
-  client_outcome_count_ -= client->second.outcomes.size();
   clients_.erase(client);
 }
 
 void OutcomeTable::add_outcome(Lsn commit_lsn, const CommitRecord& record) {
-  confirm_outcomes(record.attempt_id.client_id, record.confirmation);
-  Outcome outcome{record.attempt_id, record.token, commit_lsn, record.local_lsn, {}, record.votes};
-  if (record.votes.size() > 1 && is_rule_enabled(SafetyRule::kOutcomeRetention)) {
-    PeerOutcome& peer_outcome = peer_outcomes_[record.attempt_id];
-    peer_outcome.outcome = outcome;
-    for (const VoteSummary& vote : record.votes) {
-      if (vote.node_id != node_id_) add_pending_vote(vote.node_id, vote.lsn, peer_outcome);
-    }
-    if (peer_outcome.pending_vote_count == 0) peer_outcomes_.erase(record.attempt_id);
+  const AttemptId& attempt_id = record.attempt_id;
+  if (const auto client = clients_.find(attempt_id.client_id); client != clients_.end()) {
+    ClientOutcomes& outcomes = client->second.outcomes;
+    outcomes.remove_confirmed_entries(record.confirmation);
+    outcomes.add_entry({attempt_id.sequence, record.token, commit_lsn, record.local_lsn,
+                        make_results(record.reads, record.votes)});
+  } else {
+    expired_token_ = std::max(expired_token_, record.token);
   }
-  if (!record.reads.empty()) outcome.reads = record.reads;
-  add_client_outcome(std::move(outcome));
-}
-
-void OutcomeTable::add_client_outcome(Outcome outcome) {
-  const auto client = clients_.find(outcome.attempt_id.client_id);
-  if (client == clients_.end()) {
-    expired_token_ = std::max(expired_token_, outcome.token);
-    return;
+  if (record.votes.size() <= 1 || !is_rule_enabled(SafetyRule::kOutcomeRetention)) return;
+  PeerOutcome& peer_outcome = peer_outcomes_[attempt_id];
+  peer_outcome.outcome = {attempt_id, record.token, commit_lsn, record.local_lsn, {}, record.votes};
+  for (const VoteSummary& vote : record.votes) {
+    if (vote.node_id != node_id_) add_pending_vote(vote.node_id, vote.lsn, peer_outcome);
   }
-  ClientOutcome compact{outcome.token, outcome.commit_lsn, outcome.local_lsn, nullptr};
-  if (!outcome.reads.empty() || !outcome.votes.empty()) {
-    compact.results = std::make_unique<ClientOutcome::Results>(
-        ClientOutcome::Results{std::move(outcome.reads), std::move(outcome.votes)});
-  }
-  auto& outcomes = client->second.outcomes;
-  client_outcome_count_ -= outcomes.size();
-  outcomes.emplace_hint(outcomes.end(), outcome.attempt_id.sequence, std::move(compact));
-  client_outcome_count_ += outcomes.size();
+  if (peer_outcome.pending_vote_count == 0) peer_outcomes_.erase(attempt_id);
 }
 
 void OutcomeTable::add_pending_vote(NodeId node_id, Lsn lsn, PeerOutcome& peer_outcome) {
@@ -85,7 +78,7 @@ OutcomeTable::PendingVotes::iterator OutcomeTable::remove_pending_vote(
 
 void OutcomeTable::remove_outcome(const AttemptId& attempt_id) {
   if (const auto client = clients_.find(attempt_id.client_id); client != clients_.end()) {
-    client_outcome_count_ -= client->second.outcomes.erase(attempt_id.sequence);
+    client->second.outcomes.remove_entry(attempt_id.sequence);
   }
   if (const std::optional<Outcome> outcome = find_peer_outcome(attempt_id)) {
     for (const VoteSummary& vote : outcome->votes) {
@@ -106,21 +99,12 @@ void OutcomeTable::apply_peer_progress(NodeId node_id, const Progress& progress)
   }
 }
 
-Outcome OutcomeTable::expand_outcome(const AttemptId& attempt_id, const ClientOutcome& outcome) {
-  Outcome expanded{attempt_id, outcome.token, outcome.commit_lsn, outcome.local_lsn, {}, {}};
-  if (outcome.results) {
-    expanded.reads = outcome.results->reads;
-    expanded.votes = outcome.results->votes;
-  }
-  return expanded;
-}
-
 std::optional<Outcome> OutcomeTable::find_client_outcome(const AttemptId& attempt_id) const {
   const auto client = clients_.find(attempt_id.client_id);
   if (client == clients_.end()) return std::nullopt;
-  const auto outcome = client->second.outcomes.find(attempt_id.sequence);
-  if (outcome == client->second.outcomes.end()) return std::nullopt;
-  return expand_outcome(attempt_id, outcome->second);
+  const ClientOutcomes::Entry* entry = client->second.outcomes.find_entry(attempt_id.sequence);
+  if (entry == nullptr) return std::nullopt;
+  return expand_entry(attempt_id.client_id, *entry);
 }
 
 std::optional<Outcome> OutcomeTable::find_peer_outcome(const AttemptId& attempt_id) const {
@@ -136,6 +120,12 @@ bool OutcomeTable::may_have_expired(ClientId client_id, Token token) const {
          is_rule_enabled(SafetyRule::kExpiredClientUnknown);
 }
 
+size_t OutcomeTable::count_outcomes() const {
+  size_t count = peer_outcomes_.size();
+  for (const auto& [client_id, client] : clients_) count += client.outcomes.get_entries().size();
+  return count;
+}
+
 std::vector<ClientId> OutcomeTable::get_client_ids() const {
   std::vector<ClientId> client_ids;
   client_ids.reserve(clients_.size());
@@ -149,8 +139,8 @@ OutcomeSnapshot OutcomeTable::make_snapshot() const {
   for (const ClientId client_id : get_client_ids()) {
     const Client& client = clients_.at(client_id);
     snapshot.clients.push_back({client_id, client.first_token});
-    for (const auto& [sequence, outcome] : client.outcomes) {
-      snapshot.client_outcomes.push_back(expand_outcome({client_id, sequence}, outcome));
+    for (const ClientOutcomes::Entry& entry : client.outcomes.get_entries()) {
+      snapshot.client_outcomes.push_back(expand_entry(client_id, entry));
     }
   }
   for (const auto& [attempt_id, peer_outcome] : peer_outcomes_) {
@@ -167,7 +157,13 @@ bool OutcomeTable::restore_snapshot(OutcomeSnapshot snapshot) {
   for (const ClientArrivalRecord& client : snapshot.clients) {
     add_client(client.client_id, client.token);
   }
-  for (Outcome& outcome : snapshot.client_outcomes) add_client_outcome(std::move(outcome));
+  for (const Outcome& outcome : snapshot.client_outcomes) {
+    const auto client = clients_.find(outcome.attempt_id.client_id);
+    if (client == clients_.end()) return false;
+    client->second.outcomes.add_entry({outcome.attempt_id.sequence, outcome.token,
+                                       outcome.commit_lsn, outcome.local_lsn,
+                                       make_results(outcome.reads, outcome.votes)});
+  }
   for (Outcome& outcome : snapshot.peer_outcomes) {
     PeerOutcome& peer_outcome = peer_outcomes_[outcome.attempt_id];
     peer_outcome.outcome = std::move(outcome);

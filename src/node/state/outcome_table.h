@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "node/state/client_outcomes.h"
 #include "node/state/records.h"
 
 namespace minitx {
@@ -66,27 +67,16 @@ class OutcomeTable {
   const std::vector<uint32_t>& get_pending_vote_counts() const { return pending_vote_counts_; }
   size_t get_client_count() const { return clients_.size(); }
   size_t get_peer_outcome_count() const { return peer_outcomes_.size(); }
-  size_t get_outcome_count() const { return client_outcome_count_ + peer_outcomes_.size(); }
+  size_t count_outcomes() const;
 
   OutcomeSnapshot make_snapshot() const;
   // Returns false if `snapshot` is inconsistent.
   bool restore_snapshot(OutcomeSnapshot snapshot);
 
  private:
-  // An Outcome that needs no allocation if it has no results.
-  struct ClientOutcome {
-    struct Results {
-      Bytes reads;
-      std::vector<VoteSummary> votes;
-    };
-    Token token;
-    Lsn commit_lsn;
-    Lsn local_lsn;
-    std::unique_ptr<Results> results;
-  };
   struct Client {
     Token first_token = 0;
-    absl::btree_map<uint64_t, ClientOutcome> outcomes;  // By sequence.
+    ClientOutcomes outcomes;
   };
   struct PeerOutcome {
     Outcome outcome;
@@ -94,14 +84,11 @@ class OutcomeTable {
   };
   using PendingVotes = absl::btree_map<std::pair<NodeId, Lsn>, AttemptId>;
 
-  static Outcome expand_outcome(const AttemptId& attempt_id, const ClientOutcome& outcome);
-  void add_client_outcome(Outcome outcome);
   void add_pending_vote(NodeId node_id, Lsn lsn, PeerOutcome& peer_outcome);
   PendingVotes::iterator remove_pending_vote(PendingVotes::iterator vote);
 
   const NodeId node_id_;
   absl::flat_hash_map<ClientId, Client> clients_;
-  size_t client_outcome_count_ = 0;
   // The highest token of any outcome that was dropped unconfirmed. It stands in for a list of the
   // expired clients, which would grow without bound.
   Token expired_token_ = 0;
