@@ -12,18 +12,6 @@ constexpr size_t kMaxBackgroundTaskCount = 16;
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
 
-// Yields the Trace of the awaiting task, or null, without suspending.
-struct TraceAwaiter : std::suspend_always {
-  template <typename Promise>
-  bool await_suspend(std::coroutine_handle<Promise> awaiting) {
-    trace = awaiting.promise().trace;
-    return false;
-  }
-  Trace* await_resume() const { return trace; }
-
-  Trace* trace = nullptr;
-};
-
 void record_exchange(const Minitransaction& items, uint32_t attempt_count, Trace& trace) {
   trace.exchange_count += attempt_count;
   trace.node_ids.clear();
@@ -107,6 +95,8 @@ Task<TransactionResult> Channel::execute(const Minitransaction& items, Deadline 
 }
 
 Task<Bytes> Channel::read(Address address, size_t length, Deadline deadline) {
+  Trace* trace = co_await TraceAwaiter();
+  if (trace != nullptr) ++trace->cache_miss_count;
   Minitransaction items;
   items.read(get_node_id(address), get_offset(address), length);
   TransactionResult result = co_await execute(items, deadline);

@@ -16,6 +16,18 @@ namespace minitx::fs {
 
 using Deadline = std::chrono::steady_clock::time_point;
 
+// Yields the Trace of the awaiting task, or null, without suspending.
+struct TraceAwaiter : std::suspend_always {
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> awaiting) {
+    trace = awaiting.promise().trace;
+    return false;
+  }
+  Trace* await_resume() const { return trace; }
+
+  Trace* trace = nullptr;
+};
+
 class Channel {
  public:
   // `on_rollback` must drop all cached state. `options` must outlive the channel.

@@ -169,10 +169,7 @@ void Transaction::append_bitmap_items() {
 Task<TransactionResult> Transaction::commit() {
   append_bitmap_items();
   TransactionResult result = co_await volume_.channel.execute(items_, deadline_);
-  if (!result.committed) {
-    handle_failure(result);
-    co_return make_restart();
-  }
+  if (!result.committed) co_await handle_failure(result);
   confirmed_guard_count_ = guards_.size();
   handle_commit(result);
   co_return result;
@@ -185,8 +182,7 @@ Task<> Transaction::confirm_error(Error error) {
   keep_only_compares();
   const TransactionResult result = co_await volume_.channel.execute(items_, deadline_);
   if (result.committed) co_return error;
-  handle_failure(result);
-  co_return make_restart();
+  co_return co_await handle_failure(result);
 }
 
 void Transaction::keep_only_compares() {
@@ -215,7 +211,16 @@ void Transaction::handle_commit(const TransactionResult& result) {
   }
 }
 
-void Transaction::handle_failure(const TransactionResult& result) {
+Task<> Transaction::handle_failure(const TransactionResult& result) {
+  Trace* trace = co_await TraceAwaiter();
+  if (trace != nullptr) {
+    const Guard::Kind kind = result.failed_compares.empty()
+                                 ? Guard::Kind::kClaim
+                                 : guards_[result.failed_compares[0].index].kind;
+    ++(kind == Guard::Kind::kField   ? trace->stale_cache_count
+       : kind == Guard::Kind::kGuess ? trace->slot_collision_count
+                                     : trace->bitmap_collision_count);
+  }
   for (const FailedCompare& failure : result.failed_compares) {
     const Guard& guard = guards_[failure.index];
     if (guard.kind != Guard::Kind::kClaim) {
@@ -235,6 +240,7 @@ void Transaction::handle_failure(const TransactionResult& result) {
       volume_.free_space.handle_wrong_guess(claim.table, used_bits);
     }
   }
+  co_return make_restart();
 }
 
 void Transaction::apply_to_cache(const CacheUpdate& update) {

@@ -107,7 +107,8 @@ class Transaction {
   void append_bitmap_items();
   void apply_to_cache(const CacheUpdate& update);
   void handle_commit(const TransactionResult& result);
-  void handle_failure(const TransactionResult& result);
+  // Returns ERESTART.
+  Task<> handle_failure(const TransactionResult& result);
 
   Volume& volume_;
   Deadline deadline_;

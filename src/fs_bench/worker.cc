@@ -12,7 +12,14 @@
 namespace minitx::fs_bench {
 namespace {
 
-enum Counter : uint32_t { kRollbackNotices, kFilesRolledBack };
+enum Counter : uint32_t {
+  kRollbackNotices,
+  kFilesRolledBack,
+  kCacheMisses,
+  kStaleCaches,
+  kSlotCollisions,
+  kBitmapCollisions
+};
 constexpr int kMaxDrawCount = 200;
 // Thousands of clients set up at once.
 constexpr size_t kMaxRunningSetupCount = 4;
@@ -53,9 +60,10 @@ class FsWorker : public bench::Worker {
 
   void start_operation(uint32_t slot_index) override {
     if (idle_records_.empty()) return waiting_slots_.push_back(slot_index);
-    traces_[slot_index].exchange_count = 0;
+    fs::Trace& trace = traces_[slot_index];
+    trace = {.node_ids = std::move(trace.node_ids)};
     const Plan plan = take_plan();
-    fs::start_task(run_plan(plan).record_trace(traces_[slot_index]),
+    fs::start_task(run_plan(plan).record_trace(trace),
                    [this, slot_index, operation = plan.operation](const fs::Result<>& result) {
                      finish_operation(slot_index, operation, result.error());
                    });
@@ -169,6 +177,12 @@ class FsWorker : public bench::Worker {
                                            make_status(error),
                                            trace.exchange_count,
                                            {trace.node_ids.begin(), trace.node_ids.end()}};
+    if (is_update(operation) && trace.exchange_count > 1) {
+      context_.add_to_counter(kCacheMisses, trace.cache_miss_count);
+      context_.add_to_counter(kStaleCaches, trace.stale_cache_count);
+      context_.add_to_counter(kSlotCollisions, trace.slot_collision_count);
+      context_.add_to_counter(kBitmapCollisions, trace.bitmap_collision_count);
+    }
     if (!waiting_slots_.empty()) {
       const uint32_t waiting_index = waiting_slots_.front();
       waiting_slots_.pop_front();

@@ -10,7 +10,9 @@
 
 namespace minitx::fs_bench {
 
-inline constexpr std::array kCounterNames = {"rollback_notices", "files_rolled_back"};
+inline constexpr std::array kCounterNames = {"rollback_notices",       "files_rolled_back",
+                                             "update_cache_misses",    "update_stale_caches",
+                                             "update_slot_collisions", "update_bitmap_collisions"};
 
 // What set-up gives to one client.
 struct ClientShare {

@@ -21,6 +21,11 @@ namespace minitx::fs {
 struct Trace {
   // The sum of TransactionResult::attempt_count over all minitransactions, reads included.
   uint32_t exchange_count = 0;
+  // Why an operation took more than one.
+  uint32_t cache_miss_count = 0;
+  uint32_t stale_cache_count = 0;
+  uint32_t slot_collision_count = 0;
+  uint32_t bitmap_collision_count = 0;
   // The distinct participants of the last minitransaction.
   std::vector<NodeId> node_ids;
 };
