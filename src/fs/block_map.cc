@@ -144,7 +144,7 @@ Task<> BlockMap::free_children(Field array, std::span<const uint64_t> pointers,
     const bool is_covered =
         request.first_index <= subtree.first_index && subtree.get_end_index() <= request.end_index;
     if (request.stop_index || !is_covered) continue;
-    transaction_.release(Table::kBlocks, pointer & ~kUnwrittenFlag);
+    transaction_.release(Table::kBlocks, pointer);
     if (subtree.depth > 0) transaction_.evict_on_commit(pointer);
     --block_count_change_;
     first_freed = index;

@@ -8,7 +8,7 @@
 namespace minitx::fs {
 namespace {
 
-constexpr size_t kMaxBackgroundTaskCount = 16;
+constexpr size_t kMaxBackgroundTaskCount = 64;
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
 
@@ -142,6 +142,14 @@ void Channel::start_background_task(uint64_t key, Task<> task) {
   if (background_tasks_.size() >= kMaxBackgroundTaskCount) return;
   const auto inserted = background_tasks_.emplace(key, std::make_unique<Task<>>(std::move(task)));
   if (inserted.second) inserted.first->second->start();
+}
+
+Task<> Channel::wait_for_background_tasks() {
+  const auto is_running = [](const auto& entry) { return !entry.second->is_finished(); };
+  while (std::any_of(background_tasks_.begin(), background_tasks_.end(), is_running)) {
+    co_await sleep_for(kMinRetryDelay);
+  }
+  co_return kDone;
 }
 
 void Channel::refresh_membership() {

@@ -45,6 +45,8 @@ class Channel {
   // Runs `task` without a waiter, unless one with the same `key` or too many others are running.
   void start_background_task(uint64_t key, Task<> task);
 
+  Task<> wait_for_background_tasks();
+
   // Reloads the number of nodes and their sizes from the client.
   void refresh_membership();
   uint32_t get_node_count() const { return group_counts_.size(); }

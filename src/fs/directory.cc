@@ -7,7 +7,7 @@ namespace {
 
 using Window = std::array<Slot, kWindowSlotCount>;
 // Correcting a guess reveals one more slot per attempt, so later attempts read the window.
-constexpr uint32_t kMaxGuessingAttemptCount = 2;
+constexpr uint32_t kMaxGuessingAttemptCount = 3;
 
 // A window is cached by hash, not by address: a split keeps each entry in the same slot of its new
 // block. No address has the high bit set.
@@ -116,16 +116,18 @@ Task<Probe> probe_name(Transaction& transaction, InodeId directory, std::string_
   probe.window_address = partition.block + get_home_slot(probe.hash) * sizeof(Slot);
 
   Volume& volume = transaction.get_volume();
+  probe.is_directory_overloaded =
+      inode.size >= inode.block_count * volume.options.split_entry_count;
   const uint64_t key = get_window_key(probe.hash);
-  if (transaction.get_attempt_index() >= kMaxGuessingAttemptCount) {
-    Bytes bytes = co_await volume.channel.read(probe.window_address, sizeof(Window),
-                                               transaction.get_deadline());
-    volume.cache.insert(key, std::move(bytes));
-  }
   if (const Bytes* cached = volume.cache.find(key)) {
     probe.window = parse_bytes<Window>(*cached);
   } else {
     volume.cache.insert(key, Bytes(view_bytes(probe.window)));
+  }
+  if (transaction.get_attempt_index() >= kMaxGuessingAttemptCount) {
+    Bytes bytes = co_await volume.channel.read(probe.window_address, sizeof(Window),
+                                               transaction.get_deadline());
+    probe.window = parse_bytes<Window>(volume.cache.insert(key, std::move(bytes)));
   }
 
   size_t probed_count = 0;
@@ -170,7 +172,7 @@ Task<> insert_entry(Transaction& transaction, const Probe& probe, InodeId target
   while (index < kWindowSlotCount && probe.window[index].is_occupied()) ++index;
   if (index == kWindowSlotCount) {
     volume.cache.erase(get_window_key(probe.hash));
-    co_await split_partition(volume, probe.directory, probe.hash);
+    co_await make_room(volume, probe.directory, probe.hash);
     co_return make_restart();
   }
   expect_slots(transaction, probe, index + 1);
@@ -192,10 +194,10 @@ Task<> insert_entry(Transaction& transaction, const Probe& probe, InodeId target
   for (size_t passed = 0; passed < index; ++passed) ++window[passed].pass_count;
   transaction.cache_on_commit(get_window_key(probe.hash), view_bytes(window));
 
-  // Collisions sample the load of a block, so no shared counter needs to be read.
-  if (index > 0) {
+  // Collisions sample the load that other clients add.
+  if (index > 0 || probe.is_directory_overloaded) {
     transaction.start_on_commit(probe.window_address / kBlockBytes * kBlockBytes,
-                                split_partition(volume, probe.directory, probe.hash));
+                                grow_directory(volume, probe.directory, probe.hash));
   }
   co_return kDone;
 }

@@ -30,6 +30,8 @@ struct Probe {
   // Known or guessed. The transaction expects the first `expected_slot_count`.
   std::array<Slot, kWindowSlotCount> window = {};
   size_t expected_slot_count = 0;
+  // By the cached entry count, which lacks the recent updates of other clients.
+  bool is_directory_overloaded = false;
   // If the name exists: its inode and its index in `window`.
   std::optional<InodeId> target;
   size_t slot_index = 0;
@@ -47,8 +49,10 @@ Task<> insert_entry(Transaction& transaction, const Probe& probe, InodeId target
 void replace_entry(Transaction& transaction, const Probe& probe, InodeId target);
 void remove_entry(Transaction& transaction, const Probe& probe);
 
-// Splits the block for `hash` until it has few entries and a free slot for `hash`.
-Task<> split_partition(Volume& volume, InodeId directory, uint64_t hash);
+// Splits the block for `hash` if the window of `hash` is full.
+Task<> make_room(Volume& volume, InodeId directory, uint64_t hash);
+// Splits blocks, from the one for `hash` on, while the directory has too many entries for them.
+Task<> grow_directory(Volume& volume, InodeId directory, uint64_t hash);
 
 // See FileSystem::read_directory.
 Task<std::vector<DirectoryEntry>> list_entries(Volume& volume, InodeId directory, uint64_t cursor);

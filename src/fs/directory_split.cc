@@ -21,32 +21,25 @@ DirectoryBlock extract_upper_half(DirectoryBlock& block, size_t depth) {
   return upper_half;
 }
 
-// Returns whether the resulting block for `hash` may need another split.
-Task<bool> split_once(Transaction& transaction, InodeId directory, uint64_t hash) {
-  Volume& volume = transaction.get_volume();
+// Splits the block for `hash` if its depth is below `min_depth`, or else if that is unset and it
+// has no slot for `hash`. Returns whether it did.
+Task<bool> split_block(Transaction& transaction, InodeId directory, uint64_t hash,
+                       std::optional<size_t> min_depth) {
   const Inode inode = co_await load_directory(transaction, directory);
   BlockMap map(transaction, directory, inode);
   const Partition partition = co_await find_partition(map, hash);
+  const size_t depth = co_await find_partition_depth(map, partition);
+  if (min_depth && depth >= *min_depth) co_return false;
 
   // After a failed compare, the cache has the current block. Retrying without a read lets the
   // split win against a stream of insertions.
   if (transaction.get_attempt_index() == 0 || !transaction.find(partition.block, kBlockBytes)) {
     co_await transaction.fetch(partition.block, kBlockBytes);
   }
-  const auto old_block = parse_bytes<DirectoryBlock>(*volume.cache.find(partition.block));
-  const auto needs_split = [&](const DirectoryBlock& block) {
-    return std::count_if(block.begin(), block.end(), std::mem_fn(&Slot::is_occupied)) >
-               volume.options.split_entry_count ||
-           is_window_full(block, hash);
-  };
-  if (!needs_split(old_block)) {
-    volume.cache.erase(partition.block);
-    co_return false;
-  }
-
-  const size_t depth = co_await find_partition_depth(map, partition);
+  const auto old_block =
+      parse_bytes<DirectoryBlock>(*transaction.find(partition.block, kBlockBytes));
+  if (!min_depth && !is_window_full(old_block, hash)) co_return false;
   if (depth == kMaxDirectoryDepth) {
-    if (!is_window_full(old_block, hash)) co_return false;
     co_return make_errno(ENOSPC, "directory is full: number={} depth={}", directory.number, depth);
   }
   const PointerRun run =
@@ -62,17 +55,63 @@ Task<bool> split_once(Transaction& transaction, InodeId directory, uint64_t hash
   transaction.write_uncached(new_block, view_bytes(upper_half));
   transaction.evict_on_commit(partition.block);
   co_await transaction.commit();
-  co_return needs_split((hash >> depth & 1) != 0 ? upper_half : lower_half);
+  co_return true;
+}
+
+Task<bool> run_split(Volume& volume, InodeId directory, uint64_t hash,
+                     std::optional<size_t> min_depth) {
+  return run_transaction(volume, [=](Transaction& transaction) {
+    return split_block(transaction, directory, hash, min_depth);
+  });
+}
+
+// Returns the depth of the block for `hash`, if the directory has too many entries for that depth.
+// A read of the entry count conflicts with every concurrent update of the directory, so it happens
+// only if the cached count or the block itself suggests that.
+Task<std::optional<size_t>> find_overloaded_depth(Transaction& transaction, InodeId directory,
+                                                  uint64_t hash) {
+  Volume& volume = transaction.get_volume();
+  const uint64_t limit = volume.options.split_entry_count;
+  Inode inode = co_await load_directory(transaction, directory);
+  BlockMap map(transaction, directory, inode);
+  const Partition partition = co_await find_partition(map, hash);
+  const size_t depth = co_await find_partition_depth(map, partition);
+  if (inode.size <= limit << depth) {
+    const Bytes bytes =
+        co_await volume.channel.read(partition.block, kBlockBytes, transaction.get_deadline());
+    const auto block = parse_bytes<DirectoryBlock>(bytes);
+    const uint64_t entry_count =
+        std::count_if(block.begin(), block.end(), std::mem_fn(&Slot::is_occupied));
+    if (entry_count <= limit) co_return std::nullopt;
+  }
+  inode = co_await commit_and_read_inode(transaction, directory);
+  if (depth == kMaxDirectoryDepth || inode.size <= limit << depth) co_return std::nullopt;
+  co_return depth;
 }
 
 }  // namespace
 
-Task<> split_partition(Volume& volume, InodeId directory, uint64_t hash) {
-  const auto stage = [&](Transaction& transaction) {
-    return split_once(transaction, directory, hash);
-  };
-  for (bool needs_split = true; needs_split;) needs_split = co_await run_transaction(volume, stage);
+Task<> make_room(Volume& volume, InodeId directory, uint64_t hash) {
+  co_await run_split(volume, directory, hash, std::nullopt);
   co_return kDone;
+}
+
+// Each split costs every client that has cached the directory a failed compare. Splitting all
+// blocks of one depth together makes that one failure for each doubling, and deciding by the total
+// keeps a directory of constant size from splitting at every random peak of one block.
+Task<> grow_directory(Volume& volume, InodeId directory, uint64_t hash) {
+  const auto stage = [&](Transaction& transaction) {
+    return find_overloaded_depth(transaction, directory, hash);
+  };
+  while (true) {
+    const std::optional<size_t> depth = co_await run_transaction(volume, stage);
+    if (!depth) co_return kDone;
+    // A block that is already split shows that another client has continued from there.
+    for (uint64_t step = 0; step < uint64_t{1} << *depth; ++step) {
+      const bool has_split = co_await run_split(volume, directory, hash + step, *depth + 1);
+      if (!has_split) break;
+    }
+  }
 }
 
 }  // namespace minitx::fs

@@ -226,6 +226,10 @@ Task<> FileSystem::unpin(InodeId inode) {
 
 Task<> FileSystem::reclaim(InodeId inode) { return reclaim_unlinked_inode(*volume_, inode); }
 
+Task<> FileSystem::wait_for_background_tasks() {
+  return volume_->channel.wait_for_background_tasks();
+}
+
 Task<> FileSystem::sync() { return volume_->channel.sync(); }
 
 }  // namespace minitx::fs

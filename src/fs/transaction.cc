@@ -144,11 +144,11 @@ void Transaction::allocate_blocks(Address group, std::span<const Field> pointers
 }
 
 void Transaction::release(Table table, Address address, size_t count) {
-  const BitmapBits bits = volume_.geometry[table].get_bits(address, count);
+  const BitmapBits bits = volume_.geometry[table].get_bits(address & ~kUnwrittenFlag, count);
   if (!releases_.empty() && releases_.back().bits.word_address == bits.word_address) {
     releases_.back().bits.mask |= bits.mask;
   } else {
-    releases_.push_back({table, bits});
+    releases_.push_back({table, bits, (address & kUnwrittenFlag) == 0});
   }
 }
 
@@ -204,7 +204,7 @@ void Transaction::handle_commit(const TransactionResult& result) {
   for (const TableBits& claim : claims_) volume_.free_space.end_claim(claim.bits);
   claims_.clear();
   for (const TableBits& release : releases_) {
-    volume_.free_space.give_back(release.table, release.bits);
+    if (release.is_candidate) volume_.free_space.give_back(release.table, release.bits);
   }
   if (follow_up_) {
     volume_.channel.start_background_task(follow_up_->first, std::move(follow_up_->second));

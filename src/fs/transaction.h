@@ -75,6 +75,8 @@ class Transaction {
   // `pointers`. At most one call, and no claim, in a transaction: the node could pick a block
   // twice.
   void allocate_blocks(Address group, std::span<const Field> pointers);
+  // `address` may have kUnwrittenFlag. Such a block came from an allocate item, and the next one
+  // will probably take it again, so it does not become a candidate for claims.
   void release(Table table, Address address, size_t count = 1);
 
   // Executes the items. Fails with ERESTART if a compare or the allocation fails.
@@ -101,6 +103,7 @@ class Transaction {
   struct TableBits {
     Table table;
     BitmapBits bits;
+    bool is_candidate = true;
   };
 
   void record_cache_update(CacheUpdate::Kind kind, Field field, ByteView data);

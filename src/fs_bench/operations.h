@@ -55,8 +55,8 @@ class Planner {
 
   // Returns any update that applies to the file. It adds at most `spare_block_count` blocks.
   Plan plan_update(FileRecord& record, int64_t spare_block_count);
-  // Creates a regular file on its directory's node, or removes it.
-  Plan plan_create_or_unlink(FileRecord& record);
+  // Removes the file, or creates a regular one: on a random node if `is_remote`.
+  Plan plan_create_or_unlink(FileRecord& record, bool is_remote = false);
   Plan plan_read(FileRecord& record);
 
  private:

@@ -68,12 +68,12 @@ Plan Planner::plan_update(FileRecord& record, int64_t spare_block_count) {
   return plan;
 }
 
-Plan Planner::plan_create_or_unlink(FileRecord& record) {
+Plan Planner::plan_create_or_unlink(FileRecord& record, bool is_remote) {
   Plan plan = {.record = &record, .next_state = record.get_state()};
   if (plan.next_state.name.exists()) {
     plan_removal(plan);
   } else {
-    plan_creation(plan, Operation::kCreate, false);
+    plan_creation(plan, Operation::kCreate, is_remote);
   }
   return plan;
 }

@@ -62,7 +62,8 @@ class FsWorkload : public bench::Workload {
     MINITX_ASSIGN_OR_RETURN(const fs::Usage usage,
                             make_status_or(file_system->wait(file_system->get_usage())));
     MINITX_RETURN_IF_ERROR(create_shares(directories, usage, client.get_node_count()));
-    return make_status(file_system->wait(create_files(*file_system)).error());
+    return make_status(
+        file_system->wait(create_files(*file_system, client.get_node_count())).error());
   }
 
   StatusOr<std::unique_ptr<bench::Worker>> create_worker(bench::ClientContext& context) override {
@@ -143,20 +144,23 @@ class FsWorkload : public bench::Workload {
     return {};
   }
 
-  // Creates about as many files as exist in the steady state.
-  Task<> create_files(fs::FileSystem& file_system) {
-    const uint32_t percent = options_.scenario == Scenario::kMixed ? 75 : 50;
+  // Creates about as many files as exist in the steady state, and as many off their directory's
+  // node.
+  Task<> create_files(fs::FileSystem& file_system, uint32_t node_count) {
+    const bool is_mixed = options_.scenario == Scenario::kMixed;
     std::vector<Plan> plans;
     for (const ClientShare& share : shares_) {
-      Planner planner(share.directories, 1, 0, random_);
+      Planner planner(share.directories, node_count, 0, random_);
       for (FileRecord& record : share.records) {
-        if (random_() % 100 < percent) plans.push_back(planner.plan_create_or_unlink(record));
+        if (random_() % 100 >= (is_mixed ? 85U : 50U)) continue;
+        plans.push_back(planner.plan_create_or_unlink(record, is_mixed && random_() % 100 < 40));
       }
     }
     const std::function<Task<>(size_t)> make_task = [&](size_t index) {
       return create_file(file_system, plans[index]);
     };
-    co_return co_await fs::run_in_parallel(plans.size(), kMaxRunningCreationCount, make_task);
+    co_await fs::run_in_parallel(plans.size(), kMaxRunningCreationCount, make_task);
+    co_return co_await file_system.wait_for_background_tasks();
   }
 
   Task<> create_file(fs::FileSystem& file_system, const Plan& plan) {

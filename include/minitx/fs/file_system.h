@@ -77,6 +77,9 @@ class FileSystem {
   // Waits until every acknowledged update is durable. Fails with EIO if a rollback has happened
   // under early acknowledgments since the last call.
   Task<> sync();
+  // Waits for the directory splits and cache refreshes that earlier operations started. Nothing
+  // needs them to finish, but the next client of a bulk load is faster if they have.
+  Task<> wait_for_background_tasks();
 
   template <typename T>
   Result<T> wait(Task<T> task) {

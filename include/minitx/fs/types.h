@@ -110,8 +110,8 @@ struct FileSystemOptions {
   // Further wait for the outcome of an update that was in flight at the timeout.
   Duration outcome_timeout = std::chrono::seconds(30);
   size_t cache_bytes = size_t{32} << 20;
-  // A directory block splits once it is seen with more entries than this, out of 512. The share of
-  // insertions that take a second exchange is the share of occupied slots.
+  // A directory doubles once it is seen with more entries than this per block of 512 slots. The
+  // share of insertions that take a second exchange is the share of occupied slots.
   uint32_t split_entry_count = 24;
   // Must equal the client's ClientOptions::use_background_thread.
   bool use_background_thread = true;
