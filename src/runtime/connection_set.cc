@@ -59,7 +59,12 @@ void ConnectionSet::cancel_flush(TcpConnection& connection) {
 
 void ConnectionSet::flush_output() {
   // Flushing calls no handler, so the list does not change meanwhile.
-  for (TcpConnection* connection : flush_list_) connection->flush_output();
+  // Outgoing connections go first: a primary's followers then work while it answers its clients.
+  for (const bool is_accepted : {false, true}) {
+    for (TcpConnection* connection : flush_list_) {
+      if (connection->is_accepted() == is_accepted) connection->flush_output();
+    }
+  }
   flush_list_.clear();
 }
 

@@ -24,6 +24,7 @@ class TcpConnection : public Connection, private EventLoop::Watcher {
   Credential get_peer_credential() const override { return Credential::kCluster; }
 
   ConnectionId get_id() const { return id_; }
+  bool is_accepted() const { return is_accepted_; }
   size_t get_buffer_bytes() const {
     return get_queued_bytes() + frame_reader_.get_allocated_bytes();
   }
@@ -45,7 +46,6 @@ class TcpConnection : public Connection, private EventLoop::Watcher {
 
   ConnectionSet& get_set() { return set_; }
   ByteQueue& get_send_queue() { return send_queue_; }
-  bool is_accepted() const { return is_accepted_; }
   void finish_handshake();
   void schedule_flush();
   // Returns what consume_input does.
