@@ -147,7 +147,7 @@ Costs measure_record_layers(const Credentials& credentials) {
     const auto advance_handshake = [&](TlsHandshake& own, TlsHandshake& peer, auto& layers) {
       require_ok(own.consume_input(peer.take_output()));
       if (!own.is_finished()) return;
-      layers.emplace_back(workspace, own.get_send_secret(), own.get_receive_secret());
+      layers.push_back(own.create_record_layer(workspace));
     };
     for (int flight = 0; flight < 2; ++flight) {
       costs.client_handshakes.time_call([&] { advance_handshake(client, server, clients); });

@@ -1,5 +1,6 @@
 #include "runtime/tcp_connection.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -167,8 +168,14 @@ void TcpConnection::schedule_flush() {
   if (!std::exchange(is_flush_scheduled_, true)) set_.schedule_flush(*this);
 }
 
+void TcpConnection::rearm_socket() {
+  set_.get_loop().change_events(descriptor_.get(), watched_events_);
+}
+
 void TcpConnection::read_socket(uint32_t events) {
-  const std::span<char> buffer = set_.get_read_buffer();
+  std::span<char> buffer = set_.get_read_buffer();
+  buffer = buffer.first(std::min(buffer.size(), get_max_read_bytes()));
+  if (buffer.empty()) return;
   const ssize_t size = recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
   if (size == 0) return fail({StatusCode::kUnavailable, "connection closed by the peer"});
   if (size < 0) {
@@ -177,7 +184,7 @@ void TcpConnection::read_socket(uint32_t events) {
   }
   // No further edge announces unread bytes or the end of the stream, unless the socket is rearmed.
   if (size == std::ssize(buffer) || (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
-    set_.get_loop().change_events(descriptor_.get(), watched_events_);
+    rearm_socket();
   }
   set_.get_loop().read_clock();
   if (consume_input({buffer.data(), static_cast<size_t>(size)})) set_.enforce_memory_limit();

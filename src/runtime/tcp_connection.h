@@ -35,9 +35,11 @@ class TcpConnection : public Connection, private EventLoop::Watcher {
   void flush_output();
 
  protected:
-  // These four let a subclass transform the byte stream.
+  // These five let a subclass transform the byte stream.
   // Called when an outgoing socket has connected.
   virtual void start_stream() { finish_handshake(); }
+  // After this has returned 0, reading resumes only with rearm_socket.
+  virtual size_t get_max_read_bytes() const { return SIZE_MAX; }
   // Returns false if the connection was closed or destroyed meanwhile.
   virtual bool consume_input(ByteView input) { return deliver_messages(input); }
   // Returns the queue whose bytes are next on the wire.
@@ -48,6 +50,8 @@ class TcpConnection : public Connection, private EventLoop::Watcher {
   ByteQueue& get_send_queue() { return send_queue_; }
   void finish_handshake();
   void schedule_flush();
+  // Causes another event if the socket is ready.
+  void rearm_socket();
   // Returns what consume_input does.
   bool deliver_messages(ByteView input);
   // The destructor of a subclass must call this, or the base class would write the send queue

@@ -1,8 +1,11 @@
 #include "runtime/tcp_network.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fcntl.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
@@ -17,6 +20,7 @@ namespace minitx {
 namespace {
 
 constexpr size_t kMaxResolverThreadCount = 4;
+constexpr int kPreallocatedDescriptorCount = 16384;
 
 class TcpNetwork final : public Network {
  public:
@@ -141,6 +145,12 @@ void raise_descriptor_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Once a process has threads, each doubling of its descriptor table blocks for an RCU grace
+  // period. Using a high descriptor once makes the table grow now.
+  const FileDescriptor descriptor(eventfd(0, EFD_CLOEXEC));
+  const FileDescriptor high_descriptor(
+      fcntl(descriptor.get(), F_DUPFD_CLOEXEC,
+            std::min(getdtablesize(), kPreallocatedDescriptorCount) - 1));
 }
 
 }  // namespace minitx

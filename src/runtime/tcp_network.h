@@ -35,7 +35,8 @@ struct NetworkOptions {
 StatusOr<std::unique_ptr<Network>> create_tcp_network(EventLoop& loop,
                                                       const NetworkOptions& options);
 
-// Raises the soft limit on open descriptors to the hard limit. Call it before create_tcp_network.
+// Raises the soft limit on open descriptors to the hard limit. Call it before create_tcp_network,
+// and before starting threads.
 void raise_descriptor_limit();
 
 }  // namespace minitx

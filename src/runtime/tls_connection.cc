@@ -1,13 +1,18 @@
 #include "runtime/tls_connection.h"
 
+#include <malloc.h>
+
 #include <utility>
 
 namespace minitx {
 namespace {
 
-constexpr size_t kMaxHandshakeInputBytes = size_t{16} << 10;
+constexpr size_t kHandshakeReadBytes = 2048;
 // A long send queue is encrypted in parts, as the socket drains.
 constexpr size_t kMaxWireQueueBytes = size_t{256} << 10;
+// A burst of handshakes ends after this long without a step.
+constexpr Duration kBurstGap = 500ms;
+constexpr size_t kMinTrimmedBurstStepCount = 500;
 
 bool is_same_token(ByteView token, ByteView expected_token) {
   return token.size() == kTokenBytes && expected_token.size() == kTokenBytes &&
@@ -16,9 +21,25 @@ bool is_same_token(ByteView token, ByteView expected_token) {
 
 }  // namespace
 
+void TlsContext::start_handshake_step(absl::AnyInvocable<Status()> step,
+                                      OperationGroup::Callback callback) {
+  handshake_steps_.start_operation(std::move(step), std::move(callback));
+  ++burst_step_count_;
+  trim_timer_.start_after(kBurstGap, [this] {
+    if (std::exchange(burst_step_count_, 0) < kMinTrimmedBurstStepCount) return;
+    // Each concurrent handshake used about 40 KiB, which the allocator would keep.
+    handshake_pool_.submit_task([] { malloc_trim(0); });
+  });
+}
+
 TlsConnection::~TlsConnection() { flush_and_close(); }
 
 void TlsConnection::start_stream() { advance_handshake({}); }
+
+size_t TlsConnection::get_max_read_bytes() const {
+  if (record_layer_) return SIZE_MAX;
+  return is_worker_step_running_ ? 0 : kHandshakeReadBytes;
+}
 
 bool TlsConnection::consume_input(ByteView input) {
   return record_layer_ ? decrypt_input(input) : advance_handshake(input);
@@ -38,23 +59,14 @@ void TlsConnection::release_buffers() {
   wire_queue_.clear();
   record_layer_.reset();
   handshake_.reset();
-  handshake_input_ = {};
 }
 
 bool TlsConnection::advance_handshake(ByteView input) {
   if (handshake_ == nullptr) {
-    handshake_ = std::make_shared<TlsHandshake>(context_.ssl_context.get(), is_accepted());
+    handshake_ = std::make_shared<TlsHandshake>(context_.get_ssl_context(), is_accepted());
   }
-  if (!is_accepted() || (!is_worker_step_running_ && handshake_->has_send_secret())) {
-    return finish_handshake_step(handshake_->consume_input(input));
-  }
-  handshake_input_ += input;
-  if (handshake_input_.size() > kMaxHandshakeInputBytes) {
-    fail(make_error(StatusCode::kUnavailable, "TLS handshake too large: size={} limit={}",
-                    handshake_input_.size(), kMaxHandshakeInputBytes));
-    return false;
-  }
-  if (!is_worker_step_running_) start_worker_step();
+  if (!is_accepted()) return finish_handshake_step(handshake_->consume_input(input));
+  start_worker_step(input);
   return true;
 }
 
@@ -68,10 +80,9 @@ bool TlsConnection::finish_handshake_step(const Status& status) {
   if (!handshake_->is_finished()) return true;
 
   const std::shared_ptr<TlsHandshake> handshake = std::move(handshake_);
-  record_layer_.emplace(context_.workspace, handshake->get_send_secret(),
-                        handshake->get_receive_secret());
+  record_layer_.emplace(handshake->create_record_layer(context_.get_workspace()));
   if (!is_accepted()) {
-    const Credentials& credentials = context_.credentials;
+    const Credentials& credentials = context_.get_credentials();
     record_layer_->encrypt_record(
         credentials.cluster_token.empty() ? credentials.client_token : credentials.cluster_token,
         wire_queue_);
@@ -100,11 +111,11 @@ bool TlsConnection::decrypt_input(ByteView input) {
   return true;
 }
 
-void TlsConnection::start_worker_step() {
+void TlsConnection::start_worker_step(ByteView input) {
   is_worker_step_running_ = true;
   // A closed connection drops its handshake, so that its queued step costs nothing.
-  context_.handshake_steps.start_operation(
-      [weak_handshake = std::weak_ptr(handshake_), input = std::exchange(handshake_input_, {})] {
+  context_.start_handshake_step(
+      [weak_handshake = std::weak_ptr(handshake_), input = Bytes(input)] {
         const auto handshake = weak_handshake.lock();
         return handshake == nullptr ? Status() : handshake->consume_input(input);
       },
@@ -117,14 +128,13 @@ void TlsConnection::start_worker_step() {
 
 void TlsConnection::finish_worker_step(const Status& status) {
   is_worker_step_running_ = false;
-  if (handshake_ == nullptr || !finish_handshake_step(status)) return;
-  if (!handshake_input_.empty()) consume_input(std::exchange(handshake_input_, {}));
+  if (handshake_ != nullptr && finish_handshake_step(status)) rearm_socket();
 }
 
 Status TlsConnection::check_token(ByteView token) {
-  if (is_same_token(token, context_.credentials.cluster_token)) {
+  if (is_same_token(token, context_.get_credentials().cluster_token)) {
     peer_credential_ = Credential::kCluster;
-  } else if (is_same_token(token, context_.credentials.client_token)) {
+  } else if (is_same_token(token, context_.get_credentials().client_token)) {
     peer_credential_ = Credential::kClient;
   } else {
     return {StatusCode::kPermissionDenied, "the peer presented an unknown token"};

@@ -13,18 +13,29 @@
 namespace minitx {
 
 // What the TLS connections of one network share.
-struct TlsContext {
+class TlsContext {
+ public:
+  TlsContext(EventLoop& loop, Credentials credentials)
+      : credentials_(std::move(credentials)),
+        trim_timer_(loop),
+        handshake_steps_(loop, handshake_pool_) {}
+
+  const Credentials& get_credentials() const { return credentials_; }
+  SSL_CTX* get_ssl_context() const { return ssl_context_.get(); }
+  RecordWorkspace& get_workspace() { return workspace_; }
+  // Runs `step` on a worker thread, so that a server's handshakes do not delay its messages.
+  void start_handshake_step(absl::AnyInvocable<Status()> step, OperationGroup::Callback callback);
+
+ private:
   static constexpr size_t kMaxHandshakeThreadCount = 4;
 
-  TlsContext(EventLoop& loop, Credentials own_credentials)
-      : credentials(std::move(own_credentials)), handshake_steps(loop, handshake_pool) {}
-
-  const Credentials credentials;
-  const OpenSslPointer<SSL_CTX> ssl_context = create_ssl_context(credentials);
-  RecordWorkspace workspace;
-  // Servers do their public-key operations here, so that handshakes do not delay messages.
-  WorkerPool handshake_pool{kMaxHandshakeThreadCount};
-  OperationGroup handshake_steps;
+  const Credentials credentials_;
+  const OpenSslPointer<SSL_CTX> ssl_context_ = create_ssl_context(credentials_);
+  RecordWorkspace workspace_;
+  size_t burst_step_count_ = 0;
+  Timer trim_timer_;
+  WorkerPool handshake_pool_{kMaxHandshakeThreadCount};
+  OperationGroup handshake_steps_;
 };
 
 class TlsConnection final : public TcpConnection {
@@ -46,6 +57,7 @@ class TlsConnection final : public TcpConnection {
 
  private:
   void start_stream() override;
+  size_t get_max_read_bytes() const override;
   bool consume_input(ByteView input) override;
   ByteQueue& prepare_output() override;
   void release_buffers() override;
@@ -55,7 +67,7 @@ class TlsConnection final : public TcpConnection {
   bool finish_handshake_step(const Status& status);
   bool decrypt_input(ByteView input);
 
-  void start_worker_step();
+  void start_worker_step(ByteView input);
   void finish_worker_step(const Status& status);
   Status check_token(ByteView token);
 
@@ -66,7 +78,6 @@ class TlsConnection final : public TcpConnection {
 
   TlsContext& context_;
   std::shared_ptr<TlsHandshake> handshake_;  // Set during the handshake.
-  Bytes handshake_input_;                    // Waits for a worker step.
 };
 
 }  // namespace minitx

@@ -35,10 +35,31 @@ OpenSslPointer<SSL_CTX> create_ssl_context(const Credentials& credentials) {
   return context;
 }
 
-TlsHandshake::TlsHandshake(SSL_CTX* ssl_context, bool is_server) : ssl_(SSL_new(ssl_context)) {
+Status TlsHandshake::consume_input(ByteView input) {
+  ERR_clear_error();
+  if (ssl_ == nullptr) create_ssl();
+  BIO* input_bio = SSL_get_rbio(ssl_.get());
+  BIO* output_bio = SSL_get_wbio(ssl_.get());
+  BIO_write(input_bio, input.data(), static_cast<int>(input.size()));
+  const int result = SSL_do_handshake(ssl_.get());
+  if (result != 1 && SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ) {
+    return describe_failure();
+  }
+  output_ += get_bio_contents(output_bio);
+  BIO_reset(output_bio);
+  if (result == 1) {
+    is_finished_ = true;
+    remaining_input_ = get_bio_contents(input_bio);
+    ssl_.reset();
+  }
+  return {};
+}
+
+void TlsHandshake::create_ssl() {
+  ssl_.reset(SSL_new(ssl_context_));
   MINITX_CHECK_OPENSSL(ssl_ != nullptr && SSL_set_app_data(ssl_.get(), this));
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  if (is_server) {
+  if (is_server_) {
     SSL_set_accept_state(ssl_.get());
   } else {
     SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
@@ -46,11 +67,7 @@ TlsHandshake::TlsHandshake(SSL_CTX* ssl_context, bool is_server) : ssl_(SSL_new(
   }
 }
 
-Status TlsHandshake::consume_input(ByteView input) {
-  ERR_clear_error();
-  BIO_write(SSL_get_rbio(ssl_.get()), input.data(), static_cast<int>(input.size()));
-  const int result = SSL_do_handshake(ssl_.get());
-  if (result == 1 || SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return {};
+Status TlsHandshake::describe_failure() {
   const std::string reason = take_openssl_error();
   if (SSL_get_verify_result(ssl_.get()) != X509_V_OK) {
     return {StatusCode::kPermissionDenied,
@@ -59,26 +76,19 @@ Status TlsHandshake::consume_input(ByteView input) {
   return make_error(StatusCode::kUnavailable, "TLS handshake failed: {}", reason);
 }
 
-Bytes TlsHandshake::take_output() {
-  BIO* bio = SSL_get_wbio(ssl_.get());
-  Bytes output(get_bio_contents(bio));
-  BIO_reset(bio);
-  return output;
-}
-
 void TlsHandshake::capture_secret(const SSL* ssl, const char* line) {
   // The format is "<label> <client random> <secret>", the last two in hexadecimal.
   const std::string_view text = line;
   const bool is_server_secret = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
   if (!is_server_secret && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
   auto* handshake = static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
-  const bool is_send_secret = is_server_secret == (SSL_is_server(ssl) != 0);
-  TrafficSecret& secret =
-      (is_send_secret ? handshake->send_secret_ : handshake->receive_secret_).emplace();
+  TrafficSecret secret;
   size_t size = 0;
   MINITX_CHECK_OPENSSL(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size,
                                              line + text.rfind(' ') + 1, '\0') &&
                        size == secret.size());
+  (is_server_secret == handshake->is_server_ ? handshake->send_key_ : handshake->receive_key_)
+      .emplace(secret);
 }
 
 }  // namespace minitx

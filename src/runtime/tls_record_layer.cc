@@ -68,17 +68,16 @@ RecordWorkspace::RecordWorkspace()
       decryption_context(create_cipher_context(false)),
       plaintext(new char[SSL3_RT_MAX_TLS13_ENCRYPTED_LENGTH]) {}
 
-TlsRecordLayer::TrafficKey::TrafficKey(const TrafficSecret& traffic_secret)
+TrafficKey::TrafficKey(const TrafficSecret& traffic_secret)
     : key(expand_label<sizeof(key)>(traffic_secret, "key")),
       initialization_vector(expand_label<sizeof(initialization_vector)>(traffic_secret, "iv")),
       secret(traffic_secret) {}
 
-TlsRecordLayer::TrafficKey TlsRecordLayer::TrafficKey::derive_next_key() const {
+TrafficKey TrafficKey::derive_next_key() const {
   return TrafficKey(expand_label<sizeof(secret)>(secret, "traffic upd"));
 }
 
-void TlsRecordLayer::TrafficKey::start_record(EVP_CIPHER_CTX* context,
-                                              const unsigned char* header) {
+void TrafficKey::start_record(EVP_CIPHER_CTX* context, const unsigned char* header) {
   auto nonce = initialization_vector;
   for (size_t index = 0; index < sizeof(record_count); ++index) {
     nonce[nonce.size() - 1 - index] ^= static_cast<unsigned char>(record_count >> (8 * index));
@@ -89,12 +88,12 @@ void TlsRecordLayer::TrafficKey::start_record(EVP_CIPHER_CTX* context,
   transform_bytes(context, nullptr, header, kHeaderBytes);
 }
 
-TlsRecordLayer::TlsRecordLayer(RecordWorkspace& workspace, const TrafficSecret& send_secret,
-                               const TrafficSecret& receive_secret, uint64_t max_records_per_key)
+TlsRecordLayer::TlsRecordLayer(RecordWorkspace& workspace, const TrafficKey& send_key,
+                               const TrafficKey& receive_key, uint64_t max_records_per_key)
     : workspace_(workspace),
       max_records_per_key_(max_records_per_key),
-      send_key_(send_secret),
-      receive_key_(receive_secret) {}
+      send_key_(send_key),
+      receive_key_(receive_key) {}
 
 size_t TlsRecordLayer::encrypt_record(ByteView plaintext, ByteQueue& output) {
   if (is_key_update_requested_ || send_key_.record_count >= max_records_per_key_) [[unlikely]] {

@@ -13,6 +13,19 @@ namespace minitx {
 
 using TrafficSecret = std::array<unsigned char, 32>;
 
+// The state of one direction of a connection.
+struct TrafficKey {
+  explicit TrafficKey(const TrafficSecret& traffic_secret);
+  TrafficKey derive_next_key() const;
+  // Prepares `context` for the next record, whose header is `header`.
+  void start_record(EVP_CIPHER_CTX* context, const unsigned char* header);
+
+  uint64_t record_count = 0;
+  std::array<unsigned char, 16> key;
+  std::array<unsigned char, 12> initialization_vector;
+  TrafficSecret secret;
+};
+
 // The cipher contexts and the buffer that all record layers of one loop share.
 struct RecordWorkspace {
   RecordWorkspace();
@@ -27,9 +40,8 @@ class TlsRecordLayer {
   // RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key.
   static constexpr uint64_t kMaxRecordsPerKey = uint64_t{1} << 24;
 
-  TlsRecordLayer(RecordWorkspace& workspace, const TrafficSecret& send_secret,
-                 const TrafficSecret& receive_secret,
-                 uint64_t max_records_per_key = kMaxRecordsPerKey);
+  TlsRecordLayer(RecordWorkspace& workspace, const TrafficKey& send_key,
+                 const TrafficKey& receive_key, uint64_t max_records_per_key = kMaxRecordsPerKey);
 
   // Appends one record with a prefix of `plaintext` to `output`, and returns the prefix's size.
   size_t encrypt_record(ByteView plaintext, ByteQueue& output);
@@ -40,19 +52,6 @@ class TlsRecordLayer {
   StatusOr<ByteView> decrypt_record(ByteView& input);
 
  private:
-  // One direction of the connection.
-  struct TrafficKey {
-    explicit TrafficKey(const TrafficSecret& traffic_secret);
-    TrafficKey derive_next_key() const;
-    // Prepares `context` for the next record, whose header is `header`.
-    void start_record(EVP_CIPHER_CTX* context, const unsigned char* header);
-
-    uint64_t record_count = 0;
-    std::array<unsigned char, 16> key;
-    std::array<unsigned char, 12> initialization_vector;
-    TrafficSecret secret;
-  };
-
   void seal_record(ByteView content, uint8_t content_type, ByteQueue& output);
   Status handle_control_record(ByteView content, uint8_t content_type);
 

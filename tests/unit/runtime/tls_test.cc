@@ -75,6 +75,15 @@ TEST_F(TlsTest, ReportsTheCredentialOfEachPeer) {
   }
 }
 
+TEST_F(TlsTest, ConnectionsShareANameLookupAndMayBeDestroyedDuringIt) {
+  start_server(get_options(Credential::kCluster));
+  // Only the lowercase spelling bypasses the resolver.
+  const std::string address = "LOCALHOST" + address_.substr(address_.find(':'));
+  connect_client(get_options(Credential::kClient), address).connection.reset();
+  EXPECT_TRUE(is_echoed(connect_client(*client_networks_[0], address)));
+  EXPECT_EQ(accepted_.size(), 1);
+}
+
 TEST_F(TlsTest, AClientCannotListen) {
   const auto network = unwrap(create_tcp_network(*loop_, get_options(Credential::kClient)));
   EXPECT_EQ(network->listen(address_, nullptr).status().code(), StatusCode::kPermissionDenied);
@@ -146,11 +155,14 @@ class TlsRecordLayerTest : public testing::Test {
     return Bytes(queue.get_front());
   }
 
-  TlsRecordLayer create_receiver() { return {workspace_, TrafficSecret{2}, TrafficSecret{1}}; }
+  TlsRecordLayer create_receiver() {
+    return {workspace_, TrafficKey(TrafficSecret{2}), TrafficKey(TrafficSecret{1})};
+  }
 
   ChunkPool pool_;
   RecordWorkspace workspace_;
-  TlsRecordLayer sender_{workspace_, TrafficSecret{1}, TrafficSecret{2}, /*max_records_per_key=*/3};
+  TlsRecordLayer sender_{workspace_, TrafficKey(TrafficSecret{1}), TrafficKey(TrafficSecret{2}),
+                         /*max_records_per_key=*/3};
 };
 
 TEST_F(TlsRecordLayerTest, UpdatesItsKeyAtTheRecordLimit) {
