@@ -121,7 +121,8 @@ def main() -> None:
     print(*(f"{name:>16}" for name in COLUMNS.split()))
     settings = {"checkpoint_log_bytes": "128MiB", "lease_duration": arguments.lease_duration}
     for fault in arguments.faults or FAULTS + DISK_FAULTS:
-        options = ClusterOptions(3, "256MiB", use_fault_disks=fault in DISK_FAULTS, settings=settings)
+        use_fault_disks = fault in DISK_FAULTS
+        options = ClusterOptions(3, "256MiB", use_fault_disks=use_fault_disks, settings=settings)
         for _ in range(arguments.trials):
             with tempfile.TemporaryDirectory() as path, Cluster(Path(path), options) as cluster:
                 row = run_trial(cluster, fault, arguments.workload, arguments.rate)

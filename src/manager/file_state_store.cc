@@ -25,7 +25,7 @@ class FileStateStore final : public StateStore, private FailureOnlyStorageHandle
       : context_{StorageOptions{}, disk, scheduler, *this}, timer_(scheduler) {}
 
   void load(LoadCallback callback) override {
-    load_version([this, callback = std::move(callback)](StatusOr<uint64_t> version) mutable {
+    load_version([this, callback = std::move(callback)](const StatusOr<uint64_t>& version) mutable {
       version.ok() ? callback(state_) : callback(version.status());
     });
   }

@@ -250,6 +250,11 @@ Status NodeSupervisor::force_recovery() {
                       "directories if need be, and one intact copy: node_id={}, {}",
                       node_id_, describe_missing_replicas(status.replicas));
   }
+  // Otherwise no election would start now, and the permission would apply to a later one.
+  if (!has_lost_primary()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the running replicas still have a primary: node_id={}", node_id_);
+  }
   spdlog::warn("recovery is forced: node_id={}", node_id_);
   is_forced_ = true;
   advance();
@@ -273,6 +278,8 @@ NodeStatus NodeSupervisor::get_status() const {
 
   if (is_serving) {
     status.wait_reason = "the primary has no quorum: " + describe_missing_replicas(status.replicas);
+  } else if (primary_index && status.replicas[*primary_index].has_primary && !has_lost_primary()) {
+    status.wait_reason = "a new primary is waiting for a majority to have its log";
   } else if (std::optional<std::string> obstacle = find_obstacle(status.replicas)) {
     status.wait_reason = *std::move(obstacle);
     status.needs_operator = true;

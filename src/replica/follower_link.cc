@@ -168,13 +168,14 @@ void FollowerLink::read_next() {
   }
   session_.is_reading = true;
   if (session_.phase == Phase::kCopying) {
-    return session_.checkpoint->read_piece([this](StatusOr<Bytes> piece) { handle_piece(piece); });
+    return session_.checkpoint->read_piece(
+        [this](const StatusOr<Bytes>& piece) { handle_piece(piece); });
   }
   if (!session_.reader) {
     session_.reader = std::make_unique<LogReader>(context_.copy.get_log(), session_.sent_lsn);
   }
   session_.reader->read_batches(
-      [this](StatusOr<std::vector<Bytes>> batches) { handle_batches(batches); });
+      [this](const StatusOr<std::vector<Bytes>>& batches) { handle_batches(batches); });
 }
 
 void FollowerLink::handle_piece(const StatusOr<Bytes>& piece) {

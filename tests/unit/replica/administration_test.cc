@@ -1,4 +1,6 @@
 // Restarts of the manager, and changes of the membership.
+#include <gmock/gmock.h>
+
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -82,6 +84,22 @@ TEST_F(AdministrationTest, AddedAndEnlargedNodesServe) {
   wait_until([&] { return coordinator_->get_nodes()[0].size_bytes == 2 * kNodeBytes; });
   const TransactionResult result = execute(Minitransaction().add(0, kNodeBytes, 1).add(1, 0, 1));
   EXPECT_TRUE(result.committed) << result.status.message();
+}
+
+TEST_F(AdministrationTest, LastBallotServesAndIsNeverFollowed) {
+  start_cluster(1);
+  MessageChannel channel([](ByteView) { return true; }, [] {});
+  channel.connect(client_process_, get_replica(0).address);
+  channel.send(Hello{.cluster_id = config_.cluster_id,
+                     .purpose = ConnectionPurpose::kReplication,
+                     .sender_id = kMaxBallot - 1});
+  wait_until([&] { return get_node_status().ballot == kMaxBallot; });
+  increment_counter();
+  get_replica(0).kill();
+  start(get_replica(0));
+  world_.run_for(5s);
+  EXPECT_EQ(get_node_status().ballot, kMaxBallot);
+  EXPECT_THAT(get_node_status().wait_reason, testing::HasSubstr("used all its ballots"));
 }
 
 TEST_F(AdministrationTest, InvalidRequestsAreRefused) {
