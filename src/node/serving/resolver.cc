@@ -10,8 +10,12 @@ namespace {
 
 constexpr Duration kMinRoundTripTime = 200us;
 constexpr Duration kMaxRoundTripTime = 5ms;
+constexpr Duration kMaxDecisionTime = 200ms;
 constexpr Duration kMaxRoundInterval = 50ms;
+// The sweep resolves votes that are older than its interval plus this many decision times. Under
+// overload it would otherwise resolve nearly every vote, and add to the load.
 constexpr Duration kSweepInterval = 100ms;
+constexpr int kSweepDecisionTimeCount = 16;
 constexpr Duration kMaxArrivalTimeout = 2s;
 // A holder makes no progress once it has kept its locks for this long, plus kStallRoundTripCount
 // round trips.
@@ -34,8 +38,12 @@ Resolver::Resolver(PrimaryContext& context, NodeLinks& links, const InboundConne
       replies_(replies),
       writer_(writer),
       executor_(executor),
-      round_trip_time_(kMinRoundTripTime),
+      decision_time_(kMinRoundTripTime),
       sweep_timer_(context.scheduler) {}
+
+Duration Resolver::get_round_trip_time() const {
+  return std::min(decision_time_, kMaxRoundTripTime);
+}
 
 Resolver::Resolution& Resolver::get_resolution(Request& vote) {
   std::unique_ptr<Resolution>& resolution = resolutions_[vote.get_id()];
@@ -61,8 +69,8 @@ void Resolver::handle_blocked_waiter(Request& vote, const Priority& waiter_prior
   // Every deadlock has a waiter that is older than its holder.
   const TimePoint deadline =
       waiter_priority < vote.priority
-          ? vote.stage_time + round_trip_time_
-          : std::max(vote.stage_time + 2 * round_trip_time_, get_arrival_deadline(vote));
+          ? vote.stage_time + get_round_trip_time()
+          : std::max(vote.stage_time + 2 * get_round_trip_time(), get_arrival_deadline(vote));
   if (!resolution.timer.is_pending() || deadline < resolution.timer.get_deadline()) {
     schedule_round(resolution, deadline);
   }
@@ -77,7 +85,8 @@ void Resolver::sweep_votes() {
     Request& request = *requests.find_request(attempt_id);
     if (request.stage != Request::Stage::kVoted || resolutions_.contains(attempt_id)) continue;
     handle_open_vote(request);
-    if (now >= get_arrival_deadline(request) + kSweepInterval) {
+    if (now >=
+        get_arrival_deadline(request) + kSweepInterval + kSweepDecisionTimeCount * decision_time_) {
       schedule_round(get_resolution(request), now);
     }
   }
@@ -107,7 +116,7 @@ void Resolver::run_round(Resolution& resolution) {
   Request& vote = resolution.vote;
   const ParticipantList& participants = vote.prepare.participants;
   const Duration interval =
-      double_duration(2 * round_trip_time_, resolution.round_count++, kMaxRoundInterval);
+      double_duration(2 * get_round_trip_time(), resolution.round_count++, kMaxRoundInterval);
   schedule_round(resolution, context_.scheduler.get_time() + interval);
   if (!vote.blocked_owners.empty()) notify_client(resolution);
 
@@ -199,9 +208,9 @@ bool Resolver::handle_decision(InboundConnection& connection, const Decision& de
   }
   if (connection.is_client()) {
     const Duration sample =
-        std::min(context_.scheduler.get_time() - request->stage_time, 4 * round_trip_time_);
-    round_trip_time_ = std::clamp(round_trip_time_ + (sample - round_trip_time_) / 16,
-                                  kMinRoundTripTime, kMaxRoundTripTime);
+        std::min(context_.scheduler.get_time() - request->stage_time, 4 * decision_time_);
+    decision_time_ = std::clamp(decision_time_ + (sample - decision_time_) / 16, kMinRoundTripTime,
+                                kMaxDecisionTime);
   }
   return executor_.apply_decision(*request, decision);
 }
@@ -236,7 +245,7 @@ bool Resolver::may_keep_waiting(const Request& request, const Query& query) cons
   const LockOwner* holder = find_root_holder(request);
   const TimePoint progress_time = holder != nullptr ? holder->hold_time : request.stage_time;
   return context_.scheduler.get_time() - progress_time <
-         kMinStallTime + kStallRoundTripCount * round_trip_time_;
+         kMinStallTime + kStallRoundTripCount * get_round_trip_time();
 }
 
 void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {

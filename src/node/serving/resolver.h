@@ -48,6 +48,7 @@ class Resolver final : public VoteObserver {
     VoteTally tally;
   };
 
+  Duration get_round_trip_time() const;
   Resolution& get_resolution(Request& vote);
   void schedule_round(Resolution& resolution, TimePoint deadline);
   void run_round(Resolution& resolution);
@@ -69,7 +70,7 @@ class Resolver final : public VoteObserver {
   Executor& executor_;
   absl::btree_map<AttemptId, std::unique_ptr<Resolution>> resolutions_;
   // The smoothed time from a vote to its coordinator's decision.
-  Duration round_trip_time_;
+  Duration decision_time_;
   Timer sweep_timer_;
 };
 
