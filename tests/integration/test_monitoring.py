@@ -1,0 +1,104 @@
+"""minitx exporter, with Debian's Prometheus, and minitx top."""
+
+import json
+import re
+import subprocess
+import threading
+import urllib.error
+import urllib.parse
+import urllib.request
+
+import minitx
+import pytest
+from counter_load import CounterLoad
+from local_cluster import MINITX, find_free_ports, run_in_background, wait_until
+
+REQUIRED_METRICS = [
+    "aborts_total", "checkpoint_age_seconds", "durability_lag_seconds", "replication_lag_records",
+    "request_duration_seconds_bucket", "resolution_duration_seconds_bucket", "rollback_depth_max",
+    "rollbacks_total", "sync_duration_seconds_bucket",
+]
+
+
+def fetch_url(url):
+    """Returns the status code, or None without a server, and the body."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(url, timeout=30) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+    except OSError:
+        return None, ""
+
+
+@pytest.fixture
+def exporter_address(cluster):
+    address = f"127.0.0.1:{find_free_ports(1)}"
+    with run_in_background(MINITX, "exporter", "--cluster", cluster.directory, "--listen", address):
+        wait_until(lambda: fetch_url(f"http://{address}/ready")[0] == 200, "the exporter")
+        yield address
+
+
+def test_prometheus_scrapes_the_exporter(cluster, exporter_address, tmp_path):
+    cluster.run("write", 0, 0, "a")
+    cluster.run("write", 1, 0, "b", "--ack", "early")
+    cluster.run("write", 1, 0, "c", "--ack", "early")
+    cluster.run("exec", "compare 2 0 x", check=False)
+    metrics = fetch_url(f"http://{exporter_address}/metrics")[1]
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+    assert [name for name in REQUIRED_METRICS if f"\nminitx_{name}{{" not in metrics] == []
+
+    config_file = tmp_path / "prometheus.yml"
+    job = {"job_name": "minitx", "scrape_interval": "1s",
+           "static_configs": [{"targets": [exporter_address]}]}
+    config_file.write_text(json.dumps({"scrape_configs": [job]}))
+    address = f"127.0.0.1:{find_free_ports(1)}"
+
+    def query_value(expression):
+        parameters = urllib.parse.urlencode({"query": expression})
+        code, body = fetch_url(f"http://{address}/api/v1/query?{parameters}")
+        return code == 200 and [row["value"][1] for row in json.loads(body)["data"]["result"]]
+
+    with run_in_background("prometheus", f"--config.file={config_file}",
+                           f"--storage.tsdb.path={tmp_path}/tsdb",
+                           f"--web.listen-address={address}"):
+        wait_until(lambda: query_value("sum(minitx_commits_total)") == ["3"], "a scrape")
+        assert query_value('sum(minitx_request_duration_seconds_count{ack="early"})') == ["2"]
+        assert query_value('sum(minitx_aborts_total{reason="failed_compare"})') == ["1"]
+
+
+def test_readiness_follows_node_availability(cluster, exporter_address):
+    url = f"http://{exporter_address}/ready"
+    cluster.stop("--kill", "--node", 1)
+    wait_until(lambda: fetch_url(url)[0] == 503, "a failed readiness check")
+    assert "node 1: unavailable" in fetch_url(url)[1]
+    cluster.start()
+    wait_until(lambda: fetch_url(url)[0] == 200, "readiness")
+
+
+def test_top_shows_rates_and_the_contended_range(cluster):
+    stop_event = threading.Event()
+
+    def fail_compares():
+        transaction = minitx.Minitransaction()
+        transaction.compare(1, 12288, b"never")
+        with minitx.connect(str(cluster.cluster_file)) as client:
+            session = client.create_session()
+            while not stop_event.is_set():
+                session.execute(transaction)
+
+    def shows_contention():
+        screen = cluster.run("top", "--count", 1, "--interval", "300ms").stdout
+        return re.search(r"^ +1 +12288 +5 +[1-9]\d*$", screen, re.MULTILINE) and re.search(
+            r"^ +all +[1-9]\d* +\d+ +[1-9]\d* .* <[\d.]+ms$", screen, re.MULTILINE
+        )
+
+    thread = threading.Thread(target=fail_compares)
+    thread.start()
+    try:
+        with CounterLoad(cluster):
+            wait_until(shows_contention, "the range and the rates in minitx top")
+    finally:
+        stop_event.set()
+        thread.join()

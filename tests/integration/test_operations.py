@@ -1,0 +1,92 @@
+"""Restarts and membership changes while clients commit."""
+
+import minitx
+from counter_load import CounterLoad
+from local_cluster import kill_process, wait_until
+
+
+def test_rolling_restart_causes_no_client_error(cluster, replica_count):
+    selections = [("--manager", 0)] + [
+        ("--node", node_id, "--replica", index)
+        for node_id in range(3)
+        for index in range(replica_count)
+    ]
+    with CounterLoad(cluster) as load:
+        for selection in selections:
+            load.wait_for_commits()
+            cluster.stop(*selection)
+            if replica_count == 3:
+                load.wait_for_commits()
+            cluster.start(*selection)
+            cluster.wait_until_healthy()
+        load.wait_for_commits()
+
+
+def test_primary_moves_back_after_a_repair(start_cluster):
+    cluster = start_cluster()
+    preferred = cluster.get_primary(0)
+    with CounterLoad(cluster) as load:
+        kill_process(preferred["pid"])
+        load.wait_for_commits()
+        assert cluster.get_primary(0)["address"] != preferred["address"]
+        cluster.start()
+        wait_until(lambda: cluster.get_primary(0)["address"] == preferred["address"], "failback")
+        load.wait_for_commits()
+
+
+def test_growth_reaches_a_connected_client(cluster):
+    with CounterLoad(cluster) as load:
+        load.wait_for_commits()
+        cluster.run("add-nodes", "--nodes", 2, "--node-size", "1MiB")
+        cluster.run("enlarge", "--node", 1, "--size", "128MiB")
+        transaction = minitx.Minitransaction()
+        transaction.write(1, 128 * 2**20 - 1, b"a")
+        transaction.write(4, 0, b"b")
+        assert load.client.create_session().execute(transaction).committed
+        load.wait_for_commits()
+    cluster.stop()
+    cluster.start()
+    sizes = [node["size_bytes"] // 2**20 for node in cluster.get_status()["nodes"]]
+    assert sizes == [64, 128, 64, 1, 1]
+    assert cluster.run("exec", f"read 1 {128 * 2**20 - 1} 1", "read 4 0 1", "--raw").stdout == "ab"
+
+
+def test_a_node_cannot_shrink(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    old_text = cluster.cluster_file.read_text()
+    assert cluster.run("enlarge", "--size", "1MiB", check=False).returncode == 2
+    assert cluster.cluster_file.read_text() == old_text
+
+
+def test_config_update_fetches_the_membership(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    old_text = cluster.cluster_file.read_text()
+    cluster.run("add-nodes", "--nodes", 1)
+    new_text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(old_text)
+    cluster.run("config", "--update")
+    assert cluster.cluster_file.read_text() == new_text != old_text
+
+
+def test_every_replica_of_a_node_can_be_replaced(start_cluster):
+    cluster = start_cluster()
+    cluster.run("write", 0, 0, "original")
+    with CounterLoad(cluster) as load:
+        for index, replica in enumerate(cluster.get_replicas(0)):
+            kill_process(replica["pid"])
+            cluster.run("replace", "--node", 0, "--replica", index, "--with", "127.0.0.2@new")
+            cluster.wait_until_healthy()
+            load.wait_for_commits()
+    assert [replica["zone"] for replica in cluster.get_replicas(0)] == ["new"] * 3
+    assert cluster.run("read", 0, 0, 8, "--raw").stdout == "original"
+
+
+def test_only_replica_moves_with_its_files(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("write", 0, 0, "original")
+    replace_arguments = ["replace", "--node", 0, "--replica", 0, "--with", "127.0.0.2"]
+    assert "only copy" in cluster.run(*replace_arguments, check=False).stderr
+    cluster.stop("--node", 0)
+    new_directory = (cluster.directory / "node-0-0").rename(cluster.directory / "moved")
+    cluster.run(*replace_arguments, "--data-directory", new_directory)
+    assert cluster.run("read", 0, 0, 8, "--raw").stdout == "original"
