@@ -175,6 +175,10 @@ ParticipantStatistics Participant::get_statistics() const {
   return statistics;
 }
 
+ContentionReport Participant::get_contention_report() const {
+  return create_contention_report(context_, executor_.get_requests(), executor_.get_conflicts());
+}
+
 void Participant::handle_message(InboundConnection& connection, ByteView message) {
   Status status;
   const Token token = connection.get_token();

@@ -33,6 +33,7 @@ class Participant final : private InboundObserver, private LinkObserver {
   // Returns whether a reply could leave once the log is replicated, before it is persisted.
   bool is_awaiting_replication() const { return replies_.is_awaiting_replication(); }
   ParticipantStatistics get_statistics() const;
+  ContentionReport get_contention_report() const;
 
  private:
   void handle_message(InboundConnection& connection, ByteView message) override;

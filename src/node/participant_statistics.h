@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/codec.h"
+#include "base/latency_histogram.h"
 
 namespace minitx {
 
@@ -26,10 +27,21 @@ struct ParticipantStatistics {
   uint64_t dependency_wait_count = 0;
   uint64_t resolution_count = 0;
   uint64_t undone_count = 0;
+  // The failures that undid commits here, and the most commits that one of them undid.
+  uint64_t rollback_count = 0;
+  uint64_t max_rollback_depth = 0;
+
+  // From the arrival of a prepare to its reply, without and with Prepare::await_persistence.
+  LatencyHistogram early_latency;
+  LatencyHistogram durable_latency;
+  // From the first query of a resolver to its decision.
+  LatencyHistogram resolution_latency;
   MINITX_FIELDS(lock_count, waiter_count, open_vote_count, speculative_commit_count,
                 kept_outcome_count, client_count, connection_count, commit_count, read_only_count,
                 failed_compare_count, forced_abort_count, revocation_count, refusal_count,
-                lock_wait_count, dependency_wait_count, resolution_count, undone_count)
+                lock_wait_count, dependency_wait_count, resolution_count, undone_count,
+                rollback_count, max_rollback_depth, early_latency, durable_latency,
+                resolution_latency)
 };
 
 }  // namespace minitx

@@ -192,6 +192,7 @@ void LocalCopy::handle_storage_progress() {
   if (pending_sync_ && pending_sync_->lsn <= synced_lsn) {
     const TimePoint now = scheduler_.get_time();
     sync_latency_.add_sample(now - pending_sync_->start_time);
+    sync_histogram_.add_sample(now - pending_sync_->start_time);
     pending_sync_.reset();
     if (synced_lsn < flushed_lsn_) pending_sync_ = {flushed_lsn_, now};
   }

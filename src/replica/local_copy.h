@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/latency_histogram.h"
 #include "node/node_state.h"
 #include "replica/replica_options.h"
 #include "replica/smoothed_duration.h"
@@ -56,6 +57,7 @@ class LocalCopy final : private StorageHandler {
   bool is_disk_healthy() const;
   // Returns the smoothed time from flush_log until the end of the sync.
   Duration get_sync_latency() const { return sync_latency_.get_value(); }
+  const LatencyHistogram& get_sync_histogram() const { return sync_histogram_; }
 
   // The remaining methods require is_loaded().
   // After an import, the image is ahead of the log for a while.
@@ -106,6 +108,7 @@ class LocalCopy final : private StorageHandler {
   std::optional<PendingSync> pending_sync_;
   Lsn flushed_lsn_ = 0;
   SmoothedDuration sync_latency_;
+  LatencyHistogram sync_histogram_;
   Timer operation_timer_;
   Timer checkpoint_timer_;
 };

@@ -155,7 +155,9 @@ void ReplicaCore::add_statistics(ReplicaStatus& status) {
   add("sent_append_count", primary_ ? primary_->get_sent_append_count() : 0);
   add("sent_acknowledgment_count", follower_.get_acknowledgment_count());
   add("disk_sync_latency_us", copy_.get_sync_latency() / 1us);
+  status.histograms.push_back({"sync_latency", copy_.get_sync_histogram()});
   if (copy_.is_loaded()) {
+    add("failure_epoch", copy_.get_state().get_failure_log().get_epoch());
     const StorageStatistics storage = copy_.get_storage().get_statistics();
     add("replay_log_bytes", storage.replay_log_bytes);
     add("log_written_bytes", storage.log_written_bytes);
@@ -188,6 +190,12 @@ void ReplicaCore::add_statistics(ReplicaStatus& status) {
   add("dependency_wait_count", statistics.dependency_wait_count);
   add("resolution_count", statistics.resolution_count);
   add("undone_count", statistics.undone_count);
+  add("rollback_count", statistics.rollback_count);
+  add("max_rollback_depth", statistics.max_rollback_depth);
+  status.histograms.push_back({"early_latency", statistics.early_latency});
+  status.histograms.push_back({"durable_latency", statistics.durable_latency});
+  status.histograms.push_back({"resolution_latency", statistics.resolution_latency});
+  status.contention = participant_->get_contention_report();
 }
 
 }  // namespace minitx

@@ -16,6 +16,12 @@ constexpr size_t kMaxInheritedPointCount = 64;
 constexpr uint32_t kMaxPointWaitCount = 3;
 constexpr Duration kMinPeerSilence = 50ms;
 
+ReplyTiming get_reply_timing(const Request& request, ParticipantStatistics& statistics) {
+  return {
+      request.prepare.await_persistence ? &statistics.durable_latency : &statistics.early_latency,
+      request.arrival_time};
+}
+
 }  // namespace
 
 Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies,
@@ -35,6 +41,7 @@ bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
   if (!connection.get_channel().receive(request.message, prepare)) return false;
   request.encoded_prepare = Channel::get_body(request.message);
   request.token = connection.get_token();
+  request.arrival_time = context_.scheduler.get_time();
   request.priority = {prepare.start_time, {connection.get_client_id(), prepare.sequence}};
   if (requests_.find_request(request.get_id()) != nullptr ||
       find_point_lsn(prepare.vector, context_.node_id) > context_.log.get_last_lsn()) {
@@ -159,7 +166,8 @@ void Executor::execute_request(Request& request) {
     }
   }
   const ReplyCondition condition{.await_persistence = prepare.await_persistence,
-                                 .await_lease = !prepare.is_update};
+                                 .await_lease = !prepare.is_update,
+                                 .timing = get_reply_timing(request, context_.statistics)};
   if (!prepare.is_update) ++context_.statistics.read_only_count;
   if (request.is_distributed()) {
     if (prepare.is_update) writer_.log_vote(request);
@@ -191,6 +199,7 @@ void Executor::reply_failure(Request& request) {
   reply->failed_positions = evaluator_.get_failed_positions();
   for (const uint32_t position : reply->failed_positions) {
     const PrepareItem& item = prepare.items[position];
+    conflicts_.count_conflict(item.offset, item.length, context_.scheduler.get_time());
     if (item.kind == ItemKind::kCompare) {
       reply->data.append(context_.state.get_image().read(item.offset, item.length));
     }
@@ -202,9 +211,10 @@ void Executor::reply_failure(Request& request) {
   }
   // The other participants hold their locks until the client has this reply->
   const bool is_urgent = reserves || request.is_distributed();
-  replies_.send_reply(
-      request.token, std::move(reply),
-      {.await_persistence = prepare.await_persistence && !is_urgent, .await_lease = true});
+  replies_.send_reply(request.token, std::move(reply),
+                      {.await_persistence = prepare.await_persistence && !is_urgent,
+                       .await_lease = true,
+                       .timing = get_reply_timing(request, context_.statistics)});
   ++context_.statistics.failed_compare_count;
   finish_request(request);
 }
@@ -227,6 +237,7 @@ void Executor::enter_stage(Request& request, Request::Stage stage) {
 
 void Executor::await_locks(Request& request, LockOwner& blocker) {
   ++context_.statistics.lock_wait_count;
+  conflicts_.count_lock_wait(request, blocker, context_.scheduler.get_time());
   enter_stage(request, Request::Stage::kAwaitingLocks);
   locks_.enqueue_waiter(request, blocker);
   if (blocker.state == LockOwner::State::kHolding && !blocker.is_reservation) {

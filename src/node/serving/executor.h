@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "node/locking/reservations.h"
+#include "node/serving/contention_monitor.h"
 #include "node/serving/evaluator.h"
 #include "node/serving/reply_queue.h"
 #include "node/serving/request_table.h"
@@ -47,6 +48,7 @@ class Executor {
 
   const RequestTable& get_requests() const { return requests_; }
   const LockTable& get_locks() const { return locks_; }
+  const ConflictCounter& get_conflicts() const { return conflicts_; }
 
  private:
   Status check_admission(const Request& request) const;
@@ -70,6 +72,7 @@ class Executor {
   StateWriter& writer_;
   VoteObserver& observer_;
   LockTable locks_;
+  ConflictCounter conflicts_;
   Reservations reservations_;
   Evaluator evaluator_;
   RequestTable requests_;

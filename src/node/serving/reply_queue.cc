@@ -27,7 +27,7 @@ void ReplyQueue::send_reply(Token token, std::unique_ptr<Reply> reply,
   const Lsn required_lsn =
       std::max(condition.persisted_lsn, condition.await_persistence ? local_lsn : 0);
   const ReadTicket read_ticket = condition.await_lease ? context_.log.register_read() : 0;
-  HeldReply held_reply{local_lsn, token, read_ticket, std::move(reply)};
+  HeldReply held_reply{local_lsn, token, read_ticket, condition.timing, std::move(reply)};
   if (required_lsn > context_.get_persisted_lsn()) {
     held_reply.lsn = required_lsn;
     hold_reply(awaiting_persistence_, std::move(held_reply));
@@ -69,6 +69,9 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply) {
   context_.get_durability().prune_vector(reply.vector);
   reply.persisted_lsn = connection->reported_lsn = context_.get_persisted_lsn();
   connection->get_channel().send(reply);
+  if (const ReplyTiming& timing = held_reply.timing; timing.histogram != nullptr) {
+    timing.histogram->add_sample(context_.scheduler.get_time() - timing.arrival_time);
+  }
   if (const Lsn lsn = find_point_lsn(reply.vector, context_.node_id); lsn > reply.persisted_lsn) {
     watches_.emplace(lsn, held_reply.token);
   }

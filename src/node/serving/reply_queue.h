@@ -12,11 +12,18 @@
 
 namespace minitx {
 
+// Where to record the time from `arrival_time` until the reply leaves, if anywhere.
+struct ReplyTiming {
+  LatencyHistogram* histogram = nullptr;
+  TimePoint arrival_time;
+};
+
 // What a reply waits for, besides the replication of its local point (S12).
 struct ReplyCondition {
   bool await_persistence = false;  // Of the local point.
   bool await_lease = false;        // For replies that show bytes without a new record (S13).
   Lsn persisted_lsn = 0;           // Any other record that must be persisted.
+  ReplyTiming timing;
 };
 
 // A message for a connection that has closed is dropped.
@@ -42,6 +49,7 @@ class ReplyQueue {
     Lsn lsn;
     Token token;
     ReadTicket read_ticket;  // 0 unless the reply awaits the lease.
+    ReplyTiming timing;
     std::unique_ptr<Reply> reply;
   };
   // By `lsn`. Nearly every insertion is at the end.

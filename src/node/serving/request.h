@@ -26,6 +26,7 @@ struct Request : LockOwner {
   Prepare prepare;
 
   Stage stage = Stage::kExamining;
+  TimePoint arrival_time;
   TimePoint stage_time;
   uint32_t point_wait_count = 0;
   // The awaited points in kAwaitingPoints; otherwise the dependencies.

@@ -125,6 +125,7 @@ void Resolver::run_round(Resolution& resolution) {
     // The local vote counts only once it is replicated (S12).
     if (vote.vote_lsn > context_.log.get_replicated_lsn()) return;
     resolution.is_started = true;
+    if (!resolution.start_time) resolution.start_time = context_.scheduler.get_time();
     if (resolution.mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) {
       vote.is_sealed = true;
     }
@@ -189,6 +190,8 @@ void Resolver::finish_resolution(Resolution& resolution, const Decision& decisio
     if (link.is_ready()) link.send(decision);
   }
   ++context_.statistics.resolution_count;
+  const TimePoint now = context_.scheduler.get_time();
+  context_.statistics.resolution_latency.add_sample(now - resolution.start_time.value_or(now));
   if (!executor_.apply_decision(resolution.vote, decision)) {
     // The prepares refer to allocations that no vote has. Every participant that holds such a
     // reference aborts; only a client that bypasses the library can send one.

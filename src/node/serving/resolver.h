@@ -43,6 +43,7 @@ class Resolver final : public VoteObserver {
     // False until the queries of `mode` have been sent.
     bool is_started = false;
     uint32_t round_count = 0;
+    std::optional<TimePoint> start_time;
     bool is_client_notified = false;
     Priority waiter_priority{Duration::max(), {}};
     VoteTally tally;

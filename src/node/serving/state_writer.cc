@@ -59,6 +59,7 @@ void StateWriter::abort_vote(const Request& request, bool is_revocation) {
 void StateWriter::undo_lost_commits() {
   NodeState& state = context_.state;
   const auto commits = state.get_speculative_commits().get_commits();
+  uint64_t depth = 0;
   for (auto commit = commits.rbegin(); commit != commits.rend(); ++commit) {
     if (!state.get_durability().is_lost((*commit)->remote_points)) continue;
     UndoRecord record{.commit_lsn = (*commit)->lsn};
@@ -66,8 +67,12 @@ void StateWriter::undo_lost_commits() {
       record.writes.push_back(revert_modification(item, state.get_image()));
     });
     context_.append_record(record, Urgency::kLazy);
-    ++context_.statistics.undone_count;
+    ++depth;
   }
+  ParticipantStatistics& statistics = context_.statistics;
+  statistics.undone_count += depth;
+  statistics.rollback_count += depth > 0;
+  statistics.max_rollback_depth = std::max(statistics.max_rollback_depth, depth);
 }
 
 bool StateWriter::record_persisted_lsn(NodeId node_id, Lsn lsn) {
