@@ -63,6 +63,7 @@ class ClusterFileParser {
 
  private:
   static constexpr size_t kMaxManagerCount = 16;
+  static constexpr Duration kMinDurationSetting = std::chrono::milliseconds(10);
   static constexpr uint64_t kMinSizeSetting = uint64_t{64} << 10;
 
   [[noreturn]] static void fail(const toml::node& value, const std::string& message) {
@@ -134,8 +135,10 @@ class ClusterFileParser {
     if (!value.is_string()) fail(value, fmt::format("{} must be a duration, such as \"10s\"", key));
     const StatusOr<Duration> duration = parse_duration(get_string(table, key));
     check(value, key, duration.status());
-    if (*duration == Duration::zero() && key != "lease_duration") {
-      fail(value, fmt::format("{} must be positive", key));
+    if (*duration < kMinDurationSetting &&
+        !(*duration == Duration::zero() && key == "lease_duration")) {
+      fail(value, fmt::format("{}={} is below the minimum of {}", key, format_duration(*duration),
+                              format_duration(kMinDurationSetting)));
     }
     return *duration;
   }

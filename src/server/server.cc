@@ -40,7 +40,7 @@ ReplicaOptions get_replica_options(const Settings& settings) {
   options.primary_timeout = settings.primary_timeout.value_or(options.primary_timeout);
   options.lease_duration = settings.lease_duration.value_or(options.lease_duration);
   for (const Duration timeout : {options.primary_timeout, options.lease_duration}) {
-    if (timeout > 0ms)
+    if (timeout > 0s)
       options.heartbeat_interval = std::min(options.heartbeat_interval, timeout / 3);
   }
   options.catch_up_bytes_per_second =
