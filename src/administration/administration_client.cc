@@ -164,8 +164,9 @@ ClusterReport AdministrationClient::poll_managers() {
     if (reply.ok()) {
       manager.role = ManagerRole::kLeader;
       report.status = *std::move(reply);
-      config_.nodes.clear();
-      for (const NodeStatus& node : report.status.nodes) config_.nodes.push_back(node.config);
+      for (NodeId node_id = 0; node_id < report.status.nodes.size(); ++node_id) {
+        adopt_node(node_id, report.status.nodes[node_id].config);
+      }
     } else if (exchanges[index]->was_refused() &&
                reply.status().code() == StatusCode::kUnavailable) {
       manager.role = ManagerRole::kStandby;
@@ -198,7 +199,7 @@ std::vector<ReplicaStatus> AdministrationClient::poll_replicas(
 StatusOr<ManagerState> AdministrationClient::get_manager_state(Duration timeout) {
   MINITX_ASSIGN_OR_RETURN(const auto exchange, call_leader({}, Membership::kType, timeout));
   MINITX_ASSIGN_OR_RETURN(Membership membership, exchange->decode_reply<Membership>());
-  config_.nodes = membership.nodes;
+  adopt_membership(membership);
   return ManagerState{std::move(membership), exchange->get_failure_log()};
 }
 
@@ -206,8 +207,27 @@ StatusOr<ChangeReply> AdministrationClient::apply_encoded_change(ByteView reques
                                                                  Duration timeout) {
   MINITX_ASSIGN_OR_RETURN(const auto exchange, call_leader(request, ChangeReply::kType, timeout));
   MINITX_ASSIGN_OR_RETURN(ChangeReply reply, exchange->decode_reply<ChangeReply>());
-  config_.nodes = reply.membership.nodes;
+  adopt_membership(reply.membership);
   return reply;
+}
+
+// The manager has each path as it was when the replica joined. The file's is the one in use, and
+// differs if the cluster's directory has moved.
+void AdministrationClient::adopt_node(NodeId node_id, NodeConfig& node) {
+  config_.nodes.resize(std::max<size_t>(config_.nodes.size(), node_id + 1));
+  for (ReplicaConfig& replica : node.replicas) {
+    for (const ReplicaConfig& known_replica : config_.nodes[node_id].replicas) {
+      if (known_replica.address == replica.address) replica = known_replica;
+    }
+  }
+  config_.nodes[node_id] = node;
+}
+
+void AdministrationClient::adopt_membership(Membership& membership) {
+  config_.nodes.resize(membership.nodes.size());
+  for (NodeId node_id = 0; node_id < membership.nodes.size(); ++node_id) {
+    adopt_node(node_id, membership.nodes[node_id]);
+  }
 }
 
 AdministrationClient::Exchanges AdministrationClient::start_manager_exchanges(

@@ -78,6 +78,8 @@ class AdministrationClient {
 
   explicit AdministrationClient(ClusterConfig config) : config_(std::move(config)) {}
 
+  void adopt_node(NodeId node_id, NodeConfig& node);
+  void adopt_membership(Membership& membership);
   // An empty `request` subscribes.
   Exchanges start_manager_exchanges(ByteView request, MessageType reply_type);
   void wait_for_exchanges(const Exchanges& exchanges);

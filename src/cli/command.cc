@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "config/files.h"
 #include "config/units.h"
 
 namespace minitx::cli {
@@ -36,9 +37,9 @@ ExitCode get_exit_code(const Status& error) {
 
 void set_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    const Status status = action();
+    Status status = action();
+    if (std::fflush(stdout) != 0 && status.ok()) status = make_system_error("write", "the output");
     if (status.ok()) return;
-    std::fflush(stdout);
     fmt::print(stderr, "minitx: {}\n", status.message());
     exit_with_code(get_exit_code(status));
   });

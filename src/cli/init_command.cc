@@ -9,6 +9,7 @@
 #include "config/cluster_file.h"
 #include "config/cluster_process.h"
 #include "config/files.h"
+#include "etcd/etcd_gateway.h"
 #include "runtime/credentials.h"
 
 namespace minitx::cli {
@@ -71,6 +72,9 @@ Status run_init(InitOptions options) {
                           plan_cluster(options.placement, options.manager_hosts,
                                        create_sequential_allocator({}, options.base_port)));
   config.etcd_endpoints = options.etcd_endpoints;
+  if (!config.etcd_endpoints.empty()) {
+    MINITX_RETURN_IF_ERROR(EtcdGateway::create(config.etcd_endpoints, "").status());
+  }
   for (const ClusterProcess& process : list_processes(config)) {
     options.uses_tls |= !is_loopback_host(get_address_host(process.address));
   }

@@ -10,8 +10,7 @@
 namespace minitx {
 namespace {
 
-// Bound values from the wire.
-constexpr Duration kMaxLeaseDuration = 60s;
+// Bounds a value from the wire.
 constexpr size_t kMaxReassembledBytes = 2 * kMaxMessageBytes;
 
 }  // namespace

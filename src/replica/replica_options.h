@@ -8,6 +8,9 @@
 
 namespace minitx {
 
+// A follower refuses to grant a longer lease.
+inline constexpr Duration kMaxLeaseDuration = 60s;
+
 struct ReplicaOptions {
   // The primary sends each follower a message at least this often.
   Duration heartbeat_interval = 50ms;

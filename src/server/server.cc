@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "config/units.h"
 #include "etcd/etcd_state_store.h"
 #include "manager/file_state_store.h"
 #include "manager/manager.h"
@@ -92,6 +93,11 @@ class Server {
   }
 
   Status start_replica() {
+    if (config_.settings.lease_duration > kMaxLeaseDuration) {
+      return make_error(StatusCode::kInvalidArgument, "lease_duration={} exceeds the limit of {}",
+                        format_duration(*config_.settings.lease_duration),
+                        format_duration(kMaxLeaseDuration));
+    }
     replica_ =
         std::make_unique<Replica>(config_, *process_.node_id, process_.address, getpid(), *loop_,
                                   *network_, *disk_, get_replica_options(config_.settings));

@@ -68,6 +68,19 @@ def test_config_update_fetches_the_membership(start_cluster):
     assert cluster.cluster_file.read_text() == new_text != old_text
 
 
+def test_cluster_directory_can_move(start_cluster, allocate_cluster):
+    old_cluster, cluster = start_cluster(node_count=1, replica_count=1), allocate_cluster()
+    old_cluster.run("write", 0, 0, "original")
+    old_cluster.stop()
+    old_cluster.directory.rename(cluster.directory)
+    cluster.start()
+    cluster.run("add-nodes", "--nodes", 1)
+    assert cluster.get_primary(0)["data_directory"] == str(cluster.directory / "node-0-0")
+    cluster.stop()
+    cluster.start()
+    assert cluster.run("read", 0, 0, 8, "--raw").stdout == "original"
+
+
 def test_every_replica_of_a_node_can_be_replaced(start_cluster):
     cluster = start_cluster()
     cluster.run("write", 0, 0, "original")

@@ -66,17 +66,29 @@ def test_only_replica_is_refused(start_cluster, disk_kind):
     assert read_value(cluster) == "new"
 
 
-def test_node_waits_for_a_missing_replica_until_recovery_is_forced(start_cluster):
+@pytest.fixture
+def waiting_cluster(start_cluster):
+    """After a restart of the whole node, replica 2 is missing."""
     cluster = start_cluster(node_count=1)
     cluster.run("write", 0, 0, "new")
-    missing_address = cluster.get_replicas(0)[2]["address"]
     cluster.stop()
     cluster.start("--manager", 0)
     cluster.start("--replica", 0)
     cluster.start("--replica", 1)
     wait_until(lambda: cluster.get_status()["nodes"][0]["needs_operator"], "the node to wait")
-    output = cluster.run("status").stdout
-    assert missing_address in output and "minitx force-recovery --node 0" in output
+    return cluster
+
+
+def test_recovery_can_be_forced(waiting_cluster):
+    cluster = waiting_cluster
+    node_problem = cluster.get_status()["problems"][0]
+    assert cluster.get_replicas(0)[2]["address"] in node_problem["cause"]
+    assert "minitx force-recovery --node 0" in node_problem["next_step"]
     assert cluster.run("force-recovery", "--node", 0, check=False).returncode == 2
     cluster.run("force-recovery", "--node", 0, "--accept-data-loss")
     assert read_value(cluster) == "new"
+
+
+def test_replacing_the_missing_replica_ends_the_wait(waiting_cluster):
+    waiting_cluster.run("replace", "--node", 0, "--replica", 2, "--with", "127.0.0.2")
+    assert read_value(waiting_cluster) == "new"
