@@ -62,6 +62,9 @@ class ScriptedCluster {
 
   Bytes read_image(NodeId node_id, uint64_t offset, uint64_t length);
   ParticipantStatistics get_statistics(NodeId node_id) const;
+  ContentionReport get_contention_report(NodeId node_id) const {
+    return nodes_[node_id]->participant->get_contention_report();
+  }
 
  private:
   friend class ScriptedClient;
