@@ -97,11 +97,11 @@ Task<Partition> find_partition(BlockMap& map, uint64_t hash) {
   co_return partition;
 }
 
-Task<size_t> find_partition_depth(BlockMap& map, Partition partition) {
+Task<size_t> find_partition_depth(BlockMap& map, Partition partition, BlockMap::Access access) {
   size_t depth = std::bit_width(partition.index);
   for (; depth < kMaxDirectoryDepth; ++depth) {
     const uint64_t child_index = partition.index + (uint64_t{1} << depth);
-    const uint64_t child = co_await map.find_pointer(child_index, BlockMap::Access::kRead);
+    const uint64_t child = co_await map.find_pointer(child_index, access);
     if (child == 0) break;
   }
   co_return depth;
@@ -116,8 +116,11 @@ Task<Probe> probe_name(Transaction& transaction, InodeId directory, std::string_
   probe.window_address = partition.block + get_home_slot(probe.hash) * sizeof(Slot);
 
   Volume& volume = transaction.get_volume();
-  probe.is_directory_overloaded =
-      inode.size >= inode.block_count * volume.options.split_entry_count;
+  const uint64_t entry_limit = volume.options.split_entry_count;
+  if (inode.size >= entry_limit * inode.block_count) {
+    const size_t depth = co_await find_partition_depth(map, partition, BlockMap::Access::kPeek);
+    probe.is_directory_overloaded = inode.size >= entry_limit << depth;
+  }
   const uint64_t key = get_window_key(probe.hash);
   if (const Bytes* cached = volume.cache.find(key)) {
     probe.window = parse_bytes<Window>(*cached);

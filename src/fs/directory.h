@@ -18,8 +18,10 @@ struct Partition {
 
 // Finds the block for `hash`, and expects that no split has moved `hash` out of it.
 Task<Partition> find_partition(BlockMap& map, uint64_t hash);
-// Returns the number of hash bits that select `partition`, and expects that it does not split.
-Task<size_t> find_partition_depth(BlockMap& map, Partition partition);
+// Returns the number of hash bits that select `partition`. By default, expects that it does not
+// split.
+Task<size_t> find_partition_depth(BlockMap& map, Partition partition,
+                                  BlockMap::Access access = BlockMap::Access::kRead);
 
 // The result of a search for one name.
 struct Probe {
