@@ -1,4 +1,5 @@
-// The word is at offset 0 of node 0. The other participants each count the commit with an add.
+// The word is at offset 0 of node 0. The other participants each count the commit: with an add,
+// or with a write, which conflicts there too.
 #include "bench/hot_workloads.h"
 
 namespace minitx::bench {
@@ -14,8 +15,7 @@ struct CommitTotals {
 };
 
 struct CompareState {
-  uint32_t nodes_per_update;
-  RetryPolicy policy;
+  CompareOptions options;
   SharedArray<CommitTotals> totals{1};
   OutcomeTracker outcomes;
 };
@@ -34,8 +34,12 @@ class CompareSlot final : public Slot {
   void execute_increment() {
     transaction_.clear();
     transaction_.compare(0, 0, encode_word(value_)).write(0, 0, encode_word(value_ + 1));
-    for (NodeId node_id = 1; node_id < state_.nodes_per_update; ++node_id) {
-      transaction_.add(node_id, 0, 1);
+    for (NodeId node_id = 1; node_id < state_.options.nodes_per_update; ++node_id) {
+      if (state_.options.conflicts_everywhere) {
+        transaction_.write(node_id, 0, encode_word(value_ + 1));
+      } else {
+        transaction_.add(node_id, 0, 1);
+      }
     }
     execute();
   }
@@ -54,8 +58,8 @@ class CompareSlot final : public Slot {
     }
     value_ = decode_word(result.failed_compares.at(0).actual);
     if (has_timed_out()) return finish_operation({StatusCode::kTimeout, "no attempt committed"});
-    if (state_.policy != RetryPolicy::kImmediate) replace_session();
-    if (state_.policy != RetryPolicy::kBackoff) return execute_increment();
+    if (state_.options.policy != RetryPolicy::kImmediate) replace_session();
+    if (state_.options.policy != RetryPolicy::kBackoff) return execute_increment();
     const Duration delay(context_.get_random()() % backoff_limit_.count());
     backoff_limit_ = std::min(2 * backoff_limit_, kMaxBackoff);
     context_.get_client().schedule_callback(delay, [this] {
@@ -74,18 +78,17 @@ class CompareSlot final : public Slot {
 
 class CompareWorkload final : public Workload {
  public:
-  CompareWorkload(uint32_t nodes_per_update, RetryPolicy policy)
-      : state_{nodes_per_update, policy} {}
+  explicit CompareWorkload(const CompareOptions& options) : state_{options} {}
 
   std::string get_name() const override { return "hot compare"; }
   std::vector<OperationKind> get_operation_kinds() const override { return {{"increment"}}; }
   std::optional<std::vector<NodeId>> get_used_node_ids() const override {
-    return list_node_ids(state_.nodes_per_update);
+    return list_node_ids(state_.options.nodes_per_update);
   }
 
   Status set_up(Client& client, const BenchOptions& options) override {
     state_.outcomes.begin_run(client, options);
-    return clear_nodes(client, options, state_.nodes_per_update, kWordBytes);
+    return clear_nodes(client, options, state_.options.nodes_per_update, kWordBytes);
   }
 
   StatusOr<std::unique_ptr<Worker>> create_worker(ClientContext& context) override {
@@ -93,7 +96,7 @@ class CompareWorkload final : public Workload {
   }
 
   Status verify(Client& client, uint32_t killed_client_count, Counters&) override {
-    const auto words = read_nodes(client, state_.nodes_per_update, 0, kWordBytes);
+    const auto words = read_nodes(client, state_.options.nodes_per_update, 0, kWordBytes);
     MINITX_RETURN_IF_ERROR(words.status());
     const uint64_t value = decode_word(words->front());
     const uint64_t commit_count = state_.totals[0].commit_count;
@@ -115,8 +118,8 @@ class CompareWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> create_compare_workload(uint32_t nodes_per_update, RetryPolicy policy) {
-  return std::make_unique<CompareWorkload>(nodes_per_update, policy);
+std::unique_ptr<Workload> create_compare_workload(const CompareOptions& options) {
+  return std::make_unique<CompareWorkload>(options);
 }
 
 }  // namespace minitx::bench

@@ -25,7 +25,12 @@ enum class RetryPolicy : uint8_t {
 };
 
 // Increments one word with a plain compare and write.
-std::unique_ptr<Workload> create_compare_workload(uint32_t nodes_per_update, RetryPolicy policy);
+struct CompareOptions {
+  uint32_t nodes_per_update = 1;
+  RetryPolicy policy = RetryPolicy::kImmediate;
+  bool conflicts_everywhere = false;
+};
+std::unique_ptr<Workload> create_compare_workload(const CompareOptions& options);
 
 // One slot reads and clears `range_bytes` on `node_count` nodes (0: all) in one minitransaction,
 // while the others transfer amounts between the words of those ranges.

@@ -22,6 +22,7 @@ struct HotOptions {
   std::optional<uint32_t> nodes_per_update;
   bench::AllocateOptions allocate;
   std::string retry_policy = "immediate";
+  bool conflicts_everywhere = false;
   bench::RollbackOptions rollback;
 };
 
@@ -65,8 +66,9 @@ Report run_rollback(const HotOptions& hot, BenchOptions options) {
 std::unique_ptr<bench::Workload> create_workload(const HotOptions& hot) {
   if (hot.scenario == "allocate") return bench::create_allocate_workload(hot.allocate);
   if (hot.scenario == "compare") {
-    return bench::create_compare_workload(hot.nodes_per_update.value_or(1),
-                                          kRetryPolicies.at(hot.retry_policy));
+    return bench::create_compare_workload({hot.nodes_per_update.value_or(1),
+                                           kRetryPolicies.at(hot.retry_policy),
+                                           hot.conflicts_everywhere});
   }
   if (hot.scenario == "all-nodes") return bench::create_large_workload(0, kWideRangeBytes);
   if (hot.scenario == "long-range") return bench::create_large_workload(2, kLongRangeBytes);
@@ -108,6 +110,8 @@ void register_hot_benchmark(CLI::App& bench) {
   command.add_option("--retry", hot->retry_policy, "compare: the last two bypass the node's queue")
       ->check(CLI::IsMember({"immediate", "unqueued", "backoff"}))
       ->capture_default_str();
+  command.add_flag("--conflict-everywhere", hot->conflicts_everywhere,
+                   "compare: also overwrite one word on each other participant");
   command.add_option("--ranges", hot->rollback.range_count, "rollback: Zipf 0.8 ranges per node")
       ->check(CLI::Range(uint64_t{1}, bench::kScratchBytes / bench::kWordBytes - 1))
       ->capture_default_str();

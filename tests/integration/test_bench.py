@@ -52,6 +52,7 @@ def test_hot_scenarios(cluster):
         "allocate --bitmap-size 4KiB --fill 0.98 --free --ack early",
         "compare --depth 4",
         "compare --nodes-per-update 3",
+        "compare --nodes-per-update 3 --conflict-everywhere",
         "compare --retry backoff",
         "all-nodes",
         "long-range",
