@@ -100,9 +100,12 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   prepare_.session_id = transaction.session_id;
   prepare_.start_time = transaction.retry.start_time;
   prepare_.is_update = transaction.plan.is_update();
-  // Read locks are not worth holding across a sync: the client can wait for it afterwards.
+  // Read locks and contended locks are not worth holding across a sync: the client can wait for it
+  // afterwards.
+  prepare_.is_turn_request = transaction.deferred_plan != nullptr;
   prepare_.await_persistence =
-      transaction.ack == Acknowledgment::kDurable && (prepare_.is_update || shares.size() == 1);
+      transaction.ack == Acknowledgment::kDurable && !prepare_.is_turn_request &&
+      ((prepare_.is_update && !transaction.retry.has_turn) || shares.size() == 1);
   prepare_.arrival_timeout_us = get_arrival_timeout(transaction) / 1us;
   prepare_.reservation_us = transaction.retry.reservation_duration / 1us;
   prepare_.participants = transaction.participants;
@@ -224,6 +227,7 @@ void AttemptRunner::handle_failure(Transaction& transaction, size_t participant_
                                    const Reply& reply) {
   transaction.result = {};
   transaction.vector = reply.vector;
+  transaction.contention = reply.contention;
   if (!transaction.plan.fill_failure(transaction.plan.get_shares()[participant_index], reply,
                                      transaction.result)) {
     return fail_transaction(transaction,

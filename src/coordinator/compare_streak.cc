@@ -20,34 +20,54 @@ uint64_t hash_expected(const Minitransaction& transaction, const Minitransaction
 
 }  // namespace
 
-CompareStreak::Retry CompareStreak::classify_transaction(const Minitransaction& transaction,
-                                                         TimePoint now, Duration wall_time) const {
-  const Duration think_time = now - failure_time_;
-  if (failed_ranges_.empty() || think_time > kMaxThinkTime) return {{}, wall_time};
+bool CompareStreak::has_new_expectation(const Minitransaction& transaction) const {
   for (const Minitransaction::Item& item : transaction.get_items()) {
     for (const FailedRange& range : failed_ranges_) {
       if (item.kind == ItemKind::kCompare && item.node_id == range.node_id &&
           item.offset == range.offset && hash_expected(transaction, item) != range.expected_hash) {
-        return {double_duration(kInitialReservation, failure_count_ - 1, kMaxReservation) +
-                    2 * think_time,
-                failure_count_ == 1 ? start_time_ : wall_time};
+        return true;
       }
     }
   }
-  return {{}, wall_time};
+  return false;
+}
+
+CompareStreak::Retry CompareStreak::classify_transaction(const TransactionPlan& plan, TimePoint now,
+                                                         Duration wall_time) const {
+  const Duration think_time = now - result_time_;
+  if (failed_ranges_.empty() || think_time > kMaxThinkTime ||
+      (failure_count_ == 0 && !plan.is_update()) || !has_new_expectation(plan.get_transaction())) {
+    return {.start_time = wall_time};
+  }
+  Retry retry{.is_retry = true,
+              .has_turn = contention_ == Contention::kReserved && plan.is_update()};
+  retry.start_time = failure_count_ == 1 || retry.has_turn ? start_time_ : wall_time;
+  const bool holds_locks = plan.is_update() && plan.get_shares().size() > 1;
+  retry.reservation_duration =
+      double_duration(kInitialReservation, std::max(failure_count_, 1U) - 1, kMaxReservation) +
+      2 * think_time;
+  if (holds_locks && contention_ == Contention::kQueued) {
+    retry.turn_node_id = failed_ranges_.front().node_id;
+  }
+  return retry;
 }
 
 void CompareStreak::record_result(const Minitransaction& transaction,
                                   const TransactionResult& result, const Retry& retry,
-                                  TimePoint now) {
-  const bool is_retry = retry.reservation_duration != Duration::zero();
+                                  Contention contention, TimePoint now) {
+  // Other transactions, such as a read of the range, may come between two tries.
+  if (result.failed_compares.empty() && !retry.is_retry) return;
+  result_time_ = now;
   if (result.failed_compares.empty()) {
-    // Other transactions, such as a read of the range, may come between two tries.
-    if (is_retry) failed_ranges_.clear();
+    if (contention_ != Contention::kReserved) failed_ranges_.clear();
+    failure_count_ = 0;
+    contention_ = Contention::kQueued;
     return;
   }
-  failure_count_ = is_retry ? failure_count_ + 1 : 1;
-  failure_time_ = now;
+  failure_count_ = retry.is_retry ? failure_count_ + 1 : 1;
+  // A retry that got no turn met other contenders, even if none has a reservation right now.
+  contention_ =
+      contention == Contention::kNone && retry.is_retry ? Contention::kQueued : contention;
   start_time_ = retry.start_time;
   failed_ranges_.clear();
   auto failed = result.failed_compares.begin();

@@ -1,28 +1,35 @@
 // Recognises a compare-and-retry loop in a session.
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "coordinator/transaction_plan.h"
 #include "env/scheduler.h"
-#include "minitx/minitransaction.h"
 
 namespace minitx {
 
 // A retry promptly compares a range that has just failed, with another expected value. A session
-// that polls for a fixed value, or that fails once and leaves, never asks for a reservation.
+// that polls for a fixed value, or that fails once and leaves, never asks for a reservation. A loop
+// that needed a turn for its last commit asks for the next one with its first attempt.
 class CompareStreak {
  public:
   struct Retry {
-    // Zero unless the transaction is a retry.
+    bool is_retry = false;
+    // The session holds a reservation, which this transaction ends.
+    bool has_turn = false;
+    // If not zero, a failed compare reserves its range for this long.
     Duration reservation_duration{};
-    // The first retry keeps the queue position of the transaction that failed.
+    // The node on which the transaction must get its turn before it locks anything elsewhere.
+    std::optional<NodeId> turn_node_id;
+    // The first retry, and the one that has the turn, keep their predecessor's queue position.
     Duration start_time{};
   };
 
-  Retry classify_transaction(const Minitransaction& transaction, TimePoint now,
-                             Duration wall_time) const;
+  Retry classify_transaction(const TransactionPlan& plan, TimePoint now, Duration wall_time) const;
+  // `contention` is that of the reply which reported the failed compares.
   void record_result(const Minitransaction& transaction, const TransactionResult& result,
-                     const Retry& retry, TimePoint now);
+                     const Retry& retry, Contention contention, TimePoint now);
 
  private:
   struct FailedRange {
@@ -31,9 +38,12 @@ class CompareStreak {
     uint64_t expected_hash;
   };
 
-  std::vector<FailedRange> failed_ranges_;
-  uint32_t failure_count_ = 0;
-  TimePoint failure_time_;
+  bool has_new_expectation(const Minitransaction& transaction) const;
+
+  std::vector<FailedRange> failed_ranges_;  // All on one node.
+  uint32_t failure_count_ = 0;              // Since the loop's last commit.
+  Contention contention_ = Contention::kNone;
+  TimePoint result_time_;
   Duration start_time_{};
 };
 

@@ -159,8 +159,12 @@ TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& 
   }
   transaction.session_vector = session.get_vector();
   transaction.retry = session.get_compare_streak().classify_transaction(
-      minitransaction, scheduler_.get_time(), scheduler_.get_wall_time());
+      transaction.plan, scheduler_.get_time(), scheduler_.get_wall_time());
   start_deadline_timer(transaction, clamp_timeout(options.timeout));
+  if (const std::optional<NodeId> node_id = transaction.retry.turn_node_id) {
+    transaction.deferred_plan = std::make_unique<TransactionPlan>(
+        std::exchange(transaction.plan, transaction.plan.select_compares(*node_id)));
+  }
   runner_.start_attempt(transaction);
   return id;
 }
@@ -199,6 +203,14 @@ void Coordinator::handle_deadline(Transaction& transaction) {
 }
 
 void Coordinator::handle_outcome(Transaction& transaction) {
+  if (const std::unique_ptr<TransactionPlan> plan = std::move(transaction.deferred_plan)) {
+    transaction.plan = std::move(*plan);
+    // A compare that failed in the turn request is a valid result of the whole transaction.
+    if (transaction.result.committed) {
+      transaction.retry.has_turn = true;
+      return runner_.start_attempt(transaction);
+    }
+  }
   if (!transaction.result.status.ok()) return finish_transaction(transaction);
   durability_.merge_vector(transaction.session_vector, transaction.vector);
   durability_.prune_vector(transaction.vector);
@@ -211,8 +223,8 @@ void Coordinator::handle_outcome(Transaction& transaction) {
 
 bool Coordinator::may_acknowledge_early(const Transaction& transaction) const {
   // A session that has its turn at a contended range must retry before the turn ends.
-  const bool has_turn = transaction.retry.reservation_duration != Duration::zero() &&
-                        !transaction.result.failed_compares.empty();
+  const bool has_turn = !transaction.result.failed_compares.empty() &&
+                        transaction.contention == Contention::kReserved;
   if ((transaction.ack != Acknowledgment::kEarly && !has_turn) || transaction.is_overdue ||
       transaction.vector.size() > kMaxEarlyPointCount) {
     return false;
@@ -260,7 +272,8 @@ void Coordinator::deliver_result(Transaction& transaction, SessionState& session
   if (result.status.ok()) {
     if (!result.durable) session.add_early_result(transaction.id, transaction.vector);
     session.get_compare_streak().record_result(transaction.plan.get_transaction(), result,
-                                               transaction.retry, scheduler_.get_time());
+                                               transaction.retry, transaction.contention,
+                                               scheduler_.get_time());
   } else if (result.status.code() == StatusCode::kOutcomeUnknown) {
     session.add_unknown_outcome(transaction.id);
     session.set_outcome(result);

@@ -33,6 +33,8 @@ struct Transaction {
   TransactionPlan plan;
   DependencyVector session_vector;  // At submission (S8).
   CompareStreak::Retry retry;
+  // Set while `plan` is a turn request: the transaction's real plan.
+  std::unique_ptr<TransactionPlan> deferred_plan;
   ResultCallback callback;
   Timer deadline_timer;
   // No further attempt starts.
@@ -56,6 +58,7 @@ struct Transaction {
 
   // The outcome, and the points that it depends on.
   TransactionResult result;
+  Contention contention = Contention::kNone;
   DependencyVector vector;
 };
 

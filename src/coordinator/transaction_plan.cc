@@ -37,6 +37,22 @@ Status TransactionPlan::assign_transaction(const Minitransaction& transaction,
   return {};
 }
 
+TransactionPlan TransactionPlan::select_compares(NodeId node_id) const {
+  TransactionPlan plan;
+  std::vector<uint32_t> compare_indexes;
+  const std::vector<Minitransaction::Item>& items = transaction_.get_items();
+  for (size_t index = 0; index < items.size(); ++index) {
+    const Minitransaction::Item& item = items[index];
+    if (item.kind != ItemKind::kCompare || item.node_id != node_id) continue;
+    plan.transaction_.compare(node_id, item.offset, transaction_.get_data(item),
+                              transaction_.get_mask(item));
+    compare_indexes.push_back(kind_indexes_[index]);
+  }
+  plan.assign_shares();
+  plan.kind_indexes_ = std::move(compare_indexes);
+  return plan;
+}
+
 void TransactionPlan::assign_shares() {
   const std::vector<Minitransaction::Item>& items = transaction_.get_items();
   std::array<uint32_t, static_cast<size_t>(ItemKind::kAllocate) + 1> kind_counts{};

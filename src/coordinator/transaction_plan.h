@@ -24,6 +24,8 @@ class TransactionPlan {
 
   // Copies `transaction`. Fails with kInvalidArgument, naming the first invalid item.
   Status assign_transaction(const Minitransaction& transaction, std::span<const NodeConfig> nodes);
+  // Returns a plan of the compare items on `node_id`, whose results keep this plan's indexes.
+  TransactionPlan select_compares(NodeId node_id) const;
 
   const Minitransaction& get_transaction() const { return transaction_; }
   // By node id.

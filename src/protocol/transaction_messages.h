@@ -95,13 +95,16 @@ struct Prepare {
   uint32_t arrival_timeout_us = 0;
   // If not 0, a failed compare reserves its range for the session for this long.
   uint32_t reservation_us = 0;
+  // The items are compares of an update with other participants. Reserves them even if they match.
+  bool is_turn_request = false;
   Confirmation confirmation;
   ParticipantList participants;  // By node id.
   DependencyVector vector;       // The session's.
   std::vector<PrepareItem> items;
   std::vector<Substitution> substitutions;
   MINITX_FIELDS(sequence, session_id, start_time, is_update, await_persistence, arrival_timeout_us,
-                reservation_us, confirmation, participants, vector, items, substitutions)
+                reservation_us, is_turn_request, confirmation, participants, vector, items,
+                substitutions)
 };
 
 // What the other participants must know of one yes vote.
@@ -123,12 +126,20 @@ enum class Verdict : uint8_t {
   kUnknown,  // The client expired, and its outcomes were dropped (S5).
 };
 
+// The state of the ranges of a failed compare.
+enum class Contention : uint8_t {
+  kNone,
+  kQueued,    // Other sessions take turns at them.
+  kReserved,  // The session has its turn now.
+};
+
 // Participant to client or resolver: the answer to Prepare and Query.
 struct Reply {
   static constexpr MessageType kType = 19;
   AttemptId attempt_id;
   Verdict verdict = Verdict::kAborted;
   StatusCode refusal_code = StatusCode::kOk;
+  Contention contention = Contention::kNone;
   // If `vector` has a higher point of the sender, a Watermark follows once that is persisted.
   Lsn persisted_lsn = 0;
   DependencyVector vector;
@@ -138,8 +149,8 @@ struct Reply {
   std::vector<uint32_t> failed_positions;
   // The bytes of the read items, or of the failed compare items, concatenated.
   Bytes data;
-  MINITX_FIELDS(attempt_id, verdict, refusal_code, persisted_lsn, vector, votes, failed_positions,
-                data)
+  MINITX_FIELDS(attempt_id, verdict, refusal_code, contention, persisted_lsn, vector, votes,
+                failed_positions, data)
 };
 
 // Client or resolver to participant. Not answered.

@@ -22,6 +22,12 @@ LockOwner* LockTable::find_holder(std::span<const Access> accesses,
   });
 }
 
+bool LockTable::is_reserved(AccessList accesses) const {
+  for (Access& access : accesses) access.mode = AccessMode::kWrite;
+  return holders_.find_conflict(
+             accesses, [](const LockOwner& holder) { return holder.is_reservation; }) != nullptr;
+}
+
 template <typename Predicate>
 LockOwner* LockTable::find_waiter(uint64_t bucket, const Priority& priority,
                                   Predicate predicate) const {

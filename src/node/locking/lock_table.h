@@ -33,6 +33,8 @@ class LockTable {
  public:
   // Returns a holder that conflicts with `accesses`, or nullptr.
   LockOwner* find_holder(std::span<const Access> accesses, bool include_reservations) const;
+  // Returns whether a reservation overlaps `accesses`.
+  bool is_reserved(AccessList accesses) const;
   // Returns a waiter older than `owner` that conflicts with it, or nullptr.
   LockOwner* find_older_waiter(const LockOwner& owner) const;
 

@@ -23,11 +23,12 @@ void Reservations::reserve_ranges(const Key& key, std::span<const Access> access
   reservations_.emplace(key, std::move(reservation));
 }
 
-void Reservations::release_reservation(const Key& key) {
+bool Reservations::release_reservation(const Key& key) {
   const auto found = reservations_.find(key);
-  if (found == reservations_.end()) return;
+  if (found == reservations_.end()) return false;
   locks_.release_locks(found->second->owner);
   reservations_.erase(found);
+  return true;
 }
 
 void Reservations::release_client_reservations(ClientId client_id) {

@@ -23,7 +23,8 @@ class Reservations {
   bool has_reservation(const Key& key) const { return reservations_.contains(key); }
   // Replaces the session's reservation. Ignores the masks and modes of `accesses`.
   void reserve_ranges(const Key& key, std::span<const Access> accesses, Duration duration);
-  void release_reservation(const Key& key);
+  // Returns false if the session has none.
+  bool release_reservation(const Key& key);
   void release_client_reservations(ClientId client_id);
 
  private:

@@ -12,11 +12,21 @@ LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
   find_failed_compares(request.prepare, context_.state.get_image(), failed_positions_);
   if (!failed_positions_.empty()) {
     collect_failure_accesses(request);
+    // A request that holds locks on other nodes takes a turn only if it need not wait for it.
+    if (request.prepare.reservation_us != 0 && request.is_distributed() &&
+        (locks_.is_reserved(request.accesses) || locks_.find_older_waiter(request) != nullptr)) {
+      request.prepare.reservation_us = 0;
+      collect_failure_accesses(request);
+    }
     // A first failure waits only for undecided writes, never for its turn.
     if (request.prepare.reservation_us == 0) return locks_.find_holder(request.accesses, false);
   } else {
     choose_allocations(request, respects_waiters);
     collect_accesses(request);
+    // Turns exclude each other.
+    if (request.prepare.is_turn_request) {
+      for (Access& access : request.accesses) access.mode = AccessMode::kWrite;
+    }
   }
   LockOwner* holder = locks_.find_holder(request.accesses, true);
   if (has_turn || (holder == nullptr && !respects_waiters)) return holder;

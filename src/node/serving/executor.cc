@@ -15,6 +15,11 @@ constexpr size_t kMaxInheritedPointCount = 64;
 // After this many waits for old points a request runs regardless, so that it cannot starve.
 constexpr uint32_t kMaxPointWaitCount = 3;
 constexpr Duration kMinPeerSilence = 50ms;
+constexpr Duration kPointWaitReservation = 10ms;
+
+Reservations::Key get_session_key(const Request& request) {
+  return {request.get_id().client_id, request.prepare.session_id};
+}
 
 ReplyTiming get_reply_timing(const Request& request, ParticipantStatistics& statistics) {
   return {
@@ -48,18 +53,17 @@ bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
     return false;
   }
 
-  const Reservations::Key session{connection.get_client_id(), prepare.session_id};
-  const bool has_turn = reservations_.has_reservation(session);
+  const Reservations::Key session = get_session_key(request);
+  const bool has_turn = !prepare.is_turn_request && reservations_.has_reservation(session);
   if (!connection.admit_sequence(prepare.sequence)) {
     reply_abort(request);
   } else if (const Status status = check_admission(request); !status.ok()) {
     reply_abort(request, status);
   } else {
     // A read between two attempts keeps the turn. An update ends it, even if it fails again.
-    if (has_turn && prepare.is_update) {
+    if (has_turn) prepare.reservation_us = 0;
+    if ((has_turn && prepare.is_update) || prepare.is_turn_request)
       reservations_.release_reservation(session);
-      prepare.reservation_us = 0;
-    }
     examine_request(request, has_turn);
   }
   run_ready_waiters();
@@ -116,6 +120,10 @@ void Executor::examine_request(Request& request, bool has_turn) {
     ++request.point_wait_count;
     ++context_.statistics.dependency_wait_count;
     enter_stage(request, Request::Stage::kAwaitingPoints);
+    // Otherwise the whole queue of a contended range would follow, and lose its order.
+    if (prepare.reservation_us != 0 || (has_turn && prepare.is_update)) {
+      reserve_accesses(request, kPointWaitReservation);
+    }
     locks_.release_locks(request);
     links_.watch_points(request.vector, context_.node_id);
     return point_waiters_.add_waiter(request.vector.front(), request.get_id());
@@ -186,6 +194,7 @@ void Executor::execute_request(Request& request) {
     return reply_abort(request, {StatusCode::kInvalidArgument, "malformed allocation reference"});
   }
   if (prepare.is_update) writer_.commit_request(request, reply->votes);
+  if (prepare.is_turn_request) reserve_accesses(request, 1us * prepare.reservation_us);
   reply->vector = request.vector;
   if (!request.reads.empty()) reply->data.swap(request.reads);
   replies_.send_reply(request.token, std::move(reply), condition);
@@ -206,10 +215,12 @@ void Executor::reply_failure(Request& request) {
   }
   const bool reserves = prepare.reservation_us != 0 && !reply->data.empty();
   if (reserves) {
-    reservations_.reserve_ranges({request.get_id().client_id, prepare.session_id}, request.accesses,
-                                 std::chrono::microseconds(prepare.reservation_us));
+    reserve_accesses(request, 1us * prepare.reservation_us);
+    reply->contention = Contention::kReserved;
+  } else if (request.is_distributed() && locks_.is_reserved(request.accesses)) {
+    reply->contention = Contention::kQueued;
   }
-  // The other participants hold their locks until the client has this reply->
+  // The other participants hold their locks until the client has this reply.
   const bool is_urgent = reserves || request.is_distributed();
   replies_.send_reply(request.token, std::move(reply),
                       {.await_persistence = prepare.await_persistence && !is_urgent,
@@ -217,6 +228,10 @@ void Executor::reply_failure(Request& request) {
                        .timing = get_reply_timing(request, context_.statistics)});
   ++context_.statistics.failed_compare_count;
   finish_request(request);
+}
+
+void Executor::reserve_accesses(const Request& request, Duration duration) {
+  reservations_.reserve_ranges(get_session_key(request), request.accesses, duration);
 }
 
 void Executor::reply_abort(Request& request, const Status& refusal) {
@@ -249,7 +264,7 @@ void Executor::await_locks(Request& request, LockOwner& blocker) {
 void Executor::await_next_point(Request& request) {
   context_.get_durability().prune_vector(request.vector);
   if (request.vector.empty() || context_.get_durability().is_lost(request.vector)) {
-    examine_request(request);
+    examine_request(request, reservations_.release_reservation(get_session_key(request)));
     run_ready_waiters();
   } else {
     point_waiters_.add_waiter(request.vector.front(), request.get_id());

@@ -57,6 +57,7 @@ class Executor {
   bool collect_dependencies(Request& request, bool has_new_record);
   void execute_request(Request& request);
   void reply_failure(Request& request);
+  void reserve_accesses(const Request& request, Duration duration);
   void reply_abort(Request& request, const Status& refusal = {});
 
   void enter_stage(Request& request, Request::Stage stage);

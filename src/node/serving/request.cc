@@ -100,6 +100,9 @@ UndoItem make_undo_item(const Access& access, uint64_t operand, const char* curr
 Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uint64_t node_bytes,
                         const DurabilityTable& durability) {
   bool is_well_formed = has_valid_participants(prepare, node_id, token, durability);
+  if (prepare.is_turn_request && (prepare.is_update || prepare.participants.size() > 1)) {
+    is_well_formed = false;
+  }
   ItemValidator validator;
   for (const PrepareItem& item : prepare.items) {
     MINITX_RETURN_IF_ERROR(validator.validate_item({.kind = item.kind,

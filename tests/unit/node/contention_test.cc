@@ -100,6 +100,28 @@ TEST_F(ContentionTest, ReservationDelaysWritersButNotReadsOrFirstFailures) {
   EXPECT_EQ(cluster_.read_image(0, 0, 1), "w");
 }
 
+TEST_F(ContentionTest, RetryWithOtherParticipantsFailsInsteadOfQueuingForATurn) {
+  reserve_first_byte();
+  ScriptedClient::Attempt retry =
+      client_.create_attempt(Minitransaction().compare(0, 0, "z").write(0, 0, "z").add(1, 0, 1));
+  retry.prepare.reservation_us = 5000;
+  ASSERT_EQ(client_.deliver_prepare(retry, 0), Verdict::kFailed);
+  EXPECT_EQ(client_.get_reply(retry, 0).contention, Contention::kQueued);
+}
+
+TEST_F(ContentionTest, MatchingTurnRequestWaitsForItsTurnAndReserves) {
+  reserve_first_byte();
+  ScriptedClient::Attempt request =
+      client_.create_attempt(Minitransaction().compare(0, 0, Bytes(1, 0)));
+  request.prepare.reservation_us = 5000;
+  request.prepare.is_turn_request = true;
+  EXPECT_EQ(client_.deliver_prepare(request, 0), std::nullopt);
+  cluster_.run_for(6ms);
+  EXPECT_EQ(client_.get_verdict(request, 0), Verdict::kCommitted);
+  ScriptedClient::Attempt writer = other_client_.create_attempt(Minitransaction().write(0, 0, "w"));
+  EXPECT_EQ(other_client_.deliver_prepare(writer, 0), std::nullopt);
+}
+
 TEST_F(ContentionTest, AbandonedReservationExpires) {
   reserve_first_byte();
   const auto writer = start_attempt(Minitransaction().write(0, 0, "w"));
