@@ -13,33 +13,43 @@ void check_alignment(uint64_t offset, const char* buffer, size_t length) {
                "unaligned direct I/O: offset={} address={:#x} length={}", offset, address, length);
 }
 
+}  // namespace
+
 // Completes disk operations as events of a process, unless it is destroyed first.
-class CompletionPoster {
+class SimulatedDisk::CompletionPoster {
  public:
-  explicit CompletionPoster(SimulatedProcess& process) : process_(process) {}
+  CompletionPoster(SimulatedDisk& disk, SimulatedProcess& process)
+      : disk_(disk), process_(process) {}
 
   SimulatedProcess& get_process() const { return process_; }
 
-  template <typename Operation>
-  void post_completion(WorldTime time, DiskCallback callback, Operation operation) {
-    process_.post_event(time, [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback),
-                               operation = std::move(operation)]() mutable {
+  void post_completion(DurationRange latency, DiskCallback callback,
+                       absl::AnyInvocable<Status()> operation) {
+    Task completion = [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback),
+                       operation = std::move(operation)]() mutable {
       if (!lifetime.expired()) callback(operation());
+    };
+    if (!disk_.is_stalled_) {
+      return process_.post_event(disk_.draw_completion_time(latency), std::move(completion));
+    }
+    disk_.stalled_operations_.emplace_back([this, latency, lifetime = std::weak_ptr(lifetime_),
+                                            completion = std::move(completion)]() mutable {
+      if (lifetime.expired()) return;
+      process_.post_event(disk_.draw_completion_time(latency), std::move(completion));
     });
   }
 
  private:
+  SimulatedDisk& disk_;
   SimulatedProcess& process_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
-
-}  // namespace
 
 // An operation takes effect, and accesses its buffer, when it completes.
 class SimulatedDisk::OpenFile final : public File {
  public:
   OpenFile(SimulatedDisk& disk, SimulatedProcess& process, const std::string& name)
-      : disk_(disk), poster_(process), name_(name), content_(disk.files_.at(name)) {}
+      : disk_(disk), poster_(disk, process), name_(name), content_(disk.files_.at(name)) {}
 
   ~OpenFile() override {
     for (const auto& [id, write] : writes_in_flight_) {
@@ -59,8 +69,7 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   void read(uint64_t offset, std::span<char> buffer, DiskCallback callback) override {
-    poster_.post_completion(disk_.draw_completion_time(disk_.options_.transfer_latency),
-                            std::move(callback),
+    poster_.post_completion(disk_.options_.transfer_latency, std::move(callback),
                             [this, offset, buffer] { return read_blocking(offset, buffer); });
   }
 
@@ -74,8 +83,8 @@ class SimulatedDisk::OpenFile final : public File {
 
   void sync(DiskCallback callback) override {
     disk_.observer_(name_, true);
-    poster_.post_completion(disk_.draw_completion_time(disk_.options_.sync_latency),
-                            std::move(callback), [this, point = content_->get_sync_point()] {
+    poster_.post_completion(disk_.options_.sync_latency, std::move(callback),
+                            [this, point = content_->get_sync_point()] {
                               if (!disk_.is_sync_failing_) content_->sync(point);
                               return disk_.get_sync_status();
                             });
@@ -96,7 +105,7 @@ class SimulatedDisk::OpenFile final : public File {
     check_alignment(write.offset, write.data.data(), write.data.size());
     disk_.observer_(name_, write.is_synced);
     writes_in_flight_.emplace(++write_count_, write);
-    poster_.post_completion(disk_.draw_completion_time(latency), std::move(callback),
+    poster_.post_completion(latency, std::move(callback),
                             [this, id = write_count_] { return finish_write(id); });
   }
 
@@ -121,7 +130,8 @@ class SimulatedDisk::OpenFile final : public File {
 
 class SimulatedDisk::MountedDisk final : public Disk {
  public:
-  MountedDisk(SimulatedDisk& disk, SimulatedProcess& process) : disk_(disk), poster_(process) {}
+  MountedDisk(SimulatedDisk& disk, SimulatedProcess& process)
+      : disk_(disk), poster_(disk, process) {}
 
   const std::string& get_directory() const override { return disk_.directory_; }
 
@@ -135,9 +145,9 @@ class SimulatedDisk::MountedDisk final : public Disk {
   }
 
   void create_file(const std::string& name, DiskCallback callback) override {
-    poster_.post_completion(
-        disk_.draw_completion_time(disk_.options_.transfer_latency), std::move(callback),
-        [this, name] { return open_file(name, OpenMode::kCreateIfMissing).status(); });
+    poster_.post_completion(disk_.options_.transfer_latency, std::move(callback), [this, name] {
+      return open_file(name, OpenMode::kCreateIfMissing).status();
+    });
   }
 
   StatusOr<std::vector<std::string>> list_files() override {
@@ -155,8 +165,8 @@ class SimulatedDisk::MountedDisk final : public Disk {
   Status remove_file(const std::string& name) override { return rename_file(name, ""); }
 
   void sync_directory(DiskCallback callback) override {
-    poster_.post_completion(disk_.draw_completion_time(disk_.options_.sync_latency),
-                            std::move(callback), [this, change_count = disk_.change_count_] {
+    poster_.post_completion(disk_.options_.sync_latency, std::move(callback),
+                            [this, change_count = disk_.change_count_] {
                               if (!disk_.is_sync_failing_) persist_changes(change_count);
                               return disk_.get_sync_status();
                             });
@@ -186,6 +196,12 @@ void SimulatedDisk::DirectoryChange::apply(Directory& directory) const {
 
 std::unique_ptr<Disk> SimulatedDisk::mount(SimulatedProcess& process) {
   return std::make_unique<MountedDisk>(*this, process);
+}
+
+void SimulatedDisk::set_stalled(bool is_stalled) {
+  is_stalled_ = is_stalled;
+  if (is_stalled) return;
+  for (Task& operation : std::exchange(stalled_operations_, {})) operation();
 }
 
 bool SimulatedDisk::flip_random_bit() {

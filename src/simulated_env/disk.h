@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "env/disk.h"
 #include "simulated_env/file_content.h"
@@ -43,6 +44,8 @@ class SimulatedDisk {
   // No operation that starts in the next `duration` completes before its end. Zero ends a stall for
   // later operations.
   void stall_for(Duration duration) { stalled_until_ = world_.get_time() + duration; }
+  // While set, new operations wait.
+  void set_stalled(bool is_stalled);
   // While set, every sync fails with kIoError and makes nothing durable.
   void set_sync_failure(bool is_failing) { is_sync_failing_ = is_failing; }
   // While set, creating a file or writing a new block fails with kResourceExhausted.
@@ -63,6 +66,7 @@ class SimulatedDisk {
   void restore_snapshot(const Snapshot& snapshot = {});
 
  private:
+  class CompletionPoster;
   class MountedDisk;
   class OpenFile;
   using FilePointer = std::shared_ptr<FileContent>;
@@ -86,6 +90,8 @@ class SimulatedDisk {
   DiskOptions options_;
   Observer observer_ = [](const std::string&, bool) {};
   WorldTime stalled_until_{0};
+  bool is_stalled_ = false;
+  std::vector<Task> stalled_operations_;
   bool is_sync_failing_ = false;
   bool is_full_ = false;
   Directory files_;

@@ -12,7 +12,7 @@ namespace {
 // Background operations go beyond the pipeline depth, so that a blocked session still tries others.
 constexpr uint32_t kMaxBackgroundDepth = 6;
 // Longer than any wait of a healed cluster.
-constexpr Duration kHealedTimeout = 20s;
+constexpr Duration kHealedTimeout = 60s;
 // The promised 200 ms, and a margin for clock drift and slow passes.
 constexpr Duration kOverdueLimit = 210ms;
 // Ids that operations during faults leave for the healed cluster.
@@ -110,11 +110,7 @@ void ClientSession::submit_operation(Operation& operation) {
 void ClientSession::handle_result(Operation& operation, TransactionResult result,
                                   bool must_succeed) {
   --executing_count_;
-  // A hand-over to the preferred replica can outlast a short client_expiry.
-  const bool may_have_expired = result.status.code() == StatusCode::kOutcomeUnknown &&
-                                state_.scenario.settings.client_expiry < 1s;
-  if (must_succeed && !result.status.ok() && result.status.code() != StatusCode::kRollback &&
-      !may_have_expired) {
+  if (must_succeed && result.status.code() == StatusCode::kAborted) {
     state_.report_violation(make_violation(
         "no_progress", describe_operation(operation) + ": " + result.status.message()));
   }

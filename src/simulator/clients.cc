@@ -14,9 +14,10 @@ void ClientHost::post_to_sessions(void (ClientSession::*action)(), size_t max_se
 }
 
 bool ClientHost::is_settled() const {
-  return !is_running() || (coordinator_->get_transaction_count() == 0 &&
-                           std::all_of(sessions_.begin(), sessions_.end(),
-                                       [](const auto& session) { return session->is_settled(); }));
+  return !is_running() || active_fault_count > 0 ||
+         (coordinator_->get_transaction_count() == 0 &&
+          std::all_of(sessions_.begin(), sessions_.end(),
+                      [](const auto& session) { return session->is_settled(); }));
 }
 
 void ClientHost::exit_gracefully() {

@@ -40,7 +40,8 @@ class SimulatedClients {
   void start_burst(uint32_t operation_count);
   // See Workload::is_healed.
   void declare_healed();
-  // Returns whether the burst has ended and every operation has its final result.
+  // Returns whether the burst has ended and every operation of a client without a fault has
+  // its final result.
   bool is_settled() const;
   // Ends every client.
   void exit_gracefully();

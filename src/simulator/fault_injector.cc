@@ -1,5 +1,6 @@
 #include "simulator/fault_injector.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "control/control_messages.h"
@@ -43,6 +44,49 @@ void FaultInjector::run_faults() {
   }
   wait_until_faults_end();
   is_injecting_ = false;
+}
+
+void FaultInjector::begin_lasting_fault() {
+  const Scenario& scenario = state_.scenario;
+  trigger_.wait_for_event(0ms);
+  lasting_fault_ends_.emplace();
+  if (scenario.replica_count > 2 && random_.draw_chance(0.7)) {
+    inject_lasting_replica_fault();
+  } else if (scenario.manager_count > 1 && random_.draw_chance(0.3)) {
+    // With one manager, a hand-over that has just begun would wait for it.
+    inject_fault(random_.draw_choice({FaultKind::kCrashManager, FaultKind::kPauseManager}));
+  } else if (random_.draw_chance(0.3)) {
+    isolate_hosts({&draw_host(clients_.get_hosts())}, {});
+  } else {
+    inject_fault(random_.draw_choice({FaultKind::kCrashClient, FaultKind::kPauseClient}));
+  }
+}
+
+void FaultInjector::inject_lasting_replica_fault() {
+  ReplicaHost& host = draw_replica();
+  const auto& replicas = cluster_.get_replicas(host.get_node_id());
+  // A replica with a flipped bit is already the one failure that a node tolerates.
+  if (std::any_of(replicas.begin(), replicas.end(),
+                  [](auto& other) { return other->has_flipped_bit; })) {
+    return;
+  }
+  switch (random_.draw_index(5)) {
+    case 0:
+      return crash_hosts({&host}, draw_crash_kind());
+    case 1:
+      return pause_host(host);
+    case 2:
+      return isolate_hosts({&host}, {});
+    case 3:
+      return block_links({&host}, {random_.draw_element(replicas).get()}, {});
+    default:
+      return set_disk_fault(host, &SimulatedDisk::set_stalled, "stall", {});
+  }
+}
+
+void FaultInjector::end_lasting_fault() {
+  std::vector<Task> tasks = *std::exchange(lasting_fault_ends_, std::nullopt);
+  for (Task& task : tasks) task();
 }
 
 void FaultInjector::wait_until_faults_end() {
@@ -97,15 +141,18 @@ void FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kResetConnections:
       return reset_connections();
     case FaultKind::kStallDisk:
-      return stall_disk(draw_replica(), draw_fault_duration());
+      return set_disk_fault(draw_replica(), &SimulatedDisk::set_stalled, "stall",
+                            draw_fault_duration());
     case FaultKind::kSlowDisk:
       return slow_disk(draw_replica());
     case FaultKind::kLoseLogTail:
       return lose_log_tail();
     case FaultKind::kFailSync:
-      return set_disk_fault(draw_any_host(), &SimulatedDisk::set_sync_failure);
+      return set_disk_fault(draw_any_host(), &SimulatedDisk::set_sync_failure, "sync failure",
+                            draw_fault_duration());
     case FaultKind::kFillDisk:
-      return set_disk_fault(draw_replica(), &SimulatedDisk::set_full);
+      return set_disk_fault(draw_replica(), &SimulatedDisk::set_full, "full disk",
+                            draw_fault_duration());
     case FaultKind::kFlipBit:
     case FaultKind::kEmptyDisk:
     case FaultKind::kOldDisk:
@@ -124,13 +171,18 @@ void FaultInjector::begin_fault(const std::vector<Host*>& hosts, Duration durati
   ++active_fault_count_;
   for (Host* host : hosts) ++host->active_fault_count;
   cluster_.update_impairments();
-  state_.world.schedule_task(duration, [this, hosts, end_fault = std::move(end_fault)]() mutable {
+  Task task = [this, hosts, end_fault = std::move(end_fault)]() mutable {
     cluster_.update_impairments();
     end_fault();
     for (Host* host : hosts) --host->active_fault_count;
     --active_fault_count_;
     start_extra_burst();
-  });
+  };
+  if (lasting_fault_ends_) {
+    lasting_fault_ends_->push_back(std::move(task));
+  } else {
+    state_.world.schedule_task(duration, std::move(task));
+  }
 }
 
 template <typename HostType>

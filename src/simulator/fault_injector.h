@@ -6,6 +6,7 @@
 // reach every replica.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "simulator/administrator.h"
@@ -22,12 +23,17 @@ class FaultInjector {
 
   // Runs the world until every fault has been injected and has ended, or until a violation.
   void run_faults();
+  // Injects one fault that must not stop any node for long. Precondition: the cluster is healthy.
+  void begin_lasting_fault();
+  void end_lasting_fault();
 
  private:
   void wait_until_faults_end();
   void start_extra_burst();
   void inject_fault(FaultKind kind);
-  // Counts a fault on `hosts` for `duration`, and then runs `end_fault`.
+  void inject_lasting_replica_fault();
+  // Counts a fault on `hosts` for `duration`, or until end_lasting_fault, and then runs
+  // `end_fault`.
   void begin_fault(const std::vector<Host*>& hosts, Duration duration, Task end_fault);
 
   // These prefer the hosts of the triggering event.
@@ -52,10 +58,11 @@ class FaultInjector {
   void reset_connections();
   void cut_link();
   void split_network();
-  void stall_disk(Host& host, Duration duration);
+
   void slow_disk(Host& host);
   void lose_log_tail();
-  void set_disk_fault(Host& host, void (SimulatedDisk::*set_fault)(bool));
+  void set_disk_fault(Host& host, void (SimulatedDisk::*set_fault)(bool), std::string_view name,
+                      Duration duration);
   bool may_lose_disk(const ReplicaHost& host);
   void damage_disk(FaultKind kind);
   void replace_replica();
@@ -72,6 +79,8 @@ class FaultInjector {
   FaultTrigger trigger_;
   bool is_injecting_ = true;
   uint32_t active_fault_count_ = 0;
+  // Between begin_lasting_fault and end_lasting_fault: the tasks that end the fault.
+  std::optional<std::vector<Task>> lasting_fault_ends_;
   // Successive faults tend to hit the same node.
   NodeId target_node_id_ = 0;
   uint64_t enlargement_count_ = 0;

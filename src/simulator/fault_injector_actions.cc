@@ -126,12 +126,6 @@ void FaultInjector::reset_connections() {
   state_.world.get_network().reset_connections(name, random_.draw_choice({0.3, 0.5, 1.0}));
 }
 
-void FaultInjector::stall_disk(Host& host, Duration duration) {
-  spdlog::debug("stall disk of {} for {} us", host.get_name(), duration / 1us);
-  host.get_disk().stall_for(duration);
-  begin_fault({&host}, duration, [] {});
-}
-
 void FaultInjector::slow_disk(Host& host) {
   const Duration latency = random_.draw_duration(kSlowSyncLatency);
   spdlog::debug("slow disk of {} to {} us", host.get_name(), latency / 1us);
@@ -148,24 +142,24 @@ void FaultInjector::lose_log_tail() {
   std::vector<Host*> hosts;
   for (const auto& host : cluster_.get_replicas(draw_replica().get_node_id())) {
     hosts.push_back(host.get());
-    stall_disk(*host, duration);
+    set_disk_fault(*host, &SimulatedDisk::set_stalled, "stall", duration);
   }
   begin_fault(hosts, duration - 1ns, [this, hosts] { crash_hosts(hosts, CrashKind::kPowerLoss); });
 }
 
-void FaultInjector::set_disk_fault(Host& host, void (SimulatedDisk::*set_fault)(bool)) {
-  spdlog::debug("disk of {}: {}", host.get_name(),
-                set_fault == &SimulatedDisk::set_full ? "full" : "syncs fail");
+void FaultInjector::set_disk_fault(Host& host, void (SimulatedDisk::*set_fault)(bool),
+                                   std::string_view name, Duration duration) {
+  spdlog::debug("{} begins on {}", name, host.get_name());
   (host.get_disk().*set_fault)(true);
-  begin_fault({&host}, draw_fault_duration(), [&host, set_fault] {
-    spdlog::debug("disk of {} works again", host.get_name());
+  begin_fault({&host}, duration, [&host, set_fault, name] {
+    spdlog::debug("{} ends on {}", name, host.get_name());
     (host.get_disk().*set_fault)(false);
   });
 }
 
 bool FaultInjector::may_lose_disk(const ReplicaHost& host) {
   const auto& replicas = cluster_.get_replicas(host.get_node_id());
-  return replicas.size() > 1 && std::none_of(replicas.begin(), replicas.end(), [&](auto& other) {
+  return replicas.size() > 2 && std::none_of(replicas.begin(), replicas.end(), [&](auto& other) {
            return other.get() != &host && (other->has_replaced_disk || other->has_flipped_bit);
          });
 }
@@ -188,23 +182,31 @@ void FaultInjector::damage_disk(FaultKind kind) {
   }
 }
 
+// The old replica may run on until the change is confirmed, as when it was only believed dead.
 void FaultInjector::replace_replica() {
   ReplicaHost& host = draw_replica();
   if (std::exchange(host.is_out_of_service, true)) return;
-  spdlog::debug("replace {}", host.get_name());
-  host.crash(draw_crash_kind());
-  if (may_lose_disk(host)) {
-    host.get_disk().restore_snapshot();
-    host.has_replaced_disk = true;
-  }
-  ReplaceReplica request{host.get_node_id(), host.get_address()};
-  ++host.port;
-  request.new_replica.address = host.get_address();
+  const bool loses_disk = may_lose_disk(host);
+  spdlog::debug("replace {}: loses_disk={}", host.get_name(), loses_disk);
+  host.has_replaced_disk |= loses_disk;
+  ++host.active_fault_count;
   ++active_fault_count_;
-  administrator_.submit_request(encode(ReplaceReplica::kType, request), [this, &host] {
+  cluster_.update_impairments();
+  if (!loses_disk || random_.draw_chance(0.5)) host.crash(draw_crash_kind());
+
+  ReplaceReplica request{host.get_node_id(), host.get_address()};
+  request.new_replica.address = host.get_address(1);
+  const auto start_new_replica = [this, &host, loses_disk] {
+    host.crash(CrashKind::kKill);
+    if (loses_disk) host.get_disk().restore_snapshot();
+    ++host.port;
     host.is_out_of_service = false;
     host.start();
+    --host.active_fault_count;
     --active_fault_count_;
+  };
+  administrator_.submit_request(encode(ReplaceReplica::kType, request), [this, start_new_replica] {
+    state_.world.schedule_task(draw_fault_duration(), start_new_replica);
   });
 }
 

@@ -9,8 +9,8 @@
 namespace minitx::simulator {
 namespace {
 
-constexpr std::array kAccessNames = {"read",     "compare",  "write", "add",
-                                     "maximize", "allocate", "free"};
+constexpr std::array kAccessNames = {"read",     "compare", "write",    "add",
+                                     "maximize", "reset",   "allocate", "free"};
 constexpr std::array kRegionNames = {"narrow", "wide", "counter", "maximum", "bitmap", "receipt"};
 
 std::string describe_access(const Access& access) {

@@ -18,7 +18,16 @@ namespace minitx::simulator {
 using EventIndex = uint64_t;
 inline constexpr EventIndex kNoEvent = ~EventIndex{0};
 
-enum class AccessKind : uint8_t { kRead, kCompare, kWrite, kAdd, kMaximize, kAllocate, kFree };
+enum class AccessKind : uint8_t {
+  kRead,
+  kCompare,
+  kWrite,
+  kAdd,
+  kMaximize,
+  kReset,
+  kAllocate,
+  kFree
+};
 
 struct Access {
   AccessKind kind = AccessKind::kRead;
@@ -42,6 +51,7 @@ struct Operation {
   ExecuteOptions options;
 
   EventIndex submit_event = kNoEvent;
+
   // Any result but kOutcomeUnknown, from execute or get_outcome.
   std::optional<TransactionResult> result;
   EventIndex result_event = kNoEvent;

@@ -51,7 +51,7 @@ void Host::schedule_after_pass(Task task) {
 }
 
 void Host::handle_fatal_error(const Status& error) {
-  if (error.code() != StatusCode::kIoError) {
+  if (error.code() != StatusCode::kIoError && !is_out_of_service) {
     state_.report_violation(
         make_violation("fatal_error", fmt::format("host={} {}", name_, error.message())));
   }

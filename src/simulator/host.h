@@ -26,7 +26,9 @@ class Host {
 
   bool is_running() const { return process_ != nullptr; }
   const std::string& get_name() const { return name_; }
-  std::string get_address() const { return name_ + ":" + std::to_string(port); }
+  std::string get_address(uint32_t port_offset = 0) const {
+    return name_ + ":" + std::to_string(port + port_offset);
+  }
   WorldTime get_last_resume_time() const { return last_resume_time_; }
   SimulatedDisk& get_disk() { return disk_; }
   // Precondition: is_running().
@@ -35,7 +37,7 @@ class Host {
   // The injected faults that affect this host now.
   uint32_t active_fault_count = 0;
   uint32_t port = 1;
-  // While set, start does nothing.
+  // It is being replaced: start does nothing, and the program may be refused as a non-member.
   bool is_out_of_service = false;
 
  protected:

@@ -30,8 +30,8 @@ Layout::Layout(uint32_t register_count, Random& random) {
   };
   append_region(12, register_count);
   append_region(12 * random.draw_choice({11, 101, 1001}), 3);
-  append_region(64, kMaxOperationId / kAddsPerCounter);
-  append_region(64, 2);
+  append_region(128, kMaxOperationId / kAddsPerCounter);
+  append_region(128, 2);
   append_region(1, random.draw_choice({8, 24, 136}));
   append_region(8 * (kReceiptMarkerBytes + kReceiptResultBytes * kReceiptResultCount),
                 kMaxOperationId + 1);

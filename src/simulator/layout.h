@@ -22,8 +22,9 @@ inline constexpr uint32_t kOverwrittenValue = 0xfff;
 enum class RegionKind : uint8_t {
   kNarrowRegisters,  // 12 bits each, so neighbors share a byte.
   kWideRegisters,    // A 12-bit value, repeated over many sectors.
-  kCounters,         // Each add has its own power of two, so a sum names its adds.
-  kMaxima,           // Each maximize has its own value.
+  // An integer, then the last operation that reset it to zero.
+  kCounters,  // Each add has its own power of two, so a sum names its adds.
+  kMaxima,    // Likewise; each maximize has its own value.
   kBitmap,
   kReceipts,  // One per operation: 1 if it was applied here, then its allocation results.
 };

@@ -18,12 +18,12 @@ class ObservationCollector {
   void add_writes(const Operation& operation, const Outcome& outcome) {
     size_t allocate_index = 0;
     for (const Access& access : operation.accesses) {
-      if (access.kind == AccessKind::kWrite) {
+      if (access.kind == AccessKind::kWrite || access.kind == AccessKind::kReset) {
         for (uint32_t index = 0; index < access.range.cell_count; ++index) {
           get_variable(access.range, index).writers.push_back(operation.id);
         }
       } else if (access.kind == AccessKind::kAdd || access.kind == AccessKind::kMaximize) {
-        get_variable(access.range, 0, access.operand).writers.push_back(operation.id);
+        get_variable(access.range, 0, access.operand).owner = operation.id;
       } else if (access.kind == AccessKind::kAllocate && !outcome.allocations.empty()) {
         for (const uint64_t bit_index : outcome.allocations[allocate_index++]) {
           get_variable(access.range, bit_index).writers.push_back(operation.id);
@@ -55,20 +55,43 @@ class ObservationCollector {
       return values && add_values(reader, range, *values);
     }
     if (range.region != RegionKind::kCounters && range.region != RegionKind::kMaxima) return true;
+    constexpr size_t kWordBytes = sizeof(uint64_t);
     for (uint32_t index = 0; index < range.cell_count; ++index) {
-      const uint64_t value = decode_integer(data.substr(index * sizeof(value), sizeof(value)));
-      const Variable first{range.node_id, range.region, range.first_cell + index};
-      const Variable end{range.node_id, range.region, first.cell + 1};
-      const auto add_value = range.region == RegionKind::kCounters ? add_sum : add_maximum;
-      if (!add_value(reader, value, variables_.lower_bound(first), variables_.lower_bound(end))) {
+      const IntegerRead read{reader,
+                             decode_integer(data.substr(2 * index * kWordBytes, kWordBytes)),
+                             decode_integer(data.substr((2 * index + 1) * kWordBytes, kWordBytes))};
+      const CellRange cell{range.node_id, range.region, range.first_cell + index};
+      if (read.reset_id > kMaxOperationId ||
+          !add_values(reader, cell, {static_cast<OperationId>(read.reset_id)})) {
         return false;
       }
+      const auto add_value = range.region == RegionKind::kCounters ? add_sum : add_maximum;
+      const auto begin = variables_.upper_bound({cell.node_id, cell.region, cell.first_cell});
+      const auto end = variables_.lower_bound({cell.node_id, cell.region, cell.first_cell + 1});
+      if (!add_value(read, begin, end)) return false;
     }
     return true;
   }
 
+  // Call after add_writes of every operation.
+  void add_resets() {
+    for (auto& [key, variable] : variables_) {
+      if (key.operand == 0) continue;
+      const auto resets = variables_.find({key.node_id, key.region, key.cell});
+      if (resets != variables_.end()) variable.writers = resets->second.writers;
+      variable.writers.insert(
+          std::lower_bound(variable.writers.begin(), variable.writers.end(), variable.owner),
+          variable.owner);
+    }
+  }
+
  private:
   using Iterator = VariableHistories::iterator;
+  struct IntegerRead {
+    OperationId reader;
+    uint64_t value;
+    uint64_t reset_id;
+  };
 
   VariableHistory& get_variable(const CellRange& range, uint32_t index, uint64_t operand = 0) {
     return variables_[{range.node_id, range.region, range.first_cell + index, operand}];
@@ -86,27 +109,30 @@ class ObservationCollector {
     return true;
   }
 
-  static void add_observation(OperationId reader, VariableHistory& variable, bool is_seen) {
-    variable.observations.push_back({reader, is_seen ? variable.writers[0] : kInitialOperationId});
+  static void add_observation(const IntegerRead& read, VariableHistory& variable, bool is_seen) {
+    variable.observations.push_back(
+        {read.reader, is_seen ? variable.owner : static_cast<OperationId>(read.reset_id)});
   }
 
   // The lowest set bit of a sum of distinct signed powers of two names its smallest term.
-  static bool add_sum(OperationId reader, uint64_t sum, Iterator begin, Iterator end) {
+  static bool add_sum(const IntegerRead& read, Iterator begin, Iterator end) {
+    uint64_t sum = read.value;
     std::array<VariableHistories::value_type*, kAddsPerCounter> adds{};
     for (auto add = begin; add != end; ++add) adds[std::countr_zero(add->first.operand)] = &*add;
     for (uint32_t bit_index = 0; bit_index < kAddsPerCounter && adds[bit_index]; ++bit_index) {
       const bool is_seen = (sum >> bit_index & 1) != 0;
       if (is_seen) sum -= adds[bit_index]->first.operand;
-      add_observation(reader, adds[bit_index]->second, is_seen);
+      add_observation(read, adds[bit_index]->second, is_seen);
     }
     return sum == 0;
   }
 
-  static bool add_maximum(OperationId reader, uint64_t maximum, Iterator begin, Iterator end) {
+  static bool add_maximum(const IntegerRead& read, Iterator begin, Iterator end) {
+    const uint64_t maximum = read.value;
     bool is_explained = maximum == 0;
     for (auto entry = begin; entry != end; ++entry) {
       if (entry->first.operand < maximum) continue;
-      add_observation(reader, entry->second, entry->first.operand == maximum);
+      add_observation(read, entry->second, entry->first.operand == maximum);
       is_explained |= entry->first.operand == maximum;
     }
     return is_explained;
@@ -125,6 +151,7 @@ StatusOr<VariableHistories> collect_observations(const Layout& layout, const His
   for (const Operation& operation : history.operations) {
     collector.add_writes(operation, outcomes[operation.id]);
   }
+  collector.add_resets();
   for (const Operation& operation : history.operations) {
     const Outcome& outcome = outcomes[operation.id];
     bool is_explained = true;

@@ -2,7 +2,7 @@
 //
 // A register and a bitmap bit are variables with many writers; a bit is written by the operations
 // that allocate it, and read by the one that frees it. Each add and each maximize is a variable of
-// its own with one writer, which a read of the integer sees or misses.
+// its own, which a read of the integer sees or misses, and which each reset also writes.
 #pragma once
 
 #include <compare>
@@ -18,7 +18,7 @@ struct Variable {
   NodeId node_id;
   RegionKind region;
   uint32_t cell;
-  // The operand of the add or maximize; otherwise 0.
+  // The operand of the add or maximize; otherwise 0. Of an integer, 0 names its last reset.
   uint64_t operand = 0;
   std::strong_ordering operator<=>(const Variable&) const = default;
 };
@@ -29,7 +29,9 @@ struct Observation {
 };
 
 struct VariableHistory {
-  // Surviving or not. For a bitmap bit, only the surviving ones are known.
+  // Of an add or a maximize.
+  OperationId owner = kInitialOperationId;
+  // In ascending order, surviving or not. For a bitmap bit, only the surviving ones are known.
   std::vector<OperationId> writers;
   std::vector<Observation> observations;
 };

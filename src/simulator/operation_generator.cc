@@ -87,6 +87,9 @@ Minitransaction OperationGenerator::build_minitransaction(const Operation& opera
       case AccessKind::kMaximize:
         transaction.maximize(node_id, offset, access.operand);
         break;
+      case AccessKind::kReset:
+        transaction.write(node_id, offset, encode(uint64_t{0}, uint64_t{operation.id}));
+        break;
       case AccessKind::kAllocate:
         transaction.allocate(node_id, offset, layout_.get_length(access.range), access.operand);
         break;
@@ -120,17 +123,24 @@ void OperationGenerator::learn_values(const Operation& operation) {
 void OperationGenerator::append_access(Operation& operation, AccessKind kind, NodeId node_id) {
   uint32_t& add_count = add_counts_[node_id];
   Access access{kind};
+  const bool has_reset = !find_accesses(operation, AccessKind::kReset).empty();
   if (kind == AccessKind::kCompare) {
     access = make_compare(draw_registers(node_id));
   } else if (kind == AccessKind::kWrite) {
     access.range = draw_registers(node_id);
     if (random_.draw_chance(0.5)) operation.accesses.push_back({AccessKind::kRead, access.range});
-  } else if (kind == AccessKind::kAdd &&
+  } else if (kind == AccessKind::kAdd && !has_reset &&
              add_count + 1 < layout_.get_cell_count(RegionKind::kCounters) * kAddsPerCounter) {
     access.range = {node_id, RegionKind::kCounters, add_count / kAddsPerCounter};
     access.operand = random_.draw_choice({uint64_t{1}, ~uint64_t{0}})
                      << add_count++ % kAddsPerCounter;
-  } else if (kind == AccessKind::kMaximize) {
+  } else if (kind == AccessKind::kReset && find_accesses(operation, AccessKind::kAdd).empty() &&
+             find_accesses(operation, AccessKind::kMaximize).empty()) {
+    // Not beside an add or a maximize: the checker knows no order within an operation.
+    access.range = random_.draw_chance(0.5)
+                       ? CellRange{node_id, RegionKind::kCounters, add_count / kAddsPerCounter}
+                       : CellRange{node_id, RegionKind::kMaxima};
+  } else if (kind == AccessKind::kMaximize && !has_reset) {
     access.range = draw_cells(node_id, RegionKind::kMaxima);
     access.range.cell_count = 1;
     // Unique, and only roughly increasing.

@@ -78,7 +78,7 @@ void stress_deposed_primary(Scenario& scenario, Random& random) {
 // S13 and S14: elections overlap with each other, with restarts and with lost disks.
 void stress_elections(Scenario& scenario, Random& random) {
   scenario.node_count = random.draw_choice({1, 1, 2});
-  scenario.replica_count = 3;
+  scenario.replica_count = random.draw_choice({3, 3, 3, 3, 3, 3, 2, 5});
   scenario.fault_count = 24;
   scenario.burst_operation_count = 10;
   scenario.max_fault_duration = random.draw_choice<Duration>({100ms, 600ms});
@@ -109,6 +109,22 @@ void stress_checkpoints(Scenario& scenario, Random& random) {
                           kCrashNode,    kFailSync,     kFillDisk,  kFlipBit};
 }
 
+// Dependency vectors exceed the limit of 64 points.
+void stress_many_nodes(Scenario& scenario, Random& /*random*/) {
+  scenario.node_count = 72;
+  scenario.replica_count = 1;
+  scenario.register_count = 32;
+  scenario.mix.access_kinds = {AccessKind::kRead, AccessKind::kWrite, AccessKind::kAdd};
+  scenario.mix.max_access_count = 400;
+  scenario.mix.multi_node_probability = 0.3;
+  scenario.mix.early_probability = 0.9;
+  scenario.disk.sync_latency = {3ms, 10ms};
+  scenario.settings.max_queued_request_bytes = Settings().max_queued_request_bytes;
+  scenario.fault_count = 3;
+  scenario.burst_operation_count = 10;
+  scenario.max_fault_duration = 30ms;
+}
+
 }  // namespace
 
 const std::map<std::string, Profile>& get_profiles() {
@@ -116,8 +132,16 @@ const std::map<std::string, Profile>& get_profiles() {
       {"checkpoints", stress_checkpoints}, {"deposed_primary", stress_deposed_primary},
       {"elections", stress_elections},     {"read_locks", stress_read_locks},
       {"resolution", stress_resolution},   {"rollback", stress_rollback},
+      {"many_nodes", stress_many_nodes},
   };
   return profiles;
+}
+
+Profile draw_profile(Random& random) {
+  if (random.draw_chance(0.4)) return nullptr;
+  const Profile profile = random.draw_element(get_profiles()).second;
+  // One such seed costs as much as dozens of others.
+  return profile != stress_many_nodes || random.draw_chance(0.02) ? profile : nullptr;
 }
 
 }  // namespace minitx::simulator

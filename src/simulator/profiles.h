@@ -13,5 +13,7 @@ using Profile = void (*)(Scenario& scenario, Random& random);
 
 // The values of --profile.
 const std::map<std::string, Profile>& get_profiles();
+// Returns nullptr for no profile.
+Profile draw_profile(Random& random);
 
 }  // namespace minitx::simulator

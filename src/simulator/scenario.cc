@@ -7,8 +7,8 @@ OperationMix generate_mix(Random& random) {
   OperationMix mix;
   mix.access_kinds = {AccessKind::kRead, AccessKind::kWrite};
   for (const AccessKind kind : {AccessKind::kCompare, AccessKind::kWrite, AccessKind::kAdd,
-                                AccessKind::kMaximize, AccessKind::kAllocate}) {
-    const size_t weight = random.draw_choice({0, 1, 1, 4});
+                                AccessKind::kMaximize, AccessKind::kReset, AccessKind::kAllocate}) {
+    const size_t weight = random.draw_choice({0, 1, 1, kind == AccessKind::kReset ? 0 : 4});
     mix.access_kinds.insert(mix.access_kinds.end(), weight, kind);
     if (kind == AccessKind::kAllocate) {
       mix.access_kinds.insert(mix.access_kinds.end(), weight, AccessKind::kFree);
@@ -118,6 +118,7 @@ Scenario generate_scenario(Random& random) {
   scenario.fault_count = random.draw_integer(3, 12);
   scenario.burst_operation_count = random.draw_choice({10, 20, 40});
   scenario.max_fault_duration = random.draw_choice<Duration>({30ms, 400ms, 1200ms});
+  scenario.has_lasting_fault = random.draw_chance(0.5);
   scenario.has_final_power_loss = random.draw_chance(0.3);
   scenario.network = generate_network_options(random);
   scenario.disk.sync_latency =

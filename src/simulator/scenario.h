@@ -67,6 +67,8 @@ struct Scenario {
   // The operations that accompany each fault.
   uint32_t burst_operation_count = 30;
   Duration max_fault_duration = 500ms;
+  // After the others, one that the cluster must tolerate stays until a burst has finished.
+  bool has_lasting_fault = false;
   bool has_final_power_loss = false;
 
   NetworkOptions network;

@@ -11,7 +11,7 @@ namespace minitx::simulator {
 namespace {
 
 // Once the faults have ended, each step of a run must finish within this simulated time.
-constexpr Duration kProgressTimeout = 30s;
+constexpr Duration kProgressTimeout = 15s;
 constexpr uint32_t kHealedOperationCount = 20;
 
 class Simulation {
@@ -67,6 +67,13 @@ class Simulation {
     clients_.declare_healed();
     MINITX_RETURN_IF_ERROR(wait_until_settled());
     clients_.start_burst(kHealedOperationCount);
+    if (state_.scenario.has_lasting_fault) {
+      faults_.begin_lasting_fault();
+      clients_.start_burst(kHealedOperationCount);
+      MINITX_RETURN_IF_ERROR(wait_until_settled());
+      faults_.end_lasting_fault();
+      clients_.start_burst(0);
+    }
     return wait_until_settled();
   }
 
@@ -95,11 +102,8 @@ SimulationCounters count_events(SimulationState& state) {
 SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options) {
   Random scenario_random(seed);
   Scenario scenario = generate_scenario(scenario_random);
-  if (options.profile != nullptr) {
-    options.profile(scenario, scenario_random);
-  } else if (scenario_random.draw_chance(0.5)) {
-    scenario_random.draw_element(get_profiles()).second(scenario, scenario_random);
-  }
+  const Profile profile = options.profile ? options.profile : draw_profile(scenario_random);
+  if (profile != nullptr) profile(scenario, scenario_random);
   SimulationState state(scenario_random.draw_bits(), std::move(scenario));
   state.world.get_network().get_options() = state.scenario.network;
   const TraceScope trace(state, options.is_tracing);

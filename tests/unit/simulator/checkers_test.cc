@@ -208,6 +208,13 @@ TEST_F(CheckersTest, RejectsInexactSum) {
   EXPECT_EQ(find_violation(), "value_without_writer");
 }
 
+TEST_F(CheckersTest, RejectsAddThatOutlastsLaterReset) {
+  commit({{AccessKind::kAdd, kCounter, {}, 1}});
+  commit({{AccessKind::kReset, kCounter}});
+  set_final_bytes(kCounter, encode(uint64_t{1}, uint64_t{2}));
+  EXPECT_EQ(find_violation(), "dependency_cycle");
+}
+
 TEST_F(CheckersTest, RejectsMaximumBelowSurvivingOperand) {
   commit({{AccessKind::kMaximize, kMaximum, {}, 9}});
   commit({{AccessKind::kMaximize, kMaximum, {}, 5}});
