@@ -40,6 +40,11 @@ void register_fs_benchmark(CLI::App& bench) {
       ->capture_default_str();
   command.add_option("--files-per-client", options->files_per_client, "Default: 16 to 256")
       ->check(CLI::Range(1, 1 << 16));
+  command
+      .add_option("--reserve-factor", options->reserve_factor,
+                  "Size each directory for this many times its expected entries; 0 lets it grow")
+      ->check(create_range_validator(0, 64))
+      ->capture_default_str();
   command.add_flag("--creates-only", options->creates_only,
                    "In a directory scenario, never unlink");
   command.add_option("--journal", options->journal_path,

@@ -18,7 +18,9 @@ Bytes* Cache::find(uint64_t key) {
   return entry == old_.end() ? nullptr : &insert(key, std::move(entry->second));
 }
 
-Bytes& Cache::insert(uint64_t key, Bytes value) {
+Bytes& Cache::insert(uint64_t key, Bytes&& moved_value) {
+  // It may be the old value of `key`.
+  Bytes value = std::move(moved_value);
   erase(key);
   if (young_bytes_ + get_charged_bytes(value) > capacity_bytes_ / 2) {
     old_ = std::exchange(young_, {});

@@ -19,7 +19,7 @@ class Cache {
   // Returns null on a miss. The results of find and insert are valid until the next call, and the
   // caller may change their bytes but not their size.
   Bytes* find(uint64_t key);
-  Bytes& insert(uint64_t key, Bytes value);
+  Bytes& insert(uint64_t key, Bytes&& value);
   void erase(uint64_t key);
   void clear();
 

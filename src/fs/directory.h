@@ -56,6 +56,8 @@ Task<> make_room(Volume& volume, InodeId directory, uint64_t hash);
 // Splits blocks, from the one for `hash` on, while the directory has too many entries for them.
 Task<> grow_directory(Volume& volume, InodeId directory, uint64_t hash);
 
+// See FileSystem::reserve_entries.
+Task<> reserve_blocks(Volume& volume, InodeId directory, uint64_t entry_count);
 // See FileSystem::read_directory.
 Task<std::vector<DirectoryEntry>> list_entries(Volume& volume, InodeId directory, uint64_t cursor);
 

@@ -1,9 +1,12 @@
 #include <algorithm>
 
 #include "fs/directory.h"
+#include "minitx/fs/parallel.h"
 
 namespace minitx::fs {
 namespace {
+
+constexpr size_t kMaxRunningSplitCount = 16;
 
 bool is_window_full(const DirectoryBlock& block, uint64_t hash) {
   const auto* window = block.begin() + get_home_slot(hash);
@@ -89,10 +92,30 @@ Task<std::optional<size_t>> find_overloaded_depth(Transaction& transaction, Inod
   co_return depth;
 }
 
+Task<> discard_result(Task<bool> task) {
+  co_await task;
+  co_return kDone;
+}
+
 }  // namespace
 
 Task<> make_room(Volume& volume, InodeId directory, uint64_t hash) {
-  co_await run_split(volume, directory, hash, std::nullopt);
+  return discard_result(run_split(volume, directory, hash, std::nullopt));
+}
+
+Task<> reserve_blocks(Volume& volume, InodeId directory, uint64_t entry_count) {
+  const uint64_t limit = volume.options.split_entry_count;
+  if (entry_count > limit << kMaxDirectoryDepth) {
+    co_return make_errno(EINVAL, "too many entries: entry_count={} limit={}", entry_count,
+                         limit << kMaxDirectoryDepth);
+  }
+  size_t depth = 0;
+  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+    return discard_result(run_split(volume, directory, index, depth + 1));
+  };
+  for (; entry_count > limit << depth; ++depth) {
+    co_await run_in_parallel(size_t{1} << depth, kMaxRunningSplitCount, make_task);
+  }
   co_return kDone;
 }
 

@@ -143,6 +143,10 @@ Task<Attributes> FileSystem::make_symlink(InodeId directory, std::string name, s
   return run_creation(*volume_, directory, std::move(name), S_IFLNK, options, std::move(target));
 }
 
+Task<> FileSystem::reserve_entries(InodeId directory, uint64_t entry_count) {
+  return reserve_blocks(*volume_, directory, entry_count);
+}
+
 Task<> FileSystem::link(InodeId inode, InodeId directory, std::string name) {
   return run_transaction(*volume_, [=, name = std::move(name)](Transaction& transaction) {
     return link_inode(transaction, inode, {directory, name});

@@ -9,7 +9,8 @@ namespace minitx::fs {
 namespace {
 
 constexpr size_t kMaxCandidateCount = 1024;
-// Few, because a candidate becomes less likely to be free as it ages.
+// Few, because a candidate becomes less likely to be free as it ages, and so that bitmaps fill
+// evenly: an allocate item fails on a full one.
 constexpr size_t kWordsPerRefill = 4;
 constexpr uint64_t kMaxBitmapsPerRead = 256;
 
@@ -142,10 +143,8 @@ bool FreeSpace::add_candidates(Table table, Address bitmap_address, ByteView bit
   const TableLayout& layout = geometry_[table];
   const uint64_t word_count = layout.get_word_count();
   const uint64_t first_index = random_() % word_count;
-  // A write takes many blocks at once.
-  const size_t max_added_count = table == Table::kBlocks ? word_count : kWordsPerRefill;
   size_t added_count = 0;
-  for (uint64_t step = 0; step < word_count && added_count < max_added_count; ++step) {
+  for (uint64_t step = 0; step < word_count && added_count < kWordsPerRefill; ++step) {
     const uint64_t index = (first_index + step) % word_count;
     const Address word_address = bitmap_address + index * sizeof(uint64_t);
     const uint64_t used_mask =

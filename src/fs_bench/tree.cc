@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <random>
 
 #include "minitx/fs/parallel.h"
 
@@ -34,11 +35,11 @@ Task<InodeId> open_marker_directory(fs::FileSystem& file_system) {
   co_return co_await open_directory(file_system, top, "finished");
 }
 
-Task<> open_missing_directory(fs::FileSystem& file_system, InodeId top, const DirectorySpec& spec,
-                              InodeId& directory) {
+Task<> prepare_directory(fs::FileSystem& file_system, InodeId top, const DirectorySpec& spec,
+                         InodeId& directory) {
   if (directory.number == 0)
     directory = co_await open_directory(file_system, top, spec.name, spec.node_id);
-  co_return fs::kDone;
+  co_return co_await file_system.reserve_entries(directory, spec.reserved_entry_count);
 }
 
 Task<Entries> list_directory(fs::FileSystem& file_system, InodeId directory) {
@@ -85,8 +86,11 @@ Task<std::vector<InodeId>> open_directories(fs::FileSystem& file_system,
   for (const fs::DirectoryEntry& entry : entries) existing[entry.name] = entry.inode;
   std::vector<InodeId> directories;
   for (const DirectorySpec& spec : specs) directories.push_back(existing[spec.name]);
-  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
-    return open_missing_directory(file_system, top, specs[index], directories[index]);
+  // Hosts that set up at the same time start at different directories.
+  const size_t first_index = std::random_device()();
+  const std::function<Task<>(size_t)> make_task = [&](size_t step) {
+    const size_t index = (first_index + step) % specs.size();
+    return prepare_directory(file_system, top, specs[index], directories[index]);
   };
   co_await fs::run_in_parallel(specs.size(), kMaxRunningDirectoryCount, make_task);
   co_return directories;

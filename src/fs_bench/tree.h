@@ -16,9 +16,10 @@ namespace minitx::fs_bench {
 struct DirectorySpec {
   std::string name;
   NodeId node_id = 0;
+  uint64_t reserved_entry_count = 0;
 };
 
-// Returns the directories, and creates those that are missing.
+// Returns the directories. Creates those that are missing, and reserves their entries.
 Task<std::vector<InodeId>> open_directories(fs::FileSystem& file_system,
                                             std::span<const DirectorySpec> specs);
 Task<> mark_run_finished(fs::FileSystem& file_system, uint32_t run_id);

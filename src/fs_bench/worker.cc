@@ -21,6 +21,7 @@ enum Counter : uint32_t {
   kBitmapCollisions
 };
 constexpr int kMaxDrawCount = 200;
+constexpr uint32_t kLookupsPerDirectory = 2;
 // Thousands of clients set up at once.
 constexpr size_t kMaxRunningSetupCount = 4;
 
@@ -74,10 +75,11 @@ class FsWorker : public bench::Worker {
  private:
   // Looks up the client's files and directories, as the application would have before it used them.
   Task<> fill_cache() {
+    // A directory is repeated in proportion to its size, and so to its number of pointer blocks.
     std::vector<Location> locations;
-    for (const InodeId directory : share_.directories) {
-      const Location absent = {directory, UINT32_MAX};
-      if (std::count(locations.begin(), locations.end(), absent) == 0) locations.push_back(absent);
+    for (uint32_t index = 0; index < kLookupsPerDirectory * share_.directories.size(); ++index) {
+      locations.push_back(
+          {share_.directories[index % share_.directories.size()], UINT32_MAX - index});
     }
     const std::function<Task<>(size_t)> make_task = [&](size_t index) {
       if (index < locations.size()) return look_up_absent_name(locations[index]);

@@ -1,6 +1,7 @@
 #include "fs_bench/workload.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "base/errors.h"
@@ -21,6 +22,8 @@ constexpr uint64_t kMinDefaultFilesPerClient = 16;
 constexpr uint64_t kMaxDefaultFilesPerClient = 256;
 // A run uses at most this fraction of the free inodes and blocks.
 constexpr uint64_t kFreeSpaceDivisor = 3;
+// Rounding each directory up to a power of two can double this.
+constexpr double kReservedBlockFraction = 0.2;
 constexpr size_t kMaxRunningCreationCount = 256;
 
 class FsWorkload : public bench::Workload {
@@ -55,13 +58,19 @@ class FsWorkload : public bench::Workload {
     MINITX_ASSIGN_OR_RETURN(const auto file_system, open_file_system(client));
     MINITX_RETURN_IF_ERROR(
         make_status(file_system->wait(remove_finished_runs(*file_system)).error()));
-    const std::vector<DirectorySpec> specs = list_directories(client.get_node_count());
+    MINITX_ASSIGN_OR_RETURN(fs::Usage usage,
+                            make_status_or(file_system->wait(file_system->get_usage())));
+    if (options_.scenario != Scenario::kMixed) {
+      usage.free_inode_count /= client.get_node_count();
+      usage.free_block_count /= client.get_node_count();
+    }
+    MINITX_ASSIGN_OR_RETURN(files_per_client_, choose_files_per_client(usage.free_inode_count));
+    std::vector<DirectorySpec> specs = list_directories(client.get_node_count());
+    choose_reservations(specs, usage.block_count / client.get_node_count());
     MINITX_ASSIGN_OR_RETURN(
         const std::vector<InodeId> directories,
         make_status_or(file_system->wait(open_directories(*file_system, specs))));
-    MINITX_ASSIGN_OR_RETURN(const fs::Usage usage,
-                            make_status_or(file_system->wait(file_system->get_usage())));
-    MINITX_RETURN_IF_ERROR(create_shares(directories, usage, client.get_node_count()));
+    MINITX_RETURN_IF_ERROR(create_shares(directories, usage.free_block_count));
     return make_status(
         file_system->wait(create_files(*file_system, client.get_node_count())).error());
   }
@@ -118,22 +127,48 @@ class FsWorkload : public bench::Workload {
                       free_inode_count, client_count, std::max<uint64_t>(count, 1), limit);
   }
 
-  Status create_shares(const std::vector<InodeId>& directories, const fs::Usage& usage,
-                       uint32_t node_count) {
-    const uint32_t unused_factor = options_.scenario == Scenario::kMixed ? 1 : node_count;
-    MINITX_ASSIGN_OR_RETURN(const uint32_t file_count,
-                            choose_files_per_client(usage.free_inode_count / unused_factor));
+  // Reserves in proportion to the traffic, up to a fraction of the blocks of the busiest node.
+  void choose_reservations(std::vector<DirectorySpec>& specs, uint64_t blocks_per_node) const {
+    const bool is_separate = options_.scenario == Scenario::kSeparateDirectories;
+    const auto get_weight = [&](size_t rank) {
+      return is_separate ? 1 : std::pow(rank + 1.0, -options_.zipf_exponent);
+    };
+    double total_weight = 0;
+    double first_node_weight = 0;
+    for (size_t rank = 0; rank < specs.size(); ++rank) {
+      total_weight += get_weight(rank);
+      if (specs[rank].node_id == 0) first_node_weight += get_weight(rank);
+    }
+    const uint32_t client_count =
+        is_separate ? bench_options_->client_count : bench_options_->total_client_count;
+    const double entries_per_weight =
+        std::min(options_.reserve_factor * get_existing_fraction() * files_per_client_ *
+                     client_count / total_weight,
+                 kReservedBlockFraction * blocks_per_node *
+                     fs::FileSystemOptions().split_entry_count / first_node_weight);
+    for (size_t rank = 0; rank < specs.size(); ++rank) {
+      specs[rank].reserved_entry_count =
+          static_cast<uint64_t>(entries_per_weight * get_weight(rank));
+    }
+  }
+
+  // Returns the fraction of a client's files that exist in the steady state.
+  double get_existing_fraction() const {
+    return options_.scenario == Scenario::kMixed ? 0.85 : 0.5;
+  }
+
+  Status create_shares(const std::vector<InodeId>& directories, uint64_t free_block_count) {
     const uint32_t client_count = bench_options_->client_count;
-    MINITX_ASSIGN_OR_RETURN(
-        journal_, Journal::create(options_.journal_path, run_id_, client_count * file_count));
+    MINITX_ASSIGN_OR_RETURN(journal_, Journal::create(options_.journal_path, run_id_,
+                                                      client_count * files_per_client_));
     random_.seed(bench_options_->seed + bench_options_->first_client_index);
     const bench::ZipfDistribution ranks(directories.size(), options_.zipf_exponent);
     for (uint32_t index = 0; index < client_count; ++index) {
       ClientShare& share = shares_.emplace_back();
       share.journal = journal_.get();
-      share.records = journal_->get_records().subspan(index * file_count, file_count);
+      share.records = journal_->get_records().subspan(index * files_per_client_, files_per_client_);
       share.max_block_count =
-          usage.free_block_count / kFreeSpaceDivisor / bench_options_->total_client_count;
+          free_block_count / kFreeSpaceDivisor / bench_options_->total_client_count;
       share.directories = {
           directories[options_.scenario == Scenario::kSeparateDirectories ? index : 0]};
       while (options_.scenario == Scenario::kMixed &&
@@ -152,7 +187,7 @@ class FsWorkload : public bench::Workload {
     for (const ClientShare& share : shares_) {
       Planner planner(share.directories, node_count, 0, random_);
       for (FileRecord& record : share.records) {
-        if (random_() % 100 >= (is_mixed ? 85U : 50U)) continue;
+        if (!std::bernoulli_distribution(get_existing_fraction())(random_)) continue;
         plans.push_back(planner.plan_create_or_unlink(record, is_mixed && random_() % 100 < 40));
       }
     }
@@ -174,6 +209,7 @@ class FsWorkload : public bench::Workload {
   const bench::BenchOptions* bench_options_ = nullptr;
   // Independent of the seed, so that a repeated run has new names.
   uint32_t run_id_ = std::random_device()();
+  uint32_t files_per_client_ = 0;
   bench::RandomEngine random_;
   std::unique_ptr<Journal> journal_;
   std::vector<ClientShare> shares_;

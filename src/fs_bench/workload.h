@@ -23,6 +23,8 @@ struct FsOptions {
   double reads_per_update = 0;
   double zipf_exponent = 0.8;
   uint32_t directories_per_node = 16;
+  // Each directory reserves this many times its expected number of entries.
+  double reserve_factor = 8;
   // 0: chosen from the number of clients and the free space.
   uint32_t files_per_client = 0;
   // Never removes a file, so the directories grow. Not for kMixed.

@@ -50,6 +50,10 @@ class FileSystem {
                                   CreateOptions options = {.permissions = 0755});
   Task<Attributes> make_symlink(InodeId directory, std::string name, std::string target,
                                 CreateOptions options = {.permissions = 0777});
+  // Grows the index of a directory to its size at `entry_count` entries, one block in each
+  // minitransaction. Below that count it never splits, and the sparser it is, the fewer insertions
+  // take a second exchange, so reserve several times the expected count for a busy directory.
+  Task<> reserve_entries(InodeId directory, uint64_t entry_count);
   Task<> link(InodeId inode, InodeId directory, std::string name);
   Task<> unlink(InodeId directory, std::string name);
   Task<> remove_directory(InodeId directory, std::string name);

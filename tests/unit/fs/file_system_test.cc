@@ -145,6 +145,17 @@ TEST_F(FileSystemTest, ManyClientsCreateInOneDirectoryWithFewRetries) {
   EXPECT_EQ(expect_consistent().entry_count, kClientCount * kRoundCount);
 }
 
+TEST_F(FileSystemTest, AReservedDirectoryDoesNotSplit) {
+  create_file(root_, "first");
+  run_task(fs_->reserve_entries(root_, 1000));
+
+  const uint64_t block_count = run_task(fs_->get_attributes(root_)).block_count;
+  EXPECT_EQ(block_count, 64 + 1);
+  for (int index = 1; index < 1000; ++index) create_file(root_, std::to_string(index));
+  EXPECT_EQ(expect_consistent().block_count, block_count);
+  EXPECT_EQ(get_errno(fs_->reserve_entries(root_, UINT64_MAX)), EINVAL);
+}
+
 TEST_F(FileSystemTest, AFullWindowForcesASplit) {
   const auto writer = open_file_system({.split_entry_count = 512});
   for (int index = 0; index < 2000; ++index) run_task(writer->create(root_, std::to_string(index)));
