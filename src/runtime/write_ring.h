@@ -1,4 +1,4 @@
-// Synced direct writes through io_uring, for a third of the CPU time that a worker thread needs.
+// Synced direct writes through io_uring, which saves the wake-ups of a worker thread.
 // See journal/disk-io.md.
 #pragma once
 
