@@ -49,6 +49,6 @@ endif()
 add_custom_target(product DEPENDS minitx_program minitx)
 
 if(MINITX_BUILD_TESTS)
-  add_subdirectory(tests/promises/fault_disk)
+  add_subdirectory(tests/promises)
 endif()
 include(cmake/packaging.cmake)

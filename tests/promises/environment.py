@@ -9,6 +9,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("MINITX_BUILD_DIRECTORY", REPOSITORY / "build"))
 MINITX = str(BUILD_DIRECTORY / "bin" / "minitx")
 FAULT_DISK = str(BUILD_DIRECTORY / "tests" / "fault_disk")
+FAULT_CLOCK = str(BUILD_DIRECTORY / "tests" / "libfault_clock.so")
 PYTHON_PATH = f"{REPOSITORY / 'python'}:{REPOSITORY / 'tests'}"
 
 

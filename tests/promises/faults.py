@@ -244,6 +244,20 @@ def slow_syncs(context: FaultContext) -> Steps:
     server.send_disk_command(f"latency {NORMAL_SYNC_LATENCY_US}")
 
 
+def lose_power_on_slow_disks(context: FaultContext) -> Steps:
+    """Leaves the oldest undurable acknowledgments that a working disk allows."""
+    servers = context.cluster.get_replicas(context.focus_node_id)
+    latency_us = context.generator.choice([10_000, 30_000])
+    for server in servers:
+        server.send_disk_command(f"latency {latency_us}")
+    time.sleep(0.5)
+    cut_power(context, servers)
+    for server in servers:
+        server.send_disk_command(f"latency {NORMAL_SYNC_LATENCY_US}")
+    yield f"{get_names(servers)} latency_us={latency_us}"
+    start_servers(context, servers)
+
+
 def set_disk_mode(context: FaultContext, server: Server, mode: str) -> Steps:
     context.record_blocked_durability()
     server.send_disk_command(mode)
@@ -361,6 +375,7 @@ FAULTS = [
     Fault(lose_cluster_power, ("disk",)),
     Fault(crash_during_recovery, ("disk",)),
     Fault(slow_syncs, ("disk",)),
+    Fault(lose_power_on_slow_disks, ("disk",)),
     Fault(stall_syncs, ("disk",)),
     Fault(fail_syncs, ("disk",)),
     Fault(fill_disk, ("disk",)),

@@ -3,11 +3,13 @@
 import os
 import signal
 import socket
+import struct
 import subprocess
 import time
 from pathlib import Path
 
 from promises.disk import FaultDisk
+from promises.environment import FAULT_CLOCK
 from promises.network import Host
 
 STOP_TIMEOUT_SECONDS = 60.0
@@ -28,7 +30,7 @@ class Server:
         self._command = command
         self._clock_file = directory / f"{name}.clock"
         self._process: subprocess.Popen[bytes] | None = None
-        self.set_clock_offset(0)
+        self._clock_file.write_bytes(bytes(8))
 
     def get_pid(self) -> int | None:
         return self._process.pid if self._process and self._process.poll() is None else None
@@ -43,11 +45,7 @@ class Server:
         self.wait_for_exit()
         self.is_exit_expected = False
         environment = os.environ | {
-            "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
-            "FAKETIME_TIMESTAMP_FILE": str(self._clock_file),
-            "FAKETIME_CACHE_DURATION": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+            "LD_PRELOAD": FAULT_CLOCK, "FAULT_CLOCK_FILE": str(self._clock_file),
         }
         with self.log_file.open("a") as log:
             print(f"--- start: monotonic_time={time.monotonic():.4f}", file=log, flush=True)
@@ -93,9 +91,8 @@ class Server:
             self.disk.send_command(command)
 
     def set_clock_offset(self, seconds: int) -> None:
-        temporary_file = self._clock_file.with_suffix(".tmp")
-        temporary_file.write_text(f"{seconds:+d}\n")
-        temporary_file.replace(self._clock_file)
+        with self._clock_file.open("r+b") as file:
+            file.write(struct.pack("q", seconds))
 
     def close(self) -> None:
         self.send_signal(signal.SIGKILL)

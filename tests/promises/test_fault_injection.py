@@ -1,15 +1,17 @@
-"""The injectors really lose unsynced writes and really drop packets."""
+"""The injectors lose unsynced writes, drop packets and step the wall clock."""
 
 import contextlib
 import errno
 import os
 import subprocess
 import sys
+import time
 
 import pytest
 
 from promises.disk import FaultDisk, can_mount_disks
-from promises.network import Network, can_create_namespaces
+from promises.network import Host, Network, can_create_namespaces
+from promises.server import Server
 
 BLOCK_BYTES = 1 << 16
 
@@ -85,3 +87,14 @@ def test_dropped_link_is_silent_until_healed():
             assert b"TimeoutError" in subprocess.run(command, capture_output=True).stderr
         with network.drop_packets([(source, target)], percent=0):
             assert b"ConnectionRefused" in subprocess.run(command, capture_output=True).stderr
+
+
+def test_clock_offset_leaves_the_monotonic_clock_alone(tmp_path):
+    command = [sys.executable, "-c", "import time; print(time.time(), time.monotonic())"]
+    server = Server("clock", Host("127.0.0.1"), command, tmp_path)
+    server.set_clock_offset(-10**6)
+    server.start_process()
+    server.wait_for_exit()
+    wall_time, monotonic_time = map(float, server.log_file.read_text().split()[-2:])
+    assert wall_time == pytest.approx(time.time() - 10**6, abs=1000)
+    assert monotonic_time == pytest.approx(time.monotonic(), abs=1000)
