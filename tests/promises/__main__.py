@@ -9,6 +9,7 @@ import random
 import sys
 import tempfile
 import time
+import uuid
 from collections import Counter
 from pathlib import Path
 
@@ -106,7 +107,7 @@ def record_history(arguments: argparse.Namespace) -> int:
 
 
 def record_episode(arguments: argparse.Namespace) -> int:
-    path = arguments.history / f"faults-{arguments.start_time:.3f}.jsonl"
+    path = arguments.history / f"faults-{uuid.uuid4()}.jsonl"
     with contextlib.closing(RecordWriter(path, "wall")) as writer:
         writer.append_record(
             "episode", faults=[arguments.description], start_time=arguments.start_time,

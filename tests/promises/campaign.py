@@ -19,6 +19,10 @@ from promises.history import load_history
 from promises.records import RecordWriter
 from promises.summary import summarize_history
 
+# Time from one injection to the next step: shorter and longer than the failure detector's timeout.
+FAULT_SECONDS = (0.0, 0.03, 0.15, 0.5, 1.2, 6.0)
+FAULT_SECONDS_WEIGHTS = (6, 6, 6, 6, 6, 1)
+
 
 @dataclass(frozen=True)
 class RunOptions:
@@ -55,7 +59,8 @@ class Run:
         self._faults = []
         for fault in FAULTS:
             missing = set(fault.requirements) - cluster.get_capabilities()
-            if "replicas" in missing or fault.name not in (self._options.fault_names or fault.name):
+            is_selected = fault.name in self._options.fault_names or not self._options.fault_names
+            if "replicas" in missing or not is_selected:
                 continue
             if missing:
                 report.skipped_faults.append(fault.name)
@@ -88,7 +93,7 @@ class Run:
             descriptions.append(f"{fault.name}({active[-1].enter_context(fault.inject(context))})")
             self._writer.append_record("injected", fault=descriptions[-1])
             self._report.fault_counts[fault.name] += 1
-            self._run_load(self._random.choice([0.0, 0.03, 0.15, 0.5, 1.2]))
+            self._run_load(self._random.choices(FAULT_SECONDS, FAULT_SECONDS_WEIGHTS)[0])
         for index in self._random.sample(range(len(active)), len(active)):
             active[index].close()
             self._writer.append_record("healed", fault=descriptions[index])

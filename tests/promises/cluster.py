@@ -15,9 +15,10 @@ from promises.environment import MINITX, wait_until
 from promises.network import Host, Network, can_create_namespaces, create_loopback_hosts
 from promises.server import Server
 
-NODE_COUNT = 4
+CLUSTER_SIZE = 4
 REPLICA_HOST_COUNT = 4
 CLIENT_HOST_COUNT = 3
+ETCD_GATEWAY_ADDRESS = "127.0.0.1:23790"
 # Frequent checkpoints make faults coincide with checkpoints and log truncation.
 DEFAULT_SETTINGS: dict[str, object] = {"checkpoint_log_bytes": "256KiB"}
 
@@ -44,9 +45,11 @@ class Cluster:
         self.cluster_file = self.directory / "cluster.toml"
         self.options = options
         self.replicas: list[Server] = []
-        # With etcd, this includes the etcd process.
+        # With etcd, this includes the etcd processes.
         self.managers: list[Server] = []
         self._use_namespaces = options.use_namespaces and can_create_namespaces()
+        if options.use_etcd and not self._use_namespaces:
+            raise PermissionError("use_etcd=True requires network namespaces")
         self._use_fault_disks = options.use_fault_disks and can_mount_disks()
         self._network: Network | None = None
 
@@ -103,7 +106,7 @@ class Cluster:
 
     def wait_until_unlocked(self) -> None:
         wait_until(
-            lambda: [node["lock_count"] for node in self.get_status()["nodes"]] == [0] * NODE_COUNT,
+            lambda: [node["lock_count"] for node in self.get_status()["nodes"]] == [0] * CLUSTER_SIZE,
             "lock_count=0 on every node",
         )
 
@@ -122,7 +125,7 @@ class Cluster:
             }
             server_roles = [(server, roles.get(server.get_pid())) for server in self.replicas]
             primaries[:] = [server for server, role in server_roles if role == "primary"]
-            return len(primaries) == NODE_COUNT and all(
+            return len(primaries) == CLUSTER_SIZE and status["healthy"] and all(
                 role in ("primary", "follower") for _, role in server_roles
             )
 
@@ -144,13 +147,13 @@ class Cluster:
             "--dir": self.directory,
             "--hosts": ",".join(host.address for host in self.hosts[:REPLICA_HOST_COUNT]),
             "--manager-hosts": ",".join(host.address for host in self._manager_hosts),
-            "--nodes": NODE_COUNT,
+            "--nodes": CLUSTER_SIZE,
             "--replicas": self.options.replica_count,
             "--node-size": self.options.node_size,
             "--data-root": data_root,
         }
         if self.options.use_etcd:
-            options["--etcd"] = self._get_etcd_url(2379)
+            options["--etcd"] = f"http://{ETCD_GATEWAY_ADDRESS}"
         arguments = [str(word) for option in options.items() for word in option]
         if self.options.use_tls:
             arguments.append("--tls")
@@ -165,19 +168,27 @@ class Cluster:
         self.cluster_file.write_text("\n".join(lines) + "\n")
         return tomllib.loads(self.cluster_file.read_text())
 
-    def _get_etcd_url(self, port: int) -> str:
-        return f"http://{self.control_host.address}:{port}"
+    def _create_etcd_servers(self) -> None:
+        """Managers accept plain HTTP only on loopback, so each host runs an etcd gateway."""
+        client_url = f"http://{self.control_host.address}:2379"
+        peer_url = f"http://{self.control_host.address}:2380"
+        command = [
+            "etcd", f"--data-dir={self.directory}/disks/etcd",
+            f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}",
+            f"--listen-peer-urls={peer_url}", f"--initial-advertise-peer-urls={peer_url}",
+            f"--initial-cluster=default={peer_url}",
+        ]
+        self.managers.append(self._add_server("etcd", self.control_host, command))
+        command = [
+            "etcd", "gateway", "start", f"--listen-addr={ETCD_GATEWAY_ADDRESS}",
+            f"--endpoints={client_url}", "--retry-delay=200ms",
+        ]
+        for index, host in enumerate(self._manager_hosts):
+            self.managers.append(self._add_server(f"etcd-gateway-{index}", host, command))
 
     def _create_servers(self, config: dict[str, Any]) -> None:
         if self.options.use_etcd:
-            client_url, peer_url = self._get_etcd_url(2379), self._get_etcd_url(2380)
-            command = [
-                "etcd", f"--data-dir={self.directory}/disks/etcd",
-                f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}",
-                f"--listen-peer-urls={peer_url}", f"--initial-advertise-peer-urls={peer_url}",
-                f"--initial-cluster=default={peer_url}",
-            ]
-            self.managers.append(self._add_server("etcd", self.control_host, command))
+            self._create_etcd_servers()
         for index, manager in enumerate(config["managers"]):
             self.managers.append(self._add_minitx_server(manager, "manager", "--manager", index))
         for node_id, node in enumerate(config["nodes"]):

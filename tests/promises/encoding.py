@@ -6,9 +6,8 @@ from promises import layout
 from promises.history import Item, get_modified_nodes
 from promises.records import Record
 
-HEADER_BYTES = layout.REGISTER_HEADER.size
 # Odd registers are compared under a mask that excludes 8 bytes of arbitrary expected data.
-COMPARE_MASK = b"\xff" * HEADER_BYTES + bytes(8)
+COMPARE_MASK = b"\xff" * layout.REGISTER_HEADER.size + bytes(8)
 
 
 def write_bit(
@@ -82,11 +81,10 @@ def decode_result(items: list[Item], result: minitx.Result) -> Record:
                 accounts.append([item.node_id, *layout.ACCOUNT.unpack(data)])
     compare_items = [item for item in items if item.kind == "compare"]
     for failure in result.failed_compares:
-        if result.committed or any(failure.actual[HEADER_BYTES:]):
+        if result.committed:
             raise ValueError(f"unexpected failed compare: result={result}")
         item = compare_items[failure.index]
-        header = layout.decode_register(failure.actual[:HEADER_BYTES])
-        registers.append([item.node_id, item.key, *header])
+        registers.append([item.node_id, item.key, *layout.decode_register(failure.actual)])
     return {
         "status": "committed" if result.committed else "failed",
         "transaction_id": result.transaction_id,

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
@@ -30,9 +31,7 @@ class FaultContext:
     # Most faults of an episode hit this node, so that they interact.
     focus_node_id: int
     crashed: set[Server] = field(default_factory=set)
-    # Whether a fault may have stopped a replica from making its log durable.
-    is_durability_blocked: bool = False
-    # Time of the first crash or blocking fault.
+    # When the failure began: the first crash, or the first fault that can stop a majority sync.
     failure_time: float | None = None
 
     def choose_replica(self) -> Server:
@@ -42,21 +41,20 @@ class FaultContext:
             return self.primaries[self.focus_node_id]
         return self.generator.choice(self.cluster.get_replicas(self.focus_node_id))
 
-    def record_crash(self, servers: list[Server]) -> None:
-        self.crashed.update(servers)
+    def record_failure(self) -> None:
         self.failure_time = self.failure_time or time.monotonic()
 
-    def record_blocked_durability(self) -> None:
-        self.is_durability_blocked = True
-        self.failure_time = self.failure_time or time.monotonic()
+    def record_crash(self, servers: list[Server]) -> None:
+        for server in servers:
+            if server.node_id is not None:
+                self.crashed.add(server)
+                self.record_failure()
 
     def get_crash_time(self) -> float | None:
-        """With three replicas, one crash alone must undo nothing."""
-        node_ids = [server.node_id for server in self.crashed if server.node_id is not None]
-        is_replicated = self.cluster.options.replica_count > 1
-        is_majority_crash = not is_replicated or len(set(node_ids)) < len(node_ids)
-        may_roll_back = node_ids and (is_majority_crash or self.is_durability_blocked)
-        return self.failure_time if may_roll_back else None
+        """Only the crash of a majority of one node's replicas may undo anything."""
+        counts = Counter(server.node_id for server in self.crashed)
+        is_majority = 2 * max(counts.values(), default=0) > self.cluster.options.replica_count
+        return self.failure_time if is_majority else None
 
 
 def get_names(servers: list[Server]) -> str:
@@ -160,7 +158,8 @@ def restart_gracefully(context: FaultContext) -> Steps:
 
 
 def pause_server(context: FaultContext, server: Server) -> Steps:
-    context.record_blocked_durability()
+    if server.node_id is not None:
+        context.record_failure()
     server.send_signal(signal.SIGSTOP)
     yield server.name
     server.send_signal(signal.SIGCONT)
@@ -194,7 +193,8 @@ def get_links(host: Host, peers: list[Host]) -> list[tuple[Host, Host]]:
 def drop_packets(
     context: FaultContext, links: list[tuple[Host, Host]], percent: int = 100
 ) -> Steps:
-    context.record_blocked_durability()
+    if context.cluster.options.replica_count > 1:
+        context.record_failure()
     with context.cluster.get_network().drop_packets(links, percent):
         indexes = {host: index for index, host in enumerate(context.cluster.hosts)}
         yield " ".join(f"{indexes[source]}>{indexes[target]}" for source, target in links)
@@ -208,6 +208,16 @@ def isolate_host_from_servers(context: FaultContext) -> Steps:
     """Clients still reach the host, so a deposed primary gets the chance to answer them."""
     peers = list(dict.fromkeys(server.host for server in context.cluster.get_servers()))
     return drop_packets(context, get_links(context.choose_replica().host, peers))
+
+
+def isolate_primary_with_client(context: FaultContext) -> Steps:
+    """The client hears of no failover, so only the old primary can prevent a stale read."""
+    minority = [
+        context.primaries[context.focus_node_id].host,
+        context.generator.choice(context.pool.clients).host,
+    ]
+    majority = [host for host in context.cluster.hosts if host not in minority]
+    return drop_packets(context, [link for host in minority for link in get_links(host, majority)])
 
 
 def isolate_client(context: FaultContext) -> Steps:
@@ -236,7 +246,7 @@ def lose_packets(context: FaultContext) -> Steps:
 
 
 def slow_syncs(context: FaultContext) -> Steps:
-    """Does not count as blocking: the 200 ms bound must hold on a slow disk."""
+    """Does not count as a failure: the 200 ms bound must hold on a slow disk."""
     server = context.choose_replica()
     latency_us = context.generator.choice([10_000, 30_000])
     server.send_disk_command(f"latency {latency_us}")
@@ -259,7 +269,7 @@ def lose_power_on_slow_disks(context: FaultContext) -> Steps:
 
 
 def set_disk_mode(context: FaultContext, server: Server, mode: str) -> Steps:
-    context.record_blocked_durability()
+    context.record_failure()
     server.send_disk_command(mode)
     yield server.name
     server.start_process()
@@ -315,7 +325,7 @@ def restore_old_disk(context: FaultContext) -> Steps:
     """Takes a crash-consistent copy, lets the replica continue, and then puts the copy back."""
     server = context.choose_replica()
     copy = server.backing_directory.with_suffix(".old")
-    context.record_blocked_durability()
+    context.record_failure()
     server.send_disk_command("freeze")
     subprocess.run(["cp", "-r", server.backing_directory, copy], check=True)
     server.send_disk_command("heal")
@@ -364,6 +374,7 @@ FAULTS = [
     Fault(step_wall_clock),
     Fault(isolate_host, ("network",)),
     Fault(isolate_host_from_servers, ("network",)),
+    Fault(isolate_primary_with_client, ("network",)),
     Fault(isolate_client, ("network",)),
     Fault(partition_hosts, ("network",)),
     Fault(partition_one_way, ("network",)),

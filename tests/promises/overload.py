@@ -12,9 +12,9 @@ from promises.resources import get_resident_bytes
 
 LOAD_FACTOR = 4
 MIN_GOODPUT_RATIO = 0.8
-BUFFER_SETTINGS = {"max_buffer_bytes": "64MiB"}
+BUFFER_SETTINGS = {"max_buffer_bytes": "32MiB", "max_queued_request_bytes": "32MiB"}
 NODE_SIZE = "64MiB"
-# The data, the buffers, and 128 MiB for the rest of the process.
+# The data, the sum of the two settings, and 128 MiB for the rest of the process.
 MAX_RESIDENT_BYTES = (64 + 64 + 128) << 20
 
 

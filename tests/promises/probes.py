@@ -4,7 +4,7 @@ import os
 
 import minitx
 
-from promises.cluster import NODE_COUNT
+from promises.cluster import CLUSTER_SIZE
 
 
 def read_bytes(session: minitx.Session, node_id: int, length: int, timeout: float = 30.0) -> bytes:
@@ -16,9 +16,9 @@ def check_service(session: minitx.Session, length: int = 64) -> bytes:
     """Writes random bytes to offset 0 of every node, reads them back, and returns them."""
     data = os.urandom(length)
     transaction = minitx.Minitransaction()
-    for node_id in range(NODE_COUNT):
+    for node_id in range(CLUSTER_SIZE):
         transaction.write(node_id, 0, data)
     assert session.execute(transaction, timeout=30.0).committed
-    for node_id in range(NODE_COUNT):
+    for node_id in range(CLUSTER_SIZE):
         assert read_bytes(session, node_id, length) == data, f"node_id={node_id}"
     return data

@@ -15,7 +15,7 @@ from promises import resources
 from promises.campaign import RunOptions, RunReport, check_final_state
 from promises.checks.violation import Violation
 from promises.clients import ClientPool
-from promises.cluster import NODE_COUNT, Cluster, ClusterOptions
+from promises.cluster import CLUSTER_SIZE, Cluster, ClusterOptions
 from promises.records import RecordWriter
 from promises.summary import format_counts
 
@@ -25,7 +25,11 @@ OPERATIONS_PER_SECOND = 300.0
 # session touches one more slot, so the data itself grows by a few MiB.
 MAX_GROWTH_RATIO = 1.2
 ALLOWANCES = {"resident_bytes": 8 << 20, "disk_bytes": 16 << 20, "descriptor_count": 8}
-TABLE_ALLOWANCE = 100
+TABLE_FIELDS = {
+    "lock_count", "waiter_count", "open_vote_count", "speculative_commit_count",
+    "kept_outcome_count", "client_count",
+}
+TABLE_ALLOWANCE = 50
 
 # By "<server or node> <figure>".
 Sample = dict[str, float]
@@ -40,13 +44,11 @@ def take_sample(cluster: Cluster) -> Sample:
             sample[f"{server.name} disk_bytes"] = resources.get_disk_bytes(server)
             sample[f"{server.name} descriptor_count"] = resources.get_descriptor_count(server)
     for node in cluster.get_status()["nodes"]:
-        for name in TABLE_FIELDS:
-            if node["available"]:
-                sample[f"node-{node['node_id']} {name}"] = node[name]
+        for replica in node["replicas"]:
+            # Only a serving primary has these tables.
+            for name in TABLE_FIELDS & replica.get("statistics", {}).keys():
+                sample[f"node-{node['node_id']} {name}"] = replica["statistics"][name]
     return sample
-
-
-TABLE_FIELDS = ("lock_count",)
 
 
 def check_growth(phase: str, samples: list[Sample]) -> Iterator[Violation]:
@@ -90,7 +92,7 @@ def run_soak(directory: Path, replica_count: int, seconds: float) -> list[Violat
         writer = RecordWriter(directory / "faults.jsonl", "monotonic")
         report.violations += check_growth("healthy", run_phase(cluster, pool, writer, seconds / 3))
         crash_time = time.monotonic()
-        for server in cluster.get_replicas(NODE_COUNT - 1):
+        for server in cluster.get_replicas(CLUSTER_SIZE - 1):
             server.kill_process()
         samples = run_phase(cluster, pool, writer, seconds * 2 / 3)
         report.violations += check_growth("node_down", samples)

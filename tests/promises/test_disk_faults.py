@@ -1,0 +1,85 @@
+"""Disk faults whose expected result a history cannot express."""
+
+import queue
+import random
+
+import minitx
+import pytest
+
+from promises.disk import flip_bits
+from promises.environment import wait_until
+from promises.faults import erase_disk
+from promises.probes import check_service, read_bytes
+
+NO_ANSWER = (minitx.AbortedError, minitx.OutcomeUnknownError)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_full_disk_is_reported_and_service_resumes(start_cluster, replica_count):
+    cluster = start_cluster(replica_count, use_fault_disks=True)
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+        data = check_service(session)
+        for server in cluster.get_replicas(0):
+            server.send_disk_command("full")
+        with pytest.raises(NO_ANSWER):
+            session.execute(minitx.Minitransaction().write(0, 4096, b"data"), timeout=1.0)
+        wait_until(
+            lambda: "no space" in cluster.run_command("status", check=False).lower(),
+            "status to name the full disk", timeout=20,
+        )
+        for server in cluster.get_replicas(0):
+            server.send_disk_command("heal")
+        cluster.wait_until_healthy()
+        assert read_bytes(session, 0, len(data)) == data
+        check_service(session)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_only_replica_never_serves_a_damaged_or_empty_disk(start_cluster, seed):
+    cluster = start_cluster()
+    server = cluster.replicas[0]
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+        data = check_service(session, length=100_000 * (seed + 1))
+        server.request_stop()
+        server.wait_for_exit()
+        if seed == 0:
+            erase_disk(server)
+        else:
+            assert flip_bits(server.backing_directory, random.Random(seed), count=4 * seed)
+        server.start_process()
+        try:
+            assert read_bytes(session, 0, len(data), timeout=2.0) == data
+        except NO_ANSWER:
+            server.is_exit_expected = True
+            server.check_process()
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_idle_session_is_told_of_a_stalled_disk_and_of_the_rollback(start_cluster, replica_count):
+    cluster = start_cluster(replica_count, use_fault_disks=True)
+    notices, overdue_ids = queue.Queue(), queue.Queue()
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session(
+            on_rollback=notices.put, on_durability_overdue=overdue_ids.put
+        )
+        data = check_service(session)
+        for server in cluster.get_replicas(0):
+            server.send_disk_command("freeze")
+        result = session.execute(minitx.Minitransaction().write(0, 0, b"lost"), ack="early")
+        assert overdue_ids.get(timeout=60) == result.transaction_id
+        # More than 100 ms after the syncs stopped, the node gives no early acknowledgment.
+        with pytest.raises(NO_ANSWER):
+            transaction = minitx.Minitransaction().write(0, 4096, b"withheld")
+            client.create_session().execute(transaction, ack="early", timeout=0.5)
+        for server in cluster.get_replicas(0):
+            server.kill_process()
+        for server in cluster.get_replicas(0):
+            server.send_disk_command("power_off")
+            server.wait_for_exit()
+        cluster.start_servers()
+        notice = notices.get(timeout=60)
+        assert notice.transaction_ids == [result.transaction_id]
+        session.acknowledge_rollback(notice.failure_epoch)
+        assert read_bytes(session, 0, len(data)) == data
