@@ -90,7 +90,7 @@ class Cluster:
             server.start_process()
 
     def run_command(self, *arguments: object, check: bool = True, host: Host | None = None) -> str:
-        """Runs a minitx command with --cluster (default host: control), and returns its output."""
+        """Runs a minitx command, by default on the control host, and returns its output."""
         command = [MINITX, *map(str, arguments), "--cluster", str(self.cluster_file)]
         result = subprocess.run(
             (host or self.control_host).wrap_command(command),
