@@ -44,5 +44,5 @@ and with `IOSQE_ASYNC` on everything else. Mounting ext4 with `lazytime` therefo
 - Docker's default seccomp profile prohibits io_uring. There the log writes use the threads too, with a warning.
 - The kernel frees a killed process's ring in the background, so a write could land after a new process had read the log. The ring
   therefore holds the locked directory descriptor, and a new process waits up to 2 s for the lock.
-- Closing a file happens on a worker, because the last close of a removed file frees its blocks. Opening, renaming, removing and listing
+- Creating and closing a file happen on a worker; the last close of a removed file frees its blocks. Opening, renaming, removing and listing
   are synchronous in the `Disk` interface, and can still block the loop on a stalled journal.

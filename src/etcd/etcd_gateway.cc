@@ -76,9 +76,8 @@ StatusOr<EtcdGateway> EtcdGateway::create(const std::vector<std::string>& urls,
   if (urls.empty()) return Status(StatusCode::kInvalidArgument, "etcd_endpoints is empty");
   EtcdGateway gateway;
   for (const std::string& url : urls) {
-    auto client = create_client(url, credentials_directory);
-    MINITX_RETURN_IF_ERROR(client.status());
-    gateway.endpoints_.push_back({url, *std::move(client)});
+    MINITX_ASSIGN_OR_RETURN(auto client, create_client(url, credentials_directory));
+    gateway.endpoints_.push_back({url, std::move(client)});
   }
   return gateway;
 }

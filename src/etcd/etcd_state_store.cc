@@ -78,13 +78,13 @@ class EtcdStateStore final : public StateStore {
 
   // Reads the keys from `first_key` up to, but excluding, `end_key`, at one revision.
   StatusOr<StoredState> read_range(const std::string& first_key, const std::string& end_key) {
-    const auto response = gateway_.post_request(
-        "/v3/kv/range",
-        {{"key", absl::Base64Escape(first_key)}, {"range_end", absl::Base64Escape(end_key)}},
-        RequestKind::kRead);
-    MINITX_RETURN_IF_ERROR(response.status());
+    MINITX_ASSIGN_OR_RETURN(const auto response,
+                            gateway_.post_request("/v3/kv/range",
+                                                  {{"key", absl::Base64Escape(first_key)},
+                                                   {"range_end", absl::Base64Escape(end_key)}},
+                                                  RequestKind::kRead));
     StoredState state;
-    for (const json& entry : response->value("kvs", json::array())) {
+    for (const json& entry : response.value("kvs", json::array())) {
       const std::string key = parse_bytes(entry, "key");
       if (key == version_key_) {
         state.version = parse_integer(entry, "mod_revision");
@@ -98,9 +98,8 @@ class EtcdStateStore final : public StateStore {
   StatusOr<StoredState> read_state() { return read_range(prefix_, prefix_ + '\xff'); }
 
   StatusOr<uint64_t> read_version() {
-    const auto state = read_range(version_key_, version_key_ + '\0');
-    MINITX_RETURN_IF_ERROR(state.status());
-    return state->version;
+    MINITX_ASSIGN_OR_RETURN(const auto state, read_range(version_key_, version_key_ + '\0'));
+    return state.version;
   }
 
   StatusOr<uint64_t> write_changes(uint64_t expected_version, const StateValues& changes) {
@@ -111,12 +110,12 @@ class EtcdStateStore final : public StateStore {
     for (const auto& [key, value] : changes) {
       puts.push_back(make_put_operation(value_prefix_ + key, value));
     }
-    const auto response = gateway_.post_request(
-        "/v3/kv/txn", {{"compare", json::array({comparison})}, {"success", std::move(puts)}},
-        RequestKind::kWrite);
-    MINITX_RETURN_IF_ERROR(response.status());
-    if (response->value("succeeded", false))
-      return parse_integer(response->at("header"), "revision");
+    MINITX_ASSIGN_OR_RETURN(
+        const auto response,
+        gateway_.post_request(
+            "/v3/kv/txn", {{"compare", json::array({comparison})}, {"success", std::move(puts)}},
+            RequestKind::kWrite));
+    if (response.value("succeeded", false)) return parse_integer(response.at("header"), "revision");
     return make_error(StatusCode::kFailedPrecondition,
                       "the state in etcd has another version: expected_version={}",
                       expected_version);
@@ -134,10 +133,10 @@ class EtcdStateStore final : public StateStore {
 
 StatusOr<std::unique_ptr<StateStore>> create_etcd_state_store(EventLoop& loop,
                                                               const ClusterConfig& config) {
-  auto gateway = EtcdGateway::create(config.etcd_endpoints, config.credentials_directory);
-  MINITX_RETURN_IF_ERROR(gateway.status());
+  MINITX_ASSIGN_OR_RETURN(auto gateway,
+                          EtcdGateway::create(config.etcd_endpoints, config.credentials_directory));
   return std::unique_ptr<StateStore>(
-      std::make_unique<EtcdStateStore>(loop, *std::move(gateway), config.cluster_id));
+      std::make_unique<EtcdStateStore>(loop, std::move(gateway), config.cluster_id));
 }
 
 }  // namespace minitx

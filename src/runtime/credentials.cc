@@ -93,18 +93,17 @@ Status generate_credentials(const std::string& directory) {
 
 StatusOr<Credentials> load_credentials(const std::string& directory, Credential credential) {
   const std::string path = get_credential_path(directory, credential);
-  const auto text = read_file(path);
-  MINITX_RETURN_IF_ERROR(text.status());
+  MINITX_ASSIGN_OR_RETURN(const auto text, read_file(path));
 
   Credentials credentials;
   credentials.certificate.reset(
-      PEM_read_bio_X509(open_text(*text).get(), nullptr, nullptr, nullptr));
-  credentials.client_token = read_token(*text, kClientTokenLabel);
+      PEM_read_bio_X509(open_text(text).get(), nullptr, nullptr, nullptr));
+  credentials.client_token = read_token(text, kClientTokenLabel);
   bool is_valid = credentials.certificate && credentials.client_token.size() == kTokenBytes;
   if (credential == Credential::kCluster) {
     credentials.private_key.reset(
-        PEM_read_bio_PrivateKey(open_text(*text).get(), nullptr, nullptr, nullptr));
-    credentials.cluster_token = read_token(*text, kClusterTokenLabel);
+        PEM_read_bio_PrivateKey(open_text(text).get(), nullptr, nullptr, nullptr));
+    credentials.cluster_token = read_token(text, kClusterTokenLabel);
     is_valid = is_valid && credentials.cluster_token.size() == kTokenBytes &&
                credentials.private_key &&
                X509_check_private_key(credentials.certificate.get(), credentials.private_key.get());

@@ -82,11 +82,9 @@ class TcpNetwork final : public Network {
     if (tls_context_ != nullptr && connections_.get_options().credential != Credential::kCluster) {
       return Status(StatusCode::kPermissionDenied, "listening requires the cluster credential");
     }
-    const auto parsed_address = check_address(address);
-    MINITX_RETURN_IF_ERROR(parsed_address.status());
-    const auto socket_address = resolve_address(*parsed_address);
-    MINITX_RETURN_IF_ERROR(socket_address.status());
-    return create_listening_socket(*socket_address);
+    MINITX_ASSIGN_OR_RETURN(const auto parsed_address, check_address(address));
+    MINITX_ASSIGN_OR_RETURN(const auto socket_address, resolve_address(parsed_address));
+    return create_listening_socket(socket_address);
   }
 
   // Connections to one address share a lookup, so retries cannot pile up behind a slow resolver.
@@ -132,9 +130,9 @@ StatusOr<std::unique_ptr<Network>> create_tcp_network(EventLoop& loop,
                                                       const NetworkOptions& options) {
   std::unique_ptr<TlsContext> tls_context;
   if (!options.credentials_directory.empty()) {
-    auto credentials = load_credentials(options.credentials_directory, options.credential);
-    MINITX_RETURN_IF_ERROR(credentials.status());
-    tls_context = std::make_unique<TlsContext>(loop, *std::move(credentials));
+    MINITX_ASSIGN_OR_RETURN(auto credentials,
+                            load_credentials(options.credentials_directory, options.credential));
+    tls_context = std::make_unique<TlsContext>(loop, std::move(credentials));
   }
   return std::unique_ptr<Network>(
       std::make_unique<TcpNetwork>(loop, options, std::move(tls_context)));
