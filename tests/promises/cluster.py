@@ -89,7 +89,9 @@ class Cluster:
         for server in self.get_servers():
             server.start_process()
 
-    def run_command(self, *arguments: object, check: bool = True, host: Host | None = None) -> str:
+    def run_command(
+        self, *arguments: object, check: bool = True, host: Host | None = None
+    ) -> str:
         """Runs a minitx command, by default on the control host, and returns its output."""
         command = [MINITX, *map(str, arguments), "--cluster", str(self.cluster_file)]
         result = subprocess.run(
@@ -105,10 +107,10 @@ class Cluster:
         return json.loads(output) if output else {"nodes": []}
 
     def wait_until_unlocked(self) -> None:
-        wait_until(
-            lambda: [node["lock_count"] for node in self.get_status()["nodes"]] == [0] * CLUSTER_SIZE,
-            "lock_count=0 on every node",
-        )
+        def is_unlocked() -> bool:
+            return [node["lock_count"] for node in self.get_status()["nodes"]] == [0] * CLUSTER_SIZE
+
+        wait_until(is_unlocked, "lock_count=0 on every node")
 
     def wait_until_healthy(self) -> list[Server]:
         """Waits until every replica serves, and returns the primary of each node."""
