@@ -155,6 +155,8 @@ void register_mount_command(CLI::App& parent) {
   add_duration_option(
       command, "--cache-timeout", options->cache_timeout,
       "Let the kernel cache names and attributes, hiding other mounts' changes for this long");
+  add_duration_option(command, "--timeout", options->timeout,
+                      "Wait for an unavailable node, before EIO");
   command.add_flag("--allow-other", options->allows_other_users, "Give other users access");
   set_action(command, [=]() -> Status {
     MINITX_ASSIGN_OR_RETURN(const auto client, Client::connect(*cluster_file));

@@ -57,10 +57,15 @@ Task<PointerRun> BlockMap::find_run(uint64_t first_index, uint64_t max_count, Ac
   ByteView bytes = view_bytes(inode_.pointers);
   size_t array_size = kDirectPointerCount;
   bool is_new = false;
+  // A peek does not expect its path, so an invalid pointer there proves no damage.
+  const auto read_pointer = [&](size_t pointer_index, size_t depth) {
+    const auto pointer = parse_bytes<uint64_t>(bytes, pointer_index);
+    return access != Access::kPeek || is_valid_pointer(pointer, depth) ? pointer : 0;
+  };
 
   while (subtree.depth > 0) {
     const Field field = get_element(array, index);
-    Address block = parse_bytes<uint64_t>(bytes, index);
+    Address block = read_pointer(index, subtree.depth);
     if (!is_valid_pointer(block, subtree.depth)) co_return reject_pointer(field, block);
     if (access != Access::kPeek && !is_new) transaction_.expect(field, view_bytes(block));
     is_new = block == 0;
@@ -88,7 +93,7 @@ Task<PointerRun> BlockMap::find_run(uint64_t first_index, uint64_t max_count, Ac
   PointerRun run;
   run.field = get_element(array, index);
   for (; index < array_size && run.pointers.size() < max_count; ++index) {
-    const auto pointer = parse_bytes<uint64_t>(bytes, index);
+    const uint64_t pointer = read_pointer(index, 0);
     if (!is_valid_pointer(pointer, 0)) co_return reject_pointer(get_element(array, index), pointer);
     run.pointers.push_back(pointer);
   }

@@ -99,7 +99,7 @@ Task<std::string> read_link_target(Transaction& transaction, InodeId id) {
     co_return std::string(view_bytes(inode.pointers).substr(0, inode.size));
   // The target never changes, so it is valid while the inode exists.
   transaction.keep_only_compares();
-  transaction.expect(MINITX_INODE_FIELD(id, generation), view_bytes(inode.generation));
+  transaction.expect_identity(MINITX_INODE_FIELD(id, generation), view_bytes(inode.generation));
   transaction.read(inode.pointers[0], inode.size);
   TransactionResult result = co_await transaction.commit();
   co_return std::move(result.reads[0]);

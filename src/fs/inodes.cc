@@ -57,7 +57,7 @@ Task<Inode> load_inode(Transaction& transaction, InodeId id) {
     inode = parse_bytes<Inode>(bytes);
     if (!inode.matches(id)) co_return make_stale_error(id);
   }
-  transaction.expect(MINITX_INODE_FIELD(id, generation), view_bytes(inode.generation));
+  transaction.expect_identity(MINITX_INODE_FIELD(id, generation), view_bytes(inode.generation));
   co_return inode;
 }
 
@@ -80,7 +80,7 @@ Task<Inode> load_regular_file(Transaction& transaction, InodeId id) {
 
 Task<bool> expect_live_inode(Transaction& transaction, InodeId id) {
   if (transaction.get_attempt_index() == 0 && is_valid_id(transaction, id)) {
-    transaction.expect(MINITX_INODE_FIELD(id, generation), view_bytes(id.generation));
+    transaction.expect_identity(MINITX_INODE_FIELD(id, generation), view_bytes(id.generation));
     co_return true;
   }
   const Inode inode = co_await load_inode(transaction, id);

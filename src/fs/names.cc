@@ -105,7 +105,7 @@ Task<> expect_outside_subtree(Transaction& transaction, InodeId directory, Inode
     if (!transaction.find(address, sizeof(Inode)))
       co_await transaction.fetch(address, sizeof(Inode));
     const Address parent = parse_bytes<Inode>(*transaction.find(address, sizeof(Inode))).parent;
-    transaction.expect({address, offsetof(Inode, parent)}, view_bytes(parent));
+    transaction.expect_identity({address, offsetof(Inode, parent)}, view_bytes(parent));
     address = parent;
   }
   co_return kDone;

@@ -64,6 +64,11 @@ void Transaction::expect(Field field, ByteView expected) {
   guards_.push_back({Guard::Kind::kField, field.object, field.offset});
 }
 
+void Transaction::expect_identity(Field field, ByteView expected) {
+  expect(field, expected);
+  guards_.back().kind = Guard::Kind::kIdentity;
+}
+
 void Transaction::expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask) {
   items_.compare(get_node_id(field.object), get_offset(field.get_address()), expected, mask);
   guards_.push_back({Guard::Kind::kGuess, key, field.offset});
@@ -212,35 +217,36 @@ void Transaction::handle_commit(const TransactionResult& result) {
 }
 
 Task<> Transaction::handle_failure(const TransactionResult& result) {
-  Trace* trace = co_await TraceAwaiter();
-  if (trace != nullptr) {
-    const Guard::Kind kind = result.failed_compares.empty()
-                                 ? Guard::Kind::kClaim
-                                 : guards_[result.failed_compares[0].index].kind;
-    ++(kind == Guard::Kind::kField   ? trace->stale_cache_count
-       : kind == Guard::Kind::kGuess ? trace->slot_collision_count
-                                     : trace->bitmap_collision_count);
-  }
   for (const FailedCompare& failure : result.failed_compares) {
-    const Guard& guard = guards_[failure.index];
-    if (guard.kind != Guard::Kind::kClaim) {
-      record_cache_update(CacheUpdate::Kind::kWrite, {guard.key, guard.offset}, failure.actual);
-      apply_to_cache(cache_updates_.back());
-      const Bytes* object = volume_.cache.find(guard.key);
-      if (guard.kind == Guard::Kind::kField && object && object->size() > failure.actual.size()) {
-        volume_.channel.start_background_task(guard.key,
-                                              refresh_object(volume_, guard.key, *object));
-      }
-    } else {
-      TableBits& claim = claims_[guard.key];
-      const BitmapBits used_bits = {claim.bits.word_address,
-                                    parse_bytes<uint64_t>(failure.actual) & claim.bits.mask};
-      claim.bits.mask &= ~used_bits.mask;
-      volume_.free_space.end_claim(used_bits);
-      volume_.free_space.handle_wrong_guess(claim.table, used_bits);
-    }
+    correct_guess(guards_[failure.index], failure.actual);
   }
+  Trace* trace = co_await TraceAwaiter();
+  if (trace == nullptr) co_return make_restart();
+  const Guard::Kind kind = result.failed_compares.empty()
+                               ? Guard::Kind::kClaim
+                               : guards_[result.failed_compares[0].index].kind;
+  ++(kind == Guard::Kind::kClaim   ? trace->bitmap_collision_count
+     : kind == Guard::Kind::kGuess ? trace->slot_collision_count
+                                   : trace->stale_cache_count);
   co_return make_restart();
+}
+
+void Transaction::correct_guess(const Guard& guard, ByteView actual) {
+  if (guard.kind == Guard::Kind::kIdentity) return volume_.cache.erase(guard.key);
+  if (guard.kind == Guard::Kind::kClaim) {
+    TableBits& claim = claims_[guard.key];
+    const BitmapBits used_bits = {claim.bits.word_address,
+                                  parse_bytes<uint64_t>(actual) & claim.bits.mask};
+    claim.bits.mask &= ~used_bits.mask;
+    volume_.free_space.end_claim(used_bits);
+    return volume_.free_space.handle_wrong_guess(claim.table, used_bits);
+  }
+  record_cache_update(CacheUpdate::Kind::kWrite, {guard.key, guard.offset}, actual);
+  apply_to_cache(cache_updates_.back());
+  const Bytes* object = volume_.cache.find(guard.key);
+  if (guard.kind == Guard::Kind::kField && object != nullptr && object->size() > actual.size()) {
+    volume_.channel.start_background_task(guard.key, refresh_object(volume_, guard.key, *object));
+  }
 }
 
 void Transaction::apply_to_cache(const CacheUpdate& update) {

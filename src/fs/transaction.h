@@ -50,6 +50,8 @@ class Transaction {
   // Compares a field. A mismatch corrects it in the cached object, so that the next attempt needs
   // no read, and refreshes the rest of the object in the background.
   void expect(Field field, ByteView expected);
+  // Like expect, for a field whose change makes the whole cached object useless, so it is evicted.
+  void expect_identity(Field field, ByteView expected);
   // Like expect, for an object that is cached under `key` and needs no refresh.
   void expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask = {});
 
@@ -88,7 +90,7 @@ class Transaction {
 
  private:
   struct Guard {
-    enum class Kind : uint8_t { kField, kGuess, kClaim } kind;
+    enum class Kind : uint8_t { kField, kIdentity, kGuess, kClaim } kind;
     uint64_t key;  // The cache key, or the index into claims_.
     uint32_t offset;
   };
@@ -112,6 +114,7 @@ class Transaction {
   void handle_commit(const TransactionResult& result);
   // Returns ERESTART.
   Task<> handle_failure(const TransactionResult& result);
+  void correct_guess(const Guard& guard, ByteView actual);
 
   Volume& volume_;
   Deadline deadline_;

@@ -15,6 +15,7 @@ namespace {
 enum Counter : uint32_t {
   kRollbackNotices,
   kFilesRolledBack,
+  kFilesAbandoned,
   kCacheMisses,
   kStaleCaches,
   kSlotCollisions,
@@ -51,7 +52,8 @@ class FsWorker : public bench::Worker {
                                      .outcome_timeout = execution.timeout,
                                      .use_background_thread = false};
     options.on_rollback = [this](const RollbackNotice&) {
-      ++rollback_count_;
+      // A durable acknowledgment is never undone, so no notice excuses a difference.
+      if (context_.get_options().execute_options.ack == Acknowledgment::kEarly) ++rollback_count_;
       context_.add_to_counter(kRollbackNotices);
     };
     MINITX_ASSIGN_OR_RETURN(file_system_,
@@ -167,7 +169,10 @@ class FsWorker : public bench::Worker {
     }
     spare_block_count_ += reserved_count - record.get_state().get_block_count();
     // An update of unknown outcome may still commit, so its file's names are not used again.
-    if (record.is_pending()) record.forget_file();
+    if (record.is_pending()) {
+      context_.add_to_counter(kFilesAbandoned);
+      record.forget_file();
+    }
     idle_records_.push_back(&record);
     if (!result.ok()) co_return result.error();
     co_return fs::kDone;

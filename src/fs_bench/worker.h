@@ -10,9 +10,10 @@
 
 namespace minitx::fs_bench {
 
-inline constexpr std::array kCounterNames = {"rollback_notices",       "files_rolled_back",
-                                             "update_cache_misses",    "update_stale_caches",
-                                             "update_slot_collisions", "update_bitmap_collisions"};
+inline constexpr std::array kCounterNames = {"rollback_notices",        "files_rolled_back",
+                                             "files_abandoned",         "update_cache_misses",
+                                             "update_stale_caches",     "update_slot_collisions",
+                                             "update_bitmap_collisions"};
 
 // What set-up gives to one client.
 struct ClientShare {

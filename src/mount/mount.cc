@@ -120,8 +120,8 @@ void add_inode_operations(fuse_lowlevel_ops& operations) {
         dispatch(request, &Server::release, file->fh);
       };
   operations.fsync =
-      operations.fsyncdir = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info*) {
-        dispatch(request, &Server::sync);
+      operations.fsyncdir = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* file) {
+        dispatch(request, &Server::sync, file->fh);
       };
   operations.read = [](fuse_req_t request, fuse_ino_t node, size_t length, off_t offset,
                        fuse_file_info*) { dispatch(request, &Server::read, node, length, offset); };
@@ -169,20 +169,21 @@ Status serve_requests(Dispatcher& dispatcher, const MountOptions& options) {
                     std::strerror(-loop_result));
 }
 
-void log_rollback(const RollbackNotice& notice) {
-  spdlog::error("a crash undid unsynced changes, and the next fsync fails: failure_epoch={}",
-                notice.failure_epoch);
-}
-
 }  // namespace
 
 Status run_mount(Client& client, const MountOptions& options) {
-  MINITX_ASSIGN_OR_RETURN(
-      const auto file_system,
-      make_status_or(fs::FileSystem::open(
-          client,
-          {.ack = options.ack, .format = fs::FormatOptions(), .on_rollback = log_rollback})));
-  Server server(*file_system, options.cache_timeout);
+  // Outlives the file system, whose rollback callback refers to it.
+  Server server(options.cache_timeout);
+  const auto handle_rollback = [&](const RollbackNotice& notice) {
+    spdlog::error("a crash undid unsynced changes: failure_epoch={}", notice.failure_epoch);
+    server.handle_rollback();
+  };
+  MINITX_ASSIGN_OR_RETURN(const auto file_system, make_status_or(fs::FileSystem::open(
+                                                      client, {.ack = options.ack,
+                                                               .timeout = options.timeout,
+                                                               .format = fs::FormatOptions(),
+                                                               .on_rollback = handle_rollback})));
+  server.attach(*file_system);
   Dispatcher dispatcher = {client, server};
   const Status status = serve_requests(dispatcher, options);
   const fs::Result<> shut_down = file_system->wait(server.shut_down());

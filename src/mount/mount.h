@@ -14,6 +14,8 @@ struct MountOptions {
   // How long the kernel may use names and attributes without asking. With 0, each system call sees
   // the changes of other mounts.
   Duration cache_timeout = Duration::zero();
+  // A system call that waits this long for a node fails with EIO.
+  Duration timeout = std::chrono::seconds(60);
   bool allows_other_users = false;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <limits>
+#include <utility>
 
 #include "fs/errors.h"
 #include "fs/transaction.h"
@@ -93,9 +94,11 @@ class DirectoryBuffer {
 
 }  // namespace
 
-Server::Server(fs::FileSystem& file_system, Duration cache_timeout)
-    : file_system_(file_system),
-      cache_timeout_seconds_(std::chrono::duration<double>(cache_timeout).count()) {
+Server::Server(Duration cache_timeout)
+    : cache_timeout_seconds_(std::chrono::duration<double>(cache_timeout).count()) {}
+
+void Server::attach(fs::FileSystem& file_system) {
+  file_system_ = &file_system;
   nodes_[FUSE_ROOT_ID].attributes.inode = file_system.get_root();
 }
 
@@ -128,11 +131,11 @@ Task<> Server::forget(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count
 }
 
 Task<> Server::look_up(fuse_req_t request, Name name) {
-  return reply_entry(request, file_system_.lookup(get_inode(name.parent), std::move(name.name)));
+  return reply_entry(request, file_system_->lookup(get_inode(name.parent), std::move(name.name)));
 }
 
 Task<> Server::get_attributes(fuse_req_t request, fuse_ino_t node) {
-  const fs::Attributes attributes = co_await file_system_.get_attributes(get_inode(node));
+  const fs::Attributes attributes = co_await file_system_->get_attributes(get_inode(node));
   nodes_.at(node).attributes = attributes;
   const struct stat values = make_stat(attributes);
   fuse_reply_attr(request, &values, cache_timeout_seconds_);
@@ -141,12 +144,12 @@ Task<> Server::get_attributes(fuse_req_t request, fuse_ino_t node) {
 
 Task<> Server::set_attributes(fuse_req_t request, fuse_ino_t node, struct stat values,
                               int field_mask) {
-  co_await file_system_.set_attributes(get_inode(node), make_changes(values, field_mask));
+  co_await file_system_->set_attributes(get_inode(node), make_changes(values, field_mask));
   co_return co_await get_attributes(request, node);
 }
 
 Task<> Server::read_link(fuse_req_t request, fuse_ino_t node) {
-  const std::string target = co_await file_system_.read_link(get_inode(node));
+  const std::string target = co_await file_system_->read_link(get_inode(node));
   fuse_reply_readlink(request, target.c_str());
   co_return kDone;
 }
@@ -164,10 +167,10 @@ Task<fs::Attributes> Server::create_inode(fuse_req_t request, Name name, mode_t 
       .type = mode & S_IFMT,
       .device = device};
   if (S_ISDIR(mode))
-    return file_system_.make_directory(parent.inode, std::move(name.name), options);
-  if (!S_ISLNK(mode)) return file_system_.create(parent.inode, std::move(name.name), options);
-  return file_system_.make_symlink(parent.inode, std::move(name.name), std::move(link_target),
-                                   options);
+    return file_system_->make_directory(parent.inode, std::move(name.name), options);
+  if (!S_ISLNK(mode)) return file_system_->create(parent.inode, std::move(name.name), options);
+  return file_system_->make_symlink(parent.inode, std::move(name.name), std::move(link_target),
+                                    options);
 }
 
 Task<> Server::make_node(fuse_req_t request, Name name, mode_t mode, dev_t device,
@@ -194,17 +197,17 @@ Task<> Server::create(fuse_req_t request, Name name, mode_t mode, fuse_file_info
 }
 
 Task<> Server::link(fuse_req_t request, fuse_ino_t node, Name name) {
-  co_await file_system_.link(get_inode(node), get_inode(name.parent), name.name);
-  co_return co_await reply_entry(request, file_system_.get_attributes(get_inode(node)));
+  co_await file_system_->link(get_inode(node), get_inode(name.parent), name.name);
+  co_return co_await reply_entry(request, file_system_->get_attributes(get_inode(node)));
 }
 
 Task<> Server::unlink(fuse_req_t request, Name name) {
-  return reply_success(request, file_system_.unlink(get_inode(name.parent), std::move(name.name)));
+  return reply_success(request, file_system_->unlink(get_inode(name.parent), std::move(name.name)));
 }
 
 Task<> Server::remove_directory(fuse_req_t request, Name name) {
-  return reply_success(request,
-                       file_system_.remove_directory(get_inode(name.parent), std::move(name.name)));
+  return reply_success(
+      request, file_system_->remove_directory(get_inode(name.parent), std::move(name.name)));
 }
 
 Task<> Server::rename(fuse_req_t request, Name old_name, Name new_name, unsigned flags) {
@@ -212,18 +215,18 @@ Task<> Server::rename(fuse_req_t request, Name old_name, Name new_name, unsigned
     co_return fs::make_errno(EINVAL, "unsupported flags={}", flags);
   const auto mode = flags == 0 ? fs::RenameMode::kReplace : fs::RenameMode::kNoReplace;
   co_return co_await reply_success(
-      request, file_system_.rename(get_inode(old_name.parent), old_name.name,
-                                   get_inode(new_name.parent), new_name.name, mode));
+      request, file_system_->rename(get_inode(old_name.parent), old_name.name,
+                                    get_inode(new_name.parent), new_name.name, mode));
 }
 
 Task<uint64_t> Server::open_handle(fs::InodeId inode) {
-  co_await file_system_.pin(inode);
+  co_await file_system_->pin(inode);
   handles_[++last_handle_].inode = inode;
   co_return last_handle_;
 }
 
 Task<> Server::close_handle(uint64_t handle) {
-  return file_system_.unpin(handles_.extract(handle).mapped().inode);
+  return file_system_->unpin(handles_.extract(handle).mapped().inode);
 }
 
 Task<> Server::open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
@@ -236,17 +239,29 @@ Task<> Server::release(fuse_req_t request, uint64_t handle) {
   return reply_success(request, close_handle(handle));
 }
 
-Task<> Server::sync(fuse_req_t request) { return reply_success(request, file_system_.sync()); }
+void Server::handle_rollback() {
+  for (auto& entry : handles_) entry.second.has_unreported_rollback = true;
+}
+
+Task<> Server::sync(fuse_req_t request, uint64_t handle) {
+  const fs::Result<> synced = co_await file_system_->sync().capture();
+  if (std::exchange(handles_.at(handle).has_unreported_rollback, false)) {
+    co_return fs::make_errno(EIO, "fsync fails after a rollback: handle={}", handle);
+  }
+  if (!synced.ok()) co_return synced.error();
+  fuse_reply_err(request, 0);
+  co_return kDone;
+}
 
 Task<> Server::read(fuse_req_t request, fuse_ino_t node, size_t length, off_t offset) {
-  const Bytes data = co_await file_system_.read(get_inode(node), offset, length);
+  const Bytes data = co_await file_system_->read(get_inode(node), offset, length);
   fuse_reply_buf(request, data.data(), data.size());
   co_return kDone;
 }
 
 Task<> Server::write(fuse_req_t request, fuse_ino_t node, Bytes data, off_t offset) {
   const size_t length = data.size();
-  co_await file_system_.write(get_inode(node), offset, std::move(data));
+  co_await file_system_->write(get_inode(node), offset, std::move(data));
   fuse_reply_write(request, length);
   co_return kDone;
 }
@@ -256,7 +271,7 @@ Task<> Server::allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t off
   constexpr off_t kStepBytes = fs::kMaxTransferBytes;
   for (; length > 0; offset += kStepBytes, length -= kStepBytes) {
     const off_t step_bytes = std::min(length, kStepBytes);
-    co_await file_system_.allocate_bytes(get_inode(node), offset, step_bytes);
+    co_await file_system_->allocate_bytes(get_inode(node), offset, step_bytes);
   }
   fuse_reply_err(request, 0);
   co_return kDone;
@@ -268,7 +283,7 @@ Task<> Server::read_directory(fuse_req_t request, fuse_ino_t node, uint64_t hand
   const uint64_t cursor = std::max(offset, kDotEntryCount) - kDotEntryCount;
   if (offset == 0 || listing.entries.empty() || cursor < listing.first_cursor ||
       cursor >= listing.entries.back().next_cursor) {
-    listing.entries = co_await file_system_.read_directory(listing.inode, cursor);
+    listing.entries = co_await file_system_->read_directory(listing.inode, cursor);
     listing.first_cursor = cursor;
   }
   DirectoryBuffer buffer(request, max_bytes);
@@ -286,7 +301,7 @@ Task<> Server::read_directory(fuse_req_t request, fuse_ino_t node, uint64_t hand
 }
 
 Task<> Server::get_usage(fuse_req_t request) {
-  const fs::Usage usage = co_await file_system_.get_usage();
+  const fs::Usage usage = co_await file_system_->get_usage();
   struct statvfs values = {};
   values.f_bsize = values.f_frsize = fs::kBlockBytes;
   values.f_blocks = usage.block_count;
@@ -300,7 +315,7 @@ Task<> Server::get_usage(fuse_req_t request) {
 
 Task<> Server::shut_down() {
   while (!handles_.empty()) co_await close_handle(handles_.begin()->first);
-  co_return co_await file_system_.sync();
+  co_return co_await file_system_->sync();
 }
 
 }  // namespace minitx::mount

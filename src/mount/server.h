@@ -22,7 +22,9 @@ struct Name {
 
 class Server {
  public:
-  Server(fs::FileSystem& file_system, Duration cache_timeout);
+  explicit Server(Duration cache_timeout);
+  // Call before the first request.
+  void attach(fs::FileSystem& file_system);
 
   Task<> look_up(fuse_req_t request, Name name);
   Task<> forget(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count);
@@ -40,7 +42,7 @@ class Server {
   // These three serve files and directories.
   Task<> open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<> release(fuse_req_t request, uint64_t handle);
-  Task<> sync(fuse_req_t request);
+  Task<> sync(fuse_req_t request, uint64_t handle);
   Task<> read(fuse_req_t request, fuse_ino_t node, size_t length, off_t offset);
   Task<> write(fuse_req_t request, fuse_ino_t node, Bytes data, off_t offset);
   Task<> allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length);
@@ -48,6 +50,8 @@ class Server {
                         off_t offset);
   Task<> get_usage(fuse_req_t request);
 
+  // Makes the next fsync of every open handle fail.
+  void handle_rollback();
   // Closes the handles that the kernel did not release, and waits for durability.
   Task<> shut_down();
 
@@ -59,6 +63,7 @@ class Server {
   };
   struct Handle {
     fs::InodeId inode;
+    bool has_unreported_rollback = false;
     // For a directory: the last page of entries, and the cursor at which it starts.
     std::vector<fs::DirectoryEntry> entries;
     uint64_t first_cursor = 0;
@@ -74,7 +79,7 @@ class Server {
   Task<uint64_t> open_handle(fs::InodeId inode);
   Task<> close_handle(uint64_t handle);
 
-  fs::FileSystem& file_system_;
+  fs::FileSystem* file_system_ = nullptr;
   double cache_timeout_seconds_;
   absl::flat_hash_map<fuse_ino_t, Node> nodes_;
   absl::node_hash_map<uint64_t, Handle> handles_;

@@ -84,7 +84,7 @@ class [[nodiscard]] Task {
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
     void return_value(T result) { value = std::move(result); }
-    void return_value(Error failure) { error = std::move(failure); }
+    void return_value(const Error& failure) { error = failure; }
     void unhandled_exception() { std::terminate(); }
 
     std::optional<T> value;
