@@ -57,7 +57,7 @@ class TransferSession {
   minitx::Status apply_transfers(std::deque<Transfer> pending) {
     while (!pending.empty() || !acknowledged_.empty()) {
       const bool should_sync = pending.empty() || acknowledged_.size() >= kTransfersPerSync;
-      const minitx::Status status =
+      minitx::Status status =
           should_sync ? session_->wait_until_durable(kTimeout) : apply_transfer(pending.front());
       if (status.code() == StatusCode::kRollback) {
         requeue_undone_transfers(pending);

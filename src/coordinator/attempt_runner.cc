@@ -41,10 +41,12 @@ Status make_malformed_reply_error(const Transaction& transaction, StatusCode cod
 }  // namespace
 
 AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durability,
-                             NodeLinks& links, Scheduler& scheduler, OutcomeCallback on_outcome)
+                             NodeLinks& links, DurabilityAnnouncer& announcer, Scheduler& scheduler,
+                             OutcomeCallback on_outcome)
     : client_id_(client_id),
       durability_(durability),
       links_(links),
+      announcer_(announcer),
       scheduler_(scheduler),
       on_outcome_(std::move(on_outcome)) {}
 
@@ -200,6 +202,7 @@ void AttemptRunner::conclude_if_decided(Transaction& transaction) {
   }
 
   close_attempt(transaction, &decision);
+  if (transaction.plan.is_update()) announcer_.add_commit(decision);
   transaction.result = {};
   transaction.vector = decision.vector;
   if (!transaction.plan.fill_success({transaction.read_data.data(), transaction.read_data.size()},

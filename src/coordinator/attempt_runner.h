@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include "coordinator/durability_announcer.h"
 #include "coordinator/transaction.h"
 #include "protocol/node_links.h"
 
@@ -20,7 +21,7 @@ class AttemptRunner {
   using OutcomeCallback = absl::AnyInvocable<void(Transaction&)>;
 
   AttemptRunner(ClientId client_id, const DurabilityTable& durability, NodeLinks& links,
-                Scheduler& scheduler, OutcomeCallback on_outcome);
+                DurabilityAnnouncer& announcer, Scheduler& scheduler, OutcomeCallback on_outcome);
 
   // Precondition: the transaction has no open attempt.
   void start_attempt(Transaction& transaction);
@@ -69,6 +70,7 @@ class AttemptRunner {
   const ClientId client_id_;
   const DurabilityTable& durability_;
   NodeLinks& links_;
+  DurabilityAnnouncer& announcer_;
   Scheduler& scheduler_;
   OutcomeCallback on_outcome_;
   uint64_t next_sequence_ = 1;

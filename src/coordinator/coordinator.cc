@@ -39,7 +39,7 @@ Coordinator::Coordinator(const ClusterConfig& config, Scheduler& scheduler, Netw
               .purpose = ConnectionPurpose::kClient,
               .sender_id = client_id_},
              config.nodes, durability_, scheduler, network, *this),
-      runner_(client_id_, durability_, links_, scheduler,
+      runner_(client_id_, durability_, links_, announcer_, scheduler,
               [this](Transaction& transaction) { handle_outcome(transaction); }),
       callbacks_(scheduler,
                  [this](SessionId id) { return id == kNoSession || sessions_.contains(id); }),
@@ -284,6 +284,7 @@ void Coordinator::deliver_result(Transaction& transaction, SessionState& session
 
 void Coordinator::handle_persisted_lsn(NodeId node_id, Lsn lsn) {
   if (!durability_.advance_persisted_lsn(node_id, lsn)) return;
+  announcer_.handle_persisted_lsn(node_id, lsn);
   while (const auto session_id = session_context_.point_waiters.pop_waiter(node_id, lsn)) {
     sessions_.at(*session_id)->handle_persisted_point();
   }
@@ -302,6 +303,7 @@ Status Coordinator::merge_failure_entries(const FailureEntries& message) {
   }
   // First, so that no retry goes to a replaced primary.
   links_.follow_failure_entries(*entries);
+  announcer_.handle_failure_entries();
   for (const TransactionId transaction_id : get_sorted_keys(transactions_)) {
     Transaction& transaction = *transactions_.at(transaction_id);
     if (transaction.stage == Stage::kAwaitingDurability) {

@@ -67,6 +67,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   const ClientId client_id_;
   DurabilityTable durability_;
   NodeLinks links_;
+  DurabilityAnnouncer announcer_{durability_, links_};
   AttemptRunner runner_;
   CallbackQueue callbacks_;
   SessionState::Context session_context_;

@@ -76,6 +76,10 @@ void NodeState::update_tables(Lsn /*lsn*/, const ResizeRecord& record) {
   image_.grow(record.size_bytes);
 }
 
+void NodeState::update_tables(Lsn /*lsn*/, const RetirementRecord& record) {
+  speculative_commits_.retire_commit(record.retired_lsn);
+}
+
 void NodeState::remove_lost_commit(Lsn commit_lsn,
                                    absl::FunctionRef<void(const UndoItem&)> revert_item) {
   outcomes_.remove_outcome(speculative_commits_.find_commit(commit_lsn)->attempt_id);
@@ -160,7 +164,7 @@ Status NodeState::apply_record(Lsn lsn, ByteView payload) {
        replay_as(WatermarksRecord{}) || replay_as(PeerProgressRecord{}) ||
        replay_as(UndoRecord{}) || replay_as(FailuresRecord{}) || replay_as(ClientArrivalRecord{}) ||
        replay_as(ClientConfirmationRecord{}) || replay_as(ClientExpiryRecord{}) ||
-       replay_as(ResizeRecord{}))) {
+       replay_as(ResizeRecord{}) || replay_as(RetirementRecord{}))) {
     return {};
   }
   return make_error(

@@ -42,6 +42,7 @@ class NodeState {
   void update_tables(Lsn lsn, const ClientConfirmationRecord& record);
   void update_tables(Lsn lsn, const ClientExpiryRecord& record);
   void update_tables(Lsn lsn, const ResizeRecord& record);
+  void update_tables(Lsn lsn, const RetirementRecord& record);
   // The table update of an UndoRecord; see SpeculativeCommits::remove_lost_commit.
   void remove_lost_commit(Lsn commit_lsn, absl::FunctionRef<void(const UndoItem&)> revert_item);
   // Returns whether `lsn` is news. The primary may call this before it logs the LSN.

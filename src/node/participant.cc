@@ -234,6 +234,11 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
         replies_.expedite_vote(request->get_id(),
                                find_point_lsn(request->vector, context_.node_id));
       });
+    case DurableNotice::kType:
+      return receive_message(connection, message, DurableNotice{},
+                             [&](const DurableNotice& notice) {
+                               writer_.retire_commit({client_id, notice.sequence});
+                             });
     case Confirmation::kType:
       return receive_message(connection, message, Confirmation{}, [&](const Confirmation& body) {
         context_.apply_record(ClientConfirmationRecord{client_id, body}, Urgency::kLazy);

@@ -222,4 +222,15 @@ struct Goodbye {
   MINITX_FIELDS()
 };
 
+// With fewer participants, they watch each other's points at once, which is a round trip faster.
+inline constexpr size_t kMinAnnouncedParticipantCount = 4;
+
+// Client to the participants of a commit with at least kMinAnnouncedParticipantCount: all its
+// points are persisted. Like the vector of a Decision, this concerns only the client's own attempt.
+struct DurableNotice {
+  static constexpr MessageType kType = 29;
+  uint64_t sequence = 0;
+  MINITX_FIELDS(sequence)
+};
+
 }  // namespace minitx

@@ -84,9 +84,9 @@ std::string format_message_of(ByteView data) {
 std::string format_message(ByteView data) {
   return format_message_of<Hello, Refusal, FailureEntries, Membership, Confirmation, Welcome,
                            Prepare, Reply, Decision, Query, Watch, Watermark, Blocking, Hurry,
-                           ProgressRequest, Progress, Goodbye, Registration, Report, CurrentBallot,
-                           Promote, HandOver, Poll, PollReply, GetNewerState, Lead, Follow,
-                           BeginCopy, BeginLog, Append, AppendReply, Resign, Depose>(data);
+                           DurableNotice, ProgressRequest, Progress, Goodbye, Registration, Report,
+                           CurrentBallot, Promote, HandOver, Poll, PollReply, GetNewerState, Lead,
+                           Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose>(data);
 }
 
 }  // namespace

@@ -7,6 +7,9 @@ namespace {
 
 // Followers keep undo items this much longer than the primary.
 constexpr Duration kWatermarkLogDelay = 20ms;
+// Far above any normal sync, so that overload does not bring the watches back. A request that
+// conflicts with the commit watches its points sooner.
+constexpr Duration kNoticeTimeout = 500ms;
 
 }  // namespace
 
@@ -45,8 +48,33 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
   if (record.local_lsn > context_.get_persisted_lsn()) {
     unpersisted_writes_.add_writes(request.accesses, record.local_lsn);
   }
-  links_.watch_points(record.remote_points);
+  if (record.votes.size() >= kMinAnnouncedParticipantCount && !record.remote_points.empty()) {
+    notice_deadlines_.emplace_back(context_.scheduler.get_time() + kNoticeTimeout, lsn);
+    if (!notice_timer_.is_pending()) watch_unannounced_commits();
+  } else {
+    links_.watch_points(record.remote_points);
+  }
   ++context_.statistics.commit_count;
+}
+
+void StateWriter::retire_commit(const AttemptId& attempt_id) {
+  const auto outcome = context_.state.get_outcomes().find_peer_outcome(attempt_id);
+  if (outcome && context_.state.get_speculative_commits().find_commit(outcome->commit_lsn)) {
+    context_.apply_record(RetirementRecord{outcome->commit_lsn}, Urgency::kLazy);
+  }
+}
+
+void StateWriter::watch_unannounced_commits() {
+  const TimePoint now = context_.scheduler.get_time();
+  for (; !notice_deadlines_.empty(); notice_deadlines_.pop_front()) {
+    const auto [deadline, lsn] = notice_deadlines_.front();
+    const auto* commit = context_.state.get_speculative_commits().find_commit(lsn);
+    if (commit == nullptr) continue;
+    if (deadline > now) {
+      return notice_timer_.start_at(deadline, [this] { watch_unannounced_commits(); });
+    }
+    links_.watch_points(commit->remote_points);
+  }
 }
 
 void StateWriter::abort_vote(const Request& request, bool is_revocation) {

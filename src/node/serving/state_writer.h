@@ -15,7 +15,10 @@ namespace minitx {
 class StateWriter {
  public:
   StateWriter(PrimaryContext& context, NodeLinks& links)
-      : context_(context), links_(links), watermark_timer_(context.scheduler) {}
+      : context_(context),
+        links_(links),
+        watermark_timer_(context.scheduler),
+        notice_timer_(context.scheduler) {}
 
   // Sets `request.vote_lsn` and adds it to `request.vector`.
   void log_vote(Request& request);
@@ -23,6 +26,8 @@ class StateWriter {
   // commit record is the vote, and is added to the vector.
   void commit_request(Request& request, std::vector<VoteSummary> votes);
   void abort_vote(const Request& request, bool is_revocation);
+  // Handles a DurableNotice.
+  void retire_commit(const AttemptId& attempt_id);
   // Undoes the speculative commits that have a lost point, newest first.
   void undo_lost_commits();
 
@@ -44,6 +49,7 @@ class StateWriter {
   };
 
   void log_watermarks();
+  void watch_unannounced_commits();
 
   PrimaryContext& context_;
   NodeLinks& links_;
@@ -53,6 +59,9 @@ class StateWriter {
   // The persisted LSNs of other nodes that have been learned but not logged.
   absl::btree_map<NodeId, Lsn> unlogged_watermarks_;
   Timer watermark_timer_;
+  // The deadline and LSN of each recent commit whose client should send a DurableNotice.
+  std::deque<std::pair<TimePoint, Lsn>> notice_deadlines_;
+  Timer notice_timer_;
   CommitRecord commit_record_;  // Reused for its capacity.
 };
 

@@ -21,6 +21,7 @@ enum class RecordType : uint8_t {
   kClientConfirmation,
   kClientExpiry,
   kResize,
+  kRetirement,
 };
 
 struct ImageWrite {
@@ -83,6 +84,13 @@ struct UndoRecord {
   Lsn commit_lsn = 0;
   std::vector<ImageWrite> writes;
   MINITX_FIELDS(commit_lsn, writes)
+};
+
+// The client of a speculative commit has reported that it is durable.
+struct RetirementRecord {
+  static constexpr RecordType kType = RecordType::kRetirement;
+  Lsn retired_lsn = 0;  // Of the commit record.
+  MINITX_FIELDS(retired_lsn)
 };
 
 struct FailuresRecord {

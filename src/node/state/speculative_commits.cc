@@ -36,14 +36,24 @@ bool SpeculativeCommits::await_next_point(Commit& commit) {
 
 void SpeculativeCommits::retire_commits(NodeId node_id) {
   while (const auto lsn = waiters_.pop_waiter(node_id, durability_.get_persisted_lsn(node_id))) {
-    const auto found = entries_.find(*lsn);
-    if (await_next_point(found->second->commit)) continue;
-    for (const Change& change : found->second->changes) {
-      keep_maximum(*change.item, &change);
-      index_.remove_access(get_undo_access(*change.item), &change);
-    }
-    entries_.erase(found);
+    Entry& entry = *entries_.at(*lsn);
+    if (!await_next_point(entry.commit)) erase_durable_entry(entry);
   }
+}
+
+void SpeculativeCommits::retire_commit(Lsn lsn) {
+  const auto found = entries_.find(lsn);
+  if (found == entries_.end()) return;
+  waiters_.remove_waiter(found->second->commit.remote_points.front(), lsn);
+  erase_durable_entry(*found->second);
+}
+
+void SpeculativeCommits::erase_durable_entry(const Entry& entry) {
+  for (const Change& change : entry.changes) {
+    keep_maximum(*change.item, &change);
+    index_.remove_access(get_undo_access(*change.item), &change);
+  }
+  entries_.erase(entries_.find(entry.commit.lsn));
 }
 
 // A maximize item that can no longer be undone must outlast the undo of the earlier ones.

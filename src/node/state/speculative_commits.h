@@ -31,6 +31,8 @@ class SpeculativeCommits {
   void add_commit(Commit commit);
   // Retires the commits that the persisted LSN of `node_id` has made durable.
   void retire_commits(NodeId node_id);
+  // Retires one commit that is known to be durable. Does nothing if it is not speculative.
+  void retire_commit(Lsn lsn);
   // Calls `revert_item` with the commit's undo items, newest first, and removes the commit.
   // Precondition: every later commit that conflicts with it has been removed.
   void remove_lost_commit(Lsn lsn, absl::FunctionRef<void(const UndoItem&)> revert_item);
@@ -59,6 +61,8 @@ class SpeculativeCommits {
 
   // Returns false if no point of `commit` is left to wait for.
   bool await_next_point(Commit& commit);
+  // Precondition: the commit is not in waiters_.
+  void erase_durable_entry(const Entry& entry);
   void keep_maximum(const UndoItem& item, const Change* change);
   void exclude_maximum(const Change& change);
 

@@ -31,6 +31,23 @@ TEST_F(RollbackTest, UndoesDependentsAndKeepsTheRest) {
   EXPECT_EQ(cluster_.get_statistics(0).undone_count, 2);
 }
 
+TEST(WideCommitTest, RetiresOnItsClientsNoticeOrElseAfterTheTimeout) {
+  constexpr NodeId kNodeCount = kMinAnnouncedParticipantCount;
+  ScriptedCluster cluster(kNodeCount);
+  ScriptedClient client(cluster, 1);
+  Minitransaction transaction;
+  for (NodeId id = 0; id < kNodeCount; ++id) transaction.write(id, 0, "x");
+  ScriptedClient::Attempt attempt = client.create_attempt(transaction);
+  for (NodeId id = 0; id < kNodeCount; ++id) client.deliver_prepare(attempt, id);
+  for (NodeId id = 0; id < kNodeCount; ++id) client.deliver_commit(attempt, id);
+  for (NodeId id = 0; id < kNodeCount; ++id) cluster.persist_log(id);
+  client.deliver_durable_notice(attempt, 0);
+  EXPECT_EQ(cluster.get_statistics(0).speculative_commit_count, 0);
+  EXPECT_EQ(cluster.get_statistics(1).speculative_commit_count, 1);
+  cluster.run_for(600ms);
+  EXPECT_EQ(cluster.get_statistics(1).speculative_commit_count, 0);
+}
+
 TEST_F(RollbackTest, RestoresOnlyItsOwnBits) {
   commit_with_node(Minitransaction().write(0, 0, "\xff", "\x0f"), 1);
   commit(Minitransaction().write(0, 0, "\xff", "\x30"));

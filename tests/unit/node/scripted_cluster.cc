@@ -176,6 +176,10 @@ std::optional<Verdict> ScriptedClient::execute_transaction(const Minitransaction
   return Verdict::kCommitted;
 }
 
+void ScriptedClient::deliver_durable_notice(const Attempt& attempt, NodeId node_id) {
+  deliver_message(node_id, DurableNotice{attempt.prepare.sequence});
+}
+
 std::optional<Verdict> ScriptedClient::get_verdict(const Attempt& attempt, NodeId node_id) const {
   if (!replies_.contains({attempt.prepare.sequence, node_id})) return std::nullopt;
   return get_reply(attempt, node_id).verdict;

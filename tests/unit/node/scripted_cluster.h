@@ -103,6 +103,7 @@ class ScriptedClient final : private LinkObserver {
   std::optional<Verdict> deliver_revocation(const Attempt& attempt, NodeId node_id);
   // Requires a yes vote from every participant.
   void deliver_commit(const Attempt& attempt, NodeId node_id);
+  void deliver_durable_notice(const Attempt& attempt, NodeId node_id);
   std::optional<Verdict> get_verdict(const Attempt& attempt, NodeId node_id) const;
   const Reply& get_reply(const Attempt& attempt, NodeId node_id) const;
   // Runs every step of `transaction`, and returns the last verdict.
