@@ -37,11 +37,10 @@ void find_manager_problems(const ClusterReport& report, std::vector<Problem>& pr
     const ManagerStatus& manager = report.managers[index];
     const std::string name = ClusterProcess{std::nullopt, index, manager.address}.get_name();
     if (manager.role == ManagerRole::kDown) {
-      problems.push_back(
-          {name,
-           fmt::format("down: {}{}", manager.problem,
-                       report.has_leader() ? "" : "; commits continue, but failovers wait"),
-           fmt::format("run `minitx up` on {}", get_address_host(manager.address))});
+      problems.push_back({name,
+                          fmt::format("down: {}{}", manager.problem,
+                                      report.has_leader() ? "" : "; failovers and restarts wait"),
+                          fmt::format("run `minitx up` on {}", get_address_host(manager.address))});
     } else if (!report.has_leader()) {
       problems.push_back({name, fmt::format("not leading: {}", manager.problem),
                           "wait a few seconds; then check the manager's log and its state store"});
@@ -135,6 +134,10 @@ ClusterHealth assess_health(const ClusterReport& report) {
     }
   }
   health.problems.insert(health.problems.end(), replica_problems.begin(), replica_problems.end());
+  if (health.running_manager_count + health.running_replica_count == 0) {
+    health.problems = {{"cluster", "no process answers; manager 0: " + report.managers[0].problem,
+                        "run `minitx up` on every host, or check the network and cluster.toml"}};
+  }
   return health;
 }
 

@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
+#include "config/units.h"
 #include "server/local_addresses.h"
 #include "server/local_cluster.h"
 #include "server/server.h"
@@ -69,7 +70,7 @@ Status check_existing_shape(const CLI::App& command, const PlacementOptions& pla
   return make_error(StatusCode::kInvalidArgument,
                     "the cluster exists with node_count={} replica_count={} node_size={}; omit "
                     "--nodes to start it, or grow it with `minitx add-nodes` and `minitx enlarge`",
-                    config.nodes.size(), node.replicas.size(), node.size_bytes);
+                    config.nodes.size(), node.replicas.size(), format_size(node.size_bytes));
 }
 
 Status run_format(const LifecycleOptions& options) {

@@ -192,9 +192,11 @@ class MembershipEditor {
   // Sends `request` only if `expected_config`, its result, is a valid cluster file.
   template <typename Request>
   Status apply_change(const Request& request, const ClusterConfig& expected_config) {
-    MINITX_RETURN_IF_ERROR(
-        parse_cluster_config(format_cluster_config(expected_config, cluster_file_), cluster_file_)
-            .status());
+    const std::string text = format_cluster_config(expected_config, cluster_file_);
+    if (const Status status = parse_cluster_config(text, cluster_file_).status(); !status.ok()) {
+      return make_error(status.code(), "the change would make the file invalid: {}",
+                        status.message());
+    }
     MINITX_RETURN_IF_ERROR(client_->apply_change(request).status());
     const Status status = save_cluster_config(client_->get_config(), cluster_file_);
     if (status.ok()) return {};

@@ -39,6 +39,7 @@ def test_down_stops_everything_and_keeps_early_acknowledged_writes(cluster):
     cluster.stop()
     assert not any(map(is_process_running, pids))
     assert cluster.run("status", check=False).returncode == 1
+    assert [problem["subject"] for problem in cluster.get_status()["problems"]] == ["cluster"]
     cluster.start()
     assert cluster.run("exec", "read 0 0 1", "read 2 0 1", "--raw").stdout == "ab"
 
