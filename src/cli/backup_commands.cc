@@ -100,15 +100,11 @@ Status run_backup(BackupCommandOptions options) {
 
 StatusOr<ClusterConfig> plan_restored_cluster(const Catalog& catalog, uint32_t replica_count,
                                               const std::string& directory) {
-  const std::string host = "127.0.0.1";
   PortReservations ports;
-  const PlacementOptions placement{.hosts = {{host}},
-                                   .node_count = static_cast<uint32_t>(catalog.nodes.size()),
+  const PlacementOptions placement{.node_count = static_cast<uint32_t>(catalog.nodes.size()),
                                    .replica_count = replica_count,
                                    .data_root = directory};
-  MINITX_ASSIGN_OR_RETURN(ClusterConfig config, plan_cluster(placement, {host}, [&](const auto&) {
-                            return ports.reserve_address(host);
-                          }));
+  MINITX_ASSIGN_OR_RETURN(ClusterConfig config, plan_loopback_cluster(placement, ports));
   for (const NodeId node_id : list_node_ids(catalog)) {
     config.nodes[node_id].size_bytes = catalog.nodes[node_id].size_bytes;
   }
@@ -117,10 +113,7 @@ StatusOr<ClusterConfig> plan_restored_cluster(const Catalog& catalog, uint32_t r
 
 Status run_restore(const CLI::App& command, const RestoreOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const Catalog catalog, load_catalog(options.backup_directory));
-  std::filesystem::path path = std::filesystem::absolute(options.cluster_file).lexically_normal();
-  if (path.extension() != ".toml" && !std::filesystem::is_regular_file(path)) {
-    path /= kClusterFileName;
-  }
+  const std::filesystem::path path = resolve_cluster_file(options.cluster_file);
   const bool creates_cluster = !std::filesystem::exists(path);
   if (!creates_cluster && command.count("--replicas") > 0) {
     return make_error(StatusCode::kInvalidArgument, "{} exists, so --replicas does not apply",

@@ -18,8 +18,6 @@
 namespace minitx::cli {
 namespace {
 
-constexpr const char* kLoopbackHost = "127.0.0.1";
-
 struct LifecycleOptions {
   std::string cluster_file;
   ProcessFilter filter;
@@ -39,12 +37,8 @@ StatusOr<FileDescriptor> lock_cluster_directory(const std::string& cluster_file)
 
 Status create_loopback_cluster(const std::string& cluster_file, PlacementOptions placement,
                                PortReservations& ports) {
-  placement.hosts = {{kLoopbackHost}};
   placement.data_root = get_parent_directory(cluster_file);
-  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config,
-                          plan_cluster(placement, {kLoopbackHost}, [&](const std::string& host) {
-                            return ports.reserve_address(host);
-                          }));
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, plan_loopback_cluster(placement, ports));
   const std::vector<ClusterProcess> processes = list_processes(config);
   for (const ClusterProcess& process : processes) {
     if (std::filesystem::exists(process.data_directory) &&
@@ -81,12 +75,8 @@ Status run_format(const LifecycleOptions& options) {
   return {};
 }
 
-Status run_up(const CLI::App& command, LifecycleOptions options) {
+Status run_up(const CLI::App& command, const LifecycleOptions& options) {
   const bool may_create = options.placement.node_count > 0;
-  if (std::filesystem::path(options.cluster_file).extension() != ".toml" &&
-      !std::filesystem::is_regular_file(options.cluster_file)) {
-    options.cluster_file = std::filesystem::path(options.cluster_file) / kClusterFileName;
-  }
   const std::string cluster_file = resolve_cluster_file(options.cluster_file);
   if (may_create) {
     MINITX_RETURN_IF_ERROR(validate_node_size(options.placement.node_size_bytes));

@@ -97,7 +97,10 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
 std::string resolve_cluster_file(const std::string& path) {
   std::error_code ignored;
   std::filesystem::path file = std::filesystem::absolute(path, ignored);
-  if (std::filesystem::is_directory(file, ignored)) file /= kClusterFileName;
+  if (std::filesystem::exists(file, ignored) ? std::filesystem::is_directory(file, ignored)
+                                             : file.extension() != ".toml") {
+    file /= kClusterFileName;
+  }
   return file.lexically_normal();
 }
 

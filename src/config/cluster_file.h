@@ -23,7 +23,8 @@ StatusOr<ClusterConfig> load_cluster_config(const std::string& path);
 // Fails, and writes nothing, if load_cluster_config would reject the result.
 Status save_cluster_config(const ClusterConfig& config, const std::string& path);
 
-// Returns the absolute path of the file that load_cluster_config(path) reads.
+// Returns the absolute path of the file that load_cluster_config(path) reads. A `path` that does
+// not exist is a directory unless it ends in ".toml".
 std::string resolve_cluster_file(const std::string& path);
 
 // `path` locates errors and anchors relative paths.

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "administration/placement.h"
 #include "config/cluster_config.h"
 #include "minitx/status.h"
 #include "runtime/file_descriptor.h"
@@ -29,5 +30,8 @@ class PortReservations {
   size_t next_index_ = 0;
   std::vector<FileDescriptor> sockets_;
 };
+
+// Places one manager and every replica on 127.0.0.1, whatever `options.hosts` says.
+StatusOr<ClusterConfig> plan_loopback_cluster(PlacementOptions options, PortReservations& ports);
 
 }  // namespace minitx
