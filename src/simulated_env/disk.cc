@@ -69,7 +69,10 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   void read(uint64_t offset, std::span<char> buffer, DiskCallback callback) override {
-    poster_.post_completion(disk_.options_.transfer_latency, std::move(callback),
+    const DiskOptions& options = disk_.options_;
+    poster_.post_completion({options.transfer_latency.min * options.read_slowdown,
+                             options.transfer_latency.max * options.read_slowdown},
+                            std::move(callback),
                             [this, offset, buffer] { return read_blocking(offset, buffer); });
   }
 

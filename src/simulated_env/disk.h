@@ -17,6 +17,8 @@ namespace minitx {
 struct DiskOptions {
   // Of a read, or of a write without a sync.
   DurationRange transfer_latency{20us, 100us};
+  // Multiplies the latency of reads.
+  int read_slowdown = 1;
   DurationRange sync_latency{100us, 400us};
   // Of one operation, which later ones then overtake.
   double spike_probability = 0;

@@ -70,7 +70,7 @@ void FaultInjector::inject_lasting_replica_fault() {
                   [](auto& other) { return other->has_flipped_bit; })) {
     return;
   }
-  switch (random_.draw_index(5)) {
+  switch (random_.draw_index(6)) {
     case 0:
       return crash_hosts({&host}, draw_crash_kind());
     case 1:
@@ -79,6 +79,8 @@ void FaultInjector::inject_lasting_replica_fault() {
       return isolate_hosts({&host}, {});
     case 3:
       return block_links({&host}, {random_.draw_element(replicas).get()}, {});
+    case 4:
+      return host.restart_gracefully(draw_fault_duration());
     default:
       return set_disk_fault(host, &SimulatedDisk::set_stalled, "stall", {});
   }

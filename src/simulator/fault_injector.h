@@ -64,6 +64,7 @@ class FaultInjector {
   void set_disk_fault(Host& host, void (SimulatedDisk::*set_fault)(bool), std::string_view name,
                       Duration duration);
   bool may_lose_disk(const ReplicaHost& host);
+  SimulatedDisk::Snapshot draw_unrelated_disk(const ReplicaHost& host);
   void damage_disk(FaultKind kind);
   void replace_replica();
   void enlarge_node();

@@ -164,6 +164,13 @@ bool FaultInjector::may_lose_disk(const ReplicaHost& host) {
          });
 }
 
+SimulatedDisk::Snapshot FaultInjector::draw_unrelated_disk(const ReplicaHost& host) {
+  ReplicaHost& other = *random_.draw_element(replicas_);
+  // A disk that has been foreign may hold the files of any node.
+  if (other.get_node_id() == host.get_node_id() || other.has_replaced_disk) return {};
+  return other.get_disk().take_snapshot();
+}
+
 void FaultInjector::damage_disk(FaultKind kind) {
   ReplicaHost& host = draw_replica();
   if (!may_lose_disk(host)) return;
@@ -174,10 +181,10 @@ void FaultInjector::damage_disk(FaultKind kind) {
     host.has_flipped_bit |= host.get_disk().flip_random_bit();
     if (random_.draw_chance(0.7)) crash_hosts({&host}, draw_crash_kind());
   } else {
-    spdlog::debug("replace disk of {}: is_empty={}", host.get_name(), kind != FaultKind::kOldDisk);
+    spdlog::debug("replace disk of {}: is_old={}", host.get_name(), kind == FaultKind::kOldDisk);
     crash_hosts({&host}, draw_crash_kind());
     host.get_disk().restore_snapshot(kind == FaultKind::kOldDisk ? *host.old_disk
-                                                                 : SimulatedDisk::Snapshot());
+                                                                 : draw_unrelated_disk(host));
     host.has_replaced_disk = true;
   }
 }

@@ -5,8 +5,8 @@
 // its own, which a read of the integer sees or misses, and which each reset also writes.
 #pragma once
 
-#include <compare>
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "simulator/history.h"
@@ -20,7 +20,10 @@ struct Variable {
   uint32_t cell;
   // The operand of the add or maximize; otherwise 0. Of an integer, 0 names its last reset.
   uint64_t operand = 0;
-  std::strong_ordering operator<=>(const Variable&) const = default;
+  bool operator<(const Variable& other) const {
+    return std::tie(node_id, region, cell, operand) <
+           std::tie(other.node_id, other.region, other.cell, other.operand);
+  }
 };
 
 struct Observation {

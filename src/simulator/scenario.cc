@@ -123,6 +123,8 @@ Scenario generate_scenario(Random& random) {
   scenario.network = generate_network_options(random);
   scenario.disk.sync_latency =
       random.draw_choice<DurationRange>({{50us, 200us}, {100us, 2ms}, {3ms, 10ms}});
+  // A restarted node then serves before its image is loaded.
+  scenario.disk.read_slowdown = random.draw_choice({1, 1, 300});
   scenario.disk.spike_probability = random.draw_choice({0.0, 0.03});
   if (random.draw_chance(0.3)) {
     scenario.settings.client_expiry = random.draw_choice<Duration>({5ms, 100ms});

@@ -36,7 +36,7 @@ enum class FaultKind : uint8_t {
   kFailSync,
   kFillDisk,
   kFlipBit,
-  kEmptyDisk,
+  kEmptyDisk,  // Or the disk of another node.
   kOldDisk,
   kReplaceReplica,  // By one at a new address; with several replicas, on an empty disk.
   kEnlargeNode,
