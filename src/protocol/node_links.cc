@@ -15,6 +15,7 @@ constexpr Duration kMaxBackoff = 500ms;
 // every handshake.
 constexpr Duration kInitialLivenessTimeout = 1s;
 constexpr Duration kMaxLivenessTimeout = 4s;
+constexpr uint32_t kNewPrimaryAttemptCount = 5;
 constexpr int kSilenceFactor = 8;
 
 }  // namespace
@@ -76,13 +77,17 @@ std::string NodeLink::choose_address() const {
   // Any replica answers with the failure entries that name the current primary.
   const std::vector<ReplicaConfig>& replicas = links_.nodes_[node_id_].replicas;
   if (entry == nullptr) return replicas[failure_count_ % replicas.size()].address;
-  if (failure_count_ % 2 == 0) return entry->primary_address;
+  // A new primary refuses until it has its own failure entry, and another replica may be the silent
+  // machine that it replaces.
+  const bool may_serve_soon = was_refused_ && failure_count_ < kNewPrimaryAttemptCount;
+  if (may_serve_soon || failure_count_ % 2 == 0) return entry->primary_address;
   return replicas[failure_count_ / 2 % replicas.size()].address;
 }
 
 void NodeLink::open_connection() {
   const FailureLog& failure_log = links_.durability_.get_failure_log();
   address_ = choose_address();
+  was_refused_ = false;
   channel_.emplace(links_.network_.connect(address_, *this), links_.durability_, links_.scheduler_);
   Hello hello = links_.hello_;
   hello.node_id = node_id_;
@@ -193,6 +198,7 @@ Status NodeLink::dispatch_message(ByteView message) {
   }
   if (const auto refusal = decode_message<Refusal>(message);
       refusal && refusal->code != StatusCode::kOk) {
+    was_refused_ = true;
     return {refusal->code, refusal->message};
   }
   return make_error(StatusCode::kInvalidArgument, "unexpected message: type={}",

@@ -88,6 +88,7 @@ class NodeLink final : private ConnectionHandler {
   std::string address_;
   Token token_ = 0;
   uint32_t failure_count_ = 0;
+  bool was_refused_ = false;  // The last connection ended with a Refusal.
   Status last_error_;
   // Without a channel, the backoff. With one, the next liveness check.
   Timer timer_;
