@@ -138,7 +138,8 @@ void SimulatedCluster::add_node(NodeId node_id) {
 
 bool SimulatedCluster::is_node_healthy(NodeId node_id) const {
   const ReplicaHosts& replicas = nodes_[node_id].replicas;
-  return find_primary(node_id) != nullptr &&
+  const auto is_serving = [](const auto& host) { return host->is_serving(); };
+  return std::count_if(replicas.begin(), replicas.end(), is_serving) == 1 &&
          std::all_of(replicas.begin(), replicas.end(),
                      [](const auto& host) { return host->is_healthy(); });
 }
