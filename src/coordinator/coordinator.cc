@@ -10,6 +10,7 @@ namespace {
 using Stage = Transaction::Stage;
 
 constexpr SessionId kNoSession = 0;
+constexpr Duration kStallCheckInterval = 500ms;
 constexpr Duration kMaxTimeout = std::chrono::hours(24 * 365);
 // An update is revoked this long before its deadline, or an eighth of its timeout if that is less,
 // so that the caller usually gets a definite outcome.
@@ -134,7 +135,20 @@ Transaction& Coordinator::create_transaction() {
   transaction->attempt_count = 0;
   transaction->last_error = {};
   transaction->vector.clear();
+  if (!stall_timer_.is_pending()) schedule_stall_check();
   return *transaction;
+}
+
+// A transaction that outlasts a failover may be waiting for a failure entry that a silent manager
+// never sent.
+void Coordinator::schedule_stall_check() {
+  stall_timer_.start_after(kStallCheckInterval, [this, last_id = last_transaction_id_] {
+    if (std::any_of(transactions_.begin(), transactions_.end(),
+                    [&](const auto& entry) { return entry.first <= last_id; })) {
+      subscription_.probe_manager();
+    }
+    if (!transactions_.empty()) schedule_stall_check();
+  });
 }
 
 TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& minitransaction,

@@ -55,6 +55,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
 
   SessionState* find_session(SessionId session_id) const;
   Transaction& create_transaction();
+  void schedule_stall_check();
   void start_deadline_timer(Transaction& transaction, Duration timeout);
   void handle_deadline(Transaction& transaction);
   void handle_outcome(Transaction& transaction);
@@ -85,6 +86,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   Status subscription_error_;
   StatusCallback connect_callback_;
   Timer connect_timer_;
+  Timer stall_timer_{scheduler_};
 };
 
 }  // namespace minitx

@@ -32,6 +32,16 @@ void ManagerSubscription::open_connection() {
                      .purpose = ConnectionPurpose::kSubscriber,
                      .failure_epoch = failure_log_.get_epoch(),
                      .chain_hash = failure_log_.get_chain_hash(failure_log_.get_epoch())});
+  start_answer_timer();
+}
+
+void ManagerSubscription::probe_manager() {
+  if (!connection_ || timer_.is_pending()) return;
+  send_message(*connection_, SubscriptionProbe{});
+  start_answer_timer();
+}
+
+void ManagerSubscription::start_answer_timer() {
   const Duration timeout =
       double_duration(kInitialAnswerTimeout, failure_count_ / managers_.size(), kMaxAnswerTimeout);
   timer_.start_after(timeout, [this, timeout] {
@@ -48,6 +58,8 @@ void ManagerSubscription::handle_message(ByteView message) {
     timer_.cancel();
     failure_count_ = 0;
     observer_.handle_membership(*std::move(membership));
+  } else if (decode_message<SubscriptionProbe>(message)) {
+    timer_.cancel();
   } else if (const auto refusal = decode_message<Refusal>(message)) {
     handle_close({refusal->code, refusal->message});
   } else {

@@ -23,8 +23,13 @@ class ManagerSubscription final : private ConnectionHandler {
   ManagerSubscription(const ClusterConfig& config, const FailureLog& failure_log,
                       Scheduler& scheduler, Network& network, Observer& observer);
 
+  // Subscribes anew unless the manager answers. A manager that is paused or has lost power does
+  // not close the connection.
+  void probe_manager();
+
  private:
   void open_connection();
+  void start_answer_timer();
   void handle_message(ByteView message) override;
   void handle_close(const Status& reason) override;
 
@@ -37,7 +42,7 @@ class ManagerSubscription final : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   size_t manager_index_ = 0;
   uint32_t failure_count_ = 0;
-  // The backoff, or the timeout of the first answer.
+  // The backoff, or the timeout of an answer.
   Timer timer_;
 };
 

@@ -47,7 +47,11 @@ void Leader::accept_subscriber(std::unique_ptr<Connection> connection, const Hel
   send_failure_entries(*connection, state.failure_log, hello.failure_epoch);
   send_message(*connection, state.membership);
   const ChannelId id = next_channel_id_++;
-  const auto on_message = [](ByteView) { return false; };
+  const auto on_message = [this, id](ByteView message) {
+    const auto probe = decode_message<SubscriptionProbe>(message);
+    if (probe) subscribers_.at(id).send(*probe);
+    return probe.has_value();
+  };
   const auto on_close = [this, id] { subscribers_.erase(ChannelId{id}); };
   subscribers_.try_emplace(id, on_message, on_close).first->second.adopt(std::move(connection));
 }

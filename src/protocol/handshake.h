@@ -70,6 +70,12 @@ struct Membership {
   MINITX_FIELDS(version, nodes)
 };
 
+// From a subscriber to its manager, which sends it back.
+struct SubscriptionProbe {
+  static constexpr MessageType kType = 5;
+  MINITX_FIELDS()
+};
+
 template <typename Message>
 void send_message(Connection& connection, const Message& message) {
   encode_to(connection.append_message(get_encoded_size(Message::kType, message)), Message::kType,

@@ -40,7 +40,7 @@ NetworkOptions generate_network_options(Random& random) {
       .spike_delay = {200us, random.draw_choice<Duration>({3ms, 20ms})},
       .reset_after_partition_probability = random.draw_choice({0.0, 0.3}),
       .loss_on_kill_probability = 0.5,
-      .keepalive_timeout = random.draw_choice<Duration>({500ms, 5s}),
+      .keepalive_timeout = random.draw_choice<Duration>({500ms, 5s, 60s}),
       .socket_buffer_bytes = random.draw_choice<size_t>({4 << 10, 256 << 10}),
   };
 }
