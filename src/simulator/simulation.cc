@@ -23,7 +23,7 @@ class Simulation {
     faults_.run_faults();
     MINITX_RETURN_IF_ERROR(finish_workload());
     clients_.exit_gracefully();
-    MINITX_RETURN_IF_ERROR(wait_for_success([&] { return cluster_.check_tables_drained(); }));
+    MINITX_RETURN_IF_ERROR(wait_until_drained());
     if (state_.scenario.has_final_power_loss) {
       for (Host* host : cluster_.get_hosts()) host->crash(CrashKind::kPowerLoss);
       for (Host* host : cluster_.get_hosts()) host->start();
@@ -38,20 +38,26 @@ class Simulation {
   }
 
  private:
-  // Runs the world until `check` passes. Fails with the first violation, or at kProgressTimeout.
-  Status wait_for_success(absl::FunctionRef<Status()> check) {
+  // Runs the world until `check` passes. Fails with the first violation, or at `timeout`.
+  Status wait_for_success(absl::FunctionRef<Status()> check, Duration timeout = kProgressTimeout) {
     const WorldTime start_time = state_.world.get_time();
     while (state_.violation.ok()) {
       const Duration elapsed = state_.world.get_time() - start_time;
       state_.world.run_for(10ms + elapsed / 4);
       Status status = check();
-      if (state_.violation.ok() && (status.ok() || elapsed > kProgressTimeout)) return status;
+      if (state_.violation.ok() && (status.ok() || elapsed > timeout)) return status;
     }
     return state_.violation;
   }
 
   Status wait_until_healthy() {
     return wait_for_success([&] { return cluster_.check_health(); });
+  }
+
+  // A client that has lost power stays connected until the keepalive expires.
+  Status wait_until_drained() {
+    return wait_for_success([&] { return cluster_.check_tables_drained(); },
+                            kProgressTimeout + state_.scenario.network.keepalive_timeout);
   }
 
   Status wait_until_settled() {
