@@ -107,6 +107,7 @@ bool Follower::handle_message(const BeginCopy& begin) {
   if (session_.phase != Phase::kPrepared) return false;
   session_.phase = Phase::kImporting;
   session_.copy_total_bytes = begin.total_bytes;
+  session_.was_intact = copy_.is_intact();
   copy_.begin_import();
   observer_.handle_follower_change();
   return true;

@@ -43,6 +43,10 @@ class Follower {
   // Returns whether it follows no primary, and all its leases have expired.
   bool is_fenced() const { return !channel_.is_open() && !lease_timer_.is_pending(); }
   bool is_catching_up() const;
+  // Returns whether an import is running that leaves an intact copy, even if it is aborted.
+  bool is_replacing_intact_copy() const {
+    return session_.phase == Phase::kImporting && session_.was_intact;
+  }
   uint64_t get_copied_bytes() const { return session_.copied_bytes; }
   uint64_t get_copy_total_bytes() const { return session_.copy_total_bytes; }
   uint64_t get_acknowledgment_count() const { return acknowledgment_count_; }
@@ -67,6 +71,7 @@ class Follower {
     uint64_t written_piece_count = 0;
     uint64_t copied_bytes = 0;
     uint64_t copy_total_bytes = 0;
+    bool was_intact = false;  // At BeginCopy.
   };
 
   bool handle_message(const Lead& lead);

@@ -108,7 +108,8 @@ Report ReplicaCore::create_report() {
   status.is_serving = participant_ != nullptr;
   status.has_primary = primary_ || follower_.has_primary();
   status.is_fenced = !primary_ && follower_.is_fenced() && !copy_.is_busy();
-  status.is_intact = copy_.is_intact();
+  // Only an election ends an import from a primary that has lost power.
+  status.is_intact = copy_.is_intact() || follower_.is_replacing_intact_copy();
   status.declines_promotion =
       is_stopping_ || !copy_.is_disk_healthy() || follower_.is_catching_up();
   status.persisted_lsn = copy_.get_persisted_lsn();

@@ -81,6 +81,22 @@ TEST_F(CatchUpTest, CopyIsRepeatedIfItsLogIsRecycledMeanwhile) {
   expect_replica_2_to_catch_up();
 }
 
+TEST_F(CatchUpTest, ImportFromSilentPrimaryDoesNotBlockElection) {
+  replica_options_.catch_up_bytes_per_second = 1 << 20;
+  world_.get_network().get_options().keepalive_timeout = 2 * kTimeout;
+  start_cluster(3);
+  isolate(get_replica(2));
+  world_.run_for(replica_options_.follower_timeout * 2);
+  write_bulk_data();
+  increment_counter();
+  world_.get_network().heal_partitions();
+  wait_until([&] { return get_replica(2).get_status().copied_bytes > (128 << 10); });
+  get_replica(0).lose_power();
+  restart_with_disk(get_replica(1), {});
+  start(get_replica(0));
+  EXPECT_EQ(read_counter(), 1);
+}
+
 TEST_F(CatchUpTest, LaggingFollowerStaysAVoterDuringItsCopy) {
   replica_options_.catch_up_bytes_per_second = 1 << 20;
   start_cluster(3);

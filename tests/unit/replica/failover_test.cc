@@ -171,5 +171,16 @@ TEST_F(ReadConfirmationTest, WithoutLeasesEachReadNeedsAMajorityAndNoFailoverWai
   EXPECT_LT(increment_counter(), replica_options_.heartbeat_interval);
 }
 
+TEST_F(FailoverTest, ClientOfSilentManagerFindsNewPrimary) {
+  world_.get_network().get_options().keepalive_timeout = 2 * kTimeout;
+  start_cluster(3);
+  increment_counter();
+  get_manager().lose_power();
+  start(get_manager());
+  world_.run_for(manager_options_.replica_timeout);
+  get_replica(0).lose_power();
+  EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1)).committed);
+}
+
 }  // namespace
 }  // namespace minitx
