@@ -162,7 +162,7 @@ std::string format_health(const ClusterReport& report, const ClusterHealth& heal
         fmt::format("\n{}: {}\n  next: {}\n", problem.subject, problem.cause, problem.next_step);
   }
   if (shown_count < health.problems.size()) {
-    text += fmt::format("\n{} more problem(s); `minitx status --all` lists them\n",
+    text += fmt::format("\nproblems not shown: {}; `minitx status --all` lists them\n",
                         health.problems.size() - shown_count);
   }
   return text;

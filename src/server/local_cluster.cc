@@ -40,7 +40,12 @@ class StartMonitor {
     for (const NodeStatus& node : report_.status.nodes) {
       readiness = std::min(readiness, get_node_readiness(node));
     }
-    return readiness;
+    // A replica that is not a member exits as soon as the manager tells it so.
+    size_t member_count = 0;
+    for (const ClusterProcess& member : list_processes(client_.get_config())) {
+      member_count += local_addresses_.contains(member.address);
+    }
+    return member_count < processes.size() ? Readiness::kStarting : readiness;
   }
 
   std::string describe_cluster() {

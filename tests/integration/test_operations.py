@@ -2,7 +2,7 @@
 
 import minitx
 from counter_load import CounterLoad
-from local_cluster import kill_process, wait_until
+from local_cluster import kill_process, run_minitx, wait_until
 
 
 def test_rolling_restart_causes_no_client_error(cluster, replica_count):
@@ -92,6 +92,16 @@ def test_every_replica_of_a_node_can_be_replaced(start_cluster):
             load.wait_for_commits()
     assert [replica["zone"] for replica in cluster.get_replicas(0)] == ["new"] * 3
     assert cluster.run("read", 0, 0, 8, "--raw").stdout == "original"
+
+
+def test_up_with_an_old_file_reports_a_replaced_replica(start_cluster):
+    cluster = start_cluster(node_count=1)
+    old_file = cluster.directory / "old.toml"
+    old_file.write_text(cluster.cluster_file.read_text())
+    cluster.stop("--replica", 2)
+    cluster.run("replace", "--node", 0, "--replica", 2, "--with", "127.0.0.2")
+    result = run_minitx("up", "--cluster", old_file, check=False)
+    assert result.returncode == 1 and "member" in result.stderr
 
 
 def test_only_replica_moves_with_its_files(start_cluster):

@@ -53,7 +53,7 @@ TEST(HealthTest, UnavailableNodeComesBeforeRecoveringReplica) {
   report.status.nodes[9].is_available = false;
   report.status.nodes[9].needs_operator = true;
   EXPECT_THAT(format_report(report, 1), HasSubstr("minitx force-recovery --node 9"));
-  EXPECT_THAT(format_report(report, 1), HasSubstr("1 more problem"));
+  EXPECT_THAT(format_report(report, 1), HasSubstr("problems not shown: 1"));
   EXPECT_THAT(format_report(report), HasSubstr("copied 1 MiB of 4 MiB (25%)"));
 }
 
