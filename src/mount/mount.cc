@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <cstring>
+#include <thread>
 
 #include "base/errors.h"
 #include "fs/status.h"
@@ -21,11 +22,8 @@ struct Dispatcher {
   // The kernel bounds this by the number of blocked threads plus max_background.
   std::atomic<uint32_t> request_count = 0;
 
-  void finish_request() {
-    if (--request_count == 0) request_count.notify_one();
-  }
   void wait_until_idle() const {
-    while (const uint32_t count = request_count) request_count.wait(count);
+    while (request_count > 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 };
 
@@ -52,7 +50,7 @@ void dispatch(fuse_req_t request, Task<> (Server::*method)(fuse_req_t, Parameter
         fs::start_task((dispatcher.server.*method)(request, std::move(arguments)...),
                        [&dispatcher, request](const fs::Result<>& result) {
                          if (!result.ok()) reply_error(request, result.error());
-                         dispatcher.finish_request();
+                         --dispatcher.request_count;
                        });
       });
 }

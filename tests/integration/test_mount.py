@@ -20,7 +20,7 @@ pytestmark = pytest.mark.skipif(
 
 @contextlib.contextmanager
 def mount_file_system(cluster, mount_point):
-    """Yields the Popen. On exit, unmounts and asserts that a process still running exits with 0."""
+    """Yields the Popen. On exit, asserts that a process still running exits with 0 on SIGTERM."""
     mount_point.mkdir(exist_ok=True)
     command = [MINITX, "fs", "mount", "--cluster", cluster.cluster_file, mount_point]
     with subprocess.Popen(command) as process:
@@ -30,10 +30,13 @@ def mount_file_system(cluster, mount_point):
             yield process
         finally:
             was_running = process.poll() is None
-            subprocess.run(["fusermount3", "-u", "-z", mount_point])
+            # An unmount does not end the process while another mount namespace has a copy.
+            process.terminate()
+            os.path.ismount(mount_point)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(timeout=60)
             process.kill()
+            subprocess.run(["fusermount3", "-q", "-u", "-z", mount_point])
     assert not was_running or process.returncode == 0
 
 
