@@ -173,8 +173,6 @@ TEST_F(ReadConfirmationTest, WithoutLeasesEachReadNeedsAMajorityAndNoFailoverWai
 
 TEST_F(FailoverTest, ClientOfSilentManagerFindsNewPrimary) {
   world_.get_network().get_options().keepalive_timeout = 2 * kTimeout;
-  start_cluster(3);
-  increment_counter();
   get_manager().lose_power();
   start(get_manager());
   world_.run_for(manager_options_.replica_timeout);
