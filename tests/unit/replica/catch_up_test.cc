@@ -91,6 +91,8 @@ TEST_F(CatchUpTest, ImportFromSilentPrimaryDoesNotBlockElection) {
   increment_counter();
   world_.get_network().heal_partitions();
   wait_until([&] { return get_replica(2).get_status().copied_bytes > (128 << 10); });
+  // With no reply left to send, the follower gets no reset from the restarted machine.
+  world_.run_for(5ms);
   get_replica(0).lose_power();
   restart_with_disk(get_replica(1), {});
   start(get_replica(0));

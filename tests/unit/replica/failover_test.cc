@@ -173,6 +173,8 @@ TEST_F(ReadConfirmationTest, WithoutLeasesEachReadNeedsAMajorityAndNoFailoverWai
 
 TEST_F(FailoverTest, ClientOfSilentManagerFindsNewPrimary) {
   world_.get_network().get_options().keepalive_timeout = 2 * kTimeout;
+  // The client subscribes meanwhile.
+  world_.run_for(1s);
   get_manager().lose_power();
   start(get_manager());
   world_.run_for(manager_options_.replica_timeout);
