@@ -22,8 +22,8 @@ struct LoadOptions {
   NodeId node_id = 0;
   std::string offset;
   std::string input_path;
-  uint64_t chunk_bytes = uint64_t{1} << 20;
-  uint32_t depth = 8;
+  uint64_t chunk_bytes = uint64_t{256} << 10;
+  uint32_t depth = 32;
   Duration timeout = std::chrono::seconds(60);
 };
 

@@ -56,7 +56,13 @@ Status run_exporter(AdministrationClient& client, const HostAndPort& address) {
     setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   });
   server.Get("/metrics", [&](const httplib::Request&, httplib::Response& response) {
-    response.set_content(format_metrics(*cache.get_report()), "text/plain; version=0.0.4");
+    // httplib would compress set_content, which with Brotli takes 9 s for 200 nodes.
+    const auto text = std::make_shared<std::string>(format_metrics(*cache.get_report()));
+    response.set_content_provider(text->size(), "text/plain; version=0.0.4",
+                                  [text](size_t offset, size_t length, httplib::DataSink& sink) {
+                                    return offset + length <= text->size() &&
+                                           sink.write(text->data() + offset, length);
+                                  });
   });
   server.Get("/ready", [&](const httplib::Request&, httplib::Response& response) {
     const auto report = cache.get_report();
