@@ -13,6 +13,11 @@ constexpr uint64_t kPageLineCount = 64;
 constexpr uint64_t kPageBytes = kLineBytes * kPageLineCount;
 // A huge page then adds at most 1/15 to the resident memory of its chunk.
 constexpr uint64_t kMinHugePageResidentBytes = kHugePageBytes / 16 * 15;
+// Huge pages are made resident ahead of consecutive writes of at least kMinSequentialWriteBytes, by
+// at most 1/kPopulateAheadDivisor of their total length.
+constexpr uint64_t kMinSequentialWriteBytes = uint64_t{32} << 10;
+constexpr uint64_t kPopulateAheadDivisor = 16;
+constexpr uint64_t kMaxPopulateAheadBytes = 32 * kHugePageBytes;
 
 // Returns a word with bits `first` to `last` set.
 uint64_t make_mask(uint64_t first, uint64_t last) {
@@ -52,6 +57,7 @@ void MemoryImage::reset(const Manifest& manifest) {
   chunks_.clear();
   changed_chunks_.clear();
   deferred_runs_.clear();
+  sequential_run_ = {};
   grow(manifest.image_bytes);
   unloaded_count_ = manifest.chunks.size();
   std::vector<size_t> dense_offsets;
@@ -126,7 +132,27 @@ void MemoryImage::write(uint64_t offset, ByteView data) {
   }
 }
 
+// Otherwise the event loop zeroes each byte twice: in a small page, and when a checkpoint moves the
+// chunk to a huge page.
+void MemoryImage::populate_ahead_of_run(uint64_t offset, uint64_t length) {
+  SequentialRun& run = sequential_run_;
+  if (offset != run.end_offset) run = {.start_offset = offset};
+  run.end_offset = offset + length;
+  const uint64_t ahead_bytes =
+      std::min((run.end_offset - run.start_offset) / kPopulateAheadDivisor, kMaxPopulateAheadBytes);
+  if (unloaded_count_ > 0 || run.end_offset + ahead_bytes / 2 < run.populated_end_offset) return;
+  const uint64_t end_offset = std::min(run.end_offset + ahead_bytes, size_);
+  std::vector<size_t> offsets;
+  for (uint64_t page = round_up_to_huge_page(std::max(run.end_offset, run.populated_end_offset));
+       page + kHugePageBytes <= end_offset; page += kHugePageBytes) {
+    offsets.push_back(page);
+    run.populated_end_offset = page + kHugePageBytes;
+  }
+  if (!offsets.empty()) bytes_.populate_huge_pages(std::move(offsets));
+}
+
 void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
+  if (length >= kMinSequentialWriteBytes) populate_ahead_of_run(offset, length);
   const uint64_t last_line = (offset + length - 1) / kLineBytes;
   for (uint64_t line = offset / kLineBytes; line <= last_line;) {
     const uint64_t page_last_line = std::min(last_line, line | (kPageLineCount - 1));

@@ -57,8 +57,16 @@ class MemoryImage final : public Image {
     bool is_huge_page : 1 = false;
   };
 
+  // Consecutive large writes, as in a bulk load.
+  struct SequentialRun {
+    uint64_t start_offset = 0;
+    uint64_t end_offset = 0;
+    uint64_t populated_end_offset = 0;
+  };
+
   void check_range(uint64_t offset, uint64_t length) const;
   void mark_changed(uint64_t offset, uint64_t length);
+  void populate_ahead_of_run(uint64_t offset, uint64_t length);
   uint64_t find_nonzero_lines(uint64_t page) const;
   uint64_t get_chunk_bytes() const { return uint64_t{1} << chunk_shift_; }
   // One bit per line, so one word per page.
@@ -75,6 +83,7 @@ class MemoryImage final : public Image {
   std::vector<ChunkState> chunks_;
   std::vector<uint32_t> changed_chunks_;
   size_t unloaded_count_ = 0;
+  SequentialRun sequential_run_;
   // For unloaded chunks, the runs written since the checkpoint.
   absl::flat_hash_map<uint32_t, Bytes> deferred_runs_;
 };

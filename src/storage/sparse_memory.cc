@@ -22,10 +22,6 @@ __attribute__((no_sanitize("thread"))) void touch_page(volatile char* address) {
   __atomic_fetch_or(address, 0, __ATOMIC_RELAXED);
 }
 
-size_t round_up_to_huge_page(size_t size) {
-  return (size + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
-}
-
 // Returns a mapping that is aligned to a huge page.
 char* map_aligned(size_t size) {
   void* mapping = mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE,

@@ -9,6 +9,10 @@ namespace minitx {
 
 inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 
+inline size_t round_up_to_huge_page(size_t size) {
+  return (size + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+}
+
 class SparseMemory {
  public:
   SparseMemory() = default;
