@@ -110,6 +110,13 @@ Status check_restore_target(const Catalog& catalog, const ClusterConfig& config,
                       "the target has node_count={}, but the backup has node_count={}",
                       config.nodes.size(), catalog.nodes.size());
   }
+  // A host that misses the restore has nothing but cluster.toml to learn that from.
+  if (config.restored_node_count != catalog.nodes.size()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the target has restored_node_count={}, but the backup has node_count={}; "
+                      "create it with `minitx init --for-restore`",
+                      config.restored_node_count, catalog.nodes.size());
+  }
   for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
     if (config.nodes[node_id].size_bytes < catalog.nodes[node_id].size_bytes) {
       return make_error(StatusCode::kInvalidArgument,

@@ -105,6 +105,7 @@ StatusOr<ClusterConfig> plan_restored_cluster(const Catalog& catalog, uint32_t r
                                    .replica_count = replica_count,
                                    .data_root = directory};
   MINITX_ASSIGN_OR_RETURN(ClusterConfig config, plan_loopback_cluster(placement, ports));
+  config.restored_node_count = config.nodes.size();
   for (const NodeId node_id : list_node_ids(catalog)) {
     config.nodes[node_id].size_bytes = catalog.nodes[node_id].size_bytes;
   }

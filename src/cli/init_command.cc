@@ -24,6 +24,7 @@ struct InitOptions {
   std::vector<std::string> etcd_endpoints;
   uint16_t base_port = kDefaultBasePort;
   bool uses_tls = false;
+  bool is_for_restore = false;
 };
 
 // Takes the first host of each zone before a second host of any.
@@ -46,10 +47,9 @@ void print_next_steps(const ClusterConfig& config, const std::string& cluster_fi
     fmt::print("wrote {0}/{1} for servers and administrators, and {0}/{2} for clients\n",
                config.credentials_directory, kClusterCredentialFile, kClientCredentialFile);
   }
-  fmt::print(
-      "next: copy the directory to every host, and run there:\n"
-      "  minitx up --format --cluster {}\n",
-      cluster_file);
+  fmt::print("next: copy the directory to every host, and run there:\n  minitx {} --cluster {}\n",
+             config.restored_node_count > 0 ? "restore --from BACKUP" : "up --format",
+             cluster_file);
 }
 
 Status run_init(InitOptions options) {
@@ -71,6 +71,7 @@ Status run_init(InitOptions options) {
   MINITX_ASSIGN_OR_RETURN(ClusterConfig config,
                           plan_cluster(options.placement, options.manager_hosts,
                                        create_sequential_allocator({}, options.base_port)));
+  if (options.is_for_restore) config.restored_node_count = config.nodes.size();
   config.etcd_endpoints = options.etcd_endpoints;
   if (!config.etcd_endpoints.empty()) {
     MINITX_RETURN_IF_ERROR(EtcdGateway::create(config.etcd_endpoints, "").status());
@@ -107,6 +108,8 @@ void register_init_command(CLI::App& app) {
       ->check(CLI::Range(1, 65535))
       ->capture_default_str();
   command.add_flag("--tls", options->uses_tls, "Use TLS even if every host is a loopback address");
+  command.add_flag("--for-restore", options->is_for_restore,
+                   "`minitx restore` fills the nodes, and `minitx format` refuses them");
   set_action(command, [options] { return run_init(*options); });
 }
 

@@ -72,6 +72,8 @@ struct ClusterConfig {
   std::vector<std::string> etcd_endpoints;
   // The initial membership, indexed by node id. The manager holds the current one.
   std::vector<NodeConfig> nodes;
+  // The nodes below this id start from a backup, so they are never formatted.
+  uint32_t restored_node_count = 0;
   // Holds the TLS credentials. May be empty only if every address is a loopback address.
   std::string credentials_directory;
   Settings settings;

@@ -62,6 +62,9 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
       "# A minitx cluster. Relative paths start at the directory of this file.\n"
       "version = {}\ncluster_id = \"{:016x}\"\n",
       kClusterFileVersion, config.cluster_id);
+  if (config.restored_node_count > 0) {
+    text += fmt::format("restored_node_count = {}\n", config.restored_node_count);
+  }
   if (!config.credentials_directory.empty()) {
     text += fmt::format("credentials_directory = {}\n",
                         quote_path(config.credentials_directory, directory));

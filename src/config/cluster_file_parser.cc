@@ -29,7 +29,7 @@ class ClusterFileParser {
                        kClusterFileVersion));
     }
     get_table(root, {"version", "cluster_id", "credentials_directory", "etcd_endpoints", "managers",
-                     "settings", "nodes"});
+                     "restored_node_count", "settings", "nodes"});
     ClusterConfig config;
     const std::string cluster_id = get_string(root, "cluster_id");
     if (!absl::SimpleHexAtoi(cluster_id, &config.cluster_id)) {
@@ -57,6 +57,9 @@ class ClusterFileParser {
     }
     for (const toml::node& node : get_array(root, "nodes", 1, kMaxNodeCount)) {
       config.nodes.push_back(parse_node(node, config.nodes.size()));
+    }
+    if (root.contains("restored_node_count")) {
+      config.restored_node_count = get_integer(root, "restored_node_count", config.nodes.size());
     }
     return config;
   }

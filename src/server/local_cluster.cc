@@ -112,6 +112,13 @@ StatusOr<size_t> format_new_replicas(const ClusterConfig& config,
       return process.is_manager() || state->failure_log.find_latest_entry(*process.node_id);
     });
   }
+  for (const ClusterProcess& process : new_replicas) {
+    if (process.is_manager() || *process.node_id >= config.restored_node_count) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} starts from a backup and cannot be formatted: restored_node_count={}; "
+                      "run `minitx restore` on this host, then `minitx up` without --format",
+                      process.get_name(), config.restored_node_count);
+  }
   return format_replicas(config.cluster_id, new_replicas);
 }
 

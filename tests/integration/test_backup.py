@@ -7,7 +7,14 @@ import threading
 from pathlib import Path
 
 import pytest
-from local_cluster import MINITX, kill_process, run_in_background, run_minitx, wait_until
+from local_cluster import (
+    MINITX,
+    find_free_ports,
+    kill_process,
+    run_in_background,
+    run_minitx,
+    wait_until,
+)
 
 import minitx
 
@@ -191,6 +198,8 @@ def test_unsafe_backup_and_restore_requests_are_refused(
     assert "is not empty" in get_error(*restore, restore_cluster(backup_directory).directory)
     run_minitx("init", "--dir", tmp_path / "other", "--nodes", 3, "--hosts", "127.0.0.1")
     assert "node_count=3" in get_error(*restore, tmp_path / "other")
+    run_minitx("init", "--dir", tmp_path / "unmarked", "--nodes", 2, "--hosts", "127.0.0.1")
+    assert "--for-restore" in get_error(*restore, tmp_path / "unmarked")
 
     flip_bit(backup_directory / "node-1" / "log-000001", 100)
     error = get_error(*restore, tmp_path / "new")
@@ -219,3 +228,16 @@ def test_inspect_reports_damage_with_file_and_offset(start_cluster):
     result = run_minitx("inspect", directory, check=False)
     assert result.returncode == 1
     assert f"file={directory}/extents offset=0" in result.stderr
+
+
+def test_host_that_missed_the_restore_cannot_be_formatted(allocate_cluster):
+    cluster = allocate_cluster()
+    run_minitx(
+        *("init", "--for-restore", "--dir", cluster.directory, "--nodes", 2),
+        *("--hosts", "127.0.0.1", "--base-port", find_free_ports(7)),
+        *("--data-root", cluster.directory),
+    )
+    for command in [("format",), ("up", "--format")]:
+        result = run_minitx(*command, "--dir", cluster.directory, check=False)
+        assert result.returncode != 0
+        assert "run `minitx restore` on this host" in result.stderr
