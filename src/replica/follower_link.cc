@@ -160,13 +160,18 @@ bool FollowerLink::is_window_full() const {
   return session_.window.get_byte_count() >= context_.options.follower_window_bytes;
 }
 
+bool FollowerLink::is_read_stalled() const {
+  return session_.read_start_time && context_.scheduler.get_time() - *session_.read_start_time >=
+                                         context_.options.disk_stall_timeout;
+}
+
 void FollowerLink::read_next() {
   if (session_.phase != Phase::kCopying && session_.phase != Phase::kReading) return;
-  if (session_.is_reading || is_window_full()) return;
+  if (session_.read_start_time || is_window_full()) return;
   if (context_.scheduler.get_time() < session_.next_read_time) {
     return timer_.start_at(session_.next_read_time, [this] { read_next(); });
   }
-  session_.is_reading = true;
+  session_.read_start_time = context_.scheduler.get_time();
   if (session_.phase == Phase::kCopying) {
     return session_.checkpoint->read_piece(
         [this](const StatusOr<Bytes>& piece) { handle_piece(piece); });
@@ -180,7 +185,7 @@ void FollowerLink::read_next() {
 
 void FollowerLink::handle_piece(const StatusOr<Bytes>& piece) {
   if (!piece.ok()) return handle_read_failure(piece.status());
-  session_.is_reading = false;
+  session_.read_start_time.reset();
   send_append(AppendKind::kCheckpointPiece, *piece);
   session_.window.add_bytes(++session_.sent_piece_count, piece->size());
   limit_rate(piece->size());
@@ -191,7 +196,7 @@ void FollowerLink::handle_piece(const StatusOr<Bytes>& piece) {
 
 void FollowerLink::handle_batches(const StatusOr<std::vector<Bytes>>& batches) {
   if (!batches.ok()) return handle_read_failure(batches.status());
-  session_.is_reading = false;
+  session_.read_start_time.reset();
   for (const Bytes& batch : *batches) {
     // A limit on the newer log could keep the follower behind for good.
     if (!progress_.is_voter && session_.sent_lsn < session_.rejoin_lsn) limit_rate(batch.size());

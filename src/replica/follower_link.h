@@ -3,6 +3,8 @@
 // to reading the log.
 #pragma once
 
+#include <optional>
+
 #include "control/message_channel.h"
 #include "replica/byte_window.h"
 #include "replica/local_copy.h"
@@ -53,6 +55,8 @@ class FollowerLink {
   const FollowerProgress& get_progress() const { return progress_; }
   // Returns whether the follower has answered one of the last two heartbeats.
   bool is_responsive() const { return session_.silent_heartbeat_count < 2; }
+  // Returns whether the follower has waited for the primary's disk for disk_stall_timeout.
+  bool is_read_stalled() const;
   // Returns the LSN after which the log is worth keeping for this follower.
   Lsn get_retained_lsn() const { return retained_lsn_; }
 
@@ -76,7 +80,8 @@ class FollowerLink {
     ByteWindow window;
     std::unique_ptr<CheckpointExport> checkpoint;
     std::unique_ptr<LogReader> reader;
-    bool is_reading = false;
+    // Set while a read is in progress.
+    std::optional<TimePoint> read_start_time;
     // The rate limit allows the next read from this time on.
     TimePoint next_read_time = TimePoint::min();
   };

@@ -36,7 +36,8 @@ LocalCopy::LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions&
       observer_(observer),
       storage_(options.storage, disk, scheduler, *this),
       operation_timer_(scheduler),
-      checkpoint_timer_(scheduler) {}
+      checkpoint_timer_(scheduler),
+      load_timer_(scheduler) {}
 
 void LocalCopy::open() {
   begin_operation();
@@ -107,6 +108,8 @@ void LocalCopy::begin_operation() {
   flushed_lsn_ = 0;
   operation_timer_.cancel();
   checkpoint_timer_.cancel();
+  is_load_stalled_ = false;
+  load_timer_.cancel();
 }
 
 void LocalCopy::finish_operation(Status status) {
@@ -131,7 +134,17 @@ Status LocalCopy::reload() {
   const Lsn last_lsn = get_log().get_last_lsn();
   persisted_lsn_ = std::min(persisted_lsn_, last_lsn);
   raise_ballot(get_lsn_ballot(last_lsn));
+  watch_image_load();
   return {};
+}
+
+void LocalCopy::watch_image_load() {
+  const uint64_t unloaded_bytes = storage_.get_statistics().unloaded_bytes;
+  if (unloaded_bytes == 0) return;
+  load_timer_.start_after(options_.disk_stall_timeout, [this, unloaded_bytes] {
+    is_load_stalled_ = storage_.get_statistics().unloaded_bytes == unloaded_bytes;
+    watch_image_load();
+  });
 }
 
 Status LocalCopy::apply_record(Lsn lsn, ByteView payload) {
@@ -158,6 +171,7 @@ Ballot LocalCopy::raise_ballot(Ballot ballot) {
 
 bool LocalCopy::is_disk_healthy() const {
   if (!is_loaded()) return true;
+  if (is_load_stalled_) return false;
   if (storage_.get_write_status().code() == StatusCode::kResourceExhausted) return false;
   return !pending_sync_ ||
          scheduler_.get_time() - pending_sync_->start_time < options_.disk_stall_timeout;

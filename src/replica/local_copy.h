@@ -84,6 +84,7 @@ class LocalCopy final : private StorageHandler {
   Status reload();
   Status apply_record(Lsn lsn, ByteView payload);
   void start_due_checkpoint();
+  void watch_image_load();
 
   const ClusterId cluster_id_;
   const NodeId node_id_;
@@ -111,6 +112,9 @@ class LocalCopy final : private StorageHandler {
   LatencyHistogram sync_histogram_;
   Timer operation_timer_;
   Timer checkpoint_timer_;
+  // The background load of the image has not advanced for disk_stall_timeout.
+  bool is_load_stalled_ = false;
+  Timer load_timer_;
 };
 
 }  // namespace minitx

@@ -31,6 +31,7 @@ Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& 
       ballot_(static_cast<Ballot>(hello.sender_id)),
       end_lsn_(find_end_lsn(copy.get_log())),
       context_{options, scheduler, network, copy, *this, hello, std::move(address)},
+      start_record_reader_(std::in_place, copy.get_log(), copy.get_log().get_last_lsn()),
       last_lsn_(make_lsn(ballot_, 0)),
       flush_timer_(scheduler),
       lazy_flush_timer_(scheduler),
@@ -112,6 +113,7 @@ void Primary::update_positions() {
       get_majority_value(copy_.get_log().get_synced_lsn(), &FollowerProgress::synced_lsn);
   // An earlier ballot's record can lose an election although a majority has it.
   if (get_lsn_ballot(synced_lsn) == ballot_) {
+    start_record_reader_.reset();
     copy_.raise_persisted_lsn(synced_lsn);
     unpersisted_bytes_.release_bytes(synced_lsn);
     while (!commit_groups_.empty() && commit_groups_.front().last_lsn <= synced_lsn) {
@@ -159,12 +161,14 @@ Lsn Primary::get_retained_lsn() const {
 void Primary::send_heartbeats() {
   heartbeat_timer_.start_after(options_.heartbeat_interval, [this] { send_heartbeats(); });
   copy_.get_log().set_retained_lsn(get_retained_lsn());
+  bool is_disk_healthy = copy_.is_disk_healthy();
   size_t healthy_count = 0;
   for (const auto& link : links_) {
     healthy_count += link->is_responsive() && link->get_progress().is_disk_healthy;
+    is_disk_healthy = is_disk_healthy && !link->is_read_stalled();
     link->send_heartbeat();
   }
-  if (!copy_.is_disk_healthy() && healthy_count >= get_majority_count(links_.size() + 1)) {
+  if (!is_disk_healthy && healthy_count >= get_majority_count(links_.size() + 1)) {
     observer_.handle_disk_failure();
   }
 }

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "node/replicated_log.h"
@@ -90,6 +91,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   const Lsn end_lsn_;
   FollowerLink::Context context_;
   std::vector<std::unique_ptr<FollowerLink>> links_;
+  // Never read. It keeps the record that starts the ballot in memory until the followers have it.
+  std::optional<LogReader> start_record_reader_;
 
   Lsn last_lsn_;
   Lsn replicated_lsn_ = 0;

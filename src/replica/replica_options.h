@@ -37,7 +37,8 @@ struct ReplicaOptions {
   // manager_timeout without an answer.
   Duration report_interval = 1s;
   Duration manager_timeout = 2s;
-  // A disk that has completed no sync for this long is stalled, and its primary hands over.
+  // A disk that has completed no awaited sync or read for this long is stalled, and its primary
+  // hands over.
   Duration disk_stall_timeout = 500ms;
 
   // Updates wait while more log than this is not persisted.

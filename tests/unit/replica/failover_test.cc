@@ -119,6 +119,22 @@ TEST_F(FailoverTest, PrimaryWithStalledDiskHandsOver) {
   EXPECT_EQ(rollback_count_, 0);
 }
 
+TEST_F(FailoverTest, PrimaryThatCannotReadItsLogHandsOver) {
+  // Without the manager, the followers reconnect to the same primary.
+  get_manager().kill();
+  for (const size_t index : {1, 2}) get_replica(index).process->pause();
+  world_.run_for(replica_options_.follower_timeout * 2);
+  // Only the primary's disk has this update, and no sync is pending there when the stall begins.
+  EXPECT_FALSE(execute(Minitransaction().add(0, 8, 1), {.timeout = 1s}).status.ok());
+  world_.run_for(1s);
+  get_replica(0).disk.stall_for(20s);
+  for (const size_t index : {1, 2}) get_replica(index).process->resume();
+  world_.run_for(2s);
+  EXPECT_EQ(get_replica(0).get_status().role, ReplicaRole::kFollower);
+  start(get_manager());
+  EXPECT_LT(increment_counter(), 5s);
+}
+
 TEST_F(FailoverTest, PrimaryWithFailedSyncStops) {
   get_replica(0).disk.set_sync_failure(true);
   increment_counter();

@@ -73,6 +73,7 @@ void TestCluster::format_directory(TestMachine& machine, ClusterId cluster_id) {
 }
 
 void TestCluster::start(TestMachine& machine) {
+  MINITX_CHECK(!machine.process, "the machine is running: address={}", machine.address);
   machine.fatal_error = {};
   machine.process = std::make_unique<SimulatedProcess>(world_, machine.address);
   SimulatedProcess& process = *machine.process;
