@@ -12,3 +12,11 @@ minitx_add_benchmark(floor_probe
   floor_probe/client.cc floor_probe/main.cc floor_probe/server.cc floor_probe/stream.cc)
 minitx_add_benchmark(sync_cost sync_cost.cc)
 minitx_add_benchmark(tls_cost tls_cost.cc)
+
+if(MINITX_BUILD_TESTS)
+  minitx_add_benchmark(simulated_rollback
+    simulated_rollback.cc ${PROJECT_SOURCE_DIR}/tests/unit/replica/test_cluster.cc)
+  target_include_directories(simulated_rollback PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(simulated_rollback PRIVATE
+    minitx_bench minitx_manager minitx_replica minitx_simulated_env GTest::gtest)
+endif()
