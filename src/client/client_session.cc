@@ -60,7 +60,7 @@ StatusOr<LoopDriver::Lock> ClientSession::lock_if_open() {
   return lock;
 }
 
-TransactionId ClientSession::submit_request(const Request& request, PendingRequest pending) {
+TransactionId ClientSession::submit_request(const Request& request, PendingRequest&& pending) {
   const uint64_t number = next_request_number_++;
   pending_requests_.emplace(number, std::move(pending));
   auto complete = [this, number](TransactionResult result) {

@@ -73,7 +73,7 @@ class ClientSession final : public Session {
   };
 
   StatusOr<LoopDriver::Lock> lock_if_open();
-  TransactionId submit_request(const Request& request, PendingRequest pending);
+  TransactionId submit_request(const Request& request, PendingRequest&& pending);
   void complete_request(uint64_t request_number, TransactionResult result);
   TransactionId start_or_log(const Request& request, ResultCallback callback);
 
