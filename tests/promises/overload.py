@@ -1,6 +1,8 @@
 """Measures the peak rate of `minitx bench kv`, and then offers a multiple of it."""
 
+import contextlib
 import json
+import os
 import shutil
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -11,6 +13,8 @@ from promises.cluster import Cluster, ClusterOptions
 from promises.resources import get_resident_bytes
 
 LOAD_FACTOR = 4
+# Requests in flight per client. The peak is the better of the two closed-loop rates.
+DEPTHS = (256, 4096)
 MIN_GOODPUT_RATIO = 0.8
 BUFFER_SETTINGS = {"max_buffer_bytes": "32MiB", "max_queued_request_bytes": "32MiB"}
 NODE_SIZE = "64MiB"
@@ -42,23 +46,37 @@ class OverloadResult:
             yield Violation("client_error", f"the benchmark saw a wrong answer: {self}")
 
 
+def pin_servers(cluster: Cluster) -> None:
+    """Puts all servers on one core, so that they saturate before the clients do."""
+    core = max(os.sched_getaffinity(0))
+    for server in cluster.get_servers():
+        for thread_id in os.listdir(f"/proc/{server.get_pid()}/task"):
+            # An io_uring worker may have exited since the listing.
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread_id), {core})
+
+
 def measure_overload(directory: Path, replica_count: int, seconds: int) -> OverloadResult:
     options = ClusterOptions(
         replica_count, NODE_SIZE, use_namespaces=False, use_fault_disks=False,
         settings={"checkpoint_log_bytes": "64MiB", **BUFFER_SETTINGS},
     )
-    command = ["bench", "kv", "--json", "--clients", 4, "--duration", f"{seconds}s"]
+    # With few or skewed keys, a deep client spends its time searching for one that is not in use.
+    command = [
+        "bench", "kv", "--json", "--clients", 4, "--duration", f"{seconds}s",
+        "--keys", 32768, "--zipf", 0, "--region-size", "32MiB",
+    ]
     with Cluster(directory, options) as cluster:
         cluster.wait_until_healthy()
-        peak = json.loads(cluster.run_command(*command, "--depth", 256))
-        rate = int(LOAD_FACTOR * peak["updates_per_second"])
-        overloaded = json.loads(
-            cluster.run_command(*command, "--depth", 4096, "--rate", rate, check=False)
-        )
+        pin_servers(cluster)
+        reports = [json.loads(cluster.run_command(*command, "--depth", depth)) for depth in DEPTHS]
+        peak_rate = max(report["updates_per_second"] for report in reports)
+        command += ["--depth", max(DEPTHS), "--rate", int(LOAD_FACTOR * peak_rate)]
+        reports.append(json.loads(cluster.run_command(*command, check=False)))
         cluster.wait_until_unlocked()
         result = OverloadResult(
-            peak["updates_per_second"], overloaded["updates_per_second"],
-            get_peak_resident_bytes(cluster), peak["verified"] and overloaded["verified"],
+            peak_rate, reports[-1]["updates_per_second"], get_peak_resident_bytes(cluster),
+            all(report["verified"] for report in reports),
         )
     shutil.rmtree(directory / "disks")
     return result
