@@ -36,6 +36,7 @@ INVALID_ITEMS = [
     (lambda transaction: transaction.read(1, MAX_OFFSET, 2), str(MAX_OFFSET)),
     (lambda transaction: transaction.read(1, 8, MAX_OFFSET), str(MAX_OFFSET)),
     (lambda transaction: transaction.read(1, -5, 8), "-5"),
+    (lambda transaction: transaction.read(1, 8, 0), "length=0"),
     (lambda transaction: transaction.read(1, 0, 48 << 20), str(32 << 20)),
     (lambda transaction: transaction.write(1, 0, bytes(48 << 20)), str(32 << 20)),
     (lambda transaction: transaction.write(1, NODE_BYTES - 3, b"four"), str(NODE_BYTES - 3)),
