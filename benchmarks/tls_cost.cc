@@ -8,7 +8,8 @@
 #include <random>
 
 #include "measurement.h"
-#include "runtime/tls_handshake.h"
+#include "runtime/tls_configuration.h"
+#include "runtime/tls_stream.h"
 
 namespace minitx {
 namespace {
@@ -92,11 +93,9 @@ void require_client_certificate(SSL_CTX* server_context, SSL_CTX* /*client_conte
 
 // Measures a design that keeps an SSL object per connection.
 Costs measure_ssl_objects(const Credentials& credentials, void (*configure)(SSL_CTX*, SSL_CTX*)) {
-  const auto server_context = create_ssl_context(credentials);
-  const auto client_context = create_ssl_context(credentials);
+  const auto server_context = create_ssl_context(credentials, false);
+  const auto client_context = create_ssl_context(credentials, false);
   configure(server_context.get(), client_context.get());
-  SSL_CTX_set_keylog_callback(server_context.get(), nullptr);
-  SSL_CTX_set_keylog_callback(client_context.get(), nullptr);
   const OpenSslPointer<BIO> requests(BIO_new(BIO_s_mem()));
   const OpenSslPointer<BIO> replies(BIO_new(BIO_s_mem()));
   const auto create_ssl = [](SSL_CTX* context, BIO* input, BIO* output) {
@@ -135,40 +134,50 @@ Costs measure_ssl_objects(const Credentials& credentials, void (*configure)(SSL_
   return costs;
 }
 
-Costs measure_record_layers(const Credentials& credentials) {
-  const auto context = create_ssl_context(credentials);
-  RecordWorkspace workspace;
-  Costs costs;
-  std::deque<TlsRecordLayer> servers;
-  std::deque<TlsRecordLayer> clients;
-  for (int index = 0; index < kConnectionCount; ++index) {
-    TlsHandshake server(context.get(), true);
-    TlsHandshake client(context.get(), false);
-    const auto advance_handshake = [&](TlsHandshake& own, TlsHandshake& peer, auto& layers) {
-      require_ok(own.consume_input(peer.take_output()));
-      if (!own.is_finished()) return;
-      layers.push_back(own.create_record_layer(workspace));
-    };
-    for (int flight = 0; flight < 2; ++flight) {
-      costs.client_handshakes.time_call([&] { advance_handshake(client, server, clients); });
-      costs.server_handshakes.time_call([&] { advance_handshake(server, client, servers); });
-    }
-  }
+// Measures the product's design.
+Costs measure_streams(const Credentials& credentials, bool is_resumption_enabled) {
+  const auto context = create_ssl_context(credentials, is_resumption_enabled);
+  OpenSslPointer<SSL_SESSION> ticket;
+  SSL_CTX_set_app_data(context.get(), &ticket);
+  SSL_CTX_sess_set_new_cb(context.get(), [](SSL* ssl, SSL_SESSION* session) {
+    static_cast<decltype(ticket)*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))
+        ->reset(SSL_SESSION_dup(session));
+    return 0;
+  });
   ChunkPool pool;
   ByteQueue wire(pool);
-  const auto decrypt_wire = [&](TlsRecordLayer& layer) {
+  std::array<char, TlsStream::RecordBuffer::extent> buffer;
+  const auto decrypt_wire = [&](TlsStream& stream) {
     ByteView input = wire.get_front();
-    const ByteView plaintext = require_value(layer.decrypt_record(input));
+    const ByteView plaintext = require_value(stream.decrypt_record(input, buffer));
     wire.clear();
     return plaintext;
   };
+
+  Costs costs;
+  std::deque<TlsStream> servers;
+  std::deque<TlsStream> clients;
+  for (int index = 0; index < kConnectionCount; ++index) {
+    TlsStream& server = servers.emplace_back(context.get());
+    costs.client_handshakes.time_call([&] { clients.emplace_back(context.get(), ticket.get()); });
+    TlsStream& client = clients.back();
+    for (int flight = 0; flight < 2; ++flight) {
+      costs.client_handshakes.time_call(
+          [&] { require_ok(client.advance_handshake(server.take_handshake_output())); });
+      costs.server_handshakes.time_call(
+          [&] { require_ok(server.advance_handshake(client.take_handshake_output())); });
+    }
+    wire.append_copy(server.take_handshake_output());
+    if (!wire.is_empty()) decrypt_wire(client);
+  }
   std::minstd_rand random;
   const Bytes request(kRequestBytes, 'x');
   for (int count = 0; count < kRequestCount; ++count) {
     const size_t index = random() % kConnectionCount;
-    clients[index].encrypt_record(request, wire);
+    require_value(clients[index].encrypt_record(request, wire));
     costs.server_requests.time_call([&] {
-      servers[index].encrypt_record(decrypt_wire(servers[index]).substr(0, kReplyBytes), wire);
+      require_value(
+          servers[index].encrypt_record(decrypt_wire(servers[index]).substr(0, kReplyBytes), wire));
     });
     MINITX_CHECK(decrypt_wire(clients[index]).size() == kReplyBytes, "wrong reply: index={}",
                  index);
@@ -186,8 +195,8 @@ void compare_designs(const std::string& directory) {
     print_costs("pre-shared key", measure_ssl_objects(credentials, use_pre_shared_key));
     print_costs("pre-shared key, no forward secrecy",
                 measure_ssl_objects(credentials, skip_key_exchange));
-    print_costs("server certificate", measure_ssl_objects(credentials, [](SSL_CTX*, SSL_CTX*) {}));
-    print_costs("server certificate, own records", measure_record_layers(credentials));
+    print_costs("server certificate", measure_streams(credentials, false));
+    print_costs("server certificate, resumed", measure_streams(credentials, true));
   }
 }
 

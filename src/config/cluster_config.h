@@ -46,6 +46,7 @@ struct Settings {
   std::optional<uint64_t> catch_up_bytes_per_second;
   std::optional<uint64_t> checkpoint_log_bytes;
   std::optional<uint64_t> max_buffer_bytes;
+  std::optional<bool> tls_resumption;
 };
 
 inline bool is_size_setting(std::string_view key) {
@@ -63,6 +64,7 @@ void visit_settings(SettingsType& settings, Visitor visit) {
   visit("catch_up_bytes_per_second", settings.catch_up_bytes_per_second);
   visit("checkpoint_log_bytes", settings.checkpoint_log_bytes);
   visit("max_buffer_bytes", settings.max_buffer_bytes);
+  visit("tls_resumption", settings.tls_resumption);
 }
 
 struct ClusterConfig {

@@ -6,14 +6,13 @@
 
 namespace minitx {
 
-FrameReader::Frame FrameReader::assemble_frame(const FrameFormat& format, ByteView& input,
-                                               size_t max_length) {
-  if (!fill_buffer(input, format.header_bytes)) return {Outcome::kIncomplete};
-  const FrameLength length = format.load_length(buffer_.get());
+FrameReader::Frame FrameReader::assemble_frame(ByteView& input, size_t max_length) {
+  if (!fill_buffer(input, kFrameHeaderBytes)) return {Outcome::kIncomplete};
+  const FrameLength length = load_message_length(buffer_.get());
   if (length > max_length) return {Outcome::kTooLarge, length};
-  if (!fill_buffer(input, format.header_bytes + length)) return {Outcome::kIncomplete};
+  if (!fill_buffer(input, kFrameHeaderBytes + length)) return {Outcome::kIncomplete};
   size_ = capacity_ = 0;
-  const char* data = buffer_.get() + format.header_bytes;
+  const char* data = buffer_.get() + kFrameHeaderBytes;
   return {Outcome::kComplete, length, data, std::move(buffer_)};
 }
 

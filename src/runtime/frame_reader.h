@@ -1,4 +1,4 @@
-// Splits a byte stream into frames: a fixed-size header that holds a length, then that many bytes.
+// Splits a byte stream into frames: a little-endian length, then that many bytes.
 #pragma once
 
 #include <cstdint>
@@ -11,20 +11,13 @@
 namespace minitx {
 
 using FrameLength = uint32_t;
-
-struct FrameFormat {
-  size_t header_bytes;
-  FrameLength (*load_length)(const char* header);
-};
+inline constexpr size_t kFrameHeaderBytes = sizeof(FrameLength);
 
 inline FrameLength load_message_length(const char* header) {
   FrameLength length = 0;
   std::memcpy(&length, header, sizeof(length));
   return length;
 }
-
-// The header of a message is its little-endian length.
-inline constexpr FrameFormat kMessageFormat{sizeof(FrameLength), load_message_length};
 
 // Copies only the frames that span several inputs. Its memory is at most twice the bytes received
 // of the current frame, whatever length that frame announces.
@@ -45,23 +38,23 @@ class FrameReader {
   };
 
   // Consumes `input` up to the end of the next frame, or all of it.
-  Frame read_frame(const FrameFormat& format, ByteView& input, size_t max_length) {
-    if (size_ == 0 && input.size() >= format.header_bytes) {
-      const FrameLength length = format.load_length(input.data());
+  Frame read_frame(ByteView& input, size_t max_length) {
+    if (size_ == 0 && input.size() >= kFrameHeaderBytes) {
+      const FrameLength length = load_message_length(input.data());
       if (length > max_length) return {Outcome::kTooLarge, length};
-      if (input.size() - format.header_bytes >= length) {
-        const char* data = input.data() + format.header_bytes;
-        input.remove_prefix(format.header_bytes + length);
+      if (input.size() - kFrameHeaderBytes >= length) {
+        const char* data = input.data() + kFrameHeaderBytes;
+        input.remove_prefix(kFrameHeaderBytes + length);
         return {Outcome::kComplete, length, data};
       }
     }
-    return assemble_frame(format, input, max_length);
+    return assemble_frame(input, max_length);
   }
 
   size_t get_allocated_bytes() const { return capacity_; }
 
  private:
-  Frame assemble_frame(const FrameFormat& format, ByteView& input, size_t max_length);
+  Frame assemble_frame(ByteView& input, size_t max_length);
   // Moves bytes from `input` to the buffer. Returns true once it holds `target_size` or more.
   bool fill_buffer(ByteView& input, size_t target_size);
 

@@ -14,10 +14,10 @@ namespace minitx {
 
 struct OpenSslDeleter {
   void operator()(BIO* object) const { BIO_free(object); }
-  void operator()(EVP_CIPHER_CTX* object) const { EVP_CIPHER_CTX_free(object); }
   void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
   void operator()(SSL* object) const { SSL_free(object); }
   void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }
+  void operator()(SSL_SESSION* object) const { SSL_SESSION_free(object); }
   void operator()(X509* object) const { X509_free(object); }
 };
 

@@ -194,7 +194,7 @@ bool TcpConnection::deliver_messages(ByteView input) {
   while (!input.empty()) {
     const size_t max_length = is_unidentified_ ? kMaxFirstMessageBytes : kMaxMessageBytes;
     const size_t old_frame_bytes = frame_reader_.get_allocated_bytes();
-    const FrameReader::Frame frame = frame_reader_.read_frame(kMessageFormat, input, max_length);
+    const FrameReader::Frame frame = frame_reader_.read_frame(input, max_length);
     set_.update_frame_bytes(old_frame_bytes, frame_reader_.get_allocated_bytes());
     if (frame.outcome == FrameReader::Outcome::kIncomplete) break;
     if (frame.outcome == FrameReader::Outcome::kTooLarge) {
@@ -235,6 +235,7 @@ void TcpConnection::write_socket() {
 }
 
 void TcpConnection::update_events() {
+  if (state_ != State::kOpen) return;
   uint32_t events = 0;
   const bool has_backlog = is_write_blocked_ && get_queued_bytes() >= kBackpressureBytes;
   if (!is_accepted_ || !has_backlog) events |= kReadEvents;

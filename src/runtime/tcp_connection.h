@@ -42,7 +42,7 @@ class TcpConnection : public Connection, private EventLoop::Watcher {
   virtual size_t get_max_read_bytes() const { return SIZE_MAX; }
   // Returns false if the connection was closed or destroyed meanwhile.
   virtual bool consume_input(ByteView input) { return deliver_messages(input); }
-  // Returns the queue whose bytes are next on the wire.
+  // Returns the queue whose bytes are next on the wire. May call fail.
   virtual ByteQueue& prepare_output() { return send_queue_; }
   virtual void release_buffers();
 

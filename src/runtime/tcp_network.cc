@@ -132,7 +132,8 @@ StatusOr<std::unique_ptr<Network>> create_tcp_network(EventLoop& loop,
   if (!options.credentials_directory.empty()) {
     MINITX_ASSIGN_OR_RETURN(auto credentials,
                             load_credentials(options.credentials_directory, options.credential));
-    tls_context = std::make_unique<TlsContext>(loop, std::move(credentials));
+    tls_context =
+        std::make_unique<TlsContext>(loop, std::move(credentials), options.tls_resumption);
   }
   return std::unique_ptr<Network>(
       std::make_unique<TcpNetwork>(loop, options, std::move(tls_context)));

@@ -28,6 +28,8 @@ struct NetworkOptions {
   size_t max_buffer_bytes = 16 * kMaxMessageBytes;
   // Bounds connecting, and the wait for the first message of an accepted connection.
   Duration handshake_timeout = 10s;
+  // Whether a server issues and accepts session tickets; docs/security.md has the trade-off.
+  bool tls_resumption = true;
 };
 
 // Fails if the credentials cannot be loaded. `loop` must outlive the network, and the network its

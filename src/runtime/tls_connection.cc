@@ -1,7 +1,5 @@
 #include "runtime/tls_connection.h"
 
-#include <malloc.h>
-
 #include <utility>
 
 namespace minitx {
@@ -10,9 +8,6 @@ namespace {
 constexpr size_t kHandshakeReadBytes = 2048;
 // A long send queue is encrypted in parts, as the socket drains.
 constexpr size_t kMaxWireQueueBytes = size_t{256} << 10;
-// A burst of handshakes ends after this long without a step.
-constexpr Duration kBurstGap = 500ms;
-constexpr size_t kMinTrimmedBurstStepCount = 500;
 
 bool is_same_token(ByteView token, ByteView expected_token) {
   return token.size() == kTokenBytes && expected_token.size() == kTokenBytes &&
@@ -21,35 +16,29 @@ bool is_same_token(ByteView token, ByteView expected_token) {
 
 }  // namespace
 
-void TlsContext::start_handshake_step(absl::AnyInvocable<Status()> step,
-                                      OperationGroup::Callback callback) {
-  handshake_steps_.start_operation(std::move(step), std::move(callback));
-  ++burst_step_count_;
-  trim_timer_.start_after(kBurstGap, [this] {
-    if (std::exchange(burst_step_count_, 0) < kMinTrimmedBurstStepCount) return;
-    // Each concurrent handshake used about 40 KiB, which the allocator would keep.
-    handshake_pool_.submit_task([] { malloc_trim(0); });
-  });
-}
-
 TlsConnection::~TlsConnection() { flush_and_close(); }
 
 void TlsConnection::start_stream() { advance_handshake({}); }
 
 size_t TlsConnection::get_max_read_bytes() const {
-  if (record_layer_) return SIZE_MAX;
+  if (is_handshake_finished_) return SIZE_MAX;
   return is_worker_step_running_ ? 0 : kHandshakeReadBytes;
 }
 
 bool TlsConnection::consume_input(ByteView input) {
-  return record_layer_ ? decrypt_input(input) : advance_handshake(input);
+  return is_handshake_finished_ ? decrypt_input(input) : advance_handshake(input);
 }
 
 ByteQueue& TlsConnection::prepare_output() {
   ByteQueue& send_queue = get_send_queue();
   while (peer_credential_ && !send_queue.is_empty() &&
          wire_queue_.get_size() < kMaxWireQueueBytes) {
-    send_queue.remove_prefix(record_layer_->encrypt_record(send_queue.get_front(), wire_queue_));
+    const StatusOr<size_t> size = stream_->encrypt_record(send_queue.get_front(), wire_queue_);
+    if (size.ok()) {
+      send_queue.remove_prefix(*size);
+    } else {
+      fail(size.status());
+    }
   }
   return wire_queue_;
 }
@@ -57,16 +46,15 @@ ByteQueue& TlsConnection::prepare_output() {
 void TlsConnection::release_buffers() {
   TcpConnection::release_buffers();
   wire_queue_.clear();
-  record_layer_.reset();
-  handshake_.reset();
+  stream_.reset();
 }
 
 bool TlsConnection::advance_handshake(ByteView input) {
-  if (handshake_ == nullptr) {
-    handshake_ = std::make_shared<TlsHandshake>(context_.get_ssl_context(), is_accepted());
-  }
-  if (!is_accepted()) return finish_handshake_step(handshake_->consume_input(input));
-  start_worker_step(input);
+  const bool is_first_step = stream_ == nullptr;
+  if (is_first_step) stream_ = context_.create_stream(is_accepted());
+  if (!is_accepted()) return finish_handshake_step(stream_->advance_handshake(input));
+  // Otherwise no handshake of a burst would finish until all had started.
+  start_worker_step(input, is_first_step ? TaskPriority::kNormal : TaskPriority::kHigh);
   return true;
 }
 
@@ -75,26 +63,30 @@ bool TlsConnection::finish_handshake_step(const Status& status) {
     fail(status);
     return false;
   }
-  wire_queue_.append_copy(handshake_->take_output());
+  wire_queue_.append_copy(stream_->take_handshake_output());
   schedule_flush();
-  if (!handshake_->is_finished()) return true;
+  if (!stream_->is_handshake_finished()) return true;
 
-  const std::shared_ptr<TlsHandshake> handshake = std::move(handshake_);
-  record_layer_.emplace(handshake->create_record_layer(context_.get_workspace()));
+  is_handshake_finished_ = true;
   if (!is_accepted()) {
     const Credentials& credentials = context_.get_credentials();
-    record_layer_->encrypt_record(
+    const StatusOr<size_t> size = stream_->encrypt_record(
         credentials.cluster_token.empty() ? credentials.client_token : credentials.cluster_token,
         wire_queue_);
+    if (!size.ok()) {
+      fail(size.status());
+      return false;
+    }
     peer_credential_ = Credential::kCluster;
     finish_handshake();
   }
-  return decrypt_input(handshake->get_remaining_input());
+  return decrypt_input(stream_->take_remaining_input());
 }
 
 bool TlsConnection::decrypt_input(ByteView input) {
   while (!input.empty()) {
-    const StatusOr<ByteView> plaintext = record_layer_->decrypt_record(input);
+    const StatusOr<ByteView> plaintext =
+        stream_->decrypt_record(input, context_.get_record_buffer());
     if (!plaintext.ok()) {
       fail(plaintext.status());
       return false;
@@ -111,24 +103,25 @@ bool TlsConnection::decrypt_input(ByteView input) {
   return true;
 }
 
-void TlsConnection::start_worker_step(ByteView input) {
+void TlsConnection::start_worker_step(ByteView input, TaskPriority priority) {
   is_worker_step_running_ = true;
-  // A closed connection drops its handshake, so that its queued step costs nothing.
+  // A closed connection drops its stream, so that its queued step costs nothing.
   context_.start_handshake_step(
-      [weak_handshake = std::weak_ptr(handshake_), input = Bytes(input)] {
-        const auto handshake = weak_handshake.lock();
-        return handshake == nullptr ? Status() : handshake->consume_input(input);
+      [weak_stream = std::weak_ptr(stream_), input = Bytes(input)] {
+        const auto stream = weak_stream.lock();
+        return stream == nullptr ? Status() : stream->advance_handshake(input);
       },
       [&set = get_set(), connection_id = get_id()](const Status& status) {
         if (TcpConnection* connection = set.find_connection(connection_id)) {
           static_cast<TlsConnection*>(connection)->finish_worker_step(status);
         }
-      });
+      },
+      priority);
 }
 
 void TlsConnection::finish_worker_step(const Status& status) {
   is_worker_step_running_ = false;
-  if (handshake_ != nullptr && finish_handshake_step(status)) rearm_socket();
+  if (stream_ != nullptr && finish_handshake_step(status)) rearm_socket();
 }
 
 Status TlsConnection::check_token(ByteView token) {

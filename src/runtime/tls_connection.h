@@ -7,36 +7,9 @@
 #include <optional>
 
 #include "runtime/tcp_connection.h"
-#include "runtime/tls_handshake.h"
-#include "runtime/worker_pool.h"
+#include "runtime/tls_context.h"
 
 namespace minitx {
-
-// What the TLS connections of one network share.
-class TlsContext {
- public:
-  TlsContext(EventLoop& loop, Credentials credentials)
-      : credentials_(std::move(credentials)),
-        trim_timer_(loop),
-        handshake_steps_(loop, handshake_pool_) {}
-
-  const Credentials& get_credentials() const { return credentials_; }
-  SSL_CTX* get_ssl_context() const { return ssl_context_.get(); }
-  RecordWorkspace& get_workspace() { return workspace_; }
-  // Runs `step` on a worker thread, so that a server's handshakes do not delay its messages.
-  void start_handshake_step(absl::AnyInvocable<Status()> step, OperationGroup::Callback callback);
-
- private:
-  static constexpr size_t kMaxHandshakeThreadCount = 4;
-
-  const Credentials credentials_;
-  const OpenSslPointer<SSL_CTX> ssl_context_ = create_ssl_context(credentials_);
-  RecordWorkspace workspace_;
-  size_t burst_step_count_ = 0;
-  Timer trim_timer_;
-  WorkerPool handshake_pool_{kMaxHandshakeThreadCount};
-  OperationGroup handshake_steps_;
-};
 
 class TlsConnection final : public TcpConnection {
  public:
@@ -67,17 +40,16 @@ class TlsConnection final : public TcpConnection {
   bool finish_handshake_step(const Status& status);
   bool decrypt_input(ByteView input);
 
-  void start_worker_step(ByteView input);
+  void start_worker_step(ByteView input, TaskPriority priority);
   void finish_worker_step(const Status& status);
   Status check_token(ByteView token);
 
   std::optional<Credential> peer_credential_;  // Set once the peer is authenticated.
+  bool is_handshake_finished_ = false;
   bool is_worker_step_running_ = false;
   ByteQueue wire_queue_;
-  std::optional<TlsRecordLayer> record_layer_;  // Set after the handshake.
-
+  std::shared_ptr<TlsStream> stream_;  // Shared with a running worker step.
   TlsContext& context_;
-  std::shared_ptr<TlsHandshake> handshake_;  // Set during the handshake.
 };
 
 }  // namespace minitx

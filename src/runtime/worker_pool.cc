@@ -16,9 +16,13 @@ WorkerPool::~WorkerPool() {
   }
 }
 
-void WorkerPool::submit_task(Task task) {
+void WorkerPool::submit_task(Task task, TaskPriority priority) {
   std::unique_lock lock(mutex_);
-  tasks_.push_back(std::move(task));
+  if (priority == TaskPriority::kHigh) {
+    tasks_.insert(tasks_.begin() + high_priority_task_count_++, std::move(task));
+  } else {
+    tasks_.push_back(std::move(task));
+  }
   if (idle_workers_.empty()) {
     if (workers_.size() < max_thread_count_) start_worker();
     return;
@@ -52,6 +56,7 @@ void WorkerPool::run_worker(Worker& worker) {
     }
     Task task = std::move(tasks_.front());
     tasks_.pop_front();
+    if (high_priority_task_count_ > 0) --high_priority_task_count_;
     lock.unlock();
     std::exchange(task, nullptr)();
     lock.lock();
@@ -66,7 +71,8 @@ OperationGroup::~OperationGroup() {
   state_->callbacks.clear();
 }
 
-void OperationGroup::start_operation(absl::AnyInvocable<Status()> operation, Callback callback) {
+void OperationGroup::start_operation(absl::AnyInvocable<Status()> operation, Callback callback,
+                                     TaskPriority priority) {
   const uint64_t operation_id = next_operation_id_++;
   state_->callbacks.emplace(operation_id, std::move(callback));
   {
@@ -82,7 +88,8 @@ void OperationGroup::start_operation(absl::AnyInvocable<Status()> operation, Cal
         });
         const std::lock_guard lock(state->mutex);
         if (--state->unfinished_count == 0) state->idle_condition.notify_one();
-      });
+      },
+      priority);
 }
 
 }  // namespace minitx

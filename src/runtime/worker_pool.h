@@ -15,6 +15,8 @@
 
 namespace minitx {
 
+enum class TaskPriority : uint8_t { kNormal, kHigh };
+
 // Starts threads on demand. They block every signal. Callers bound the number of queued tasks.
 class WorkerPool {
  public:
@@ -22,8 +24,8 @@ class WorkerPool {
   // Waits for every submitted task.
   ~WorkerPool();
 
-  // Tasks start in call order.
-  void submit_task(Task task);
+  // Tasks of one priority start in call order.
+  void submit_task(Task task, TaskPriority priority = TaskPriority::kNormal);
 
  private:
   struct Worker {
@@ -38,6 +40,7 @@ class WorkerPool {
   const size_t max_thread_count_;
   std::mutex mutex_;
   std::deque<Task> tasks_;
+  ptrdiff_t high_priority_task_count_ = 0;  // A prefix of tasks_.
   std::vector<std::unique_ptr<Worker>> workers_;
   // A stack, so that consecutive tasks run on the thread whose caches are warm.
   std::vector<Worker*> idle_workers_;
@@ -53,7 +56,8 @@ class OperationGroup {
   OperationGroup(EventLoop& loop, WorkerPool& pool) : loop_(loop), pool_(pool) {}
   ~OperationGroup();
 
-  void start_operation(absl::AnyInvocable<Status()> operation, Callback callback);
+  void start_operation(absl::AnyInvocable<Status()> operation, Callback callback,
+                       TaskPriority priority = TaskPriority::kNormal);
 
  private:
   struct SharedState {

@@ -33,6 +33,7 @@ NetworkOptions get_network_options(const ClusterConfig& config) {
   NetworkOptions options{.credentials_directory = config.credentials_directory,
                          .credential = Credential::kCluster};
   options.max_buffer_bytes = config.settings.max_buffer_bytes.value_or(options.max_buffer_bytes);
+  options.tls_resumption = config.settings.tls_resumption.value_or(options.tls_resumption);
   return options;
 }
 

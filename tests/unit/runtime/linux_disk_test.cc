@@ -1,9 +1,15 @@
 #include "runtime/linux_disk.h"
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <array>
+#include <thread>
 
+#include "runtime/write_ring.h"
 #include "unit/runtime/runtime_fixture.h"
 
 namespace minitx {
@@ -17,6 +23,19 @@ struct alignas(kDiskBlockBytes) Block : std::array<char, kDiskBlockBytes> {
   explicit Block(char value) : array() { fill(value); }
   ByteView get_view() const { return {data(), size()}; }
 };
+
+// Makes io_uring_setup fail on the calling thread, as Docker's default seccomp profile does.
+void prohibit_io_uring() {
+  std::array<sock_filter, 4> instructions = {{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+}
 
 class LinuxDiskTest : public RuntimeTest {
  protected:
@@ -113,6 +132,23 @@ TEST_F(LinuxDiskTest, DestroyingOneFileKeepsTheSyncedOverwritesOfAnother) {
     ASSERT_TRUE(file_->read_blocking(index * kDiskBlockBytes, read_block).ok());
     EXPECT_EQ(read_block.get_view(), block.get_view());
   }
+}
+
+TEST_F(LinuxDiskTest, SyncsOverwritesWhereIoUringIsProhibited) {
+  file_.reset();
+  disk_.reset();
+  std::thread([this] {
+    ASSERT_NO_FATAL_FAILURE(prohibit_io_uring());
+    ASSERT_THAT(WriteRing::create(*loop_, -1).status().message(), HasSubstr("not permitted"));
+    disk_ = unwrap(open_disk(*loop_, data_directory_, OpenMode::kExisting));
+    file_ = unwrap(disk_->open_file("log", OpenMode::kExisting));
+    for (const char value : {'a', 'b'}) {
+      ASSERT_TRUE(write_block(0, value).ok());
+      Block block('x');
+      ASSERT_TRUE(file_->read_blocking(0, block).ok());
+      EXPECT_THAT(block, Each(value));
+    }
+  }).join();
 }
 
 TEST_F(LinuxDiskTest, ReportsExhaustedSpaceWithPathAndOffset) {

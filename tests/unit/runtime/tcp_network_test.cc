@@ -31,7 +31,7 @@ TEST(FrameReaderTest, ReassemblesFramesFromInputsOfEverySize) {
     std::vector<Bytes> messages;
     for (size_t offset = 0; offset < stream.size(); offset += input_size) {
       for (ByteView input = ByteView(stream).substr(offset, input_size); !input.empty();) {
-        const auto frame = reader.read_frame(kMessageFormat, input, 100);
+        const auto frame = reader.read_frame(input, 100);
         if (frame.outcome != FrameReader::Outcome::kComplete) break;
         messages.emplace_back(frame.data, frame.length);
       }
@@ -45,8 +45,7 @@ TEST(FrameReaderTest, AllocatesByBytesReceivedNotByAnnouncedLength) {
   const Bytes stream = encode(FrameLength{kMaxMessageBytes}) + Bytes(96, 'x');
   ByteView input = stream;
   FrameReader reader;
-  EXPECT_EQ(reader.read_frame(kMessageFormat, input, kMaxMessageBytes).outcome,
-            FrameReader::Outcome::kIncomplete);
+  EXPECT_EQ(reader.read_frame(input, kMaxMessageBytes).outcome, FrameReader::Outcome::kIncomplete);
   EXPECT_LE(reader.get_allocated_bytes(), 2 * stream.size());
 }
 

@@ -3,7 +3,8 @@
 #include "base/codec.h"
 #include "config/files.h"
 #include "runtime/credentials.h"
-#include "runtime/tls_handshake.h"
+#include "runtime/tls_configuration.h"
+#include "runtime/tls_stream.h"
 #include "unit/runtime/runtime_fixture.h"
 
 namespace minitx {
@@ -127,7 +128,7 @@ TEST_F(TlsTest, DestructionDuringTheHandshakeSendsNoPlaintext) {
   EXPECT_EQ(recv(socket_.get(), &byte, 1, 0), 0);
 }
 
-TEST_F(TlsTest, InteroperatesWithOpenSslRecordsPaddingAndKeyUpdates) {
+TEST_F(TlsTest, AcceptsPaddingAndKeyUpdates) {
   start_server(get_options(Credential::kCluster));
   SSL_set_block_padding(ssl_.get(), 64);
   connect_openssl_client(get_credentials(Credential::kClient).client_token);
@@ -147,53 +148,92 @@ TEST_F(TlsTest, ServesManySimultaneousHandshakes) {
   for (Endpoint& client : clients_) EXPECT_TRUE(is_echoed(client));
 }
 
-class TlsRecordLayerTest : public testing::Test {
+// Two streams that exchange their bytes in memory.
+class TlsStreamTest : public TlsTest {
  protected:
+  // Each call stands for another server process.
+  void connect_streams(const Credentials& server_credentials, bool is_resumption_enabled = true) {
+    server_context_ = create_ssl_context(server_credentials, is_resumption_enabled);
+    server_.emplace(server_context_.get());
+    client_.emplace(client_context_.get(), ticket_.get());
+    for (int flight = 0; flight < 2; ++flight) {
+      ASSERT_TRUE(client_->advance_handshake(server_->take_handshake_output()).ok());
+      ASSERT_TRUE(server_->advance_handshake(client_->take_handshake_output()).ok());
+    }
+    ASSERT_TRUE(server_->is_handshake_finished());
+    SSL_CTX_set_app_data(client_context_.get(), &ticket_);
+    SSL_CTX_sess_set_new_cb(client_context_.get(), [](SSL* ssl, SSL_SESSION* session) {
+      static_cast<decltype(ticket_)*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))
+          ->reset(SSL_SESSION_dup(session));
+      return 0;
+    });
+    const Bytes output = server_->take_handshake_output();
+    ByteView input = output;
+    ASSERT_EQ(unwrap(client_->decrypt_record(input, buffer_)), "");
+  }
+
   Bytes encrypt(ByteView plaintext) {
     ByteQueue queue(pool_);
-    EXPECT_EQ(sender_.encrypt_record(plaintext, queue), plaintext.size());
+    EXPECT_EQ(unwrap(client_->encrypt_record(plaintext, queue, /*max_records_per_key=*/3)),
+              plaintext.size());
     return Bytes(queue.get_front());
   }
 
-  TlsRecordLayer create_receiver() {
-    return {workspace_, TrafficKey(TrafficSecret{2}), TrafficKey(TrafficSecret{1})};
-  }
-
+  const Credentials credentials_ = get_credentials(Credential::kCluster);
+  OpenSslPointer<SSL_CTX> client_context_ = create_ssl_context(credentials_, true);
+  OpenSslPointer<SSL_CTX> server_context_;
+  OpenSslPointer<SSL_SESSION> ticket_;
+  std::optional<TlsStream> client_;
+  std::optional<TlsStream> server_;
   ChunkPool pool_;
-  RecordWorkspace workspace_;
-  TlsRecordLayer sender_{workspace_, TrafficKey(TrafficSecret{1}), TrafficKey(TrafficSecret{2}),
-                         /*max_records_per_key=*/3};
+  std::array<char, TlsStream::RecordBuffer::extent> buffer_{};
 };
 
-TEST_F(TlsRecordLayerTest, UpdatesItsKeyAtTheRecordLimit) {
-  Bytes stream;
-  for (const char* plaintext : {"a", "b", "c", "d", "e", "f", "g"}) stream += encrypt(plaintext);
-  TlsRecordLayer receiver = create_receiver();
-  std::vector<Bytes> contents;
-  for (ByteView input = stream; !input.empty();) {
-    contents.emplace_back(unwrap(receiver.decrypt_record(input)));
-  }
-  EXPECT_THAT(contents, testing::ElementsAre("a", "b", "c", "", "d", "e", "f", "", "g"));
-}
-
-TEST_F(TlsRecordLayerTest, DeliversNothingFromARecordWithAnyFlippedBit) {
-  const Bytes record = encrypt("message");
-  for (size_t bit_index = 0; bit_index < 8 * record.size(); ++bit_index) {
-    // The suffix completes a record whose length has grown.
-    Bytes damaged_record = record + Bytes(UINT16_MAX, '\0');
-    damaged_record[bit_index / 8] ^= static_cast<char>(1 << bit_index % 8);
-    ByteView input = damaged_record;
-    EXPECT_FALSE(create_receiver().decrypt_record(input).ok()) << "bit_index=" << bit_index;
+TEST_F(TlsStreamTest, EveryServerOfTheClusterResumesOneTicket) {
+  connect_streams(credentials_);
+  EXPECT_FALSE(server_->is_resumed());
+  for (int count = 0; count < 3; ++count) {
+    connect_streams(credentials_);
+    EXPECT_TRUE(server_->is_resumed());
   }
 }
 
-TEST_F(TlsRecordLayerTest, RejectsAReplayedRecord) {
+TEST_F(TlsStreamTest, ARejectedTicketLeadsToAFullHandshake) {
+  connect_streams(credentials_);
+  connect_streams(credentials_, /*is_resumption_enabled=*/false);
+  EXPECT_FALSE(server_->is_resumed());
+
+  Credentials other_credentials = get_credentials(Credential::kCluster);
+  other_credentials.cluster_token.back() ^= 1;
+  connect_streams(other_credentials);
+  EXPECT_FALSE(server_->is_resumed());
+}
+
+TEST_F(TlsStreamTest, UpdatesItsKeyAtTheRecordLimitAndReadsSingleBytes) {
+  connect_streams(credentials_);
+  std::vector<size_t> sizes;
+  Bytes received;
+  for (const char* plaintext : {"a", "b", "c", "d", "e", "f", "g"}) {
+    const Bytes records = encrypt(plaintext);
+    sizes.push_back(records.size());
+    for (const char& byte : records) {
+      ByteView input(&byte, 1);
+      received += unwrap(server_->decrypt_record(input, buffer_));
+    }
+  }
+  EXPECT_EQ(received, "abcdefg");
+  // A record adds 22 bytes to its content, and a KeyUpdate message has 5.
+  EXPECT_THAT(sizes, testing::ElementsAre(23, 23, 23, 27 + 23, 23, 23, 27 + 23));
+}
+
+TEST_F(TlsStreamTest, RejectsAReplayedRecord) {
+  connect_streams(credentials_);
   const Bytes record = encrypt("message");
-  const Bytes stream = record + record;
-  ByteView input = stream;
-  TlsRecordLayer receiver = create_receiver();
-  EXPECT_EQ(unwrap(receiver.decrypt_record(input)), "message");
-  EXPECT_THAT(receiver.decrypt_record(input).status().message(), HasSubstr("authentication"));
+  const Bytes records = record + record;
+  ByteView input = records;
+  EXPECT_EQ(unwrap(server_->decrypt_record(input, buffer_)), "message");
+  EXPECT_THAT(server_->decrypt_record(input, buffer_).status().message(),
+              HasSubstr("TLS read failed"));
 }
 
 }  // namespace
