@@ -16,6 +16,7 @@ using std::chrono::microseconds;
 constexpr Duration kConnectTimeout = 60s;
 constexpr size_t kMaxConcurrentConnectionCount = 16;
 constexpr Duration kStartPollInterval = 100ms;
+constexpr Duration kExitDelay = 300ms;
 
 class LoadGenerator final : public ClientContext {
  public:
@@ -45,6 +46,10 @@ class LoadGenerator final : public ClientContext {
     state_.phase = ClientPhase::kRunning;
     wait_for_start();
     Status status = generate_load();
+    // A final check, or the close of thousands of connections, would delay the last operations of
+    // the other clients.
+    const Clock::time_point exit_time = end_time_ + kExitDelay;
+    while (Clock::now() < exit_time) client_.poll(exit_time - Clock::now());
     if (status.ok()) status = worker_->finish();
     worker_.reset();
     while (!flush_overflow_samples()) client_.poll(1ms);
