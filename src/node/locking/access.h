@@ -19,6 +19,7 @@ struct Access {
   // `length` bytes that outlive the access, or nullptr for every bit.
   const char* mask = nullptr;
 
+  bool operator==(const Access&) const = default;
   uint64_t get_end() const { return offset + length; }
   uint8_t get_mask_byte(uint64_t address) const {
     return mask == nullptr ? 0xff : static_cast<uint8_t>(mask[address - offset]);

@@ -9,44 +9,49 @@
 
 namespace minitx {
 
-// Each bucket lists the accesses that overlap it in insertion order.
+// Each bucket lists the accesses that overlap it. Equal unmasked reads, adds and maxima share one
+// entry, so a search costs the same whether one request or a thousand compare a hot word.
 template <typename Owner>
 class RangeIndex {
  public:
-  struct Entry {
-    Access access;
-    Owner* owner;
-  };
-
   bool is_empty() const { return buckets_.empty(); }
 
   void insert_access(const Access& access, Owner* owner) {
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
-      buckets_[bucket].push_back({access, owner});
+      Bucket& entries = buckets_[bucket];
+      auto* const shared = is_shareable(access) ? find_entry(entries, access) : entries.end();
+      if (shared != entries.end()) {
+        shared->owners.push_back(owner);
+      } else {
+        entries.push_back({access, {owner}});
+      }
     }
   }
 
-  // Removes every entry of `owner` from the buckets that `access` overlaps.
+  // Precondition: insert_access was called with the same arguments.
   void remove_access(const Access& access, const Owner* owner) {
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
       const auto found = buckets_.find(bucket);
-      if (found == buckets_.end()) continue;
       Bucket& entries = found->second;
-      entries.erase(std::remove_if(entries.begin(), entries.end(),
-                                   [&](const Entry& entry) { return entry.owner == owner; }),
-                    entries.end());
+      auto* const entry = find_entry(entries, access, is_shareable(access) ? nullptr : owner);
+      entry->owners.erase(std::find(entry->owners.begin(), entry->owners.end(), owner));
+      if (!entry->owners.empty()) continue;
+      if (entry != &entries.back()) *entry = std::move(entries.back());
+      entries.pop_back();
       if (entries.empty()) buckets_.erase(found);
     }
   }
 
-  // Returns the entries of the bucket that contains `address`.
-  std::span<const Entry> get_bucket_entries(uint64_t address) const {
-    const auto found = buckets_.find(address / kBucketBytes);
+  // Returns, in insertion order, the owners of an unmasked read, add or maximum equal to `access`.
+  std::span<Owner* const> get_sharing_owners(const Access& access) const {
+    const auto found = buckets_.find(get_first_bucket(access));
     if (found == buckets_.end()) return {};
-    return {found->second.data(), found->second.size()};
+    const auto* const entry = find_entry(found->second, access);
+    if (entry == found->second.end()) return {};
+    return {entry->owners.data(), entry->owners.size()};
   }
 
-  // Calls `predicate` with the owner of each conflicting entry, possibly more than once, and
+  // Calls `predicate` with the owner of each conflicting access, possibly more than once, and
   // returns the first owner that it accepts, or nullptr.
   template <typename Predicate>
   Owner* find_conflict(std::span<const Access> accesses, Predicate predicate) const {
@@ -55,8 +60,11 @@ class RangeIndex {
       for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access);
            ++bucket) {
         const Access part = clip_to_bucket(access, bucket);
-        for (const Entry& entry : get_bucket_entries(bucket * kBucketBytes)) {
-          if (has_conflict(part, entry.access) && predicate(*entry.owner)) return entry.owner;
+        for (const Entry& entry : get_entries(bucket)) {
+          if (!has_conflict(part, entry.access)) continue;
+          for (Owner* owner : entry.owners) {
+            if (predicate(*owner)) return owner;
+          }
         }
       }
     }
@@ -65,13 +73,35 @@ class RangeIndex {
 
   // See mark_accessed_bits. Precondition: the window lies inside one bucket.
   void mark_bits(uint64_t window_offset, std::span<uint8_t> window) const {
-    for (const Entry& entry : get_bucket_entries(window_offset)) {
+    for (const Entry& entry : get_entries(window_offset / kBucketBytes)) {
       mark_accessed_bits(entry.access, window_offset, window);
     }
   }
 
  private:
-  using Bucket = absl::InlinedVector<Entry, 2>;
+  struct Entry {
+    Access access;
+    absl::InlinedVector<Owner*, 1> owners;
+  };
+  using Bucket = absl::InlinedVector<Entry, 1>;
+
+  static bool is_shareable(const Access& access) {
+    return access.mode != AccessMode::kWrite && access.mask == nullptr;
+  }
+
+  // Returns the entry equal to `access`, of `owner` unless that is null, or entries.end().
+  template <typename Entries>
+  static auto* find_entry(Entries& entries, const Access& access, const Owner* owner = nullptr) {
+    return std::find_if(entries.begin(), entries.end(), [&](const Entry& entry) {
+      return entry.access == access && (owner == nullptr || entry.owners.front() == owner);
+    });
+  }
+
+  std::span<const Entry> get_entries(uint64_t bucket) const {
+    const auto found = buckets_.find(bucket);
+    if (found == buckets_.end()) return {};
+    return {found->second.data(), found->second.size()};
+  }
 
   absl::flat_hash_map<uint64_t, Bucket> buckets_;
 };

@@ -59,12 +59,9 @@ void SpeculativeCommits::erase_durable_entry(const Entry& entry) {
 // A maximize item that can no longer be undone must outlast the undo of the earlier ones.
 void SpeculativeCommits::keep_maximum(const UndoItem& item, const Change* change) {
   if (item.mode != AccessMode::kMaximize) return;
-  for (const auto& entry : index_.get_bucket_entries(item.offset)) {
-    if (entry.owner == change) break;
-    UndoItem& earlier = *entry.owner->item;
-    if (earlier.mode == AccessMode::kMaximize && earlier.offset == item.offset) {
-      earlier.previous_value = std::max(earlier.previous_value, item.operand);
-    }
+  for (const Change* earlier : index_.get_sharing_owners(get_undo_access(item))) {
+    if (earlier == change) break;
+    earlier->item->previous_value = std::max(earlier->item->previous_value, item.operand);
   }
 }
 
@@ -72,14 +69,11 @@ void SpeculativeCommits::keep_maximum(const UndoItem& item, const Change* change
 // leaves the resulting integer in the previous_value of `change`.
 void SpeculativeCommits::exclude_maximum(const Change& change) {
   UndoItem& item = *change.item;
-  bool is_later = false;
-  for (const auto& entry : index_.get_bucket_entries(item.offset)) {
-    UndoItem& other = *entry.owner->item;
-    if (is_later && other.mode == AccessMode::kMaximize && other.offset == item.offset) {
-      other.previous_value = item.previous_value;
-      item.previous_value = std::max(item.previous_value, other.operand);
-    }
-    is_later = is_later || entry.owner == &change;
+  const std::span<Change* const> changes = index_.get_sharing_owners(get_undo_access(item));
+  for (auto later = std::find(changes.begin(), changes.end(), &change) + 1; later != changes.end();
+       ++later) {
+    (*later)->item->previous_value = item.previous_value;
+    item.previous_value = std::max(item.previous_value, (*later)->item->operand);
   }
 }
 
