@@ -2,23 +2,31 @@
 // which this process was not running.
 #pragma once
 
+#include <algorithm>
+
 #include "env/scheduler.h"
 
 namespace minitx {
 
 // The first half of the timeout is one timer, which does not expire while the peer is healthy. The
 // second half is a chain of short timers, of which a pause of this process consumes only one.
+//
+// Each expiry doubles the timeout for a while. A primary that is silent because it is overloaded
+// would otherwise be replaced again and again, each time at the cost of every client's
+// reconnection.
 class SilenceDetector {
  public:
   SilenceDetector(Scheduler& scheduler, Duration timeout, Task on_silence)
       : scheduler_(scheduler),
-        timeout_(timeout),
+        base_timeout_(timeout),
         on_silence_(std::move(on_silence)),
         timer_(scheduler) {}
 
   // Starts or restarts the timeout.
   void record_progress() {
-    const TimePoint deadline = scheduler_.get_time() + timeout_ / 2;
+    if (doubling_count_ > 0 && scheduler_.get_time() >= halving_time_)
+      set_doubling_count(doubling_count_ - 1);
+    const TimePoint deadline = scheduler_.get_time() + get_timeout() / 2;
     // Under load, most calls leave the timer alone.
     if (is_waiting() && step_count_ == 0 && deadline - timer_.get_deadline() < get_step() / 2) {
       return;
@@ -32,15 +40,28 @@ class SilenceDetector {
 
  private:
   static constexpr int kStepCount = 5;
+  static constexpr int kMaxDoublingCount = 3;
+  // A doubled timeout is halved after this many of its lengths without an expiry.
+  static constexpr int kTimeoutsPerHalving = 10;
 
-  Duration get_step() const { return timeout_ / (2 * kStepCount); }
+  Duration get_timeout() const { return base_timeout_ * (1 << doubling_count_); }
+  Duration get_step() const { return get_timeout() / (2 * kStepCount); }
+  void set_doubling_count(int count) {
+    doubling_count_ = std::min(count, kMaxDoublingCount);
+    halving_time_ = scheduler_.get_time() + kTimeoutsPerHalving * get_timeout();
+  }
   void run_step() {
-    if (step_count_++ == kStepCount) return on_silence_();
+    if (step_count_++ == kStepCount) {
+      set_doubling_count(doubling_count_ + 1);
+      return on_silence_();
+    }
     timer_.start_after(get_step(), [this] { run_step(); });
   }
 
   Scheduler& scheduler_;
-  const Duration timeout_;
+  const Duration base_timeout_;
+  int doubling_count_ = 0;
+  TimePoint halving_time_;
   Task on_silence_;
   int step_count_ = 0;
   Timer timer_;
