@@ -1,0 +1,62 @@
+# The promise check: design and findings
+
+The simulator runs the production protocol code, so it shares that code's idea of a disk, a socket and a
+result. The promise check was written from the documents alone, and runs real processes.
+
+## Findings in the product
+
+| Finding | Cause | Fix | Why earlier tests missed it |
+|---|---|---|---|
+| A failed masked compare returned the bytes outside its mask, which the API documents said were zero. | The node returns, locks and depends on the whole range. The header, written before the node, said otherwise, and the API page and the Python package copied it. | The documents now say that all current bytes are returned. The check verifies all of them. | Probably because no test compared the API documents with a real node: it appeared in the first run of the two together. |
+| After two stopped clients had each requested 512 MiB of reads, a primary kept 268 MiB resident. | glibc raises its mmap threshold after a large free, so later replies came from the heap and stayed there. | Resident memory now returns to 14 MiB. | The simulator does not measure resident memory. With one replica no reply waits for a lease, and memory returned to 12 MiB. |
+| The same test peaked at 268 to 299 MiB with `max_buffer_bytes` at 64 MiB. | Replies that wait for a lease count against a second setting, `max_queued_request_bytes` (256 MiB). | No code change: the bound is the sum of the two, as `docs/security.md` says. The test now sets each to 32 MiB and keeps its limit of 256 MiB. | The test assumed one setting before the second was documented. |
+
+No run broke P1 to P6. The simulator had already run its first 100,000 seeds, and the first full campaign,
+of 606 faults, passed.
+
+## Does the check detect anything?
+
+Each history check has a planted violation in `test_checks.py`. To test the faults and the workload too,
+a scratch build took `disabled_safety_rule` from the environment. Each rule got one run of 60 faults
+(`--rate 2000 --seed 5000`), with three replicas for S12 to S14 and the checkpoint rule, else with one.
+
+| Rule switched off | Reported |
+|---|---|
+| `kForcedAbortFence` | `atomicity`, `lost_update` |
+| `kRecoveredVoteLocks` | `partial_read`, `serializability` |
+| `kOutcomeRetention` | `atomicity`, `durable_survival` and six more |
+| `kDependencyInheritance` | `dirty_read` |
+| `kSessionDependencies` | `session_prefix`, `silent_loss`, `exact_notice` |
+| `kLossCheckBeforeMerge` | `atomicity`, `durable_survival` and six more |
+| `kReplicateBeforeReply` | `rollback_without_crash` |
+| `kReadLease` | `real_time_order` |
+| The other 12 | Nothing in 60 faults |
+
+Longer runs on those 12 were not tried. Some cannot show here: `kExpiredClientUnknown` needs a client that
+is away for 120 s, and `kSpeculationLimit` matters only after a stall, which the check counts as the
+start of the failure (`test_disk_faults.py` tests that limit directly).
+
+## Decisions
+
+**Markers in the data.** A killed client leaves operations without a result, and inferring their fate from
+later reads is ambiguous and slow. One bit per operation on each modified node makes the survivors exact, so
+atomicity, survival and notices become set comparisons. The cost is that every update has a masked
+write item. On a model history of 1,000,000 operations, building the history took 28 s and the checks 59 s.
+
+**A FUSE file system for disks.** The log is written with `O_DIRECT` and `O_DSYNC` through io_uring, which a
+preloaded library does not see, and SIGKILL keeps the page cache. `fault_disk` holds each sync for 2 ms
+and reverts unsynced sectors and directory entries. It freezes before the kill, so that no process can react
+to an error that a real power loss would not deliver.
+
+## What failed in the check itself
+
+| Attempt | Result | Replacement |
+|---|---|---|
+| libfaketime for clock steps | A server aborted on `timerfd_settime` with `EINVAL` after a step of one hour. The abort appeared only under libfaketime, which also wraps that call. | `fault_clock` offsets only the wall clock. |
+| Power loss on a 2 ms disk only | In 112 faults, no undone result was older than the failure, so the 200 ms bound was hardly tested. | `lose_power_on_slow_disks`; the oldest is now 56 ms. |
+| Allowing a rollback after one crash plus a partition | Weaker than the guarantee. | Only the crash of a majority of one node's replicas permits one. |
+| A TCP proxy to capture requests for mutation | The client learns the real addresses and bypasses the proxy. | `strace` on a real client. |
+| Replaying mutated captures as they were | Passed, but the node refused 4,838 requests and committed none: the token belongs to a connection. | The replay substitutes the new token, and the test asserts that replays commit. |
+| Overload with the default keys of `bench kv` | Goodput was 0.55 to 0.62 of the peak. At depth 4,096 the benchmark spent 44% of its time choosing keys, and the servers were nearly idle. | Many uniform keys, and all servers on one core. |
+| One depth as the peak | Ratios of 1.5 to 3.4, so the offered load was not 4 times the real peak. | The better of two depths. |
+| Waiting for `available` after a full disk | A write was still refused with "No space left on device". | The check waits for `healthy`. |
