@@ -1,0 +1,92 @@
+# Hot ranges
+
+## Problem
+
+Thousands of sessions update one bitmap or one word. With compare and retry, every commit fails all the
+others, and they all come back at once.
+
+All figures are from `minitx bench hot` on four nodes with durable acknowledgments: three runs of 2 s (5 s at
+4,000 sessions), as lowest to highest. The 32-core VM was saturated by builds and other tests (load average 40 to 330), and equal
+runs differed by up to 3 times. Attempts and fairness are reliable; a throughput ratio under 2 is not.
+
+## One word, plain compare and write
+
+`--scenario compare`. 4,000 sessions are 1,000 processes with 4 each. "Three nodes" adds
+`--nodes-per-update 3 --conflict-everywhere`. The backoff baseline (`--retry backoff`) sleeps for a random time
+that doubles from 100 us to 1 s, and then reads again. It still enjoys the lock queue, so it is kinder than Sinfonia's abort.
+
+| Nodes | Sessions | Backoff, 1 replica: commits/s | attempts | Turns, 1 replica: commits/s | attempts | Turns, 3 replicas: commits/s | attempts |
+|---|---|---|---|---|---|---|---|
+| 1 | 8 | 583-1,779 | 1.1-2.1 | 3,049-8,244 | 2.00 | 3,360-3,966 | 2.00 |
+| 1 | 64 | 966-1,974 | 1.4-2.8 | 6,292-6,584 | 2.00 | 2,806-4,364 | 2.00 |
+| 1 | 512 | 638-1,447 | 2.0-7.1 | 3,942-6,170 | 2.00 | 2,150-3,526 | 2.00-2.01 |
+| 1 | 4,000 | 134-529 | 4.9-13.4 | 6,429-8,506 | 2.00 | 3,973-4,793 | 2.00-2.01 |
+| 3 | 8 | 722-1,252 | 1.2-1.8 | 1,221-1,776 | 2.00-2.01 | 688-852 | 2.01-2.03 |
+| 3 | 64 | 110-652 | 2.7-4.1 | 964-1,277 | 2.01-2.03 | 419-1,429 | 2.00-2.10 |
+| 3 | 512 | 199-306 | 5.2-5.7 | 888-1,628 | 2.01-2.06 | 574-1,236 | 2.00-2.05 |
+| 3 | 4,000 | 9-26 | 8.7-10.5 | 1,285-2,622 | 2.00-2.04 | 799-1,472 | 2.00-2.02 |
+
+Retrying at once without turns (`--retry unqueued`) took 16 to 44 attempts per commit with 64 sessions, and made 51 to 65
+commits/s with 512. With backoff, some session committed nothing in 23 of 24 runs, while the luckiest made up to 3,015 commits. With
+turns on one node and 512 sessions, the counts per session differed by at most 2.
+
+Throughput does not fall with the number of sessions. The stricter target, 80% of the best at every count, is not shown: the medians at 512 sessions are 69% and 48%
+(one node) and 42% and 62% (three nodes) of those at 4,000, for one and three replicas. The 4,000-session runs batch four sessions per
+connection, and the noise is as large as the gaps. In one run with 4,000 sessions and three replicas, a pass through the queue took 5 s, and 3 updates that lost
+their turn exceeded the 10 s timeout.
+
+### What the first version got wrong
+
+It gave a session its turn on the second failure, and a multi-node retry waited for that turn like any request.
+On one node that worked, at exactly 3.00 attempts. With other participants it did not:
+
+- A waiting retry held its votes on the other nodes. If those conflicted as well, the session that had the turn
+  deadlocked with the queue behind it, and was the one to be aborted. 512 sessions made 1 to 4 commits/s.
+- Even without such conflicts, 4,000 sessions fell to 400 commits/s. The likely cause, not isolated, is that their open votes were all polled.
+
+Five changes fixed it. Each was switched off alone (three nodes, one replica, alternating runs):
+
+| Variant | 64 sessions, `add` elsewhere: commits/s | attempts | 512 sessions, conflicts everywhere: commits/s | attempts |
+|---|---|---|---|---|
+| First version | 730-797 | 3.21-3.39 | 1-2 | |
+| All five | 1,040-1,492 | 2.01-2.03 | 966-1,096 | 2.07-2.15 |
+| Without turn requests, which send only the hot node's compares until the session has the turn | 1,035-1,412 | 2.00-2.03 | 537-679 | 3.19-3.21 |
+| Without keeping the queue position for the attempt that has the turn | 942-1,690 | 2.00-2.03 | 2-870 | 2.02-3.50 |
+| Without asking for the next turn right after a commit that needed one | 940-1,089 | 3.02-3.09 | 568-998 | 3.33-3.76 |
+| Without keeping the turn while it waits for an old dependency | 702-1,325 | 2.05-2.17 | 579-1,079 | 2.40-2.59 |
+| Without voting before the sync in a turn | 1,140-1,464 | 2.00-2.01 | 875-1,312 | 2.01-2.05 |
+
+The guess was that turn requests would do most of the work. Keeping the queue position matters more, because deadlocks are broken against the younger
+side. The last change shows no gain on loopback. It stays because it removes a round trip (`Blocking`, `Hurry`) from each turn.
+
+The first attempt at turn requests still took 3.7 to 6.5 attempts. A session that lost its turn fell back to an ordinary retry, which queued with its other locks
+held and made more sessions lose theirs. Now a node never lets such a retry queue: it fails it with a hint.
+
+A turn request costs a round trip, so the client sends one only after that hint. An isolated conflict is retried directly.
+
+## One bitmap
+
+`--scenario allocate`: three-node minitransactions on a 2 MiB bitmap. Every run had 1.00 attempts per commit, and no bit was given twice.
+
+| Load | 1 replica: commits/s | 3 replicas |
+|---|---|---|
+| 1,000 processes | 13,770-25,884 | 15,074-23,877 |
+| 98% full | 18,332-32,436 | 16,892-32,732 |
+| 98% full, with frees | 17,387-25,535 | 18,742-28,024 |
+| 1,024 sessions in 64 processes | 63,388-78,302 | 29,612-64,054 |
+
+The same bitmap with compare and write would be the three-node rows above, at about 1,500 commits/s.
+
+With one request per process, the target of 50,000/s is missed. The hot node's thread is saturated, and 66% of its time is in the kernel: 22% wakes the
+clients, and 12% sends bare TCP acknowledgments from `recv`. The lock table and the allocator are about 6%. Connections that carry several requests
+amortize that, as the last row shows.
+
+## Large minitransactions and deadlocks
+
+| Scenario, 32 clients (4 for deadlocks) | 1 replica | 3 replicas |
+|---|---|---|
+| `all-nodes`: median latency of the large one, and of the small ones | 3.0-9.6 ms, 3.0-9.0 ms | 3.5-10.1 ms, 3.7-9.7 ms |
+| `long-range`: latency of reading and writing 2 MiB on two nodes, median and maximum | 50-77 ms, 168 ms | 84-129 ms, 185 ms |
+| `deadlock` on three nodes: attempts, and maximum latency | 1.01-1.02, 19 ms | 1.00-1.01, 22 ms |
+
+Deadlocks are rare, because all nodes order their queues by the same start time. They need two attempts that both find a free lock.
