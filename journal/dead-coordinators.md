@@ -23,7 +23,7 @@ The 32-core VM was shared with builds and other tests. A run has 58 to 249 trial
 The medians are a few round trips. The tails miss the targets in most runs on this machine, where an ordinary two-node update had a p99 of 5 to 36 ms
 at the higher load. A silent network cut was not measured; to the participants it looks like SIGSTOP.
 
-Killing 10% of 200 clients at 5,000 updates/s (`bench kv --nodes-per-update 2 --kill-fraction 0.1`) changed the p99 of the next 100 ms by 0.8 to 2.8 times against the median of the
+Killing 10% of 200 clients at 5,000 updates/s (`bench kv --nodes-per-update 2 --kill-fraction 0.1`) changed the p99 of the next 100 ms by 1.0 to 2.8 times against the median of the
 500 ms before. Five of the six runs were under 1.3.
 
 ## Should participants resolve a contended vote at once?

@@ -30,7 +30,7 @@ Retrying at once without turns (`--retry unqueued`) took 16 to 44 attempts per c
 commits/s with 512. With backoff, some session committed nothing in 23 of 24 runs, while the luckiest made up to 3,015 commits. With
 turns on one node and 512 sessions, the counts per session differed by at most 2.
 
-Throughput does not fall with the number of sessions. The stricter target, 80% of the best at every count, is not shown: the medians at 512 sessions are 69% and 48%
+Throughput does not fall with the number of sessions. The stricter target, 80% of the best at every count, is not shown: the medians at 512 sessions are 60% and 48%
 (one node) and 42% and 62% (three nodes) of those at 4,000, for one and three replicas. The 4,000-session runs batch four sessions per
 connection, and the noise is as large as the gaps. In one run with 4,000 sessions and three replicas, a pass through the queue took 5 s, and 3 updates that lost
 their turn exceeded the 10 s timeout.

@@ -12,7 +12,7 @@ clients in simulated time, with early acknowledgments, 4,000 sessions and 5,000 
 | Replicas | Sync | Seeds | Undone | Nodes | Oldest undone | Other updates within the normal p99 |
 |---|---|---|---|---|---|---|
 | 1 | 250 us | 3 | 0-4 | 0-9 | 0.2 ms | 98.2-98.4% |
-| 3 | 250 us | 2 | 0-1 | 0-3 | 0.1 ms | 98.2-98.4% |
+| 3 | 250 us | 3 | 0-1 | 0-3 | 0.1 ms | 98.2-98.4% |
 | 1 | 10 ms | 3 | 105-148 (0.4%) | 141-167 | 14 ms | 90.6-91.6% |
 | 3 | 10 ms | 3 | 133-204 (0.5%) | 159-190 | 16 ms | 86.4-88.8% |
 | 1, `--ranges 100000` | 10 ms | 3 | 103-120 (0.3%) | 146-159 | 18 ms | 97.7-98.3% |
