@@ -21,6 +21,7 @@ using Token = uint64_t;
 struct AttemptId {
   ClientId client_id = 0;
   uint64_t sequence = 0;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
   auto operator<=>(const AttemptId&) const = default;
   MINITX_FIELDS(client_id, sequence)
 };
@@ -29,6 +30,7 @@ struct AttemptId {
 struct Priority {
   Duration start_time{};  // The wall time of the first attempt.
   AttemptId attempt_id;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
   auto operator<=>(const Priority&) const = default;
   MINITX_FIELDS(start_time, attempt_id)
 };
