@@ -158,6 +158,13 @@ void run_client(const ClientOptions& options) {
        {std::pair("p50", 0.5), {"p99", 0.99}, {"p999", 0.999}, {"max", 1.0}}) {
     report["latency_us"][name] = select_quantile(latencies, fraction) / 1us;
   }
+  // Equally likely samples, so that the reports of several hosts can be pooled.
+  constexpr int kQuantileCount = 2000;
+  std::sort(latencies.begin(), latencies.end());
+  for (int index = 0; index < kQuantileCount; ++index) {
+    report["latency_quantiles_us"].push_back(
+        latencies[latencies.size() * (2 * index + 1) / (2 * kQuantileCount)] / 1us);
+  }
   fmt::print("{}\n", report.dump());
 }
 
