@@ -5,6 +5,8 @@ add_library(minitx SHARED $<TARGET_OBJECTS:minitx_client> $<TARGET_OBJECTS:minit
 target_link_libraries(minitx PRIVATE minitx_client minitx_fs)
 target_include_directories(minitx INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_features(minitx INTERFACE cxx_std_20)
+# For applications that await file-system tasks; see src/fs/CMakeLists.txt.
+target_compile_options(minitx INTERFACE $<$<CXX_COMPILER_ID:GNU>:-fno-tree-slp-vectorize>)
 target_link_options(minitx PRIVATE
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map LINKER:--as-needed)
 set_target_properties(minitx PROPERTIES

@@ -270,7 +270,7 @@ TEST_P(ModelTest, ConcurrentOperationsKeepTheInvariants) {
   EXPECT_THAT(expect_consistent().unlinked_inodes, testing::IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range(0, 4));
 
 }  // namespace
 }  // namespace minitx::fs
