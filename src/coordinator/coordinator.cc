@@ -143,12 +143,17 @@ Transaction& Coordinator::create_transaction() {
 // never sent.
 void Coordinator::schedule_stall_check() {
   stall_timer_.start_after(kStallCheckInterval, [this, last_id = last_transaction_id_] {
-    if (std::any_of(transactions_.begin(), transactions_.end(),
-                    [&](const auto& entry) { return entry.first <= last_id; })) {
-      subscription_.probe_manager();
-    }
-    if (!transactions_.empty()) schedule_stall_check();
+    if (has_unsettled_transaction(last_id)) subscription_.probe_manager();
+    if (has_unsettled_transaction(last_transaction_id_)) schedule_stall_check();
   });
+}
+
+bool Coordinator::has_unsettled_transaction(TransactionId last_id) const {
+  return std::any_of(transactions_.begin(), transactions_.end(),
+                     [&](const auto& entry) { return entry.first <= last_id; }) ||
+         std::any_of(sessions_.begin(), sessions_.end(), [&](const auto& entry) {
+           return entry.second->is_awaiting_durability(last_id);
+         });
 }
 
 TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& minitransaction,

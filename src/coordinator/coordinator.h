@@ -56,6 +56,8 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   SessionState* find_session(SessionId session_id) const;
   Transaction& create_transaction();
   void schedule_stall_check();
+  // Returns whether a transaction up to `last_id` is running, or acknowledged and not yet durable.
+  bool has_unsettled_transaction(TransactionId last_id) const;
   void start_deadline_timer(Transaction& transaction, Duration timeout);
   void handle_deadline(Transaction& transaction);
   void handle_outcome(Transaction& transaction);

@@ -36,6 +36,10 @@ class SessionState {
 
   // Precondition: `vector` is pruned, not empty, not lost, and watched.
   void add_early_result(TransactionId transaction_id, const DependencyVector& vector);
+  // Returns whether the oldest result that is not durable yet has at most the id `last_id`.
+  bool is_awaiting_durability(TransactionId last_id) const {
+    return !early_results_.empty() && early_results_.front().transaction_id <= last_id;
+  }
   void handle_persisted_point();
   void handle_failure_entries();
   void wait_until_durable(Duration timeout, StatusCallback callback);
