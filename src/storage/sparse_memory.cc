@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdint>
+#include <fstream>
+#include <set>
+#include <string>
 
 #include "base/errors.h"
 
@@ -35,6 +38,28 @@ char* map_aligned(size_t size) {
   return data;
 }
 
+// mremap moves one kernel mapping at a time, and the kernel does not always merge the parts into
+// which madvise has split the range.
+void move_pages(char* source, size_t size, char* destination) {
+  const auto address = reinterpret_cast<uintptr_t>(source);
+  std::set<size_t> end_offsets{size};
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    const uintptr_t start_address = std::stoull(line, nullptr, 16);
+    if (start_address > address && start_address < address + size) {
+      end_offsets.insert(start_address - address);
+    }
+  }
+  size_t offset = 0;
+  for (const size_t end_offset : end_offsets) {
+    const size_t length = end_offset - offset;
+    MINITX_CHECK(mremap(source + offset, length, length, MREMAP_MAYMOVE | MREMAP_FIXED,
+                        destination + offset) != MAP_FAILED,
+                 "mremap failed: offset={} length={} errno={}", offset, length, errno);
+    offset = end_offset;
+  }
+}
+
 }  // namespace
 
 void SparseMemory::grow(size_t size) {
@@ -42,14 +67,11 @@ void SparseMemory::grow(size_t size) {
   if (size <= size_) return;
   char* data = map_aligned(size);
   threads_.clear();
-  if (data_ == nullptr) {
-    // A huge page on the first write would make a sparse image resident in full.
-    madvise(data, size, MADV_NOHUGEPAGE);
-  } else {
-    // Equal flags merge the parts of the mapping, which mremap requires.
+  // A huge page on the first write would make a sparse image resident in full.
+  madvise(data, size, MADV_NOHUGEPAGE);
+  if (data_ != nullptr) {
     madvise(data_, size_, MADV_NOHUGEPAGE);
-    MINITX_CHECK(mremap(data_, size_, size, MREMAP_MAYMOVE | MREMAP_FIXED, data) != MAP_FAILED,
-                 "mremap failed: old_size={} size={} errno={}", size_, size, errno);
+    move_pages(data_, size_, data);
   }
   data_ = data;
   size_ = size;
