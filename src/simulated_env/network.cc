@@ -68,7 +68,10 @@ class SimulatedNetwork::SocketConnection final : public Connection {
            std::min(in_flight, network_.options_.socket_buffer_bytes);
   }
 
-  Credential get_peer_credential() const override { return Credential::kCluster; }
+  Credential get_peer_credential() const override {
+    return network_.client_hosts_.contains(socket_->peer_host) ? Credential::kClient
+                                                               : Credential::kCluster;
+  }
 
  private:
   SimulatedNetwork& network_;
@@ -314,12 +317,23 @@ void SimulatedNetwork::deliver_messages(const SocketPointer& receiver, WorldTime
     ++delivered_message_count_;
     world_.add_to_digest(data);
     notify_observers(*receiver, data, true);
-    receiver->handler->handle_message(data);
+    if (editor_) {
+      deliver_edited_messages(*receiver, data);
+    } else {
+      receiver->handler->handle_message(data);
+    }
   }
   if (receiver->process != nullptr && receiver->close_reason != nullptr &&
       receiver->last_arrival_time <= time) {
     close_socket(*receiver);
     receiver->handler->handle_close({StatusCode::kUnavailable, receiver->close_reason});
+  }
+}
+
+void SimulatedNetwork::deliver_edited_messages(Socket& receiver, ByteView data) {
+  const MessageEvent event{host_names_[receiver.peer_host], host_names_[receiver.host], data, true};
+  for (const Bytes& message : editor_(event)) {
+    if (receiver.process != nullptr) receiver.handler->handle_message(message);
   }
 }
 

@@ -51,12 +51,19 @@ struct MessageEvent {
 class SimulatedNetwork {
  public:
   using Observer = std::function<void(const MessageEvent&)>;
+  // Returns the messages to deliver instead of the event's.
+  using Editor = std::function<std::vector<Bytes>(const MessageEvent&)>;
 
   explicit SimulatedNetwork(SimulatedWorld& world) : world_(world) {}
 
   NetworkOptions& get_options() { return options_; }
   // `observer` must not change the world.
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
+  void set_message_editor(Editor editor) { editor_ = std::move(editor); }
+  // The peers of `host` see Credential::kClient instead of kCluster.
+  void assign_client_credential(const std::string& host) {
+    client_hosts_.insert(get_host_index(host));
+  }
 
   // Holds the messages from `source_host` to `destination_host`, and new connections either way.
   // Blocks nest: a link is open once each has been undone.
@@ -108,6 +115,7 @@ class SimulatedNetwork {
   void drop_random_suffix(Socket& receiver);
   void schedule_delivery(const SocketPointer& receiver, WorldTime time);
   void deliver_messages(const SocketPointer& receiver, WorldTime time);
+  void deliver_edited_messages(Socket& receiver, ByteView data);
   void retransmit_messages(const SocketPointer& receiver);
   void resend_to_lost_peer(const SocketPointer& socket);
   void retry_held_operations();
@@ -118,6 +126,8 @@ class SimulatedNetwork {
   std::vector<std::string> host_names_;
   std::vector<bool> is_host_powered_;
   std::vector<Observer> observers_;
+  Editor editor_;
+  std::set<HostIndex> client_hosts_;
   std::multiset<Link> blocked_links_;
   std::map<std::string, Port> ports_;
   // The open sockets, in order of creation.
