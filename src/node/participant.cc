@@ -134,6 +134,8 @@ Status Participant::merge_failure_entries(const FailureEntries& message) {
   if (is_deposed()) close_connections();
   if (is_serving_) roll_back_lost_work();
   links_.follow_failure_entries(*entries);
+  if (postponement_timer_.is_pending())
+    replay_timer_.defer([this] { replay_postponed_messages(); });
   return {};
 }
 
@@ -182,17 +184,72 @@ ContentionReport Participant::get_contention_report() const {
 void Participant::handle_message(InboundConnection& connection, ByteView message) {
   Status status;
   const Token token = connection.get_token();
-  if (const auto entries = decode_message<FailureEntries>(message)) {
+  const auto entries = decode_message<FailureEntries>(message);
+  if (must_postpone(connection, entries)) {
+    status = postpone_message(token, message, entries);
+  } else if (entries) {
     connection.get_channel().raise_peer_epoch(entries->start_epoch + entries->entries.size());
     status = merge_failure_entries(*entries);
   } else if (!is_serving_ || !dispatch_message(connection, message)) {
     status = make_error(StatusCode::kInvalidArgument, "malformed message: type={} message_bytes={}",
                         get_message_type(message), message.size());
   }
-  if (!status.ok() && connections_.contains(token)) {
-    send_refusal(connection.get_channel().get_connection(), status);
-    handle_close(connection);
+  if (!status.ok()) refuse_connection(token, status);
+}
+
+void Participant::refuse_connection(Token token, const Status& reason) {
+  if (InboundConnection* connection = find_connection(connections_, token)) {
+    send_refusal(connection->get_channel().get_connection(), reason);
+    handle_close(*connection);
   }
+}
+
+bool Participant::must_postpone(InboundConnection& connection,
+                                const std::optional<FailureEntries>& entries) {
+  if (postponed_.has_messages(connection.get_token())) return true;
+  return entries &&
+         connection.get_channel().get_connection().get_peer_credential() == Credential::kClient &&
+         entries->start_epoch + entries->entries.size() >
+             context_.state.get_failure_log().get_epoch();
+}
+
+Status Participant::postpone_message(Token token, ByteView message,
+                                     const std::optional<FailureEntries>& entries) {
+  if (!postponed_.add_message(token, message)) {
+    return make_error(StatusCode::kUnavailable,
+                      "too many messages wait for failure entries: node_id={} max_bytes={}",
+                      context_.node_id, PostponedMessages::kMaxBytes);
+  }
+  if (!postponement_timer_.is_pending()) {
+    postponement_timer_.start_after(PostponedMessages::kTimeout,
+                                    [this] { refuse_postponed_connections(); });
+  }
+  if (!entries) return {};
+  // The manager may be unreachable, but the node that an entry names has it too.
+  for (const FailureEntry& entry : entries->entries) {
+    if (entry.node_id != context_.node_id && entry.node_id < links_.get_nodes().size()) {
+      links_.get_link(entry.node_id).probe_primary();
+    }
+  }
+  return {};
+}
+
+void Participant::replay_postponed_messages() {
+  postponement_timer_.cancel();
+  for (const Token token : postponed_.get_tokens()) {
+    for (const Bytes& message : postponed_.take_messages(token)) {
+      InboundConnection* connection = find_connection(connections_, token);
+      if (connection != nullptr) handle_message(*connection, message);
+    }
+  }
+}
+
+void Participant::refuse_postponed_connections() {
+  const Status reason =
+      make_error(StatusCode::kUnavailable,
+                 "no server confirms the client's failure entries: node_id={} failure_epoch={}",
+                 context_.node_id, context_.state.get_failure_log().get_epoch());
+  for (const Token token : postponed_.get_tokens()) refuse_connection(token, reason);
 }
 
 bool Participant::dispatch_message(InboundConnection& connection, ByteView message) {
@@ -209,6 +266,7 @@ bool Participant::dispatch_message(InboundConnection& connection, ByteView messa
       });
     case Watch::kType:
       return receive_message(connection, message, Watch{}, [&](const Watch& watch) {
+        if (!connection.is_client()) writer_.extend_log_to(watch.lsn);
         if (watch.lsn > context_.log.get_last_lsn()) return false;
         replies_.add_watch(connection.get_token(), watch.lsn);
         return true;
@@ -257,6 +315,7 @@ void Participant::handle_close(InboundConnection& connection) {
   const bool is_client = connection.is_client();
   const ClientId client_id = is_client ? connection.get_client_id() : 0;
   connections_.erase(token);
+  postponed_.take_messages(token);
   if (!is_client) return;
   collector_.handle_client_disconnect(client_id);
   for (const AttemptId& attempt_id : executor_.close_connection(client_id, token)) {

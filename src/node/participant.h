@@ -6,6 +6,7 @@
 
 #include "node/serving/executor.h"
 #include "node/serving/outcome_collector.h"
+#include "node/serving/postponed_messages.h"
 #include "node/serving/resolver.h"
 
 namespace minitx {
@@ -50,6 +51,12 @@ class Participant final : private InboundObserver, private LinkObserver {
   void send_welcome(InboundConnection& connection);
   std::vector<Token> get_tokens() const;
   void close_connections();
+  bool must_postpone(InboundConnection& connection, const std::optional<FailureEntries>& entries);
+  Status postpone_message(Token token, ByteView message,
+                          const std::optional<FailureEntries>& entries);
+  void replay_postponed_messages();
+  void refuse_postponed_connections();
+  void refuse_connection(Token token, const Status& reason);
   bool dispatch_message(InboundConnection& connection, ByteView message);
   bool dispatch_client_message(InboundConnection& connection, ByteView message);
 
@@ -61,6 +68,9 @@ class Participant final : private InboundObserver, private LinkObserver {
   Resolver resolver_;
   Executor executor_;
   OutcomeCollector collector_;
+  PostponedMessages postponed_;
+  Timer replay_timer_{context_.scheduler};
+  Timer postponement_timer_{context_.scheduler};
   // False until the ranges that recovery may commit or undo are loaded. Connections wait for their
   // Welcome meanwhile.
   bool is_serving_ = false;

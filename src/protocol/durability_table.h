@@ -17,6 +17,10 @@ inline constexpr Duration kSpeculationLimit = 100ms;
 // The birth time of a point whose age is unknown. Far enough from the limits of TimePoint that
 // clock offsets cannot overflow it.
 inline constexpr TimePoint kUnknownBirthTime{Duration{-(int64_t{1} << 60)}};
+// A node takes a client's word for a point at most this many records beyond the persisted LSN that
+// it knows. If the point does not exist, its node fills the gap with empty records; otherwise every
+// dependent would wait forever.
+inline constexpr Lsn kMaxUnconfirmedRecordCount = Lsn{1} << 18;
 
 // A prefix of one node's log.
 struct Point {

@@ -46,6 +46,10 @@ SimulatedClients::SimulatedClients(SimulationState& state) : state_(state), work
   for (uint32_t index = 0; index < state.scenario.client_count; ++index) {
     hosts_.push_back(
         std::make_unique<ClientHost>(state, fmt::format("client{}", index), workload_));
+    // Clients have the cluster's rights without TLS, and the client credential with it.
+    if (index % 2 == 0) {
+      state.world.get_network().assign_client_credential(fmt::format("client{}", index));
+    }
     hosts_.back()->start();
   }
 }

@@ -55,7 +55,7 @@ bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
 
   const Reservations::Key session = get_session_key(request);
   const bool has_turn = !prepare.is_turn_request && reservations_.has_reservation(session);
-  if (!connection.admit_sequence(prepare.sequence)) {
+  if (!connection.admit_sequence(prepare.sequence) || !check_client_points(prepare.vector)) {
     reply_abort(request);
   } else if (const Status status = check_admission(request); !status.ok()) {
     reply_abort(request, status);
@@ -68,6 +68,19 @@ bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
   }
   run_ready_waiters();
   return true;
+}
+
+bool Executor::check_client_points(const DependencyVector& vector) {
+  bool is_plausible = true;
+  for (const Point& point : vector) {
+    const Lsn known_lsn = context_.get_durability().get_persisted_lsn(point.node_id);
+    if (point.lsn > known_lsn + kMaxUnconfirmedRecordCount && point.node_id != context_.node_id &&
+        get_lsn_ballot(point.lsn) == get_lsn_ballot(known_lsn)) {
+      links_.get_link(point.node_id).probe_primary();
+      is_plausible = false;
+    }
+  }
+  return is_plausible;
 }
 
 Status Executor::check_admission(const Request& request) const {

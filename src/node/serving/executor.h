@@ -50,6 +50,10 @@ class Executor {
   const LockTable& get_locks() const { return locks_; }
   const ConflictCounter& get_conflicts() const { return conflicts_; }
 
+  // Returns whether each remote point of a client's `vector` is within kMaxUnconfirmedRecordCount.
+  // Asks the nodes of the others for their persisted LSNs.
+  bool check_client_points(const DependencyVector& vector);
+
  private:
   Status check_admission(const Request& request) const;
   Status check_peers(const Request& request);

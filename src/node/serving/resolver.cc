@@ -210,6 +210,10 @@ bool Resolver::handle_decision(InboundConnection& connection, const Decision& de
     return true;
   }
   if (connection.is_client()) {
+    if (!executor_.check_client_points(decision.vector)) {
+      resolve_orphan(decision.attempt_id);
+      return true;
+    }
     const Duration sample =
         std::min(context_.scheduler.get_time() - request->stage_time, 4 * decision_time_);
     decision_time_ = std::clamp(decision_time_ + (sample - decision_time_) / 16, kMinRoundTripTime,

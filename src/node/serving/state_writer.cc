@@ -127,6 +127,13 @@ void StateWriter::log_watermarks() {
   context_.append_record(record, Urgency::kLazy);
 }
 
+void StateWriter::extend_log_to(Lsn lsn) {
+  if (lsn > context_.log.get_last_lsn() + kMaxUnconfirmedRecordCount) return;
+  while (context_.log.get_last_lsn() < lsn) {
+    context_.append_record(WatermarksRecord{}, Urgency::kImmediate);
+  }
+}
+
 void StateWriter::inherit_local_point(std::span<const Access> accesses,
                                       DependencyVector& vector) const {
   const Lsn lsn = unpersisted_writes_.find_highest_lsn(accesses);

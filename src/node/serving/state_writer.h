@@ -40,6 +40,10 @@ class StateWriter {
   Lsn find_revocation_lsn(const AttemptId& attempt_id) const;
   Progress get_progress() const;
 
+  // Appends empty records up to `lsn`, which a client has made up and another node has accepted.
+  // Does nothing unless the gap is at most kMaxUnconfirmedRecordCount.
+  void extend_log_to(Lsn lsn);
+
  private:
   // A vote whose outcome record is not persisted yet.
   struct ClosedVote {
