@@ -14,6 +14,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 option(MINITX_BUILD_TESTS "Build the tests and the simulator" ON)
+option(MINITX_BUILD_FUZZERS "Build tests/fuzz, with clang and AddressSanitizer" OFF)
 set(MINITX_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 
 # GCC 12 reports -Wrestrict falsely inside std::string.
@@ -21,6 +22,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-restrict 
 if(MINITX_SANITIZERS)
   add_compile_options(-fsanitize=${MINITX_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${MINITX_SANITIZERS})
+  # clang 14 cannot compile a coroutine with this check.
+  add_compile_options($<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>)
 endif()
 
 find_package(absl REQUIRED)
@@ -50,5 +53,8 @@ add_custom_target(product DEPENDS minitx_program minitx)
 
 if(MINITX_BUILD_TESTS)
   add_subdirectory(tests/promises)
+endif()
+if(MINITX_BUILD_FUZZERS)
+  add_subdirectory(tests/fuzz)
 endif()
 include(cmake/packaging.cmake)

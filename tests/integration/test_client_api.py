@@ -16,7 +16,9 @@ def run_program(*command, **variables):
 
 
 def test_cpp_and_c_interfaces(cluster):
-    program = BUILD_DIRECTORY / "tests" / "client_api_test"
+    program = os.environ.get(
+        "MINITX_CLIENT_API_TEST", BUILD_DIRECTORY / "tests" / "client_api_test"
+    )
     assert "PASSED" in run_program(program, MINITX_CLUSTER=cluster.cluster_file)
 
 
