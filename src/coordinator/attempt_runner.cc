@@ -116,7 +116,9 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
     traffic_[share.node_id].voting_sequences.insert(transaction.sequence);
     fill_confirmation(share.node_id, prepare_.confirmation);
     transaction.plan.fill_prepare(share, prepare_);
-    links_.get_link(share.node_id).send(prepare_);
+    NodeLink& link = links_.get_link(share.node_id);
+    link.send(prepare_);
+    link.expect_reply();
   }
   if (shares.empty()) conclude_if_decided(transaction);
 }

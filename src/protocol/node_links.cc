@@ -16,6 +16,8 @@ constexpr Duration kMaxBackoff = 500ms;
 constexpr Duration kInitialLivenessTimeout = 1s;
 constexpr Duration kMaxLivenessTimeout = 4s;
 constexpr uint32_t kNewPrimaryAttemptCount = 5;
+// A primary is probed after at least this much silence, and suspected after as much again.
+constexpr Duration kMinSuspicionDelay = 30ms;
 constexpr int kSilenceFactor = 8;
 
 }  // namespace
@@ -26,7 +28,30 @@ bool is_permanent_failure(const Status& reason) {
 }
 
 NodeLink::NodeLink(NodeLinks& links, NodeId node_id)
-    : links_(links), node_id_(node_id), timer_(links.scheduler_) {}
+    : links_(links),
+      node_id_(node_id),
+      timer_(links.scheduler_),
+      suspicion_timer_(links.scheduler_) {}
+
+void NodeLink::expect_reply() {
+  if (suspicion_timer_.is_pending()) return;
+  suspicion_timer_.start_after(get_silence_limit(kMinSuspicionDelay), [this] {
+    probe_primary();
+    suspicion_timer_.start_after(get_silence_limit(kMinSuspicionDelay),
+                                 [this] { open_standby_connection(); });
+  });
+}
+
+void NodeLink::open_standby_connection() {
+  const FailureEntry* entry = links_.durability_.get_failure_log().find_latest_entry(node_id_);
+  if (entry == nullptr || node_id_ >= links_.nodes_.size()) return;
+  // Among equal logs, an election prefers the first replica.
+  for (const ReplicaConfig& replica : links_.nodes_[node_id_].replicas) {
+    if (replica.address == entry->primary_address) continue;
+    if (!standby_) standby_ = std::make_unique<StandbyConnection>(links_.scheduler_);
+    return standby_->open(links_.network_, replica.address);
+  }
+}
 
 void NodeLink::probe_primary() {
   if (probe_time_) return;
@@ -80,7 +105,9 @@ std::string NodeLink::choose_address() const {
   // A new primary refuses until it has its own failure entry, and another replica may be the silent
   // machine that it replaces.
   const bool may_serve_soon = was_refused_ && failure_count_ < kNewPrimaryAttemptCount;
-  if (may_serve_soon || failure_count_ % 2 == 0) return entry->primary_address;
+  // During a failover, the other replicas would only spend a handshake on a refusal.
+  const bool is_failing_over = standby_ && standby_->is_awaiting_failover();
+  if (may_serve_soon || is_failing_over || failure_count_ % 2 == 0) return entry->primary_address;
   return replicas[failure_count_ / 2 % replicas.size()].address;
 }
 
@@ -88,7 +115,13 @@ void NodeLink::open_connection() {
   const FailureLog& failure_log = links_.durability_.get_failure_log();
   address_ = choose_address();
   was_refused_ = false;
-  channel_.emplace(links_.network_.connect(address_, *this), links_.durability_, links_.scheduler_);
+  std::unique_ptr<Connection> connection = standby_ ? standby_->take_connection(address_) : nullptr;
+  if (connection) {
+    connection->set_handler(*this);
+  } else {
+    connection = links_.network_.connect(address_, *this);
+  }
+  channel_.emplace(std::move(connection), links_.durability_, links_.scheduler_);
   Hello hello = links_.hello_;
   hello.node_id = node_id_;
   hello.failure_epoch = failure_log.get_epoch();
@@ -120,7 +153,13 @@ void NodeLink::handle_close(const Status& reason) {
       make_error(reason.code(), "node_id={} address={}: {}", node_id_, address_, reason.message());
   token_ = 0;
   channel_.reset();
-  if (!was_ready) ++failure_count_;
+  suspicion_timer_.cancel();
+  if (!was_ready && ++failure_count_ == 1 && !was_refused_) {
+    // Deferred, because follow_failure_entry also closes connections, and then resets the count.
+    suspicion_timer_.defer([this] {
+      if (failure_count_ > 0) open_standby_connection();
+    });
+  }
   const Duration delay =
       was_ready ? Duration::zero()
                 : draw_backoff(links_.scheduler_, kInitialBackoff, failure_count_ - 1, kMaxBackoff);
@@ -141,6 +180,7 @@ void NodeLink::follow_failure_entry(const FailureEntry& entry) {
 
 void NodeLink::handle_message(ByteView message) {
   const bool was_ready = is_ready();
+  suspicion_timer_.cancel();
   if (const Status status = dispatch_message(message); !status.ok()) {
     if (channel_) handle_close(status);
   } else if (is_ready() && (probe_time_ || !was_ready)) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/channel.h"
+#include "protocol/standby_connection.h"
 
 namespace minitx {
 
@@ -42,6 +43,9 @@ class NodeLink final : private ConnectionHandler {
   void send(const Message& message) {
     channel_->send(message);
   }
+
+  // Announces that a reply is due. If the primary stays silent, the link prepares for a failover.
+  void expect_reply();
 
   // Opens a connection ahead of need, unless one exists or a backoff is running.
   void open_if_closed() {
@@ -79,6 +83,7 @@ class NodeLink final : private ConnectionHandler {
   void ensure_connection();
   void open_connection();
   std::string choose_address() const;
+  void open_standby_connection();
   void start_liveness_timer();
   void check_liveness();
 
@@ -97,6 +102,8 @@ class NodeLink final : private ConnectionHandler {
   TimePoint request_time_;
   Duration response_time_{};
   Lsn watched_lsn_ = 0;
+  Timer suspicion_timer_;  // Pending from expect_reply until any message arrives.
+  std::unique_ptr<StandbyConnection> standby_;  // Null until it is first needed.
 };
 
 class NodeLinks {
