@@ -57,7 +57,7 @@ inline void visit_pieces(const T& value, Sink& sink) {
 }  // namespace codec
 
 template <typename... Values>
-size_t get_encoded_size(const Values&... values) {
+[[gnu::flatten]] size_t get_encoded_size(const Values&... values) {
   size_t total_size = 0;
   auto sink = [&](const void*, size_t size) { total_size += size; };
   (codec::visit_pieces(values, sink), ...);
@@ -65,8 +65,9 @@ size_t get_encoded_size(const Values&... values) {
 }
 
 // Precondition: `output` has get_encoded_size(values...) bytes.
+// Flattened, so that `output` stays in a register: in memory, every stored byte could alias it.
 template <typename... Values>
-void encode_to(char* output, const Values&... values) {
+[[gnu::flatten]] void encode_to(char* output, const Values&... values) {
   auto sink = [&](const void* data, size_t size) {
     std::memcpy(output, data, size);
     output += size;
@@ -128,8 +129,9 @@ class Decoder {
 };
 
 // Returns false unless `input` is exactly the encoding of one value.
+// Flattened for the same reason as encode_to.
 template <typename T>
-[[nodiscard]] bool decode_into(ByteView input, T& value) {
+[[nodiscard, gnu::flatten]] bool decode_into(ByteView input, T& value) {
   Decoder decoder(input);
   return decoder.read(value) && decoder.get_remainder().empty();
 }
