@@ -19,6 +19,8 @@ class Image {
   // Returns whether read and modify may access the range. If not, the range is being loaded or
   // repaired, and Participant::handle_image_progress is called when that has advanced.
   virtual bool load_range(uint64_t offset, uint64_t length) = 0;
+  // A hint that the range is about to be accessed. It need not lie inside the image.
+  virtual void prefetch_range(uint64_t /*offset*/, uint64_t /*length*/) {}
   // Precondition: load_range has returned true for the range.
   virtual ByteView read(uint64_t offset, uint64_t length) = 0;
   // Like read, and marks the range as changed since the last checkpoint.

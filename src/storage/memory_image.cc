@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kLineBytes = 64;
 constexpr uint64_t kPageLineCount = 64;
 constexpr uint64_t kPageBytes = kLineBytes * kPageLineCount;
+// The processor prefetches the rest of a longer range by itself.
+constexpr uint64_t kMaxPrefetchBytes = 4 * kLineBytes;
 // A huge page then adds at most 1/15 to the resident memory of its chunk.
 constexpr uint64_t kMinHugePageResidentBytes = kHugePageBytes / 16 * 15;
 // Huge pages are made resident ahead of consecutive writes of at least kMinSequentialWriteBytes, by
@@ -98,6 +100,15 @@ bool MemoryImage::load_range(uint64_t offset, uint64_t length) {
     chunk.is_requested = true;
   }
   return is_loaded;
+}
+
+void MemoryImage::prefetch_range(uint64_t offset, uint64_t length) {
+  if (offset >= size_) return;
+  const uint64_t end = std::min(size_, offset + std::min(length, kMaxPrefetchBytes));
+  for (uint64_t line = offset / kLineBytes; line * kLineBytes < end; ++line) {
+    __builtin_prefetch(bytes_.get_data() + line * kLineBytes);
+  }
+  __builtin_prefetch(get_changed_lines() + offset / kPageBytes);
 }
 
 ByteView MemoryImage::read(uint64_t offset, uint64_t length) {

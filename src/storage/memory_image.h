@@ -29,6 +29,7 @@ class MemoryImage final : public Image {
   uint64_t get_size() const override { return size_; }
   void grow(uint64_t size) override;
   bool load_range(uint64_t offset, uint64_t length) override;
+  void prefetch_range(uint64_t offset, uint64_t length) override;
   ByteView read(uint64_t offset, uint64_t length) override;
   char* modify(uint64_t offset, uint64_t length) override;
   void write(uint64_t offset, ByteView data) override;

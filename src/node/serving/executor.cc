@@ -44,6 +44,10 @@ bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
   Prepare& prepare = request.prepare;
   request.message = message;
   if (!connection.get_channel().receive(request.message, prepare)) return false;
+  // The cache misses of all items then overlap each other and the validation.
+  for (const PrepareItem& item : prepare.items) {
+    context_.state.get_image().prefetch_range(item.offset, item.length);
+  }
   request.encoded_prepare = Channel::get_body(request.message);
   request.token = connection.get_token();
   request.arrival_time = context_.scheduler.get_time();
