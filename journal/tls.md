@@ -17,7 +17,9 @@ All figures are from a 32-core AMD EPYC virtual machine with OpenSSL 3.0.22, sha
 | Pre-shared key with X25519 | 137-157 | 136-158 | 4.6-5.6 | 13,400 |
 | Pre-shared key, no forward secrecy | 62-80 | 94-121 | 5.0-6.0 | 12,500 |
 | Server certificate, then a token | 172-201 | 358-425 | 4.5-5.0 | 13,500 |
-| The same, with our own record layer (chosen) | 215-245 | 435-507 | 1.4-1.8 | 191 |
+| The same, with our own record layer (removed; commit 2b46914 has it) | 215-245 | 435-507 | 1.4-1.8 | 191 |
+| Server certificate and token, OpenSSL's records: first connection (chosen) | 159-237 | 328-506 | 4.5-6.0 | 13,800 |
+| The same, resumed without a key exchange: later connections (chosen) | 69-102 | 96-145 | 4.4-5.4 | 12,800 |
 
 A pre-shared key is the cheapest, but it is symmetric: whoever holds the client key can pose as a server to the other clients.
 A server certificate prevents that for about 35 µs more on the server, which is the side that is short of time. Most of the client's
@@ -26,7 +28,7 @@ extra cost is certificate handling, once per node. Client certificates nearly tr
 The first guess was mutual certificates with session tickets shared by all servers. In a prototype, resumption saved the server
 almost nothing (435 against 459 µs), presumably because the ticket holds the client's certificate, which is parsed again.
 
-## The record layer
+## Our own record layer, and why it was removed
 
 With 4,000 `SSL` objects a request costs 5 µs, and the cipher is a small part of that. This kernel has no kernel TLS, so the same split
 is made in user space: take the traffic secrets, free the `SSL` object, and frame records with OpenSSL's AES-GCM. A prototype
@@ -50,6 +52,10 @@ security-relevant code, tested against OpenSSL with padding and key updates, and
 
 With 4,000 client processes at 15,000 updates/s the machine was saturated by other work, and the ranges overlap (16,000-22,900 and 14,900-19,200).
 
+It was removed all the same: nobody should have to trust an unreviewed implementation of TLS records. `SSL_read` and `SSL_write` cost 3 µs more per request
+at 4,000 connections, and 13 KB per connection on each side. They run over a BIO that reads the shared socket buffer and appends to the send queue, with
+`SSL_MODE_RELEASE_BUFFERS`. That BIO measures the same as a pair of memory BIOs (4.3-6.5 µs above): the time is in OpenSSL's cold state.
+
 ## Handshake bursts
 
 16 threads open 4,000 connections at once, while an established connection sends pings. The load average was 40 to 100, so
@@ -68,7 +74,20 @@ process doubles the table.
 A burst left the process 115 to 180 MiB larger, in the threads' malloc arenas. One `malloc_trim` after the burst brings that to 7 to 8 MiB.
 A limit on concurrent handshakes would lower the peak too, but then that many stalled peers could lock everyone out.
 
-## Open
+## Reconnecting after a failover
 
-With 4,000 clients the burst takes several times longer than a failover. Connecting to followers ahead of time would remove it
-from that path, for three times the connections. That has not been built.
+Three changes shorten the burst:
+
+1. Tickets that every server accepts. A resumption with a key exchange would cost about what the pre-shared key with X25519 does, which is barely
+   less than a full handshake, so the exchange is skipped. That costs forward secrecy; `tls_resumption = false` restores it.
+2. One handshake thread fewer than cores, and the second step of a handshake ahead of all first steps. In call order, no handshake of a burst finished until all had started.
+3. A standby connection. A client that suspects its primary completes a handshake with the first other replica, which wins ties in an election,
+   and sends nothing. It also stops asking the followers for 400 ms, since each refusal cost them a handshake. The servers needed no change.
+
+`benchmarks/replication/measure_reconnection`: 4,000 client processes send 12,000 updates/s to one node, whose replicas have two cores each. An otherwise idle machine;
+the longest wait of an update in ms, three alternating runs each. With 100 clients it is 240 ms after `STOP`.
+
+| Design | `KILL` | `STOP` |
+|---|---|---|
+| Full handshakes | 966, 1,155, 2,462 | 1,322, 1,496, 1,501 |
+| With 1 and 2 (not measured separately) | 564, 582, 802 | 684, 779, 807 |
