@@ -10,7 +10,7 @@ management node that probes for old minitransactions, which makes the stall a ti
 
 | Option | Stall of a waiter | Verdict |
 |---|---|---|
-| A periodic sweep only | The sweep's age limit, 100 to 200 ms here | Kept as the last resort |
+| A periodic sweep only | The sweep's age limit, 100 ms or more here | Kept as the last resort |
 | The manager resolves | One more hop, and no resolution while it is down | Not built |
 | Participants resolve, triggered by the closed socket or by a waiter | A few round trips | Chosen |
 
@@ -32,6 +32,10 @@ Resolving after one or two round trips means resolving beside live coordinators 
   "unknown" only for a client that really was gone for the expiry time.
 - **Garbage collection while a node is down.** One watermark per peer or per client stalls behind a single
   unresolvable vote, and every later outcome piles up. Both watermarks therefore list their exceptions.
+
+- **A sweep that adapts.** With a fixed 100 ms, an overloaded cluster (50 nodes, 1,000 clients, median
+  latency 139 ms) logged 32,171 resolutions for about 40,000 distributed commits, each at eight or more
+  messages. The sweep now also waits for 16 recent decision times.
 
 ## Failure entries without epoch checks
 

@@ -43,6 +43,10 @@ class InboundConnection final : private ConnectionHandler {
   // Makes admit_sequence refuse `sequence` if its prepare has not arrived yet (S1).
   void forbid_sequence(uint64_t sequence) {
     if (sequence > last_sequence_) forbidden_sequences_.insert(sequence);
+    // Refusing every sequence up to the lowest one is safe, and needs no memory.
+    if (forbidden_sequences_.size() > kMaxForbiddenSequenceCount) {
+      last_sequence_ = forbidden_sequences_.extract(forbidden_sequences_.begin()).value();
+    }
   }
   // Returns whether a prepare that has just arrived may run.
   bool admit_sequence(uint64_t sequence) {
@@ -59,6 +63,8 @@ class InboundConnection final : private ConnectionHandler {
   Lsn reported_lsn = 0;
 
  private:
+  static constexpr size_t kMaxForbiddenSequenceCount = 4096;
+
   void handle_message(ByteView message) override { observer_.handle_message(*this, message); }
   void handle_close(const Status& /*reason*/) override { observer_.handle_close(*this); }
 

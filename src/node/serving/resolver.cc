@@ -286,7 +286,9 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
     reply->verdict = Verdict::kUnknown;
   } else {
     InboundConnection* prepare_connection = find_connection(connections_, query.token);
-    if (prepare_connection != nullptr && is_rule_enabled(SafetyRule::kForcedAbortFence)) {
+    if (prepare_connection != nullptr && prepare_connection->is_client() &&
+        prepare_connection->get_client_id() == attempt_id.client_id &&
+        is_rule_enabled(SafetyRule::kForcedAbortFence)) {
       prepare_connection->forbid_sequence(attempt_id.sequence);
     }
     if (is_rule_enabled(SafetyRule::kPersistedRevocation)) {

@@ -61,6 +61,15 @@ TEST_F(ResolutionTest, LatePrepareAfterForcedAbortIsRejected) {
   expect_outcome(false);
 }
 
+TEST_F(ResolutionTest, ForcedAbortOutlastsManyLaterOnes) {
+  ASSERT_EQ(client_->deliver_revocation(attempt_, 1), Verdict::kAborted);
+  for (int count = 0; count < 5000; ++count) {
+    client_->deliver_revocation(client_->create_attempt(Minitransaction().write(1, 0, "b")), 1);
+  }
+  EXPECT_EQ(client_->deliver_prepare(attempt_, 1), Verdict::kAborted);
+  EXPECT_EQ(client_->execute_transaction(Minitransaction().write(1, 8, "c")), Verdict::kCommitted);
+}
+
 TEST_F(ResolutionTest, WaiterCommitsTheAttemptOfASilentCoordinator) {
   deliver_both_prepares();
   ScriptedClient::Attempt waiter = other_client_.create_attempt(Minitransaction().read(0, 0, 1));

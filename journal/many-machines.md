@@ -1,0 +1,65 @@
+# 200 nodes on 200 machines
+
+All runs: 200 server VMs of 4 cores, each with one primary and two followers; 4,000 client processes on 50
+VMs; TLS; `bench fs --directories-per-node 64`. The VMs share physical hosts (up to 40% steal time), and
+their traffic passes through a single-threaded tunnel on each VM.
+
+## The network saturates before the store
+
+The first run offered 300,000 updates/s plus 4 reads each, and achieved 166,000 plus 506,000 with
+latencies of seconds. The first guess was the hot node. The floor probe then showed a median of 3 s at
+the same rate on the 13 client machines that reported, and at a third of the rate it still saturated on
+some (p99 of 25 ms on the median machine, 1.5 s on the worst). At 10,000 requests/s a client machine's
+tunnel already takes 70% of a core. The full mix cannot be measured on this network, so the figures in
+`docs/performance.md` are for the two halves that it carries: the full update rate without reads, and a
+sixth of the full mix.
+
+## What the overload did expose
+
+| Run | Result | Cause | Change |
+|---|---|---|---|
+| 300,000/s, Zipf 0.8 | 275,000/s, 2.7% timed out, nearly all on node 0 | The hottest directory has 3.5% of all updates. Its machine's tunnel saturated, and the node failed over repeatedly (15 ballots in 25 s of the first run). Each failover added 4,000 handshakes. | Each expiry doubles the primary timeout. TLS sessions resume across servers (`tls.md`). |
+| The same | The primary at 100% CPU | Suspected: one lock entry per holder of the directory's words, so that cost grows with latency. A profile at 11,000 updates/s on the hot node had the lock table at only 4.5%. | Equal reads, adds and maxima share an entry. |
+| Any short run | The last 200 ms set the p99.9 | Finished clients closed their connections while others still ran. | Clients stay for 300 ms. |
+
+One search, release and acquisition of a compare, an add and a maximum on shared words, three runs each:
+
+| Holders | One entry each, ns | Shared entry, ns |
+|---|---|---|
+| 10 | 153-235 | 81-145 |
+| 100 | 976-1,484 | 105-175 |
+| 1,000 | 11,100-14,100 | 450-600 |
+
+The Zipf 0.8 run at 300,000/s was not repeated after these changes: the tunnel of the hot machine is the
+limit, whatever the store does.
+
+## Pacing replication batches: no gain
+
+A busy primary sends more replication packets than replies, so batches were spaced by a sixth of the
+time to persistence (at most 500 us). `bench kv --rate 72000` on 12 nodes, alternating:
+
+| | p50, ms | p99, ms | Primary CPU | Tunnel CPU |
+|---|---|---|---|---|
+| One batch per pass | 5.0, 4.5, 4.5 | 14.0, 9.9, 13.2 | 33%, 32%, 28% | 64%, 65%, 57% |
+| Paced | 4.6, 4.6, 4.4 | 13.3, 19.2, 10.9 | 34%, 32%, 31% | 64%, 58%, 64% |
+
+Requests probably arrive in bursts already. The change was dropped.
+
+## Failover with 4,000 clients
+
+On 12 nodes, operations on the failed node resumed about 0.4 s after the cut, and the slowest took 0.72 s.
+On 200 nodes the slowest took 0.91 s. Detection and election take about 250 ms; the rest is the new
+primary's handshakes. Clients now connect to the likely successor while they wait (`tls.md`), which came
+after these runs.
+
+## A wrong measurement
+
+Resident memory reached the node's size 2 s after a restart, which would mean 5 GB/s from a disk that
+reads 0.9. The loader populates huge pages ahead of the reads, so resident memory says nothing about
+progress. The load time comes from the storage benchmark instead.
+
+## Not tried
+
+A connection multiplexer per client machine would remove most pure TCP acknowledgments (a client uses
+each connection about twice a second) and 79 of 80 handshakes, at the price of two local hops. Several
+replicas per process, and followers that keep their image on disk, were not built either.
