@@ -46,6 +46,7 @@ endforeach()
 
 if(MINITX_BUILD_TESTS)
   add_subdirectory(benchmarks)
+  add_subdirectory(examples)
 endif()
 
 # What users install: everything but the tests and the simulator.

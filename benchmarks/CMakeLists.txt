@@ -12,11 +12,16 @@ minitx_add_benchmark(floor_probe
   floor_probe/client.cc floor_probe/main.cc floor_probe/server.cc floor_probe/stream.cc)
 minitx_add_benchmark(sync_cost sync_cost.cc)
 minitx_add_benchmark(tls_cost tls_cost.cc)
+minitx_add_benchmark(storage_benchmark storage_benchmark.cc)
+target_link_libraries(storage_benchmark PRIVATE minitx_storage)
 
-if(MINITX_BUILD_TESTS)
-  minitx_add_benchmark(simulated_rollback
-    simulated_rollback.cc ${PROJECT_SOURCE_DIR}/tests/unit/replica/test_cluster.cc)
-  target_include_directories(simulated_rollback PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(simulated_rollback PRIVATE
-    minitx_bench minitx_manager minitx_replica minitx_simulated_env GTest::gtest)
-endif()
+minitx_add_benchmark(simulated_rollback
+  simulated_rollback.cc ${PROJECT_SOURCE_DIR}/tests/unit/replica/test_cluster.cc)
+target_include_directories(simulated_rollback PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(simulated_rollback PRIVATE
+  minitx_bench minitx_manager minitx_replica minitx_simulated_env GTest::gtest)
+
+# Links only libminitx.so, as an application does.
+add_executable(time_interfaces interfaces/time_interfaces.cc)
+target_link_libraries(time_interfaces PRIVATE minitx fmt::fmt)
+set_target_properties(time_interfaces PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)

@@ -1,4 +1,4 @@
-// Helpers of the benchmark programs, which exit at the first error.
+// Shared functions of the benchmark programs, which exit at the first error.
 #pragma once
 
 #include <algorithm>
@@ -6,6 +6,7 @@
 #include <ctime>
 #include <vector>
 
+#include "base/durations.h"
 #include "base/errors.h"
 #include "minitx/types.h"
 
@@ -27,10 +28,6 @@ inline Duration read_cpu_time(clockid_t clock = CLOCK_PROCESS_CPUTIME_ID) {
   timespec time{};
   clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
-inline double to_microseconds(Duration duration) {
-  return std::chrono::duration<double, std::micro>(duration).count();
 }
 
 // Reorders `samples`. Precondition: there is at least one.

@@ -2,6 +2,8 @@
 
 #include <ctime>
 
+#include "base/durations.h"
+
 namespace minitx::bench {
 
 CpuMeter::CpuMeter(std::span<const pid_t> pids) {
@@ -27,7 +29,7 @@ void CpuMeter::take_sample() {
 double CpuMeter::get_cpu_seconds() const {
   Duration total_time{};
   for (const auto& [pid, usage] : usages_) total_time += usage.latest_time - usage.initial_time;
-  return std::chrono::duration<double>(total_time).count();
+  return to_seconds(total_time);
 }
 
 }  // namespace minitx::bench

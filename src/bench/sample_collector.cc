@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/durations.h"
+
 namespace minitx::bench {
 namespace {
 
@@ -36,7 +38,7 @@ SampleCollector::SampleCollector(const Workload& workload, const BenchOptions& o
           .client_count = options.client_count,
           .depth = options.depth,
           .rate = options.rate,
-          .duration_seconds = std::chrono::duration<double>(options.duration).count(),
+          .duration_seconds = to_seconds(options.duration),
           .watched_node_id = options.watched_node_id ? int64_t{*options.watched_node_id} : -1} {
   measurements_.timeline.resize((options.duration - Duration(1)) / kTimelineInterval + 1);
 }
@@ -51,8 +53,7 @@ void SampleCollector::collect_samples() {
 std::string SampleCollector::take_progress_text(Duration elapsed_time) {
   const LatencyHistogram updates = std::exchange(recent_updates_, {});
   return fmt::format("{:.0f} updates/s, p50 {} us, p99 {} us, {} errors",
-                     static_cast<double>(updates.get_success_count()) /
-                         std::chrono::duration<double>(elapsed_time).count(),
+                     static_cast<double>(updates.get_success_count()) / to_seconds(elapsed_time),
                      updates.get_quantile(0.5), updates.get_quantile(0.99),
                      updates.get_failure_count());
 }

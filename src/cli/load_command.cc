@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "base/durations.h"
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/item_parser.h"
@@ -90,7 +91,7 @@ class Loader {
   }
 
   std::string describe_progress() const {
-    const double seconds = std::chrono::duration<double>(Clock::now() - start_time_).count();
+    const double seconds = to_seconds(Clock::now() - start_time_);
     return fmt::format("{} in {:.2f} s ({}/s)", format_approximate_size(loaded_bytes_), seconds,
                        format_approximate_size(loaded_bytes_ / seconds));
   }

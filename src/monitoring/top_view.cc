@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "administration/health.h"
+#include "base/durations.h"
 
 namespace minitx {
 namespace {
@@ -156,7 +157,7 @@ std::string format_top_view(const ClusterReport& previous, const ClusterReport& 
                       holder.client_id));
     }
   }
-  const double seconds = std::chrono::duration<double>(interval).count();
+  const double seconds = to_seconds(interval);
   return format_health(current, assess_health(current), 1) +
          tabulate_activity(previous.status, current.status, seconds).format_rows(row_count + 1) +
          ranges.format_rows(row_count) + holders.format_rows(row_count) +

@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/durations.h"
 #include "fs/errors.h"
 #include "fs/transaction.h"
 
@@ -94,8 +95,7 @@ class DirectoryBuffer {
 
 }  // namespace
 
-Server::Server(Duration cache_timeout)
-    : cache_timeout_seconds_(std::chrono::duration<double>(cache_timeout).count()) {}
+Server::Server(Duration cache_timeout) : cache_timeout_seconds_(to_seconds(cache_timeout)) {}
 
 void Server::attach(fs::FileSystem& file_system) {
   file_system_ = &file_system;

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "measurement.h"
 #include "runtime/linux_disk.h"
 #include "storage/checksum.h"
 #include "storage/storage.h"
@@ -26,10 +27,6 @@ struct Options {
   uint64_t tracked_bytes = kWriteBytes;
 };
 
-void check_status(const Status& status) { MINITX_CHECK(status.ok(), "{}", status.message()); }
-
-double get_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 double read_resident_mib() {
   uint64_t page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count >> page_count;
@@ -38,9 +35,8 @@ double read_resident_mib() {
 
 void print_latencies(const char* label, std::vector<Duration> latencies) {
   if (latencies.empty()) return;
-  std::ranges::sort(latencies);
   const auto get_microseconds = [&](double fraction) {
-    return get_seconds(latencies[static_cast<size_t>(fraction * (latencies.size() - 1))]) * 1e6;
+    return to_microseconds(select_quantile(latencies, fraction));
   };
   fmt::print("  {}: count={} p50={:.0f}us p99={:.0f}us p999={:.0f}us\n", label, latencies.size(),
              get_microseconds(0.5), get_microseconds(0.99), get_microseconds(0.999));
@@ -66,7 +62,7 @@ class Benchmark final : public StorageHandler {
     storage_->begin_checkpoint({});
     loop_.run_until([&] { return !storage_->is_checkpoint_running(); });
     fmt::print("fill: {:.0f} MiB/s resident={:.0f} MiB\n",
-               options_.image_mib / get_seconds(loop_.read_clock() - start_time),
+               options_.image_mib / to_seconds(loop_.read_clock() - start_time),
                read_resident_mib());
   }
 
@@ -94,7 +90,7 @@ class Benchmark final : public StorageHandler {
     fmt::print(
         "random writes: {:.0f}/s checkpoints={} log_amplification={:.1f} "
         "checkpoint_amplification={:.1f} stored={} MiB extent_file={} MiB\n",
-        write_count / get_seconds(loop_.read_clock() - start_time),
+        write_count / to_seconds(loop_.read_clock() - start_time),
         after.checkpoint_count - before.checkpoint_count,
         (after.log_written_bytes - before.log_written_bytes) / payload_bytes,
         (after.checkpoint_written_bytes - before.checkpoint_written_bytes) / payload_bytes,
@@ -110,7 +106,7 @@ class Benchmark final : public StorageHandler {
     storage_.reset();
     const TimePoint start_time = loop_.read_clock();
     start_storage(false);
-    const double replay_seconds = get_seconds(loop_.read_clock() - start_time);
+    const double replay_seconds = to_seconds(loop_.read_clock() - start_time);
     const StorageStatistics statistics = storage_->get_statistics();
     // The first commit rewrites the bytes that background loading reaches last.
     Image& image = storage_->get_image();
@@ -118,9 +114,9 @@ class Benchmark final : public StorageHandler {
     loop_.run_until([&] { return image.load_range(offset, kWriteBytes); });
     append_write(offset, Bytes(image.read(offset, kWriteBytes)));
     sync_log();
-    const double commit_seconds = get_seconds(loop_.read_clock() - start_time);
+    const double commit_seconds = to_seconds(loop_.read_clock() - start_time);
     loop_.run_until([&] { return storage_->get_statistics().unloaded_bytes == 0; });
-    const double load_seconds = get_seconds(loop_.read_clock() - start_time);
+    const double load_seconds = to_seconds(loop_.read_clock() - start_time);
     fmt::print(
         "restart: log={} MiB replayed={:.3f}s first_commit={:.3f}s loaded={:.2f}s ({:.0f} MiB/s) "
         "resident={:.0f} MiB\n",
@@ -141,7 +137,7 @@ class Benchmark final : public StorageHandler {
       if (offset >= file->get_size()) return void(--active_count);
       file->read(std::exchange(offset, offset + kMaxChunkBytes), buffer.reset(kMaxChunkBytes),
                  [&](const Status& status) {
-                   check_status(status);
+                   require_ok(status);
                    read_next(buffer);
                  });
     };
@@ -149,7 +145,7 @@ class Benchmark final : public StorageHandler {
     for (AlignedBuffer& buffer : buffers) read_next(buffer);
     loop_.run_until([&] { return active_count == 0; });
     fmt::print("sequential read: {:.0f} MiB/s\n",
-               (offset >> 20) / get_seconds(loop_.read_clock() - start_time));
+               (offset >> 20) / to_seconds(loop_.read_clock() - start_time));
   }
 
   // Times appending and sealing, which is the log's share of the commit path.
@@ -176,7 +172,7 @@ class Benchmark final : public StorageHandler {
  private:
   void handle_sealed_batch(ByteView) override {}
   void handle_image_progress() override {}
-  void handle_storage_failure(const Status& failure) override { check_status(failure); }
+  void handle_storage_failure(const Status& failure) override { require_ok(failure); }
   void handle_storage_progress() override {
     const Lsn synced_lsn = storage_->get_log().get_synced_lsn();
     const TimePoint now = loop_.read_clock();
@@ -191,13 +187,13 @@ class Benchmark final : public StorageHandler {
     storage_.emplace(StorageOptions{}, disk_, loop_, *this);
     bool is_open = false;
     auto callback = [&](const Status& status) {
-      check_status(status);
+      require_ok(status);
       is_open = true;
     };
     formats_directory ? storage_->format({}, callback) : storage_->open(callback);
     loop_.run_until([&] { return is_open; });
-    check_status(storage_->reload([](ByteView) { return Status(); },
-                                  [this](Lsn, ByteView record) { return apply_record(record); }));
+    require_ok(storage_->reload([](ByteView) { return Status(); },
+                                [this](Lsn, ByteView record) { return apply_record(record); }));
   }
 
   Status apply_record(ByteView record) {
@@ -216,7 +212,7 @@ class Benchmark final : public StorageHandler {
     log.append_record(log.get_last_lsn() + 1, size, [&](char* output) {
       std::fill_n(output, kRecordBytes, '\0');
       encode_to(output, offset, data);
-      check_status(apply_record({output, size}));
+      require_ok(apply_record({output, size}));
     });
   }
 
@@ -252,9 +248,9 @@ class Benchmark final : public StorageHandler {
 
 void run_benchmark(const Options& options) {
   const auto loop = EventLoop::create();
-  check_status(loop.status());
+  require_ok(loop.status());
   const auto disk = open_disk(**loop, options.directory, OpenMode::kCreateIfMissing);
-  check_status(disk.status());
+  require_ok(disk.status());
   Benchmark benchmark(options, **loop, **disk);
   benchmark.fill_image();
   benchmark.write_randomly();

@@ -1,5 +1,0 @@
-if(MINITX_BUILD_TESTS)
-  find_package(CLI11 REQUIRED)
-  add_executable(storage_benchmark main.cc)
-  target_link_libraries(storage_benchmark PRIVATE CLI11::CLI11 minitx_runtime minitx_storage)
-endif()
