@@ -7,12 +7,13 @@
 
 #include "base/errors.h"
 #include "control/quorum.h"
+#include "protocol/backoff.h"
 
 namespace minitx {
 namespace {
 
-// Repeated elections slow down by up to 2^kMaxBackoffShift, so that they cannot use up the ballots.
-constexpr uint32_t kMaxBackoffShift = 4;
+// Repeated elections slow down by up to this factor, so that they cannot use up the ballots.
+constexpr int kMaxElectionTimeoutFactor = 16;
 
 bool is_following(const ReplicaStatus& status) {
   return status.role == ReplicaRole::kFollower && status.has_primary;
@@ -183,8 +184,9 @@ void NodeSupervisor::finish_election() {
   const size_t index = choose_primary(statuses, find_quorum(statuses, is_forced_), suspect_index_);
   replicas_[index].channel->send(Promote{std::exchange(open_ballot_, 0), statuses[index].last_lsn});
   promoted_index_ = index;
-  const uint32_t backoff_factor = 1U << std::min(attempt_count_++, kMaxBackoffShift);
-  election_timer_.start_after(options_.election_timeout * backoff_factor, [this] {
+  const Duration timeout = double_duration(options_.election_timeout, attempt_count_++,
+                                           options_.election_timeout * kMaxElectionTimeoutFactor);
+  election_timer_.start_after(timeout, [this] {
     promoted_index_.reset();
     advance();
   });
