@@ -11,7 +11,7 @@
 #include <chrono>
 #include <cstdint>
 
-#include "bench/shared_array.h"
+#include "base/shared_array.h"
 
 namespace minitx::bench {
 

@@ -5,6 +5,8 @@
 #include <limits>
 #include <numeric>
 
+#include "base/node_ids.h"
+
 namespace minitx::bench {
 namespace {
 
@@ -84,9 +86,8 @@ class LoadGenerator final : public ClientContext {
 
   // A node that is down fails its read; the run then shows the effect.
   void open_connections() {
-    std::vector<NodeId> node_ids(client_.get_node_count());
-    std::iota(node_ids.begin(), node_ids.end(), 0);
-    node_ids = workload_.get_used_node_ids().value_or(node_ids);
+    std::vector<NodeId> node_ids =
+        workload_.get_used_node_ids().value_or(list_node_ids(client_.get_node_count()));
     std::shuffle(node_ids.begin(), node_ids.end(), random_);
     const std::unique_ptr<Session> session = client_.create_session();
     size_t pending_count = 0;

@@ -1,5 +1,6 @@
 // The word is at offset 0 of node 0. The other participants each count the commit: with an add,
 // or with a write, which conflicts there too.
+#include "base/node_ids.h"
 #include "bench/hot_workloads.h"
 
 namespace minitx::bench {

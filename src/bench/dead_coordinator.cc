@@ -2,6 +2,7 @@
 // prepare and decision messages. The waiter then exchanges the three words for zeros.
 #include <csignal>
 
+#include "base/durations.h"
 #include "bench/gated_network.h"
 #include "bench/hot_workloads.h"
 #include "bench/process_group.h"
@@ -73,7 +74,7 @@ class Trials {
         .ack = options_.execute_options.ack == Acknowledgment::kDurable ? "durable" : "early",
         .client_count = 1,
         .depth = 1,
-        .duration_seconds = std::chrono::duration<double>(options_.duration).count()};
+        .duration_seconds = to_seconds(options_.duration)};
     const Clock::time_point start_time = Clock::now();
     for (size_t index = 0; Clock::now() < start_time + options_.duration; ++index) {
       measurements_.timeline.resize((Clock::now() - start_time) / kTimelineInterval + 1);

@@ -1,4 +1,5 @@
 // The scenarios that stress the lock queues: large minitransactions, and deadlocks.
+#include "base/node_ids.h"
 #include "bench/hot_workloads.h"
 
 namespace minitx::bench {

@@ -1,7 +1,6 @@
 #include "bench/slot.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "minitx/retry.h"
 
@@ -51,12 +50,6 @@ StatusOr<std::vector<Bytes>> read_nodes(Client& client, uint32_t node_count, uin
   TransactionResult result = execute_with_retry(*client.create_session(), add_reads);
   if (!result.status.ok()) return result.status;
   return std::move(result.reads);
-}
-
-std::vector<NodeId> list_node_ids(uint32_t node_count) {
-  std::vector<NodeId> node_ids(node_count);
-  std::iota(node_ids.begin(), node_ids.end(), 0);
-  return node_ids;
 }
 
 Slot::Slot(ClientContext& context, uint32_t slot_index)

@@ -34,8 +34,6 @@ Status clear_nodes(Client& client, const BenchOptions& options, uint32_t node_co
 // Reads the same range of the first `node_count` nodes in one minitransaction.
 StatusOr<std::vector<Bytes>> read_nodes(Client& client, uint32_t node_count, uint64_t offset,
                                         uint64_t length);
-// Returns the node ids from 0 to node_count - 1.
-std::vector<NodeId> list_node_ids(uint32_t node_count);
 
 // Runs one operation at a time. It retries aborted and rolled-back minitransactions until the
 // operation's timeout, and resolves unknown outcomes.

@@ -97,7 +97,7 @@ class Worker {
   virtual Status finish() { return {}; }
 };
 
-// State that set_up stores reaches the clients through fork. See bench/shared_array.h for state
+// State that set_up stores reaches the clients through fork. See base/shared_array.h for state
 // that must come back.
 class Workload {
  public:

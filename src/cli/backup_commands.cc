@@ -3,13 +3,13 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
-#include <numeric>
 #include <set>
 
 #include "backup/backup.h"
 #include "backup/restore.h"
 #include "backup/verification.h"
 #include "base/errors.h"
+#include "base/node_ids.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "config/cluster_file.h"
@@ -57,12 +57,6 @@ class ProgressPrinter {
   absl::Time print_time_ = absl::Now();
 };
 
-std::vector<NodeId> list_node_ids(const Catalog& catalog) {
-  std::vector<NodeId> node_ids(catalog.nodes.size());
-  std::iota(node_ids.begin(), node_ids.end(), 0);
-  return node_ids;
-}
-
 // Returns the size of the verified checkpoints and log records.
 StatusOr<uint64_t> verify_nodes(const std::string& directory, const Catalog& catalog,
                                 const std::vector<NodeId>& node_ids) {
@@ -90,7 +84,7 @@ Status run_backup(BackupCommandOptions options) {
   MINITX_ASSIGN_OR_RETURN(const Catalog catalog, copy_cluster(config, options.backup));
   const double copy_seconds = get_seconds();
   MINITX_ASSIGN_OR_RETURN(const uint64_t total_bytes,
-                          verify_nodes(directory, catalog, list_node_ids(catalog)));
+                          verify_nodes(directory, catalog, list_node_ids(catalog.nodes.size())));
   MINITX_RETURN_IF_ERROR(save_catalog(catalog, directory));
   fmt::print("backed up {} as of {} to {}: {} copied in {:.2f} s and verified in {:.2f} s\n",
              format_count(catalog.nodes.size(), "node"), catalog.time, directory,
@@ -106,7 +100,7 @@ StatusOr<ClusterConfig> plan_restored_cluster(const Catalog& catalog, uint32_t r
                                    .data_root = directory};
   MINITX_ASSIGN_OR_RETURN(ClusterConfig config, plan_loopback_cluster(placement, ports));
   config.restored_node_count = config.nodes.size();
-  for (const NodeId node_id : list_node_ids(catalog)) {
+  for (const NodeId node_id : list_node_ids(catalog.nodes.size())) {
     config.nodes[node_id].size_bytes = catalog.nodes[node_id].size_bytes;
   }
   return config;
@@ -145,7 +139,7 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
 StatusOr<nlohmann::ordered_json> inspect_backup(const std::string& directory) {
   MINITX_ASSIGN_OR_RETURN(const Catalog catalog, load_catalog(directory));
   MINITX_ASSIGN_OR_RETURN(const uint64_t total_bytes,
-                          verify_nodes(directory, catalog, list_node_ids(catalog)));
+                          verify_nodes(directory, catalog, list_node_ids(catalog.nodes.size())));
   return nlohmann::ordered_json{{"kind", "backup"},
                                 {"cluster_id", fmt::format("{:016x}", catalog.cluster_id)},
                                 {"time", catalog.time},

@@ -14,7 +14,7 @@
 #include <map>
 
 #include "base/errors.h"
-#include "bench/shared_array.h"
+#include "base/shared_array.h"
 
 namespace minitx::simulator {
 namespace {
@@ -109,9 +109,9 @@ class SeedSearch {
   }
 
   const SearchOptions& options_;
-  bench::SharedArray<Progress> progress_{1};
-  bench::SharedArray<Worker> workers_;
-  bench::SharedArray<Failure> failures_;
+  SharedArray<Progress> progress_{1};
+  SharedArray<Worker> workers_;
+  SharedArray<Failure> failures_;
   std::map<pid_t, Worker*> workers_by_pid_;
 };
 

@@ -1,4 +1,4 @@
-// Memory that the harness's parent process shares with its clients.
+// Memory that a parent process shares with its children.
 #pragma once
 
 #include <sys/mman.h>
@@ -11,7 +11,7 @@
 
 #include "base/errors.h"
 
-namespace minitx::bench {
+namespace minitx {
 
 // A zero-filled array that stays shared across fork. No constructor runs, so all-zero bytes must be
 // a valid T. Pages take memory only once touched. A write survives the death of its process.
@@ -36,4 +36,4 @@ class SharedArray : public std::span<T> {
   }
 };
 
-}  // namespace minitx::bench
+}  // namespace minitx
