@@ -1,0 +1,34 @@
+# Journal
+
+Each entry records a design decision: the problem, the options with their measurements, and what failed.
+Its figures date from the decision; [docs/performance.md](../docs/performance.md) has the current ones.
+
+| Area | Entry | Subject |
+|---|---|---|
+| Transactions | [in-doubt-resolution](in-doubt-resolution.md) | Participants, not the manager, resolve an abandoned attempt. |
+| | [dead-coordinators](dead-coordinators.md) | How soon they do so, and how long a waiter stalls. |
+| | [held-votes](held-votes.md) | A durable vote waits for its sync unless it blocks a waiter. |
+| | [hot-ranges](hot-ranges.md) | Lock queues and turns, compared with backoff. |
+| Rollback | [dependency-granularity](dependency-granularity.md) | Dependencies per range with an age limit, compared with dependencies per node. |
+| | [rollback-depth](rollback-depth.md) | How many updates a crash undoes in the real code. |
+| Replication | [failure-detection](failure-detection.md) | Followers time the last proof that the primary hears them. |
+| | [read-leases](read-leases.md) | Leases, compared with a majority confirmation of each read. |
+| | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
+| | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
+| Storage | [log-format](log-format.md) | One checksum per batch, in prewritten segments. |
+| | [checkpoint-format](checkpoint-format.md) | Copy-on-write extents of changed lines, loaded on demand. |
+| | [disk-io](disk-io.md) | io_uring, compared with a worker thread, and when it blocks. |
+| | [bulk-load](bulk-load.md) | Page faults limited `minitx load`. |
+| | [backup-cut](backup-cut.md) | A marker in the failure log gives a consistent cut. |
+| Runtime | [event-loop](event-loop.md) | System calls, timers and flush order. |
+| | [tls](tls.md) | A server certificate and a token, with resumption. |
+| | [client-threads](client-threads.md) | A blocked caller runs the event loop itself. |
+| File system | [filesystem-directory-index](filesystem-directory-index.md) | A hash index that inserts in one exchange. |
+| | [filesystem-free-space](filesystem-free-space.md) | Guessing free inodes, cells and blocks. |
+| | [filesystem-coroutines](filesystem-coroutines.md) | Operations as coroutines, and a g++ 12 miscompilation. |
+| Operations | [process-management](process-management.md) | Process locks, port selection and explicit formatting. |
+| | [metrics-exporter](metrics-exporter.md) | One exporter, not an HTTP server in each replica. |
+| Testing | [promise-check-findings](promise-check-findings.md) | The black-box check: its design, and what it detects. |
+| | [fuzzing-findings](fuzzing-findings.md) | Fuzzing by editing valid data, and the defects found. |
+| Measurement | [peer-benchmarks](peer-benchmarks.md) | Comparing with Valkey, etcd and ZooKeeper under equal load. |
+| | [many-machines](many-machines.md) | What runs on 200 machines exposed. |
