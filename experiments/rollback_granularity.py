@@ -23,7 +23,7 @@ DETECTION_MS = 200
 ZIPF_EXPONENT = 0.8
 VICTIM_NODE = 0
 # Weights of the participant counts. In "dense", a node has about 50 peers per 10 ms.
-MIXES = {"customer": {1: 70, 2: 24, 3: 4, 4: 2}, "dense": {2: 45, 3: 55}}
+MIXES = {"sparse": {1: 70, 2: 24, 3: 4, 4: 2}, "dense": {2: 45, 3: 55}}
 
 
 @dataclasses.dataclass(frozen=True)

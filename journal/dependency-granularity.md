@@ -10,21 +10,22 @@ undoes ten updates or the whole cluster's last 200 ms.
 
 `experiments/rollback_granularity.py` models 200 nodes, 4,000 sessions and 300,000 updates/s over Zipf 0.8
 ranges. One node stops with one sync interval unpersisted, and is announced 200 ms later, after about
-60,000 updates. 15 seeds. In the dense mix a node has about 50 peers per 10 ms. The model has no locks and
+60,000 updates. 15 seeds. In the sparse mix, 70% of the updates have one participant, 24% two, and 6% three or four.
+In the dense mix a node has about 50 peers per 10 ms. The model has no locks and
 no network delay.
 
 | Mix | Sync | Tracking | Undone, median (max) | Nodes | Delayed |
 |---|---|---|---|---|---|
-| customer | 1 ms | per node (DPR) | 58980 (59337) | 200 | 0 |
-| customer | 1 ms | per range | 35313 (41371) | 200 | 0 |
-| customer | 1 ms | per range, limit of 3 syncs | 3 (19) | 4 | 43 |
-| customer | 1 ms | per range, limit of 2 syncs | 3 (19) | 4 | 43 |
-| customer | 1 ms | per range, limit of 1 sync | 3 (19) | 4 | 43 |
-| customer | 10 ms | per node (DPR) | 61356 (61924) | 200 | 0 |
-| customer | 10 ms | per range | 43114 (45712) | 200 | 0 |
-| customer | 10 ms | per range, limit of 3 syncs | 698 (1299) | 192 | 11213 |
-| customer | 10 ms | per range, limit of 2 syncs | 242 (553) | 132 | 5767 |
-| customer | 10 ms | per range, limit of 1 sync | 60 (166) | 40 | 2257 |
+| sparse | 1 ms | per node (DPR) | 58980 (59337) | 200 | 0 |
+| sparse | 1 ms | per range | 35313 (41371) | 200 | 0 |
+| sparse | 1 ms | per range, limit of 3 syncs | 3 (19) | 4 | 43 |
+| sparse | 1 ms | per range, limit of 2 syncs | 3 (19) | 4 | 43 |
+| sparse | 1 ms | per range, limit of 1 sync | 3 (19) | 4 | 43 |
+| sparse | 10 ms | per node (DPR) | 61356 (61924) | 200 | 0 |
+| sparse | 10 ms | per range | 43114 (45712) | 200 | 0 |
+| sparse | 10 ms | per range, limit of 3 syncs | 698 (1299) | 192 | 11213 |
+| sparse | 10 ms | per range, limit of 2 syncs | 242 (553) | 132 | 5767 |
+| sparse | 10 ms | per range, limit of 1 sync | 60 (166) | 40 | 2257 |
 | dense | 1 ms | per node (DPR) | 59249 (59447) | 200 | 0 |
 | dense | 1 ms | per range | 49950 (51913) | 200 | 0 |
 | dense | 1 ms | per range, limit of 3 syncs | 9 (76) | 18 | 567 |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-At the customer's fan-in each connection has one request in flight, so a request costs at least one read, one write and a share of a
+With thousands of clients per node, each connection has one request in flight, so a request costs at least one read, one write and a share of a
 wake-up. In a profile of `bench kv` with 64 clients at depth 1, 81% of the server's time is in the kernel and 45% in `send`. No function of this layer
 reaches 1%. Only system calls and wake-ups are worth removing.
 

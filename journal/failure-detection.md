@@ -4,7 +4,7 @@
 
 A node must commit again within 300 ms after its primary is killed, paused or cut off in either
 direction. A saturated machine must cause no failover, and an idle replica may use 0.5% of a core.
-The first goal wants short timeouts, and the other two want long ones and few heartbeats.
+The first goal needs short timeouts, and the other two need long ones and few heartbeats.
 
 ## Options
 

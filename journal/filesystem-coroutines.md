@@ -3,7 +3,7 @@
 ## Problem
 
 An operation has several optional reads and a retry loop, and must be usable asynchronously. Callbacks
-would hide that logic from the customer who adopts it.
+would hide that logic from a programmer who adapts the library.
 
 ## Decision
 

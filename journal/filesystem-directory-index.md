@@ -14,7 +14,7 @@ before each create doubles the round trips.
 | Entries inline in blocks, compare the cached block | Any other client's change to the block aborts the create. |
 | Entries inline, guess one slot | The guess fails as often as slots are occupied. With 64-byte entries, 3% occupancy costs 2 KiB per entry. |
 | One name table per node, keyed by directory and name | No cached block map and no splits, but a listing needs a second, per-directory set, whose insertion has the same problem. |
-| Buckets of power sums, changed by add items | Needs no guess, but a lookup must solve for the entries. Too obscure for a library that the customer adopts. |
+| Buckets of power sums, changed by add items | Needs no guess, but a lookup must solve for the entries. Too obscure for a library that applications adapt. |
 
 Chosen: sparse blocks of 8-byte slots that point to records elsewhere. A slot counts the entries that
 probe past it, so one compare of the home slot proves absence. A removal decrements those counts with

@@ -25,10 +25,12 @@ No fuzzer run has crashed so far. The first two defects came from reading the co
 | One decision with a false point blocked every reader of its ranges. Inputs that raise the LSN in every message of a type made `client_message` fail. | The commit depended on an LSN that the other node never reached, and that node closed the link on each `Watch`. | A client's point may be at most 2^18 records beyond the known persisted LSN, and the other node fills such a gap with empty records. | The same. |
 | Growing an image could stop the replica: `mremap failed: errno=14`. | `mremap` needs one kernel mapping, and the parts that `madvise` had split did not always merge again. | Each mapping moves separately. | The existing test passed in the release build, and failed in all three runs under ASan. |
 
+A client could also grow a connection's set of forced aborts without limit, with revocations of sequences that it never
+sent. The set is now bounded.
+
 Known and left:
 
-- A client can grow a connection's set of forced aborts with revocations of sequences that it never sends, until the
-  connection closes. A false vote LSN in a decision can keep an outcome from being dropped.
+- A false vote LSN in a decision can keep an outcome from being dropped.
 - Replay does not validate the prepare inside a vote record. A malformed one with a valid checksum stops the replica
   at an invariant check when it becomes primary, and one whose item lengths disagree would be trusted.
 

@@ -25,7 +25,7 @@ The median falls by about a fifth. The p99 of these machines varies too much to 
 
 ## Choice
 
-Option 2. It bends the rule that no lock is held across a sync, but only for locks that nobody wants. A
+Option 2. It bends the rule that no lock is held across a sync, but only for locks that have no waiter. A
 waiter pays at most one more round trip, and never a sync. Option 1 remains in use for early
 acknowledgments, read-only minitransactions and turns at a hot range; setting `await_persistence` to
 false in `AttemptRunner::send_prepares` selects it for everything.

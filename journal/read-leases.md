@@ -2,8 +2,8 @@
 
 ## Problem
 
-A deposed primary must not answer a read that misses a later primary's commit (S13). The customer
-issues four reads per update.
+A deposed primary must not answer a read that misses a later primary's commit (S13). The intended workload
+has four reads per update.
 
 ## Options
 
