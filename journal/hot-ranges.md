@@ -13,7 +13,7 @@ runs differed by up to 3 times. Attempts and fairness are reliable; a throughput
 
 `--scenario compare`. 4,000 sessions are 1,000 processes with 4 each. "Three nodes" adds
 `--nodes-per-update 3 --conflict-everywhere`. The backoff baseline (`--retry backoff`) sleeps for a random time
-that doubles from 100 us to 1 s, and then reads again. It still enjoys the lock queue, so it is kinder than Sinfonia's abort.
+that doubles from 100 us to 1 s, and then reads again. It still waits in the lock queue, where Sinfonia would abort, so it is the stronger baseline.
 
 | Nodes | Sessions | Backoff, 1 replica: commits/s | attempts | Turns, 1 replica: commits/s | attempts | Turns, 3 replicas: commits/s | attempts |
 |---|---|---|---|---|---|---|---|

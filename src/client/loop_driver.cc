@@ -42,7 +42,7 @@ void LoopDriver::wait_for_flag(Lock& lock, const bool& flag, Duration timeout) {
   Waiter waiter{.flag = &flag};
   do {
     if (leader_thread_id_ == std::thread::id()) {
-      lead_until(flag, deadline);
+      run_loop_until(flag, deadline);
       break;
     }
     loop_->flush();
@@ -67,7 +67,7 @@ void LoopDriver::poll(Lock& lock, Duration timeout) {
   wait_for_flag(lock, has_run_callback_, timeout);
 }
 
-void LoopDriver::lead_until(const bool& flag, TimePoint deadline) {
+void LoopDriver::run_loop_until(const bool& flag, TimePoint deadline) {
   leader_thread_id_ = std::this_thread::get_id();
   leader_flag_ = &flag;
   // Before the request leaves, so that the reply cannot wake the background thread.

@@ -67,7 +67,7 @@ class LoopDriver {
   void wake_background_thread();
 
   bool is_leader() const { return leader_thread_id_ == std::this_thread::get_id(); }
-  void lead_until(const bool& flag, TimePoint deadline);
+  void run_loop_until(const bool& flag, TimePoint deadline);
   void hand_over_loop();
   void schedule_callbacks();
   void run_callbacks();

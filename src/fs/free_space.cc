@@ -59,7 +59,7 @@ Task<std::optional<BitmapBits>> FreeSpace::take_on_node(Table table, NodeId node
       const Address word_address = group + layout.bitmap_offset + word_index * sizeof(uint64_t);
       const uint64_t mask = layout.get_valid_mask(word_index) & ~get_claimed_mask(word_address);
       pool.allows_blind_guess = find_run_starts(mask, count) != 0;
-      give_back(table, {word_address, mask});
+      add_candidate_bits(table, {word_address, mask});
     } else {
       co_await refill_pool(table, node_id, count, deadline);
     }
@@ -95,7 +95,7 @@ void FreeSpace::end_claim(BitmapBits bits) {
   if (entry->second == 0) claimed_masks_.erase(entry);
 }
 
-void FreeSpace::give_back(Table table, BitmapBits bits) {
+void FreeSpace::add_candidate_bits(Table table, BitmapBits bits) {
   std::vector<BitmapBits>& candidates = get_pool(table, get_node_id(bits.word_address)).candidates;
   if (candidates.size() >= kMaxCandidateCount) {
     candidates.erase(candidates.begin(), candidates.begin() + kMaxCandidateCount / 2);
@@ -151,7 +151,7 @@ bool FreeSpace::add_candidates(Table table, Address bitmap_address, ByteView bit
         parse_bytes<uint64_t>(bitmap, index) | get_claimed_mask(word_address);
     const uint64_t free_mask = layout.get_valid_mask(index) & ~used_mask;
     if (find_run_starts(free_mask, count) == 0) continue;
-    give_back(table, {word_address, free_mask});
+    add_candidate_bits(table, {word_address, free_mask});
     ++added_count;
   }
   return added_count > 0;

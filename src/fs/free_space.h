@@ -27,7 +27,7 @@ class FreeSpace {
   Task<BitmapBits> take(Table table, NodeId node_id, size_t count, Deadline deadline);
   void end_claim(BitmapBits bits);
   // Adds bits that were freed, or taken and not used.
-  void give_back(Table table, BitmapBits bits);
+  void add_candidate_bits(Table table, BitmapBits bits);
   // Reports that `bits` from take() were not clear.
   void handle_wrong_guess(Table table, BitmapBits bits);
 

@@ -36,7 +36,7 @@ Transaction::~Transaction() {
   for (const TableBits& claim : claims_) {
     if (claim.bits.mask == 0) continue;
     volume_.free_space.end_claim(claim.bits);
-    volume_.free_space.give_back(claim.table, claim.bits);
+    volume_.free_space.add_candidate_bits(claim.table, claim.bits);
   }
   // A large write must not keep its buffer.
   constexpr size_t kMaxSpareItemCount = 32;
@@ -209,7 +209,7 @@ void Transaction::handle_commit(const TransactionResult& result) {
   for (const TableBits& claim : claims_) volume_.free_space.end_claim(claim.bits);
   claims_.clear();
   for (const TableBits& release : releases_) {
-    if (release.is_candidate) volume_.free_space.give_back(release.table, release.bits);
+    if (release.is_candidate) volume_.free_space.add_candidate_bits(release.table, release.bits);
   }
   if (follow_up_) {
     volume_.channel.start_background_task(follow_up_->first, std::move(follow_up_->second));

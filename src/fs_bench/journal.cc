@@ -40,7 +40,7 @@ FileState& FileRecord::begin_update(const FileState& state) {
   return pending;
 }
 
-void FileRecord::forget_file() {
+void FileRecord::reset_file_state() {
   const FileState empty = {.last_sequence =
                                std::max(states_[0].last_sequence, states_[1].last_sequence)};
   const bool was_verifiable = !is_unverifiable_.exchange(true);

@@ -30,7 +30,7 @@ class FileRecord {
   // The update certainly did not commit.
   void cancel_update() { --step_; }
   // Stops tracking the present names, which may stay in the file system.
-  void forget_file();
+  void reset_file_state();
 
  private:
   std::array<FileState, 2> states_;

@@ -115,7 +115,7 @@ class FsWorker : public bench::Worker {
     if (get_checked_rollback_count(record) == rollback_count_)
       return context_.report_wrong_answer(difference);
     context_.add_to_counter(kFilesRolledBack);
-    record.forget_file();
+    record.reset_file_state();
   }
 
   Task<> make_durable() {
@@ -139,7 +139,7 @@ class FsWorker : public bench::Worker {
     const size_t node_count = std::min<size_t>(1 + node_mix_(random), cluster_node_count_);
     for (int draw_count = 1;; ++draw_count) {
       FileRecord*& record = idle_records_[random() % idle_records_.size()];
-      if (options_.creates_only && !is_read) record->forget_file();
+      if (options_.creates_only && !is_read) record->reset_file_state();
       const bool is_mixed_update = !is_read && options_.scenario == Scenario::kMixed;
       const Plan plan = is_read           ? planner_.plan_read(*record)
                         : is_mixed_update ? planner_.plan_update(*record, spare_block_count_)
@@ -171,7 +171,7 @@ class FsWorker : public bench::Worker {
     // An update of unknown outcome may still commit, so its file's names are not used again.
     if (record.is_pending()) {
       context_.add_to_counter(kFilesAbandoned);
-      record.forget_file();
+      record.reset_file_state();
     }
     idle_records_.push_back(&record);
     if (!result.ok()) co_return result.error();

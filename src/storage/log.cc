@@ -37,7 +37,7 @@ Log::Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on
     position_ = log_bytes - span->offset;
   }
   open_frame_.extend(sizeof(FrameHeader));
-  pool_.replenish(log_bytes);
+  pool_.prewrite_segment_if_empty(log_bytes);
 }
 
 Log::~Log() {
@@ -150,7 +150,7 @@ void Log::switch_segment(Lsn previous_lsn) {
   segment_.previous_lsn = previous_lsn;
   offset_ = 0;
   queue_.push_open(segment_.file_name, file_);
-  pool_.replenish(index_.count_bytes_before(sequence) + segment_.file_bytes);
+  pool_.prewrite_segment_if_empty(index_.count_bytes_before(sequence) + segment_.file_bytes);
 }
 
 void Log::finish_write() {

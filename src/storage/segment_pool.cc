@@ -54,7 +54,7 @@ void SegmentPool::recycle_segment(LogSegment segment) {
   });
 }
 
-void SegmentPool::replenish(uint64_t log_bytes) {
+void SegmentPool::prewrite_segment_if_empty(uint64_t log_bytes) {
   if (is_prewriting_ || !is_empty()) return;
   is_prewriting_ = true;
   const StorageOptions& options = context_.options;

@@ -20,7 +20,7 @@ class SegmentPool {
   // Removes the file instead if the pool has enough.
   void recycle_segment(LogSegment segment);
   // Starts to prewrite a segment if the pool is empty. Its size grows with `log_bytes`.
-  void replenish(uint64_t log_bytes);
+  void prewrite_segment_if_empty(uint64_t log_bytes);
 
  private:
   StorageContext& context_;

@@ -142,7 +142,6 @@ void MemoryCluster::write_bytes(NodeId node_id, uint64_t offset, ByteView data) 
 }
 
 TransactionResult MemoryCluster::execute_now(const Minitransaction& transaction) {
-  ++execution_count;
   const auto& items = transaction.get_items();
   MINITX_CHECK(!items.empty() && items.size() <= kMaxItemCount, "item_count={}", items.size());
   TransactionResult result;

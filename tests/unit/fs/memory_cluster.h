@@ -36,7 +36,6 @@ class MemoryCluster : public Client {
   // The probabilities that a minitransaction fails with kAborted, or with kOutcomeUnknown.
   double abort_probability = 0;
   double unknown_outcome_probability = 0;
-  uint64_t execution_count = 0;
 
  private:
   class MemorySession;
