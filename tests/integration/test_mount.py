@@ -32,7 +32,6 @@ def mount_file_system(cluster, mount_point):
             was_running = process.poll() is None
             # An unmount does not end the process while another mount namespace has a copy.
             process.terminate()
-            os.path.ismount(mount_point)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(timeout=60)
             process.kill()
@@ -160,3 +159,20 @@ def test_programs_run_while_a_primary_is_killed(start_cluster, tmp_path):
         assert filecmp.cmpfiles(source, root / "clone", names, shallow=False)[0] == names
         assert "Throughput" in dbench.result()
     assert_clean(cluster)
+
+
+def test_unmount_ends_the_process(small_cluster, tmp_path):
+    """Mounts in a private namespace, so that no unrelated process can hold a copy of the mount."""
+    if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
+        pytest.skip("creating a mount namespace is not permitted")
+    script = """
+        "$0" fs mount --cluster "$1" "$2" &
+        until mountpoint -q "$2"; do kill -0 $! && sleep 0.05 || exit; done
+        mkdir "$2/directory" && fusermount3 -u "$2" && wait $!
+    """
+    (tmp_path / "mount").mkdir()
+    run_program(
+        "timeout", "60", "unshare", "--mount", "sh", "-c", script,
+        MINITX, small_cluster.cluster_file, tmp_path / "mount", directory=tmp_path,
+    )
+    assert_clean(small_cluster)
