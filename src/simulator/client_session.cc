@@ -110,7 +110,11 @@ void ClientSession::submit_operation(Operation& operation) {
 void ClientSession::handle_result(Operation& operation, TransactionResult result,
                                   bool must_succeed) {
   --executing_count_;
-  if (must_succeed && result.status.code() == StatusCode::kAborted) {
+  // A hand-over or a lasting fault can outlast a short client_expiry.
+  const bool may_have_expired = result.status.code() == StatusCode::kOutcomeUnknown &&
+                                state_.scenario.settings.client_expiry < 1s;
+  if (must_succeed && !result.status.ok() && result.status.code() != StatusCode::kRollback &&
+      !may_have_expired) {
     state_.report_violation(make_violation(
         "no_progress", describe_operation(operation) + ": " + result.status.message()));
   }

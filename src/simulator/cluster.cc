@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/errors.h"
 #include "node/node_state.h"
@@ -15,10 +14,6 @@ namespace {
 constexpr Duration kImpairmentPollInterval = 25ms;
 // After a fault has ended, held messages and syncs need this long to catch up.
 constexpr Duration kImpairmentTail = 100ms;
-
-constexpr std::array kDrainingStatistics = {"lock_count",         "waiter_count",
-                                            "open_vote_count",    "speculative_commit_count",
-                                            "kept_outcome_count", "client_count"};
 
 // Leaves out the persisted LSNs, which a primary learns before its followers.
 Bytes encode_tables(const Replica& replica) {
@@ -88,11 +83,11 @@ Status SimulatedCluster::check_health() const {
   return is_healthy() ? Status() : make_violation("no_progress", "unhealthy" + describe_replicas());
 }
 
-Status SimulatedCluster::check_tables_drained() const {
+Status SimulatedCluster::check_tables_drained(std::span<const char* const> statistic_names) const {
   MINITX_RETURN_IF_ERROR(check_health());
   for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
     const auto statistics = find_primary(node_id)->get_replica()->get_status().statistics;
-    for (const char* name : kDrainingStatistics) {
+    for (const char* name : statistic_names) {
       const auto statistic = std::find_if(statistics.begin(), statistics.end(),
                                           [&](const Statistic& item) { return item.name == name; });
       MINITX_CHECK(statistic != statistics.end(), "missing statistic: name={}", name);

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "simulator/server_hosts.h"
@@ -33,7 +34,7 @@ class SimulatedCluster {
 
   // These return what is not yet true of an idle cluster.
   Status check_health() const;
-  Status check_tables_drained() const;
+  Status check_tables_drained(std::span<const char* const> statistic_names) const;
   Status check_replicas_identical() const;
 
  private:

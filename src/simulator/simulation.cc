@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "base/errors.h"
 #include "simulator/fault_injector.h"
 #include "simulator/order_checker.h"
@@ -13,6 +15,10 @@ namespace {
 // Once the faults have ended, each step of a run must finish within this simulated time.
 constexpr Duration kProgressTimeout = 15s;
 constexpr uint32_t kHealedOperationCount = 20;
+
+constexpr std::array kTransactionStatistics = {"lock_count", "waiter_count", "open_vote_count",
+                                               "speculative_commit_count"};
+constexpr std::array kClientStatistics = {"kept_outcome_count", "client_count"};
 
 class Simulation {
  public:
@@ -54,10 +60,21 @@ class Simulation {
     return wait_for_success([&] { return cluster_.check_health(); });
   }
 
-  // A client that has lost power stays connected until the keepalive expires.
+  // A client that has lost power stays connected until the keepalive expires. Only its own entries
+  // may wait for that, never a lock or a vote.
   Status wait_until_drained() {
-    return wait_for_success([&] { return cluster_.check_tables_drained(); },
-                            kProgressTimeout + state_.scenario.network.keepalive_timeout);
+    const WorldTime start_time = state_.world.get_time();
+    MINITX_RETURN_IF_ERROR(
+        wait_for_success([&] { return cluster_.check_tables_drained(kTransactionStatistics); }));
+    const Duration keepalive_timeout = state_.scenario.network.keepalive_timeout;
+    const Duration timeout =
+        kProgressTimeout + (keepalive_timeout < kProgressTimeout ? 0s : keepalive_timeout);
+    return wait_for_success(
+        [&] {
+          MINITX_RETURN_IF_ERROR(cluster_.check_tables_drained(kTransactionStatistics));
+          return cluster_.check_tables_drained(kClientStatistics);
+        },
+        timeout - (state_.world.get_time() - start_time));
   }
 
   Status wait_until_settled() {
