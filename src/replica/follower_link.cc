@@ -118,6 +118,8 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
     return false;
   }
   missed_bytes_ = 0;
+  // Also of a follower that is catching up: it can finish that from the next primary.
+  progress_.is_disk_healthy = acknowledgment.is_disk_healthy;
   if (session_.phase < Phase::kReading) {
     session_.window.release_bytes(acknowledgment.written_piece_count);
     read_next();

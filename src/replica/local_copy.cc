@@ -37,7 +37,7 @@ LocalCopy::LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions&
       storage_(options.storage, disk, scheduler, *this),
       operation_timer_(scheduler),
       checkpoint_timer_(scheduler),
-      load_timer_(scheduler) {}
+      background_io_timer_(scheduler) {}
 
 void LocalCopy::open() {
   begin_operation();
@@ -108,8 +108,8 @@ void LocalCopy::begin_operation() {
   flushed_lsn_ = 0;
   operation_timer_.cancel();
   checkpoint_timer_.cancel();
-  is_load_stalled_ = false;
-  load_timer_.cancel();
+  is_background_io_stalled_ = false;
+  background_io_timer_.cancel();
 }
 
 void LocalCopy::finish_operation(Status status) {
@@ -134,16 +134,21 @@ Status LocalCopy::reload() {
   const Lsn last_lsn = get_log().get_last_lsn();
   persisted_lsn_ = std::min(persisted_lsn_, last_lsn);
   raise_ballot(get_lsn_ballot(last_lsn));
-  watch_image_load();
+  watch_background_io();
   return {};
 }
 
-void LocalCopy::watch_image_load() {
-  const uint64_t unloaded_bytes = storage_.get_statistics().unloaded_bytes;
-  if (unloaded_bytes == 0) return;
-  load_timer_.start_after(options_.disk_stall_timeout, [this, unloaded_bytes] {
-    is_load_stalled_ = storage_.get_statistics().unloaded_bytes == unloaded_bytes;
-    watch_image_load();
+void LocalCopy::watch_background_io() {
+  const StorageStatistics before = storage_.get_statistics();
+  if (before.unloaded_bytes == 0 && !storage_.is_checkpoint_running()) return;
+  background_io_timer_.start_after(options_.disk_stall_timeout, [this, before] {
+    const StorageStatistics after = storage_.get_statistics();
+    const bool blocks_requests = after.unloaded_bytes > 0 || (storage_.is_checkpoint_running() &&
+                                                              !storage_.get_write_status().ok());
+    is_background_io_stalled_ = blocks_requests && after.unloaded_bytes == before.unloaded_bytes &&
+                                after.checkpoint_written_bytes == before.checkpoint_written_bytes &&
+                                after.checkpoint_count == before.checkpoint_count;
+    watch_background_io();
   });
 }
 
@@ -171,7 +176,7 @@ Ballot LocalCopy::raise_ballot(Ballot ballot) {
 
 bool LocalCopy::is_disk_healthy() const {
   if (!is_loaded()) return true;
-  if (is_load_stalled_) return false;
+  if (is_background_io_stalled_) return false;
   if (storage_.get_write_status().code() == StatusCode::kResourceExhausted) return false;
   return !pending_sync_ ||
          scheduler_.get_time() - pending_sync_->start_time < options_.disk_stall_timeout;
@@ -217,6 +222,7 @@ void LocalCopy::handle_storage_progress() {
 void LocalCopy::start_due_checkpoint() {
   if (storage_.is_checkpoint_due() && is_consistent()) {
     storage_.begin_checkpoint(state_->serialize_snapshot());
+    if (!background_io_timer_.is_pending()) watch_background_io();
   }
 }
 

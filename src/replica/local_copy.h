@@ -84,7 +84,7 @@ class LocalCopy final : private StorageHandler {
   Status reload();
   Status apply_record(Lsn lsn, ByteView payload);
   void start_due_checkpoint();
-  void watch_image_load();
+  void watch_background_io();
 
   const ClusterId cluster_id_;
   const NodeId node_id_;
@@ -112,9 +112,10 @@ class LocalCopy final : private StorageHandler {
   LatencyHistogram sync_histogram_;
   Timer operation_timer_;
   Timer checkpoint_timer_;
-  // The background load of the image has not advanced for disk_stall_timeout.
-  bool is_load_stalled_ = false;
-  Timer load_timer_;
+  // The load of the image, or a checkpoint that updates wait for, has not advanced for
+  // disk_stall_timeout.
+  bool is_background_io_stalled_ = false;
+  Timer background_io_timer_;
 };
 
 }  // namespace minitx
