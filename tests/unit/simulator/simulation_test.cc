@@ -13,7 +13,7 @@ namespace minitx::simulator {
 namespace {
 
 constexpr uint64_t kQuickSeedCount = 1000;
-// The least sensitive rule fails about one seed in 200, so a miss has a probability below 1e-10.
+// The least sensitive rule fails about one seed in 250, so a miss has a probability near 1e-9.
 constexpr uint64_t kMaxRuleSeedCount = 5000;
 
 uint32_t get_job_count() { return std::clamp(std::thread::hardware_concurrency(), 1U, 8U); }
