@@ -158,6 +158,15 @@ def test_unknown_outcome_is_resolved_later(cluster, session):
     assert read_word(session, 0) == has_committed
 
 
+@pytest.fixture
+def interrupt_handler():
+    """A shell starts background jobs with SIGINT ignored, and Python then installs no handler."""
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
+
+
+@pytest.mark.usefixtures("interrupt_handler")
 def test_signal_and_close_end_a_blocked_call(cluster, client, session):
     assert read_word(session, 0) == 0
     with pause_node(cluster, 0):
