@@ -91,3 +91,17 @@ the longest wait of an update in ms, three alternating runs each. With 100 clien
 |---|---|---|
 | Full handshakes | 966, 1,155, 2,462 | 1,322, 1,496, 1,501 |
 | With 1 and 2 (not measured separately) | 564, 582, 802 | 684, 779, 807 |
+
+A second comparison, of the standby connection (3):
+
+| Design | `KILL` | `STOP` |
+|---|---|---|
+| With 1 and 2 | 555, 590, 635 | 661, 710, 831 |
+| With 1, 2 and 3 | 300, 509 | 442, 529, 588 |
+
+A third `KILL` run showed a failover but a longest wait of 7 ms, so its failover fell outside the measured period; it is left out. No run had an error or a second election.
+
+## Open
+
+At this load the 300 ms target is still missed. Clients whose first request comes late in the outage, and all clients if the other follower wins, still
+shake hands after the election. Permanent connections to the followers would remove that, for three times the connections at 13 KB each.
