@@ -31,4 +31,6 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | Testing | [promise-check-findings](promise-check-findings.md) | The black-box check: its design, and what it detects. |
 | | [fuzzing-findings](fuzzing-findings.md) | Fuzzing by editing valid data, and the defects found. |
 | Measurement | [peer-benchmarks](peer-benchmarks.md) | Comparing with Valkey, etcd and ZooKeeper under equal load. |
+| | [commit-path](commit-path.md) | The CPU cost of a commit, its floor, and the ratios to the peers. |
+| | [baseline](baseline.md) | The figures of the tag `baseline`. |
 | | [many-machines](many-machines.md) | What runs on 200 machines exposed. |
