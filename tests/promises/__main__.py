@@ -21,7 +21,7 @@ from promises.faults import FAULTS
 from promises.final_state import save_final_state
 from promises.history import load_history
 from promises.network import Host
-from promises.overload import MIN_GOODPUT_RATIO, measure_overload
+from promises.overload import MIN_GOODPUT_RATIO, WORKLOADS, measure_overload
 from promises.recorder import run_client
 from promises.records import CLOCKS, RecordWriter
 from promises.soak import run_soak
@@ -84,7 +84,9 @@ def run_soak_command(arguments: argparse.Namespace) -> int:
 
 def run_overload_command(arguments: argparse.Namespace) -> int:
     directory = get_output_directory(arguments)
-    result = measure_overload(directory, arguments.replicas, arguments.seconds)
+    result = measure_overload(
+        directory, arguments.replicas, arguments.seconds, WORKLOADS[arguments.workload]
+    )
     print(f"{result} goodput_ratio={result.goodput_ratio:.2f}")
     violations = list(result.check_safety())
     if result.goodput_ratio < MIN_GOODPUT_RATIO:
@@ -144,6 +146,7 @@ def add_local_commands(commands: "argparse._SubParsersAction[argparse.ArgumentPa
     overload = commands.add_parser("overload", help="offer 4 times the sustainable load")
     overload.set_defaults(handler=run_overload_command)
     overload.add_argument("--seconds", type=int, default=10, help="duration of each load")
+    overload.add_argument("--workload", choices=WORKLOADS, default="kv")
 
     for command in (soak, overload):
         command.add_argument("--replicas", type=int, choices=[1, 3], default=3)

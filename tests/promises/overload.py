@@ -1,4 +1,4 @@
-"""Measures the peak rate of `minitx bench kv`, and then offers a multiple of it."""
+"""Measures the peak rate of a `minitx bench` workload, and then offers a multiple of it."""
 
 import contextlib
 import json
@@ -13,13 +13,28 @@ from promises.cluster import Cluster, ClusterOptions
 from promises.resources import get_resident_bytes
 
 LOAD_FACTOR = 4
-# Requests in flight per client. The peak is the better of the two closed-loop rates.
-DEPTHS = (256, 4096)
 MIN_GOODPUT_RATIO = 0.8
 BUFFER_SETTINGS = {"max_buffer_bytes": "32MiB", "max_queued_request_bytes": "32MiB"}
 NODE_SIZE = "64MiB"
 # The data, the sum of the two settings, and 128 MiB for the rest of the process.
 MAX_RESIDENT_BYTES = (64 + 64 + 128) << 20
+
+
+@dataclass(frozen=True)
+class OverloadWorkload:
+    arguments: tuple[object, ...]
+    # Requests in flight per client. The peak is the best of their closed-loop rates.
+    depths: tuple[int, ...]
+
+
+WORKLOADS = {
+    # With few or skewed keys, a deep client spends its time searching for one that is not in use.
+    "kv": OverloadWorkload(
+        ("kv", "--keys", 32768, "--zipf", 0, "--region-size", "32MiB"), (256, 4096)
+    ),
+    # Zipf-distributed directories and bitmaps, on which the updates conflict.
+    "fs": OverloadWorkload(("fs", "--files-per-client", 4096), (64, 1024)),
+}
 
 
 def get_peak_resident_bytes(cluster: Cluster) -> int:
@@ -56,22 +71,22 @@ def pin_servers(cluster: Cluster) -> None:
                 os.sched_setaffinity(int(thread_id), {core})
 
 
-def measure_overload(directory: Path, replica_count: int, seconds: int) -> OverloadResult:
+def measure_overload(
+    directory: Path, replica_count: int, seconds: int, workload: OverloadWorkload
+) -> OverloadResult:
     options = ClusterOptions(
         replica_count, NODE_SIZE, use_namespaces=False, use_fault_disks=False,
         settings={"checkpoint_log_bytes": "64MiB", **BUFFER_SETTINGS},
     )
-    # With few or skewed keys, a deep client spends its time searching for one that is not in use.
-    command = [
-        "bench", "kv", "--json", "--clients", 4, "--duration", f"{seconds}s",
-        "--keys", 32768, "--zipf", 0, "--region-size", "32MiB",
-    ]
+    command = ["bench", *workload.arguments, "--json", "--clients", 4, "--duration", f"{seconds}s"]
     with Cluster(directory, options) as cluster:
         cluster.wait_until_healthy()
         pin_servers(cluster)
-        reports = [json.loads(cluster.run_command(*command, "--depth", depth)) for depth in DEPTHS]
+        reports = [
+            json.loads(cluster.run_command(*command, "--depth", depth)) for depth in workload.depths
+        ]
         peak_rate = max(report["updates_per_second"] for report in reports)
-        command += ["--depth", max(DEPTHS), "--rate", int(LOAD_FACTOR * peak_rate)]
+        command += ["--depth", max(workload.depths), "--rate", int(LOAD_FACTOR * peak_rate)]
         reports.append(json.loads(cluster.run_command(*command, check=False)))
         cluster.wait_until_unlocked()
         result = OverloadResult(

@@ -85,6 +85,8 @@ def test_flood_of_silent_connections_leaves_descriptors_for_storage(start_cluste
 
 
 def test_excess_load_leaves_memory_bounded_and_answers_right(tmp_path):
-    result = overload.measure_overload(tmp_path / "cluster", replica_count=3, seconds=1)
+    result = overload.measure_overload(
+        tmp_path / "cluster", replica_count=3, seconds=1, workload=overload.WORKLOADS["kv"]
+    )
     assert list(result.check_safety()) == []
     assert result.overloaded_rate > 0
