@@ -60,3 +60,35 @@ to an error that a real power loss would not deliver.
 | Overload with the default keys of `bench kv` | Goodput was 0.55 to 0.62 of the peak. At depth 4,096 the benchmark spent 44% of its time choosing keys, and the servers were nearly idle. | Many uniform keys, and all servers on one core. |
 | One depth as the peak | Ratios of 1.5 to 3.4, so the offered load was not 4 times the real peak. | The better of two depths. |
 | Waiting for `available` after a full disk | A write was still refused with "No space left on device". | The check waits for `healthy`. |
+
+## Review of fault tests that changed after a failure
+
+A model that wrote none of these changes checked whether each replacement is as strict as the original.
+
+| Change | As strict? | Reason, and action |
+|---|---|---|
+| 30e4d00: two replica scenarios wait for their premises | Yes | The assertions are unchanged, each wait fails at its timeout, and no document promises either premise by a deadline. On real processes, a connected client used the new range and nodes right after `enlarge` and `add-nodes` returned. |
+| 8bbf995: the simulator's tables get the keepalive time to drain | No | Locks and votes got up to 75 s instead of 15 s too. Now only a client's own entries wait, and only for the new 60 s keepalive. |
+| 98fa12e: a healed cluster may return an unknown outcome | No | It allowed that for any `client_expiry`. The earlier condition is back. The same commit's longer operation timeout is harmless: the progress limit, halved to 15 s, expires first. |
+| 0620142: it may do so if `client_expiry` is under 1 s | Yes | That is the documented exception, and the safety checks still cover the operation. |
+| 8c960f0: two serving replicas are unhealthy | Yes | The state must now end within the progress limit. |
+| 24be683: 100 ms for the full disk retry | Yes | The simulated fault ends before the replica can see that it has. The wait is that fixed delay. |
+| 2f765ee: the mount tests stop with SIGTERM | No | The exit on unmount was left untested, and a `stat` after the signal could wake a process that had missed it. The `stat` is gone (200 of 200 mounts exited without it), and a new test unmounts in a private namespace. |
+| The memory test sets `max_queued_request_bytes` | Yes | The configured total (64 MiB) and the limit (256 MiB) are unchanged. The old settings allowed 320 MiB of buffers. |
+| The full disk test waits for `healthy` | Yes | `healthy` implies `available`, and the write after it still gets no retry. |
+| Overload with uniform keys and pinned servers | No | Pinning and the better of two peaks are stricter, but the check lost its only uneven load. `--workload fs` adds skew and conflicts. |
+| The masked compare returns all bytes | Yes | Every returned byte is checked against the writer's tag, and the expected bytes outside the mask still differ from the stored ones. |
+
+In a run of 8,000 simulator seeds for this review, seed 4944 hung. A primary's disk stalled while updates waited for a
+checkpoint, so no sync was pending and it never handed over. 82ccf05 fixes that.
+
+### Checks outside the campaign
+
+Each ran with one replica and with three. None found a defect.
+
+| Check | Size per mode |
+|---|---|
+| `test_shared_session.py` with `POWER_LOSS_COUNT = 60`: six threads per session | 35,000 to 39,000 updates, of which 1,700 to 2,100 were lost and named in notices |
+| `record` during `add-nodes`, `enlarge`, four `replace` and five `backup`; then `check` | 46,700 operations, no rollback |
+| Each backup restored and checked against that history, with later operations as unknown | Atomic, serializable, a prefix of each session, and with every earlier durable result |
+| The command line and the Python package with valid, boundary and invalid input | About 60 Python calls; about 55 commands over both modes |
