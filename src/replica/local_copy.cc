@@ -143,8 +143,12 @@ void LocalCopy::watch_background_io() {
   if (before.unloaded_bytes == 0 && !storage_.is_checkpoint_running()) return;
   background_io_timer_.start_after(options_.disk_stall_timeout, [this, before] {
     const StorageStatistics after = storage_.get_statistics();
-    const bool blocks_requests = after.unloaded_bytes > 0 || (storage_.is_checkpoint_running() &&
-                                                              !storage_.get_write_status().ok());
+    // A checkpoint also waits for the other replicas to sync the log, which is no fault of the
+    // disk.
+    const bool blocks_updates = storage_.is_checkpoint_running() &&
+                                !storage_.get_write_status().ok() &&
+                                persisted_lsn_ == get_log().get_last_lsn();
+    const bool blocks_requests = after.unloaded_bytes > 0 || blocks_updates;
     is_background_io_stalled_ = blocks_requests && after.unloaded_bytes == before.unloaded_bytes &&
                                 after.checkpoint_written_bytes == before.checkpoint_written_bytes &&
                                 after.checkpoint_count == before.checkpoint_count;

@@ -163,12 +163,15 @@ void Primary::send_heartbeats() {
   copy_.get_log().set_retained_lsn(get_retained_lsn());
   bool is_disk_healthy = copy_.is_disk_healthy();
   size_t healthy_count = 0;
+  bool has_successor = false;
   for (const auto& link : links_) {
-    healthy_count += link->is_responsive() && link->get_progress().is_disk_healthy;
+    const bool is_healthy = link->is_responsive() && link->get_progress().is_disk_healthy;
+    healthy_count += is_healthy;
+    has_successor = has_successor || (is_healthy && link->get_progress().is_voter);
     is_disk_healthy = is_disk_healthy && !link->is_read_stalled();
     link->send_heartbeat();
   }
-  if (!is_disk_healthy && healthy_count >= get_majority_count(links_.size() + 1)) {
+  if (!is_disk_healthy && has_successor && healthy_count >= get_majority_count(links_.size() + 1)) {
     observer_.handle_disk_failure();
   }
 }
