@@ -49,6 +49,11 @@ inline bool has_conflict(const Access& first, const Access& second) {
   return false;
 }
 
+// Returns whether an index may keep one entry for all the accesses that equal `access`.
+inline bool is_shareable(const Access& access) {
+  return access.mode != AccessMode::kWrite && access.mask == nullptr;
+}
+
 // Indexes of accesses divide the address space into buckets of this size.
 inline constexpr uint64_t kBucketBytes = 1024;
 inline uint64_t get_first_bucket(const Access& access) { return access.offset / kBucketBytes; }

@@ -3,17 +3,38 @@
 namespace minitx {
 namespace {
 
-template <typename Visitor>
-void visit_waiter_keys(const LockOwner& owner, Visitor visitor) {
-  for (uint32_t index = 0; index < owner.accesses.size(); ++index) {
-    const Access& access = owner.accesses[index];
-    for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
-      visitor(std::tuple(bucket, owner.priority, index));
-    }
-  }
+constexpr Priority kOldestPriority{Duration::min(), {}};
+constexpr uint64_t kMaxShortBytes = sizeof(uint64_t);
+constexpr uint64_t kMixedGroup = 0;
+constexpr uint64_t kShareableFlag = 1 << 2;
+
+// Returns the lowest group of the short accesses whose end is at least `relative_end`.
+uint64_t get_first_short_group(uint64_t relative_end) {
+  return uint64_t{1} << 63 | relative_end << 32;
+}
+
+// The accesses of a shareable group are interchangeable inside `bucket`. An integer that is added
+// to or maximized is too short to be clipped.
+uint64_t get_group(const Access& access, uint64_t bucket) {
+  const Access part = clip_to_bucket(access, bucket);
+  const uint64_t relative_end = part.get_end() - bucket * kBucketBytes;
+  const bool is_short = part.length <= kMaxShortBytes;
+  if (!is_shareable(part)) return is_short ? get_first_short_group(relative_end) : kMixedGroup;
+  return (is_short ? get_first_short_group(relative_end) : relative_end << 32) |
+         uint64_t{part.length} << 8 | kShareableFlag | static_cast<uint8_t>(part.mode);
 }
 
 }  // namespace
+
+template <typename Visitor>
+void LockTable::visit_waiter_keys(const LockOwner& owner, Visitor visitor) {
+  for (uint32_t index = 0; index < owner.accesses.size(); ++index) {
+    const Access& access = owner.accesses[index];
+    for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
+      visitor(WaiterKey{bucket, get_group(access, bucket), owner.priority, index});
+    }
+  }
+}
 
 LockOwner* LockTable::find_holder(std::span<const Access> accesses,
                                   bool include_reservations) const {
@@ -29,14 +50,32 @@ bool LockTable::is_reserved(AccessList accesses) const {
 }
 
 template <typename Predicate>
-LockOwner* LockTable::find_waiter(uint64_t bucket, const Priority& priority,
+LockOwner* LockTable::find_waiter(uint64_t bucket, const Access& part, const Priority& priority,
                                   Predicate predicate) const {
-  for (auto entry = waiters_.lower_bound({bucket, priority, 0}); entry != waiters_.begin();) {
-    --entry;
-    if (std::get<0>(entry->first) != bucket) break;
-    if (predicate(entry->second->accesses[std::get<2>(entry->first)])) return entry->second;
+  const uint64_t bucket_offset = bucket * kBucketBytes;
+  const uint64_t begin = std::max(part.offset, bucket_offset) - bucket_offset;
+  const uint64_t end = part.get_end() - bucket_offset;
+  const auto find_group = [&](uint64_t group) {
+    return waiters_.lower_bound({bucket, group, kOldestPriority, 0});
+  };
+  LockOwner* youngest = nullptr;
+  for (auto first = find_group(0); first != waiters_.end() && first->first.bucket == bucket;) {
+    const uint64_t group = first->first.group;
+    if (group >= get_first_short_group(end + kMaxShortBytes)) break;
+    if (group >= get_first_short_group(0) && group < get_first_short_group(begin + 1)) {
+      first = find_group(get_first_short_group(begin + 1));
+      continue;
+    }
+    for (auto entry = waiters_.lower_bound({bucket, group, priority, 0}); entry != first;) {
+      --entry;
+      if (youngest != nullptr && entry->first.priority < youngest->priority) break;
+      const bool is_accepted = predicate(entry->second->accesses[entry->first.access_index]);
+      if (is_accepted) youngest = entry->second;
+      if (is_accepted || (group & kShareableFlag) != 0) break;
+    }
+    first = find_group(group + 1);
   }
-  return nullptr;
+  return youngest;
 }
 
 LockOwner* LockTable::find_older_waiter(const LockOwner& owner) const {
@@ -44,8 +83,9 @@ LockOwner* LockTable::find_older_waiter(const LockOwner& owner) const {
   for (const Access& access : owner.accesses) {
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
       const Access part = clip_to_bucket(access, bucket);
-      LockOwner* waiter = find_waiter(
-          bucket, owner.priority, [&](const Access& other) { return has_conflict(part, other); });
+      LockOwner* waiter = find_waiter(bucket, part, owner.priority, [&](const Access& other) {
+        return has_conflict(part, other);
+      });
       if (waiter != nullptr) return waiter;
     }
   }
@@ -54,7 +94,8 @@ LockOwner* LockTable::find_older_waiter(const LockOwner& owner) const {
 
 void LockTable::mark_awaited_bits(const Priority& older_than, uint64_t window_offset,
                                   std::span<uint8_t> window) const {
-  find_waiter(window_offset / kBucketBytes, older_than, [&](const Access& access) {
+  const Access part{window_offset, static_cast<uint32_t>(window.size())};
+  find_waiter(window_offset / kBucketBytes, part, older_than, [&](const Access& access) {
     mark_accessed_bits(access, window_offset, window);
     return false;
   });

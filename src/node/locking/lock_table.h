@@ -3,7 +3,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <tuple>
 #include <vector>
 
 #include "node/locking/range_index.h"
@@ -59,13 +58,25 @@ class LockTable {
   size_t get_holder_count() const { return holder_count_; }
 
  private:
-  // Bucket, priority, and index among the owner's accesses.
-  using WaiterKey = std::tuple<uint64_t, Priority, uint32_t>;
+  // Groups keep a search short when thousands wait in one bucket. Equal shareable accesses form a
+  // group, which is tested once. Accesses of up to a word are grouped and ordered by their end, so
+  // that the other words are skipped. The remaining accesses share one group.
+  struct WaiterKey {
+    uint64_t bucket;
+    uint64_t group;
+    Priority priority;
+    uint32_t access_index;
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
+    auto operator<=>(const WaiterKey&) const = default;
+  };
 
-  // Calls `predicate` with the accesses of the waiters in `bucket` that are older than `priority`,
-  // youngest first, and returns the first owner that it accepts.
+  template <typename Visitor>
+  static void visit_waiter_keys(const LockOwner& owner, Visitor visitor);
+  // Returns the youngest waiter in `bucket` that is older than `priority` and has an access that
+  // `predicate` accepts. If it accepts none, it has seen each distinct one that overlaps `part`.
   template <typename Predicate>
-  LockOwner* find_waiter(uint64_t bucket, const Priority& priority, Predicate predicate) const;
+  LockOwner* find_waiter(uint64_t bucket, const Access& part, const Priority& priority,
+                         Predicate predicate) const;
   void dequeue_waiter(LockOwner& owner);
   void wake_blocked_owners(LockOwner& owner);
 

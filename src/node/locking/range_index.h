@@ -85,10 +85,6 @@ class RangeIndex {
   };
   using Bucket = absl::InlinedVector<Entry, 1>;
 
-  static bool is_shareable(const Access& access) {
-    return access.mode != AccessMode::kWrite && access.mask == nullptr;
-  }
-
   // Returns the entry equal to `access`, of `owner` unless that is null, or entries.end().
   template <typename Entries>
   static auto* find_entry(Entries& entries, const Access& access, const Owner* owner = nullptr) {

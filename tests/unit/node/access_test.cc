@@ -4,6 +4,7 @@
 #include <bitset>
 #include <deque>
 
+#include "node/locking/lock_table.h"
 #include "node/locking/range_index.h"
 #include "node/serving/unpersisted_writes.h"
 #include "simulated_env/random.h"
@@ -62,6 +63,32 @@ TEST_F(AccessTest, RangeIndexFindsExactlyTheConflicts) {
     conflict_count += expected ? 1 : 0;
   }
   EXPECT_GT(conflict_count, kPairCount / 10);
+}
+
+TEST_F(AccessTest, LockTableFindsAnOlderWaiterIfAndOnlyIfOneConflicts) {
+  int conflict_count = 0;
+  constexpr int kTableCount = 5000;
+  for (int index = 0; index < kTableCount; ++index) {
+    LockTable table;
+    LockOwner blocker;
+    const LockOwner request{{1ns * random_.draw_index(8), {.client_id = 1}}, {draw_access()}};
+    const auto must_precede = [&](const LockOwner& waiter) {
+      return waiter.priority < request.priority &&
+             has_conflict(waiter.accesses[0], request.accesses[0]);
+    };
+    std::deque<LockOwner> waiters;
+    for (uint64_t sequence = 0; sequence < 8; ++sequence) {
+      const bool repeats = sequence > 0 && random_.draw_chance(0.5);
+      waiters.push_back({{1ns * random_.draw_index(8), {.sequence = sequence}},
+                         {repeats ? waiters.back().accesses[0] : draw_access()}});
+      table.enqueue_waiter(waiters.back(), blocker);
+    }
+    const LockOwner* found = table.find_older_waiter(request);
+    ASSERT_EQ(found != nullptr, std::any_of(waiters.begin(), waiters.end(), must_precede));
+    ASSERT_TRUE(found == nullptr || must_precede(*found));
+    conflict_count += found != nullptr ? 1 : 0;
+  }
+  EXPECT_GT(conflict_count, kTableCount / 10);
 }
 
 TEST_F(AccessTest, UnpersistedWritesReturnTheHighestOverlappingLsn) {
