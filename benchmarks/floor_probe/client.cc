@@ -1,7 +1,14 @@
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <csignal>
 #include <deque>
 #include <future>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <thread>
 
 #include "floor_probe/probe.h"
 #include "floor_probe/stream.h"
@@ -31,6 +38,8 @@ class LoadGenerator {
     end_time_ = loop_->read_clock() + duration;
     if (options_.rate > 0) {
       schedule_arrival(loop_->get_time());
+    } else if (options_.process_count > 0) {
+      fill_window();
     } else {
       for (Channel& channel : channels_) send_requests(channel);
     }
@@ -57,11 +66,21 @@ class LoadGenerator {
                                                std::exponential_distribution(rate)(random_) * 1s);
     loop_->start_timer(std::min(time, end_time_), [this, time] {
       if (time >= end_time_) return;
-      Channel& channel = channels_[random_() % channels_.size()];
-      add_request(channel, time);
-      send_requests(channel);
+      start_random_request(time);
       schedule_arrival(time);
     });
+  }
+
+  void start_random_request(TimePoint start_time) {
+    Channel& channel = channels_[random_() % channels_.size()];
+    add_request(channel, start_time);
+    send_requests(channel);
+  }
+
+  void fill_window() {
+    while (open_count_ < options_.depth && loop_->get_time() < end_time_) {
+      start_random_request(loop_->get_time());
+    }
   }
 
   void add_request(Channel& channel, TimePoint start_time) {
@@ -70,8 +89,8 @@ class LoadGenerator {
   }
 
   void send_requests(Channel& channel) {
-    while (options_.rate == 0 && channel.start_times.size() < options_.depth &&
-           loop_->get_time() < end_time_) {
+    while (options_.rate == 0 && options_.process_count == 0 &&
+           channel.start_times.size() < options_.depth && loop_->get_time() < end_time_) {
       add_request(channel, loop_->get_time());
     }
     output_.clear();
@@ -102,6 +121,7 @@ class LoadGenerator {
       --open_count_;
     }
     send_requests(channel);
+    if (options_.process_count > 0) fill_window();
   }
 
   const ClientOptions& options_;
@@ -122,9 +142,51 @@ double query_total_cpu_seconds(const ClientOptions& options) {
   return total_time / 1.0s;
 }
 
+// In memory that the processes share.
+struct ProcessTotals {
+  std::atomic<size_t> connected_count;
+  std::atomic<size_t> request_count;
+  std::atomic<std::chrono::steady_clock::time_point> start_time;
+};
+
+[[noreturn]] void run_child_process(const ClientOptions& options, ProcessTotals& totals) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  LoadGenerator generator(options, 0);
+  if (++totals.connected_count == options.process_count) {
+    totals.start_time = std::chrono::steady_clock::now() + 2s;
+  }
+  while (totals.start_time.load().time_since_epoch() == 0s) std::this_thread::sleep_for(500ms);
+  const auto end_time = totals.start_time.load() +
+                        std::chrono::duration_cast<Duration>(options.duration_seconds * 1s);
+  std::this_thread::sleep_until(totals.start_time.load());
+  totals.request_count += generator.run_load(end_time - std::chrono::steady_clock::now()).size();
+  // Closing the connections would delay the last requests of the other processes.
+  std::this_thread::sleep_until(end_time + 1s);
+  _exit(EXIT_SUCCESS);
+}
+
+void run_client_processes(ClientOptions options) {
+  options.thread_count = 1;
+  void* memory = mmap(nullptr, sizeof(ProcessTotals), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  MINITX_CHECK(memory != MAP_FAILED, "mmap failed: errno={}", errno);
+  auto* totals = new (memory) ProcessTotals{};
+  for (size_t index = 0; index < options.process_count; ++index) {
+    const pid_t pid = fork();
+    MINITX_CHECK(pid >= 0, "fork failed: process_index={} errno={}", index, errno);
+    if (pid == 0) run_child_process(options, *totals);
+  }
+  for (int status = 0; wait(&status) > 0;) {
+    MINITX_CHECK(status == 0, "a client process failed: wait_status={}", status);
+  }
+  const double rate = static_cast<double>(totals->request_count) / options.duration_seconds;
+  fmt::print("{}\n", nlohmann::json{{"requests_per_second", std::lround(rate)}}.dump());
+}
+
 }  // namespace
 
 void run_client(const ClientOptions& options) {
+  if (options.process_count > 0) return run_client_processes(options);
   std::deque<LoadGenerator> generators;
   while (generators.size() < std::min(options.thread_count, options.connection_count)) {
     generators.emplace_back(options, generators.size());

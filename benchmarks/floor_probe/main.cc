@@ -28,6 +28,10 @@ int main(int argument_count, char** arguments) {
   command->add_option("--threads", client.thread_count)->check(count_range);
   command->add_option("--depth", client.depth, "Requests in flight per connection")
       ->check(count_range);
+  command
+      ->add_option("--processes", client.process_count,
+                   "Closed loop: each has all connections, and --depth requests on random ones")
+      ->check(CLI::Range(1, 16384));
   command->add_option("--message-bytes", client.message_bytes)->check(count_range);
   command->add_option("--rate", client.rate, "Open-loop requests per second; 0 is closed-loop")
       ->check(CLI::Range(0.0, 1e9));

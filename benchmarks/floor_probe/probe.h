@@ -24,6 +24,9 @@ struct ClientOptions {
   size_t message_bytes = 600;  // About the size of a `bench kv` request.
   double rate = 0;             // Open-loop Poisson arrivals per second; 0 is closed-loop.
   double duration_seconds = 5;
+  // If positive, this many processes each open all the connections, and keep `depth` requests in
+  // flight in total, each on a random connection.
+  size_t process_count = 0;
 };
 
 void run_server(const ServerOptions& options);
