@@ -98,6 +98,8 @@ Table tabulate_activity(const ClusterStatus& previous, const ClusterStatus& curr
     if (old_primary == nullptr || primary == nullptr || old_primary->ballot != primary->ballot) {
       continue;
     }
+    // A primary that did not answer in time has no counters.
+    if (old_primary->statistics.empty() || primary->statistics.empty()) continue;
     Activity activity;
     activity.add_primary(*old_primary, *primary);
     total.add_primary(*old_primary, *primary);

@@ -57,6 +57,13 @@ TEST(TopViewTest, ShowsRatesHoldersAndTheDelayingNode) {
   EXPECT_THAT(view, ContainsRegex("STATE\n +1 +250.00ms +17 +unavailable\n$"));
 }
 
+TEST(TopViewTest, SkipsAPrimaryWithoutCounters) {
+  ClusterReport report = make_report(1, 0);
+  report.status.nodes[0].replicas[0].statistics.clear();
+  EXPECT_THAT(format_top_view(make_report(1, 700), report, 1s, 5),
+              ContainsRegex("all +0 +0 +0 +0 +0 +-\n"));
+}
+
 TEST(TopViewTest, SkipsCountersThatAFailoverHasReset) {
   EXPECT_THAT(format_top_view(make_report(1, 700), make_report(2, 100), 1s, 5),
               ContainsRegex("all +0 +0 +0 +0 +0 +-\n"));
