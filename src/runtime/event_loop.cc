@@ -89,8 +89,25 @@ void EventLoop::run_pass(Duration timeout) {
   for (int index = 0; index < event_count; ++index) {
     dispatch_event(events[index].data.u64, events[index].events);
   }
+  const bool has_backlog = event_count == std::ssize(events);
+  if (has_backlog && priority_epoll_descriptor_.is_open()) dispatch_prioritized_events();
   timers_.run_expired_timers(time_);
   finish_pass();
+  if (pacer_ && !has_backlog) pacer_->delay_next_pass(last_pass_time_);
+}
+
+void EventLoop::enable_overload_handling() {
+  pacer_.emplace();
+  priority_epoll_descriptor_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+}
+
+void EventLoop::dispatch_prioritized_events() {
+  std::array<epoll_event, kMaxEventsPerPass> events;
+  const int event_count =
+      epoll_wait(priority_epoll_descriptor_.get(), events.data(), kMaxEventsPerPass, 0);
+  for (int index = 0; index < event_count; ++index) {
+    dispatch_event(events[index].data.u64, events[index].events);
+  }
 }
 
 bool EventLoop::run_until(absl::FunctionRef<bool()> is_done, Duration timeout) {
@@ -148,6 +165,15 @@ void EventLoop::change_events(int descriptor, uint32_t events) {
                "epoll_ctl failed: descriptor={} errno={}", descriptor, errno);
 }
 
+void EventLoop::prioritize_descriptor(int descriptor) {
+  if (!priority_epoll_descriptor_.is_open()) return;
+  Registration& registration = registrations_[descriptor];
+  // After a failure the descriptor is still served, in its turn.
+  registration.is_prioritized =
+      control_epoll(priority_epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, EPOLLIN | EPOLLET,
+                    make_key(descriptor, registration.generation));
+}
+
 void EventLoop::unwatch_descriptor(int descriptor) {
   if (static_cast<size_t>(descriptor) >= registrations_.size()) return;
   Registration& registration = registrations_[descriptor];
@@ -155,6 +181,9 @@ void EventLoop::unwatch_descriptor(int descriptor) {
   ++registration.generation;
   // Closing is not enough: a forked child may hold a copy of the descriptor.
   control_epoll(epoll_descriptor_.get(), EPOLL_CTL_DEL, descriptor, 0, 0);
+  if (std::exchange(registration.is_prioritized, false)) {
+    control_epoll(priority_epoll_descriptor_.get(), EPOLL_CTL_DEL, descriptor, 0, 0);
+  }
 }
 
 void EventLoop::finish_pass() {

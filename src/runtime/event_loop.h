@@ -13,6 +13,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <span>
 #include <vector>
@@ -20,6 +21,7 @@
 #include "env/scheduler.h"
 #include "minitx/status.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/pass_pacer.h"
 #include "runtime/timer_queue.h"
 
 namespace minitx {
@@ -60,6 +62,9 @@ class EventLoop final : public Scheduler {
   void run();
   // Makes the current or next call of run return after its pass.
   void stop();
+  // For a single-threaded server, before it creates its disk and network. Enables
+  // prioritize_descriptor, and delays passes while the CPUs are oversubscribed.
+  void enable_overload_handling();
 
   // `mutex` must outlive the loop.
   void set_mutex(std::mutex& mutex) { mutex_ = &mutex; }
@@ -81,6 +86,9 @@ class EventLoop final : public Scheduler {
   // call afterwards.
   Status watch_descriptor(int descriptor, uint32_t events, Watcher& watcher);
   void change_events(int descriptor, uint32_t events);
+  // Serves the input of a watched descriptor in every pass, even if thousands of others became
+  // ready before it. Its watcher may then get an EPOLLIN event although it has read everything.
+  void prioritize_descriptor(int descriptor);
   void unwatch_descriptor(int descriptor);
 
   void add_output_queue(OutputQueue& queue) { output_queues_.push_back(&queue); }
@@ -90,6 +98,7 @@ class EventLoop final : public Scheduler {
   struct Registration {
     Watcher* watcher = nullptr;
     uint32_t generation = 0;  // Distinguishes the events of an earlier user of the descriptor.
+    bool is_prioritized = false;
   };
 
   EventLoop();
@@ -97,15 +106,18 @@ class EventLoop final : public Scheduler {
   void arm_timer(TimePoint deadline);
   void update_timer(TimePoint deadline);
   int wait_for_events(std::span<epoll_event> events, TimePoint deadline);
+  void dispatch_prioritized_events();
   void dispatch_event(uint64_t key, uint32_t events);
   void run_posted_tasks();
 
   FileDescriptor epoll_descriptor_;
+  FileDescriptor priority_epoll_descriptor_;
   FileDescriptor timer_descriptor_;
   FileDescriptor wake_descriptor_;
   std::vector<Registration> registrations_;  // Indexed by descriptor.
   std::vector<OutputQueue*> output_queues_;
   TimerQueue timers_;
+  std::optional<PassPacer> pacer_;
   TimePoint time_;
   TimePoint armed_deadline_ = TimePoint::max();
   TimePoint last_pass_time_;

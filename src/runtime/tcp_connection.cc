@@ -115,6 +115,8 @@ void TcpConnection::handle_events(uint32_t events) {
       return fail({StatusCode::kUnavailable, status.message()});
     }
     state_ = State::kOpen;
+    // A server's outgoing connections carry the answers that its open requests wait for.
+    set_.get_loop().prioritize_descriptor(descriptor_.get());
     start_stream();
     if (state_ == State::kClosed) return;
   }

@@ -66,6 +66,7 @@ class Server {
     raise_descriptor_limit();
     configure_allocator();
     MINITX_ASSIGN_OR_RETURN(loop_, EventLoop::create());
+    loop_->enable_overload_handling();
     MINITX_ASSIGN_OR_RETURN(signal_watcher_,
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
                                                   [this](int number) { handle_signal(number); }));
