@@ -52,6 +52,13 @@ On 200 nodes the slowest took 0.91 s. Detection and election take about 250 ms; 
 primary's handshakes. Clients now connect to the likely successor while they wait (`tls.md`), which came
 after these runs.
 
+## Unexplained
+
+Three runs of the same load on one cluster had an update p99 of 31, 51 (early) and 80 ms (before the
+faults), in that order, with the same median. Reads slowed alike. The floor was measured only beside the
+first, so it is open whether the machines got busier or the store got slower as its data grew. One suspect
+in the store is the move of a dense chunk to a huge page, which blocks the event loop.
+
 ## A wrong measurement
 
 Resident memory reached the node's size 2 s after a restart, which would mean 5 GB/s from a disk that

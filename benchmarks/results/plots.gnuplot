@@ -1,0 +1,34 @@
+# Draws the plots of docs/performance.md. Run from the repository root: gnuplot benchmarks/results/plots.gnuplot
+set terminal svg size 720,320 font "sans,12" background "white"
+set datafile separator ","
+set grid
+set key top left
+
+set output "docs/plots/failure-timeline.svg"
+set xlabel "Scheduled start (s)"
+set ylabel "Update p99 per 100 ms (ms)"
+set logscale y
+set arrow 1 from 6, graph 0 to 6, graph 1 nohead dashtype 2
+set label 1 "10% of clients killed " at 6, graph 0.06 right
+set arrow 2 from 7.7, graph 0 to 7.7, graph 1 nohead dashtype 2
+set label 2 " machine lost" at 7.7, graph 0.06
+data = "benchmarks/results/failure-timeline.csv"
+plot [0:12] [4:2000] data skip 1 using ($1 / 1e3):($2 / 1e3) with lines title "On the failed node", \
+  data skip 1 using ($1 / 1e3):($3 / 1e3) with lines title "Others"
+unset arrow
+unset label
+
+set output "docs/plots/latency-against-load.svg"
+set xlabel "Durable updates per second"
+set ylabel "Latency (ms)"
+data = "benchmarks/results/latency-against-load.csv"
+plot [0:] for [replicas in "1 3"] for [field = 3:4] data skip 1 \
+  using ($1 == replicas + 0 ? $2 : NaN):(column(field) / 1e3) with linespoints \
+  title sprintf("%s, replicas = %s", field == 3 ? "p50" : "p99", replicas)
+
+set output "docs/plots/throughput-against-nodes.svg"
+set xlabel "Nodes"
+set ylabel "Durable updates per second"
+unset logscale y
+set logscale x
+plot [] [0:] "benchmarks/results/throughput-against-nodes.csv" skip 1 using 1:2 with linespoints notitle
