@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "node/state/prepare_validation.h"
 
 namespace minitx {
 namespace {
@@ -123,6 +124,8 @@ bool NodeState::is_valid_record(const Record& record) const {
   if constexpr (Record::kType == RecordType::kCommit) {
     return has_valid_node_ids(record.votes) &&
            is_valid_commit(record.remote_points, record.undo_items);
+  } else if constexpr (Record::kType == RecordType::kVote) {
+    return is_valid_vote(record, node_id_, image_.get_size(), durability_);
   } else if constexpr (Record::kType == RecordType::kUndo) {
     return speculative_commits_.find_commit(record.commit_lsn) != nullptr;
   } else if constexpr (Record::kType == RecordType::kFailures) {
@@ -209,7 +212,7 @@ Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
   }
   for (OpenVote& vote : snapshot->open_votes) {
     const std::optional<VoteRecord> record = decode<VoteRecord>(vote.record);
-    if (!record) return malformed;
+    if (!record || !is_valid_record(*record)) return malformed;
     open_votes_[record->attempt_id] = std::move(vote);
   }
   Lsn previous_lsn = 0;

@@ -21,7 +21,7 @@ class NodeState {
   };
 
   NodeState(NodeId node_id, Image& image)
-      : image_(image), speculative_commits_(durability_), outcomes_(node_id) {}
+      : node_id_(node_id), image_(image), speculative_commits_(durability_), outcomes_(node_id) {}
 
   // Fails with kCorruption if `payload` is malformed. Never reads the image.
   Status apply_record(Lsn lsn, ByteView payload);
@@ -66,6 +66,7 @@ class NodeState {
   template <typename Record>
   bool is_valid_record(const Record& record) const;
 
+  const NodeId node_id_;
   Image& image_;
   DurabilityTable durability_;
   absl::btree_map<AttemptId, OpenVote> open_votes_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "node/state/prepare_validation.h"
 
 namespace minitx {
 namespace {

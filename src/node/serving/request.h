@@ -39,10 +39,6 @@ struct Request : LockOwner {
   bool is_sealed = false;
 };
 
-// Checks a prepare from the wire against the node that received it on the connection `token`.
-Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uint64_t node_bytes,
-                        const DurabilityTable& durability);
-
 // Fills `request` from a vote in the log of `node_id`.
 void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request);
 

@@ -1,0 +1,89 @@
+#include "node/state/prepare_validation.h"
+
+#include "base/errors.h"
+#include "protocol/item_validation.h"
+#include "protocol/vote_tally.h"
+
+namespace minitx {
+namespace {
+
+bool has_valid_participants(const Prepare& prepare, NodeId node_id, Token token,
+                            const DurabilityTable& durability) {
+  const ParticipantList& participants = prepare.participants;
+  for (size_t index = 0; index < participants.size(); ++index) {
+    if (!durability.is_known_ballot(participants[index].node_id, participants[index].token) ||
+        (index > 0 && participants[index - 1].node_id >= participants[index].node_id)) {
+      return false;
+    }
+  }
+  const std::optional<size_t> own_index = find_participant(participants, node_id);
+  return own_index && participants[*own_index].token == token;
+}
+
+bool has_valid_layout(const PrepareItem& item, bool is_update) {
+  const bool has_data = item.kind == ItemKind::kCompare || item.kind == ItemKind::kWrite;
+  const bool is_integer = item.kind == ItemKind::kAdd || item.kind == ItemKind::kMaximize;
+  return item.data.size() == (has_data ? item.length : 0) && (has_data || item.mask.empty()) &&
+         (!is_integer || item.length == sizeof(uint64_t)) &&
+         (is_update || !is_modification(item.kind));
+}
+
+bool is_valid_substitution(const Substitution& substitution, const Prepare& prepare) {
+  if (substitution.item_position >= prepare.items.size()) return false;
+  const PrepareItem& item = prepare.items[substitution.item_position];
+  return item.kind == ItemKind::kWrite && substitution.width <= sizeof(uint64_t) &&
+         uint64_t{substitution.data_offset} + substitution.width <= item.length &&
+         substitution.participant_index < prepare.participants.size();
+}
+
+bool has_valid_allocations(const Prepare& prepare, const std::vector<uint64_t>& allocations) {
+  size_t position = 0;
+  for (const PrepareItem& item : prepare.items) {
+    for (uint64_t count = 0; item.kind == ItemKind::kAllocate && count < item.operand; ++count) {
+      if (position == allocations.size() || allocations[position++] / 8 >= item.length)
+        return false;
+    }
+  }
+  return position == allocations.size();
+}
+
+}  // namespace
+
+Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uint64_t node_bytes,
+                        const DurabilityTable& durability) {
+  bool is_well_formed = has_valid_participants(prepare, node_id, token, durability);
+  if (prepare.is_turn_request && (prepare.is_update || prepare.participants.size() > 1)) {
+    is_well_formed = false;
+  }
+  ItemValidator validator;
+  for (const PrepareItem& item : prepare.items) {
+    MINITX_RETURN_IF_ERROR(validator.validate_item({.kind = item.kind,
+                                                    .node_id = node_id,
+                                                    .offset = item.offset,
+                                                    .length = item.length,
+                                                    .operand = item.operand,
+                                                    .mask_length = item.mask.size()},
+                                                   node_bytes));
+    is_well_formed = is_well_formed && has_valid_layout(item, prepare.is_update);
+  }
+  for (const Substitution& substitution : prepare.substitutions) {
+    is_well_formed = is_well_formed && is_valid_substitution(substitution, prepare);
+  }
+  if (is_well_formed) return {};
+  return make_error(StatusCode::kInvalidArgument, "malformed prepare: node_id={} sequence={}",
+                    node_id, prepare.sequence);
+}
+
+bool is_valid_vote(const VoteRecord& vote, NodeId node_id, uint64_t node_bytes,
+                   const DurabilityTable& durability) {
+  const std::optional<Prepare> prepare = decode<Prepare>(vote.prepare);
+  if (!prepare || !prepare->is_update || prepare->participants.size() < 2) return false;
+  const std::optional<size_t> own_index = find_participant(prepare->participants, node_id);
+  return own_index && durability.is_well_formed(vote.vector) &&
+         validate_prepare(*prepare, node_id, prepare->participants[*own_index].token, node_bytes,
+                          durability)
+             .ok() &&
+         has_valid_allocations(*prepare, vote.allocations);
+}
+
+}  // namespace minitx
