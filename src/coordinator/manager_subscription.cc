@@ -43,8 +43,9 @@ void ManagerSubscription::probe_manager() {
 
 void ManagerSubscription::start_answer_timer() {
   const Duration timeout =
-      double_duration(kInitialAnswerTimeout, failure_count_ / managers_.size(), kMaxAnswerTimeout);
+      double_duration(kInitialAnswerTimeout, timeout_count_ / managers_.size(), kMaxAnswerTimeout);
   timer_.start_after(timeout, [this, timeout] {
+    ++timeout_count_;
     handle_close(make_error(StatusCode::kUnavailable, "no answer: timeout_ms={}", timeout / 1ms));
   });
 }
@@ -56,7 +57,7 @@ void ManagerSubscription::handle_message(ByteView message) {
     }
   } else if (auto membership = decode_message<Membership>(message)) {
     timer_.cancel();
-    failure_count_ = 0;
+    failure_count_ = timeout_count_ = 0;
     observer_.handle_membership(*std::move(membership));
   } else if (decode_message<SubscriptionProbe>(message)) {
     timer_.cancel();

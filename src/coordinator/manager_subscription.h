@@ -42,6 +42,8 @@ class ManagerSubscription final : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   size_t manager_index_ = 0;
   uint32_t failure_count_ = 0;
+  // Only the failures by timeout lengthen the next timeout; refusals are prompt answers.
+  uint32_t timeout_count_ = 0;
   // The backoff, or the timeout of an answer.
   Timer timer_;
 };
