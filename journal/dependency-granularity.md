@@ -57,9 +57,9 @@ Two structures hold them on a primary, because the two kinds of dependency have 
 
 ## Details that needed a decision
 
-- **The age of a merged point.** Keeping the older of two birth times looks safe, but on a hot range the
+- **The age of a merged point.** Keeping the older of two origin times looks safe, but on a hot range the
   point then never gets younger, and early acknowledgments stop for good. The higher LSN keeps its own
-  birth time, which already is the time of its node's oldest unpersisted record.
+  origin time, which already is the time of its node's oldest unpersisted record.
 - **Ages in transit.** A receiver cannot know how long a request travelled. Each message instead carries
   a lower bound on the clock offset, from the last message in the other direction.
 - **Loss hidden by a merge (S10).** Rather than test for loss at each call site, merging and pruning keep

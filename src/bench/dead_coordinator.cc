@@ -51,7 +51,7 @@ int run_victim(const ClusterConfig& config, const ExecuteOptions& options, size_
   raise(SIGSTOP);
   gate.open_gate();
   (*loop)->run_until([&] { return result.has_value(); });
-  coordinator.say_goodbye();
+  coordinator.announce_disconnect();
   (*loop)->flush();
   return result->committed ? EXIT_SUCCESS : EXIT_FAILURE;
 }

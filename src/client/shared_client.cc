@@ -72,7 +72,7 @@ void SharedClient::close() {
   LoopDriver::Lock lock = driver_->lock();
   if (coordinator_ != nullptr) {
     for (ClientSession* session : std::exchange(sessions_, {})) session->detach();
-    coordinator_->say_goodbye();
+    coordinator_->announce_disconnect();
     driver_->get_loop().flush();
   }
   coordinator_.reset();

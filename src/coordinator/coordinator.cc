@@ -249,7 +249,8 @@ bool Coordinator::may_acknowledge_early(const Transaction& transaction) const {
     return false;
   }
   // Not the cached time: the process may have been paused since the reply arrived.
-  return get_oldest_birth_time(transaction.vector) >= scheduler_.read_clock() - kSpeculationLimit ||
+  return get_oldest_origin_time(transaction.vector) >=
+             scheduler_.read_clock() - kSpeculationLimit ||
          !is_rule_enabled(SafetyRule::kSpeculationLimit);
 }
 

@@ -23,7 +23,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   // Succeeds once a manager or a node of the cluster has answered. One call at a time.
   void wait_until_connected(Duration timeout, StatusCallback callback);
   // Lets the nodes drop this client's outcomes. Call it once, before destruction.
-  void say_goodbye() { links_.broadcast_message(Goodbye{}); }
+  void announce_disconnect() { links_.broadcast_message(Disconnect{}); }
 
   SessionId create_session(SessionOptions options);
   // Drops the session's callbacks. Its transactions run to completion.

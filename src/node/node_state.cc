@@ -146,7 +146,7 @@ bool NodeState::replay_record(Lsn lsn, ByteView body, Record&& record) {
   if constexpr (requires { record.writes; }) {
     for (const ImageWrite& write : record.writes) image_.write(write.offset, write.data);
   }
-  if constexpr (requires { record.remote_points; }) forget_birth_times(record.remote_points);
+  if constexpr (requires { record.remote_points; }) reset_origin_times(record.remote_points);
   if constexpr (requires { record.commit_lsn; }) {
     remove_lost_commit(record.commit_lsn, [](const UndoItem&) {});
   } else {
@@ -221,7 +221,7 @@ Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
         !is_valid_commit(commit.remote_points, commit.undo_items)) {
       return malformed;
     }
-    forget_birth_times(commit.remote_points);
+    reset_origin_times(commit.remote_points);
     speculative_commits_.add_commit(std::move(commit));
   }
   return {};

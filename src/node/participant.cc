@@ -301,7 +301,7 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
       return receive_message(connection, message, Confirmation{}, [&](const Confirmation& body) {
         context_.apply_record(ClientConfirmationRecord{client_id, body}, Urgency::kLazy);
       });
-    case Goodbye::kType:
+    case Disconnect::kType:
       collector_.expire_client(client_id);
       handle_close(connection);
       return true;

@@ -10,7 +10,7 @@ constexpr int64_t kDriftDivisor = 1000;
 
 // Bounds a value from the wire so that sums of a few cannot overflow.
 Duration clamp_duration(Duration value) {
-  const Duration limit = -2 * kUnknownBirthTime.time_since_epoch();
+  const Duration limit = -2 * kUnknownOriginTime.time_since_epoch();
   return std::clamp(value, -limit, limit);
 }
 
@@ -35,9 +35,9 @@ bool Channel::apply_envelope(ByteView input, DependencyVector* vector) {
 
   if (vector == nullptr) return true;
   for (Point& point : *vector) {
-    const TimePoint local_time{clamp_duration(point.birth_time.time_since_epoch()) +
+    const TimePoint local_time{clamp_duration(point.origin_time.time_since_epoch()) +
                                clamp_duration(envelope.clock_offset)};
-    point.birth_time = std::clamp(local_time, kUnknownBirthTime, now);
+    point.origin_time = std::clamp(local_time, kUnknownOriginTime, now);
   }
   return durability_.is_well_formed(*vector);
 }

@@ -13,13 +13,13 @@ namespace minitx {
 // Follows the type byte of each transaction message.
 struct Envelope {
   TimePoint send_time;
-  // A lower bound on the receiver's clock minus the sender's. Adding it to a birth time therefore
+  // A lower bound on the receiver's clock minus the sender's. Adding it to an origin time therefore
   // overestimates the age, whatever the message's time in transit (S11).
   Duration clock_offset{};
   MINITX_FIELDS(send_time, clock_offset)
 };
 
-// Precedes each message by the failure entries that the peer lacks (S9), and translates birth
+// Precedes each message by the failure entries that the peer lacks (S9), and translates origin
 // times between the two clocks.
 class Channel {
  public:
@@ -66,7 +66,7 @@ class Channel {
   Scheduler& scheduler_;
   FailureEpoch peer_epoch_ = 0;
   // The tightest bound so far on the peer's clock minus the local one, and when it held.
-  Duration clock_offset_ = 2 * kUnknownBirthTime.time_since_epoch();
+  Duration clock_offset_ = 2 * kUnknownOriginTime.time_since_epoch();
   TimePoint clock_offset_time_ = scheduler_.get_time();
 };
 

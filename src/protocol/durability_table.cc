@@ -13,14 +13,14 @@ Lsn find_point_lsn(const DependencyVector& vector, NodeId node_id) {
   return 0;
 }
 
-TimePoint get_oldest_birth_time(const DependencyVector& vector) {
+TimePoint get_oldest_origin_time(const DependencyVector& vector) {
   TimePoint oldest_time = TimePoint::max();
-  for (const Point& point : vector) oldest_time = std::min(oldest_time, point.birth_time);
+  for (const Point& point : vector) oldest_time = std::min(oldest_time, point.origin_time);
   return oldest_time;
 }
 
-void forget_birth_times(DependencyVector& vector) {
-  for (Point& point : vector) point.birth_time = kUnknownBirthTime;
+void reset_origin_times(DependencyVector& vector) {
+  for (Point& point : vector) point.origin_time = kUnknownOriginTime;
 }
 
 void DurabilityTable::append_failure_entries(std::span<const FailureEntry> entries) {
@@ -78,8 +78,8 @@ void DurabilityTable::merge_point(const Point& point, DependencyVector& target) 
   if (existing == target.end() || existing->node_id != point.node_id) {
     target.insert(existing, point);
   } else if (point.lsn == existing->lsn) {
-    // Both birth times are lower bounds; the later one is tighter.
-    existing->birth_time = std::max(existing->birth_time, point.birth_time);
+    // Both origin times are lower bounds; the later one is tighter.
+    existing->origin_time = std::max(existing->origin_time, point.origin_time);
   } else if (point.lsn > existing->lsn ? !is_loss_hidden_by(*existing, point.lsn)
                                        : is_loss_hidden_by(point, existing->lsn)) {
     *existing = point;

@@ -14,9 +14,9 @@ namespace minitx {
 
 // No early acknowledgment may depend on a point older than this (S11).
 inline constexpr Duration kSpeculationLimit = 100ms;
-// The birth time of a point whose age is unknown. Far enough from the limits of TimePoint that
+// The origin time of a point whose age is unknown. Far enough from the limits of TimePoint that
 // clock offsets cannot overflow it.
-inline constexpr TimePoint kUnknownBirthTime{Duration{-(int64_t{1} << 60)}};
+inline constexpr TimePoint kUnknownOriginTime{Duration{-(int64_t{1} << 60)}};
 // A node takes a client's word for a point at most this many records beyond the persisted LSN that
 // it knows. If the point does not exist, its node fills the gap with empty records; otherwise every
 // dependent would wait forever.
@@ -28,8 +28,8 @@ struct Point {
   Lsn lsn = 0;
   // On the local clock, and no later than the append of the oldest record of the node that was
   // unpersisted when the point was created.
-  TimePoint birth_time = kUnknownBirthTime;
-  MINITX_FIELDS(node_id, lsn, birth_time)
+  TimePoint origin_time = kUnknownOriginTime;
+  MINITX_FIELDS(node_id, lsn, origin_time)
 };
 
 // The points that must persist for a result to be durable: at most one per node, by node id.
@@ -38,9 +38,9 @@ using DependencyVector = absl::InlinedVector<Point, 2>;
 // Returns the LSN of the point of `node_id`, or 0.
 Lsn find_point_lsn(const DependencyVector& vector, NodeId node_id);
 // Returns TimePoint::max() if `vector` is empty.
-TimePoint get_oldest_birth_time(const DependencyVector& vector);
-// For a vector from a log, whose birth times are on the clock of another process.
-void forget_birth_times(DependencyVector& vector);
+TimePoint get_oldest_origin_time(const DependencyVector& vector);
+// For a vector from a log, whose origin times are on the clock of another process.
+void reset_origin_times(DependencyVector& vector);
 
 // The failure log and the persisted LSN of each node. Merging and pruning never remove a lost
 // point (S10), so a vector that was lost stays lost.

@@ -219,7 +219,7 @@ struct Progress {
 };
 
 // The client has closed and will ask for no outcome.
-struct Goodbye {
+struct Disconnect {
   static constexpr MessageType kType = 28;
   MINITX_FIELDS()
 };

@@ -22,7 +22,7 @@ bool ClientHost::is_settled() const {
 
 void ClientHost::exit_gracefully() {
   if (!is_running()) return;
-  coordinator_->say_goodbye();
+  coordinator_->announce_disconnect();
   destroy_program();
   crash(CrashKind::kKill);
 }

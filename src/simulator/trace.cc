@@ -85,7 +85,7 @@ std::string format_message(ByteView data) {
   return format_message_of<
       Hello, Refusal, FailureEntries, Membership, SubscriptionProbe, Confirmation, Welcome, Prepare,
       Reply, Decision, Query, Watch, Watermark, Blocking, Hurry, DurableNotice, ProgressRequest,
-      Progress, Goodbye, Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
+      Progress, Disconnect, Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
       GetNewerState, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose>(data);
 }
 

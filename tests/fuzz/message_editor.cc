@@ -54,7 +54,7 @@ const MessageFormats& get_formats() {
                        ReadPersistedLog>();
     result.merge(create_formats<TransactionMessage, Confirmation, Welcome, Prepare, Reply, Decision,
                                 Query, Watch, Watermark, Blocking, Hurry, ProgressRequest, Progress,
-                                Goodbye, DurableNotice>());
+                                Disconnect, DurableNotice>());
     return result;
   }();
   return formats;

@@ -8,7 +8,7 @@ namespace {
 
 // Bounds the search for the conflicting pair of accesses.
 constexpr size_t kMaxComparedAccessCount = 16;
-// kUnknownBirthTime, even after a clock offset, gives a greater age.
+// kUnknownOriginTime, even after a clock offset, gives a greater age.
 constexpr Duration kMaxKnownAge = 365 * 24h;
 
 int64_t get_window_index(TimePoint time) { return time.time_since_epoch() / 1s; }
@@ -74,7 +74,7 @@ ContentionReport create_contention_report(const PrimaryContext& context,
       AwaitedNode& node =
           awaited_nodes.try_emplace(point.node_id, AwaitedNode{point.node_id}).first->second;
       ++node.dependent_count;
-      const Duration age = now - point.birth_time;
+      const Duration age = now - point.origin_time;
       if (age < kMaxKnownAge) node.point_age = std::max(node.point_age, age);
     }
   };

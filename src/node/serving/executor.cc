@@ -166,17 +166,17 @@ bool Executor::collect_dependencies(Request& request, bool has_new_record) {
   }
   if (vector.size() > kMaxInheritedPointCount && request.point_wait_count == 0) return false;
 
-  const TimePoint birth_limit = context_.scheduler.get_time() -
-                                std::clamp(kInheritanceSyncCount * context_.log.get_sync_latency(),
-                                           kMinInheritanceLimit, kSpeculationLimit);
+  const TimePoint origin_limit = context_.scheduler.get_time() -
+                                 std::clamp(kInheritanceSyncCount * context_.log.get_sync_latency(),
+                                            kMinInheritanceLimit, kSpeculationLimit);
   DependencyVector old_points;
   for (const Point& point : vector) {
-    if (point.node_id != context_.node_id && point.birth_time < birth_limit) {
+    if (point.node_id != context_.node_id && point.origin_time < origin_limit) {
       old_points.push_back(point);
     }
   }
   // A vote on a stalled log would hand an old point to the other participants.
-  if (exports_new_point && context_.log.get_oldest_unpersisted_time() < birth_limit) {
+  if (exports_new_point && context_.log.get_oldest_unpersisted_time() < origin_limit) {
     durability.merge_point({context_.node_id, context_.get_persisted_lsn() + 1}, old_points);
   }
   if (old_points.empty()) return true;

@@ -80,7 +80,7 @@ void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request&
   request.priority = {request.prepare.start_time, record.attempt_id};
   request.vote_lsn = open_vote.lsn;
   request.vector = record.vector;
-  forget_birth_times(request.vector);
+  reset_origin_times(request.vector);
   request.reads = record.reads;
   request.allocations = record.allocations;
   collect_accesses(request);

@@ -45,7 +45,7 @@ TEST(DurabilityTableTest, MergeKeepsTheHighestUnpersistedPointWithItsOwnAge) {
   table.merge_point({0, make_lsn(4, 6), TimePoint(1s)}, vector);
   table.merge_point({0, make_lsn(4, 8), TimePoint(2s)}, vector);
   EXPECT_EQ(find_point_lsn(vector, 0), make_lsn(4, 8));
-  EXPECT_EQ(get_oldest_birth_time(vector), TimePoint(2s));
+  EXPECT_EQ(get_oldest_origin_time(vector), TimePoint(2s));
 }
 
 TEST(FailureLogTest, MergeAcceptsOverlapAndRejectsDivergenceAndGaps) {
