@@ -30,6 +30,8 @@ The model predicted 5% undone with 10 ms syncs, and suggested a tighter limit on
 | 1.5 | 56 | 12 ms | 30 ms |
 | 1 | 69 | 20 ms | 39 ms |
 
+With the default 5,000 ranges and three seeds, a limit of 1 sync undoes 51-95 updates instead of 105-148, and raises the normal p50 from 0.15 ms to 22 ms and the p99 from 6 ms to 52 ms.
+
 ## Real processes
 
 `minitx bench hot --scenario rollback --ack early` kills a node, which loses only the records that it had not yet written. It checks that each node's counter equals the acknowledged updates
