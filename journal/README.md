@@ -21,7 +21,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [bulk-load](bulk-load.md) | Page faults limited `minitx load`. |
 | | [backup-cut](backup-cut.md) | A marker in the failure log gives a consistent cut. |
 | Runtime | [event-loop](event-loop.md) | System calls, timers and flush order. |
-| [one-machine-scale.md](one-machine-scale.md) | Overload of a hot node, pacing, and the roofline of 200 nodes on one machine |
+| | [one-machine-scale](one-machine-scale.md) | Overload of a hot node, pacing, and the roofline of 200 nodes on one machine. |
 | | [tls](tls.md) | A server certificate and a token, with resumption. |
 | | [client-threads](client-threads.md) | A blocked caller runs the event loop itself. |
 | File system | [filesystem-directory-index](filesystem-directory-index.md) | A hash index that inserts in one exchange. |
