@@ -1,7 +1,8 @@
 """Measures the effect of one fault on node 0 of a four-node cluster under `minitx bench`.
 
 Usage, as root: PYTHONPATH=python:tests python3 benchmarks/replication/measure_failover.py
-Each host is a network namespace. Prints one row per trial; docs/replication.md has the results.
+Each host is a network namespace. Prints one row per trial.
+The results are in docs/performance-scenarios.md.
 """
 
 import argparse
