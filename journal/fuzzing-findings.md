@@ -47,3 +47,13 @@ One core per fuzzer, on a saturated machine, summed over the versions of the har
 | `data_directory` | 59,279 | 2,265 |
 | `catalog` | 35,318 | 1,021 |
 | `frame_reader` | 481,192 | Not recorded |
+
+## Longer runs
+
+Runs of 50 to 150 s found three more defects. No earlier test edited these fields.
+
+| Fuzzer | Defect | Fix |
+|---|---|---|
+| `node_state` | Replay trusted the prepare inside a vote record, and a huge participant id made the new primary allocate 16 GB. | Replay applies the checks of an arriving prepare. 450,000 further executions were clean. |
+| `catalog` | A floating-point number in `backup.json` was converted to an integer out of range. | Only unsigned integers are accepted. |
+| `reply` | A membership with a node without replicas made a client divide by zero. | The client treats it as malformed. |

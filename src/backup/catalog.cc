@@ -44,6 +44,13 @@ StatusOr<Catalog> load_catalog(const std::string& backup_directory) {
                         "unsupported backup format: path={} version={} supported_version={}", path,
                         json.at("version").dump(), kCatalogVersion);
     }
+    // The library would convert these to unsigned fields silently.
+    for (const nlohmann::json& value : json.flatten()) {
+      if (value.is_number() && !value.is_number_unsigned()) {
+        return make_error(StatusCode::kCorruption, "{} is malformed: {} is not an unsigned integer",
+                          path, value.dump());
+      }
+    }
     auto catalog = json.get<Catalog>();
     if (!catalog.nodes.empty()) return catalog;
     return make_error(StatusCode::kCorruption, "{} lists no node", path);

@@ -1,5 +1,7 @@
 #include "coordinator/manager_subscription.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "protocol/backoff.h"
 
@@ -10,6 +12,11 @@ constexpr Duration kInitialBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kInitialAnswerTimeout = 1s;
 constexpr Duration kMaxAnswerTimeout = 8s;
+
+bool is_valid_membership(const Membership& membership) {
+  return std::none_of(membership.nodes.begin(), membership.nodes.end(),
+                      [](const NodeConfig& node) { return node.replicas.empty(); });
+}
 
 }  // namespace
 
@@ -55,7 +62,8 @@ void ManagerSubscription::handle_message(ByteView message) {
     if (const Status status = observer_.merge_failure_entries(*entries); !status.ok()) {
       handle_close(status);
     }
-  } else if (auto membership = decode_message<Membership>(message)) {
+  } else if (auto membership = decode_message<Membership>(message);
+             membership && is_valid_membership(*membership)) {
     timer_.cancel();
     failure_count_ = timeout_count_ = 0;
     observer_.handle_membership(*std::move(membership));

@@ -201,6 +201,12 @@ def test_unsafe_backup_and_restore_requests_are_refused(
     run_minitx("init", "--dir", tmp_path / "unmarked", "--nodes", 2, "--hosts", "127.0.0.1")
     assert "--for-restore" in get_error(*restore, tmp_path / "unmarked")
 
+    catalog_path = backup_directory / "backup.json"
+    catalog_text = catalog_path.read_text()
+    catalog_path.write_text(json.dumps({**json.loads(catalog_text), "failure_epoch": 1e99}))
+    assert "1e+99 is not an unsigned integer" in get_error(*restore, tmp_path / "new")
+    catalog_path.write_text(catalog_text)
+
     flip_bit(backup_directory / "node-1" / "log-000001", 100)
     error = get_error(*restore, tmp_path / "new")
     assert re.search("node-1/log-000001|node 1 does not match", error)
