@@ -30,6 +30,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | Operations | [process-management](process-management.md) | Process locks, port selection and explicit formatting. |
 | | [metrics-exporter](metrics-exporter.md) | One exporter, not an HTTP server in each replica. |
 | Testing | [promise-check-findings](promise-check-findings.md) | The black-box check: its design, and what it detects. |
+| | [simulator-findings](simulator-findings.md) | The defects that seeds found, and how sensitive the checkers are. |
 | | [fuzzing-findings](fuzzing-findings.md) | Fuzzing by editing valid data, and the defects found. |
 | Measurement | [peer-benchmarks](peer-benchmarks.md) | Comparing with Valkey, etcd and ZooKeeper under equal load. |
 | | [commit-path](commit-path.md) | The CPU cost of a commit, its floor, and the ratios to the peers. |

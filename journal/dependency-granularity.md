@@ -44,7 +44,8 @@ ranges, because under per-node tracking it would stop every node.
 
 ## Choice
 
-Dependencies follow the bit-level conflict relation, with the age limit.
+Dependencies follow the bit-level conflict relation, with an age limit of 3 syncs. The model favours a
+tighter one, but on the real code that only costs latency (`rollback-depth.md`).
 
 Two structures hold them on a primary, because the two kinds of dependency have different costs:
 

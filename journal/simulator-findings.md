@@ -75,6 +75,13 @@ showed what that was worth. Failed seeds per 1,000:
 
 Half of all seeds now use a profile, so the ordinary search has this sensitivity too.
 
+## The last failure in a million seeds
+
+Seed 808486: refusals from managers during their election counted as failures, and so raised a client's
+timeout for the next manager to 8 s. The client spent them on a dead machine, missed a failover, and expired.
+Only timeouts lengthen the timeout now. The check that caught it had been removed as too strict, and was
+restored in review.
+
 ## The checker's design
 
 The obvious way to learn the serial order is a sequence counter in every minitransaction. That would make

@@ -19,6 +19,7 @@ unset arrow
 unset label
 
 set output "docs/plots/latency-against-load.svg"
+set key bottom right
 set xlabel "Durable updates per second"
 set ylabel "Latency (ms)"
 data = "benchmarks/results/latency-against-load.csv"
