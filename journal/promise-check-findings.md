@@ -82,6 +82,16 @@ A model that wrote none of these changes checked whether each replacement is as 
 In a run of 8,000 simulator seeds for this review, seed 4944 hung. A primary's disk stalled while updates waited for a
 checkpoint, so no sync was pending and it never handed over. 82ccf05 fixes that.
 
+Both stricter checks then found something:
+
+- The restored condition on unknown outcomes failed seed 808486. Refusals during an election had raised a client's
+  manager timeout to 8 s, which outlasted `client_expiry`. d00b1c7 fixes that.
+- `overload --workload fs` misses its goodput target; `docs/guarantees.md` has the figures. **This is open.** In one
+  further run with three replicas and all 13 servers on one shared core, the rate fell from 12,742 updates/s at depth 64
+  to 5,447 at depth 1,024, and to 4,363 with 60,000 offered. Attempts per commit stayed at or below 1.25, so it is
+  no abort storm. The failure epoch rose from 4 to 10 without a fault, so needless failovers probably contribute.
+  They cannot explain the miss with one replica. No profile was taken.
+
 ### Checks outside the campaign
 
 Each ran with one replica and with three. None found a defect.
