@@ -15,7 +15,7 @@ install(DIRECTORY docs/ TYPE DOC)
 install(EXPORT minitx FILE minitx-config.cmake NAMESPACE minitx::
   DESTINATION ${cmake_package_directory})
 write_basic_package_version_file(${generated_directory}/minitx-config-version.cmake
-  COMPATIBILITY SameMinorVersion)
+  COMPATIBILITY SameMajorVersion)
 install(FILES ${generated_directory}/minitx-config-version.cmake
   DESTINATION ${cmake_package_directory})
 
