@@ -1,0 +1,95 @@
+"""This build opens what each release has stored. released_data.py describes the archives."""
+
+import fcntl
+import json
+import shutil
+import subprocess
+
+import pytest
+from local_cluster import run_minitx, wait_until
+from mounts import requires_fuse
+from released_data import (
+    ABORTED_OFFSET, ARCHIVE_DIRECTORY, COMMITTED_OFFSET, WORK_DIRECTORY, describe_files,
+    describe_nodes,
+)
+
+
+@pytest.fixture(params=sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
+def released_directory(request, tmp_path):
+    directory = tmp_path / "released"
+    directory.mkdir()
+    subprocess.run(["tar", "-xf", request.param, "--no-same-owner", "-C", directory], check=True)
+    yield directory
+    shutil.rmtree(directory)
+
+
+@pytest.fixture(autouse=True)
+def address_lock():
+    """The clusters' addresses are fixed, so one test runs at a time on a machine."""
+    with open(f"{WORK_DIRECTORY}.lock", "a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+@pytest.fixture
+def released_cluster(released_directory, allocate_cluster, replica_count):
+    cluster = allocate_cluster()
+    (released_directory / f"cluster-{replica_count}").rename(cluster.directory)
+    return cluster
+
+
+def load_expected_state(directory):
+    return json.loads((directory / "expected.json").read_text())
+
+
+def test_killed_cluster_recovers_every_byte(released_cluster, replica_count):
+    cluster = released_cluster
+    # A cluster would repair an unreadable replica from the others.
+    directories = list(cluster.directory.glob("node-*"))
+    assert len(directories) == 4 * replica_count
+    for directory in directories:
+        run_minitx("inspect", directory)
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert describe_nodes(cluster) == load_expected_state(cluster.directory)["nodes"]
+    reads = [f"read {node_id} {COMMITTED_OFFSET} 8" for node_id in [0, 1]]
+    reads += [f"read {node_id} {ABORTED_OFFSET} 8" for node_id in [2, 3]]
+    assert cluster.run("exec", *reads, "--raw").stdout == "in doubt" * 2 + "previous" * 2
+    assert cluster.run_json("fs", "check")["consistent"]
+
+    # The directories now mix the release's files with this build's.
+    for node_id in range(4):
+        cluster.run("write", node_id, 2 << 20, "-", input="upgraded" * 20_000)
+    digests = describe_nodes(cluster)
+    cluster.stop("--kill")
+    cluster.start()
+    assert describe_nodes(cluster) == digests
+
+
+def test_manager_state_opens_without_the_replicas(released_cluster):
+    cluster = released_cluster
+    shutil.copy(cluster.directory / "initial.toml", cluster.cluster_file)
+    cluster.start("--manager", 0)
+    wait_until(lambda: cluster.get_status()["managers"][0]["role"] == "leader", "the manager")
+    status = cluster.get_status()
+    assert [node["size_bytes"] >> 20 for node in status["nodes"]] == [8, 12, 8, 8]
+    assert all(node["ballot"] > 0 for node in status["nodes"])
+    assert status["failure_epoch"] >= load_expected_state(cluster.directory)["failure_epoch"] > 4
+
+
+@requires_fuse
+def test_file_system_has_every_file(released_cluster, tmp_path):
+    released_cluster.start()
+    expected_files = load_expected_state(released_cluster.directory)["files"]
+    assert len(expected_files) > 80
+    assert describe_files(released_cluster, tmp_path / "mount") == expected_files
+
+
+def test_backup_restores_every_byte(released_directory, allocate_cluster, replica_count):
+    backup_directory, cluster = released_directory / "backup", allocate_cluster()
+    run_minitx("inspect", backup_directory)
+    run_minitx("restore", "--from", backup_directory, "--dir", cluster.directory,
+               "--replicas", replica_count)
+    cluster.start()
+    assert describe_nodes(cluster) == load_expected_state(backup_directory)["nodes"]
+    assert cluster.run_json("fs", "check")["consistent"]
