@@ -17,6 +17,7 @@ constexpr size_t kKeysPerUpdate = 2;
 struct Layout {
   KvOptions options;
   uint32_t keys_per_node = 0;  // Of one client.
+  uint64_t key_stride_bytes = kValueBytes;
   OutcomeTracker outcomes;
 };
 
@@ -98,7 +99,7 @@ class KeySpace {
   NodeId get_node_id(uint32_t key) const { return key / layout_.keys_per_node; }
   uint64_t get_offset(uint32_t key) const {
     const uint64_t first_index = uint64_t{context_.get_client_index()} * layout_.keys_per_node;
-    return (first_index + key % layout_.keys_per_node) * kValueBytes;
+    return (first_index + key % layout_.keys_per_node) * layout_.key_stride_bytes;
   }
 
   // The version, then words that differ for every run, key and version. Valid until the next call.
@@ -227,10 +228,14 @@ class KvWorkload final : public Workload {
                         options.region_bytes, bench_options.total_client_count,
                         bench_options.depth);
     }
+    const uint64_t node_key_count =
+        uint64_t{layout_.keys_per_node} * bench_options.total_client_count;
+    if (options.spreads_keys) {
+      layout_.key_stride_bytes = options.region_bytes / kValueBytes / node_key_count * kValueBytes;
+    }
     layout_.outcomes.begin_run(client, bench_options);
-    return check_cluster_size(
-        client, options.node_count,
-        kValueBytes * layout_.keys_per_node * bench_options.total_client_count);
+    return check_cluster_size(client, options.node_count,
+                              layout_.key_stride_bytes * node_key_count);
   }
 
   StatusOr<std::unique_ptr<Worker>> create_worker(ClientContext& context) override {

@@ -15,6 +15,8 @@ struct KvOptions {
   uint32_t key_count = 256;
   double zipf_exponent = 0.8;
   uint64_t region_bytes = kScratchBytes;
+  // Spaces the keys evenly over the region, instead of packing them at its start.
+  bool spreads_keys = false;
 };
 
 std::unique_ptr<Workload> create_kv_workload(const KvOptions& options);

@@ -108,6 +108,7 @@ void register_kv_benchmark(CLI::App& bench) {
       ->capture_default_str();
   add_size_option(command, "--region-size", options->region_bytes,
                   "Bytes of each node that may be overwritten");
+  command.add_flag("--spread", options->spreads_keys, "Space the keys evenly over the region");
 }
 
 void register_merge_command(CLI::App& bench) {
