@@ -13,11 +13,11 @@ struct ConfigOptions {
   bool prints_units = false;
 };
 
-Status update_cluster_file(const ClusterConfig& config, const std::string& cluster_file) {
+Status fetch_membership(const ClusterConfig& config, const std::string& cluster_file) {
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
   MINITX_ASSIGN_OR_RETURN(const ManagerState state, client->get_manager_state());
   const bool is_current = encode(config.nodes) == encode(client->get_config().nodes);
-  if (!is_current) MINITX_RETURN_IF_ERROR(save_cluster_config(client->get_config(), cluster_file));
+  if (!is_current) MINITX_RETURN_IF_ERROR(update_cluster_file(client->get_config(), cluster_file));
   fmt::print("{} {} membership version {}\n", cluster_file, is_current ? "already has" : "now has",
              state.membership.version);
   return {};
@@ -38,7 +38,7 @@ Status print_unit_names(const ClusterConfig& config) {
 Status run_config(const ConfigOptions& options) {
   const std::string cluster_file = resolve_cluster_file(options.cluster_file);
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(cluster_file));
-  if (options.should_update) return update_cluster_file(config, cluster_file);
+  if (options.should_update) return fetch_membership(config, cluster_file);
   if (options.prints_units) return print_unit_names(config);
   fmt::print("{}", format_cluster_config(config, cluster_file));
   return {};

@@ -198,7 +198,7 @@ class MembershipEditor {
                         status.message());
     }
     MINITX_RETURN_IF_ERROR(client_->apply_change(request).status());
-    const Status status = save_cluster_config(client_->get_config(), cluster_file_);
+    const Status status = update_cluster_file(client_->get_config(), cluster_file_);
     if (status.ok()) return {};
     return make_error(status.code(),
                       "{}; the manager has stored the change, so run `minitx config --update`",

@@ -1,35 +1,16 @@
 #include "config/cluster_file.h"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <filesystem>
-#include <sstream>
 
 #include "base/errors.h"
 #include "config/files.h"
+#include "config/toml_text.h"
 #include "config/units.h"
 
 namespace minitx {
 namespace {
-
-std::string quote_string(const std::string& text) {
-  std::ostringstream output;
-  output << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
-  return output.str();
-}
-
-std::string quote_path(const std::string& path, const std::filesystem::path& directory) {
-  const std::string relative_path = std::filesystem::path(path).lexically_relative(directory);
-  return quote_string(relative_path.empty() || relative_path.starts_with("..") ? path
-                                                                               : relative_path);
-}
-
-std::string format_process(const ReplicaConfig& process, const std::filesystem::path& directory) {
-  return fmt::format("  {{ address = {}, data_directory = {}{} }},\n",
-                     quote_string(process.address), quote_path(process.data_directory, directory),
-                     process.zone.empty() ? "" : ", zone = " + quote_string(process.zone));
-}
 
 template <typename Value>
 std::string format_setting(std::string_view key, const Value& value) {
@@ -76,23 +57,15 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
     }
     text += "]\n";
   }
-  text += "managers = [\n";
-  for (const ManagerConfig& manager : config.managers) {
-    text += format_process({manager.address, manager.data_directory}, directory);
-  }
-  text += "]\n\n[settings]\n";
+  text += fmt::format("managers = {}\n\n[settings]\n",
+                      format_processes(convert_managers(config.managers), directory));
   const std::vector<std::string> settings = format_settings(config.settings);
   const std::vector<std::string> defaults = format_settings({});
   for (size_t index = 0; index < settings.size(); ++index) {
     if (settings[index] != defaults[index]) text += settings[index];
   }
   for (size_t node_id = 0; node_id < config.nodes.size(); ++node_id) {
-    text += fmt::format("\n[[nodes]]\nnode_id = {}\nsize = \"{}\"\nreplicas = [\n", node_id,
-                        format_size(config.nodes[node_id].size_bytes));
-    for (const ReplicaConfig& replica : config.nodes[node_id].replicas) {
-      text += format_process(replica, directory);
-    }
-    text += "]\n";
+    text += format_node_table(node_id, config.nodes[node_id], directory);
   }
   return text;
 }

@@ -22,6 +22,9 @@ StatusOr<ClusterConfig> load_cluster_config(const std::string& path);
 // Replaces the file atomically and durably. Paths inside the file's directory become relative.
 // Fails, and writes nothing, if load_cluster_config would reject the result.
 Status save_cluster_config(const ClusterConfig& config, const std::string& path);
+// Like save_cluster_config, but writes only the managers and nodes of `config` into the existing
+// file, and keeps its comments and layout.
+Status update_cluster_file(const ClusterConfig& config, const std::string& path);
 
 // Returns the absolute path of the file that load_cluster_config(path) reads. A `path` that does
 // not exist is a directory unless it ends in ".toml".
@@ -30,6 +33,9 @@ std::string resolve_cluster_file(const std::string& path);
 // `path` locates errors and anchors relative paths.
 StatusOr<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path);
 std::string format_cluster_config(const ClusterConfig& config, const std::string& path);
+// Returns what update_cluster_file writes over `text`.
+StatusOr<std::string> edit_cluster_text(std::string_view text, const ClusterConfig& config,
+                                        const std::string& path);
 
 Status validate_node_size(uint64_t size_bytes);
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -25,6 +26,17 @@ Status write_and_sync(const std::string& path, int flags, std::string_view conte
     contents.remove_prefix(written);
   }
   return fsync(descriptor) == 0 ? Status() : make_system_error("sync", path);
+}
+
+// Only a privileged process can give a file to another owner.
+Status copy_permissions(const std::string& source_path, const std::string& path) {
+  struct stat source {};
+  if (stat(source_path.c_str(), &source) != 0) return {};
+  if ((chown(path.c_str(), source.st_uid, source.st_gid) != 0 && errno != EPERM) ||
+      chmod(path.c_str(), source.st_mode & ACCESSPERMS) != 0) {
+    return make_system_error("set the permissions of", path);
+  }
+  return {};
 }
 
 }  // namespace
@@ -53,10 +65,12 @@ StatusOr<std::string> read_file(const std::string& path) {
   return contents;
 }
 
-Status replace_file(const std::string& path, std::string_view contents) {
+Status replace_file(const std::string& link_path, std::string_view contents) {
+  const std::string path = std::filesystem::weakly_canonical(link_path);
   const std::string temporary_path = fmt::format("{}.{}.tmp", path, getpid());
   const absl::Cleanup remove_temporary = [&] { unlink(temporary_path.c_str()); };
   MINITX_RETURN_IF_ERROR(write_and_sync(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, contents));
+  MINITX_RETURN_IF_ERROR(copy_permissions(path, temporary_path));
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_system_error("replace", path);
   return write_and_sync(get_parent_directory(path), O_RDONLY | O_DIRECTORY, {});
 }

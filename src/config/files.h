@@ -13,8 +13,9 @@ Status make_system_error(std::string_view action, std::string_view subject);
 
 // Also reads pipes and files under /proc.
 StatusOr<std::string> read_file(const std::string& path);
-// After a crash the file has either its old or its new contents.
-Status replace_file(const std::string& path, std::string_view contents);
+// After a crash the file has either its old or its new contents. Follows symbolic links, and keeps
+// the owner and the permissions.
+Status replace_file(const std::string& link_path, std::string_view contents);
 std::string get_parent_directory(const std::string& path);
 // Creates missing parents too.
 Status create_directory(const std::string& path);

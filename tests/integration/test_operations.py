@@ -68,6 +68,19 @@ def test_config_update_fetches_the_membership(start_cluster):
     assert cluster.cluster_file.read_text() == new_text != old_text
 
 
+def test_changes_keep_the_comments_permissions_and_link_of_the_file(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    target = cluster.cluster_file.rename(cluster.directory / "target.toml")
+    cluster.cluster_file.symlink_to(target)
+    old_text = target.read_text().replace("\n", "  # comment\n")
+    target.write_text(old_text)
+    target.chmod(0o640)
+    cluster.run("enlarge", "--size", "1GiB")
+    cluster.run("add-nodes", "--nodes", 1)
+    assert target.read_text().startswith(old_text.replace("64MiB", "1GiB") + "\n[[nodes]]")
+    assert target.stat().st_mode & 0o777 == 0o640
+
+
 def test_cluster_directory_can_move(start_cluster, allocate_cluster):
     old_cluster, cluster = start_cluster(node_count=1, replica_count=1), allocate_cluster()
     old_cluster.run("write", 0, 0, "original")

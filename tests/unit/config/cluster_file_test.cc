@@ -84,5 +84,71 @@ TEST(ClusterFileTest, SeveralManagersRequireEtcd) {
               HasSubstr("require etcd_endpoints"));
 }
 
+// Applies one change of each kind, and expects that the result describes it.
+std::string edit_text(const std::string& text) {
+  ClusterConfig config = *parse_cluster_config(text, kPath);
+  config.managers[0].address = "127.0.0.9:7000";
+  config.nodes[0].size_bytes = 1 << 30;
+  config.nodes[0].replicas[0] = {"127.0.0.2:1", "/etc/minitx/new", "west"};
+  config.nodes[0].replicas[1].zone = "north";
+  config.nodes.push_back({4096, {{"127.0.0.3:1", "/x"}}});
+  config.nodes.push_back({8192, {{"127.0.0.3:2", "/y"}}});
+  const StatusOr<std::string> result = edit_cluster_text(text, config, kPath);
+  EXPECT_TRUE(result.ok()) << result.status().message();
+  if (!result.ok()) return "";
+  EXPECT_EQ(format_cluster_config(*parse_cluster_config(*result, kPath), kPath),
+            format_cluster_config(config, kPath));
+  return *result;
+}
+
+TEST(ClusterFileTest, EditKeepsCommentsAndLayout) {
+  const auto add_comments = [](const std::string& text) {
+    return "\xef\xbb\xbf" + absl::StrReplaceAll(text, {{"\n", "  # Zürich\r\n"}});
+  };
+  const std::string expected_prefix =
+      absl::StrReplaceAll(kText, {{"127.0.0.1", "127.0.0.9"},
+                                  {"64MiB", "1GiB"},
+                                  {"localhost:7001", "127.0.0.2:1"},
+                                  {"\"a\"", "\"new\""},
+                                  {R"(east \"1\")", "west"},
+                                  {"/data/b/\"", R"(/data/b/", zone = "north")"}});
+  EXPECT_THAT(edit_text(add_comments(kText)),
+              testing::StartsWith(add_comments(expected_prefix) + "\r\n[[nodes]]\r\n"));
+}
+
+TEST(ClusterFileTest, EditHandlesEveryFormOfTable) {
+  const std::string header = R"(managers = [{data_directory = 'ü€', address = '127.0.0.1:7000'}]
+version = 1
+cluster_id = "2a"
+)";
+  EXPECT_THAT(edit_text("\xef\xbb\xbf" + header + R"(nodes = [
+  { node_id = 0, size = 4_096, replicas = [
+    { zone = "ü", data_directory = """a""", address = "[::1]:1" },
+    { address = "[::1]:2", data_directory = "é"}]},  # first
+])"),
+              HasSubstr("# first"));
+  EXPECT_THAT(edit_text(header + R"([[nodes]]
+node_id = 0
+size = 4096# bytes
+[[nodes.replicas]]
+address = "[::1]:1"
+data_directory = "a"
+[[nodes.replicas]]
+address = "[::1]:2"
+data_directory = "b"  # last)"),
+              testing::AllOf(HasSubstr("\"1GiB\"# bytes"), HasSubstr("\"b\"  # last\n")));
+}
+
+TEST(ClusterFileTest, EditHandlesAValueAtTheEndOfTheFile) {
+  edit_text(absl::StrReplaceAll(kText, {{"size = \"64MiB\"\n", ""}}) + "size = 4096");
+  edit_text(absl::StrReplaceAll(kText, {{"size = \"64MiB\"\n", ""}}) + "size = '4KiB'");
+}
+
+TEST(ClusterFileTest, EditReplacesAFileOfAnotherShape) {
+  ClusterConfig config = *parse_cluster_config(kText, kPath);
+  config.nodes[0].replicas.pop_back();
+  EXPECT_EQ(*edit_cluster_text(kText, config, kPath), format_cluster_config(config, kPath));
+}
+
 }  // namespace
 }  // namespace minitx

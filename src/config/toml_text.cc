@@ -1,0 +1,51 @@
+#include "config/toml_text.h"
+
+#include <fmt/core.h>
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "config/units.h"
+
+namespace minitx {
+
+std::string quote_string(const std::string& text) {
+  std::ostringstream output;
+  output << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  return output.str();
+}
+
+std::string quote_path(const std::string& path, const std::filesystem::path& directory) {
+  const std::string relative_path = std::filesystem::path(path).lexically_relative(directory);
+  return quote_string(relative_path.empty() || relative_path.starts_with("..") ? path
+                                                                               : relative_path);
+}
+
+std::string format_processes(const std::vector<ReplicaConfig>& processes,
+                             const std::filesystem::path& directory) {
+  std::string text = "[\n";
+  for (const ReplicaConfig& process : processes) {
+    text +=
+        fmt::format("  {{ address = {}, data_directory = {}{} }},\n", quote_string(process.address),
+                    quote_path(process.data_directory, directory),
+                    process.zone.empty() ? "" : ", zone = " + quote_string(process.zone));
+  }
+  return text + "]";
+}
+
+std::string format_node_table(size_t node_id, const NodeConfig& node,
+                              const std::filesystem::path& directory) {
+  return fmt::format("\n[[nodes]]\nnode_id = {}\nsize = \"{}\"\nreplicas = {}\n", node_id,
+                     format_size(node.size_bytes), format_processes(node.replicas, directory));
+}
+
+std::vector<ReplicaConfig> convert_managers(const std::vector<ManagerConfig>& managers) {
+  std::vector<ReplicaConfig> processes;
+  processes.reserve(managers.size());
+  for (const ManagerConfig& manager : managers) {
+    processes.push_back({manager.address, manager.data_directory});
+  }
+  return processes;
+}
+
+}  // namespace minitx
