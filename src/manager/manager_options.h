@@ -9,6 +9,9 @@ struct ManagerOptions {
   // A starting manager waits this long for every replica's copy of the failure log and ballot
   // before it elects a primary. That protects against an old state file.
   Duration adoption_timeout = 2s;
+  // After this part of that wait, a majority of voters of every node suffices. It exceeds the
+  // longest pause between two connection attempts of a replica.
+  Duration min_adoption_time = 350ms;
   // An election that has produced no primary in contact with a majority is repeated after this.
   Duration election_timeout = 500ms;
   // Once a majority is fenced, an election waits this long for the other connected replicas.

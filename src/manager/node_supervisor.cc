@@ -129,6 +129,16 @@ bool NodeSupervisor::has_lost_primary() const {
   return count >= get_majority_count(replicas_.size());
 }
 
+bool NodeSupervisor::has_reporting_quorum() const {
+  size_t attached_count = 0;
+  size_t voter_count = 0;
+  for (const ReplicaView& replica : replicas_) {
+    attached_count += replica.channel != nullptr;
+    voter_count += is_voter(replica.report.status);
+  }
+  return attached_count == replicas_.size() || voter_count >= get_majority_count(replicas_.size());
+}
+
 void NodeSupervisor::append_failure_entry() {
   const std::optional<size_t> index = find_primary();
   if (!index || get_entry_ballot() >= get_stored_ballot()) return;

@@ -43,6 +43,9 @@ class NodeSupervisor {
   // Takes the next step, if there is one.
   void advance();
 
+  // Returns whether the attached replicas include a holder of every replicated record and of every
+  // ballot that had a primary: they are all replicas, or a majority of voters.
+  bool has_reporting_quorum() const;
   Status force_recovery();
   NodeStatus get_status() const;
 

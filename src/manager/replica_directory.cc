@@ -1,5 +1,7 @@
 #include "manager/replica_directory.h"
 
+#include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/errors.h"
@@ -25,17 +27,30 @@ ReplicaDirectory::ReplicaDirectory(const ManagerOptions& options, Scheduler& sch
       keeper_(keeper),
       on_fatal_error_(std::move(on_fatal_error)),
       adoption_timer_(scheduler),
+      min_adoption_timer_(scheduler),
       sweep_timer_(scheduler),
       poll_timer_(scheduler) {
   add_supervisors();
   if (may_be_old) {
     adoption_timer_.start_after(options.adoption_timeout, [this] { advance_supervisors(); });
+    min_adoption_timer_.start_after(options.min_adoption_time, [this] {
+      if (!adoption_timer_.is_pending() || !has_enough_reports()) return;
+      adoption_timer_.cancel();
+      advance_supervisors();
+    });
   }
   close_silent_sessions();
 }
 
 bool ReplicaDirectory::is_adopting_state() const {
   return adoption_timer_.is_pending() || !ahead_sessions_.empty();
+}
+
+bool ReplicaDirectory::has_enough_reports() const {
+  if (attached_sessions_.size() == replica_count_) return true;
+  return !min_adoption_timer_.is_pending() &&
+         std::all_of(supervisors_.begin(), supervisors_.end(),
+                     std::mem_fn(&NodeSupervisor::has_reporting_quorum));
 }
 
 std::vector<NodeStatus> ReplicaDirectory::get_node_statuses() const {
@@ -162,7 +177,7 @@ void ReplicaDirectory::admit_session(SessionId id) {
     refuse_session(id);
   }
   ahead_sessions_.erase(id);
-  if (attached_sessions_.size() == replica_count_) adoption_timer_.cancel();
+  if (adoption_timer_.is_pending() && has_enough_reports()) adoption_timer_.cancel();
   if (was_adopting && !is_adopting_state()) advance_supervisors();
 }
 

@@ -14,7 +14,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
  public:
   using FatalErrorCallback = absl::AnyInvocable<void(Status)>;
 
-  // `may_be_old`: elect no primary until all replicas have reported or adoption_timeout expires.
+  // `may_be_old`: elect no primary until the replicas have reported, as ManagerOptions describes.
   // The references must outlive the directory.
   ReplicaDirectory(const ManagerOptions& options, Scheduler& scheduler, StateKeeper& keeper,
                    bool may_be_old, FatalErrorCallback on_fatal_error);
@@ -58,6 +58,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void close_session(SessionId id);
   void close_silent_sessions();
   void report_divergence(const Status& error);
+  bool has_enough_reports() const;
   void add_supervisors();
   void advance_supervisors();
 
@@ -79,6 +80,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // Sessions whose newer failure log or membership is not stored yet.
   std::set<SessionId> ahead_sessions_;
   Timer adoption_timer_;
+  Timer min_adoption_timer_;
   Timer sweep_timer_;
 
   // The next poll, which starts when the current one ends.

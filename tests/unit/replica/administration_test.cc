@@ -25,6 +25,34 @@ TEST_F(AdministrationTest, ManagerCrashAtAnyMomentOfAFailoverOnlyDelaysIt) {
   }
 }
 
+TEST_F(AdministrationTest, RestartedManagerDoesNotWaitForADeadPrimary) {
+  manager_options_.adoption_timeout = 1h;
+  start_cluster(3, 2);
+  increment_counter();
+  get_manager().kill();
+  get_replica(0).lose_power();
+  start(get_manager());
+  increment_counter();
+  EXPECT_EQ(read_counter(), 2);
+}
+
+// The replicas of node 1 may have failure entries that the manager's file lacks.
+TEST_F(AdministrationTest, RestartedManagerWaitsForAQuorumOfEveryNode) {
+  manager_options_.adoption_timeout = 1h;
+  start_cluster(3, 2);
+  get_manager().kill();
+  for (const size_t index : {1, 2}) {
+    world_.get_network().block_link(get_replica(index, 1).address, get_manager().address);
+  }
+  get_replica(0).kill();
+  start(get_manager());
+  world_.run_for(5s);
+  EXPECT_EQ(get_node_status().ballot, 1);
+  world_.get_network().heal_partitions();
+  increment_counter();
+  EXPECT_EQ(get_node_status().ballot, 2);
+}
+
 TEST_F(AdministrationTest, ManagerWithAnOldFileAdoptsTheReplicasState) {
   start_cluster(3);
   const SimulatedDisk::Snapshot old_disk = get_manager().disk.take_snapshot();
