@@ -118,7 +118,8 @@ Task<> FreeSpace::refill_pool(Table table, NodeId node_id, size_t count, Deadlin
   const TableLayout& layout = geometry_[table];
   const uint64_t group_count = channel_.get_group_count(node_id);
   const uint64_t first_index = random_() % group_count;
-  bool has_found = false;
+  bool has_found =
+      co_await sample_bitmap(table, get_group_address(node_id, first_index), count, deadline);
   for (uint64_t read_count = 0; read_count < group_count && !has_found;) {
     const uint64_t batch_size =
         std::min({read_count * 4 + 1, kMaxBitmapsPerRead, group_count - read_count});
@@ -139,17 +140,32 @@ Task<> FreeSpace::refill_pool(Table table, NodeId node_id, size_t count, Deadlin
   co_return kDone;
 }
 
-bool FreeSpace::add_candidates(Table table, Address bitmap_address, ByteView bitmap, size_t count) {
+// A read waits for every open claim in its range, and delays the later ones, so most refills must
+// not read a whole bitmap.
+Task<bool> FreeSpace::sample_bitmap(Table table, Address group, size_t count, Deadline deadline) {
   const TableLayout& layout = geometry_[table];
-  const uint64_t word_count = layout.get_word_count();
+  const uint64_t word_count = std::min<uint64_t>(kWordsPerRefill, layout.get_word_count());
+  const uint64_t first_index = random_() % (layout.get_word_count() - word_count + 1);
+  const Address address = group + layout.bitmap_offset + first_index * sizeof(uint64_t);
+  Minitransaction items;
+  items.read(get_node_id(address), get_offset(address), word_count * sizeof(uint64_t));
+  const TransactionResult result = co_await channel_.execute(items, deadline);
+  get_pool(table, get_node_id(group)).candidates.clear();
+  co_return add_candidates(table, address, result.reads[0], count);
+}
+
+bool FreeSpace::add_candidates(Table table, Address address, ByteView words, size_t count) {
+  const TableLayout& layout = geometry_[table];
+  const uint64_t word_count = words.size() / sizeof(uint64_t);
   const uint64_t first_index = random_() % word_count;
   size_t added_count = 0;
   for (uint64_t step = 0; step < word_count && added_count < kWordsPerRefill; ++step) {
     const uint64_t index = (first_index + step) % word_count;
-    const Address word_address = bitmap_address + index * sizeof(uint64_t);
-    const uint64_t used_mask =
-        parse_bytes<uint64_t>(bitmap, index) | get_claimed_mask(word_address);
-    const uint64_t free_mask = layout.get_valid_mask(index) & ~used_mask;
+    const Address word_address = address + index * sizeof(uint64_t);
+    const uint64_t used_mask = parse_bytes<uint64_t>(words, index) | get_claimed_mask(word_address);
+    const uint64_t word_index =
+        (word_address % kGroupBytes - layout.bitmap_offset) / sizeof(uint64_t);
+    const uint64_t free_mask = layout.get_valid_mask(word_index) & ~used_mask;
     if (find_run_starts(free_mask, count) == 0) continue;
     add_candidate_bits(table, {word_address, free_mask});
     ++added_count;

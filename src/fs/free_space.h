@@ -45,8 +45,11 @@ class FreeSpace {
                                                Deadline deadline);
   // Replaces the candidates, reading bitmaps until one has a run of `count` clear bits.
   Task<> refill_pool(Table table, NodeId node_id, size_t count, Deadline deadline);
-  // Returns whether it added a word of `bitmap` with a run of `count` clear bits.
-  bool add_candidates(Table table, Address bitmap_address, ByteView bitmap, size_t count);
+  // Replaces the candidates with a few adjacent words of `group`. Returns like add_candidates.
+  Task<bool> sample_bitmap(Table table, Address group, size_t count, Deadline deadline);
+  // Returns whether it added one of the bitmap `words` at `address`, which takes a run of `count`
+  // clear bits.
+  bool add_candidates(Table table, Address address, ByteView words, size_t count);
   void start_refill(Table table, NodeId node_id);
 
   Channel& channel_;
