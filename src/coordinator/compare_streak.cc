@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "protocol/backoff.h"
 
 namespace minitx {
@@ -12,6 +14,8 @@ constexpr Duration kMaxThinkTime = 25ms;
 constexpr Duration kInitialReservation = 5ms;
 constexpr Duration kMaxReservation = 50ms;
 constexpr size_t kMaxFailedRangeCount = 8;
+// After this many failures a turn covers all compares on its node, since they may fail alternately.
+constexpr uint32_t kWideTurnFailureCount = 5;
 
 uint64_t hash_expected(const Minitransaction& transaction, const Minitransaction::Item& item) {
   const ByteView expected = transaction.get_data(item);
@@ -46,10 +50,21 @@ CompareStreak::Retry CompareStreak::classify_transaction(const TransactionPlan& 
   retry.reservation_duration =
       double_duration(kInitialReservation, std::max(failure_count_, 1U) - 1, kMaxReservation) +
       2 * think_time;
-  if (holds_locks && contention_ == Contention::kQueued) {
-    retry.turn_node_id = failed_ranges_.front().node_id;
-  }
+  retry.needs_turn_request = holds_locks && contention_ == Contention::kQueued;
   return retry;
+}
+
+// A turn excludes every other user of its ranges, and the other compares may be on a range that
+// thousands of updates share, such as the identity of a directory.
+TransactionPlan CompareStreak::create_turn_request(const TransactionPlan& plan) const {
+  return plan.select_compares([this](const Minitransaction::Item& item) {
+    const auto is_item_range = [&](const FailedRange& range) {
+      return range.offset == item.offset;
+    };
+    return item.node_id == failed_ranges_.front().node_id &&
+           (failure_count_ >= kWideTurnFailureCount ||
+            std::any_of(failed_ranges_.begin(), failed_ranges_.end(), is_item_range));
+  });
 }
 
 void CompareStreak::record_result(const Minitransaction& transaction,

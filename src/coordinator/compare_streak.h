@@ -1,7 +1,6 @@
 // Recognises a compare-and-retry loop in a session.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "coordinator/transaction_plan.h"
@@ -20,13 +19,16 @@ class CompareStreak {
     bool has_turn = false;
     // If not zero, a failed compare reserves its range for this long.
     Duration reservation_duration{};
-    // The node on which the transaction must get its turn before it locks anything elsewhere.
-    std::optional<NodeId> turn_node_id;
+    // The transaction must get its turn before it locks anything.
+    bool needs_turn_request = false;
     // The first retry, and the one that has the turn, keep their predecessor's queue position.
     Duration start_time{};
   };
 
   Retry classify_transaction(const TransactionPlan& plan, TimePoint now, Duration wall_time) const;
+  // Returns the compare items of `plan` that a turn request sends. Precondition: the last
+  // classify_transaction set Retry::needs_turn_request for `plan`.
+  TransactionPlan create_turn_request(const TransactionPlan& plan) const;
   // `contention` is that of the reply which reported the failed compares.
   void record_result(const Minitransaction& transaction, const TransactionResult& result,
                      const Retry& retry, Contention contention, TimePoint now);

@@ -180,9 +180,9 @@ TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& 
   transaction.retry = session.get_compare_streak().classify_transaction(
       transaction.plan, scheduler_.get_time(), scheduler_.get_wall_time());
   start_deadline_timer(transaction, clamp_timeout(options.timeout));
-  if (const std::optional<NodeId> node_id = transaction.retry.turn_node_id) {
-    transaction.deferred_plan = std::make_unique<TransactionPlan>(
-        std::exchange(transaction.plan, transaction.plan.select_compares(*node_id)));
+  if (transaction.retry.needs_turn_request) {
+    transaction.deferred_plan = std::make_unique<TransactionPlan>(std::exchange(
+        transaction.plan, session.get_compare_streak().create_turn_request(transaction.plan)));
   }
   runner_.start_attempt(transaction);
   return id;

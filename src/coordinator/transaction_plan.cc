@@ -37,14 +37,15 @@ Status TransactionPlan::assign_transaction(const Minitransaction& transaction,
   return {};
 }
 
-TransactionPlan TransactionPlan::select_compares(NodeId node_id) const {
+TransactionPlan TransactionPlan::select_compares(
+    absl::FunctionRef<bool(const Minitransaction::Item&)> is_selected) const {
   TransactionPlan plan;
   std::vector<uint32_t> compare_indexes;
   const std::vector<Minitransaction::Item>& items = transaction_.get_items();
   for (size_t index = 0; index < items.size(); ++index) {
     const Minitransaction::Item& item = items[index];
-    if (item.kind != ItemKind::kCompare || item.node_id != node_id) continue;
-    plan.transaction_.compare(node_id, item.offset, transaction_.get_data(item),
+    if (item.kind != ItemKind::kCompare || !is_selected(item)) continue;
+    plan.transaction_.compare(item.node_id, item.offset, transaction_.get_data(item),
                               transaction_.get_mask(item));
     compare_indexes.push_back(kind_indexes_[index]);
   }

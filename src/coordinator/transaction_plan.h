@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <span>
 #include <vector>
@@ -24,8 +25,10 @@ class TransactionPlan {
 
   // Copies `transaction`. Fails with kInvalidArgument, naming the first invalid item.
   Status assign_transaction(const Minitransaction& transaction, std::span<const NodeConfig> nodes);
-  // Returns a plan of the compare items on `node_id`, whose results keep this plan's indexes.
-  TransactionPlan select_compares(NodeId node_id) const;
+  // Returns a plan of the compare items that `is_selected` accepts, whose results keep this plan's
+  // indexes.
+  TransactionPlan select_compares(
+      absl::FunctionRef<bool(const Minitransaction::Item&)> is_selected) const;
 
   const Minitransaction& get_transaction() const { return transaction_; }
   // By node id.
