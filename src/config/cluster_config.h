@@ -39,6 +39,8 @@ struct Settings {
   Duration client_expiry = std::chrono::seconds(120);
   // A node refuses new requests while the waiting ones occupy this much memory.
   uint64_t max_queued_request_bytes = uint64_t{256} << 20;
+  // While a primary has open votes, it defers the further single-participant requests of a pass.
+  uint64_t max_requests_per_pass = 128;
 
   // These override the defaults of ReplicaOptions, StorageOptions and NetworkOptions.
   std::optional<Duration> primary_timeout;
@@ -59,6 +61,7 @@ template <typename SettingsType, typename Visitor>
 void visit_settings(SettingsType& settings, Visitor visit) {
   visit("client_expiry", settings.client_expiry);
   visit("max_queued_request_bytes", settings.max_queued_request_bytes);
+  visit("max_requests_per_pass", settings.max_requests_per_pass);
   visit("primary_timeout", settings.primary_timeout);
   visit("lease_duration", settings.lease_duration);
   visit("catch_up_bytes_per_second", settings.catch_up_bytes_per_second);

@@ -173,6 +173,7 @@ class ClusterFileParser {
       }
     } else {
       value = get_integer(table, key, std::numeric_limits<Value>::max());
+      if (value == 0) fail(node, fmt::format("{}=0 is below the minimum of 1", key));
     }
   }
 

@@ -93,7 +93,9 @@ void EventLoop::run_pass(Duration timeout) {
   if (has_backlog && priority_epoll_descriptor_.is_open()) dispatch_prioritized_events();
   timers_.run_expired_timers(time_);
   finish_pass();
-  if (pacer_ && !has_backlog) pacer_->delay_next_pass(last_pass_time_);
+  if (pacer_ && !has_backlog && timers_.get_earliest_deadline() > time_ + 1ns) {
+    pacer_->delay_next_pass(last_pass_time_);
+  }
 }
 
 void EventLoop::enable_overload_handling() {

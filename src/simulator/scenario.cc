@@ -132,6 +132,7 @@ Scenario generate_scenario(Random& random) {
     scenario.settings.client_expiry = 4s;
   }
   if (random.draw_chance(0.1)) scenario.settings.max_queued_request_bytes = 4 << 10;
+  if (random.draw_chance(0.3)) scenario.settings.max_requests_per_pass = 1;
   scenario.replica = generate_replica_options(random);
   scenario.manager = generate_manager_options(random);
   return scenario;

@@ -24,6 +24,10 @@ uint64_t get_group(const Access& access, uint64_t bucket) {
          uint64_t{part.length} << 8 | kShareableFlag | static_cast<uint8_t>(part.mode);
 }
 
+std::pair<bool, Priority> get_ready_key(const LockOwner& owner) {
+  return {!owner.is_observer, owner.priority};
+}
+
 }  // namespace
 
 template <typename Visitor>
@@ -140,7 +144,7 @@ LockOwner* LockTable::pop_ready_waiter() {
 void LockTable::dequeue_waiter(LockOwner& owner) {
   visit_waiter_keys(owner, [&](const WaiterKey& key) { waiters_.erase(key); });
   if (owner.blocker == nullptr) {
-    ready_waiters_.erase(owner.priority);
+    ready_waiters_.erase(get_ready_key(owner));
   } else {
     std::erase(std::exchange(owner.blocker, nullptr)->blocked_owners, &owner);
   }
@@ -150,7 +154,7 @@ void LockTable::dequeue_waiter(LockOwner& owner) {
 void LockTable::wake_blocked_owners(LockOwner& owner) {
   for (LockOwner* waiter : owner.blocked_owners) {
     waiter->blocker = nullptr;
-    ready_waiters_.emplace(waiter->priority, waiter);
+    ready_waiters_.emplace(get_ready_key(*waiter), waiter);
   }
   owner.blocked_owners.clear();
 }

@@ -18,6 +18,8 @@ struct LockOwner {
   AccessList accesses;
   // A reservation only delays other requests; it protects no undecided change.
   bool is_reservation = false;
+  // It changes nothing and keeps no lock, so it delays nobody when it runs ahead of older waiters.
+  bool is_observer = false;
 
   // Maintained by the LockTable.
   State state = State::kIdle;
@@ -49,8 +51,8 @@ class LockTable {
   void enqueue_waiter(LockOwner& owner, LockOwner& blocker);
   // Makes `owner` kIdle, whatever its state, and makes the waiters that it blocks ready.
   void release_locks(LockOwner& owner);
-  // Returns the oldest ready waiter, now kIdle, or nullptr. The caller must pass it to one of the
-  // three methods above.
+  // Returns the oldest ready waiter, observers first, now kIdle, or nullptr. The caller must pass
+  // it to one of the three methods above.
   LockOwner* pop_ready_waiter();
 
   size_t get_lock_count() const { return lock_count_; }
@@ -82,7 +84,7 @@ class LockTable {
 
   RangeIndex<LockOwner> holders_;
   absl::btree_map<WaiterKey, LockOwner*> waiters_;
-  absl::btree_map<Priority, LockOwner*> ready_waiters_;
+  absl::btree_map<std::pair<bool, Priority>, LockOwner*> ready_waiters_;
   size_t lock_count_ = 0;
   size_t holder_count_ = 0;
 };

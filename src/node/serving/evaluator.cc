@@ -7,6 +7,8 @@ namespace minitx {
 LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
   // A request with one participant holds no lock, so it cannot starve the waiters that it passes.
   const bool respects_waiters = request.is_distributed() && !has_turn;
+  request.is_observer = !request.is_distributed() && !request.prepare.is_update &&
+                        request.prepare.reservation_us == 0;
   failed_positions_.clear();
   request.allocations.clear();
   find_failed_compares(request.prepare, context_.state.get_image(), failed_positions_);
@@ -29,7 +31,9 @@ LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
     }
   }
   LockOwner* holder = locks_.find_holder(request.accesses, true);
-  if (has_turn || (holder == nullptr && !respects_waiters)) return holder;
+  // Behind older waiters, each read of a range that many updates share would cost them a round
+  // trip.
+  if (has_turn || request.is_observer || (holder == nullptr && !respects_waiters)) return holder;
   LockOwner* waiter = locks_.find_older_waiter(request);
   return waiter != nullptr ? waiter : holder;
 }

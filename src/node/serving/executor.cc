@@ -38,7 +38,9 @@ Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replie
       writer_(writer),
       observer_(observer),
       reservations_(locks_, context.scheduler, [this] { run_ready_waiters(); }),
-      evaluator_(context, locks_) {}
+      evaluator_(context, locks_),
+      backlog_(context.scheduler, context.settings.max_requests_per_pass,
+               [this](const AttemptId& id) { examine_deferred_request(id); }) {}
 
 bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
   Request& request = requests_.start_request();
@@ -69,7 +71,12 @@ bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
     if (has_turn) prepare.reservation_us = 0;
     if ((has_turn && prepare.is_update) || prepare.is_turn_request)
       reservations_.release_reservation(session);
-    examine_request(request, has_turn);
+    if (!request.is_distributed() && !has_turn &&
+        backlog_.defer_request(request.get_id(), locks_.get_holder_count() > 0)) {
+      enter_stage(request, Request::Stage::kInBacklog);
+    } else {
+      examine_request(request, has_turn);
+    }
   }
   run_ready_waiters();
   return true;
@@ -113,6 +120,13 @@ Status Executor::check_peers(const Request& request) {
   return {};
 }
 
+void Executor::examine_deferred_request(const AttemptId& attempt_id) {
+  Request* request = requests_.find_request(attempt_id);
+  if (request == nullptr || request->stage != Request::Stage::kInBacklog) return;
+  examine_request(*request);
+  run_ready_waiters();
+}
+
 void Executor::examine_request(Request& request, bool has_turn) {
   const Prepare& prepare = request.prepare;
   request.stage = Request::Stage::kExamining;
@@ -140,7 +154,7 @@ void Executor::examine_request(Request& request, bool has_turn) {
     enter_stage(request, Request::Stage::kAwaitingPoints);
     // Otherwise the whole queue of a contended range would follow, and lose its order.
     if (prepare.reservation_us != 0 || (has_turn && prepare.is_update)) {
-      reserve_accesses(request, kPointWaitReservation);
+      reserve_compares(request, kPointWaitReservation);
     }
     locks_.release_locks(request);
     links_.watch_points(request.vector, context_.node_id);
@@ -161,7 +175,10 @@ bool Executor::collect_dependencies(Request& request, bool has_new_record) {
     if (!has_new_record) writer_.inherit_local_point(request.accesses, vector);
   }
   const bool exports_new_point = has_new_record && request.is_distributed();
-  if ((vector.empty() && !exports_new_point) || request.point_wait_count >= kMaxPointWaitCount) {
+  // The client of a durable read waits for these points before anything can depend on the result.
+  const bool passes_on_points = !(request.is_observer && request.prepare.await_persistence);
+  if ((vector.empty() && !exports_new_point) || !passes_on_points ||
+      request.point_wait_count >= kMaxPointWaitCount) {
     return true;
   }
   if (vector.size() > kMaxInheritedPointCount && request.point_wait_count == 0) return false;
@@ -212,7 +229,7 @@ void Executor::execute_request(Request& request) {
     return reply_abort(request, {StatusCode::kInvalidArgument, "malformed allocation reference"});
   }
   if (prepare.is_update) writer_.commit_request(request, reply->votes);
-  if (prepare.is_turn_request) reserve_accesses(request, 1us * prepare.reservation_us);
+  if (prepare.is_turn_request) reserve_compares(request, 1us * prepare.reservation_us);
   reply->vector = request.vector;
   if (!request.reads.empty()) reply->data.swap(request.reads);
   replies_.send_reply(request.token, std::move(reply), condition);
@@ -233,7 +250,7 @@ void Executor::reply_failure(Request& request) {
   }
   const bool reserves = prepare.reservation_us != 0 && !reply->data.empty();
   if (reserves) {
-    reserve_accesses(request, 1us * prepare.reservation_us);
+    reserve_compares(request, 1us * prepare.reservation_us);
     reply->contention = Contention::kReserved;
   } else if (request.is_distributed() && locks_.is_reserved(request.accesses)) {
     reply->contention = Contention::kQueued;
@@ -248,8 +265,12 @@ void Executor::reply_failure(Request& request) {
   finish_request(request);
 }
 
-void Executor::reserve_accesses(const Request& request, Duration duration) {
-  reservations_.reserve_ranges(get_session_key(request), request.accesses, duration);
+void Executor::reserve_compares(const Request& request, Duration duration) {
+  AccessList accesses;
+  for (const PrepareItem& item : request.prepare.items) {
+    if (item.kind == ItemKind::kCompare) accesses.push_back(get_item_access(item));
+  }
+  reservations_.reserve_ranges(get_session_key(request), accesses, duration);
 }
 
 void Executor::reply_abort(Request& request, const Status& refusal) {

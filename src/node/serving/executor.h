@@ -7,6 +7,7 @@
 #include "node/serving/contention_monitor.h"
 #include "node/serving/evaluator.h"
 #include "node/serving/reply_queue.h"
+#include "node/serving/request_backlog.h"
 #include "node/serving/request_table.h"
 #include "node/serving/state_writer.h"
 #include "protocol/point_waiters.h"
@@ -57,11 +58,12 @@ class Executor {
  private:
   Status check_admission(const Request& request) const;
   Status check_peers(const Request& request);
+  void examine_deferred_request(const AttemptId& attempt_id);
   void examine_request(Request& request, bool has_turn = false);
   bool collect_dependencies(Request& request, bool has_new_record);
   void execute_request(Request& request);
   void reply_failure(Request& request);
-  void reserve_accesses(const Request& request, Duration duration);
+  void reserve_compares(const Request& request, Duration duration);
   void reply_abort(Request& request, const Status& refusal = {});
 
   void enter_stage(Request& request, Request::Stage stage);
@@ -81,6 +83,7 @@ class Executor {
   Reservations reservations_;
   Evaluator evaluator_;
   RequestTable requests_;
+  RequestBacklog backlog_;
   PointWaiters<AttemptId> point_waiters_;
   absl::btree_set<Priority> resource_waiters_;
 };

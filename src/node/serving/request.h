@@ -11,6 +11,7 @@ namespace minitx {
 struct Request : LockOwner {
   enum class Stage : uint8_t {
     kExamining,
+    kInBacklog,
     kAwaitingLocks,
     kAwaitingPoints,    // It would inherit points that are too old or too many.
     kAwaitingResource,  // Image pages, or space in the log.

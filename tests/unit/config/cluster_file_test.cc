@@ -61,6 +61,8 @@ TEST(ClusterFileTest, ErrorsNameTheLineAndTheValue) {
   EXPECT_THAT(get_error("f000", "x000"), HasSubstr(":2: invalid cluster_id \"x000"));
   EXPECT_THAT(get_error("client_expiry", "expiry"), HasSubstr(":5: unknown key \"expiry\""));
   EXPECT_THAT(get_error("\"90s\"", "90"), HasSubstr(":5: client_expiry must be a duration"));
+  EXPECT_THAT(get_error("client_expiry = \"90s\"", "max_requests_per_pass = 0"),
+              HasSubstr(":5: max_requests_per_pass=0 is below the minimum of 1"));
   EXPECT_THAT(get_error("node_id = 0", "node_id = 1"), HasSubstr(":7: node_id=1 is out of order"));
   EXPECT_THAT(get_error("64MiB", "64 MiBs"), HasSubstr(":8: size: invalid size \"64 MiBs\""));
   EXPECT_THAT(get_error("64MiB", "1000"), HasSubstr(":8: size: invalid node size 1000B"));

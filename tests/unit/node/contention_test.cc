@@ -62,6 +62,49 @@ TEST_F(ContentionTest, YoungerVoterQueuesBehindAnOlderWaiter) {
   EXPECT_EQ(client_.get_reply(narrow, 0).data, "b");
 }
 
+TEST_F(ContentionTest, QueuedReadsRunTogetherAheadOfTheVotersBetweenThem) {
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().add(0, 0, 'a'));
+  const auto first_read = start_attempt(Minitransaction().read(0, 0, 1));
+  const auto voter = start_attempt(Minitransaction().add(0, 0, 1).add(1, 8, 1));
+  const auto second_read = start_attempt(Minitransaction().read(0, 0, 1));
+  EXPECT_EQ(client_.get_verdict(voter, 0), std::nullopt);
+  finish_attempt(holder);
+  EXPECT_EQ(client_.get_verdict(voter, 0), Verdict::kYes);
+  EXPECT_EQ(client_.get_reply(first_read, 0).data, "a");
+  ASSERT_EQ(client_.get_verdict(second_read, 0), Verdict::kCommitted);
+  EXPECT_EQ(client_.get_reply(second_read, 0).data, "a");
+}
+
+TEST_F(ContentionTest, RetryThatAwaitsAnOldPointReservesOnlyItsCompares) {
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().write(0, 0, "a"));
+  finish_attempt(holder);
+  cluster_.run_for(2 * kSpeculationLimit);
+  ScriptedClient::Attempt retry =
+      other_client_.create_attempt(Minitransaction().compare(0, 0, "a").add(0, 8, 1));
+  retry.prepare.reservation_us = 5000;
+  ASSERT_EQ(other_client_.deliver_prepare(retry, 0), std::nullopt);
+  const auto adder = start_attempt(Minitransaction().add(0, 8, 1));
+  EXPECT_EQ(client_.get_verdict(adder, 0), Verdict::kCommitted);
+  EXPECT_EQ(cluster_.get_statistics(0).lock_count, 1);
+}
+
+TEST_F(ContentionTest, VoterPassesTheBacklogOfSingleParticipantRequests) {
+  hold_locks(Minitransaction().write(0, 8, "a"));
+  constexpr size_t kPassLimit = Settings().max_requests_per_pass;
+  constexpr size_t kAdderCount = kPassLimit + 10;
+  std::vector<ScriptedClient::Attempt> adders;
+  for (size_t index = 0; index < kAdderCount; ++index) {
+    adders.push_back(client_.create_attempt(Minitransaction().add(0, 0, 1)));
+  }
+  auto voter = client_.create_attempt(Minitransaction().read(0, 0, 1).read(1, 0, 1));
+  for (ScriptedClient::Attempt& adder : adders) client_.send_prepare(adder, 0);
+  ASSERT_EQ(client_.deliver_prepare(voter, 0), Verdict::kYes);
+  EXPECT_EQ(client_.get_reply(voter, 0).data, Bytes(1, static_cast<char>(kPassLimit)));
+  client_.deliver_prepare(voter, 1);
+  client_.deliver_commit(voter, 0);
+  EXPECT_EQ(cluster_.read_image(0, 0, 1), Bytes(1, static_cast<char>(kAdderCount)));
+}
+
 TEST_F(ContentionTest, AllocateSkipsLockedBits) {
   hold_locks(Minitransaction().allocate(0, 0, 1, 3));
   const auto attempt = start_attempt(Minitransaction().allocate(0, 0, 1, 2).allocate(0, 0, 1, 1));

@@ -135,10 +135,16 @@ ScriptedClient::Attempt ScriptedClient::create_attempt(const Minitransaction& tr
   return attempt;
 }
 
-std::optional<Verdict> ScriptedClient::deliver_prepare(Attempt& attempt, NodeId node_id) {
+void ScriptedClient::send_prepare(Attempt& attempt, NodeId node_id) {
   const size_t index = *find_participant(attempt.prepare.participants, node_id);
   attempt.plan.fill_prepare(attempt.plan.get_shares()[index], attempt.prepare);
-  deliver_message(node_id, attempt.prepare);
+  connect_node(node_id);
+  links_.get_link(node_id).send(attempt.prepare);
+}
+
+std::optional<Verdict> ScriptedClient::deliver_prepare(Attempt& attempt, NodeId node_id) {
+  send_prepare(attempt, node_id);
+  cluster_.deliver_messages();
   return get_verdict(attempt, node_id);
 }
 

@@ -99,6 +99,8 @@ class ScriptedClient final : private LinkObserver {
 
   // Attempts are older in the order of these calls.
   Attempt create_attempt(const Minitransaction& transaction);
+  // Only queues the message, so that it arrives together with the next.
+  void send_prepare(Attempt& attempt, NodeId node_id);
   std::optional<Verdict> deliver_prepare(Attempt& attempt, NodeId node_id);
   std::optional<Verdict> deliver_revocation(const Attempt& attempt, NodeId node_id);
   // Requires a yes vote from every participant.
