@@ -15,6 +15,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [read-leases](read-leases.md) | Leases, compared with a majority confirmation of each read. |
 | | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
+| | [manager-restart](manager-restart.md) | How long a starting manager waits, and how a manager moves. |
 | Storage | [log-format](log-format.md) | One checksum per batch, in prewritten segments. |
 | | [checkpoint-format](checkpoint-format.md) | Copy-on-write extents of changed lines, loaded on demand. |
 | | [disk-io](disk-io.md) | io_uring, compared with a worker thread, and when it blocks. |

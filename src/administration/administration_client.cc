@@ -66,6 +66,16 @@ namespace {
 
 constexpr Duration kRetryInterval = 100ms;
 
+std::vector<std::pair<NodeId, std::string>> list_replica_addresses(const ClusterConfig& config) {
+  std::vector<std::pair<NodeId, std::string>> addresses;
+  for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
+    for (const ReplicaConfig& replica : config.nodes[node_id].replicas) {
+      addresses.emplace_back(node_id, replica.address);
+    }
+  }
+  return addresses;
+}
+
 void derive_node_status(NodeStatus& node) {
   size_t voter_count = 0;
   for (const ReplicaStatus& replica : node.replicas) {
@@ -131,13 +141,7 @@ ClusterReport AdministrationClient::get_cluster_report() {
   ClusterReport report = poll_managers();
   if (report.has_leader()) return report;
 
-  std::vector<std::pair<NodeId, std::string>> targets;
-  for (NodeId node_id = 0; node_id < config_.nodes.size(); ++node_id) {
-    for (const ReplicaConfig& replica : config_.nodes[node_id].replicas) {
-      targets.emplace_back(node_id, replica.address);
-    }
-  }
-  const std::vector<ReplicaStatus> replicas = poll_replicas(targets);
+  const std::vector<ReplicaStatus> replicas = poll_replicas(list_replica_addresses(config_));
   auto first_replica = replicas.begin();
   for (const NodeConfig& config : config_.nodes) {
     NodeStatus& node = report.status.nodes.emplace_back(NodeStatus{.config = config});
@@ -177,14 +181,30 @@ ClusterReport AdministrationClient::poll_managers() {
 
 std::vector<ReplicaStatus> AdministrationClient::poll_replicas(
     const std::vector<std::pair<NodeId, std::string>>& node_ids_and_addresses) {
+  return call_replicas(node_ids_and_addresses, encode(GetReplicaStatus::kType));
+}
+
+size_t AdministrationClient::announce_managers() {
+  SetManagers request;
+  for (const ManagerConfig& manager : config_.managers)
+    request.addresses.push_back(manager.address);
+  const std::vector<ReplicaStatus> replicas =
+      call_replicas(list_replica_addresses(config_), encode(SetManagers::kType, request));
+  return std::count_if(replicas.begin(), replicas.end(), [](const ReplicaStatus& replica) {
+    return replica.role == ReplicaRole::kDown;
+  });
+}
+
+std::vector<ReplicaStatus> AdministrationClient::call_replicas(
+    const std::vector<std::pair<NodeId, std::string>>& node_ids_and_addresses, ByteView request) {
   loop_->read_clock();
   Exchanges exchanges;
   for (const auto& [node_id, address] : node_ids_and_addresses) {
     const Hello hello{.cluster_id = config_.cluster_id,
                       .purpose = ConnectionPurpose::kAdministration,
                       .node_id = node_id};
-    exchanges.push_back(std::make_unique<Exchange>(
-        *network_, address, hello, encode(GetReplicaStatus::kType), ReplicaStatusReply::kType));
+    exchanges.push_back(
+        std::make_unique<Exchange>(*network_, address, hello, request, ReplicaStatusReply::kType));
   }
   wait_for_exchanges(exchanges);
   std::vector<ReplicaStatus> replicas;

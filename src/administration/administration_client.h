@@ -63,6 +63,8 @@ class AdministrationClient {
   // Asks the given replicas in parallel. One that does not answer has ReplicaRole::kDown.
   std::vector<ReplicaStatus> poll_replicas(
       const std::vector<std::pair<NodeId, std::string>>& node_ids_and_addresses);
+  // Tells every replica the managers of get_config(). Returns how many did not confirm it.
+  size_t announce_managers();
 
   // These two retry until `timeout` while no manager leads, and always try once.
   StatusOr<ManagerState> get_manager_state(Duration timeout = kChangeTimeout);
@@ -78,6 +80,8 @@ class AdministrationClient {
 
   explicit AdministrationClient(ClusterConfig config) : config_(std::move(config)) {}
 
+  std::vector<ReplicaStatus> call_replicas(
+      const std::vector<std::pair<NodeId, std::string>>& node_ids_and_addresses, ByteView request);
   void adopt_node(NodeId node_id, NodeConfig& node);
   void adopt_membership(Membership& membership);
   // An empty `request` subscribes.

@@ -40,7 +40,9 @@ void find_manager_problems(const ClusterReport& report, std::vector<Problem>& pr
       problems.push_back({name,
                           fmt::format("down: {}{}", manager.problem,
                                       report.has_leader() ? "" : "; failovers and restarts wait"),
-                          fmt::format("run `minitx up` on {}", get_address_host(manager.address))});
+                          fmt::format("run `minitx up` on {}; if the host is lost, run `minitx "
+                                      "replace --manager {} --with NEW_HOST`",
+                                      get_address_host(manager.address), index)});
     } else if (!report.has_leader()) {
       problems.push_back({name, fmt::format("not leading: {}", manager.problem),
                           "wait a few seconds; then check the manager's log and its state store"});

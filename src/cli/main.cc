@@ -20,6 +20,7 @@ void register_commands(CLI::App& app) {
   register_bench_command(app);
   register_config_command(app);
   register_membership_commands(app);
+  register_replace_command(app);
   register_monitoring_commands(app);
   register_backup_commands(app);
 }

@@ -24,6 +24,14 @@ struct ReplicaStatusReply {
   MINITX_FIELDS(status)
 };
 
+// To a replica, which uses these addresses in place of its file's until it exits. Their number does
+// not change. Answered by ReplicaStatusReply.
+struct SetManagers {
+  static constexpr MessageType kType = 202;
+  std::vector<std::string> addresses;
+  MINITX_FIELDS(addresses)
+};
+
 // To the manager, which first polls every replica. Answered by ClusterStatus.
 struct GetClusterStatus {
   static constexpr MessageType kType = 194;

@@ -9,9 +9,9 @@ constexpr int kMaxReconnectFactor = 6;
 
 }  // namespace
 
-ManagerLink::ManagerLink(const std::vector<ManagerConfig>& managers, const ReplicaOptions& options,
+ManagerLink::ManagerLink(std::vector<ManagerConfig> managers, const ReplicaOptions& options,
                          Scheduler& scheduler, Network& network, Observer& observer)
-    : managers_(managers),
+    : managers_(std::move(managers)),
       options_(options),
       scheduler_(scheduler),
       network_(network),
@@ -28,6 +28,16 @@ ManagerLink::ManagerLink(const std::vector<ManagerConfig>& managers, const Repli
 
 void ManagerLink::start() {
   if (!timer_.is_pending()) connect();
+}
+
+bool ManagerLink::set_addresses(const std::vector<std::string>& addresses) {
+  if (addresses.size() != managers_.size()) return false;
+  const bool has_moved = addresses[manager_index_] != managers_[manager_index_].address;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    managers_[index].address = addresses[index];
+  }
+  if (has_moved && timer_.is_pending()) try_next_manager();
+  return true;
 }
 
 void ManagerLink::connect() {

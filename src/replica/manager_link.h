@@ -20,11 +20,13 @@ class ManagerLink {
   };
 
   // The references must outlive the link.
-  ManagerLink(const std::vector<ManagerConfig>& managers, const ReplicaOptions& options,
+  ManagerLink(std::vector<ManagerConfig> managers, const ReplicaOptions& options,
               Scheduler& scheduler, Network& network, Observer& observer);
 
   // Does nothing if the link has been started.
   void start();
+  // Returns false, and changes nothing, unless there is one address per manager.
+  bool set_addresses(const std::vector<std::string>& addresses);
   // Sends a report at the end of this pass.
   void schedule_report();
   MessageChannel& get_channel() { return channel_; }
@@ -34,7 +36,7 @@ class ManagerLink {
   void try_next_manager();
   void send_periodic_report();
 
-  const std::vector<ManagerConfig>& managers_;
+  std::vector<ManagerConfig> managers_;
   const ReplicaOptions& options_;
   Scheduler& scheduler_;
   Network& network_;

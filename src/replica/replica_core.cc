@@ -126,7 +126,11 @@ void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
   const uint64_t id = next_tool_id_++;
   const auto on_message = [this, id](ByteView message) {
     if (BackupSource::is_request(message)) return handle_backup_request(id, message);
-    if (!decode_message<GetReplicaStatus>(message)) return false;
+    const auto request = decode_message<SetManagers>(message);
+    if (request ? !manager_.set_addresses(request->addresses)
+                : !decode_message<GetReplicaStatus>(message)) {
+      return false;
+    }
     tools_.at(id).send(ReplicaStatusReply{get_status()});
     return true;
   };

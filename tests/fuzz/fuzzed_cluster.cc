@@ -147,9 +147,11 @@ void FuzzedCluster::run_server_scenario() {
   write_past_checkpoint();
   start(follower);
   world_.run_for(50ms);
-  send_requests(get_replica(0).address,
-                {encode_request(GetReplicaStatus{}), encode_request(ReadCheckpointPiece{}),
-                 encode_request(ReadPersistedLog{get_replica(0).get_status().checkpoint_lsn})});
+  send_requests(
+      get_replica(0).address,
+      {encode_request(GetReplicaStatus{}), encode_request(SetManagers{{get_manager().address}}),
+       encode_request(ReadCheckpointPiece{}),
+       encode_request(ReadPersistedLog{get_replica(0).get_status().checkpoint_lsn})});
   get_replica(0).replica->stop([] {});
   submit_transactions(Acknowledgment::kDurable);
   wait_for_results();

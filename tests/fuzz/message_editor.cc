@@ -50,7 +50,7 @@ const MessageFormats& get_formats() {
                        Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose,
                        Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
                        GetNewerState, GetReplicaStatus, GetClusterStatus, ReplaceReplica, AddNodes,
-                       EnlargeNode, ForceRecovery, AppendMarker, ReadCheckpointPiece,
+                       EnlargeNode, ForceRecovery, AppendMarker, SetManagers, ReadCheckpointPiece,
                        ReadPersistedLog>();
     result.merge(create_formats<TransactionMessage, Confirmation, Welcome, Prepare, Reply, Decision,
                                 Query, Watch, Watermark, Blocking, Hurry, ProgressRequest, Progress,

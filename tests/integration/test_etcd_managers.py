@@ -108,6 +108,17 @@ def test_a_standby_replaces_a_killed_manager_and_then_a_killed_primary(cluster, 
     cluster.wait_until_healthy()
 
 
+def test_a_lost_host_is_replaced_with_its_manager(cluster, counter, hosts):
+    new_host = hosts[0].rpartition(".")[0] + ".9"
+    cluster.stop("--host", hosts[0], "--kill")
+    cluster.run("replace", "--host", hosts[0], "--with", new_host)
+    cluster.wait_until_healthy()
+    cluster.stop("--manager", 1)
+    cluster.stop("--manager", 2)
+    fail_over_primary(cluster, counter, node_id=0)
+    assert cluster.get_status()["managers"][0]["address"].startswith(f"{new_host}:")
+
+
 def test_a_paused_leader_returns_as_a_standby(cluster, counter):
     old_pid = wait_for_leader_pid(cluster)
     primary_pid = cluster.get_primary(1)["pid"]

@@ -3,6 +3,7 @@
 import minitx
 from counter_load import CounterLoad
 from local_cluster import kill_process, run_minitx, wait_until
+from loopback_hosts import choose_hosts, start_on_hosts
 
 
 def test_rolling_restart_causes_no_client_error(cluster, replica_count):
@@ -56,6 +57,9 @@ def test_a_node_cannot_shrink(start_cluster):
     old_text = cluster.cluster_file.read_text()
     assert cluster.run("enlarge", "--size", "1MiB", check=False).returncode == 2
     assert cluster.cluster_file.read_text() == old_text
+    cluster.run("add-nodes", "--nodes", 1, "--node-size", "1GiB")
+    assert cluster.run("enlarge", "--size", "128MiB", check=False).returncode == 2
+    assert cluster.get_status()["nodes"][0]["size_bytes"] == 64 << 20
 
 
 def test_config_update_fetches_the_membership(start_cluster):
@@ -126,3 +130,39 @@ def test_only_replica_moves_with_its_files(start_cluster):
     new_directory = (cluster.directory / "node-0-0").rename(cluster.directory / "moved")
     cluster.run(*replace_arguments, "--data-directory", new_directory)
     assert cluster.run("read", 0, 0, 8, "--raw").stdout == "original"
+
+
+def test_only_manager_moves_while_replicas_and_clients_run(cluster):
+    cluster.run("enlarge", "--size", "128MiB")
+    replace_arguments = ["replace", "--manager", 0, "--with", "127.0.0.2"]
+    assert "is running" in cluster.run(*replace_arguments, check=False).stderr
+    with CounterLoad(cluster) as load:
+        old_status = cluster.get_status()
+        cluster.stop("--manager", 0)
+        cluster.run(*replace_arguments)
+        cluster.wait_until_healthy()
+        status = cluster.get_status()
+        assert status["managers"][0]["address"].startswith("127.0.0.2:")
+        assert status["failure_epoch"] == old_status["failure_epoch"]
+        # The load's client knows only the old manager.
+        cluster.stop("--node", 0, "--replica", 0)
+        cluster.start()
+        load.wait_for_commits()
+    assert cluster.get_status()["failure_epoch"] > old_status["failure_epoch"]
+
+
+def test_lost_host_with_the_only_manager_is_replaced(allocate_cluster):
+    lost_host, *hosts, new_host = choose_hosts(4)
+    cluster = start_on_hosts(allocate_cluster(), [lost_host, *hosts])
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+        assert session.execute(minitx.Minitransaction().write(0, 0, b"original")).committed
+        cluster.stop("--host", lost_host, "--kill")
+        arguments = ["replace", "--host", lost_host, "--with", new_host]
+        assert "repeat this command" in cluster.run(*arguments, "--no-start", check=False).stderr
+        cluster.start("--host", new_host)
+        cluster.run(*arguments)
+        cluster.wait_until_healthy()
+        assert f"{lost_host}:" not in cluster.cluster_file.read_text()
+        transaction = minitx.Minitransaction().read(0, 0, 8)
+        assert session.execute(transaction, timeout=60).reads == [b"original"]

@@ -1,0 +1,208 @@
+// minitx replace: moves replicas and stopped managers to other hosts.
+#include <algorithm>
+#include <filesystem>
+
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "cli/membership_editor.h"
+#include "config/address.h"
+#include "config/files.h"
+
+namespace minitx::cli {
+namespace {
+
+struct ReplaceOptions {
+  std::string cluster_file;
+  ProcessFilter filter;
+  std::vector<std::string> new_hosts;
+  std::string data_directory;
+  bool skips_start = false;
+};
+
+// Returns the other managers, or the other replicas of the same node.
+std::vector<ClusterProcess> list_siblings(const ClusterConfig& config,
+                                          const ClusterProcess& process) {
+  std::vector<ClusterProcess> siblings = list_processes(config);
+  std::erase_if(siblings, [&](const ClusterProcess& other) {
+    return other.node_id != process.node_id || other.index == process.index;
+  });
+  return siblings;
+}
+
+class Replacer {
+ public:
+  Replacer(const ReplaceOptions& options, std::vector<Host> hosts, MembershipEditor editor)
+      : options_(options), hosts_(std::move(hosts)), editor_(std::move(editor)) {}
+
+  Status replace_processes() {
+    // This also fetches the membership, if a manager leads.
+    const ClusterReport report = editor_.get_client().poll_managers();
+    const bool may_match_manager = !options_.filter.node_id && !options_.filter.replica_index;
+    if (!may_match_manager) MINITX_RETURN_IF_ERROR(editor_.fetch_membership());
+    MINITX_ASSIGN_OR_RETURN(const auto processes,
+                            select_processes(editor_.get_config(), options_.filter));
+    MINITX_RETURN_IF_ERROR(check_selection(processes, report));
+    bool has_manager = true;
+    for (const ClusterProcess& process : processes) {
+      if (!process.is_manager()) break;
+      if (report.managers[process.index].role == ManagerRole::kDown) {
+        MINITX_ASSIGN_OR_RETURN(const bool has_started, replace_manager(process));
+        has_manager = has_started || report.has_leader();
+      } else {
+        fmt::print("kept {}, which is running; to move it, stop it and pass --manager {}\n",
+                   process.get_name(), process.index);
+      }
+    }
+    if (processes.back().is_manager()) return {};
+    if (has_manager) return replace_replicas();
+    return {StatusCode::kUnavailable,
+            "no replica has moved yet; start the new manager, and repeat this command"};
+  }
+
+ private:
+  Status check_selection(const std::vector<ClusterProcess>& processes,
+                         const ClusterReport& report) const {
+    const ClusterProcess& last = processes.back();
+    if (last.is_manager() && report.managers[last.index].role != ManagerRole::kDown) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "{} is running; first stop it with `minitx down --manager {}`",
+                        last.get_name(), last.index);
+    }
+    const size_t replica_count = std::count_if(
+        processes.begin(), processes.end(), [](const auto& other) { return !other.is_manager(); });
+    if (replica_count > 1 && !options_.data_directory.empty()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "{} replicas match, but --data-directory requires exactly one",
+                        replica_count);
+    }
+    return {};
+  }
+
+  // Rotating through the hosts spreads the processes of a lost host.
+  StatusOr<Host> choose_host(const ClusterProcess& process) {
+    const std::vector<ClusterProcess> siblings = list_siblings(editor_.get_config(), process);
+    for (size_t attempt = 0; attempt < hosts_.size(); ++attempt) {
+      const Host& host = hosts_[next_host_index_++ % hosts_.size()];
+      const bool has_sibling = std::any_of(
+          siblings.begin(), siblings.end(),
+          [&](const auto& other) { return get_address_host(other.address) == host.name; });
+      if (!has_sibling || is_loopback_host(host.name)) return host;
+    }
+    return make_error(
+        StatusCode::kInvalidArgument, "every host of --with already holds another {}",
+        process.is_manager() ? "manager" : fmt::format("replica of node {}", *process.node_id));
+  }
+
+  StatusOr<ReplicaConfig> plan_replacement(const ClusterProcess& process,
+                                           const AddressAllocator& allocate_address) {
+    MINITX_ASSIGN_OR_RETURN(const Host host, choose_host(process));
+    MINITX_ASSIGN_OR_RETURN(const std::string address, allocate_address(host.name));
+    // With --host, the directory is that of the one replica.
+    const bool has_directory = !options_.data_directory.empty() &&
+                               (!process.is_manager() || options_.filter.manager_index);
+    if (has_directory) {
+      return ReplicaConfig{address, std::filesystem::absolute(options_.data_directory), host.zone};
+    }
+    const std::string prefix =
+        process.is_manager() ? "manager" : fmt::format("node-{}", *process.node_id);
+    return ReplicaConfig{address,
+                         fmt::format("{}/{}-{}-{}", get_parent_directory(process.data_directory),
+                                     prefix, process.index, split_address(address)->port),
+                         host.zone};
+  }
+
+  static void record_move(ClusterProcess& process, const ReplicaConfig& destination) {
+    fmt::print("replaced {} with {} in {}\n", process.get_name(), destination.address,
+               destination.data_directory);
+    process.address = destination.address;
+    process.data_directory = destination.data_directory;
+  }
+
+  // Returns whether the new manager has started. It adopts its state from the replicas or etcd.
+  StatusOr<bool> replace_manager(ClusterProcess manager) {
+    MINITX_ASSIGN_OR_RETURN(const ReplicaConfig destination,
+                            plan_replacement(manager, editor_.create_allocator()));
+    std::vector<ManagerConfig> managers = editor_.get_config().managers;
+    managers[manager.index] = {destination.address, destination.data_directory};
+    MINITX_RETURN_IF_ERROR(editor_.save_managers(std::move(managers)));
+    record_move(manager, destination);
+    const size_t unreached_count = editor_.get_client().announce_managers();
+    MINITX_ASSIGN_OR_RETURN(const size_t other_count, editor_.start_processes({manager}));
+    fmt::print("next: copy {} to every server and client host\n", editor_.get_cluster_file());
+    if (other_count > 0) {
+      fmt::print("then: start the manager on {}\n", get_address_host(manager.address));
+    }
+    if (unreached_count > 0) {
+      fmt::print("{} did not confirm the new address; restart any of them that is running\n",
+                 format_count(unreached_count, "replica"));
+    }
+    return other_count == 0;
+  }
+
+  Status replace_replicas() {
+    MINITX_RETURN_IF_ERROR(editor_.fetch_membership());
+    MINITX_ASSIGN_OR_RETURN(auto replicas, select_processes(editor_.get_config(), options_.filter));
+    std::erase_if(replicas, std::mem_fn(&ClusterProcess::is_manager));
+    const AddressAllocator allocate_address = editor_.create_allocator();
+    std::vector<ReplaceReplica> requests;
+    for (const ClusterProcess& replica : replicas) {
+      if (editor_.get_config().nodes[*replica.node_id].replicas.size() == 1 &&
+          options_.data_directory.empty()) {
+        return make_error(StatusCode::kInvalidArgument,
+                          "{} is the only copy of its node; stop it, copy {} to the new host, and "
+                          "pass that path as --data-directory",
+                          replica.get_name(), replica.data_directory);
+      }
+      MINITX_ASSIGN_OR_RETURN(ReplicaConfig destination,
+                              plan_replacement(replica, allocate_address));
+      requests.push_back({*replica.node_id, replica.address, std::move(destination)});
+    }
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      ClusterProcess& replica = replicas[index];
+      ClusterConfig config = editor_.get_config();
+      config.nodes[*replica.node_id].replicas[replica.index] = requests[index].new_replica;
+      MINITX_RETURN_IF_ERROR(editor_.apply_change(requests[index], config));
+      record_move(replica, requests[index].new_replica);
+    }
+    return editor_.start_replicas(replicas, "");
+  }
+
+  const ReplaceOptions& options_;
+  const std::vector<Host> hosts_;
+  MembershipEditor editor_;
+  size_t next_host_index_ = 0;
+};
+
+Status run_replace(const ReplaceOptions& options) {
+  const ProcessFilter& filter = options.filter;
+  if (!filter.host && !filter.manager_index && !(filter.node_id && filter.replica_index)) {
+    return {StatusCode::kInvalidArgument, "pass --host, --manager, or both --node and --replica"};
+  }
+  std::vector<Host> hosts;
+  for (const std::string& text : options.new_hosts) {
+    MINITX_ASSIGN_OR_RETURN(hosts.emplace_back(), parse_host(text));
+  }
+  MINITX_ASSIGN_OR_RETURN(MembershipEditor editor,
+                          MembershipEditor::create(options.cluster_file, options.skips_start));
+  return Replacer(options, std::move(hosts), std::move(editor)).replace_processes();
+}
+
+}  // namespace
+
+void register_replace_command(CLI::App& app) {
+  auto options = std::make_shared<ReplaceOptions>();
+  CLI::App& command =
+      *app.add_subcommand("replace", "Move replicas and stopped managers to other hosts");
+  add_cluster_option(command, options->cluster_file);
+  add_process_filter_options(command, options->filter);
+  command.add_option("--with", options->new_hosts, "New hosts, used in rotation")
+      ->delimiter(',')
+      ->type_name("HOST[@ZONE],")
+      ->required();
+  command.add_option("--data-directory", options->data_directory,
+                     "Default: a new directory beside the old path");
+  command.add_flag("--no-start", options->skips_start, "Do not start this machine's new processes");
+  set_action(command, [options] { return run_replace(*options); });
+}
+
+}  // namespace minitx::cli
