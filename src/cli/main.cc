@@ -1,9 +1,8 @@
 // The `minitx` program.
 #include <fmt/core.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
+#include "cli/logging.h"
 
 namespace minitx::cli {
 namespace {
@@ -26,8 +25,7 @@ void register_commands(CLI::App& app) {
 }
 
 int run_program(int argument_count, char** arguments) {
-  spdlog::set_default_logger(spdlog::stderr_color_mt("minitx"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  log_to_stderr();
 
   CLI::App app("A distributed memory store with minitransactions", "minitx");
   app.set_version_flag("--version", "minitx " MINITX_VERSION);

@@ -3,6 +3,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/logging.h"
 #include "config/cluster_file.h"
 #include "server/process_filter.h"
 #include "server/server.h"
@@ -14,9 +15,11 @@ struct ServerOptions {
   std::string cluster_file;
   ProcessFilter filter;
   std::string log_level = "info";
+  std::string log_file;
 };
 
 Status run_selected_server(const ServerOptions& options) {
+  if (!options.log_file.empty()) MINITX_RETURN_IF_ERROR(log_to_file(options.log_file));
   spdlog::set_level(spdlog::level::from_str(options.log_level));
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   MINITX_ASSIGN_OR_RETURN(auto processes, select_processes(config, options.filter));
@@ -39,6 +42,10 @@ CLI::App& add_server_command(CLI::App& app, const std::string& name, const std::
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
       ->envname("MINITX_LOG_LEVEL")
       ->capture_default_str();
+  command
+      .add_option("--log-file", options->log_file,
+                  "Log to this file and rotate it; default: stderr")
+      ->type_name("FILE");
   set_action(command, [options] { return run_selected_server(*options); });
   return command;
 }

@@ -37,15 +37,19 @@ std::vector<std::string> build_arguments(const std::string& cluster_file,
   const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
   const std::string index = std::to_string(process.index);
   if (process.is_manager()) {
-    return {executable, "manager", "--cluster", cluster_file, "--manager", index};
+    return {executable,  "manager", "--cluster",  cluster_file,
+            "--manager", index,     "--log-file", get_log_path(process)};
   }
   const std::string node_id = std::to_string(*process.node_id);
-  return {executable, "node", "--cluster", cluster_file, "--node", node_id, "--replica", index};
+  return {executable, "node",      "--cluster", cluster_file, "--node",
+          node_id,    "--replica", index,       "--log-file", get_log_path(process)};
 }
 
 std::string describe_exit(const ClusterProcess& process, int wait_status, uint64_t log_offset) {
-  std::ifstream log(get_log_path(process));
-  log.seekg(static_cast<std::streamoff>(log_offset));
+  std::ifstream log(get_log_path(process), std::ios::ate);
+  const auto start_offset = static_cast<std::streamoff>(log_offset);
+  const bool was_rotated = log.tellg() < start_offset;
+  log.seekg(was_rotated ? 0 : start_offset);
   std::deque<std::string> lines;
   for (std::string line; std::getline(log, line);) {
     lines.push_back(std::move(line));

@@ -1,6 +1,7 @@
 """minitx up, down and status."""
 
 import os
+import shutil
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -78,6 +79,23 @@ def test_up_reports_why_a_process_failed(start_cluster):
         result = cluster.run("up", check=False)
     assert result.returncode == 1
     assert follower["address"] in result.stderr and "Address already in use" in result.stderr
+
+
+def test_log_rotates_and_keeps_the_reason_of_an_exit(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    log_file = cluster.directory / "node-0-0.log"
+    for marker in ["first", "second", "third"]:
+        cluster.stop()
+        log_file.write_text(marker.ljust(10 << 20))
+        cluster.start()
+        assert "started node 0" in log_file.read_text()
+    old_files = sorted(cluster.directory.glob("node-0-0.*.log"))
+    assert [path.read_text().strip() for path in old_files] == ["third", "second"]
+    cluster.stop()
+    log_file.write_text(" " * (10 << 20))
+    shutil.rmtree(cluster.directory / "node-0-0")
+    result = cluster.run("up", check=False)
+    assert result.returncode == 1 and log_file.read_text().splitlines()[-1] in result.stderr
 
 
 def test_up_refuses_another_shape_and_orphaned_data(start_cluster):

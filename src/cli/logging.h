@@ -1,0 +1,15 @@
+// Where the program's log goes.
+#pragma once
+
+#include <string>
+
+#include "minitx/status.h"
+
+namespace minitx::cli {
+
+void log_to_stderr();
+// Appends the log, and whatever else goes to stdout and stderr, to `path`. At 10 MiB, "x.log"
+// becomes "x.1.log", which becomes "x.2.log", which is deleted.
+Status log_to_file(const std::string& path);
+
+}  // namespace minitx::cli
