@@ -17,7 +17,7 @@ replaced at link time. The price is speed: each message run starts a cluster.
 
 ## Defects
 
-No fuzzer run has crashed so far. The first two defects came from reading the code for the fuzzers' liveness check.
+The first two defects came from reading the code for the fuzzers' liveness check.
 
 | Defect | Cause | Fix | Why earlier tests missed it |
 |---|---|---|---|
@@ -28,11 +28,7 @@ No fuzzer run has crashed so far. The first two defects came from reading the co
 A client could also grow a connection's set of forced aborts without limit, with revocations of sequences that it never
 sent. The set is now bounded.
 
-Known and left:
-
-- A false vote LSN in a decision can keep an outcome from being dropped.
-- Replay does not validate the prepare inside a vote record. A malformed one with a valid checksum stops the replica
-  at an invariant check when it becomes primary, and one whose item lengths disagree would be trusted.
+Known and left: a false vote LSN in a decision can keep an outcome from being dropped.
 
 ## Executions
 
@@ -57,3 +53,6 @@ Runs of 50 to 150 s found three more defects. No earlier test edited these field
 | `node_state` | Replay trusted the prepare inside a vote record, and a huge participant id made the new primary allocate 16 GB. | Replay applies the checks of an arriving prepare. 450,000 further executions were clean. |
 | `catalog` | A floating-point number in `backup.json` was converted to an integer out of range. | Only unsigned integers are accepted. |
 | `reply` | A membership with a node without replicas made a client divide by zero. | The client treats it as malformed. |
+
+After these fixes the test suite's 10 s run had a fixed seed for a while. That was less strict: a fresh checkout starts with
+an empty corpus, so every run repeated nearly the same inputs. The seed is random again, and a failure prints it.

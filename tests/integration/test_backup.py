@@ -203,8 +203,9 @@ def test_unsafe_backup_and_restore_requests_are_refused(
 
     catalog_path = backup_directory / "backup.json"
     catalog_text = catalog_path.read_text()
-    catalog_path.write_text(json.dumps({**json.loads(catalog_text), "failure_epoch": 1e99}))
-    assert "1e+99 is not an unsigned integer" in get_error(*restore, tmp_path / "new")
+    for number in [1e99, 1.5, -1]:
+        catalog_path.write_text(json.dumps({**json.loads(catalog_text), "failure_epoch": number}))
+        assert f"{number} is not an unsigned integer" in get_error(*restore, tmp_path / "new")
     catalog_path.write_text(catalog_text)
 
     flip_bit(backup_directory / "node-1" / "log-000001", 100)

@@ -161,7 +161,10 @@ def test_unknown_outcome_is_resolved_later(cluster, session):
 @pytest.fixture
 def interrupt_handler():
     """A shell starts background jobs with SIGINT ignored, and Python then installs no handler."""
-    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    previous_handler = signal.getsignal(signal.SIGINT)
+    # Installing it otherwise too would hide a library that has replaced Python's handler.
+    if previous_handler == signal.SIG_IGN:
+        signal.signal(signal.SIGINT, signal.default_int_handler)
     yield
     signal.signal(signal.SIGINT, previous_handler)
 

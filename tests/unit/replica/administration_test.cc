@@ -114,6 +114,27 @@ TEST_F(AdministrationTest, AddedAndEnlargedNodesServe) {
   EXPECT_TRUE(result.committed) << result.status.message();
 }
 
+TEST_F(AdministrationTest, ClientIgnoresAMembershipWithoutReplicas) {
+  start_cluster(1);
+  size_t edit_count = 0;
+  world_.get_network().set_message_editor([&](const MessageEvent& event) {
+    auto membership = decode_message<Membership>(event.data);
+    if (!membership || event.destination_host != client_process_.get_host_name()) {
+      return std::vector{Bytes(event.data)};
+    }
+    ++edit_count;
+    membership->nodes[0].replicas.clear();
+    return std::vector{encode(Membership::kType, *membership)};
+  });
+  ASSERT_TRUE(administer(EnlargeNode{0, 2 * kNodeBytes}).ok());
+  world_.run_for(1s);
+  world_.get_network().set_message_editor({});
+  EXPECT_GT(edit_count, 0);
+  ASSERT_EQ(coordinator_->get_nodes()[0].replicas.size(), 1);
+  increment_counter();
+  wait_until([&] { return coordinator_->get_nodes()[0].size_bytes == 2 * kNodeBytes; });
+}
+
 TEST_F(AdministrationTest, LastBallotServesAndIsNeverFollowed) {
   start_cluster(1);
   MessageChannel channel([](ByteView) { return true; }, [] {});
