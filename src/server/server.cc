@@ -1,6 +1,5 @@
 #include "server/server.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -15,19 +14,13 @@
 #include "runtime/linux_disk.h"
 #include "runtime/signal_watcher.h"
 #include "runtime/tcp_network.h"
+#include "server/heap_trimmer.h"
 #include "server/process_lock.h"
 
 namespace minitx {
 namespace {
 
 constexpr size_t kFormatBatchSize = 32;
-
-// By default glibc raises its thresholds after the first large message, and then keeps the memory
-// of a burst of such messages for good.
-void configure_allocator() {
-  mallopt(M_MMAP_THRESHOLD, 1 << 20);
-  mallopt(M_TRIM_THRESHOLD, 8 << 20);
-}
 
 NetworkOptions get_network_options(const ClusterConfig& config) {
   NetworkOptions options{.credentials_directory = config.credentials_directory,
@@ -64,9 +57,9 @@ class Server {
 
   Status run() {
     raise_descriptor_limit();
-    configure_allocator();
     MINITX_ASSIGN_OR_RETURN(loop_, EventLoop::create());
     loop_->enable_overload_handling();
+    const HeapTrimmer heap_trimmer(*loop_);
     MINITX_ASSIGN_OR_RETURN(signal_watcher_,
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
                                                   [this](int number) { handle_signal(number); }));
