@@ -9,29 +9,40 @@ namespace {
 
 constexpr size_t kMaxFreeChunkCount = 512;
 
+Buffer convert_to_buffer(Chunk* chunk) {
+  Buffer buffer{.capacity = sizeof(Chunk) + chunk->capacity};
+  buffer.data.reset(reinterpret_cast<char*>(chunk));
+  return buffer;
+}
+
 }  // namespace
 
 ChunkPool::~ChunkPool() {
-  while (free_chunks_ != nullptr) {
-    ::operator delete(std::exchange(free_chunks_, free_chunks_->next));
-  }
+  while (free_chunks_ != nullptr)
+    convert_to_buffer(std::exchange(free_chunks_, free_chunks_->next));
 }
 
 Chunk* ChunkPool::allocate_chunk(size_t min_capacity) {
-  const size_t capacity = std::max(min_capacity, kPooledChunkBytes);
-  allocated_bytes_ += capacity;
-  if (capacity != kPooledChunkBytes || free_chunks_ == nullptr) {
-    return new (::operator new(sizeof(Chunk) + capacity)) Chunk{.capacity = capacity};
+  if (min_capacity > kPooledChunkBytes || free_chunks_ == nullptr) {
+    return create_chunk(std::max(min_capacity, kPooledChunkBytes));
   }
+  allocated_bytes_ += kPooledChunkBytes;
   --free_chunk_count_;
-  return new (std::exchange(free_chunks_, free_chunks_->next)) Chunk{.capacity = capacity};
+  return new (std::exchange(free_chunks_, free_chunks_->next)) Chunk{.capacity = kPooledChunkBytes};
+}
+
+Chunk* ChunkPool::create_chunk(size_t min_capacity) {
+  Buffer buffer = buffer_cache_.take_buffer(sizeof(Chunk) + min_capacity);
+  if (buffer.data == nullptr) buffer.resize(sizeof(Chunk) + min_capacity);
+  const size_t capacity = buffer.capacity - sizeof(Chunk);
+  allocated_bytes_ += capacity;
+  return new (buffer.data.release()) Chunk{.capacity = capacity};
 }
 
 void ChunkPool::release_chunk(Chunk* chunk) {
   allocated_bytes_ -= chunk->capacity;
   if (chunk->capacity != kPooledChunkBytes || free_chunk_count_ == kMaxFreeChunkCount) {
-    ::operator delete(chunk);
-    return;
+    return buffer_cache_.add_buffer(convert_to_buffer(chunk));
   }
   ++free_chunk_count_;
   chunk->next = std::exchange(free_chunks_, chunk);

@@ -7,10 +7,11 @@
 #include <span>
 
 #include "minitx/types.h"
+#include "runtime/buffer_cache.h"
 
 namespace minitx {
 
-// A chunk is larger only if it holds one larger message.
+// A chunk is larger only if it starts with a larger message.
 inline constexpr size_t kPooledChunkBytes = size_t{16} << 10;
 
 // The header of a block of queued bytes, which follow it in memory.
@@ -35,11 +36,16 @@ class ChunkPool {
   void release_chunk(Chunk* chunk);
   // Returns the capacity of the chunks in use.
   size_t get_allocated_bytes() const { return allocated_bytes_; }
+  // Holds the released chunks of large messages.
+  BufferCache& get_buffer_cache() { return buffer_cache_; }
 
  private:
+  Chunk* create_chunk(size_t min_capacity);
+
   Chunk* free_chunks_ = nullptr;
   size_t free_chunk_count_ = 0;
   size_t allocated_bytes_ = 0;
+  BufferCache buffer_cache_;
 };
 
 class ByteQueue {

@@ -11,6 +11,8 @@ namespace {
 
 // Above the number of clients that reconnect to a new primary at once.
 constexpr size_t kMaxUnidentifiedCount = 8192;
+// A cached buffer is freed after one or two of these intervals without a use.
+constexpr Duration kCacheExpiryInterval = 1s;
 
 }  // namespace
 
@@ -66,6 +68,15 @@ void ConnectionSet::flush_output() {
     }
   }
   flush_list_.clear();
+  schedule_cache_expiry();
+}
+
+void ConnectionSet::schedule_cache_expiry() {
+  if (chunk_pool_.get_buffer_cache().get_total_bytes() == 0 || cache_timer_.is_pending()) return;
+  cache_timer_.start_after(kCacheExpiryInterval, [this] {
+    chunk_pool_.get_buffer_cache().free_unused_buffers();
+    schedule_cache_expiry();
+  });
 }
 
 void ConnectionSet::close_largest_connections() {

@@ -60,10 +60,12 @@ class ConnectionSet final : private EventLoop::OutputQueue {
   void flush_output() override;
   size_t get_buffer_bytes() const { return chunk_pool_.get_allocated_bytes() + frame_bytes_; }
   void close_largest_connections();
+  void schedule_cache_expiry();
 
   EventLoop& loop_;
   const NetworkOptions options_;
   ChunkPool chunk_pool_;
+  Timer cache_timer_{loop_};
   std::unique_ptr<char[]> read_buffer_;
   size_t frame_bytes_ = 0;
   std::vector<TcpConnection*> flush_list_;

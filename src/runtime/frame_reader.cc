@@ -1,32 +1,35 @@
 #include "runtime/frame_reader.h"
 
 #include <algorithm>
-
-#include "base/errors.h"
+#include <utility>
 
 namespace minitx {
 
-FrameReader::Frame FrameReader::assemble_frame(ByteView& input, size_t max_length) {
+FrameReader::Frame FrameReader::assemble_frame(ByteView& input, size_t max_length,
+                                               BufferCache* cache) {
   if (!fill_buffer(input, kFrameHeaderBytes)) return {Outcome::kIncomplete};
-  const FrameLength length = load_message_length(buffer_.get());
+  const FrameLength length = load_message_length(buffer_.data.get());
   if (length > max_length) return {Outcome::kTooLarge, length};
+  if (cache != nullptr && size_ == kFrameHeaderBytes) {
+    if (Buffer buffer = cache->take_buffer(kFrameHeaderBytes + length); buffer.data != nullptr) {
+      std::memcpy(buffer.data.get(), &length, sizeof(length));
+      cache->add_buffer(std::exchange(buffer_, std::move(buffer)));
+    }
+  }
   if (!fill_buffer(input, kFrameHeaderBytes + length)) return {Outcome::kIncomplete};
-  size_ = capacity_ = 0;
-  const char* data = buffer_.get() + kFrameHeaderBytes;
-  return {Outcome::kComplete, length, data, std::move(buffer_)};
+  size_ = 0;
+  const char* data = buffer_.data.get() + kFrameHeaderBytes;
+  return {Outcome::kComplete, length, data, std::exchange(buffer_, {})};
 }
 
 bool FrameReader::fill_buffer(ByteView& input, size_t target_size) {
   if (size_ >= target_size) return true;
   if (input.empty()) return false;
   const size_t copy_size = std::min(input.size(), target_size - size_);
-  if (size_ + copy_size > capacity_) {
-    capacity_ = std::min(target_size, 2 * (size_ + copy_size));
-    // realloc remaps a large block instead of copying it.
-    buffer_.reset(static_cast<char*>(std::realloc(buffer_.release(), capacity_)));
-    MINITX_CHECK(buffer_ != nullptr, "out of memory: capacity={}", capacity_);
+  if (size_ + copy_size > buffer_.capacity) {
+    buffer_.resize(std::min(target_size, 2 * (size_ + copy_size)));
   }
-  std::memcpy(buffer_.get() + size_, input.data(), copy_size);
+  std::memcpy(buffer_.data.get() + size_, input.data(), copy_size);
   size_ += copy_size;
   input.remove_prefix(copy_size);
   return size_ == target_size;

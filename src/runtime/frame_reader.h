@@ -2,11 +2,10 @@
 #pragma once
 
 #include <cstdint>
-#include <cstdlib>
 #include <cstring>
-#include <memory>
 
 #include "minitx/types.h"
+#include "runtime/buffer_cache.h"
 
 namespace minitx {
 
@@ -19,15 +18,10 @@ inline FrameLength load_message_length(const char* header) {
   return length;
 }
 
-// Copies only the frames that span several inputs. Its memory is at most twice the bytes received
+// Copies only the frames that span several inputs. It allocates at most twice the bytes received
 // of the current frame, whatever length that frame announces.
 class FrameReader {
  public:
-  struct BufferDeleter {
-    void operator()(char* data) const { std::free(data); }
-  };
-  using Buffer = std::unique_ptr<char, BufferDeleter>;
-
   enum class Outcome : uint8_t { kComplete, kIncomplete, kTooLarge };
 
   struct Frame {
@@ -37,8 +31,9 @@ class FrameReader {
     Buffer storage;
   };
 
-  // Consumes `input` up to the end of the next frame, or all of it.
-  Frame read_frame(ByteView& input, size_t max_length) {
+  // Consumes `input` up to the end of the next frame, or all of it. Prefers a buffer of `cache` to
+  // a new one.
+  Frame read_frame(ByteView& input, size_t max_length, BufferCache* cache = nullptr) {
     if (size_ == 0 && input.size() >= kFrameHeaderBytes) {
       const FrameLength length = load_message_length(input.data());
       if (length > max_length) return {Outcome::kTooLarge, length};
@@ -48,19 +43,18 @@ class FrameReader {
         return {Outcome::kComplete, length, data};
       }
     }
-    return assemble_frame(input, max_length);
+    return assemble_frame(input, max_length, cache);
   }
 
-  size_t get_allocated_bytes() const { return capacity_; }
+  size_t get_allocated_bytes() const { return buffer_.capacity; }
 
  private:
-  Frame assemble_frame(ByteView& input, size_t max_length);
+  Frame assemble_frame(ByteView& input, size_t max_length, BufferCache* cache);
   // Moves bytes from `input` to the buffer. Returns true once it holds `target_size` or more.
   bool fill_buffer(ByteView& input, size_t target_size);
 
   Buffer buffer_;
-  uint32_t size_ = 0;
-  uint32_t capacity_ = 0;
+  size_t size_ = 0;
 };
 
 }  // namespace minitx

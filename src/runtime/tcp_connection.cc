@@ -196,7 +196,8 @@ bool TcpConnection::deliver_messages(ByteView input) {
   while (!input.empty()) {
     const size_t max_length = is_unidentified_ ? kMaxFirstMessageBytes : kMaxMessageBytes;
     const size_t old_frame_bytes = frame_reader_.get_allocated_bytes();
-    const FrameReader::Frame frame = frame_reader_.read_frame(input, max_length);
+    BufferCache& cache = set_.get_chunk_pool().get_buffer_cache();
+    FrameReader::Frame frame = frame_reader_.read_frame(input, max_length, &cache);
     set_.update_frame_bytes(old_frame_bytes, frame_reader_.get_allocated_bytes());
     if (frame.outcome == FrameReader::Outcome::kIncomplete) break;
     if (frame.outcome == FrameReader::Outcome::kTooLarge) {
@@ -210,6 +211,7 @@ bool TcpConnection::deliver_messages(ByteView input) {
     handler_->handle_message({frame.data, frame.length});
     if (is_destroyed) return false;
     is_destroyed_ = nullptr;
+    if (frame.storage.data != nullptr) cache.add_buffer(std::move(frame.storage));
     if (state_ == State::kClosed) return false;
   }
   return true;
