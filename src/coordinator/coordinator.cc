@@ -18,6 +18,12 @@ constexpr Duration kMaxRevocationLead = 100ms;
 // A result that depends on more points is acknowledged only when durable.
 constexpr size_t kMaxEarlyPointCount = 64;
 
+bool has_large_data(const Minitransaction& minitransaction) {
+  if (minitransaction.get_items().empty()) return false;
+  const Minitransaction::Item& item = minitransaction.get_items().back();
+  return item.data_position + item.length > kMaxPooledBufferBytes;
+}
+
 Duration clamp_timeout(Duration timeout) {
   return std::clamp(timeout, Duration::zero(), kMaxTimeout);
 }
@@ -125,9 +131,12 @@ Status Coordinator::acknowledge_rollback(SessionId session_id, FailureEpoch fail
   return sessions_.at(session_id)->acknowledge_rollback(failure_epoch);
 }
 
-Transaction& Coordinator::create_transaction() {
+Transaction& Coordinator::create_transaction(const Minitransaction& minitransaction) {
   std::unique_ptr<Transaction>& transaction = transactions_[++last_transaction_id_];
-  transaction = transaction_pool_.take_object(scheduler_);
+  const bool is_large = has_large_data(minitransaction);
+  if (is_large) transaction = large_transaction_.take_object();
+  if (transaction == nullptr) transaction = transaction_pool_.take_object(scheduler_);
+  transaction->has_large_data = is_large;
   transaction->id = last_transaction_id_;
   transaction->is_expiring = false;
   transaction->is_overdue = false;
@@ -137,6 +146,12 @@ Transaction& Coordinator::create_transaction() {
   transaction->vector.clear();
   if (!stall_timer_.is_pending()) schedule_stall_check();
   return *transaction;
+}
+
+void Coordinator::recycle_transaction(std::unique_ptr<Transaction> transaction) {
+  if (transaction->has_large_data) return large_transaction_.keep_object(std::move(transaction));
+  const uint64_t total_bytes = transaction->plan.get_total_bytes();
+  transaction_pool_.recycle_object(std::move(transaction), total_bytes);
 }
 
 // A transaction that outlasts a failover may be waiting for a failure entry that a silent manager
@@ -159,7 +174,7 @@ bool Coordinator::has_unsettled_transaction(TransactionId last_id) const {
 TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& minitransaction,
                                    const ExecuteOptions& options, ResultCallback callback) {
   SessionState& session = *sessions_.at(session_id);
-  Transaction& transaction = create_transaction();
+  Transaction& transaction = create_transaction(minitransaction);
   const TransactionId id = transaction.id;
   transaction.session_id = session_id;
   transaction.ack = options.ack;
@@ -277,7 +292,7 @@ void Coordinator::finish_transaction(Transaction& transaction) {
   transaction.deadline_timer.cancel();
   transaction.callback = nullptr;
   const auto found = transactions_.find(transaction.id);
-  transaction_pool_.recycle_object(std::move(found->second), transaction.plan.get_total_bytes());
+  recycle_transaction(std::move(found->second));
   transactions_.erase(found);
 }
 

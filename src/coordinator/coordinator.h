@@ -11,6 +11,7 @@
 #include "coordinator/attempt_runner.h"
 #include "coordinator/manager_subscription.h"
 #include "coordinator/session_state.h"
+#include "env/spare_object.h"
 
 namespace minitx {
 
@@ -54,7 +55,8 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void finish_connecting(const Status& status);
 
   SessionState* find_session(SessionId session_id) const;
-  Transaction& create_transaction();
+  Transaction& create_transaction(const Minitransaction& minitransaction);
+  void recycle_transaction(std::unique_ptr<Transaction> transaction);
   void schedule_stall_check();
   // Returns whether a transaction up to `last_id` is running, or acknowledged and not yet durable.
   bool has_unsettled_transaction(TransactionId last_id) const;
@@ -79,6 +81,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
 
   absl::flat_hash_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
   ObjectPool<Transaction> transaction_pool_;
+  SpareObject<std::unique_ptr<Transaction>> large_transaction_{scheduler_};
   TransactionId last_transaction_id_ = 0;
   PointWaiters<TransactionId> durability_waiters_;
 

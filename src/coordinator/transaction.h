@@ -31,6 +31,7 @@ struct Transaction {
   SessionId session_id = 0;
   Acknowledgment ack = Acknowledgment::kDurable;
   TransactionPlan plan;
+  bool has_large_data = false;      // Too large for an ObjectPool.
   DependencyVector session_vector;  // At submission (S8).
   CompareStreak::Retry retry;
   // Set while `plan` is a turn request: the transaction's real plan.

@@ -150,6 +150,7 @@ bool Follower::handle_message(const Append& append) {
   if (append.kind == AppendKind::kHeartbeat) {
     schedule_acknowledgment(Duration::zero());
   } else if (append.kind == AppendKind::kFragment) {
+    if (session_.fragments.empty()) session_.fragments = spare_fragments_.take_object();
     session_.fragments += append.data;
     is_valid = session_.fragments.size() <= kMaxReassembledBytes;
     schedule_acknowledgment(Duration::zero());
@@ -158,6 +159,10 @@ bool Follower::handle_message(const Append& append) {
     const ByteView data = reassembled.empty() ? append.data : reassembled.append(append.data);
     is_valid = append.kind == AppendKind::kBatch ? handle_batch(data, append.awaits_receipt)
                                                  : handle_piece(data);
+    if (!reassembled.empty()) {
+      reassembled.clear();
+      spare_fragments_.keep_object(std::move(reassembled));
+    }
   }
   if (is_valid && session_.phase == Phase::kStreaming) {
     Log& log = copy_.get_log();

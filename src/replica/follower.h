@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "control/message_channel.h"
+#include "env/spare_object.h"
 #include "replica/local_copy.h"
 #include "replica/replication_messages.h"
 #include "replica/silence_detector.h"
@@ -98,6 +99,7 @@ class Follower {
   // Identifies the session in callbacks that may outlive it.
   uint64_t session_id_ = 0;
   Session session_;
+  SpareObject<Bytes> spare_fragments_{scheduler_};
   SilenceDetector silence_detector_;
   Timer lease_timer_;
   Timer flush_timer_;
