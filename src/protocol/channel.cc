@@ -16,6 +16,15 @@ Duration clamp_duration(Duration value) {
 
 }  // namespace
 
+void Channel::send_reply(const Reply& reply, std::span<const ByteView> data_parts) {
+  uint32_t data_bytes = 0;
+  for (const ByteView part : data_parts) data_bytes += part.size();
+  char* output = append_message(reply, data_bytes);
+  // The encoding ends with the length of Reply::data.
+  encode_to(output - sizeof(data_bytes), data_bytes);
+  for (const ByteView part : data_parts) output += part.copy(output, part.size());
+}
+
 void Channel::send_missing_entries() {
   const FailureLog& failure_log = durability_.get_failure_log();
   if (peer_epoch_ >= failure_log.get_epoch()) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "base/safety_rules.h"
 #include "env/network.h"
@@ -33,14 +34,10 @@ class Channel {
 
   template <typename Message>
   void send(const Message& message) {
-    if (is_rule_enabled(SafetyRule::kFailureLogFirst) || Message::kType == Welcome::kType) {
-      send_missing_entries();
-    }
-    const TimePoint now = scheduler_.get_time();
-    const Envelope envelope{now, get_clock_offset(now)};
-    encode_to(connection_->append_message(get_encoded_size(Message::kType, envelope, message)),
-              Message::kType, envelope, message);
+    append_message(message, 0);
   }
+  // Sends `reply`, whose data is empty, as if that were the concatenation of `data_parts`.
+  void send_reply(const Reply& reply, std::span<const ByteView> data_parts);
 
   // Decodes a message of type Message::kType. Returns false if it is malformed.
   template <typename Message>
@@ -57,6 +54,20 @@ class Channel {
   }
 
  private:
+  // Returns `extra_bytes` after the message, for the caller to fill.
+  template <typename Message>
+  char* append_message(const Message& message, size_t extra_bytes) {
+    if (is_rule_enabled(SafetyRule::kFailureLogFirst) || Message::kType == Welcome::kType) {
+      send_missing_entries();
+    }
+    const TimePoint now = scheduler_.get_time();
+    const Envelope envelope{now, get_clock_offset(now)};
+    const size_t size = get_encoded_size(Message::kType, envelope, message);
+    char* output = connection_->append_message(size + extra_bytes);
+    encode_to(output, Message::kType, envelope, message);
+    return output + size;
+  }
+
   void send_missing_entries();
   bool apply_envelope(ByteView input, DependencyVector* vector);
   Duration get_clock_offset(TimePoint now) const;

@@ -149,7 +149,8 @@ struct Reply {
   std::vector<VoteSummary> votes;
   // For kFailed: the positions of the failed items in the Prepare.
   std::vector<uint32_t> failed_positions;
-  // The bytes of the read items, or of the failed compare items, concatenated.
+  // The bytes of the read items, or of the failed compare items, concatenated. Channel::send_reply
+  // requires that this is the last field.
   Bytes data;
   MINITX_FIELDS(attempt_id, verdict, refusal_code, contention, persisted_lsn, vector, votes,
                 failed_positions, data)

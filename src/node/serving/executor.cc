@@ -45,13 +45,12 @@ Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replie
 bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
   Request& request = requests_.start_request();
   Prepare& prepare = request.prepare;
-  request.message = message;
-  if (!connection.get_channel().receive(request.message, prepare)) return false;
+  if (!connection.get_channel().receive(message, prepare)) return false;
   // The cache misses of all items then overlap each other and the validation.
   for (const PrepareItem& item : prepare.items) {
     context_.state.get_image().prefetch_range(item.offset, item.length);
   }
-  request.encoded_prepare = Channel::get_body(request.message);
+  request.encoded_prepare = Channel::get_body(message);
   request.token = connection.get_token();
   request.arrival_time = context_.scheduler.get_time();
   request.priority = {prepare.start_time, {connection.get_client_id(), prepare.sequence}};
@@ -203,9 +202,15 @@ bool Executor::collect_dependencies(Request& request, bool has_new_record) {
 
 void Executor::execute_request(Request& request) {
   const Prepare& prepare = request.prepare;
+  read_parts_.clear();
   for (const PrepareItem& item : prepare.items) {
-    if (item.kind == ItemKind::kRead) {
-      request.reads.append(context_.state.get_image().read(item.offset, item.length));
+    if (item.kind != ItemKind::kRead) continue;
+    const ByteView data = context_.state.get_image().read(item.offset, item.length);
+    // An update changes the image before it replies, and a vote keeps its reads.
+    if (prepare.is_update || request.is_distributed()) {
+      request.reads.append(data);
+    } else {
+      read_parts_.push_back(data);
     }
   }
   const ReplyCondition condition{.await_persistence = prepare.await_persistence,
@@ -232,7 +237,7 @@ void Executor::execute_request(Request& request) {
   if (prepare.is_turn_request) reserve_compares(request, 1us * prepare.reservation_us);
   reply->vector = request.vector;
   if (!request.reads.empty()) reply->data.swap(request.reads);
-  replies_.send_reply(request.token, std::move(reply), condition);
+  replies_.send_reply(request.token, std::move(reply), condition, read_parts_);
   finish_request(request);
 }
 

@@ -82,6 +82,7 @@ class Executor {
   ConflictCounter conflicts_;
   Reservations reservations_;
   Evaluator evaluator_;
+  std::vector<ByteView> read_parts_;  // Views of the image, in execute_request.
   RequestTable requests_;
   RequestBacklog backlog_;
   PointWaiters<AttemptId> point_waiters_;

@@ -23,7 +23,7 @@ std::unique_ptr<Reply> ReplyQueue::create_reply(const AttemptId& attempt_id, Ver
 }
 
 void ReplyQueue::send_reply(Token token, std::unique_ptr<Reply> reply,
-                            const ReplyCondition& condition) {
+                            const ReplyCondition& condition, DataParts data_parts) {
   const Lsn local_lsn = find_point_lsn(reply->vector, context_.node_id);
   const Lsn required_lsn =
       std::max(condition.persisted_lsn, condition.await_persistence ? local_lsn : 0);
@@ -31,9 +31,9 @@ void ReplyQueue::send_reply(Token token, std::unique_ptr<Reply> reply,
   HeldReply held_reply{local_lsn, token, read_ticket, condition.timing, std::move(reply)};
   if (required_lsn > context_.get_persisted_lsn()) {
     held_reply.lsn = required_lsn;
-    hold_reply(awaiting_persistence_, std::move(held_reply));
+    hold_reply(awaiting_persistence_, std::move(held_reply), data_parts);
   } else {
-    send_when_replicated(std::move(held_reply));
+    send_when_replicated(std::move(held_reply), data_parts);
   }
 }
 
@@ -42,7 +42,8 @@ ReplyQueue::Queue::iterator ReplyQueue::find_position(Queue& queue, Lsn lsn) {
                               [&](const HeldReply& other) { return other.lsn < lsn; });
 }
 
-void ReplyQueue::hold_reply(Queue& queue, HeldReply&& held_reply) {
+void ReplyQueue::hold_reply(Queue& queue, HeldReply&& held_reply, DataParts data_parts) {
+  for (const ByteView part : data_parts) held_reply.reply->data += part;
   held_bytes_ += get_memory_bytes(*held_reply.reply);
   if (queue.empty() || queue.back().lsn <= held_reply.lsn) {
     queue.push_back(std::move(held_reply));
@@ -52,24 +53,28 @@ void ReplyQueue::hold_reply(Queue& queue, HeldReply&& held_reply) {
   }
 }
 
-void ReplyQueue::send_when_replicated(HeldReply&& held_reply) {
+void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_parts) {
   InboundConnection* connection = find_connection(connections_, held_reply.token);
   if (connection == nullptr) return;
   if (held_reply.lsn > context_.log.get_replicated_lsn() &&
       is_rule_enabled(SafetyRule::kReplicateBeforeReply)) {
-    hold_reply(awaiting_replication_, std::move(held_reply));
+    hold_reply(awaiting_replication_, std::move(held_reply), data_parts);
     return;
   }
   if (held_reply.read_ticket != 0 && is_rule_enabled(SafetyRule::kReadLease) &&
       !context_.log.is_read_confirmed(held_reply.read_ticket)) {
     held_reply.lsn = 0;  // It is replicated, so the queue keeps the order of arrival.
-    hold_reply(awaiting_lease_, std::move(held_reply));
+    hold_reply(awaiting_lease_, std::move(held_reply), data_parts);
     return;
   }
   Reply& reply = *held_reply.reply;
   context_.get_durability().prune_vector(reply.vector);
   reply.persisted_lsn = connection->reported_lsn = context_.get_persisted_lsn();
-  connection->get_channel().send(reply);
+  if (data_parts.empty()) {
+    connection->get_channel().send(reply);
+  } else {
+    connection->get_channel().send_reply(reply, data_parts);
+  }
   if (const ReplyTiming& timing = held_reply.timing; timing.histogram != nullptr) {
     timing.histogram->add_sample(context_.scheduler.get_time() - timing.arrival_time);
   }

@@ -29,12 +29,16 @@ struct ReplyCondition {
 // A message for a connection that has closed is dropped.
 class ReplyQueue {
  public:
+  using DataParts = std::span<const ByteView>;
+
   ReplyQueue(PrimaryContext& context, const InboundConnections& connections)
       : context_(context), connections_(connections) {}
 
   // Returns an otherwise empty reply for send_reply.
   std::unique_ptr<Reply> create_reply(const AttemptId& attempt_id, Verdict verdict);
-  void send_reply(Token token, std::unique_ptr<Reply> reply, const ReplyCondition& condition = {});
+  // `data_parts`, if any, replace the reply's data. They are copied once if it can leave now.
+  void send_reply(Token token, std::unique_ptr<Reply> reply, const ReplyCondition& condition = {},
+                  DataParts data_parts = {});
   // Cancels await_persistence of the attempt's yes vote, whose local point is `lsn`.
   void expedite_vote(const AttemptId& attempt_id, Lsn lsn);
   // Sends a Watermark once `lsn` is persisted.
@@ -56,9 +60,9 @@ class ReplyQueue {
   using Queue = std::deque<HeldReply>;
 
   static Queue::iterator find_position(Queue& queue, Lsn lsn);
-  void hold_reply(Queue& queue, HeldReply&& held_reply);
+  void hold_reply(Queue& queue, HeldReply&& held_reply, DataParts data_parts);
   void release_replies(Queue& queue, Lsn end_lsn);
-  void send_when_replicated(HeldReply&& held_reply);
+  void send_when_replicated(HeldReply&& held_reply, DataParts data_parts = {});
   void send_watermark(InboundConnection& connection);
 
   PrimaryContext& context_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 
 #include "base/errors.h"
 #include "protocol/item_validation.h"
@@ -68,6 +69,25 @@ UndoItem make_undo_item(const Access& access, uint64_t operand, const char* curr
 
 }  // namespace
 
+void copy_borrowed_message(Request& request) {
+  if (!request.message.empty()) return;
+  const char* source = request.encoded_prepare.data();
+  request.message = request.encoded_prepare;
+  request.encoded_prepare = request.message;
+  const auto relocate = [&](const char* data) { return request.message.data() + (data - source); };
+  for (PrepareItem& item : request.prepare.items) {
+    item.data = {relocate(item.data.data()), item.data.size()};
+    item.mask = {relocate(item.mask.data()), item.mask.size()};
+  }
+  for (Access& access : request.accesses) {
+    // The mask of an allocated bit is not in the message.
+    if (std::greater_equal()(access.mask, source) &&
+        std::less()(access.mask, source + request.message.size())) {
+      access.mask = relocate(access.mask);
+    }
+  }
+}
+
 void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request) {
   request.message = open_vote.record;
   VoteRecord record;
@@ -126,6 +146,7 @@ void find_failed_compares(const Prepare& prepare, Image& image, std::vector<uint
 bool substitute_allocations(Request& request, std::span<const VoteSummary> votes) {
   for (const Substitution& substitution : request.prepare.substitutions) {
     if (substitution.participant_index >= votes.size()) return false;
+    copy_borrowed_message(request);
     const std::vector<uint64_t>& bit_indexes = votes[substitution.participant_index].allocations;
     if (substitution.allocation_position >= bit_indexes.size()) return false;
     const uint64_t value =

@@ -22,7 +22,8 @@ struct Request : LockOwner {
   bool is_distributed() const { return prepare.participants.size() > 1; }
 
   Token token = 0;
-  Bytes message;  // The encoded Prepare, with its envelope if it came from a connection.
+  // Holds `encoded_prepare`. Empty while that is still in the connection's buffer.
+  Bytes message;
   ByteView encoded_prepare;
   Prepare prepare;
 
@@ -39,6 +40,9 @@ struct Request : LockOwner {
   Lsn vote_lsn = 0;
   bool is_sealed = false;
 };
+
+// Makes `request` independent of the connection's buffer, if it is not yet.
+void copy_borrowed_message(Request& request);
 
 // Fills `request` from a vote in the log of `node_id`.
 void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request);

@@ -19,6 +19,7 @@ Request& RequestTable::start_request() {
   Request& request = *scratch_request_;
   request.stage = Request::Stage::kExamining;
   request.point_wait_count = 0;
+  request.message.clear();
   request.allocations.clear();
   request.reads.clear();
   request.vote_lsn = 0;
@@ -28,6 +29,7 @@ Request& RequestTable::start_request() {
 
 void RequestTable::retain_request(Request& request) {
   if (&request != scratch_request_.get()) return;
+  copy_borrowed_message(request);
   memory_bytes_ += get_request_bytes(request);
   requests_.emplace(request.get_id(), std::move(scratch_request_));
 }

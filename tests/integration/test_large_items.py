@@ -1,0 +1,54 @@
+"""Large items, whose buffers clients and servers reuse."""
+
+import random
+import re
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import minitx
+from local_cluster import wait_until
+from minitx import Minitransaction
+
+MIB = 1 << 20
+
+
+def get_resident_bytes(pid):
+    return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024
+
+
+def test_concurrent_masked_writes_of_uneven_sizes_read_back(cluster):
+    """The sessions write different bits of one range, and wait for each other's read locks."""
+
+    def write_and_read(bit_index):
+        generator = random.Random(bit_index)
+        session = client.create_session()
+        keep_bit = bytes(value & (1 << bit_index) for value in range(256))
+        for _ in range(6):
+            length = int(2 ** generator.uniform(13, 19))
+            data = generator.randbytes(length).translate(keep_bit)
+            update, query = Minitransaction(), Minitransaction()
+            for node_id in generator.choice([[0], [0, 1]]):
+                update.write(node_id, 0, data, mask=bytes([1 << bit_index]) * length)
+                query.read(node_id, 0, length // 3).read(node_id, length // 3, length - length // 3)
+            assert session.execute(update, "early", timeout=60).committed
+            actual = b"".join(session.execute(query, timeout=60).reads).translate(keep_bit)
+            assert actual == data * (len(actual) // length)
+
+    with minitx.connect(cluster.cluster_file) as client, ThreadPoolExecutor() as executor:
+        list(executor.map(write_and_read, range(4)))
+
+
+def test_servers_release_the_buffers_of_large_items(start_cluster, replica_count):
+    cluster = start_cluster(1, replica_count)
+    generator = random.Random(1)
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+        for length in [24 * MIB, 3 * MIB, 13 * MIB, MIB, 7 * MIB, 3 * MIB]:
+            data = generator.randbytes(length)
+            assert session.execute(Minitransaction().write(0, 0, data), timeout=60).committed
+            assert session.execute(Minitransaction().read(0, 0, length), timeout=60).reads == [data]
+        pids = [replica["pid"] for replica in cluster.get_replicas(0)]
+        wait_until(
+            lambda: max(map(get_resident_bytes, pids)) < (24 + 40) * MIB,
+            "resident memory within 40 MiB of the data",
+        )
