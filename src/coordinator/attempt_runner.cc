@@ -3,36 +3,25 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "protocol/backoff.h"
+#include "coordinator/attempt_timing.h"
 
 namespace minitx {
 namespace {
 
 using Stage = Transaction::Stage;
 
-constexpr Duration kInitialRetryBackoff = 1ms;
-constexpr Duration kMaxRetryBackoff = 100ms;
-// Forced aborts are retried at once this many times.
-constexpr uint32_t kImmediateAttemptCount = 8;
 // A node can learn of its enlargement after the client, and refuse a valid range until then.
 constexpr uint32_t kInvalidArgumentAttemptCount = 7;
 
 // An attempt that blocks a waiter is revoked if a participant is silent for at least this long.
 constexpr Duration kMinSilence = 20ms;
 constexpr Duration kSilenceCheckInterval = 5ms;
+constexpr Duration kMaxSilenceCheckInterval = 100ms;
 // Replies also wait for locks and syncs, which say nothing about the node's liveness.
 constexpr Duration kMaxResponseTimeSample = 25ms;
 
 // Results of this size are confirmed at once, and not only with the next prepare.
 constexpr uint64_t kEagerConfirmationBytes = 16384;
-
-// Estimates how long the slowest prepare of an attempt can trail the first. It doubles with each
-// attempt, so that a large minitransaction is not forced to abort forever.
-Duration get_arrival_timeout(const Transaction& transaction) {
-  const Duration estimate =
-      1ms + 50us * transaction.plan.get_shares().size() + 10ns * transaction.plan.get_total_bytes();
-  return double_duration(estimate, transaction.attempt_count - 1, 2s);
-}
 
 Status make_malformed_reply_error(const Transaction& transaction, StatusCode code) {
   return make_error(code, "a reply does not match the items: transaction_id={}", transaction.id);
@@ -48,7 +37,8 @@ AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durabili
       links_(links),
       announcer_(announcer),
       scheduler_(scheduler),
-      on_outcome_(std::move(on_outcome)) {}
+      on_outcome_(std::move(on_outcome)),
+      window_(scheduler, [this](Transaction& transaction) { start_attempt(transaction); }) {}
 
 void AttemptRunner::start_attempt(Transaction& transaction) {
   transaction.stage = Stage::kIdle;
@@ -64,7 +54,9 @@ void AttemptRunner::start_attempt(Transaction& transaction) {
         make_error(StatusCode::kAborted, "not committed within the timeout: transaction_id={}: {}",
                    transaction.id, transaction.last_error.message()));
   }
-  if (!await_links(transaction)) send_prepares(transaction);
+  if (await_links(transaction)) return;
+  if (window_.admit_transaction(transaction)) return send_prepares(transaction);
+  transaction.stage = Stage::kAwaitingWindow;
 }
 
 // No prepare is sent until every participant has issued a token (S1) and is responsive, so the
@@ -155,11 +147,13 @@ void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
       abort_attempt(transaction, *index);
       return handle_refusal(transaction, reply);
     case Verdict::kAborted:
+      ++transaction.abort_count;
+      window_.record_abort(transaction);
       abort_attempt(transaction, *index);
       if (transaction.is_expiring) return start_attempt(transaction);
       return retry_transaction(transaction,
                                make_error(StatusCode::kAborted, "aborted by node_id={}", node_id),
-                               transaction.attempt_count >= kImmediateAttemptCount);
+                               draw_abort_backoff(transaction, scheduler_));
     case Verdict::kUnknown:
       transaction.share_states[*index].has_expired = true;
       return conclude_if_decided(transaction);
@@ -200,9 +194,10 @@ void AttemptRunner::conclude_if_decided(Transaction& transaction) {
   }
   if (!transaction.plan.is_update() && has_failed_participant(transaction)) {
     abort_attempt(transaction);
-    return retry_transaction(transaction, {StatusCode::kAborted, "a participant failed"}, false);
+    return retry_transaction(transaction, {StatusCode::kAborted, "a participant failed"});
   }
 
+  window_.record_commit(transaction);
   close_attempt(transaction, &decision);
   if (transaction.plan.is_update()) announcer_.add_commit(decision);
   transaction.result = {};
@@ -245,7 +240,8 @@ void AttemptRunner::handle_refusal(Transaction& transaction, const Reply& reply)
   const bool is_invalid = reply.refusal_code == StatusCode::kInvalidArgument;
   if (reply.refusal_code == StatusCode::kUnavailable ||
       (is_invalid && transaction.attempt_count < kInvalidArgumentAttemptCount)) {
-    return retry_transaction(transaction, {reply.refusal_code, reply.data}, true);
+    return retry_transaction(transaction, {reply.refusal_code, reply.data},
+                             draw_refusal_backoff(transaction, scheduler_));
   }
   fail_transaction(transaction,
                    {is_invalid ? StatusCode::kInvalidArgument : StatusCode::kAborted, reply.data});
@@ -259,12 +255,13 @@ void AttemptRunner::check_for_loss(Transaction& transaction) {
     return;
   }
   abort_attempt(transaction);
-  retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"}, false);
+  retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"});
 }
 
 void AttemptRunner::close_attempt(Transaction& transaction, const Decision* decision,
                                   size_t skipped_index) {
   attempts_.erase(transaction.sequence);
+  window_.release_attempt(transaction);
   transaction.stage_timer.cancel();
   const bool is_resolving = std::exchange(transaction.stage, Stage::kIdle) == Stage::kResolving;
   // With one participant, only a prepare that is still queued needs to hear of an abort.
@@ -290,13 +287,12 @@ void AttemptRunner::abort_attempt(Transaction& transaction, size_t skipped_index
   close_attempt(transaction, &decision, skipped_index);
 }
 
-void AttemptRunner::retry_transaction(Transaction& transaction, Status reason, bool backs_off) {
+void AttemptRunner::retry_transaction(Transaction& transaction, Status reason, Duration backoff) {
   transaction.last_error = std::move(reason);
-  if (!backs_off || transaction.is_expiring) return start_attempt(transaction);
+  if (backoff == Duration::zero() || transaction.is_expiring) return start_attempt(transaction);
   transaction.stage = Stage::kBackoff;
-  transaction.stage_timer.start_after(
-      draw_backoff(scheduler_, kInitialRetryBackoff, transaction.attempt_count, kMaxRetryBackoff),
-      [this, &transaction] { start_attempt(transaction); });
+  transaction.stage_timer.start_after(backoff,
+                                      [this, &transaction] { start_attempt(transaction); });
 }
 
 void AttemptRunner::fail_transaction(Transaction& transaction, Status status) {
@@ -322,6 +318,10 @@ void AttemptRunner::expire_transaction(Transaction& transaction) {
                                  ? make_error(StatusCode::kUnavailable, "no answer from node_id={}",
                                               transaction.awaited_node_id)
                                  : link_error;
+  } else if (transaction.stage == Stage::kAwaitingWindow) {
+    window_.remove_waiter(transaction);
+    transaction.last_error = {StatusCode::kUnavailable,
+                              "queued behind other minitransactions because of lock contention"};
   } else if (transaction.stage != Stage::kBackoff) {
     return;
   }
@@ -336,6 +336,7 @@ void AttemptRunner::start_resolution(Transaction& transaction) {
     return start_attempt(transaction);
   }
   transaction.stage = Stage::kResolving;
+  window_.release_attempt(transaction);
   transaction.stage_timer.cancel();
   transaction.tally.reset({client_id_, transaction.sequence}, transaction.participants.size());
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
@@ -379,7 +380,7 @@ void AttemptRunner::check_silent_participants(Transaction& transaction) {
   probe_missing_participants(transaction);
   const Duration age = scheduler_.get_time() - transaction.send_time;
   transaction.stage_timer.start_after(
-      std::clamp(age / 4, kSilenceCheckInterval, kMaxRetryBackoff),
+      std::clamp(age / 4, kSilenceCheckInterval, kMaxSilenceCheckInterval),
       [this, &transaction] { check_silent_participants(transaction); });
 }
 

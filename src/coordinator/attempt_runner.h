@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include "coordinator/attempt_window.h"
 #include "coordinator/durability_announcer.h"
 #include "coordinator/transaction.h"
 #include "protocol/node_links.h"
@@ -62,7 +63,7 @@ class AttemptRunner {
   void close_attempt(Transaction& transaction, const Decision* decision,
                      size_t skipped_index = kNoParticipant);
   void abort_attempt(Transaction& transaction, size_t skipped_index = kNoParticipant);
-  void retry_transaction(Transaction& transaction, Status reason, bool backs_off);
+  void retry_transaction(Transaction& transaction, Status reason, Duration backoff = {});
   void fail_transaction(Transaction& transaction, Status status);
 
   static constexpr size_t kNoParticipant = ~size_t{0};
@@ -73,6 +74,7 @@ class AttemptRunner {
   DurabilityAnnouncer& announcer_;
   Scheduler& scheduler_;
   OutcomeCallback on_outcome_;
+  AttemptWindow window_;
   uint64_t next_sequence_ = 1;
   absl::flat_hash_map<uint64_t, Transaction*> attempts_;  // By sequence.
   absl::node_hash_map<NodeId, NodeTraffic> traffic_;

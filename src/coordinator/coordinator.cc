@@ -142,6 +142,7 @@ Transaction& Coordinator::create_transaction(const Minitransaction& minitransact
   transaction->is_overdue = false;
   transaction->stage = Stage::kIdle;
   transaction->attempt_count = 0;
+  transaction->abort_count = 0;
   transaction->last_error = {};
   transaction->vector.clear();
   if (!stall_timer_.is_pending()) schedule_stall_check();

@@ -14,6 +14,7 @@ struct Transaction {
   enum class Stage : uint8_t {
     kIdle,
     kAwaitingLink,
+    kAwaitingWindow,
     kBackoff,
     kVoting,
     kResolving,  // The client has sent revocations, and counts only sealed votes (S2).
@@ -47,11 +48,13 @@ struct Transaction {
   Timer stage_timer;
   NodeId awaited_node_id = 0;  // In kAwaitingLink.
   uint32_t attempt_count = 0;
-  Status last_error;  // Why the last attempt did not commit.
+  uint32_t abort_count = 0;  // The attempts that a participant aborted.
+  Status last_error;         // Why the last attempt did not commit.
 
   // The current attempt.
   uint64_t sequence = 0;
   TimePoint send_time;
+  bool is_in_window = false;  // The AttemptWindow counts it.
   ParticipantList participants;
   VoteTally tally;
   absl::InlinedVector<ShareState, 3> share_states;

@@ -6,9 +6,9 @@
 #include <optional>
 
 #include "base/latency_histogram.h"
+#include "base/smoothed_duration.h"
 #include "node/node_state.h"
 #include "replica/replica_options.h"
-#include "replica/smoothed_duration.h"
 #include "storage/storage.h"
 
 namespace minitx {

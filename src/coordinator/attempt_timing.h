@@ -1,0 +1,19 @@
+// The timeouts and retry delays of an attempt.
+#pragma once
+
+#include "coordinator/transaction.h"
+
+namespace minitx {
+
+// Estimates how long the slowest prepare of an attempt can trail the first. It doubles with each
+// attempt, so that a large minitransaction is not forced to abort forever.
+Duration get_arrival_timeout(const Transaction& transaction);
+
+// Returns the delay after a participant has aborted the current attempt: zero the first time.
+// Repeated aborts mean that too many minitransactions compete for locks, so the delay grows in
+// units of the attempt's duration.
+Duration draw_abort_backoff(const Transaction& transaction, Scheduler& scheduler);
+// Returns the delay after a participant has refused the current attempt.
+Duration draw_refusal_backoff(const Transaction& transaction, Scheduler& scheduler);
+
+}  // namespace minitx

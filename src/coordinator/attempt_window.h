@@ -1,0 +1,48 @@
+// Limits the multi-node attempts that a client has open while they abort each other.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <limits>
+
+#include "base/smoothed_duration.h"
+#include "coordinator/transaction.h"
+
+namespace minitx {
+
+// Beyond some concurrency, each further attempt that holds locks lowers the throughput. The limit
+// is infinite until a transaction is aborted twice. Such an abort lowers it by one, each commit
+// raises it by a fraction, and it doubles whenever no attempt finishes, since they may all await a
+// failed node. The transactions above the limit wait without locks, oldest first.
+class AttemptWindow {
+ public:
+  // `on_turn` gets a waiting transaction, which admit_transaction then accepts.
+  AttemptWindow(Scheduler& scheduler, absl::AnyInvocable<void(Transaction&)> on_turn)
+      : scheduler_(scheduler), on_turn_(std::move(on_turn)), turn_timer_(scheduler) {}
+
+  // Returns whether `transaction` must send an attempt now. Otherwise it waits for `on_turn`.
+  bool admit_transaction(Transaction& transaction);
+  void remove_waiter(const Transaction& transaction) { waiters_.erase(transaction.id); }
+
+  // Call these two, if they apply, before release_attempt.
+  void record_commit(const Transaction& transaction);
+  void record_abort(const Transaction& transaction);
+  // The attempt no longer collects votes. May be called repeatedly.
+  void release_attempt(Transaction& transaction);
+
+ private:
+  bool has_room() const { return static_cast<double>(open_count_) + 1 <= limit_; }
+  void start_waiters();
+  void start_stall_timer();
+
+  Scheduler& scheduler_;
+  absl::AnyInvocable<void(Transaction&)> on_turn_;
+  double limit_ = std::numeric_limits<double>::infinity();
+  size_t open_count_ = 0;
+  TimePoint decrease_time_;
+  SmoothedDuration commit_time_;  // From the prepares to the last vote.
+  absl::btree_map<TransactionId, Transaction*> waiters_;
+  Timer turn_timer_;
+};
+
+}  // namespace minitx
