@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/sorted_keys.h"
 
 namespace minitx {
 namespace {
@@ -26,15 +27,6 @@ bool has_large_data(const Minitransaction& minitransaction) {
 
 Duration clamp_timeout(Duration timeout) {
   return std::clamp(timeout, Duration::zero(), kMaxTimeout);
-}
-
-template <typename Map>
-std::vector<typename Map::key_type> get_sorted_keys(const Map& map) {
-  std::vector<typename Map::key_type> keys;
-  keys.reserve(map.size());
-  for (const auto& entry : map) keys.push_back(entry.first);
-  std::sort(keys.begin(), keys.end());
-  return keys;
 }
 
 }  // namespace

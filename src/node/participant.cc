@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/sorted_keys.h"
 
 namespace minitx {
 namespace {
@@ -45,9 +46,8 @@ Participant::Participant(NodeId node_id, const ClusterConfig& config, const Fail
   handle_image_progress();
 }
 
-// In token order: the order of the hash table differs between runs of one simulator seed.
 void Participant::close_connections() {
-  for (const Token token : get_tokens()) connections_.erase(token);
+  for (const Token token : get_sorted_keys(connections_)) connections_.erase(token);
 }
 
 bool Participant::load_recovered_ranges() {
@@ -81,20 +81,12 @@ void Participant::start_serving() {
       resolver_.handle_open_vote(*executor_.get_requests().find_request(attempt_id));
     }
   }
-  for (const Token token : get_tokens()) send_welcome(*connections_.at(token));
+  for (const Token token : get_sorted_keys(connections_)) send_welcome(*connections_.at(token));
 }
 
 void Participant::roll_back_lost_work() {
   writer_.undo_lost_commits();
   executor_.handle_failure_entries();
-}
-
-std::vector<Token> Participant::get_tokens() const {
-  std::vector<Token> tokens;
-  tokens.reserve(connections_.size());
-  for (const auto& [token, connection] : connections_) tokens.push_back(token);
-  std::sort(tokens.begin(), tokens.end());
-  return tokens;
 }
 
 void Participant::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {

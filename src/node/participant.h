@@ -49,7 +49,6 @@ class Participant final : private InboundObserver, private LinkObserver {
   void start_serving();
   void roll_back_lost_work();
   void send_welcome(InboundConnection& connection);
-  std::vector<Token> get_tokens() const;
   void close_connections();
   bool must_postpone(InboundConnection& connection, const std::optional<FailureEntries>& entries);
   Status postpone_message(Token token, ByteView message,

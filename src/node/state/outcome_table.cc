@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "base/sorted_keys.h"
 
 namespace minitx {
 namespace {
@@ -126,13 +127,7 @@ size_t OutcomeTable::count_outcomes() const {
   return count;
 }
 
-std::vector<ClientId> OutcomeTable::get_client_ids() const {
-  std::vector<ClientId> client_ids;
-  client_ids.reserve(clients_.size());
-  for (const auto& [client_id, client] : clients_) client_ids.push_back(client_id);
-  std::sort(client_ids.begin(), client_ids.end());
-  return client_ids;
-}
+std::vector<ClientId> OutcomeTable::get_client_ids() const { return get_sorted_keys(clients_); }
 
 OutcomeSnapshot OutcomeTable::make_snapshot() const {
   OutcomeSnapshot snapshot{.expired_token = expired_token_};
