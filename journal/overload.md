@@ -1,0 +1,79 @@
+# Overload
+
+## Problem
+
+At four times its peak rate, the skewed file-system workload kept 0.33 to 0.63 of its throughput with three replicas, and
+failed over without a fault. Updates over 16 or 32 nodes kept a sixth. The target is 0.8.
+
+The figures below are single runs of 6 s on 10 cores of a 32-core AMD EPYC virtual machine whose other cores and disk were busy.
+Equal runs differed by up to a third, so the counters say more than the rates. [docs/guarantees.md](../docs/guarantees.md#evidence)
+has the result on an idle machine.
+
+## A hot directory
+
+Sixteen nodes with node 0 alone on a core, and `bench fs --clients 300 --depth 64 --zipf 1.2 --timeout 3s`.
+
+The first guess was that immediate retries fed the convoy. But updates took only 1.07 attempts. The second guess was that
+reads of the directory drained the pipeline one at a time. That is true, and fixing it alone changed nothing. A temporary count of
+who waits for whom, by kind of request and length of access, found the causes:
+
+| Waits on node 0 | Waiter | Blocker | Cause |
+|---|---|---|---|
+| 30,300 | An update that compares the directory's identity | A turn request | A turn covered all compares on its node, as writes. One retry of a slot guess thus excluded the whole directory. |
+| 29,600 | An update that adds to the directory's size or raises its time | A reservation | A retry that waited for an old point reserved all its items for 10 ms, not only its compares. |
+| 15,100 | An update that claims a bit | A read of the bitmap | After a wrong guess, a client read 1 KiB to find four words. |
+
+| Step, each on top of the previous | Updates/s | Slowest second | Timeouts | Lock waits | Forced aborts | Revocations |
+|---|---|---|---|---|---|---|
+| Queued reads run together; a durable read inherits any point | 43,000 | 8,000 | 10,583 | 174,000 | 34,700 | 16,800 |
+| The three causes above removed | 67,000 | 31,000 | 4,569 | 55,000 | 21,100 | 11,400 |
+| Backlog of single-participant requests | 93,000 | 85,000 | 71 | 48,000 | 98 | 13 |
+
+The first step by itself, with 1,000 clients at depth 16: 170,000 lock waits before and 205,000 after, at 31,000 and 39,000 updates/s. It stays because it bounds what a stream
+of reads can cost. The three causes were removed together, so their separate gains are known only as the counts above.
+
+## Where the queue is
+
+After the second step the hot node's queue, half a second long, was still in its sockets. Decisions waited in it, so a lock was held for a
+second, a bitmap had hundreds of holders, and the lock table and `UnpersistedWrites` took 40% of the time. Watermarks and probes waited in it
+too, so points looked old and the node looked dead. Every mechanism against failures then added load.
+
+| Option | Result |
+|---|---|
+| A window per client and node, sized by the reply time | Not built. Reply times include lock waits and syncs, so requests that await a failed node would block unrelated ones. And 4,000 clients cannot go below one request each. |
+| Refuse requests when the queue is old | Not built. A refusal costs the read and the write, which are most of a request, and the client comes back. |
+| Read everything, and defer only the requests that hold no locks elsewhere | Chosen. The queue moves into memory, behind the work that frees locks. |
+
+The backlog applies only while the node has open votes. Without them nothing gains from priority, and a deferred request costs a copy
+and a table entry. Its order is that of arrival: the start time, which orders lock queues, would let a client's wall clock starve it.
+
+Four nodes with all servers on one core, `bench fs --clients 4 --files-per-client 4096`, in updates/s:
+
+| Replicas | Load | Before | After |
+|---|---|---|---|
+| 1 | Closed loop, depth 64 | 43,800 | 39,900 |
+| 1 | Closed loop, depth 1,024 | 40,500 | 49,400 |
+| 1 | 200,000/s offered | 24,200 | 38,500 |
+| 3 | Closed loop, depth 64 | 16,000 | 15,300 |
+| 3 | Closed loop, depth 1,024 | 13,500 | 20,400 |
+| 3 | 200,000/s offered | 13,600, with a failover | 17,600 |
+
+An open loop seemed to stay a fifth below a closed one of the same depth. Six alternating runs showed no such difference.
+
+## Wide updates that conflict
+
+`bench hot --scenario rollback --nodes-per-update 16 --clients 32` on 32 nodes. Two updates conflict with a probability of a few percent, so
+hundreds in flight thrash, and no backlog helps, since all hold locks. Updates/s in the 3 s before the scenario's crash, and attempts per commit:
+
+| Client | Depth 1 | Depth 8 | Depth 64 |
+|---|---|---|---|
+| Seven immediate retries | 1,940 | 790 (3.9) | 350 (17.6) |
+| One, then backoff in units of the attempt's duration | 2,050 | 1,160 (2.3) | 880 (6.0) |
+| And a window: halved by a repeated abort, plus 1 per window | 2,280 | 1,750 (1.6) | 1,620 (1.6) |
+| Plus 0.2 per window | 2,320 | 1,840 (1.3) | 1,950 (1.3) |
+| Minus 1 per repeated abort, plus 0.1 per commit | 2,470 | 1,390 (1.3) | 1,890 (1.3) |
+| The same, plus 0.03 per commit | 1,360 | 1,250 (1.2) | 2,110 (1.3) |
+
+The last two rows had a busier disk. Their rule is kept, with 0.05, although halving measured as well: it depends on the fraction of
+attempts that abort, whereas halving would throttle a client with a thousand attempts in flight for one abort in ten thousand.
+Counting first aborts too gave 1.1 attempts, but would put every isolated deadlock on the latency of its client's other updates.
