@@ -47,6 +47,7 @@ struct Settings {
   std::optional<Duration> lease_duration;
   std::optional<uint64_t> catch_up_bytes_per_second;
   std::optional<uint64_t> checkpoint_log_bytes;
+  std::optional<uint32_t> in_memory_replica_count;
   std::optional<uint64_t> max_buffer_bytes;
   std::optional<bool> tls_resumption;
 };
@@ -66,6 +67,7 @@ void visit_settings(SettingsType& settings, Visitor visit) {
   visit("lease_duration", settings.lease_duration);
   visit("catch_up_bytes_per_second", settings.catch_up_bytes_per_second);
   visit("checkpoint_log_bytes", settings.checkpoint_log_bytes);
+  visit("in_memory_replica_count", settings.in_memory_replica_count);
   visit("max_buffer_bytes", settings.max_buffer_bytes);
   visit("tls_resumption", settings.tls_resumption);
 }

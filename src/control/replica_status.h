@@ -49,7 +49,7 @@ struct ReplicaStatus {
   bool is_fenced = false;
   // The data directory holds a checkpoint and a log that passed recovery. They may be old.
   bool is_intact = false;
-  // The replica is stopping or catching up, or its disk is full or stalled.
+  // The replica is stopping, catching up or loading its image, or its disk is full or stalled.
   bool declines_promotion = false;
   Lsn last_lsn = 0;
   // Synced on this replica's disk.

@@ -37,6 +37,9 @@ class File {
   virtual void write_and_sync(uint64_t offset, ByteView data, DiskCallback callback) = 0;
   // Makes every completed write durable.
   virtual void sync(DiskCallback callback) = 0;
+  // Runs `computation`, which prepares or consumes a large transfer, on another thread, and passes
+  // its result to `callback`. It counts as an operation in flight.
+  virtual void run_computation(absl::AnyInvocable<Status()> computation, DiskCallback callback) = 0;
 };
 
 enum class OpenMode : uint8_t { kExisting, kCreateIfMissing };

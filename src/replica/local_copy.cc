@@ -138,9 +138,20 @@ Status LocalCopy::reload() {
   return {};
 }
 
+void LocalCopy::set_image_on_disk(bool is_on_disk) {
+  storage_.set_image_on_disk(is_on_disk);
+  if (is_loaded() && !background_io_timer_.is_pending()) watch_background_io();
+}
+
+bool LocalCopy::is_loading_image() const {
+  return is_loaded() && !storage_.is_image_on_disk() &&
+         storage_.get_statistics().unloaded_bytes > 0;
+}
+
 void LocalCopy::watch_background_io() {
   const StorageStatistics before = storage_.get_statistics();
-  if (before.unloaded_bytes == 0 && !storage_.is_checkpoint_running()) return;
+  if (!is_loading_image() && before.loading_chunk_count == 0 && !storage_.is_checkpoint_running())
+    return;
   background_io_timer_.start_after(options_.disk_stall_timeout, [this, before] {
     const StorageStatistics after = storage_.get_statistics();
     // A checkpoint also waits for the other replicas to sync the log, which is no fault of the
@@ -148,8 +159,10 @@ void LocalCopy::watch_background_io() {
     const bool blocks_updates = storage_.is_checkpoint_running() &&
                                 !storage_.get_write_status().ok() &&
                                 persisted_lsn_ == get_log().get_last_lsn();
-    const bool blocks_requests = after.unloaded_bytes > 0 || blocks_updates;
-    is_background_io_stalled_ = blocks_requests && after.unloaded_bytes == before.unloaded_bytes &&
+    const bool blocks_requests =
+        (before.loading_chunk_count > 0 && after.loading_chunk_count > 0) || blocks_updates;
+    is_background_io_stalled_ = blocks_requests &&
+                                after.checkpoint_read_bytes == before.checkpoint_read_bytes &&
                                 after.checkpoint_written_bytes == before.checkpoint_written_bytes &&
                                 after.checkpoint_count == before.checkpoint_count;
     watch_background_io();

@@ -55,6 +55,10 @@ class LocalCopy final : private StorageHandler {
   Lsn get_persisted_lsn() const { return persisted_lsn_; }
   // Returns whether the disk is neither full nor stalled.
   bool is_disk_healthy() const;
+  // See Storage::set_image_on_disk.
+  void set_image_on_disk(bool is_on_disk);
+  // Returns whether the image belongs in memory, but is not all there yet.
+  bool is_loading_image() const;
   // Returns the smoothed time from flush_log until the end of the sync.
   Duration get_sync_latency() const { return sync_latency_.get_value(); }
   const LatencyHistogram& get_sync_histogram() const { return sync_histogram_; }

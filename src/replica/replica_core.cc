@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/safety_rules.h"
 #include "control/administration_messages.h"
+#include "control/quorum.h"
 
 namespace minitx {
 namespace {
@@ -34,7 +35,8 @@ ReplicaCore::ReplicaCore(ClusterConfig config, NodeId node_id, std::string addre
                 [this](std::unique_ptr<Connection> connection, const Hello& hello) {
                   accept_connection(std::move(connection), hello);
                 }),
-      stop_timer_(scheduler) {}
+      stop_timer_(scheduler),
+      eviction_timer_(scheduler) {}
 
 Status ReplicaCore::start() {
   if (config_.managers.empty()) {
@@ -42,6 +44,7 @@ Status ReplicaCore::start() {
   }
   MINITX_RETURN_IF_ERROR(acceptor_.listen(network_, address_));
   follower_.set_voter(!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum));
+  update_image_location();
   copy_.open();
   return {};
 }
@@ -176,6 +179,7 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
                                        options_, scheduler_, network_, copy_,
                                        static_cast<Primary::Observer&>(*this));
   primary_->update_followers(*find_node());
+  update_image_location();
   manager_.schedule_report();
   return true;
 }
@@ -227,8 +231,20 @@ void ReplicaCore::step_down() {
   copy_.flush_log();
   primary_->send_resignation();
   primary_.reset();
+  eviction_timer_.start_after(options_.eviction_delay, [this] { update_image_location(); });
   manager_.schedule_report();
   continue_stop();
+}
+
+// An election among equal logs chooses the first replica, so one on disk is the last choice.
+void ReplicaCore::update_image_location() {
+  const NodeConfig* node = find_node();
+  if (node == nullptr) return;
+  const auto replica = std::ranges::find(node->replicas, address_, &ReplicaConfig::address);
+  const auto index = static_cast<size_t>(replica - node->replicas.begin());
+  const size_t in_memory_count =
+      options_.in_memory_replica_count.value_or(get_majority_count(node->replicas.size()));
+  copy_.set_image_on_disk(index >= in_memory_count && !primary_ && !eviction_timer_.is_pending());
 }
 
 void ReplicaCore::handle_copy_change() {

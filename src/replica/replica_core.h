@@ -47,6 +47,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void start_serving();
   void start_hand_over(std::string_view reason);
   void step_down();
+  void update_image_location();
   void check_missing_copy();
   void continue_stop();
   const NodeConfig* find_node() const;
@@ -117,6 +118,8 @@ class ReplicaCore final : private LocalCopy::Observer,
   // By tool id. Empty unless the replica is the primary.
   std::map<uint64_t, BackupSource> backup_sources_;
   Timer stop_timer_;
+  // Pending for eviction_delay after a term as the primary.
+  Timer eviction_timer_;
 };
 
 }  // namespace minitx

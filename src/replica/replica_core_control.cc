@@ -62,6 +62,7 @@ bool ReplicaCore::handle_message(const Membership& membership) {
   if (primary_) primary_->update_followers(*find_node());
   if (participant_) participant_->update_membership(config_.nodes);
   follower_.check_membership();
+  update_image_location();
   check_missing_copy();
   return true;
 }
@@ -110,8 +111,10 @@ Report ReplicaCore::create_report() {
   status.is_fenced = !primary_ && follower_.is_fenced() && !copy_.is_busy();
   // Only an election ends an import from a primary that has lost power.
   status.is_intact = copy_.is_intact() || follower_.is_replacing_intact_copy();
+  // A load postpones the failback. In an election, a partial image is better than one on disk.
+  const bool awaits_load = follower_.has_primary() && copy_.is_loading_image();
   status.declines_promotion =
-      is_stopping_ || !copy_.is_disk_healthy() || follower_.is_catching_up();
+      is_stopping_ || !copy_.is_disk_healthy() || follower_.is_catching_up() || awaits_load;
   status.persisted_lsn = copy_.get_persisted_lsn();
   status.copied_bytes = follower_.get_copied_bytes();
   status.copy_total_bytes = follower_.get_copy_total_bytes();
@@ -167,6 +170,7 @@ void ReplicaCore::add_statistics(ReplicaStatus& status) {
     add("checkpoint_written_bytes", storage.checkpoint_written_bytes);
     add("checkpoint_stored_bytes", storage.checkpoint_stored_bytes);
     add("checkpoint_age_us", (scheduler_.get_time() - storage.checkpoint_time) / 1us);
+    add("checkpoint_read_bytes", storage.checkpoint_read_bytes);
     add("unloaded_bytes", storage.unloaded_bytes);
   }
   if (!participant_) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "env/scheduler.h"
 #include "storage/storage_options.h"
@@ -52,6 +53,12 @@ struct ReplicaOptions {
   uint64_t max_fragment_bytes = uint64_t{256} << 10;
   // Limits the checkpoint and the old log that a recovering replica receives.
   uint64_t catch_up_bytes_per_second = uint64_t{256} << 20;
+
+  // This many replicas, from the start of the node's list, keep the whole image in memory. The
+  // others keep it on disk, except while they are the primary. The default is a majority.
+  std::optional<uint32_t> in_memory_replica_count;
+  // A former primary keeps its image in memory this long, since it may be elected again.
+  Duration eviction_delay = 30s;
 
   StorageOptions storage;
 };

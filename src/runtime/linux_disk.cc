@@ -86,6 +86,10 @@ class LinuxFile final : public File {
         std::move(callback));
   }
 
+  void run_computation(absl::AnyInvocable<Status()> computation, DiskCallback callback) override {
+    operations_->start_operation(std::move(computation), std::move(callback));
+  }
+
  private:
   void check_alignment(uint64_t offset, ByteView data) const {
     const auto address = reinterpret_cast<uintptr_t>(data.data());

@@ -40,6 +40,7 @@ ReplicaOptions get_replica_options(const Settings& settings) {
   }
   options.catch_up_bytes_per_second =
       settings.catch_up_bytes_per_second.value_or(options.catch_up_bytes_per_second);
+  options.in_memory_replica_count = settings.in_memory_replica_count;
   if (settings.checkpoint_log_bytes) {
     StorageOptions& storage = options.storage;
     storage.max_checkpoint_log_bytes =

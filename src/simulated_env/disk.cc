@@ -93,6 +93,11 @@ class SimulatedDisk::OpenFile final : public File {
                             });
   }
 
+  void run_computation(absl::AnyInvocable<Status()> computation, DiskCallback callback) override {
+    poster_.post_completion(disk_.options_.transfer_latency, std::move(callback),
+                            std::move(computation));
+  }
+
  private:
   struct Write {
     uint64_t offset;

@@ -59,6 +59,8 @@ StorageOptions generate_storage_options(Random& random) {
   options.max_checkpoint_log_bytes = options.min_checkpoint_log_bytes * 2;
   options.chunk_bytes = draw_block_bytes(random, {1, 4, 16});
   options.step_bytes = draw_block_bytes(random, {1, 4, 16});
+  options.max_scan_cache_bytes = draw_block_bytes(random, {1, 4096});
+  options.background_load_delay = random.draw_choice<Duration>({0ms, 10ms, 100ms});
   return options;
 }
 
@@ -76,6 +78,8 @@ ReplicaOptions generate_replica_options(Random& random) {
   if (random.draw_chance(0.15)) options.lease_duration = 0ms;
   options.acknowledgment_delay = random.draw_choice<Duration>({20us, 1ms});
   options.lazy_record_delay = random.draw_choice<Duration>({1ms, 5ms, 30ms});
+  options.in_memory_replica_count = random.draw_choice<uint32_t>({0, 1, 2, 3});
+  options.eviction_delay = random.draw_choice<Duration>({1ms, 200ms, 30s});
   options.storage = generate_storage_options(random);
   if (random.draw_chance(0.5)) {
     options.max_unpersisted_bytes = draw_block_bytes(random, {4, 1024});

@@ -39,6 +39,7 @@ Extent CheckpointStore::allocate_extent(ByteView runs) {
 void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate> updates,
                                       Task on_durable) {
   RetiredExtents retired{++version_};
+  manifest.chunks.reserve(manifest_.chunks.size() + updates.size());
   auto old_chunk = manifest_.chunks.begin();
   for (ChunkUpdate& update : updates) {
     while (old_chunk != manifest_.chunks.end() && old_chunk->chunk_index <= update.chunk_index) {
@@ -59,11 +60,13 @@ void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate
   std::move(old_chunk, manifest_.chunks.end(), std::back_inserter(manifest.chunks));
   manifest_ = std::move(manifest);
   update_stored_bytes();
-  Bytes payload = encode(manifest_);
-  context_.statistics.checkpoint_written_bytes += 2 * payload.size();
-  manifest_file_.store(std::move(payload));
+  manifest_file_.store_encoded([this](AlignedBuffer& output) {
+    encoded_manifest_bytes_ = get_encoded_size(manifest_);
+    encode_to(output.extend(encoded_manifest_bytes_), manifest_);
+  });
   wait_until_durable(
       [this, retired = std::move(retired), on_durable = std::move(on_durable)]() mutable {
+        context_.statistics.checkpoint_written_bytes += 2 * encoded_manifest_bytes_;
         retired_.push_back(std::move(retired));
         free_retired_extents();
         on_durable();

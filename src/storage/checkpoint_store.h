@@ -32,7 +32,8 @@ class CheckpointStore {
   // Returns an extent for `runs` in free space.
   Extent allocate_extent(ByteView runs);
   // Replaces the manifest by `manifest`, with the chunks of the current one changed by `updates`,
-  // which are in ascending order. Precondition: the new extents are synced.
+  // which are in ascending order. Precondition: the new extents are synced, and the previous
+  // manifest is durable.
   void commit_manifest(Manifest manifest, std::vector<ChunkUpdate> updates, Task on_durable);
 
   // Keeps the extents of the current manifest from being reused, until the result is unpinned.
@@ -51,6 +52,8 @@ class CheckpointStore {
 
   StorageContext& context_;
   Manifest manifest_;
+  // Set by the thread that encodes `manifest_`.
+  uint64_t encoded_manifest_bytes_ = 0;
   uint64_t version_ = 0;
   ExtentAllocator allocator_;
   std::multiset<uint64_t> pinned_versions_;

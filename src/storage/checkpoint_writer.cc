@@ -29,11 +29,12 @@ constexpr uint64_t kCompactionPeriod = 32;
 }  // namespace
 
 CheckpointWriter::CheckpointWriter(StorageContext& context, CheckpointStore& store,
-                                   MemoryImage& image, Log& log)
+                                   MemoryImage& image, Log& log, Task on_finished)
     : context_(context),
       store_(store),
       image_(image),
       log_(log),
+      on_finished_(std::move(on_finished)),
       timer_(context.scheduler),
       queue_(context) {
   set_due_bytes(context.statistics.checkpoint_stored_bytes / kCompactionPeriod);
@@ -102,18 +103,31 @@ bool CheckpointWriter::is_behind_log() const {
   return log_.get_position() - begin_position_ > scheduled_bytes;
 }
 
+bool CheckpointWriter::begin_next_chunk() {
+  const uint32_t chunk_index = chunk_indexes_[updates_.size()];
+  const auto load_chunk = [&] { return image_.load_range(chunk_index * manifest_.chunk_bytes, 1); };
+  if (!image_.can_copy_deferred_writes(chunk_index) && !load_chunk()) return false;
+  const ChunkUsage usage = image_.measure_chunk(chunk_index);
+  is_full_copy_chosen_ = is_full_copy_chosen_ || choose_full_copy(chunk_index, usage);
+  if (is_full_copy_chosen_ && !load_chunk()) return false;
+  if (usage.is_dense) image_.use_huge_page(chunk_index);
+  const bool is_dense = image_.is_chunk_loaded(chunk_index)
+                            ? usage.is_dense
+                            : store_.get_manifest().find_chunk(chunk_index)->is_dense;
+  updates_.push_back({chunk_index, is_dense, std::exchange(is_full_copy_chosen_, false)});
+  return true;
+}
+
 bool CheckpointWriter::copy_next_extent() {
-  if (page_index_ == 0) {
-    const uint32_t chunk_index = chunk_indexes_[updates_.size()];
-    if (!image_.load_range(chunk_index * manifest_.chunk_bytes, 1)) return false;
-    const ChunkUsage usage = image_.measure_chunk(chunk_index);
-    if (usage.is_dense) image_.use_huge_page(chunk_index);
-    updates_.push_back({chunk_index, usage.is_dense, choose_full_copy(chunk_index, usage)});
-  }
+  if (page_index_ == 0 && !begin_next_chunk()) return false;
   ChunkUpdate& update = updates_.back();
   const size_t start_offset = step_buffer_.get_size();
-  page_index_ = image_.copy_lines(update.chunk_index, page_index_, update.replaces_extents,
-                                  context_.options.step_bytes, step_buffer_);
+  if (image_.is_chunk_loaded(update.chunk_index)) {
+    page_index_ = image_.copy_lines(update.chunk_index, page_index_, update.replaces_extents,
+                                    context_.options.step_bytes, step_buffer_);
+  } else {
+    image_.copy_deferred_writes(update.chunk_index, step_buffer_);
+  }
   if (step_buffer_.get_size() > start_offset) {
     step_extents_.push_back(store_.allocate_extent(step_buffer_.get_view().substr(start_offset)));
     update.new_extents.push_back(step_extents_.back());
@@ -167,8 +181,17 @@ void CheckpointWriter::commit_if_persisted(Lsn persisted_lsn) {
   if (persisted_lsn_ < required_lsn && is_rule_enabled(SafetyRule::kPersistLogBeforeCheckpoint)) {
     return;
   }
+  commit_manifest();
+}
+
+void CheckpointWriter::commit_manifest() {
   phase_ = Phase::kCommitting;
-  manifest_.anchor = log_.make_anchor(manifest_.anchor.checkpoint_lsn, required_lsn);
+  manifest_.anchor = log_.make_anchor(manifest_.anchor.checkpoint_lsn, manifest_.consistent_lsn);
+  for (const ChunkUpdate& update : updates_) {
+    if (image_.is_chunk_loaded(update.chunk_index)) continue;
+    image_.release_copied_writes(update.chunk_index);
+    context_.statistics.unloaded_bytes += sum_padded_sizes(update.new_extents);
+  }
   store_.commit_manifest(std::exchange(manifest_, {}), std::exchange(updates_, {}),
                          [this] { finish_checkpoint(); });
 }
@@ -180,7 +203,7 @@ void CheckpointWriter::finish_checkpoint() {
   ++statistics.checkpoint_count;
   statistics.checkpoint_time = context_.scheduler.get_time();
   log_.advance_anchor(store_.get_manifest().anchor, begin_position_);
-  context_.handler.handle_storage_progress();
+  on_finished_();
 }
 
 }  // namespace minitx

@@ -1,7 +1,7 @@
 // Writes fuzzy, incremental checkpoints in small steps between the events of the commit path.
 //
 // A checkpoint adds one extent with the changed lines to each changed chunk, and compacts a few
-// chunks whose extents have accumulated.
+// chunks whose extents have accumulated. Only compaction needs a chunk to be loaded.
 #pragma once
 
 #include "storage/checkpoint_store.h"
@@ -13,7 +13,9 @@ namespace minitx {
 // Storage documents the public methods.
 class CheckpointWriter {
  public:
-  CheckpointWriter(StorageContext& context, CheckpointStore& store, MemoryImage& image, Log& log);
+  // Calls `on_finished` after each checkpoint.
+  CheckpointWriter(StorageContext& context, CheckpointStore& store, MemoryImage& image, Log& log,
+                   Task on_finished);
 
   bool is_due() const;
   bool is_running() const { return phase_ != Phase::kIdle; }
@@ -25,11 +27,13 @@ class CheckpointWriter {
   enum class Phase : uint8_t { kIdle, kCopying, kWaitingForLog, kCommitting };
 
   void run_step();
-  // Returns false if the next chunk is not loaded yet.
+  // These return false if the next chunk has to be loaded first.
   bool copy_next_extent();
+  bool begin_next_chunk();
   bool choose_full_copy(uint32_t chunk_index, const ChunkUsage& usage);
   bool is_behind_log() const;
   void finish_copying();
+  void commit_manifest();
   void finish_checkpoint();
   void set_due_bytes(uint64_t checkpoint_bytes);
 
@@ -37,6 +41,7 @@ class CheckpointWriter {
   CheckpointStore& store_;
   MemoryImage& image_;
   Log& log_;
+  Task on_finished_;
   Phase phase_ = Phase::kIdle;
   Lsn persisted_lsn_ = 0;
   // The log volume after which a checkpoint is due.
@@ -52,6 +57,8 @@ class CheckpointWriter {
   std::vector<uint32_t> chunk_indexes_;
   std::vector<ChunkUpdate> updates_;
   uint32_t page_index_ = 0;
+  // The next chunk has been chosen for a full copy.
+  bool is_full_copy_chosen_ = false;
 
   std::vector<Extent> step_extents_;
   AlignedBuffer step_buffer_;

@@ -1,5 +1,6 @@
 #include "storage/extent.h"
 
+#include "base/errors.h"
 #include "storage/checksum.h"
 #include "storage/storage_context.h"
 
@@ -49,6 +50,10 @@ bool visit_runs(ByteView runs, uint64_t chunk_bytes,
     runs.remove_prefix(run.length);
   }
   return true;
+}
+
+void visit_valid_runs(ByteView runs, absl::FunctionRef<void(uint32_t, ByteView)> visitor) {
+  MINITX_CHECK(visit_runs(runs, UINT32_MAX, visitor), "malformed runs: size={}", runs.size());
 }
 
 StatusOr<std::unique_ptr<File>> open_extent_file(Disk& disk) {

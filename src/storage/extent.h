@@ -32,6 +32,9 @@ struct RunHeader {
 // after `chunk_bytes`.
 [[nodiscard]] bool visit_runs(ByteView runs, uint64_t chunk_bytes,
                               absl::FunctionRef<void(uint32_t chunk_offset, ByteView)> visitor);
+// Like visit_runs, for `runs` that have been verified or were built by this process.
+void visit_valid_runs(ByteView runs,
+                      absl::FunctionRef<void(uint32_t chunk_offset, ByteView)> visitor);
 
 // Fails with kCorruption if the file is missing.
 StatusOr<std::unique_ptr<File>> open_extent_file(Disk& disk);

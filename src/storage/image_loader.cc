@@ -10,54 +10,98 @@ ImageLoader::ImageLoader(StorageContext& context, const Manifest& manifest, Memo
       file_(std::move(file)),
       timer_(context.scheduler) {
   image_.reset(manifest);
-  for (const ChunkRecord& chunk : manifest.chunks) {
-    unread_chunks_.insert(unread_chunks_.end(), chunk.chunk_index);
-  }
   context_.statistics.unloaded_bytes = context_.statistics.checkpoint_stored_bytes;
-  // Deferred so that the reads do not compete with those of log replay.
-  timer_.defer([this] { start_reads(); });
 }
 
+ImageLoader::~ImageLoader() { context_.statistics.loading_chunk_count = 0; }
+
 void ImageLoader::request_chunk(uint32_t chunk_index) {
-  if (unread_chunks_.erase(chunk_index) == 0) return;
+  ++context_.statistics.loading_chunk_count;
   requested_chunks_.push_back(chunk_index);
   start_reads();
+}
+
+void ImageLoader::start_background_load() {
+  image_.advise_huge_pages(manifest_);
+  timer_.start_after(context_.options.background_load_delay, [this] {
+    for (auto chunk = manifest_.chunks.rbegin(); chunk != manifest_.chunks.rend(); ++chunk) {
+      background_chunks_.push_back(chunk->chunk_index);
+    }
+    start_reads();
+  });
+}
+
+void ImageLoader::stop_background_load() {
+  timer_.cancel();
+  background_chunks_.clear();
 }
 
 void ImageLoader::start_reads() {
   for (size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     if (slot.is_busy) continue;
-    const std::optional<uint32_t> chunk_index = take_next_chunk(index < kBackgroundSlotCount);
-    if (!chunk_index) {
-      slot.buffer.clear(0);
-      continue;
+    if (index < kBackgroundSlotCount && read_count_ < kMaxBackgroundReadCount) {
+      request_background_chunk();
     }
-    slot.is_busy = true;
-    read_extents(*file_, manifest_.find_extents(*chunk_index), slot.buffer,
-                 [this, &slot, chunk_index](Status status) {
-                   finish_read(slot, *chunk_index, std::move(status));
-                 });
+    if (!requested_chunks_.empty()) {
+      const uint32_t chunk_index = requested_chunks_.front();
+      requested_chunks_.pop_front();
+      start_read(slot, chunk_index);
+    } else if (background_chunks_.empty() && context_.statistics.loading_chunk_count == 0 &&
+               (index > 0 || context_.statistics.unloaded_bytes == 0)) {
+      // Compaction loads one chunk after another, into the first slot.
+      slot.buffer.clear(0);
+    }
   }
 }
 
-std::optional<uint32_t> ImageLoader::take_next_chunk(bool allows_background) {
-  if (!requested_chunks_.empty()) {
-    const uint32_t chunk_index = requested_chunks_.front();
-    requested_chunks_.pop_front();
-    return chunk_index;
+void ImageLoader::request_background_chunk() {
+  for (; requested_chunks_.empty() && !background_chunks_.empty(); background_chunks_.pop_back()) {
+    if (!image_.mark_requested(background_chunks_.back())) continue;
+    ++context_.statistics.loading_chunk_count;
+    requested_chunks_.push_back(background_chunks_.back());
   }
-  if (!allows_background || unread_chunks_.empty()) return std::nullopt;
-  return unread_chunks_.extract(unread_chunks_.begin()).value();
 }
 
-void ImageLoader::finish_read(Slot& slot, uint32_t chunk_index, Status status) {
+void ImageLoader::start_read(Slot& slot, uint32_t chunk_index) {
   const std::span<const Extent> extents = manifest_.find_extents(chunk_index);
-  const ByteView contents = slot.buffer.get_view();
-  if (status.ok()) status = verify_extents(context_.disk, extents, contents, manifest_.chunk_bytes);
+  slot.is_busy = true;
+  slot.chunk_index = chunk_index;
+  slot.extents.assign(extents.begin(), extents.end());
+  if (file_ == nullptr) {
+    auto file = open_extent_file(context_.disk);
+    if (!file.ok()) {
+      return timer_.defer(
+          [this, status = file.status()] { context_.handler.handle_storage_failure(status); });
+    }
+    file_ = *std::move(file);
+  }
+  ++read_count_;
+  read_extents(*file_, slot.extents, slot.buffer,
+               [this, &slot](const Status& status) { finish_read(slot, status); });
+}
+
+void ImageLoader::finish_read(Slot& slot, const Status& status) {
+  --read_count_;
+  if (!status.ok()) return finish_load(slot, status);
+  context_.statistics.checkpoint_read_bytes += slot.buffer.get_size();
+  file_->run_computation(
+      [this, &slot, chunk_bytes = manifest_.chunk_bytes] {
+        const ByteView contents = slot.buffer.get_view();
+        Status result = verify_extents(context_.disk, slot.extents, contents, chunk_bytes);
+        if (result.ok()) image_.fill_chunk(slot.chunk_index, slot.extents, contents);
+        return result;
+      },
+      [this, &slot](const Status& result) { finish_load(slot, result); });
+  start_reads();
+}
+
+void ImageLoader::finish_load(Slot& slot, const Status& status) {
   if (status.ok()) {
-    image_.install_chunk(chunk_index, extents, contents);
-    context_.statistics.unloaded_bytes -= contents.size();
+    image_.finish_load(slot.chunk_index);
+    --context_.statistics.loading_chunk_count;
+    context_.statistics.unloaded_bytes -=
+        sum_padded_sizes(manifest_.find_extents(slot.chunk_index));
   }
   slot.is_busy = false;
   start_reads();

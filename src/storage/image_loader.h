@@ -1,7 +1,6 @@
-// Loads a MemoryImage from a checkpoint: requested chunks first, the others in the background.
+// Loads the chunks of a MemoryImage from a checkpoint: requested ones first, and optionally the
+// others in the background. Worker threads verify and copy them.
 #pragma once
-
-#include <absl/container/btree_set.h>
 
 #include <array>
 #include <deque>
@@ -14,32 +13,45 @@ namespace minitx {
 
 class ImageLoader {
  public:
-  // Resets `image` and marks the chunks of `manifest` as unloaded. The extents of those chunks must
-  // stay in `manifest` until they are loaded. `file` is the extent file.
+  // Resets `image` and marks the chunks of `manifest` as unloaded. A checkpoint may add extents to
+  // an unloaded chunk of `manifest`, but not replace them. `file` is the extent file, or null if
+  // `manifest` has no chunk yet.
   ImageLoader(StorageContext& context, const Manifest& manifest, MemoryImage& image,
               std::unique_ptr<File> file);
+  ~ImageLoader();
 
+  // See MemoryImage::LoadRequest.
   void request_chunk(uint32_t chunk_index);
+  // Loads every chunk, beginning after background_load_delay.
+  void start_background_load();
+  void stop_background_load();
 
  private:
-  // A requested chunk never waits for a slot behind more than a few background reads.
-  static constexpr size_t kSlotCount = 12;
-  static constexpr size_t kBackgroundSlotCount = 8;
+  static constexpr size_t kSlotCount = 16;
+  static constexpr size_t kBackgroundSlotCount = 12;
+  // Requested chunks and log writes share the disk with at most this many background reads.
+  static constexpr size_t kMaxBackgroundReadCount = 4;
 
   struct Slot {
     bool is_busy = false;
+    uint32_t chunk_index = 0;
+    std::vector<Extent> extents;
     AlignedBuffer buffer;
   };
 
   void start_reads();
-  std::optional<uint32_t> take_next_chunk(bool allows_background);
-  void finish_read(Slot& slot, uint32_t chunk_index, Status status);
+  void request_background_chunk();
+  void start_read(Slot& slot, uint32_t chunk_index);
+  void finish_read(Slot& slot, const Status& status);
+  void finish_load(Slot& slot, const Status& status);
 
   StorageContext& context_;
   const Manifest& manifest_;
   MemoryImage& image_;
-  absl::btree_set<uint32_t> unread_chunks_;
   std::deque<uint32_t> requested_chunks_;
+  // The chunks that the background load has yet to visit, in descending order.
+  std::vector<uint32_t> background_chunks_;
+  size_t read_count_ = 0;
   std::array<Slot, kSlotCount> slots_;
   std::unique_ptr<File> file_;
   Timer timer_;

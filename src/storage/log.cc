@@ -26,6 +26,7 @@ Log::Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on
       on_synced_(std::move(on_synced)),
       pool_(context, scan, [this] { start_next_write(); }),
       index_(std::move(scan.index)),
+      span_cache_(std::move(scan.span_cache)),
       ballot_ends_(std::move(scan.ballot_ends)),
       last_lsn_(index_.get_end_lsn()),
       sealed_lsn_(last_lsn_),
@@ -213,7 +214,8 @@ std::vector<ByteView> Log::list_batches_in_memory() const {
 
 Status Log::replay_records(Lsn after_lsn, RecordVisitor visitor) {
   seal_batch();
-  MINITX_RETURN_IF_ERROR(replay_log_index(context_.disk, log_id_, index_, after_lsn, visitor));
+  MINITX_RETURN_IF_ERROR(replay_log_index(context_.disk, log_id_, index_, after_lsn, visitor,
+                                          std::exchange(span_cache_, {})));
   for (const ByteView batches : list_batches_in_memory()) {
     MINITX_RETURN_IF_ERROR(
         visit_batch_range(batches, std::max(after_lsn, get_synced_lsn()), last_lsn_,
@@ -241,7 +243,8 @@ void Log::advance_anchor(const LogAnchor& anchor, uint64_t checkpoint_position) 
          (segments[1].previous_lsn <= retained_lsn ||
           obsolete_bytes > context_.options.max_retained_log_bytes)) {
     obsolete_bytes -= segments.front().file_bytes;
-    pool_.recycle_segment(index_.remove_first_segment());
+    pool_.recycle_segment(index_.remove_first_segment(),
+                          frame_.batch_bytes >= context_.options.step_bytes);
   }
   start_next_write();
 }

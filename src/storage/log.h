@@ -88,6 +88,8 @@ class Log {
   Task on_synced_;
   SegmentPool pool_;
   LogIndex index_;
+  // Until the first replay.
+  SpanCache span_cache_;
   std::vector<Lsn> ballot_ends_;
   Lsn last_lsn_;
   Lsn sealed_lsn_;

@@ -11,7 +11,7 @@ void LogIndex::add_segment(LogSegment segment) {
   segments_.push_back(std::move(segment));
 }
 
-void LogIndex::add_frame(const FrameHeader& header, uint64_t offset) {
+const LogSpan* LogIndex::add_frame(const FrameHeader& header, uint64_t offset) {
   const uint64_t size = header.get_frame_bytes();
   segments_.back().file_bytes = std::max(segments_.back().file_bytes, offset + size);
   end_lsn_ = header.last_lsn;
@@ -21,7 +21,10 @@ void LogIndex::add_frame(const FrameHeader& header, uint64_t offset) {
     spans_.back().last_lsn = end_lsn_;
   } else if (header.batch_bytes > 0) {
     spans_.push_back({header.segment_sequence, offset, size, header.synced_lsn, end_lsn_});
+  } else {
+    return nullptr;
   }
+  return &spans_.back();
 }
 
 LogSegment LogIndex::remove_first_segment() {

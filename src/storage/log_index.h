@@ -32,8 +32,8 @@ class LogIndex {
 
   // Removes the records after segment.previous_lsn. Sequences must be consecutive.
   void add_segment(LogSegment segment);
-  // Adds a frame to the last segment.
-  void add_frame(const FrameHeader& header, uint64_t offset);
+  // Adds a frame to the last segment. Returns its span, or nullptr if it needs none.
+  const LogSpan* add_frame(const FrameHeader& header, uint64_t offset);
   LogSegment remove_first_segment();
 
   const std::deque<LogSegment>& get_segments() const { return segments_; }

@@ -3,19 +3,24 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "storage/mirrored_file.h"
+#include "storage/log_file_reader.h"
 #include "storage/storage_context.h"
 
 namespace minitx {
 namespace {
 
+// The size of a read, in units of span_bytes.
+constexpr uint64_t kReadSpanCount = 4;
+
 class LogScanner {
  public:
-  LogScanner(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes)
+  LogScanner(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes, uint64_t max_cache_bytes)
       : disk_(disk),
         anchor_(anchor),
         scan_{.index = LogIndex(anchor.checkpoint_lsn, span_bytes),
-              .ballot_ends = anchor.ballot_ends} {}
+              .ballot_ends = anchor.ballot_ends,
+              .span_cache = SpanCache(max_cache_bytes)},
+        reader_(kReadSpanCount * span_bytes) {}
 
   StatusOr<LogScan> scan_directory() {
     MINITX_ASSIGN_OR_RETURN(const auto file_names, disk_.list_files());
@@ -35,8 +40,10 @@ class LogScanner {
  private:
   Status classify_file(const std::string& name) {
     MINITX_ASSIGN_OR_RETURN(const auto file, disk_.open_file(name, OpenMode::kExisting));
-    MINITX_RETURN_IF_ERROR(file->read_blocking(0, buffer_.reset(kDiskBlockBytes)));
-    const std::optional<FrameHeader> header = decode_header_at(0);
+    AlignedBuffer block;
+    MINITX_RETURN_IF_ERROR(file->read_blocking(0, block.reset(kDiskBlockBytes)));
+    const std::optional<FrameHeader> header =
+        decode_frame_header(block.get_view(), anchor_.log_id, 0);
     LogSegment segment{name, round_up_to_block(file->get_size())};
     if (header && header->segment_sequence >= anchor_.first_segment_sequence) {
       segment.sequence = header->segment_sequence;
@@ -46,7 +53,7 @@ class LogScanner {
     }
     scan_.free_segments.push_back(std::move(segment));
     if (header) return {};
-    MINITX_RETURN_IF_ERROR(read_whole_file(disk_, name, buffer_));
+    MINITX_RETURN_IF_ERROR(reader_.open_file(disk_, name));
     return check_no_later_frame(name);
   }
 
@@ -65,17 +72,21 @@ class LogScanner {
 
   // Adds the frames before the first invalid one.
   Status scan_segment(const LogSegment& segment) {
-    MINITX_RETURN_IF_ERROR(read_whole_file(disk_, segment.file_name, buffer_));
+    MINITX_RETURN_IF_ERROR(reader_.open_file(disk_, segment.file_name));
     end_file_name_ = segment.file_name;
     end_offset_ = 0;
     FrameHeader previous{.last_lsn = segment.previous_lsn};
-    while (const std::optional<FrameHeader> header = decode_header_at(end_offset_)) {
-      if (header->segment_sequence != segment.sequence ||
+    while (true) {
+      MINITX_ASSIGN_OR_RETURN(const auto header, read_header_at(end_offset_));
+      if (!header || header->segment_sequence != segment.sequence ||
           header->previous_checksum != previous.checksum ||
           header->synced_lsn != previous.last_lsn) {
         break;
       }
-      const auto batches = decode_frame_batches(buffer_.get_view().substr(end_offset_), *header);
+      const uint64_t batch_bytes = std::min(header->batch_bytes, reader_.get_file_bytes());
+      MINITX_ASSIGN_OR_RETURN(const ByteView frame,
+                              reader_.read_from(end_offset_, sizeof(FrameHeader) + batch_bytes));
+      const auto batches = decode_frame_batches(frame, *header);
       if (!batches.ok()) break;
       if (end_offset_ == 0) add_segment(segment);
       add_frame(*header, *batches);
@@ -91,7 +102,10 @@ class LogScanner {
   }
 
   void add_frame(const FrameHeader& header, ByteView batches) {
-    scan_.index.add_frame(header, end_offset_);
+    if (const LogSpan* span = scan_.index.add_frame(header, end_offset_)) {
+      const bool is_replayed = header.last_lsn > anchor_.checkpoint_lsn;
+      scan_.span_cache.add_frame(*span, end_offset_, is_replayed ? batches : ByteView());
+    }
     end_offset_ += header.get_frame_bytes();
     while (!batches.empty()) {
       const Lsn lsn = get_batch_header(take_batch(batches)).get_last_lsn();
@@ -99,11 +113,11 @@ class LogScanner {
     }
   }
 
-  // Fails if the file in `buffer_` has a live frame after the invalid one at `end_offset_`.
-  Status check_no_later_frame(const std::string& name) const {
-    for (uint64_t offset = end_offset_ + kDiskBlockBytes; offset < buffer_.get_size();
+  // Fails if the file of `reader_` has a live frame after the invalid one at `end_offset_`.
+  Status check_no_later_frame(const std::string& name) {
+    for (uint64_t offset = end_offset_ + kDiskBlockBytes; offset < reader_.get_file_bytes();
          offset += kDiskBlockBytes) {
-      const std::optional<FrameHeader> header = decode_header_at(offset);
+      MINITX_ASSIGN_OR_RETURN(const auto header, read_header_at(offset));
       if (header && header->segment_sequence >= anchor_.first_segment_sequence) {
         return make_damage_error(
             disk_, name, end_offset_,
@@ -114,8 +128,9 @@ class LogScanner {
     return {};
   }
 
-  std::optional<FrameHeader> decode_header_at(uint64_t offset) const {
-    return decode_frame_header(buffer_.get_view().substr(offset), anchor_.log_id, offset);
+  StatusOr<std::optional<FrameHeader>> read_header_at(uint64_t offset) {
+    MINITX_ASSIGN_OR_RETURN(const ByteView contents, reader_.read_from(offset, kDiskBlockBytes));
+    return decode_frame_header(contents, anchor_.log_id, offset);
   }
 
   Status report_hole(Lsn synced_lsn) const {
@@ -128,7 +143,7 @@ class LogScanner {
   const LogAnchor& anchor_;
   LogScan scan_;
   std::vector<LogSegment> live_segments_;
-  AlignedBuffer buffer_;
+  LogFileReader reader_;
   // The position after the last valid frame.
   std::string end_file_name_ = std::string(kSegmentNamePrefix) + "*";
   uint64_t end_offset_ = 0;
@@ -136,8 +151,9 @@ class LogScanner {
 
 }  // namespace
 
-StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes) {
-  return LogScanner(disk, anchor, span_bytes).scan_directory();
+StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes,
+                           uint64_t max_cache_bytes) {
+  return LogScanner(disk, anchor, span_bytes, max_cache_bytes).scan_directory();
 }
 
 Status visit_batch_range(ByteView batches, Lsn after_lsn, Lsn last_lsn,
@@ -176,15 +192,19 @@ Status visit_span_batches(const Disk& disk, const std::string& file_name, uint64
 }
 
 Status replay_log_index(Disk& disk, uint64_t log_id, const LogIndex& index, Lsn after_lsn,
-                        RecordVisitor visitor) {
+                        RecordVisitor visitor, const SpanCache& span_cache) {
+  const auto visit_batch = [&](ByteView batch) { return visit_records(batch, visitor); };
   AlignedBuffer buffer;
   while (const LogSpan* span = index.find_span_after(after_lsn)) {
-    const std::string& file_name = index.get_file_name(*span);
-    MINITX_ASSIGN_OR_RETURN(const auto file, disk.open_file(file_name, OpenMode::kExisting));
-    MINITX_RETURN_IF_ERROR(file->read_blocking(span->offset, buffer.reset(span->size)));
-    MINITX_RETURN_IF_ERROR(
-        visit_span_batches(disk, file_name, log_id, *span, buffer.get_view(), after_lsn,
-                           [&](ByteView batch) { return visit_records(batch, visitor); }));
+    if (const auto cached = span_cache.find_batches(*span)) {
+      MINITX_RETURN_IF_ERROR(visit_batch_range(*cached, after_lsn, span->last_lsn, visit_batch));
+    } else {
+      const std::string& file_name = index.get_file_name(*span);
+      MINITX_ASSIGN_OR_RETURN(const auto file, disk.open_file(file_name, OpenMode::kExisting));
+      MINITX_RETURN_IF_ERROR(file->read_blocking(span->offset, buffer.reset(span->size)));
+      MINITX_RETURN_IF_ERROR(visit_span_batches(disk, file_name, log_id, *span, buffer.get_view(),
+                                                after_lsn, visit_batch));
+    }
     after_lsn = span->last_lsn;
   }
   return {};

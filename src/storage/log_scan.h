@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "storage/log_index.h"
+#include "storage/span_cache.h"
 
 namespace minitx {
 
@@ -29,11 +30,14 @@ struct LogScan {
   std::vector<LogSegment> free_segments;
   // A file whose first frame is torn, or empty. It must be removed before its sequence is reused.
   std::string torn_file_name;
+  // Lacks the frames that end at or before the checkpoint.
+  SpanCache span_cache;
 };
 
 // Verifies every frame. An invalid frame ends the log, unless a later frame or `anchor` shows that
 // it was synced: then the scan fails with kCorruption, naming file and offset.
-StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes);
+StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes,
+                           uint64_t max_cache_bytes = 0);
 
 // Verifies `contents`, read from `span` of `file_name`, and passes `visitor` the batches with
 // exactly the span's records after `after_lsn`.
@@ -46,8 +50,8 @@ Status visit_span_batches(const Disk& disk, const std::string& file_name, uint64
 Status visit_batch_range(ByteView batches, Lsn after_lsn, Lsn last_lsn,
                          absl::FunctionRef<Status(ByteView batch)> visitor);
 
-// Reads the records of `index` after `after_lsn`. Blocks.
+// Reads the records of `index` after `after_lsn`, which is not before the checkpoint. Blocks.
 Status replay_log_index(Disk& disk, uint64_t log_id, const LogIndex& index, Lsn after_lsn,
-                        RecordVisitor visitor);
+                        RecordVisitor visitor, const SpanCache& span_cache = {});
 
 }  // namespace minitx

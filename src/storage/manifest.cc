@@ -31,9 +31,14 @@ bool has_valid_chunks(const Manifest& manifest) {
 
 }  // namespace
 
-std::span<const Extent> Manifest::find_extents(uint32_t chunk_index) const {
+const ChunkRecord* Manifest::find_chunk(uint32_t chunk_index) const {
   const auto chunk = std::ranges::lower_bound(chunks, chunk_index, {}, &ChunkRecord::chunk_index);
-  if (chunk == chunks.end() || chunk->chunk_index != chunk_index) return {};
+  return chunk == chunks.end() || chunk->chunk_index != chunk_index ? nullptr : &*chunk;
+}
+
+std::span<const Extent> Manifest::find_extents(uint32_t chunk_index) const {
+  const ChunkRecord* chunk = find_chunk(chunk_index);
+  if (chunk == nullptr) return {};
   return chunk->extents;
 }
 

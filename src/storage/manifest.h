@@ -29,6 +29,8 @@ struct Manifest {
   std::vector<ChunkRecord> chunks;
   MINITX_FIELDS(anchor, consistent_lsn, snapshot, image_bytes, chunk_bytes, chunks)
 
+  // Returns nullptr if the chunk has no extents.
+  const ChunkRecord* find_chunk(uint32_t chunk_index) const;
   std::span<const Extent> find_extents(uint32_t chunk_index) const;
   // Returns the extents of all chunks, in order.
   std::vector<Extent> list_extents() const;

@@ -1,6 +1,7 @@
 #include "storage/memory_image.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/errors.h"
 #include "storage/checksum.h"
@@ -24,6 +25,18 @@ constexpr uint64_t kMaxPopulateAheadBytes = 32 * kHugePageBytes;
 // Returns a word with bits `first` to `last` set.
 uint64_t make_mask(uint64_t first, uint64_t last) {
   return (~uint64_t{0} << first) & (~uint64_t{0} >> (kPageLineCount - 1 - last));
+}
+
+// Passes `visitor` the offset and length of each series of set bits in `lines`, which describes the
+// page at `page_offset`.
+template <typename Visitor>
+void visit_line_runs(uint64_t lines, uint32_t page_offset, Visitor visitor) {
+  while (lines != 0) {
+    const int first_line = std::countr_zero(lines);
+    const int line_count = std::countr_one(lines >> first_line);
+    lines &= ~make_mask(first_line, first_line + line_count - 1);
+    visitor(static_cast<uint32_t>(page_offset + first_line * kLineBytes), line_count * kLineBytes);
+  }
 }
 
 // Appends runs to a buffer, merging adjacent ones.
@@ -58,22 +71,28 @@ void MemoryImage::reset(const Manifest& manifest) {
   written_pages_.clear();
   chunks_.clear();
   changed_chunks_.clear();
-  deferred_runs_.clear();
+  deferred_writes_.clear();
   sequential_run_ = {};
   grow(manifest.image_bytes);
   unloaded_count_ = manifest.chunks.size();
-  std::vector<size_t> dense_offsets;
+  for (const ChunkRecord& chunk : manifest.chunks) chunks_[chunk.chunk_index].is_unloaded = true;
+}
+
+void MemoryImage::advise_huge_pages(const Manifest& manifest) {
+  if (get_chunk_bytes() != kHugePageBytes) return;
+  std::vector<size_t> offsets;
   for (const ChunkRecord& chunk : manifest.chunks) {
-    const bool is_huge_page = chunk.is_dense && manifest.chunk_bytes == kHugePageBytes;
-    chunks_[chunk.chunk_index] = {.is_unloaded = true, .is_huge_page = is_huge_page};
-    if (is_huge_page) dense_offsets.push_back(chunk.chunk_index * kHugePageBytes);
+    if (!chunk.is_dense || is_chunk_loaded(chunk.chunk_index)) continue;
+    chunks_[chunk.chunk_index].is_huge_page = true;
+    offsets.push_back(chunk.chunk_index * kHugePageBytes);
   }
-  bytes_.populate_huge_pages(std::move(dense_offsets));
+  bytes_.advise_huge_pages(std::move(offsets));
 }
 
 void MemoryImage::grow(uint64_t size) {
   if (size <= size_) return;
   MINITX_CHECK(size <= kMaxNodeBytes, "image too large: size={} limit={}", size, kMaxNodeBytes);
+  const std::lock_guard lock(mapping_mutex_);
   size_ = size;
   chunks_.resize(((size - 1) >> chunk_shift_) + 1);
   const uint64_t page_count = (chunks_.size() << chunk_shift_) / kPageBytes;
@@ -93,13 +112,17 @@ bool MemoryImage::load_range(uint64_t offset, uint64_t length) {
   bool is_loaded = true;
   const uint64_t last_index = (offset + length - 1) >> chunk_shift_;
   for (uint64_t index = offset >> chunk_shift_; index <= last_index; ++index) {
-    ChunkState& chunk = chunks_[index];
-    if (!chunk.is_unloaded) continue;
-    is_loaded = false;
-    if (!chunk.is_requested) request_load_(static_cast<uint32_t>(index));
-    chunk.is_requested = true;
+    is_loaded = is_loaded && is_chunk_loaded(index);
+    if (mark_requested(index)) request_load_(index);
   }
   return is_loaded;
+}
+
+bool MemoryImage::mark_requested(uint32_t chunk_index) {
+  ChunkState& chunk = chunks_[chunk_index];
+  if (!chunk.is_unloaded || chunk.is_requested) return false;
+  chunk.is_requested = true;
+  return true;
 }
 
 void MemoryImage::prefetch_range(uint64_t offset, uint64_t length) {
@@ -131,10 +154,8 @@ void MemoryImage::write(uint64_t offset, ByteView data) {
     const auto chunk_offset = static_cast<uint32_t>(offset & (get_chunk_bytes() - 1));
     const ByteView part = data.substr(0, get_chunk_bytes() - chunk_offset);
     if (unloaded_count_ > 0 && chunks_[chunk_index].is_unloaded) {
-      const RunHeader run{chunk_offset, static_cast<uint32_t>(part.size())};
-      deferred_runs_[chunk_index]
-          .append(reinterpret_cast<const char*>(&run), sizeof(run))
-          .append(part);
+      deferred_writes_.add_write(chunk_index, chunk_offset, part);
+      if (is_on_disk_ && !can_copy_deferred_writes(chunk_index)) load_range(offset, 1);
     } else {
       std::memcpy(bytes_.get_data() + offset, part.data(), part.size());
     }
@@ -151,15 +172,15 @@ void MemoryImage::populate_ahead_of_run(uint64_t offset, uint64_t length) {
   run.end_offset = offset + length;
   const uint64_t ahead_bytes =
       std::min((run.end_offset - run.start_offset) / kPopulateAheadDivisor, kMaxPopulateAheadBytes);
-  if (unloaded_count_ > 0 || run.end_offset + ahead_bytes / 2 < run.populated_end_offset) return;
-  const uint64_t end_offset = std::min(run.end_offset + ahead_bytes, size_);
-  std::vector<size_t> offsets;
-  for (uint64_t page = round_up_to_huge_page(std::max(run.end_offset, run.populated_end_offset));
-       page + kHugePageBytes <= end_offset; page += kHugePageBytes) {
-    offsets.push_back(page);
-    run.populated_end_offset = page + kHugePageBytes;
-  }
-  if (!offsets.empty()) bytes_.populate_huge_pages(std::move(offsets));
+  if (unloaded_count_ > 0 || is_on_disk_) return;
+  if (run.end_offset + ahead_bytes / 2 < run.populated_end_offset) return;
+  const uint64_t start_offset =
+      round_up_to_huge_page(std::max(run.end_offset, run.populated_end_offset));
+  const uint64_t end_offset =
+      std::min(run.end_offset + ahead_bytes, size_) / kHugePageBytes * kHugePageBytes;
+  if (start_offset >= end_offset) return;
+  run.populated_end_offset = end_offset;
+  bytes_.populate_huge_pages(start_offset, end_offset - start_offset);
 }
 
 void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
@@ -179,29 +200,71 @@ void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
 }
 
 void MemoryImage::use_huge_page(uint32_t chunk_index) {
-  if (chunks_[chunk_index].is_huge_page) return;
+  if (chunks_[chunk_index].is_huge_page || is_on_disk_) return;
   chunks_[chunk_index].is_huge_page = true;
-  bytes_.use_huge_page(uint64_t{chunk_index} << chunk_shift_);
+  bytes_.collapse_huge_page(uint64_t{chunk_index} << chunk_shift_);
 }
 
-void MemoryImage::install_chunk(uint32_t chunk_index, std::span<const Extent> extents,
-                                ByteView buffer) {
-  const auto apply_runs = [&](ByteView runs) {
-    const bool is_valid = visit_runs(runs, get_chunk_bytes(), [&](uint32_t offset, ByteView data) {
-      const uint64_t start = (uint64_t{chunk_index} << chunk_shift_) + offset;
-      std::fill(get_written_pages() + start / kPageBytes,
-                get_written_pages() + (start + data.size() - 1) / kPageBytes + 1, true);
-      std::memcpy(bytes_.get_data() + start, data.data(), data.size());
-    });
-    MINITX_CHECK(is_valid, "malformed runs: chunk_index={}", chunk_index);
-  };
+void MemoryImage::apply_runs(uint32_t chunk_index, ByteView runs) {
+  visit_valid_runs(runs, [&](uint32_t offset, ByteView data) {
+    const uint64_t start = (uint64_t{chunk_index} << chunk_shift_) + offset;
+    std::fill(get_written_pages() + start / kPageBytes,
+              get_written_pages() + (start + data.size() - 1) / kPageBytes + 1, true);
+    std::memcpy(bytes_.get_data() + start, data.data(), data.size());
+  });
+}
+
+void MemoryImage::fill_chunk(uint32_t chunk_index, std::span<const Extent> extents,
+                             ByteView buffer) {
+  const std::shared_lock lock(mapping_mutex_);
   for (const Extent& extent : extents) {
-    apply_runs(buffer.substr(0, extent.size));
+    apply_runs(chunk_index, buffer.substr(0, extent.size));
     buffer.remove_prefix(extent.get_padded_size());
   }
-  if (const auto deferred = deferred_runs_.extract(chunk_index)) apply_runs(deferred.mapped());
+}
+
+void MemoryImage::finish_load(uint32_t chunk_index) {
+  apply_runs(chunk_index, deferred_writes_.take_runs(chunk_index));
   chunks_[chunk_index].is_unloaded = false;
+  chunks_[chunk_index].is_requested = false;
   --unloaded_count_;
+}
+
+bool MemoryImage::evict_chunk(uint32_t chunk_index) {
+  const ChunkUsage usage = measure_chunk(chunk_index);
+  if (2 * usage.changed_bytes > get_max_deferred_bytes()) return false;
+  const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
+  for (uint32_t offset = 0; offset < get_chunk_bytes(); offset += kPageBytes) {
+    visit_line_runs(get_changed_lines()[(base + offset) / kPageBytes], offset,
+                    [&](uint32_t start, size_t length) {
+                      deferred_writes_.add_write(chunk_index, start,
+                                                 {bytes_.get_data() + base + start, length});
+                    });
+  }
+  bytes_.discard_range(base, get_chunk_bytes());
+  std::fill_n(get_written_pages() + base / kPageBytes, get_chunk_bytes() / kPageBytes, false);
+  chunks_[chunk_index].is_unloaded = true;
+  chunks_[chunk_index].resident_page_count = usage.resident_bytes / kPageBytes;
+  ++unloaded_count_;
+  return true;
+}
+
+bool MemoryImage::can_copy_deferred_writes(uint32_t chunk_index) const {
+  return deferred_writes_.get_uncopied_bytes(chunk_index) <= get_max_deferred_bytes();
+}
+
+void MemoryImage::copy_deferred_writes(uint32_t chunk_index, AlignedBuffer& output) {
+  deferred_writes_.copy_runs(chunk_index, output);
+  const uint64_t page_count = get_chunk_bytes() / kPageBytes;
+  for (uint64_t& lines : std::span(get_changed_lines() + chunk_index * page_count, page_count)) {
+    // Writing a zero would make an untouched page of the bitmap resident.
+    if (lines != 0) lines = 0;
+  }
+}
+
+void MemoryImage::release_copied_writes(uint32_t chunk_index) {
+  // A load in progress may be reading the extents of the previous manifest.
+  if (!chunks_[chunk_index].is_requested) deferred_writes_.drop_copied_runs(chunk_index);
 }
 
 std::vector<uint32_t> MemoryImage::take_changed_chunks() {
@@ -212,11 +275,20 @@ std::vector<uint32_t> MemoryImage::take_changed_chunks() {
 
 ChunkUsage MemoryImage::measure_chunk(uint32_t chunk_index) {
   const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
+  const ChunkState chunk = chunks_[chunk_index];
   ChunkUsage usage;
   for (uint64_t page = base / kPageBytes; page < (base + get_chunk_bytes()) / kPageBytes; ++page) {
     const uint64_t lines = get_changed_lines()[page];
     if (lines != 0) usage.changed_bytes += std::popcount(lines) * kLineBytes;
-    if (lines != 0 || get_written_pages()[page]) usage.resident_bytes += kPageBytes;
+    if (lines != 0 || (!chunk.is_unloaded && get_written_pages()[page])) {
+      usage.resident_bytes += kPageBytes;
+    }
+  }
+  if (chunk.is_unloaded) {
+    const uint64_t known_bytes = chunk.resident_page_count * kPageBytes;
+    usage.resident_bytes =
+        known_bytes == 0 ? get_chunk_bytes() : std::max(known_bytes, usage.resident_bytes);
+    return usage;
   }
   usage.is_dense = usage.resident_bytes >= kMinHugePageResidentBytes;
   return usage;
@@ -247,13 +319,9 @@ uint32_t MemoryImage::copy_lines(uint32_t chunk_index, uint32_t page_index, bool
       get_written_pages()[page] = true;
     }
     if (is_full_copy && get_written_pages()[page]) lines = find_nonzero_lines(page);
-    while (lines != 0) {
-      const int first_line = std::countr_zero(lines);
-      const int line_count = std::countr_one(lines >> first_line);
-      lines &= ~make_mask(first_line, first_line + line_count - 1);
-      const auto offset = static_cast<uint32_t>(page_index * kPageBytes + first_line * kLineBytes);
-      writer.add_run(offset, {bytes_.get_data() + base + offset, line_count * kLineBytes});
-    }
+    visit_line_runs(lines, page_index * kPageBytes, [&](uint32_t offset, size_t length) {
+      writer.add_run(offset, {bytes_.get_data() + base + offset, length});
+    });
   }
   return 0;
 }

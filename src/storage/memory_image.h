@@ -1,12 +1,13 @@
 // The Image in anonymous memory. It tracks changed 64-byte lines for checkpoints, and chunks that
-// are not yet loaded from one.
+// are only in a checkpoint: not loaded yet, or evicted.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/any_invocable.h>
 
+#include <shared_mutex>
 #include <vector>
 
+#include "storage/deferred_writes.h"
 #include "storage/image.h"
 #include "storage/manifest.h"
 #include "storage/sparse_memory.h"
@@ -15,13 +16,13 @@ namespace minitx {
 
 struct ChunkUsage {
   uint64_t changed_bytes = 0;
-  uint64_t resident_bytes = 0;  // In pages that have ever been written.
-  bool is_dense = false;        // A huge page would hardly add to resident_bytes.
+  uint64_t resident_bytes = 0;  // In pages that have ever been written; estimated if unloaded.
+  bool is_dense = false;        // It is loaded, and a huge page would hardly add to resident_bytes.
 };
 
 class MemoryImage final : public Image {
  public:
-  // Called once for each unloaded chunk that load_range needs.
+  // Called once for each unloaded chunk that is needed. It must not call back at once.
   using LoadRequest = absl::AnyInvocable<void(uint32_t chunk_index)>;
 
   explicit MemoryImage(LoadRequest request_load) : request_load_(std::move(request_load)) {}
@@ -36,9 +37,24 @@ class MemoryImage final : public Image {
 
   // Gives the image the size of `manifest`, with zeros outside its chunks, which are unloaded.
   void reset(const Manifest& manifest);
-  // Loads a chunk from `buffer`, the verified contents of `extents`, and then applies the writes
-  // that it has received meanwhile.
-  void install_chunk(uint32_t chunk_index, std::span<const Extent> extents, ByteView buffer);
+  // An image on disk requests a chunk once its deferred writes are too large, and uses no huge
+  // pages.
+  void set_on_disk(bool is_on_disk) { is_on_disk_ = is_on_disk; }
+  bool is_on_disk() const { return is_on_disk_; }
+  // Makes the dense, unloaded chunks of `manifest` load into huge pages.
+  void advise_huge_pages(const Manifest& manifest);
+
+  bool is_chunk_loaded(uint32_t chunk_index) const { return !chunks_[chunk_index].is_unloaded; }
+  // Returns false if the chunk is loaded or requested already. If not, the caller must load it.
+  bool mark_requested(uint32_t chunk_index);
+  // Copies `buffer`, the verified contents of `extents`, into a requested chunk. Any thread may
+  // call this, while the others call anything but reset.
+  void fill_chunk(uint32_t chunk_index, std::span<const Extent> extents, ByteView buffer);
+  // Applies the deferred writes to the filled chunk, which is then loaded.
+  void finish_load(uint32_t chunk_index);
+  // Turns the changed lines of a loaded chunk into deferred writes and frees it, unless they are
+  // too many. Precondition: the manifest has the chunk, with everything that was copied from it.
+  bool evict_chunk(uint32_t chunk_index);
 
   // Returns, in ascending order, the chunks that have changed since the last call.
   std::vector<uint32_t> take_changed_chunks();
@@ -49,6 +65,12 @@ class MemoryImage final : public Image {
   // the pages then count as unchanged. Returns the next page index, or 0 at the end of the chunk.
   uint32_t copy_lines(uint32_t chunk_index, uint32_t page_index, bool is_full_copy,
                       uint64_t max_bytes, AlignedBuffer& output);
+  // Returns whether the deferred writes of an unloaded chunk are few enough for one extent.
+  bool can_copy_deferred_writes(uint32_t chunk_index) const;
+  // Like copy_lines for the changes to a whole unloaded chunk.
+  void copy_deferred_writes(uint32_t chunk_index, AlignedBuffer& output);
+  // Declares that the manifest has everything that was copied from the chunk.
+  void release_copied_writes(uint32_t chunk_index);
 
  private:
   struct ChunkState {
@@ -56,6 +78,8 @@ class MemoryImage final : public Image {
     bool is_unloaded : 1 = false;
     bool is_requested : 1 = false;
     bool is_huge_page : 1 = false;
+    // At the latest eviction; 0 if there was none.
+    uint16_t resident_page_count = 0;
   };
 
   // Consecutive large writes, as in a bulk load.
@@ -66,18 +90,24 @@ class MemoryImage final : public Image {
   };
 
   void check_range(uint64_t offset, uint64_t length) const;
+  void apply_runs(uint32_t chunk_index, ByteView runs);
   void mark_changed(uint64_t offset, uint64_t length);
   void populate_ahead_of_run(uint64_t offset, uint64_t length);
   uint64_t find_nonzero_lines(uint64_t page) const;
   uint64_t get_chunk_bytes() const { return uint64_t{1} << chunk_shift_; }
+  uint64_t get_max_deferred_bytes() const { return get_chunk_bytes() / 4; }
   // One bit per line, so one word per page.
   uint64_t* get_changed_lines() { return reinterpret_cast<uint64_t*>(changed_lines_.get_data()); }
-  // Whether a page had been written when its chunk was last loaded or copied.
+  // Whether a page had been written when its chunk was last loaded or copied. Only fill_chunk
+  // accesses this and the bytes of an unloaded chunk.
   bool* get_written_pages() { return reinterpret_cast<bool*>(written_pages_.get_data()); }
 
   LoadRequest request_load_;
   uint64_t size_ = 0;
   int chunk_shift_ = std::countr_zero(kHugePageBytes);
+  bool is_on_disk_ = false;
+  // Shared by fill_chunk, and exclusive while grow moves the mappings.
+  std::shared_mutex mapping_mutex_;
   SparseMemory bytes_;
   SparseMemory changed_lines_;
   SparseMemory written_pages_;
@@ -85,8 +115,7 @@ class MemoryImage final : public Image {
   std::vector<uint32_t> changed_chunks_;
   size_t unloaded_count_ = 0;
   SequentialRun sequential_run_;
-  // For unloaded chunks, the runs written since the checkpoint.
-  absl::flat_hash_map<uint32_t, Bytes> deferred_runs_;
+  DeferredWrites deferred_writes_;
 };
 
 }  // namespace minitx

@@ -100,19 +100,43 @@ MirroredFile::MirroredFile(StorageContext& context, std::string name, const Mirr
 
 void MirroredFile::store(Bytes payload) {
   push_encode(++generation_, std::move(payload));
-  push_write(0);
-  push_write(1);
-  queue_.push_task([this] { buffer_.clear(kDiskBlockBytes); });
+  push_writes();
+}
+
+void MirroredFile::store_encoded(absl::AnyInvocable<void(AlignedBuffer&)> encode_payload) {
+  queue_.push([this, generation = ++generation_,
+               encode_payload = std::move(encode_payload)](DiskCallback callback) mutable {
+    copies_[0]->run_computation(
+        [this, generation, encode_payload = std::move(encode_payload)]() mutable {
+          encode_copy(generation, [&](AlignedBuffer& output) { encode_payload(output); });
+          return Status();
+        },
+        std::move(callback));
+  });
+  push_writes();
 }
 
 void MirroredFile::push_encode(uint64_t generation, Bytes payload) {
   queue_.push_task([this, generation, payload = std::move(payload)] {
-    store_fixed(buffer_.reset(sizeof(CopyHeader)).data(),
-                CopyHeader{.generation = generation, .payload_bytes = payload.size()});
-    buffer_.append(payload);
-    store_fixed(buffer_.get_data(), compute_leading_checksum(buffer_.get_view()));
-    buffer_.pad_to_block();
+    encode_copy(generation, [&](AlignedBuffer& output) { output.append(payload); });
   });
+}
+
+void MirroredFile::encode_copy(uint64_t generation,
+                               absl::FunctionRef<void(AlignedBuffer&)> encode_payload) {
+  buffer_.reset(sizeof(CopyHeader));
+  encode_payload(buffer_);
+  const uint64_t payload_bytes = buffer_.get_size() - sizeof(CopyHeader);
+  store_fixed(buffer_.get_data(),
+              CopyHeader{.generation = generation, .payload_bytes = payload_bytes});
+  store_fixed(buffer_.get_data(), compute_leading_checksum(buffer_.get_view()));
+  buffer_.pad_to_block();
+}
+
+void MirroredFile::push_writes() {
+  push_write(0);
+  push_write(1);
+  queue_.push_task([this] { buffer_.clear(kDiskBlockBytes); });
 }
 
 void MirroredFile::push_write(size_t copy_index) {

@@ -4,6 +4,8 @@
 // harmless, and an update of equal size needs neither disk space nor a file system journal commit.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 
 #include "storage/aligned_buffer.h"
@@ -36,11 +38,16 @@ class MirroredFile {
 
   bool has_value() const { return generation_ > 0; }
   void store(Bytes payload);
+  // Like store for a large value. Another thread calls `encode_payload`, which appends the payload
+  // to its argument, before the value is durable. Precondition: has_value().
+  void store_encoded(absl::AnyInvocable<void(AlignedBuffer&)> encode_payload);
   // Runs `task` once every earlier value is durable in both copies; possibly inside this call.
   void wait_until_durable(Task task) { queue_.push_task(std::move(task)); }
 
  private:
   void push_encode(uint64_t generation, Bytes payload);
+  void encode_copy(uint64_t generation, absl::FunctionRef<void(AlignedBuffer&)> encode_payload);
+  void push_writes();
   void push_write(size_t copy_index);
 
   const std::string name_;

@@ -40,10 +40,12 @@ LogSegment SegmentPool::take_segment() {
   return segment;
 }
 
-void SegmentPool::recycle_segment(LogSegment segment) {
+void SegmentPool::recycle_segment(LogSegment segment, bool has_large_frames) {
+  const bool is_oversized =
+      !has_large_frames && segment.file_bytes > 2 * context_.options.max_segment_bytes;
   uint64_t free_bytes = segment.file_bytes;
   for (const LogSegment& other : segments_) free_bytes += other.file_bytes;
-  if (free_bytes <= 2 * context_.options.max_checkpoint_log_bytes) {
+  if (!is_oversized && free_bytes <= 2 * context_.options.max_checkpoint_log_bytes) {
     segments_.push_back(std::move(segment));
     return;
   }

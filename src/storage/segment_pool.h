@@ -17,8 +17,9 @@ class SegmentPool {
   bool is_empty() const { return segments_.empty(); }
   // Returns the largest segment. Precondition: !is_empty().
   LogSegment take_segment();
-  // Removes the file instead if the pool has enough.
-  void recycle_segment(LogSegment segment);
+  // Removes the file instead if the pool has enough. Unless `has_large_frames`, as in a bulk load,
+  // it also removes one that frames have extended far, because a restart reads segments whole.
+  void recycle_segment(LogSegment segment, bool has_large_frames);
   // Starts to prewrite a segment if the pool is empty. Its size grows with `log_bytes`.
   void prewrite_segment_if_empty(uint64_t log_bytes);
 

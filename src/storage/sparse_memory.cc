@@ -3,7 +3,6 @@
 #include <linux/mman.h>
 #include <sys/mman.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <cstdint>
 #include <fstream>
@@ -15,7 +14,6 @@
 namespace minitx {
 namespace {
 
-constexpr size_t kPopulateThreadCount = 4;
 // Each range splits the mapping, and a process has about 65,000 mappings at most.
 constexpr size_t kMaxHugeRangeCount = 4096;
 
@@ -66,7 +64,7 @@ void SparseMemory::grow(size_t size) {
   size = round_up_to_huge_page(size);
   if (size <= size_) return;
   char* data = map_aligned(size);
-  threads_.clear();
+  cancel_page_tasks();
   // A huge page on the first write would make a sparse image resident in full.
   madvise(data, size, MADV_NOHUGEPAGE);
   if (data_ != nullptr) {
@@ -75,35 +73,53 @@ void SparseMemory::grow(size_t size) {
   }
   data_ = data;
   size_ = size;
-  start_populating();
+  apply_advice();
 }
 
 void SparseMemory::clear() {
-  threads_.clear();
-  populated_offsets_.clear();
+  cancel_page_tasks();
+  advised_offsets_.clear();
   if (data_ != nullptr) munmap(data_, size_);
   data_ = nullptr;
   size_ = 0;
 }
 
-void SparseMemory::use_huge_page(size_t offset) {
-  char* page = data_ + offset;
-  // MADV_COLLAPSE needs one resident page.
-  touch_page(page);
-  // Restoring the flag keeps the number of mappings constant. A refusal only costs speed.
-  madvise(page, kHugePageBytes, MADV_HUGEPAGE);
-  madvise(page, kHugePageBytes, MADV_COLLAPSE);
-  madvise(page, kHugePageBytes, MADV_NOHUGEPAGE);
+void SparseMemory::cancel_page_tasks() {
+  populating_worker_.cancel_tasks();
+  collapsing_worker_.cancel_tasks();
 }
 
-void SparseMemory::populate_huge_pages(std::vector<size_t> offsets) {
-  threads_.clear();
-  populated_offsets_ = std::move(offsets);
-  start_populating();
+void SparseMemory::discard_range(size_t offset, size_t size) {
+  MINITX_CHECK(madvise(data_ + offset, size, MADV_DONTNEED) == 0,
+               "madvise failed: offset={} size={} errno={}", offset, size, errno);
 }
 
-void SparseMemory::start_populating() {
-  const std::vector<size_t>& offsets = populated_offsets_;
+void SparseMemory::collapse_huge_page(size_t offset) {
+  collapsing_worker_.submit_task([page = data_ + offset] {
+    // Restoring the flag keeps the number of mappings constant. A refusal only costs speed.
+    madvise(page, kHugePageBytes, MADV_HUGEPAGE);
+    madvise(page, kHugePageBytes, MADV_COLLAPSE);
+    madvise(page, kHugePageBytes, MADV_NOHUGEPAGE);
+  });
+}
+
+void SparseMemory::populate_huge_pages(size_t offset, size_t size) {
+  populating_worker_.submit_task([start = data_ + offset, size] {
+    madvise(start, size, MADV_HUGEPAGE);
+    for (size_t position = 0; position < size; position += kHugePageBytes) {
+      touch_page(start + position);
+    }
+    madvise(start, size, MADV_NOHUGEPAGE);
+  });
+}
+
+void SparseMemory::advise_huge_pages(std::vector<size_t> offsets) {
+  advised_offsets_ = std::move(offsets);
+  apply_advice();
+}
+
+void SparseMemory::apply_advice() {
+  const std::vector<size_t>& offsets = advised_offsets_;
   if (offsets.empty()) return;
   // The kernel can merge the parts of a mapping only if it was written before the split.
   touch_page(data_ + size_ - 1);
@@ -114,14 +130,6 @@ void SparseMemory::start_populating() {
       length += kHugePageBytes;
     }
     madvise(data_ + start_offset, length, MADV_HUGEPAGE);
-  }
-  for (size_t first = 0; first < std::min(kPopulateThreadCount, offsets.size()); ++first) {
-    threads_.emplace_back([data = data_, &offsets, first](const std::stop_token& token) {
-      for (size_t index = first; index < offsets.size() && !token.stop_requested();
-           index += kPopulateThreadCount) {
-        touch_page(data + offsets[index]);
-      }
-    });
   }
 }
 

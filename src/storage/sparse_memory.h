@@ -2,8 +2,9 @@
 #pragma once
 
 #include <cstddef>
-#include <thread>
 #include <vector>
+
+#include "storage/page_worker.h"
 
 namespace minitx {
 
@@ -24,19 +25,30 @@ class SparseMemory {
   // Keeps the contents without copying them, and may change their address.
   void grow(size_t size);
   void clear();
-  // Asks the kernel to back the kHugePageBytes at `offset`, a multiple of that, by one huge page.
-  void use_huge_page(size_t offset);
-  // Like use_huge_page for ascending `offsets` that have not been written yet. Background threads
-  // make them resident, because zeroing pages can be slower than the disk that fills them.
-  void populate_huge_pages(std::vector<size_t> offsets);
+  // Zeroes a range of whole pages, and frees its memory.
+  void discard_range(size_t offset, size_t size);
+
+  // The remaining methods only affect speed. Their offsets are multiples of kHugePageBytes.
+
+  // Moves the kHugePageBytes at `offset` to one huge page, in the background.
+  void collapse_huge_page(size_t offset);
+  // Makes a range that is about to be written resident in huge pages, in the background.
+  void populate_huge_pages(size_t offset, size_t size);
+  // Makes the first write at each of the ascending `offsets` allocate a huge page.
+  void advise_huge_pages(std::vector<size_t> offsets);
 
  private:
-  void start_populating();
+  // A collapse holds the process's mapping lock, which the event loop needs to extend the heap.
+  static constexpr int kCollapsePauseFactor = 3;
+
+  void apply_advice();
+  void cancel_page_tasks();
 
   char* data_ = nullptr;
   size_t size_ = 0;
-  std::vector<size_t> populated_offsets_;
-  std::vector<std::jthread> threads_;
+  std::vector<size_t> advised_offsets_;
+  PageWorker populating_worker_{0};
+  PageWorker collapsing_worker_{kCollapsePauseFactor};
 };
 
 }  // namespace minitx

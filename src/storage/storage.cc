@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "storage/checkpoint_import.h"
 #include "storage/checkpoint_writer.h"
+#include "storage/image_evictor.h"
 #include "storage/image_loader.h"
 
 namespace minitx {
@@ -72,6 +73,7 @@ void Storage::begin_exclusive_operation(StorageCallback callback) {
   callback_ = std::move(callback);
   callback_timer_.cancel();
   writer_.reset();
+  evictor_.reset();
   loader_.reset();
   import_.reset();
   store_.reset();
@@ -115,8 +117,9 @@ void Storage::open_checkpoint(Task on_open) {
 }
 
 void Storage::open_log() {
-  StatusOr<LogScan> scan = scan_log(context_.disk, store_->get_manifest().anchor,
-                                    kSpanStepCount * context_.options.step_bytes);
+  StatusOr<LogScan> scan =
+      scan_log(context_.disk, store_->get_manifest().anchor,
+               kSpanStepCount * context_.options.step_bytes, context_.options.max_scan_cache_bytes);
   if (!scan.ok()) return finish_exclusive_operation(scan.status());
   if (!scan->torn_file_name.empty()) {
     queue_->push([this, name = scan->torn_file_name](DiskCallback callback) {
@@ -226,10 +229,36 @@ Status Storage::reload(absl::FunctionRef<Status(ByteView)> restore_snapshot,
   if (!manifest.chunks.empty()) {
     MINITX_ASSIGN_OR_RETURN(extent_file, open_extent_file(context_.disk));
   }
+  loader_.reset();
   loader_ = std::make_unique<ImageLoader>(context_, manifest, image_, std::move(extent_file));
-  writer_ = std::make_unique<CheckpointWriter>(context_, *store_, image_, *log_);
+  evictor_ = std::make_unique<ImageEvictor>(context_, manifest, image_);
+  writer_ = std::make_unique<CheckpointWriter>(context_, *store_, image_, *log_, [this] {
+    start_eviction();
+    context_.handler.handle_storage_progress();
+  });
   if (get_checkpoint_lsn() != 0) MINITX_RETURN_IF_ERROR(restore_snapshot(manifest.snapshot));
-  return log_->replay_records(get_checkpoint_lsn(), apply_record);
+  MINITX_RETURN_IF_ERROR(log_->replay_records(get_checkpoint_lsn(), apply_record));
+  // The delay of the background load starts now, and not at the start of this long event.
+  context_.scheduler.read_clock();
+  if (!image_.is_on_disk()) loader_->start_background_load();
+  return {};
+}
+
+void Storage::set_image_on_disk(bool is_on_disk) {
+  if (is_on_disk == image_.is_on_disk()) return;
+  image_.set_on_disk(is_on_disk);
+  if (loader_ == nullptr) return;
+  if (is_on_disk) {
+    loader_->stop_background_load();
+    start_eviction();
+  } else {
+    evictor_->cancel_pass();
+    loader_->start_background_load();
+  }
+}
+
+void Storage::start_eviction() {
+  if (image_.is_on_disk() && !writer_->is_running()) evictor_->start_pass();
 }
 
 void Storage::save_metadata(const ReplicaMetadata& metadata, Task on_durable) {
@@ -269,11 +298,16 @@ StorageStatistics Storage::get_statistics() const {
   return statistics;
 }
 
-bool Storage::is_checkpoint_due() const { return writer_ != nullptr && writer_->is_due(); }
+bool Storage::is_checkpoint_due() const {
+  return writer_ != nullptr && writer_->is_due() && !evictor_->is_running();
+}
 
 bool Storage::is_checkpoint_running() const { return writer_ != nullptr && writer_->is_running(); }
 
-void Storage::begin_checkpoint(Bytes snapshot) { writer_->begin_checkpoint(std::move(snapshot)); }
+void Storage::begin_checkpoint(Bytes snapshot) {
+  evictor_->cancel_pass();
+  writer_->begin_checkpoint(std::move(snapshot));
+}
 
 void Storage::set_persisted_lsn(Lsn lsn) {
   if (writer_ != nullptr) writer_->commit_if_persisted(lsn);

@@ -36,6 +36,7 @@ StatusOr<ReplicaMetadata> read_metadata(Disk& disk);
 
 class CheckpointImport;
 class CheckpointWriter;
+class ImageEvictor;
 class ImageLoader;
 
 class Storage {
@@ -68,7 +69,7 @@ class Storage {
 
   // Resets the image to the checkpoint, calls `restore_snapshot` unless there is no checkpoint,
   // then calls `apply_record` for each later record, ballot starts included. Blocks. The image then
-  // loads on demand and in the background.
+  // loads on demand and, unless it is on disk, in the background.
   Status reload(absl::FunctionRef<Status(ByteView snapshot)> restore_snapshot,
                 RecordVisitor apply_record);
 
@@ -81,12 +82,17 @@ class Storage {
   Log& get_log() { return *log_; }
   // The same object for the lifetime of the Storage.
   Image& get_image() { return image_; }
+  // An image on disk keeps in memory only what has changed since the checkpoint. A loaded range can
+  // then become unloaded in any later event, so only Image::write is of use. Initially false. May
+  // be called at any time.
+  void set_image_on_disk(bool is_on_disk);
+  bool is_image_on_disk() const { return image_.is_on_disk(); }
   // kUnavailable: syncs or checkpoints lag, so updates should wait. kResourceExhausted: the disk is
   // full; writes are retried and nothing is lost.
   Status get_write_status() const;
   StorageStatistics get_statistics() const;
 
-  // Cheap; poll it in handle_storage_progress. False while a checkpoint runs.
+  // Cheap; poll it in handle_storage_progress. False while a checkpoint or an eviction runs.
   bool is_checkpoint_due() const;
   bool is_checkpoint_running() const;
   // Starts a paced checkpoint. `snapshot` and the image must reflect exactly the records up to
@@ -115,6 +121,7 @@ class Storage {
   // Makes `queue_` wait until the metadata is durable.
   void wait_for_metadata();
   void run_metadata_callback();
+  void start_eviction();
 
   StorageContext context_;
   ReplicaMetadata metadata_;
@@ -135,6 +142,7 @@ class Storage {
   std::unique_ptr<Log> log_;
   std::unique_ptr<CheckpointImport> import_;
   std::unique_ptr<ImageLoader> loader_;
+  std::unique_ptr<ImageEvictor> evictor_;
   std::unique_ptr<CheckpointWriter> writer_;
 };
 

@@ -17,6 +17,9 @@ struct StorageOptions {
   // Log before the checkpoint is kept up to this size for a LogReader or set_retained_lsn.
   uint64_t max_retained_log_bytes = uint64_t{4} << 30;
 
+  // The scan of the log keeps up to this much of it in memory, so that replay need not read it.
+  uint64_t max_scan_cache_bytes = uint64_t{256} << 20;
+
   // A checkpoint is due after a log volume between these bounds, which grows with the size of the
   // previous checkpoint. The upper bound determines the restart time.
   uint64_t min_checkpoint_log_bytes = uint64_t{16} << 20;
@@ -29,6 +32,8 @@ struct StorageOptions {
   // An idle log appends an empty frame after this delay. It proves that the last records were
   // synced, so damage to them cannot pass as a torn tail.
   Duration idle_frame_delay = 100ms;
+  // The background load leaves the disk to the election and the first requests for this long.
+  Duration background_load_delay = 100ms;
   // Interval between attempts to write to a full disk.
   Duration full_disk_retry_delay = 100ms;
 };

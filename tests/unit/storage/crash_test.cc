@@ -71,11 +71,18 @@ TEST(StorageCrashTest, RecoversSyncedRecordsAfterAnyCrash) {
     TestReplica replica(world);
     replica.options.chunk_bytes = random.draw_choice({4 << 10, 32 << 10, 2 << 20});
     replica.options.min_segment_bytes = random.draw_choice({4 << 10, 16 << 10});
+    replica.options.max_scan_cache_bytes = random.draw_choice({4 << 10, 1 << 20});
     for (int round = 0; round < kCrashCount && !HasFailure(); ++round) {
       replica.runs_checkpoints = true;
       ASSERT_THAT(replica.start(), IsOk());
+      replica.storage->set_image_on_disk(random.draw_chance(0.5));
       if (random.draw_chance(0.7)) replica.check_contents();
       run_random_workload(replica);
+      if (random.draw_chance(0.3)) {
+        replica.storage->set_image_on_disk(!replica.storage->is_image_on_disk());
+        run_random_workload(replica);
+        replica.check_contents();
+      }
       if (random.draw_chance(0.3)) truncate_log(replica, random.draw_chance(0.4));
       EXPECT_THAT(replica.failure, IsOk());
       checkpoint_count += replica.storage->get_statistics().checkpoint_count;

@@ -1,0 +1,65 @@
+// Which replicas keep their image in memory, and when.
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class ImageLocationTest : public TestCluster {
+ protected:
+  void start_with_data() {
+    start_cluster(3);
+    write_bulk_data();
+    increment_counter();
+    world_.run_for(1s);
+  }
+
+  bool has_whole_image(size_t replica_index) {
+    const std::vector<Statistic> statistics = get_replica(replica_index).get_status().statistics;
+    return std::ranges::any_of(statistics, [](const Statistic& statistic) {
+      return statistic.name == "unloaded_bytes" && statistic.value == 0;
+    });
+  }
+
+  bool is_primary(size_t replica_index) {
+    return get_replica(replica_index).get_status().is_serving;
+  }
+};
+
+TEST_F(ImageLocationTest, ByDefaultAMajorityIsInMemoryAndHoldsTheSuccessor) {
+  start_with_data();
+  EXPECT_TRUE(has_whole_image(0));
+  EXPECT_TRUE(has_whole_image(1));
+  EXPECT_FALSE(has_whole_image(2));
+  get_replica(0).lose_power();
+  increment_counter();
+  EXPECT_TRUE(is_primary(1));
+}
+
+TEST_F(ImageLocationTest, PromotedFollowerLoadsAndEvictsAfterItsTerm) {
+  replica_options_.in_memory_replica_count = 1;
+  replica_options_.eviction_delay = 3s;
+  start_with_data();
+  EXPECT_FALSE(has_whole_image(1));
+  get_replica(0).kill();
+  increment_counter();
+  wait_until([&] { return has_whole_image(1); });
+  start(get_replica(0));
+  wait_until([&] { return is_primary(0); });
+  EXPECT_TRUE(has_whole_image(1));
+  wait_until([&] { return !has_whole_image(1); });
+  EXPECT_EQ(read_counter(), 2);
+  expect_equal_images();
+}
+
+TEST_F(ImageLocationTest, FailbackWaitsUntilThePreferredReplicaHasLoaded) {
+  replica_options_.storage.background_load_delay = 3 * manager_options_.failback_delay;
+  start_with_data();
+  get_replica(0).kill();
+  increment_counter();
+  start(get_replica(0));
+  wait_until([&] { return is_primary(0); });
+  EXPECT_TRUE(has_whole_image(0));
+}
+
+}  // namespace
+}  // namespace minitx
