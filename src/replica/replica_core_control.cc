@@ -171,6 +171,8 @@ void ReplicaCore::add_statistics(ReplicaStatus& status) {
     add("checkpoint_stored_bytes", storage.checkpoint_stored_bytes);
     add("checkpoint_age_us", (scheduler_.get_time() - storage.checkpoint_time) / 1us);
     add("checkpoint_read_bytes", storage.checkpoint_read_bytes);
+    add("scrubbed_bytes", storage.scrubbed_bytes);
+    add("damaged_chunk_count", storage.damaged_chunk_count);
     add("unloaded_bytes", storage.unloaded_bytes);
   }
   if (!participant_) return;

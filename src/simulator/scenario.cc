@@ -60,6 +60,7 @@ StorageOptions generate_storage_options(Random& random) {
   options.chunk_bytes = draw_block_bytes(random, {1, 4, 16});
   options.step_bytes = draw_block_bytes(random, {1, 4, 16});
   options.max_scan_cache_bytes = draw_block_bytes(random, {1, 4096});
+  options.scrub_interval = random.draw_choice<Duration>({20ms, 200ms, 5s});
   options.background_load_delay = random.draw_choice<Duration>({0ms, 10ms, 100ms});
   return options;
 }

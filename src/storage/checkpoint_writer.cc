@@ -48,14 +48,16 @@ void CheckpointWriter::set_due_bytes(uint64_t checkpoint_bytes) {
 
 bool CheckpointWriter::is_due() const {
   const Manifest& manifest = store_.get_manifest();
-  return !is_running() && log_.get_replay_bytes() >= due_bytes_ &&
-         log_.get_last_lsn() > manifest.anchor.checkpoint_lsn &&
+  const bool is_log_full =
+      log_.get_replay_bytes() >= due_bytes_ && log_.get_last_lsn() > manifest.anchor.checkpoint_lsn;
+  return !is_running() && (is_log_full || is_requested_) &&
          log_.get_last_lsn() >= manifest.consistent_lsn;
 }
 
 void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
   MINITX_CHECK(!is_running(), "a checkpoint is running: lsn={}", manifest_.anchor.checkpoint_lsn);
   phase_ = Phase::kCopying;
+  is_requested_ = false;
   log_.seal_batch();
   manifest_ = {.anchor = {.checkpoint_lsn = log_.get_last_lsn()},
                .snapshot = std::move(snapshot),
@@ -139,6 +141,7 @@ bool CheckpointWriter::copy_next_extent() {
 // Under uniform writes all chunks need compaction at the same time. The credit, which incremental
 // extents earn, spreads that over many checkpoints and so keeps each one short.
 bool CheckpointWriter::choose_full_copy(uint32_t chunk_index, const ChunkUsage& usage) {
+  if (usage.is_damaged) return true;
   if (usage.changed_bytes == 0) return false;
   const std::span<const Extent> extents = store_.get_manifest().find_extents(chunk_index);
   uint64_t run_bytes = usage.changed_bytes;

@@ -18,6 +18,8 @@ class CheckpointWriter {
                    Task on_finished);
 
   bool is_due() const;
+  // Makes a checkpoint due, however short the log is.
+  void request_checkpoint() { is_requested_ = true; }
   bool is_running() const { return phase_ != Phase::kIdle; }
   void begin_checkpoint(Bytes snapshot);
   // Call it whenever `persisted_lsn` or the synced LSN advances.
@@ -43,6 +45,7 @@ class CheckpointWriter {
   Log& log_;
   Task on_finished_;
   Phase phase_ = Phase::kIdle;
+  bool is_requested_ = false;
   Lsn persisted_lsn_ = 0;
   // The log volume after which a checkpoint is due.
   uint64_t due_bytes_ = 0;

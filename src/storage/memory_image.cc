@@ -190,13 +190,20 @@ void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
     const uint64_t page_last_line = std::min(last_line, line | (kPageLineCount - 1));
     get_changed_lines()[line / kPageLineCount] |=
         make_mask(line % kPageLineCount, page_last_line % kPageLineCount);
-    const auto chunk_index = static_cast<uint32_t>((line * kLineBytes) >> chunk_shift_);
-    if (!chunks_[chunk_index].is_changed) {
-      chunks_[chunk_index].is_changed = true;
-      changed_chunks_.push_back(chunk_index);
-    }
+    mark_chunk_changed(static_cast<uint32_t>((line * kLineBytes) >> chunk_shift_));
     line = page_last_line + 1;
   }
+}
+
+void MemoryImage::mark_chunk_changed(uint32_t chunk_index) {
+  if (chunks_[chunk_index].is_changed) return;
+  chunks_[chunk_index].is_changed = true;
+  changed_chunks_.push_back(chunk_index);
+}
+
+void MemoryImage::mark_damaged(uint32_t chunk_index) {
+  chunks_[chunk_index].is_damaged = true;
+  mark_chunk_changed(chunk_index);
 }
 
 void MemoryImage::use_huge_page(uint32_t chunk_index) {
@@ -232,7 +239,7 @@ void MemoryImage::finish_load(uint32_t chunk_index) {
 
 bool MemoryImage::evict_chunk(uint32_t chunk_index) {
   const ChunkUsage usage = measure_chunk(chunk_index);
-  if (2 * usage.changed_bytes > get_max_deferred_bytes()) return false;
+  if (usage.is_damaged || 2 * usage.changed_bytes > get_max_deferred_bytes()) return false;
   const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
   for (uint32_t offset = 0; offset < get_chunk_bytes(); offset += kPageBytes) {
     visit_line_runs(get_changed_lines()[(base + offset) / kPageBytes], offset,
@@ -276,7 +283,7 @@ std::vector<uint32_t> MemoryImage::take_changed_chunks() {
 ChunkUsage MemoryImage::measure_chunk(uint32_t chunk_index) {
   const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
   const ChunkState chunk = chunks_[chunk_index];
-  ChunkUsage usage;
+  ChunkUsage usage{.is_damaged = chunk.is_damaged};
   for (uint64_t page = base / kPageBytes; page < (base + get_chunk_bytes()) / kPageBytes; ++page) {
     const uint64_t lines = get_changed_lines()[page];
     if (lines != 0) usage.changed_bytes += std::popcount(lines) * kLineBytes;
@@ -310,6 +317,7 @@ uint32_t MemoryImage::copy_lines(uint32_t chunk_index, uint32_t page_index, bool
   const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
   const uint64_t size_limit = output.get_size() + max_bytes;
   RunWriter writer(output);
+  if (is_full_copy) chunks_[chunk_index].is_damaged = false;
   for (; page_index < get_chunk_bytes() / kPageBytes; ++page_index) {
     if (output.get_size() >= size_limit) return page_index;
     const uint64_t page = base / kPageBytes + page_index;

@@ -18,6 +18,7 @@ struct ChunkUsage {
   uint64_t changed_bytes = 0;
   uint64_t resident_bytes = 0;  // In pages that have ever been written; estimated if unloaded.
   bool is_dense = false;        // It is loaded, and a huge page would hardly add to resident_bytes.
+  bool is_damaged = false;      // It needs a full copy.
 };
 
 class MemoryImage final : public Image {
@@ -56,6 +57,10 @@ class MemoryImage final : public Image {
   // too many. Precondition: the manifest has the chunk, with everything that was copied from it.
   bool evict_chunk(uint32_t chunk_index);
 
+  // Marks a loaded chunk whose extents are damaged as changed, and keeps it in memory
+  // until a full copy begins.
+  void mark_damaged(uint32_t chunk_index);
+
   // Returns, in ascending order, the chunks that have changed since the last call.
   std::vector<uint32_t> take_changed_chunks();
   ChunkUsage measure_chunk(uint32_t chunk_index);
@@ -78,6 +83,7 @@ class MemoryImage final : public Image {
     bool is_unloaded : 1 = false;
     bool is_requested : 1 = false;
     bool is_huge_page : 1 = false;
+    bool is_damaged : 1 = false;
     // At the latest eviction; 0 if there was none.
     uint16_t resident_page_count = 0;
   };
@@ -92,6 +98,7 @@ class MemoryImage final : public Image {
   void check_range(uint64_t offset, uint64_t length) const;
   void apply_runs(uint32_t chunk_index, ByteView runs);
   void mark_changed(uint64_t offset, uint64_t length);
+  void mark_chunk_changed(uint32_t chunk_index);
   void populate_ahead_of_run(uint64_t offset, uint64_t length);
   uint64_t find_nonzero_lines(uint64_t page) const;
   uint64_t get_chunk_bytes() const { return uint64_t{1} << chunk_shift_; }

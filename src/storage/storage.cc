@@ -1,9 +1,12 @@
 #include "storage/storage.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
 #include "storage/checkpoint_import.h"
+#include "storage/checkpoint_scrubber.h"
 #include "storage/checkpoint_writer.h"
 #include "storage/image_evictor.h"
 #include "storage/image_loader.h"
@@ -72,6 +75,7 @@ Storage::~Storage() = default;
 void Storage::begin_exclusive_operation(StorageCallback callback) {
   callback_ = std::move(callback);
   callback_timer_.cancel();
+  scrubber_.reset();
   writer_.reset();
   evictor_.reset();
   loader_.reset();
@@ -236,6 +240,9 @@ Status Storage::reload(absl::FunctionRef<Status(ByteView)> restore_snapshot,
     start_eviction();
     context_.handler.handle_storage_progress();
   });
+  scrubber_ = std::make_unique<CheckpointScrubber>(
+      context_, *store_,
+      [this](uint32_t chunk_index, const Status& damage) { repair_chunk(chunk_index, damage); });
   if (get_checkpoint_lsn() != 0) MINITX_RETURN_IF_ERROR(restore_snapshot(manifest.snapshot));
   MINITX_RETURN_IF_ERROR(log_->replay_records(get_checkpoint_lsn(), apply_record));
   // The delay of the background load starts now, and not at the start of this long event.
@@ -259,6 +266,16 @@ void Storage::set_image_on_disk(bool is_on_disk) {
 
 void Storage::start_eviction() {
   if (image_.is_on_disk() && !writer_->is_running()) evictor_->start_pass();
+}
+
+void Storage::repair_chunk(uint32_t chunk_index, const Status& damage) {
+  ++context_.statistics.damaged_chunk_count;
+  if (!image_.is_chunk_loaded(chunk_index)) return context_.handler.handle_storage_failure(damage);
+  spdlog::warn("the next checkpoint rewrites a chunk from memory: chunk_index={}: {}", chunk_index,
+               damage.message());
+  image_.mark_damaged(chunk_index);
+  writer_->request_checkpoint();
+  context_.handler.handle_storage_progress();
 }
 
 void Storage::save_metadata(const ReplicaMetadata& metadata, Task on_durable) {

@@ -35,6 +35,7 @@ struct ReplicaMetadata {
 StatusOr<ReplicaMetadata> read_metadata(Disk& disk);
 
 class CheckpointImport;
+class CheckpointScrubber;
 class CheckpointWriter;
 class ImageEvictor;
 class ImageLoader;
@@ -122,6 +123,7 @@ class Storage {
   void wait_for_metadata();
   void run_metadata_callback();
   void start_eviction();
+  void repair_chunk(uint32_t chunk_index, const Status& damage);
 
   StorageContext context_;
   ReplicaMetadata metadata_;
@@ -144,6 +146,7 @@ class Storage {
   std::unique_ptr<ImageLoader> loader_;
   std::unique_ptr<ImageEvictor> evictor_;
   std::unique_ptr<CheckpointWriter> writer_;
+  std::unique_ptr<CheckpointScrubber> scrubber_;
 };
 
 }  // namespace minitx

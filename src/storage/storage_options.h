@@ -34,6 +34,8 @@ struct StorageOptions {
   Duration idle_frame_delay = 100ms;
   // The background load leaves the disk to the election and the first requests for this long.
   Duration background_load_delay = 100ms;
+  // The checkpoint is verified at one chunk per interval: 10 GiB in 7 hours.
+  Duration scrub_interval = 5s;
   // Interval between attempts to write to a full disk.
   Duration full_disk_retry_delay = 100ms;
 };

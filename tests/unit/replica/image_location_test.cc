@@ -51,6 +51,18 @@ TEST_F(ImageLocationTest, PromotedFollowerLoadsAndEvictsAfterItsTerm) {
   expect_equal_images();
 }
 
+TEST_F(ImageLocationTest, DamageToARunningFollowerOnDiskIsRepairedFromThePrimary) {
+  replica_options_.storage.scrub_interval = 100ms;
+  start_with_data();
+  const auto file = get_replica(2).disk.find_file("extents");
+  for (uint64_t offset = 0; offset < file->get_size(); offset += kDiskBlockBytes) {
+    file->flip_bit(offset, 0);
+  }
+  wait_until([&] { return get_replica(2).get_status().role == ReplicaRole::kRecovering; });
+  wait_until_healthy();
+  expect_equal_images();
+}
+
 TEST_F(ImageLocationTest, FailbackWaitsUntilThePreferredReplicaHasLoaded) {
   replica_options_.storage.background_load_delay = 3 * manager_options_.failback_delay;
   start_with_data();

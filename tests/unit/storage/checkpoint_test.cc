@@ -102,6 +102,35 @@ TEST_F(CheckpointTest, DamagedExtentIsReportedAndNeverServed) {
   EXPECT_FALSE(get_storage().get_image().load_range(0, 1));
 }
 
+TEST_F(CheckpointTest, ScrubberRewritesADamagedChunkOfAnIdleImageFromMemory) {
+  fill_image();
+  replica_.runs_checkpoints = true;
+  replica_.disk.find_file(kExtentFileName)->flip_bit(100, 0);
+  world_.run_for(20 * replica_.options.scrub_interval);
+  EXPECT_EQ(get_storage().get_statistics().damaged_chunk_count, 1);
+  EXPECT_THAT(replica_.failure, IsOk());
+  replica_.lose_power();
+  ASSERT_THAT(replica_.start(), IsOk());
+  replica_.check_contents();
+}
+
+TEST_F(CheckpointTest, ScrubberReportsDamageToAnImageOnDisk) {
+  fill_image();
+  get_storage().set_image_on_disk(true);
+  replica_.disk.find_file(kExtentFileName)->flip_bit(100, 0);
+  world_.run_for(20 * replica_.options.scrub_interval);
+  EXPECT_THAT(replica_.failure, HasError(StatusCode::kCorruption, "/data/extents offset=0"));
+}
+
+TEST_F(CheckpointTest, ScrubberFindsNoDamageWhileCheckpointsReuseExtents) {
+  replica_.kill();
+  replica_.options.scrub_interval = 100us;
+  ASSERT_THAT(replica_.start(), IsOk());
+  replica_.sync_random_writes(3000);
+  EXPECT_GT(get_storage().get_statistics().scrubbed_bytes, 10 * kTestImageBytes);
+  EXPECT_EQ(get_storage().get_statistics().damaged_chunk_count, 0);
+}
+
 TEST_F(CheckpointTest, OneDamagedCopyOfAMirroredFileIsRepaired) {
   fill_image();
   for (const char* name : {"manifest.0", "manifest.1", "metadata.1", "metadata.0"}) {

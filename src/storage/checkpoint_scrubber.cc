@@ -1,0 +1,57 @@
+#include "storage/checkpoint_scrubber.h"
+
+namespace minitx {
+
+CheckpointScrubber::CheckpointScrubber(StorageContext& context, CheckpointStore& store,
+                                       DamageCallback on_damage)
+    : context_(context),
+      store_(store),
+      on_damage_(std::move(on_damage)),
+      next_record_index_(context.scheduler.generate_random()),
+      timer_(context.scheduler) {
+  schedule_next_chunk();
+}
+
+CheckpointScrubber::~CheckpointScrubber() {
+  if (pinned_version_) store_.unpin_extents(*pinned_version_);
+}
+
+void CheckpointScrubber::schedule_next_chunk() {
+  timer_.start_after(context_.options.scrub_interval, [this] { start_read(); });
+}
+
+void CheckpointScrubber::start_read() {
+  const std::vector<ChunkRecord>& chunks = store_.get_manifest().chunks;
+  if (chunks.empty()) return schedule_next_chunk();
+  next_record_index_ %= chunks.size();
+  chunk_ = chunks[next_record_index_++];
+  if (file_ == nullptr) {
+    auto file = open_extent_file(context_.disk);
+    // The process may be short of descriptors, which says nothing about the data.
+    if (!file.ok()) return schedule_next_chunk();
+    file_ = *std::move(file);
+  }
+  pinned_version_ = store_.pin_extents();
+  read_extents(*file_, chunk_.extents, buffer_, [this](const Status& status) {
+    if (!status.ok()) return finish_chunk(status);
+    file_->run_computation(
+        [this, chunk_bytes = store_.get_manifest().chunk_bytes] {
+          return verify_extents(context_.disk, chunk_.extents, buffer_.get_view(), chunk_bytes);
+        },
+        [this](const Status& result) { finish_chunk(result); });
+  });
+}
+
+void CheckpointScrubber::finish_chunk(const Status& status) {
+  context_.statistics.scrubbed_bytes += buffer_.get_size();
+  buffer_.clear(0);
+  // A compaction replaces all extents of a chunk, and cannot reuse the pinned ones.
+  const std::span<const Extent> extents = store_.get_manifest().find_extents(chunk_.chunk_index);
+  const bool is_current =
+      !extents.empty() && extents.front().file_offset == chunk_.extents.front().file_offset;
+  store_.unpin_extents(*std::exchange(pinned_version_, std::nullopt));
+  schedule_next_chunk();
+  if (!status.ok() && is_current) on_damage_(chunk_.chunk_index, status);
+}
+
+}  // namespace minitx

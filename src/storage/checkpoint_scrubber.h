@@ -1,0 +1,36 @@
+// Verifies the extents of one chunk after another, so that damage is found while a good copy of the
+// chunk still exists: in memory, or on another replica.
+#pragma once
+
+#include "storage/checkpoint_store.h"
+
+namespace minitx {
+
+class CheckpointScrubber {
+ public:
+  // Receives each chunk that is damaged (kCorruption) or unreadable.
+  using DamageCallback = absl::AnyInvocable<void(uint32_t chunk_index, const Status& damage)>;
+
+  // Starts at a random chunk, so that frequent restarts do not keep it from reaching the last ones.
+  CheckpointScrubber(StorageContext& context, CheckpointStore& store, DamageCallback on_damage);
+  ~CheckpointScrubber();
+
+ private:
+  void schedule_next_chunk();
+  void start_read();
+  void finish_chunk(const Status& status);
+
+  StorageContext& context_;
+  CheckpointStore& store_;
+  DamageCallback on_damage_;
+  // Modulo the number of chunks in the manifest.
+  uint64_t next_record_index_;
+  // The chunk in progress, if `pinned_version_` is set.
+  ChunkRecord chunk_;
+  std::optional<uint64_t> pinned_version_;
+  AlignedBuffer buffer_;
+  std::unique_ptr<File> file_;
+  Timer timer_;
+};
+
+}  // namespace minitx
