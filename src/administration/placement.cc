@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -35,7 +36,7 @@ Status validate_options(const PlacementOptions& options, size_t existing_node_co
   bool is_loopback = !options.hosts.empty();
   for (const Host& host : options.hosts) {
     is_loopback &= is_loopback_host(host.name);
-    if (!names.insert(host.name).second) {
+    if (!names.insert(absl::AsciiStrToLower(host.name)).second) {
       return make_error(StatusCode::kInvalidArgument, "host {} is listed twice", host.name);
     }
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "config/files.h"
 #include "config/units.h"
 
@@ -33,7 +35,39 @@ ExitCode get_exit_code(const Status& error) {
   }
 }
 
+// CLI11 takes an empty value as an absent option, so `down --node "$UNSET"` would stop every node.
+std::string check_not_empty(const std::string& value) {
+  return value.empty() ? "the value is empty" : "";
+}
+
+// CLI11 reads 010 as 8, and wraps -1 to the largest unsigned value.
+std::string normalize_unsigned_integer(std::string& value) {
+  if (value.starts_with('-')) return fmt::format("{} is negative", value);
+  if (!value.empty() && value.find_first_not_of("0123456789") == std::string::npos) {
+    value.erase(0, std::min(value.find_first_not_of('0'), value.size() - 1));
+  }
+  return "";
+}
+
 }  // namespace
+
+void configure_options(CLI::App& app) {
+  std::vector<std::pair<CLI::Option*, std::string>> environment_names;
+  for (CLI::Option* option : app.get_options()) {
+    if (option->nonpositional()) option->check(CLI::Validator(check_not_empty, ""));
+    if (option->get_type_name().starts_with("UINT")) {
+      option->transform(CLI::Validator(normalize_unsigned_integer, ""));
+    }
+    environment_names.emplace_back(option, option->get_envname());
+    option->envname("");
+  }
+  // CLI11 reads the environment for every command. Commands share variables, so the default of one
+  // would overwrite the argument of another.
+  app.preparse_callback([environment_names](size_t) {
+    for (const auto& [option, name] : environment_names) option->envname(name);
+  });
+  for (CLI::App* command : app.get_subcommands({})) configure_options(*command);
+}
 
 void set_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {

@@ -31,6 +31,10 @@ void set_action(CLI::App& command, std::function<Status()> action);
 // Ends an action without a message, unwinding the stack.
 [[noreturn]] void exit_with_code(ExitCode code);
 
+// Call once every command is registered. Makes each option refuse an empty value and read integers
+// as decimal, and each environment variable apply only to the command that runs.
+void configure_options(CLI::App& app);
+
 // Adds the required option --cluster, whose default is $MINITX_CLUSTER.
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file);
 // These show the variable's initial value, unless it is zero, as the default.

@@ -53,9 +53,8 @@ void print_next_steps(const ClusterConfig& config, const std::string& cluster_fi
 }
 
 Status run_init(InitOptions options) {
-  const std::filesystem::path directory =
-      std::filesystem::absolute(options.directory).lexically_normal();
-  const std::string cluster_file = directory / kClusterFileName;
+  const std::string cluster_file = resolve_cluster_file(options.directory);
+  const std::filesystem::path directory = get_parent_directory(cluster_file);
   if (options.placement.hosts.empty()) {
     return {StatusCode::kInvalidArgument, "no host is listed; pass --hosts or --hosts-file"};
   }

@@ -31,6 +31,7 @@ int run_program(int argument_count, char** arguments) {
   app.set_version_flag("--version", "minitx " MINITX_VERSION);
   app.require_subcommand(0, 1);
   register_commands(app);
+  configure_options(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -60,6 +60,10 @@ StatusOr<std::string> read_file(const std::string& path) {
   std::array<char, 65536> buffer;
   while (const ssize_t length = read(descriptor, buffer.data(), buffer.size())) {
     if (length < 0) return make_system_error("read", path);
+    if (contents.size() + length > kMaxReadFileBytes) {
+      return make_error(StatusCode::kInvalidArgument, "{} is too large: limit_bytes={}", path,
+                        kMaxReadFileBytes);
+    }
     contents.append(buffer.data(), length);
   }
   return contents;

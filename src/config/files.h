@@ -11,7 +11,9 @@ namespace minitx {
 // Describes errno as "cannot <action> <subject>: <reason>".
 Status make_system_error(std::string_view action, std::string_view subject);
 
-// Also reads pipes and files under /proc.
+inline constexpr size_t kMaxReadFileBytes = size_t{256} << 20;
+
+// Also reads pipes and files under /proc. Fails beyond kMaxReadFileBytes.
 StatusOr<std::string> read_file(const std::string& path);
 // After a crash the file has either its old or its new contents. Follows symbolic links, and keeps
 // the owner and the permissions.

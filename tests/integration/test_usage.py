@@ -1,5 +1,8 @@
 """Commands that need no running cluster."""
 
+import shlex
+
+import pytest
 from local_cluster import run_minitx
 
 
@@ -14,3 +17,38 @@ def test_config_names_the_line_of_an_error(tmp_path):
     result = run_minitx("config", "--cluster", tmp_path, check=False)
     assert result.returncode == 2
     assert 'cluster.toml:2: unknown key "node"' in result.stderr
+
+
+CLUSTER_COMMANDS = [
+    "up", "down", "format", "status", "config", "manager", "node --node 0", "read 0 0 1",
+    "write 0 0 a", "exec 'read 0 0 1'", "load 0 0 /dev/null", "add-nodes --nodes 1",
+    "enlarge --size 1GiB", "replace --host a --with b", "force-recovery --node 0", "top",
+    "exporter", "backup --output unused", "fs check", "fs format", "fs mount .", "bench kv",
+    "bench fs", "bench hot",
+]
+
+
+@pytest.mark.parametrize("command", CLUSTER_COMMANDS)
+def test_cluster_option_overrides_the_environment(command, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("MINITX_CLUSTER", "from-environment")
+    arguments = shlex.split(command)
+    assert "from-environment" in run_minitx(*arguments, check=False).stderr
+    assert "from-option" in run_minitx(*arguments, "--cluster", "from-option", check=False).stderr
+
+
+@pytest.mark.parametrize("arguments, expected_error", [
+    (["down", "--node", ""], "--node: the value is empty"),
+    (["down", "--host", ""], "--host: the value is empty"),
+    (["down", "--node", "010"], "node_id=10"),
+    (["down", "--replica", "-1"], "-1 is negative"),
+    (["write", 0, 0, "a", "--mask", ""], "--mask: the value is empty"),
+    (["write", 0, 0, "file:/dev/zero"], "/dev/zero is too large"),
+    (["init", "--dir", "other", "--nodes", 1, "--hosts", "a,b,A"], "host A is listed twice"),
+])
+def test_doubtful_argument_is_a_usage_error(arguments, expected_error, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("MINITX_CLUSTER", ".")
+    run_minitx("init", "--dir", ".", "--nodes", 1, "--hosts", "127.0.0.1")
+    result = run_minitx(*arguments, check=False)
+    assert result.returncode == 2 and expected_error in result.stderr
