@@ -74,6 +74,24 @@ bool AttemptRunner::await_links(Transaction& transaction) {
   return true;
 }
 
+// An attempt that waited for these points at one participant would again hold its locks on the
+// others meanwhile, and delay requests that do not depend on the points.
+void AttemptRunner::await_points(Transaction& transaction) {
+  durability_.prune_vector(transaction.vector);
+  if (transaction.vector.empty() || durability_.is_lost(transaction.vector)) {
+    return start_attempt(transaction);
+  }
+  transaction.stage = Stage::kAwaitingPoints;
+  transaction.awaited_node_id = transaction.vector.front().node_id;
+  traffic_[transaction.awaited_node_id].point_waiters.emplace(transaction.id, &transaction);
+}
+
+void AttemptRunner::handle_persisted_lsn(NodeId node_id) {
+  auto& waiters = traffic_[node_id].point_waiters;
+  if (waiters.empty()) return;
+  for (const auto& [id, transaction] : std::exchange(waiters, {})) await_points(*transaction);
+}
+
 void AttemptRunner::send_prepares(Transaction& transaction) {
   const std::span<const TransactionPlan::Share> shares = transaction.plan.get_shares();
   transaction.stage = Stage::kVoting;
@@ -150,10 +168,7 @@ void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
       ++transaction.abort_count;
       window_.record_abort(transaction);
       abort_attempt(transaction, *index);
-      if (transaction.is_expiring) return start_attempt(transaction);
-      return retry_transaction(transaction,
-                               make_error(StatusCode::kAborted, "aborted by node_id={}", node_id),
-                               draw_abort_backoff(transaction, scheduler_));
+      return handle_abort(transaction, node_id, reply);
     case Verdict::kUnknown:
       transaction.share_states[*index].has_expired = true;
       return conclude_if_decided(transaction);
@@ -236,6 +251,21 @@ void AttemptRunner::handle_failure(Transaction& transaction, size_t participant_
   on_outcome_(transaction);
 }
 
+void AttemptRunner::handle_abort(Transaction& transaction, NodeId node_id, const Reply& reply) {
+  if (transaction.is_expiring) return start_attempt(transaction);
+  if (reply.vector.empty()) {
+    return retry_transaction(transaction,
+                             make_error(StatusCode::kAborted, "aborted by node_id={}", node_id),
+                             draw_abort_backoff(transaction, scheduler_));
+  }
+  transaction.last_error =
+      make_error(StatusCode::kTimeout, "a dependency is not persisted: awaited_node_id={}",
+                 reply.vector.front().node_id);
+  transaction.vector = reply.vector;
+  links_.watch_points(transaction.vector);
+  await_points(transaction);
+}
+
 void AttemptRunner::handle_refusal(Transaction& transaction, const Reply& reply) {
   const bool is_invalid = reply.refusal_code == StatusCode::kInvalidArgument;
   if (reply.refusal_code == StatusCode::kUnavailable ||
@@ -248,6 +278,10 @@ void AttemptRunner::handle_refusal(Transaction& transaction, const Reply& reply)
 }
 
 void AttemptRunner::check_for_loss(Transaction& transaction) {
+  if (transaction.stage == Stage::kAwaitingPoints) {
+    traffic_[transaction.awaited_node_id].point_waiters.erase(transaction.id);
+    return await_points(transaction);
+  }
   const bool has_attempt =
       transaction.stage == Stage::kVoting || transaction.stage == Stage::kResolving;
   if (!has_attempt || !(durability_.is_lost(transaction.tally.get_decision().vector) ||
@@ -322,6 +356,8 @@ void AttemptRunner::expire_transaction(Transaction& transaction) {
     window_.remove_waiter(transaction);
     transaction.last_error = {StatusCode::kUnavailable,
                               "queued behind other minitransactions because of lock contention"};
+  } else if (transaction.stage == Stage::kAwaitingPoints) {
+    traffic_[transaction.awaited_node_id].point_waiters.erase(transaction.id);
   } else if (transaction.stage != Stage::kBackoff) {
     return;
   }

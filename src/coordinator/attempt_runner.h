@@ -28,11 +28,13 @@ class AttemptRunner {
   void start_attempt(Transaction& transaction);
   // Sets `is_expiring`, and aborts the transaction or, if that is too late, finds out its outcome.
   void expire_transaction(Transaction& transaction);
-  // Retries the transaction if a new failure entry has lost its current attempt.
+  // Retries the transaction if a new failure entry has lost its current attempt or a point that
+  // it waits for.
   void check_for_loss(Transaction& transaction);
 
   void handle_reply(NodeId node_id, Reply& reply);
   void handle_blocking(uint64_t sequence);
+  void handle_persisted_lsn(NodeId node_id);
   void handle_link_up(NodeId node_id, bool is_new_connection);
   void handle_link_down(NodeId node_id, bool was_ready);
 
@@ -42,9 +44,11 @@ class AttemptRunner {
     absl::btree_set<uint64_t> voting_sequences;
     absl::btree_set<uint64_t> resolving_sequences;
     absl::btree_map<TransactionId, Transaction*> link_waiters;
+    absl::btree_map<TransactionId, Transaction*> point_waiters;
   };
 
   bool await_links(Transaction& transaction);
+  void await_points(Transaction& transaction);
   void send_prepares(Transaction& transaction);
   void fill_confirmation(NodeId node_id, Confirmation& confirmation);
   void start_resolution(Transaction& transaction);
@@ -54,6 +58,7 @@ class AttemptRunner {
 
   void handle_vote(Transaction& transaction, size_t participant_index, Reply& reply);
   void handle_failure(Transaction& transaction, size_t participant_index, const Reply& reply);
+  void handle_abort(Transaction& transaction, NodeId node_id, const Reply& reply);
   void handle_refusal(Transaction& transaction, const Reply& reply);
   void conclude_if_decided(Transaction& transaction);
   bool has_failed_participant(const Transaction& transaction) const;

@@ -313,6 +313,7 @@ void Coordinator::deliver_result(Transaction& transaction, SessionState& session
 void Coordinator::handle_persisted_lsn(NodeId node_id, Lsn lsn) {
   if (!durability_.advance_persisted_lsn(node_id, lsn)) return;
   announcer_.handle_persisted_lsn(node_id, lsn);
+  runner_.handle_persisted_lsn(node_id);
   while (const auto session_id = session_context_.point_waiters.pop_waiter(node_id, lsn)) {
     sessions_.at(*session_id)->handle_persisted_point();
   }

@@ -15,6 +15,7 @@ struct Transaction {
     kIdle,
     kAwaitingLink,
     kAwaitingWindow,
+    kAwaitingPoints,  // Those in `vector`, for which the last attempt waited at a participant.
     kBackoff,
     kVoting,
     kResolving,  // The client has sent revocations, and counts only sealed votes (S2).
@@ -46,7 +47,7 @@ struct Transaction {
 
   Stage stage = Stage::kIdle;
   Timer stage_timer;
-  NodeId awaited_node_id = 0;  // In kAwaitingLink.
+  NodeId awaited_node_id = 0;  // In kAwaitingLink and kAwaitingPoints.
   uint32_t attempt_count = 0;
   uint32_t abort_count = 0;  // The attempts that a participant aborted.
   Status last_error;         // Why the last attempt did not commit.

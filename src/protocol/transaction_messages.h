@@ -144,6 +144,7 @@ struct Reply {
   Contention contention = Contention::kNone;
   // If `vector` has a higher point of the sender, a Watermark follows once that is persisted.
   Lsn persisted_lsn = 0;
+  // For kAborted: the old points that the prepare was waiting for, if any.
   DependencyVector vector;
   // The sender's vote; for kCommitted, every vote, or none if there is one without allocations.
   std::vector<VoteSummary> votes;

@@ -284,6 +284,7 @@ void Executor::reply_abort(Request& request, const Status& refusal) {
       replies_.create_reply(request.get_id(), refusal.ok() ? Verdict::kAborted : Verdict::kRefused);
   reply->refusal_code = refusal.code();
   reply->data = refusal.message();
+  if (request.stage == Request::Stage::kAwaitingPoints) reply->vector = request.vector;
   replies_.send_reply(request.token, std::move(reply));
   finish_request(request);
 }

@@ -102,5 +102,19 @@ TEST_F(RollbackTest, RequestWaitsInsteadOfInheritingAnOldPoint) {
   EXPECT_EQ(read_integer(), 1);
 }
 
+TEST_F(RollbackTest, AbortNamesTheOldPointsThatThePrepareWaitedFor) {
+  commit_with_node(Minitransaction().write(0, 0, "\x07"), 1);
+  cluster_.persist_log(0);
+  cluster_.run_for(2 * kSpeculationLimit);
+  ScriptedClient::Attempt attempt =
+      client_.create_attempt(Minitransaction().add(0, 0, 1).write(2, 0, "x"));
+  EXPECT_EQ(client_.deliver_prepare(attempt, 0), std::nullopt);
+  EXPECT_EQ(client_.deliver_prepare(attempt, 2), Verdict::kYes);
+  cluster_.run_for(3 * kSpeculationLimit);
+  ASSERT_EQ(client_.get_verdict(attempt, 0), Verdict::kAborted);
+  EXPECT_NE(find_point_lsn(client_.get_reply(attempt, 0).vector, 1), 0);
+  EXPECT_EQ(cluster_.get_statistics(2).lock_count, 0);
+}
+
 }  // namespace
 }  // namespace minitx
