@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/errors.h"
-#include "bench/histogram.h"
+#include "bench/rollback_trace.h"
 #include "bench/zipf.h"
 #include "unit/replica/test_cluster.h"
 
@@ -14,16 +14,14 @@ namespace minitx {
 namespace {
 
 constexpr NodeId kNodeCount = 200;
-constexpr size_t kParticipantCount = 3;
 constexpr size_t kClientCount = 40;
 constexpr size_t kSessionCount = 4000;
 constexpr Duration kWarmUp = 100ms;
-// The promised rollback depth, and the time for which the node stays down.
-constexpr Duration kWindow = 200ms;
-constexpr Duration kPeerInterval = 10ms;
 
 struct Options {
   size_t replica_count = 1;
+  size_t nodes_per_update = 3;
+  uint64_t downtime_ms = 200;
   uint64_t sync_us = 250;
   double rate = 200'000;
   uint64_t range_count = 5000;
@@ -42,14 +40,20 @@ class RollbackExperiment final : public TestCluster {
       machine.disk.get_options().sync_latency = {sync_latency * 9 / 10, sync_latency * 11 / 10};
     }
     start_clients();
-    crash_time_ = world_.get_time() + kWarmUp + kWindow;
-    generate_load(kWarmUp + kWindow);
+    generate_load(kWarmUp);
+    const int64_t warm_up_end_us = get_time_us();
+    generate_load(bench::kPromisedRollbackDepth);
+    trace_.crash_us = get_time_us();
     for (size_t index = 0; index < options_.replica_count; ++index) get_replica(index).lose_power();
-    generate_load(kWindow);
+    generate_load(1ms * options_.downtime_ms);
+    trace_.restart_us = get_time_us();
     for (size_t index = 0; index < options_.replica_count; ++index) start(get_replica(index));
     wait_until([&] { return idle_sessions_.size() == sessions_.size(); });
     wait_until_healthy();
     world_.run_for(1s);
+    std::erase_if(trace_.updates, [&](const auto& update) {
+      return update.end_us < warm_up_end_us && update.outcome != bench::UpdateOutcome::kUndone;
+    });
     print_report();
   }
 
@@ -63,14 +67,11 @@ class RollbackExperiment final : public TestCluster {
   };
   struct Session {
     Client& client;
+    uint32_t index = 0;
     SessionId id = 0;
   };
-  struct Update {
-    std::set<NodeId> node_ids;
-    WorldTime start_time{};
-    std::optional<WorldTime> acknowledgment_time;
-    bool is_undone = false;
-  };
+
+  int64_t get_time_us() const { return (world_.get_time() - WorldTime()) / 1us; }
 
   void start_clients() {
     for (size_t index = 0; index < kClientCount; ++index) {
@@ -81,10 +82,12 @@ class RollbackExperiment final : public TestCluster {
   }
 
   void add_session() {
-    Session& session = sessions_.emplace_back(Session{clients_[sessions_.size() % kClientCount]});
+    const auto index = static_cast<uint32_t>(sessions_.size());
+    Session& session = sessions_.emplace_back(Session{clients_[index % kClientCount], index});
     const auto handle_notice = [this, &session](const RollbackNotice& notice) {
       for (const TransactionId id : notice.transaction_ids) {
-        updates_[session.client.update_indexes.at(id)].is_undone = true;
+        trace_.updates[session.client.update_indexes.at(id)].outcome =
+            bench::UpdateOutcome::kUndone;
       }
       MINITX_CHECK(
           session.client.coordinator.acknowledge_rollback(session.id, notice.failure_epoch).ok(),
@@ -106,67 +109,33 @@ class RollbackExperiment final : public TestCluster {
   }
 
   void start_update(Session& session) {
-    const size_t index = updates_.size();
-    Update& update = updates_.emplace_back(Update{.start_time = world_.get_time()});
-    while (update.node_ids.size() < kParticipantCount)
-      update.node_ids.insert(random_() % kNodeCount);
+    const size_t index = trace_.updates.size();
+    bench::TracedUpdate& update =
+        trace_.updates.emplace_back(bench::TracedUpdate{session.index, get_time_us()});
+    std::set<NodeId> node_ids;
+    while (node_ids.size() < options_.nodes_per_update) node_ids.insert(random_() % kNodeCount);
     Minitransaction transaction;
-    for (const NodeId node_id : update.node_ids) {
-      const uint64_t offset = sizeof(index) * ranges_.generate_rank(random_);
+    for (const NodeId node_id : node_ids) {
+      const uint64_t word_index = ranges_.generate_rank(random_);
+      update.word_ids.push_back(bench::make_word_id(node_id, word_index));
+      const uint64_t offset = sizeof(index) * word_index;
       transaction.read(node_id, offset, sizeof(index)).write(node_id, offset, encode(index));
     }
     const TransactionId id = session.client.coordinator.execute(
         session.id, transaction, {.ack = Acknowledgment::kEarly},
-        [this, &session, &update](const TransactionResult& result) {
-          if (result.committed) update.acknowledgment_time = world_.get_time();
+        [this, &session, index](const TransactionResult& result) {
+          trace_.updates[index].end_us = get_time_us();
+          if (!result.committed) trace_.updates[index].outcome = bench::UpdateOutcome::kFailed;
           idle_sessions_.push_back(&session);
         });
     session.client.update_indexes[id] = index;
   }
 
   void print_report() const {
-    bench::LatencyHistogram normal_latencies;
-    std::set<std::pair<int64_t, NodeId>> peers;
-    std::set<NodeId> undone_node_ids;
-    size_t undone_count = 0;
-    Duration max_age{};
-    for (const Update& update : updates_) {
-      if (!update.acknowledgment_time) continue;
-      const Duration age = crash_time_ - *update.acknowledgment_time;
-      if (update.is_undone) {
-        ++undone_count;
-        max_age = std::max(max_age, age);
-        undone_node_ids.insert(update.node_ids.begin(), update.node_ids.end());
-      }
-      if (age < 0s || age >= kWindow) continue;
-      normal_latencies.record_latency((*update.acknowledgment_time - update.start_time) / 1us);
-      if (!update.node_ids.contains(0)) continue;
-      for (const NodeId node_id : update.node_ids) {
-        if (node_id != 0) peers.emplace(age / kPeerInterval, node_id);
-      }
-    }
-    const double normal_p99_us = normal_latencies.get_quantile(0.99);
-    fmt::print(
-        "peers_per_10_ms={} last_200_ms_update_count={} undone_update_count={} "
-        "undone_node_count={} max_undone_age_us={} normal_p50_us={} normal_p99_us={} "
-        "unaffected_within_p99={:.1f}%\n",
-        peers.size() / (kWindow / kPeerInterval), normal_latencies.get_total_count(), undone_count,
-        undone_node_ids.size(), max_age / 1us, normal_latencies.get_quantile(0.5), normal_p99_us,
-        100 * compute_timely_fraction(1us * std::llround(normal_p99_us)));
-  }
-
-  // Of the updates that started while node 0 was down and do not name it. Those that wait because
-  // they depend on the node count as late.
-  double compute_timely_fraction(Duration latency_limit) const {
-    double total_count = 0;
-    double timely_count = 0;
-    for (const Update& update : updates_) {
-      if (update.start_time < crash_time_ || update.node_ids.contains(0)) continue;
-      ++total_count;
-      timely_count += update.acknowledgment_time &&
-                      *update.acknowledgment_time - update.start_time <= latency_limit;
-    }
-    return timely_count / total_count;
+    bench::Counters counters;
+    const Status status = bench::analyze_rollback_trace(trace_, counters);
+    for (const auto& [name, count] : counters) fmt::print("{}={}\n", name, count);
+    MINITX_CHECK(status.ok(), "{}", status.message());
   }
 
   const Options options_;
@@ -175,8 +144,7 @@ class RollbackExperiment final : public TestCluster {
   std::deque<Client> clients_;
   std::deque<Session> sessions_;
   std::vector<Session*> idle_sessions_;
-  std::deque<Update> updates_;
-  WorldTime crash_time_{};
+  bench::RollbackTrace trace_;
 };
 
 }  // namespace
@@ -187,9 +155,10 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Measures rollback depth at 200 nodes in simulated time");
   app.option_defaults()->always_capture_default();
   app.add_option("--replicas", options.replica_count)->check(CLI::Range(1, 7));
+  app.add_option("--nodes-per-update", options.nodes_per_update)->check(CLI::Range(1, 200));
+  app.add_option("--downtime-ms", options.downtime_ms)->check(CLI::Range(1, 5000));
   app.add_option("--sync-us", options.sync_us)->check(CLI::Range(1, 1'000'000));
-  app.add_option("--rate", options.rate, "Three-node updates per second")
-      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--rate", options.rate, "Updates per second")->check(CLI::Range(1, 1'000'000));
   app.add_option("--ranges", options.range_count, "Zipf 0.8 ranges per node")
       ->check(CLI::Range(1, 131'072));
   app.add_option("--seed", options.seed, "Of the load");

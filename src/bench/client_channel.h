@@ -8,15 +8,12 @@
 
 #include <array>
 #include <atomic>
-#include <chrono>
 #include <cstdint>
 
 #include "base/shared_array.h"
+#include "bench/workload.h"
 
 namespace minitx::bench {
-
-// CLOCK_MONOTONIC, whose origin all processes of a host share.
-using Clock = std::chrono::steady_clock;
 
 inline constexpr size_t kMaxCounterCount = 32;
 

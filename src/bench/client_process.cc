@@ -62,6 +62,12 @@ class LoadGenerator final : public ClientContext {
   Client& get_client() override { return client_; }
   uint32_t get_client_index() const override { return options_.first_client_index + local_index_; }
   RandomEngine& get_random() override { return random_; }
+  Clock::time_point get_start_time(uint32_t slot_index) const override {
+    return slot_start_times_[slot_index];
+  }
+  Clock::time_point get_fault_time() const override {
+    return measurement_start_time_ + options_.duration / 2;
+  }
 
   void finish_operation(uint32_t slot_index, const OperationResult& result) override {
     if (!result.status.ok()) {

@@ -1,10 +1,13 @@
-// A victim process adds 1 to a word on three nodes, and is stopped after a given number of its
+// A victim process adds 1 to a word on three nodes, and gets a fault after a given number of its
 // prepare and decision messages. The waiter then exchanges the three words for zeros.
+#include <sys/wait.h>
+
 #include <csignal>
 
 #include "base/durations.h"
 #include "bench/gated_network.h"
 #include "bench/hot_workloads.h"
+#include "bench/network_cut.h"
 #include "bench/process_group.h"
 #include "config/cluster_file.h"
 #include "coordinator/coordinator.h"
@@ -18,65 +21,103 @@ constexpr uint32_t kParticipantCount = 3;
 constexpr std::array<const char*, 2 * kParticipantCount - 1> kStepNames = {
     "after_prepare_1", "after_prepare_2", "after_prepare_3", "after_decision_1",
     "after_decision_2"};
+// By CoordinatorFault.
+constexpr std::array<const char*, 3> kBenchmarkNames = {
+    "hot killed-coordinator", "hot stopped-coordinator", "hot cut-coordinator"};
 // Lets the messages that follow the victim's first minitransaction leave before the gate counts.
 constexpr Duration kSettleTime = 3ms;
+constexpr Duration kHealPollInterval = 1ms;
 
-// Exits successfully only if its second minitransaction, once resumed, has committed.
-int run_victim(const ClusterConfig& config, const ExecuteOptions& options, size_t message_count) {
-  const auto loop = EventLoop::create();
-  if (!loop.ok()) return EXIT_FAILURE;
-  const auto network =
-      create_tcp_network(**loop, {.credentials_directory = config.credentials_directory});
-  if (!network.ok()) return EXIT_FAILURE;
-  GatedNetwork gate(**network);
-  Coordinator coordinator(config, **loop, gate);
-  const SessionId session_id = coordinator.create_session({});
-  std::optional<TransactionResult> result;
-  const auto start_addition = [&](int64_t delta) {
+// The victim's exit codes besides EXIT_FAILURE: the outcome that its library reported.
+constexpr int kCommitExitCode = 0;
+constexpr int kAbortExitCode = 2;
+
+// Shared with the victim process.
+struct TrialState {
+  std::atomic<bool> is_healed;
+  std::atomic<bool> had_unknown_outcome;
+};
+
+class Victim {
+ public:
+  Victim(const ClusterConfig& config, EventLoop& loop, Network& network, TrialState& state)
+      : loop_(loop), gate_(network), coordinator_(config, loop, gate_), state_(state) {}
+
+  // Stops itself after `message_count` messages of an update with `timeout`. Returns an exit code.
+  int run(const ExecuteOptions& options, Duration timeout, size_t message_count) {
+    start_addition(0, options);
+    await_result();
+    loop_.run_until([] { return false; }, kSettleTime);
+    gate_.close_gate_after(message_count);
+    start_addition(1, {.ack = options.ack, .timeout = timeout});
+    loop_.run_until([&] { return gate_.is_gate_closed() || result_; });
+    loop_.flush();
+    raise(SIGSTOP);
+    gate_.open_gate();
+    await_result();
+    while (!state_.is_healed) loop_.run_until([] { return false; }, kHealPollInterval);
+    if (result_->status.code() == StatusCode::kOutcomeUnknown) {
+      state_.had_unknown_outcome = true;
+      coordinator_.get_outcome(session_id_, std::exchange(result_, {})->transaction_id,
+                               options.timeout, create_callback());
+      await_result();
+    }
+    coordinator_.announce_disconnect();
+    loop_.flush();
+    if (result_->committed) return kCommitExitCode;
+    return result_->status.code() == StatusCode::kAborted ? kAbortExitCode : EXIT_FAILURE;
+  }
+
+ private:
+  ResultCallback create_callback() {
+    return [this](TransactionResult result) { result_ = std::move(result); };
+  }
+
+  void start_addition(int64_t delta, const ExecuteOptions& options) {
     Minitransaction transaction;
     for (NodeId node_id = 0; node_id < kParticipantCount; ++node_id) {
       transaction.add(node_id, 0, delta);
     }
-    result.reset();
-    coordinator.execute(session_id, transaction, options,
-                        [&](TransactionResult value) { result = std::move(value); });
-  };
-  start_addition(0);
-  (*loop)->run_until([&] { return result.has_value(); });
-  (*loop)->run_until([] { return false; }, kSettleTime);
-  gate.close_gate_after(message_count);
-  start_addition(1);
-  (*loop)->run_until([&] { return gate.is_gate_closed() || result; });
-  (*loop)->flush();
-  raise(SIGSTOP);
-  gate.open_gate();
-  (*loop)->run_until([&] { return result.has_value(); });
-  coordinator.announce_disconnect();
-  (*loop)->flush();
-  return result->committed ? EXIT_SUCCESS : EXIT_FAILURE;
-}
+    result_.reset();
+    coordinator_.execute(session_id_, transaction, options, create_callback());
+  }
+
+  void await_result() {
+    loop_.run_until([&] { return result_.has_value(); });
+  }
+
+  EventLoop& loop_;
+  GatedNetwork gate_;
+  Coordinator coordinator_;
+  const SessionId session_id_ = coordinator_.create_session({});
+  TrialState& state_;
+  std::optional<TransactionResult> result_;
+};
 
 class Trials {
  public:
-  Trials(const BenchOptions& options, ClusterConfig config, Client& client, int signal_number)
+  // `cut` is null unless the fault is a network cut.
+  Trials(const BenchOptions& options, const DeadCoordinatorOptions& scenario, ClusterConfig config,
+         Client& client, NetworkCut* cut)
       : options_(options),
+        scenario_(scenario),
         config_(std::move(config)),
         client_(client),
         session_(client.create_session()),
-        signal_number_(signal_number) {}
+        cut_(cut) {}
 
   StatusOr<Measurements> measure() {
     MINITX_RETURN_IF_ERROR(clear_nodes(client_, options_, kParticipantCount, kWordBytes));
     MINITX_RETURN_IF_ERROR(exchange_words().status());
     measurements_ = {
-        .benchmark =
-            signal_number_ == SIGKILL ? "hot killed-coordinator" : "hot stopped-coordinator",
+        .benchmark = kBenchmarkNames[static_cast<size_t>(scenario_.fault)],
         .ack = options_.execute_options.ack == Acknowledgment::kDurable ? "durable" : "early",
         .client_count = 1,
         .depth = 1,
         .duration_seconds = to_seconds(options_.duration)};
     const Clock::time_point start_time = Clock::now();
-    for (size_t index = 0; Clock::now() < start_time + options_.duration; ++index) {
+    for (size_t index = 0;
+         index < kStepNames.size() || Clock::now() < start_time + options_.duration; ++index) {
       measurements_.timeline.resize((Clock::now() - start_time) / kTimelineInterval + 1);
       MINITX_RETURN_IF_ERROR(run_trial(index % kStepNames.size()));
     }
@@ -84,33 +125,75 @@ class Trials {
   }
 
  private:
+  bool has_victim_timeout() const { return cut_ != nullptr && scenario_.cut_duration > 0s; }
+
+  int run_victim(size_t step_index) {
+    if (cut_ != nullptr && !cut_->enter_inner_namespace().ok()) return EXIT_FAILURE;
+    const auto loop = EventLoop::create();
+    if (!loop.ok()) return EXIT_FAILURE;
+    const auto network =
+        create_tcp_network(**loop, {.credentials_directory = config_.credentials_directory});
+    if (!network.ok()) return EXIT_FAILURE;
+    const ExecuteOptions& options = options_.execute_options;
+    return Victim(config_, **loop, **network, state_[0])
+        .run(options, has_victim_timeout() ? scenario_.cut_duration / 2 : options.timeout,
+             step_index + 1);
+  }
+
   Status run_trial(size_t step_index) {
+    state_[0].is_healed = false;
     ProcessGroup victim;
-    MINITX_RETURN_IF_ERROR(victim.start_child(
-        [&] { return run_victim(config_, options_.execute_options, step_index + 1); }));
+    MINITX_RETURN_IF_ERROR(victim.start_child([&] { return run_victim(step_index); }));
     if (!victim.wait_until_stopped(0)) {
       return {StatusCode::kUnavailable, "the coordinator process exited before its commit"};
     }
     const Clock::time_point start_time = Clock::now();
-    victim.send_signal(0, signal_number_);
-    const StatusOr<uint64_t> first_value = exchange_words();
-    MINITX_RETURN_IF_ERROR(first_value.status());
+    MINITX_RETURN_IF_ERROR(inject_fault(victim));
+    MINITX_ASSIGN_OR_RETURN(const uint64_t first_value, exchange_words());
     record_latency(step_index, Clock::now() - start_time);
-    ++measurements_.counters[*first_value == 0 ? "resolved_abort_count" : "resolved_commit_count"];
+    ++measurements_.counters[first_value == 0 ? "resolved_abort_count" : "resolved_commit_count"];
 
-    victim.send_signal(0, SIGCONT);
+    MINITX_RETURN_IF_ERROR(heal_fault(victim, start_time));
     std::optional<ProcessGroup::Exit> exit;
     while (!(exit = victim.reap_child())) client_.poll(100us);
-    const StatusOr<uint64_t> second_value = exchange_words();
-    MINITX_RETURN_IF_ERROR(second_value.status());
-    // A resumed victim retries an aborted attempt, so it commits exactly once.
-    const uint64_t commit_count = *first_value + *second_value;
-    if (signal_number_ == SIGKILL ? commit_count > 1
-                                  : commit_count != 1 || exit->wait_status != 0) {
+    MINITX_ASSIGN_OR_RETURN(const uint64_t second_value, exchange_words());
+    if (cut_ != nullptr) {
+      measurements_.counters["late_outcome_count"] += state_[0].had_unknown_outcome.exchange(false);
+    }
+    if (!is_correct_outcome(first_value + second_value, exit->wait_status)) {
       report_wrong_answer(fmt::format("wrong outcome: step={} commit_count={} wait_status={}",
-                                      kStepNames[step_index], commit_count, exit->wait_status));
+                                      kStepNames[step_index], first_value + second_value,
+                                      exit->wait_status));
     }
     return {};
+  }
+
+  // Precondition: `victim` has stopped itself.
+  Status inject_fault(ProcessGroup& victim) {
+    if (scenario_.fault == CoordinatorFault::kKill) victim.send_signal(0, SIGKILL);
+    if (cut_ == nullptr) return {};
+    MINITX_RETURN_IF_ERROR(cut_->set_forwarding(false));
+    victim.send_signal(0, SIGCONT);
+    return {};
+  }
+
+  Status heal_fault(ProcessGroup& victim, Clock::time_point fault_time) {
+    if (cut_ != nullptr) {
+      const Clock::time_point heal_time = fault_time + scenario_.cut_duration;
+      while (Clock::now() < heal_time) client_.poll(heal_time - Clock::now());
+      MINITX_RETURN_IF_ERROR(cut_->set_forwarding(true));
+    }
+    state_[0].is_healed = true;
+    victim.send_signal(0, SIGCONT);
+    return {};
+  }
+
+  // A live victim retries an aborted attempt until its timeout.
+  bool is_correct_outcome(uint64_t commit_count, int wait_status) const {
+    if (scenario_.fault == CoordinatorFault::kKill) return commit_count <= 1;
+    if (wait_status == W_EXITCODE(kCommitExitCode, 0)) return commit_count == 1;
+    return wait_status == W_EXITCODE(kAbortExitCode, 0) && commit_count == 0 &&
+           has_victim_timeout();
   }
 
   // Returns the value that the words had.
@@ -147,10 +230,12 @@ class Trials {
   }
 
   const BenchOptions& options_;
+  const DeadCoordinatorOptions& scenario_;
   const ClusterConfig config_;
   Client& client_;
   const std::unique_ptr<Session> session_;
-  const int signal_number_;
+  NetworkCut* const cut_;
+  SharedArray<TrialState> state_{1};
   uint32_t last_attempt_count_ = 0;
   Measurements measurements_;
 };
@@ -158,12 +243,16 @@ class Trials {
 }  // namespace
 
 StatusOr<Measurements> run_dead_coordinator_benchmark(const BenchOptions& options,
-                                                      int signal_number) {
-  auto config = load_cluster_config(options.cluster_file);
-  MINITX_RETURN_IF_ERROR(config.status());
+                                                      const DeadCoordinatorOptions& scenario) {
+  MINITX_ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(options.cluster_file));
+  std::unique_ptr<NetworkCut> cut;
+  if (scenario.fault == CoordinatorFault::kNetworkCut) {
+    MINITX_ASSIGN_OR_RETURN(
+        cut, NetworkCut::create(scenario.coordinator_namespace, scenario.router_namespace));
+  }
   const auto client = Client::connect(options.cluster_file, {.use_background_thread = false});
   MINITX_RETURN_IF_ERROR(client.status());
-  return Trials(options, *std::move(config), **client, signal_number).measure();
+  return Trials(options, scenario, std::move(config), **client, cut.get()).measure();
 }
 
 }  // namespace minitx::bench

@@ -228,10 +228,8 @@ StatusOr<Measurements> run_benchmark(Workload& workload, BenchOptions options,
   const Status status = run_with_client(options, [&](Client& client) {
     return workload.verify(client, measurements->killed_client_count, measurements->counters);
   });
-  if (!status.ok()) {
-    fmt::print(stderr, "verification failed: {}\n", status.message());
-    ++measurements->wrong_answer_count;
-  }
+  record_verification(status, *measurements);
+  workload.add_measurements(*measurements);
   return measurements;
 }
 

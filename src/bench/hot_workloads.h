@@ -45,15 +45,27 @@ struct RollbackOptions {
   uint32_t range_count = 10'000;  // Per node.
   double zipf_exponent = 0.8;
   Duration downtime = std::chrono::seconds(1);
-  std::function<void()> kill_node;
-  // Runs on its own thread.
+  // Both run on their own thread, and only on the host with the first client.
+  std::function<Status()> crash_node;
   std::function<Status()> restart_node;
 };
 std::unique_ptr<Workload> create_rollback_workload(RollbackOptions options);
 
-// Repeatedly stops a coordinator process after each message of a three-node commit, sends it
-// `signal_number` (SIGKILL or SIGSTOP), and times a conflicting minitransaction from that moment.
+enum class CoordinatorFault : uint8_t { kKill, kStop, kNetworkCut };
+
+struct DeadCoordinatorOptions {
+  CoordinatorFault fault = CoordinatorFault::kKill;
+  // kNetworkCut: the paths of two network namespaces. The coordinator runs in the first, and the
+  // second routes all its packets.
+  std::string coordinator_namespace;
+  std::string router_namespace;
+  // kNetworkCut: if not 0, the cut lasts this long, and the coordinator's timeout is half of it.
+  Duration cut_duration{};
+};
+
+// Repeatedly injects a fault into a coordinator process after each message of a three-node commit,
+// and times a conflicting minitransaction from that moment.
 StatusOr<Measurements> run_dead_coordinator_benchmark(const BenchOptions& options,
-                                                      int signal_number);
+                                                      const DeadCoordinatorOptions& scenario);
 
 }  // namespace minitx::bench

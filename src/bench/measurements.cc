@@ -54,7 +54,14 @@ Status merge_measurements(const Measurements& part, Measurements& total) {
     uint64_t& total_count = total.counters[name];
     total_count = name.starts_with("max_") ? std::max(total_count, count) : total_count + count;
   }
+  merge_rollback_trace(part.rollback, total.rollback);
   return {};
+}
+
+void record_verification(const Status& status, Measurements& measurements) {
+  if (status.ok()) return;
+  fmt::print(stderr, "verification failed: {}\n", status.message());
+  ++measurements.wrong_answer_count;
 }
 
 }  // namespace minitx::bench

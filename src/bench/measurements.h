@@ -8,11 +8,12 @@
 #include <vector>
 
 #include "bench/histogram.h"
+#include "bench/rollback_trace.h"
 #include "bench/workload.h"
 
 namespace minitx::bench {
 
-inline constexpr uint32_t kMeasurementsVersion = 1;
+inline constexpr uint32_t kMeasurementsVersion = 2;
 inline constexpr std::chrono::milliseconds kTimelineInterval{100};
 
 // Latencies of updates or of reads, split by whether the operation touched the watched node.
@@ -59,19 +60,22 @@ struct Measurements {
   double server_cpu_seconds = 0;
   double client_cpu_seconds = 0;
   Counters counters;
+  RollbackTrace rollback;  // Empty except in `hot rollback`; absent in version 1.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SplitLatencies, affected, unaffected)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimelineInterval, finished_update_count, updates)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, version, benchmark, ack, seed, client_count, depth,
-                                   rate, duration_seconds, watched_node_id, updates, reads,
-                                   operations, timeline, attempt_count, update_counts_by_node_count,
-                                   min_slot_update_count, max_slot_update_count,
-                                   killed_client_count, wrong_answer_count, server_cpu_seconds,
-                                   client_cpu_seconds, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    Measurements, version, benchmark, ack, seed, client_count, depth, rate, duration_seconds,
+    watched_node_id, updates, reads, operations, timeline, attempt_count,
+    update_counts_by_node_count, min_slot_update_count, max_slot_update_count, killed_client_count,
+    wrong_answer_count, server_cpu_seconds, client_cpu_seconds, counters, rollback)
 
 // Adds the measurements of another host in the same run to `total`. Counters whose names start
 // with "max_" keep their maximum. Fails if the two have different settings.
 Status merge_measurements(const Measurements& part, Measurements& total);
+
+// Prints a `status` that is not ok, and counts it as a wrong answer.
+void record_verification(const Status& status, Measurements& measurements);
 
 }  // namespace minitx::bench

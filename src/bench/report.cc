@@ -190,6 +190,7 @@ StatusOr<Measurements> merge_report_files(std::span<const std::string> paths) {
     const StatusOr<Measurements> part = read_report_file(path);
     MINITX_RETURN_IF_ERROR(part.ok() ? merge_measurements(*part, *total) : part.status());
   }
+  record_verification(analyze_rollback_trace(total->rollback, total->counters), *total);
   return total;
 }
 

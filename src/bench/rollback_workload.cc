@@ -1,8 +1,8 @@
 // An update reads and writes one word on each participant, which creates its dependencies, and adds
 // 1 to each participant's counter. At the end a counter must equal the acknowledged updates of its
 // node minus those that rollback notices named.
-#include <algorithm>
-#include <bit>
+#include <absl/algorithm/container.h>
+
 #include <deque>
 #include <future>
 #include <thread>
@@ -16,39 +16,28 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kCounterOffset = 0;
-constexpr Duration kPromisedRollbackDepth = 200ms;
-constexpr Duration kTickInterval = 10ms;
 // More than a client can be acknowledged between a crash and its notice.
 constexpr size_t kMaxHistoryLength = size_t{1} << 16;
+// The trace starts this long before the crash, and ends this long after the restart begins.
+constexpr Duration kTraceMargin = 1s;
+constexpr size_t kMaxTracedWordCount = size_t{1} << 26;
 
-// What was acknowledged in one tick of the clock, for the ticks before the crash.
-struct Tick {
-  std::atomic<uint64_t> update_count;
-  std::array<std::atomic<uint64_t>, kMaxNodeCount / 64> peer_words;  // Of the watched node.
-};
-
-struct NodeTotals {
-  std::atomic<uint64_t> surviving_count;
-  std::atomic<bool> has_undone_update;
-};
-
-struct CrashTotals {
-  std::atomic<Clock::time_point> crash_time;  // The clock's epoch until the crash.
-  std::atomic<uint64_t> undone_count;
-  std::atomic<Clock::time_point> oldest_undone_time;
+// A TracedUpdate in shared memory. Its words start at its index times nodes_per_update.
+struct TraceEntry {
+  uint32_t session_index;
+  UpdateOutcome outcome;
+  Clock::time_point start_time;
+  Clock::time_point end_time;
+  std::atomic<bool> is_complete;  // False if the client was killed while it wrote the entry.
 };
 
 struct RollbackState {
-  bool has_crashed() const { return totals[0].crash_time.load() != Clock::time_point(); }
-  Tick& get_tick(Clock::time_point time) { return (*ticks)[(time - origin) / kTickInterval]; }
-
-  RollbackOptions options;
+  const RollbackOptions options;
   uint32_t node_count = 0;
-  NodeId watched_node_id = 0;
-  Clock::time_point origin = Clock::now();
-  std::optional<SharedArray<Tick>> ticks;
-  SharedArray<NodeTotals> nodes{kMaxNodeCount};
-  SharedArray<CrashTotals> totals{1};
+  SharedArray<std::atomic<uint64_t>> surviving_counts{kMaxNodeCount};
+  SharedArray<std::atomic<uint64_t>> entry_count{1};
+  SharedArray<TraceEntry> entries{kMaxTracedWordCount / options.nodes_per_update};
+  SharedArray<WordId> word_ids{kMaxTracedWordCount};
   OutcomeTracker outcomes;
 };
 
@@ -62,18 +51,23 @@ class RollbackSlot final : public Slot {
  private:
   struct Update {
     TransactionId transaction_id;
-    Clock::time_point acknowledgment_time;
-    absl::InlinedVector<uint16_t, 8> node_ids;
+    Clock::time_point start_time;
+    Clock::time_point end_time;
+    absl::InlinedVector<WordId, 8> word_ids;
+    TraceEntry* entry;
   };
 
   void begin_operation() override {
     RandomEngine& random = context_.get_random();
-    update_.node_ids.clear();
-    while (update_.node_ids.size() < state_.options.nodes_per_update) {
+    update_ = {.start_time = get_start_time()};
+    while (update_.word_ids.size() < state_.options.nodes_per_update) {
       const NodeId node_id = random() % state_.node_count;
-      if (has_node(node_id)) continue;
-      update_.node_ids.push_back(node_id);
-      const uint64_t offset = (1 + range_distribution_.generate_rank(random)) * kWordBytes;
+      if (absl::c_any_of(update_.word_ids, [&](WordId id) { return get_node_id(id) == node_id; })) {
+        continue;
+      }
+      const uint64_t word_index = 1 + range_distribution_.generate_rank(random);
+      update_.word_ids.push_back(make_word_id(node_id, word_index));
+      const uint64_t offset = word_index * kWordBytes;
       transaction_.read(node_id, offset, kWordBytes).write(node_id, offset, encode_word(random()));
       transaction_.add(node_id, kCounterOffset, 1);
     }
@@ -82,57 +76,56 @@ class RollbackSlot final : public Slot {
 
   void handle_result(const TransactionResult& result) override {
     update_.transaction_id = result.transaction_id;
-    update_.acknowledgment_time = Clock::now();
-    for (const NodeId node_id : update_.node_ids) ++state_.nodes[node_id].surviving_count;
-    if (!state_.has_crashed()) record_tick();
+    end_update(UpdateOutcome::kSurvived);
+    for (const WordId id : update_.word_ids) ++state_.surviving_counts[get_node_id(id)];
+    if (result.durable) history_.clear();
     if (!result.durable) history_.push_back(update_);
     if (history_.size() > kMaxHistoryLength) history_.pop_front();
     finish_operation();
   }
 
-  void record_tick() {
-    Tick& tick = state_.get_tick(update_.acknowledgment_time);
-    ++tick.update_count;
-    if (!has_node(state_.watched_node_id)) return;
-    for (const NodeId node_id : update_.node_ids) {
-      if (node_id != state_.watched_node_id) tick.peer_words[node_id / 64] |= 1ULL << node_id % 64;
-    }
+  void handle_error(const Status& status) override {
+    end_update(UpdateOutcome::kFailed);
+    state_.outcomes.record_error(status);
   }
-
-  void handle_error(const Status& status) override { state_.outcomes.record_error(status); }
 
   void handle_rollback(const RollbackNotice& notice) override {
     for (const TransactionId transaction_id : notice.transaction_ids) {
-      const auto update = std::find_if(history_.begin(), history_.end(), [&](const Update& other) {
-        return other.transaction_id == transaction_id;
-      });
-      if (update == history_.end() || !state_.has_crashed()) {
+      const auto update = absl::c_find_if(
+          history_, [&](const Update& other) { return other.transaction_id == transaction_id; });
+      if (update == history_.end() || Clock::now() < context_.get_fault_time()) {
         context_.report_wrong_answer(
             fmt::format("rollback without an early acknowledgment or a crash: transaction_id={}",
                         transaction_id));
-      } else {
-        record_undo(*update);
-        history_.erase(update);
+        continue;
       }
+      for (const WordId id : update->word_ids) --state_.surviving_counts[get_node_id(id)];
+      trace_update(*update, UpdateOutcome::kUndone);
+      history_.erase(update);
     }
   }
 
-  void record_undo(const Update& update) {
-    CrashTotals& totals = state_.totals[0];
-    ++totals.undone_count;
-    for (const NodeId node_id : update.node_ids) {
-      --state_.nodes[node_id].surviving_count;
-      state_.nodes[node_id].has_undone_update = true;
-    }
-    Clock::time_point oldest_time = totals.oldest_undone_time;
-    while (
-        update.acknowledgment_time < oldest_time &&
-        !totals.oldest_undone_time.compare_exchange_weak(oldest_time, update.acknowledgment_time)) {
+  void end_update(UpdateOutcome outcome) {
+    update_.end_time = Clock::now();
+    const Clock::time_point fault_time = context_.get_fault_time();
+    if (update_.end_time >= fault_time - kTraceMargin &&
+        update_.start_time < fault_time + state_.options.downtime + kTraceMargin) {
+      trace_update(update_, outcome);
     }
   }
 
-  bool has_node(NodeId node_id) const {
-    return std::count(update_.node_ids.begin(), update_.node_ids.end(), node_id) > 0;
+  void trace_update(Update& update, UpdateOutcome outcome) {
+    if (update.entry == nullptr) {
+      const uint64_t index = state_.entry_count[0]++;
+      if (index >= state_.entries.size()) return;
+      absl::c_copy(update.word_ids, &state_.word_ids[index * update.word_ids.size()]);
+      update.entry = &state_.entries[index];
+      update.entry->session_index = get_global_index();
+      update.entry->start_time = update.start_time;
+      update.entry->end_time = update.end_time;
+    }
+    update.entry->outcome = outcome;
+    update.entry->is_complete = true;
   }
 
   RollbackState& state_;
@@ -149,11 +142,9 @@ class RollbackWorkload final : public Workload {
   std::vector<OperationKind> get_operation_kinds() const override { return {{"update"}}; }
 
   Status set_up(Client& client, const BenchOptions& options) override {
+    options_ = &options;
     state_.node_count = std::max(client.get_node_count(), state_.options.nodes_per_update);
-    state_.watched_node_id = options.watched_node_id.value_or(0);
     state_.outcomes.begin_run(client, options);
-    // Untouched ticks take no memory; the hour covers connecting.
-    state_.ticks.emplace((options.warm_up + options.duration + 1h) / kTickInterval);
     MINITX_RETURN_IF_ERROR(check_cluster_size(client, state_.node_count,
                                               (1 + state_.options.range_count) * kWordBytes));
     return clear_nodes(client, options, state_.node_count, kWordBytes);
@@ -164,69 +155,76 @@ class RollbackWorkload final : public Workload {
   }
 
   void inject_fault() override {
-    const Clock::time_point now = Clock::now();
-    state_.totals[0].oldest_undone_time = now;
-    state_.totals[0].crash_time = now;
-    state_.options.kill_node();
-    // The kill happened at or before this time, so ages are not underestimated.
-    state_.totals[0].crash_time = Clock::now();
-    restart_status_ = std::async(std::launch::async, [this] {
+    if (options_->first_client_index != 0) return;
+    fault_status_ = std::async(std::launch::async, [this] {
+      MINITX_RETURN_IF_ERROR(state_.options.crash_node());
+      // The crash happened at or before this time, so ages are not underestimated.
+      trace_.crash_us = to_unix_us(Clock::now());
       std::this_thread::sleep_for(state_.options.downtime);
+      trace_.restart_us = to_unix_us(Clock::now());
       return state_.options.restart_node();
     });
   }
 
   Status verify(Client& client, uint32_t killed_client_count, Counters& counters) override {
-    MINITX_RETURN_IF_ERROR(restart_status_.get());
-    const CrashTotals& totals = state_.totals[0];
-    const Duration max_age =
-        totals.undone_count == 0 ? 0s : totals.crash_time.load() - totals.oldest_undone_time.load();
-    counters["max_undone_age_us"] = max_age / 1us;
-    add_counters(counters);
-    if (max_age > kPromisedRollbackDepth) {
-      return make_error(StatusCode::kCorruption, "rollback too deep: age_ms={} limit_ms={}",
-                        max_age / 1ms, kPromisedRollbackDepth / 1ms);
+    if (fault_status_.valid()) MINITX_RETURN_IF_ERROR(fault_status_.get());
+    trace_.crashed_node_id = options_->watched_node_id.value_or(0);
+    trace_.total_client_count = options_->total_client_count;
+    if (state_.outcomes.has_local_outcomes(killed_client_count)) {
+      trace_.accounted_client_count = options_->client_count;
     }
-    return check_node_counters(client, state_.outcomes.has_every_outcome(killed_client_count));
+    MINITX_RETURN_IF_ERROR(collect_updates());
+    MINITX_RETURN_IF_ERROR(collect_node_counts(client));
+    return analyze_rollback_trace(trace_, counters);
+  }
+
+  void add_measurements(Measurements& measurements) override {
+    measurements.rollback = std::move(trace_);
   }
 
  private:
-  void add_counters(Counters& counters) {
-    counters["undone_update_count"] = state_.totals[0].undone_count;
-    counters["undone_node_count"] =
-        std::count_if(state_.nodes.begin(), state_.nodes.end(),
-                      [](const NodeTotals& node) { return node.has_undone_update.load(); });
-    constexpr int kTickCount = kPromisedRollbackDepth / kTickInterval;
-    uint64_t peer_count = 0;
-    for (int index = 1; index <= kTickCount; ++index) {
-      const Tick& tick =
-          state_.get_tick(state_.totals[0].crash_time.load() - index * kTickInterval);
-      counters["last_200_ms_update_count"] += tick.update_count;
-      for (const uint64_t word : tick.peer_words) peer_count += std::popcount(word);
+  int64_t to_unix_us(Clock::time_point time) const { return (time - unix_epoch_) / 1us; }
+
+  Status collect_updates() {
+    const uint64_t entry_count = state_.entry_count[0];
+    if (entry_count > state_.entries.size()) {
+      return make_error(StatusCode::kResourceExhausted,
+                        "too many updates around the downtime: update_count={} limit={}",
+                        entry_count, state_.entries.size());
     }
-    counters["peers_per_10_ms"] = peer_count / kTickCount;
+    const size_t width = state_.options.nodes_per_update;
+    for (size_t index = 0; index < entry_count; ++index) {
+      const TraceEntry& entry = state_.entries[index];
+      if (!entry.is_complete) continue;
+      const std::span<const WordId> word_ids = state_.word_ids.subspan(index * width, width);
+      trace_.updates.push_back({entry.session_index,
+                                to_unix_us(entry.start_time),
+                                to_unix_us(entry.end_time),
+                                entry.outcome,
+                                {word_ids.begin(), word_ids.end()}});
+    }
+    return {};
   }
 
-  Status check_node_counters(Client& client, bool has_every_outcome) {
-    const auto counters = read_nodes(client, state_.node_count, kCounterOffset, kWordBytes);
-    MINITX_RETURN_IF_ERROR(counters.status());
-    uint64_t sum = 0;
+  Status collect_node_counts(Client& client) {
+    MINITX_ASSIGN_OR_RETURN(const std::vector<Bytes> words,
+                            read_nodes(client, state_.node_count, kCounterOffset, kWordBytes));
     for (NodeId node_id = 0; node_id < state_.node_count; ++node_id) {
-      const uint64_t count = decode_word((*counters)[node_id]);
-      sum += count;
-      if (has_every_outcome && count != state_.nodes[node_id].surviving_count) {
-        return make_error(StatusCode::kCorruption,
-                          "wrong counter: node_id={} count={} expected_count={}", node_id, count,
-                          state_.nodes[node_id].surviving_count.load());
-      }
+      trace_.stored_counts.push_back(decode_word(words[node_id]));
+      trace_.surviving_counts.push_back(state_.surviving_counts[node_id]);
     }
+    const uint64_t sum = absl::c_accumulate(trace_.stored_counts, uint64_t{0});
     if (sum % state_.options.nodes_per_update == 0) return {};
     return make_error(StatusCode::kCorruption, "partial update: sum={} nodes_per_update={}", sum,
                       state_.options.nodes_per_update);
   }
 
   RollbackState state_;
-  std::future<Status> restart_status_;
+  const BenchOptions* options_ = nullptr;
+  const Clock::time_point unix_epoch_ =
+      Clock::now() - std::chrono::system_clock::now().time_since_epoch();
+  RollbackTrace trace_;
+  std::future<Status> fault_status_;
 };
 
 }  // namespace

@@ -144,7 +144,11 @@ void OutcomeTracker::record_error(const Status& status) {
 }
 
 bool OutcomeTracker::has_every_outcome(uint32_t killed_client_count) const {
-  return is_only_host_ && killed_client_count == 0 && !has_unknown_outcome_[0];
+  return is_only_host_ && has_local_outcomes(killed_client_count);
+}
+
+bool OutcomeTracker::has_local_outcomes(uint32_t killed_client_count) const {
+  return killed_client_count == 0 && !has_unknown_outcome_[0];
 }
 
 bool OutcomeTracker::is_rollback_possible(Client& client) const {

@@ -59,6 +59,7 @@ class Slot {
   void finish_operation(Status status = {});
   void replace_session();
   bool has_timed_out() const { return Clock::now() >= deadline_; }
+  Clock::time_point get_start_time() const { return context_.get_start_time(slot_index_); }
   // Unique over all clients and hosts.
   uint32_t get_global_index() const;
 
@@ -105,6 +106,8 @@ class OutcomeTracker {
   void record_error(const Status& status);
   // Ignores rollbacks, for a workload that accounts for them.
   bool has_every_outcome(uint32_t killed_client_count) const;
+  // Likewise, for the updates of this host only.
+  bool has_local_outcomes(uint32_t killed_client_count) const;
   // True if a crash may have undone an acknowledged minitransaction of any client.
   bool is_rollback_possible(Client& client) const;
 

@@ -7,6 +7,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -19,6 +20,10 @@
 
 namespace minitx::bench {
 
+struct Measurements;
+
+// CLOCK_MONOTONIC, whose origin all processes of a host share.
+using Clock = std::chrono::steady_clock;
 using RandomEngine = std::mt19937_64;
 // Named event counts. The report has their sums over all clients and hosts.
 using Counters = std::map<std::string, uint64_t>;
@@ -77,6 +82,10 @@ class ClientContext {
   // Unique over all hosts, and below total_client_count.
   virtual uint32_t get_client_index() const = 0;
   virtual RandomEngine& get_random() = 0;
+  // The scheduled start of the operation in `slot_index`.
+  virtual Clock::time_point get_start_time(uint32_t slot_index) const = 0;
+  // Workload::inject_fault runs at or soon after this time. Valid once operations start.
+  virtual Clock::time_point get_fault_time() const = 0;
 
   // Ends the operation in `slot_index`. May be called inside Worker::start_operation.
   virtual void finish_operation(uint32_t slot_index, const OperationResult& result) = 0;
@@ -122,6 +131,8 @@ class Workload {
   // Runs in the parent process after this host's clients have exited, `killed_client_count` of
   // them in the middle of their work. May add to `counters`. An error makes `verified` false.
   virtual Status verify(Client& client, uint32_t killed_client_count, Counters& counters) = 0;
+  // Runs after verify. Adds what a merge of several hosts' reports needs besides counters.
+  virtual void add_measurements(Measurements& /*measurements*/) {}
 };
 
 }  // namespace minitx::bench

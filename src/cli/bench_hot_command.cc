@@ -24,6 +24,9 @@ struct HotOptions {
   std::string retry_policy = "immediate";
   bool conflicts_everywhere = false;
   bench::RollbackOptions rollback;
+  std::string crash_command;
+  std::string restart_command;
+  bench::DeadCoordinatorOptions dead_coordinator;
 };
 
 const std::map<std::string, bench::RetryPolicy> kRetryPolicies = {
@@ -31,34 +34,57 @@ const std::map<std::string, bench::RetryPolicy> kRetryPolicies = {
     {"unqueued", bench::RetryPolicy::kUnqueued},
     {"backoff", bench::RetryPolicy::kBackoff}};
 
-Report run_rollback(const HotOptions& hot, BenchOptions options) {
-  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
-  const NodeId node_id = options.watched_node_id.value_or(0);
-  options.watched_node_id = node_id;
+const std::map<std::string, bench::CoordinatorFault> kCoordinatorFaults = {
+    {"killed-coordinator", bench::CoordinatorFault::kKill},
+    {"stopped-coordinator", bench::CoordinatorFault::kStop},
+    {"cut-coordinator", bench::CoordinatorFault::kNetworkCut}};
+
+Status run_shell_command(const std::string& command) {
+  const int wait_status = std::system(command.c_str());
+  if (wait_status == 0) return {};
+  return make_error(StatusCode::kUnavailable, "command failed: wait_status={} command={}",
+                    wait_status, command);
+}
+
+// Makes `rollback` kill and restart the replicas of `node_id`.
+Status control_local_replicas(const std::string& cluster_file, const ClusterConfig& config,
+                              NodeId node_id, bench::RollbackOptions& rollback) {
   std::vector<ClusterProcess> replicas = list_processes(config);
   std::erase_if(replicas, [&](const ClusterProcess& other) { return other.node_id != node_id; });
-  std::vector<pid_t> pids;
-  for (const ClusterProcess& replica : replicas) {
-    if (const std::optional<pid_t> pid = find_process_id(replica)) pids.push_back(*pid);
-  }
-  if (pids.empty() || pids.size() != replicas.size()) {
+  const size_t running_count = std::count_if(replicas.begin(), replicas.end(), [](auto& replica) {
+    return find_process_id(replica).has_value();
+  });
+  if (running_count == 0 || running_count != replicas.size()) {
     return make_error(StatusCode::kInvalidArgument,
-                      "every replica of the node to crash must run on this host: node_id={} "
-                      "replica_count={} running_count={}",
-                      node_id, replicas.size(), pids.size());
+                      "without --crash-command, every replica of the node to crash must run on "
+                      "this host: node_id={} replica_count={} running_count={}",
+                      node_id, replicas.size(), running_count);
   }
-  bench::RollbackOptions rollback = hot.rollback;
-  rollback.nodes_per_update = hot.nodes_per_update.value_or(
-      std::min<uint32_t>(rollback.nodes_per_update, config.nodes.size()));
-  rollback.kill_node = [&] {
+  rollback.crash_node = [replicas] {
     for (const ClusterProcess& replica : replicas) {
       if (const std::optional<pid_t> pid = find_process_id(replica)) kill(*pid, SIGKILL);
     }
+    return Status();
   };
-  rollback.restart_node = [&] {
-    const std::string cluster_file = resolve_cluster_file(options.cluster_file);
-    return start_local_processes(cluster_file, config, replicas, kRestartTimeout).status();
+  rollback.restart_node = [=, path = resolve_cluster_file(cluster_file)] {
+    return start_local_processes(path, config, replicas, kRestartTimeout).status();
   };
+  return {};
+}
+
+Report run_rollback(const HotOptions& hot, BenchOptions options) {
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+  options.watched_node_id = options.watched_node_id.value_or(0);
+  bench::RollbackOptions rollback = hot.rollback;
+  rollback.nodes_per_update = hot.nodes_per_update.value_or(
+      std::min<uint32_t>(rollback.nodes_per_update, config.nodes.size()));
+  if (!hot.crash_command.empty()) {
+    rollback.crash_node = [&] { return run_shell_command(hot.crash_command); };
+    rollback.restart_node = [&] { return run_shell_command(hot.restart_command); };
+  } else if (options.first_client_index == 0) {
+    MINITX_RETURN_IF_ERROR(
+        control_local_replicas(options.cluster_file, config, *options.watched_node_id, rollback));
+  }
   return run_workload(*bench::create_rollback_workload(rollback), options);
 }
 
@@ -81,8 +107,25 @@ std::unique_ptr<bench::Workload> create_workload(const HotOptions& hot) {
 Report run_scenario(const HotOptions& hot, const BenchOptions& options) {
   if (const auto workload = create_workload(hot)) return run_workload(*workload, options);
   if (hot.scenario == "rollback") return run_rollback(hot, options);
-  return bench::run_dead_coordinator_benchmark(
-      options, hot.scenario == "killed-coordinator" ? SIGKILL : SIGSTOP);
+  bench::DeadCoordinatorOptions scenario = hot.dead_coordinator;
+  scenario.fault = kCoordinatorFaults.at(hot.scenario);
+  return bench::run_dead_coordinator_benchmark(options, scenario);
+}
+
+void add_fault_options(CLI::App& command, HotOptions& hot) {
+  add_duration_option(command, "--downtime", hot.rollback.downtime, "rollback: until the restart");
+  add_duration_option(command, "--cut-duration", hot.dead_coordinator.cut_duration,
+                      "cut-coordinator: if not 0, twice the coordinator's timeout");
+  CLI::Option* crash_option = command.add_option(
+      "--crash-command", hot.crash_command, "rollback: a shell command that replaces the kill");
+  crash_option->needs(command
+                          .add_option("--restart-command", hot.restart_command,
+                                      "rollback: a shell command that replaces the restart")
+                          ->needs(crash_option));
+  command.add_option("--coordinator-namespace", hot.dead_coordinator.coordinator_namespace,
+                     "cut-coordinator: path of the network namespace in which it runs");
+  command.add_option("--router-namespace", hot.dead_coordinator.router_namespace,
+                     "cut-coordinator: path of the network namespace that forwards its packets");
 }
 
 }  // namespace
@@ -96,7 +139,8 @@ void register_hot_benchmark(CLI::App& bench) {
   command
       .add_option("--scenario", hot->scenario, "`rollback` kills and restarts --watch-node, or 0")
       ->check(CLI::IsMember({"allocate", "compare", "all-nodes", "long-range", "deadlock",
-                             "killed-coordinator", "stopped-coordinator", "rollback"}))
+                             "killed-coordinator", "stopped-coordinator", "cut-coordinator",
+                             "rollback"}))
       ->capture_default_str();
   command
       .add_option("--nodes-per-update", hot->nodes_per_update,
@@ -115,7 +159,7 @@ void register_hot_benchmark(CLI::App& bench) {
   command.add_option("--ranges", hot->rollback.range_count, "rollback: Zipf 0.8 ranges per node")
       ->check(CLI::Range(uint64_t{1}, bench::kScratchBytes / bench::kWordBytes - 1))
       ->capture_default_str();
-  add_duration_option(command, "--downtime", hot->rollback.downtime, "rollback: until the restart");
+  add_fault_options(command, *hot);
 }
 
 }  // namespace minitx::cli

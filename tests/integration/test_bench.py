@@ -11,6 +11,7 @@ import minitx
 import pytest
 from local_cluster import MINITX, is_process_running, run_minitx, wait_until
 
+REPOSITORY = Path(__file__).parents[2]
 SHORT_RUN = ["--duration", "300ms", "--warm-up", "50ms", "--clients", "4"]
 
 
@@ -71,10 +72,40 @@ def test_rollback_scenario(cluster):
     assert cluster.get_status()["nodes"][0]["available"]
 
 
-def test_hosts_share_a_run_and_their_reports_merge(start_cluster, tmp_path):
+@pytest.mark.parametrize("replica_count", ["1", "3"])
+@pytest.mark.parametrize("cut_duration", ["0", "300ms"])
+def test_coordinator_learns_its_outcome_after_a_network_cut(replica_count, cut_duration):
+    probe = ["unshare", "--net", "--mount", "ip", "link", "add", "type", "veth"]
+    if subprocess.run(probe, capture_output=True).returncode != 0:
+        pytest.skip("creating a network namespace is not permitted")
+    script = REPOSITORY / "benchmarks/scenarios/measure_network_cut"
+    command = [script, replica_count, "--cut-duration", cut_duration, "--duration", "1ms", "--json"]
+    environment = {**os.environ, "MINITX": str(MINITX)}
+    report = json.loads(subprocess.check_output(command, env=environment, timeout=120))
+    assert report["verified"]
+    assert len(report["operation_latency_us"]) == 5
+    # The votes of the last three steps are complete; the cut hides the others' prepares.
+    counters = report["counters"]
+    assert counters["resolved_abort_count"] == 2 and counters["resolved_commit_count"] == 3
+    assert (counters["late_outcome_count"] > 0) == (cut_duration != "0")
+
+
+@pytest.mark.parametrize(
+    "options", [[], ["--coordinator-namespace=/dev/null", "--router-namespace=/dev/null"]]
+)
+def test_network_cut_needs_namespaces(start_cluster, options):
+    with start_bench(start_cluster(replica_count=1), "hot", "--scenario=cut-coordinator",
+                     *options) as process:
+        assert "namespace" in process.communicate(timeout=60)[1]
+    assert process.returncode != 0
+
+
+@pytest.mark.parametrize("scenario", ["kv", "hot --scenario rollback --ack early --downtime 50ms"])
+def test_hosts_share_a_run_and_their_reports_merge(start_cluster, tmp_path, scenario):
     cluster = start_cluster(replica_count=1)
     arguments = [*SHORT_RUN, "--total-clients", "8", "--start-at", str(time.time() + 3)]
-    hosts = [start_bench(cluster, "kv", *arguments, "--first-client", index) for index in "04"]
+    arguments = [*scenario.split(), *arguments]
+    hosts = [start_bench(cluster, *arguments, "--first-client", index) for index in "04"]
     paths = [tmp_path / f"{index}.json" for index in range(2)]
     for path, host in zip(paths, hosts):
         path.write_text(host.communicate(timeout=60)[0])
@@ -82,6 +113,7 @@ def test_hosts_share_a_run_and_their_reports_merge(start_cluster, tmp_path):
     counts = [json.loads(path.read_text())["update_latency_us"]["count"] for path in paths]
     assert (merged["client_count"], merged["verified"]) == (8, True)
     assert merged["update_latency_us"]["count"] == sum(counts)
+    assert ("undone_update_count" in merged["counters"]) == ("rollback" in scenario)
 
 
 def test_run_survives_killed_clients(cluster):
