@@ -162,10 +162,12 @@ void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
       abort_attempt(transaction, *index);
       return handle_failure(transaction, *index, reply);
     case Verdict::kRefused:
+      if (is_refusal_congested(transaction, scheduler_.get_time())) {
+        window_.record_abort(transaction);
+      }
       abort_attempt(transaction, *index);
       return handle_refusal(transaction, reply);
     case Verdict::kAborted:
-      ++transaction.abort_count;
       window_.record_abort(transaction);
       abort_attempt(transaction, *index);
       return handle_abort(transaction, node_id, reply);

@@ -8,9 +8,13 @@ namespace minitx {
 namespace {
 
 constexpr Duration kMinAbortBackoff = 100us;
-constexpr Duration kMaxAbortBackoff = 1s;
+constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kInitialRefusalBackoff = 1ms;
-constexpr Duration kMaxRefusalBackoff = 100ms;
+// The backoff doubles up to this step, and then grows by it every other attempt: a failover delays
+// a retry little, and a long overload is not fed by ten retries per second and transaction.
+constexpr Duration kRefusalBackoffStep = 100ms;
+constexpr uint32_t kRefusalDoublingCount = 7;
+constexpr Duration kMinCongestedRefusalTime = 20ms;
 
 }  // namespace
 
@@ -23,13 +27,19 @@ Duration get_arrival_timeout(const Transaction& transaction) {
 Duration draw_abort_backoff(const Transaction& transaction, Scheduler& scheduler) {
   if (transaction.abort_count <= 1) return Duration::zero();
   const Duration attempt_duration =
-      std::clamp(scheduler.get_time() - transaction.send_time, kMinAbortBackoff, kMaxAbortBackoff);
-  return draw_backoff(scheduler, attempt_duration, transaction.abort_count - 1, kMaxAbortBackoff);
+      std::clamp(scheduler.get_time() - transaction.send_time, kMinAbortBackoff, kMaxBackoff);
+  return draw_backoff(scheduler, attempt_duration, transaction.abort_count - 1, kMaxBackoff);
 }
 
 Duration draw_refusal_backoff(const Transaction& transaction, Scheduler& scheduler) {
+  const uint32_t step_count =
+      1 + (std::max(transaction.attempt_count, kRefusalDoublingCount) - kRefusalDoublingCount) / 2;
   return draw_backoff(scheduler, kInitialRefusalBackoff, transaction.attempt_count,
-                      kMaxRefusalBackoff);
+                      std::min(step_count * kRefusalBackoffStep, kMaxBackoff));
+}
+
+bool is_refusal_congested(const Transaction& transaction, TimePoint now) {
+  return now - transaction.send_time >= kMinCongestedRefusalTime;
 }
 
 }  // namespace minitx

@@ -36,8 +36,8 @@ void AttemptWindow::record_commit(const Transaction& transaction) {
   limit_ += kIncreasePerCommit;
 }
 
-void AttemptWindow::record_abort(const Transaction& transaction) {
-  if (!transaction.is_in_window || transaction.abort_count <= 1) return;
+void AttemptWindow::record_abort(Transaction& transaction) {
+  if (++transaction.abort_count == 1 || !transaction.is_in_window) return;
   decrease_time_ = scheduler_.get_time();
   limit_ = std::max(1.0, std::min(limit_, static_cast<double>(open_count_)) - 1);
 }

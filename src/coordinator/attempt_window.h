@@ -26,7 +26,8 @@ class AttemptWindow {
 
   // Call these two, if they apply, before release_attempt.
   void record_commit(const Transaction& transaction);
-  void record_abort(const Transaction& transaction);
+  // Also raises Transaction::abort_count.
+  void record_abort(Transaction& transaction);
   // The attempt no longer collects votes. May be called repeatedly.
   void release_attempt(Transaction& transaction);
 

@@ -30,7 +30,7 @@ class AttemptWindowTest : public testing::Test {
     EXPECT_TRUE(window_.admit_transaction(create_transaction()));
     Transaction& aborted = create_transaction();
     EXPECT_TRUE(window_.admit_transaction(aborted));
-    aborted.abort_count = abort_count;
+    aborted.abort_count = abort_count - 1;
     window_.record_abort(aborted);
     window_.release_attempt(aborted);
   }
