@@ -13,8 +13,6 @@ using Stage = Transaction::Stage;
 // A node can learn of its enlargement after the client, and refuse a valid range until then.
 constexpr uint32_t kInvalidArgumentAttemptCount = 7;
 
-// An attempt that blocks a waiter is revoked if a participant is silent for at least this long.
-constexpr Duration kMinSilence = 20ms;
 constexpr Duration kSilenceCheckInterval = 5ms;
 constexpr Duration kMaxSilenceCheckInterval = 100ms;
 // Replies also wait for locks and syncs, which say nothing about the node's liveness.
@@ -38,7 +36,8 @@ AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durabili
       announcer_(announcer),
       scheduler_(scheduler),
       on_outcome_(std::move(on_outcome)),
-      window_(scheduler, [this](Transaction& transaction) { start_attempt(transaction); }) {}
+      gate_(durability, links, scheduler,
+            [this](Transaction& transaction) { start_attempt(transaction); }) {}
 
 void AttemptRunner::start_attempt(Transaction& transaction) {
   transaction.stage = Stage::kIdle;
@@ -54,42 +53,7 @@ void AttemptRunner::start_attempt(Transaction& transaction) {
         make_error(StatusCode::kAborted, "not committed within the timeout: transaction_id={}: {}",
                    transaction.id, transaction.last_error.message()));
   }
-  if (await_links(transaction)) return;
-  if (window_.admit_transaction(transaction)) return send_prepares(transaction);
-  transaction.stage = Stage::kAwaitingWindow;
-}
-
-// No prepare is sent until every participant has issued a token (S1) and is responsive, so the
-// transaction waits for a failed node without holding locks.
-bool AttemptRunner::await_links(Transaction& transaction) {
-  for (const TransactionPlan::Share& share : transaction.plan.get_shares()) {
-    NodeLink& link = links_.get_link(share.node_id);
-    if (link.is_ready() && !link.is_unresponsive(kMinSilence)) continue;
-    link.probe_primary();
-    transaction.stage = Stage::kAwaitingLink;
-    transaction.awaited_node_id = share.node_id;
-  }
-  if (transaction.stage != Stage::kAwaitingLink) return false;
-  traffic_[transaction.awaited_node_id].link_waiters.emplace(transaction.id, &transaction);
-  return true;
-}
-
-// An attempt that waited for these points at one participant would again hold its locks on the
-// others meanwhile, and delay requests that do not depend on the points.
-void AttemptRunner::await_points(Transaction& transaction) {
-  durability_.prune_vector(transaction.vector);
-  if (transaction.vector.empty() || durability_.is_lost(transaction.vector)) {
-    return start_attempt(transaction);
-  }
-  transaction.stage = Stage::kAwaitingPoints;
-  transaction.awaited_node_id = transaction.vector.front().node_id;
-  traffic_[transaction.awaited_node_id].point_waiters.emplace(transaction.id, &transaction);
-}
-
-void AttemptRunner::handle_persisted_lsn(NodeId node_id) {
-  auto& waiters = traffic_[node_id].point_waiters;
-  if (waiters.empty()) return;
-  for (const auto& [id, transaction] : std::exchange(waiters, {})) await_points(*transaction);
+  if (gate_.admit_transaction(transaction)) send_prepares(transaction);
 }
 
 void AttemptRunner::send_prepares(Transaction& transaction) {
@@ -163,12 +127,12 @@ void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
       return handle_failure(transaction, *index, reply);
     case Verdict::kRefused:
       if (is_refusal_congested(transaction, scheduler_.get_time())) {
-        window_.record_abort(transaction);
+        gate_.get_window().record_abort(transaction);
       }
       abort_attempt(transaction, *index);
       return handle_refusal(transaction, reply);
     case Verdict::kAborted:
-      window_.record_abort(transaction);
+      gate_.get_window().record_abort(transaction);
       abort_attempt(transaction, *index);
       return handle_abort(transaction, node_id, reply);
     case Verdict::kUnknown:
@@ -214,7 +178,7 @@ void AttemptRunner::conclude_if_decided(Transaction& transaction) {
     return retry_transaction(transaction, {StatusCode::kAborted, "a participant failed"});
   }
 
-  window_.record_commit(transaction);
+  gate_.get_window().record_commit(transaction);
   close_attempt(transaction, &decision);
   if (transaction.plan.is_update()) announcer_.add_commit(decision);
   transaction.result = {};
@@ -265,7 +229,7 @@ void AttemptRunner::handle_abort(Transaction& transaction, NodeId node_id, const
                  reply.vector.front().node_id);
   transaction.vector = reply.vector;
   links_.watch_points(transaction.vector);
-  await_points(transaction);
+  gate_.await_points(transaction);
 }
 
 void AttemptRunner::handle_refusal(Transaction& transaction, const Reply& reply) {
@@ -281,8 +245,8 @@ void AttemptRunner::handle_refusal(Transaction& transaction, const Reply& reply)
 
 void AttemptRunner::check_for_loss(Transaction& transaction) {
   if (transaction.stage == Stage::kAwaitingPoints) {
-    traffic_[transaction.awaited_node_id].point_waiters.erase(transaction.id);
-    return await_points(transaction);
+    gate_.cancel_wait(transaction);
+    return gate_.await_points(transaction);
   }
   const bool has_attempt =
       transaction.stage == Stage::kVoting || transaction.stage == Stage::kResolving;
@@ -297,7 +261,7 @@ void AttemptRunner::check_for_loss(Transaction& transaction) {
 void AttemptRunner::close_attempt(Transaction& transaction, const Decision* decision,
                                   size_t skipped_index) {
   attempts_.erase(transaction.sequence);
-  window_.release_attempt(transaction);
+  gate_.get_window().release_attempt(transaction);
   transaction.stage_timer.cancel();
   const bool is_resolving = std::exchange(transaction.stage, Stage::kIdle) == Stage::kResolving;
   // With one participant, only a prepare that is still queued needs to hear of an abort.
@@ -326,9 +290,7 @@ void AttemptRunner::abort_attempt(Transaction& transaction, size_t skipped_index
 void AttemptRunner::retry_transaction(Transaction& transaction, Status reason, Duration backoff) {
   transaction.last_error = std::move(reason);
   if (backoff == Duration::zero() || transaction.is_expiring) return start_attempt(transaction);
-  transaction.stage = Stage::kBackoff;
-  transaction.stage_timer.start_after(backoff,
-                                      [this, &transaction] { start_attempt(transaction); });
+  gate_.await_backoff(transaction, backoff);
 }
 
 void AttemptRunner::fail_transaction(Transaction& transaction, Status status) {
@@ -347,24 +309,7 @@ void AttemptRunner::expire_transaction(Transaction& transaction) {
                                         transaction.participants[missing_index].node_id);
     return start_resolution(transaction);
   }
-  if (transaction.stage == Stage::kAwaitingLink) {
-    traffic_[transaction.awaited_node_id].link_waiters.erase(transaction.id);
-    const Status& link_error = links_.get_link(transaction.awaited_node_id).get_last_error();
-    transaction.last_error = link_error.ok()
-                                 ? make_error(StatusCode::kUnavailable, "no answer from node_id={}",
-                                              transaction.awaited_node_id)
-                                 : link_error;
-  } else if (transaction.stage == Stage::kAwaitingWindow) {
-    window_.remove_waiter(transaction);
-    transaction.last_error = {StatusCode::kUnavailable,
-                              "queued behind other minitransactions because of lock contention"};
-  } else if (transaction.stage == Stage::kAwaitingPoints) {
-    traffic_[transaction.awaited_node_id].point_waiters.erase(transaction.id);
-  } else if (transaction.stage != Stage::kBackoff) {
-    return;
-  }
-  transaction.stage_timer.cancel();
-  start_attempt(transaction);
+  if (gate_.cancel_wait(transaction)) start_attempt(transaction);
 }
 
 // Precondition: the transaction is in Stage::kVoting.
@@ -374,7 +319,7 @@ void AttemptRunner::start_resolution(Transaction& transaction) {
     return start_attempt(transaction);
   }
   transaction.stage = Stage::kResolving;
-  window_.release_attempt(transaction);
+  gate_.get_window().release_attempt(transaction);
   transaction.stage_timer.cancel();
   transaction.tally.reset({client_id_, transaction.sequence}, transaction.participants.size());
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
@@ -411,7 +356,8 @@ void AttemptRunner::handle_blocking(uint64_t sequence) {
 void AttemptRunner::check_silent_participants(Transaction& transaction) {
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
     if (!transaction.tally.has_vote(index) &&
-        links_.get_link(transaction.participants[index].node_id).is_unresponsive(kMinSilence)) {
+        links_.get_link(transaction.participants[index].node_id)
+            .is_unresponsive(kMinParticipantSilence)) {
       return start_resolution(transaction);
     }
   }
@@ -438,7 +384,7 @@ void AttemptRunner::handle_link_up(NodeId node_id, bool is_new_connection) {
       send_revocation(transaction, *find_participant(transaction.participants, node_id));
     }
   }
-  for (const auto& [id, transaction] : std::exchange(traffic.link_waiters, {})) {
+  for (const auto& [id, transaction] : gate_.take_link_waiters(node_id)) {
     start_attempt(*transaction);
   }
 }
@@ -458,7 +404,7 @@ void AttemptRunner::handle_link_down(NodeId node_id, bool was_ready) {
   }
   if (!traffic.resolving_sequences.empty()) link.probe_primary();
   if (!is_permanent_failure(link.get_last_error())) return;
-  for (const auto& [id, transaction] : std::exchange(traffic.link_waiters, {})) {
+  for (const auto& [id, transaction] : gate_.take_link_waiters(node_id)) {
     fail_transaction(*transaction, {StatusCode::kAborted, link.get_last_error().message()});
   }
 }

@@ -1,12 +1,11 @@
 // The commit protocol of a client.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
-#include "coordinator/attempt_window.h"
+#include "coordinator/attempt_gate.h"
 #include "coordinator/durability_announcer.h"
 #include "coordinator/transaction.h"
 #include "protocol/node_links.h"
@@ -34,7 +33,7 @@ class AttemptRunner {
 
   void handle_reply(NodeId node_id, Reply& reply);
   void handle_blocking(uint64_t sequence);
-  void handle_persisted_lsn(NodeId node_id);
+  void handle_persisted_lsn(NodeId node_id) { gate_.handle_persisted_lsn(node_id); }
   void handle_link_up(NodeId node_id, bool is_new_connection);
   void handle_link_down(NodeId node_id, bool was_ready);
 
@@ -43,12 +42,8 @@ class AttemptRunner {
     // The sequences of the unfinished attempts on the node, by stage.
     absl::btree_set<uint64_t> voting_sequences;
     absl::btree_set<uint64_t> resolving_sequences;
-    absl::btree_map<TransactionId, Transaction*> link_waiters;
-    absl::btree_map<TransactionId, Transaction*> point_waiters;
   };
 
-  bool await_links(Transaction& transaction);
-  void await_points(Transaction& transaction);
   void send_prepares(Transaction& transaction);
   void fill_confirmation(NodeId node_id, Confirmation& confirmation);
   void start_resolution(Transaction& transaction);
@@ -79,7 +74,7 @@ class AttemptRunner {
   DurabilityAnnouncer& announcer_;
   Scheduler& scheduler_;
   OutcomeCallback on_outcome_;
-  AttemptWindow window_;
+  AttemptGate gate_;
   uint64_t next_sequence_ = 1;
   absl::flat_hash_map<uint64_t, Transaction*> attempts_;  // By sequence.
   absl::node_hash_map<NodeId, NodeTraffic> traffic_;

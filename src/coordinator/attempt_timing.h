@@ -5,6 +5,10 @@
 
 namespace minitx {
 
+// A participant counts as unresponsive only after this much silence. No attempt starts then, and
+// one that blocks a waiter is revoked.
+inline constexpr Duration kMinParticipantSilence = 20ms;
+
 // Estimates how long the slowest prepare of an attempt can trail the first. It doubles with each
 // attempt, so that a large minitransaction is not forced to abort forever.
 Duration get_arrival_timeout(const Transaction& transaction);
