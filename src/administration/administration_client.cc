@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "config/cluster_file.h"
+#include "control/quorum.h"
 #include "runtime/tcp_network.h"
 
 namespace minitx {
@@ -80,10 +81,10 @@ void derive_node_status(NodeStatus& node) {
   size_t voter_count = 0;
   for (const ReplicaStatus& replica : node.replicas) {
     node.ballot = std::max(node.ballot, replica.ballot);
-    voter_count += replica.role == ReplicaRole::kPrimary || replica.role == ReplicaRole::kFollower;
+    voter_count += is_voter(replica);
   }
   const bool is_serving = find_primary(node) != nullptr;
-  node.is_available = is_serving && voter_count > node.replicas.size() / 2;
+  node.is_available = is_serving && voter_count >= get_majority_count(node.replicas.size());
   if (!node.is_available) {
     node.wait_reason = is_serving ? "the primary lacks a majority"
                                   : "no primary, and no manager is running to elect one";

@@ -13,6 +13,7 @@
 #include "config/address.h"
 #include "config/cluster_file.h"
 #include "config/cluster_process.h"
+#include "config/files.h"
 
 namespace minitx {
 namespace {
@@ -98,9 +99,7 @@ StatusOr<Host> parse_host(std::string_view text) {
 }
 
 StatusOr<std::vector<Host>> parse_host_list(std::string_view text, std::string_view path) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  const std::vector<std::string> lines = absl::StrSplit(std::string(strip_byte_order_mark(text)), '\n');
   std::vector<Host> hosts;
   for (size_t index = 0; index < lines.size(); ++index) {
     std::vector<std::string> fields = absl::StrSplit(lines[index].substr(0, lines[index].find('#')),

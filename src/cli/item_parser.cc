@@ -106,14 +106,11 @@ Status parse_item_option(const std::string& word, const ItemSyntax& syntax, Item
 
 StatusOr<uint64_t> parse_number(const std::string& text, std::string_view name,
                                 uint64_t max_value) {
-  uint64_t value = 0;
-  bool is_valid =
-      text.starts_with("0x") ? absl::SimpleHexAtoi(text, &value) : absl::SimpleAtoi(text, &value);
-  if (const StatusOr<uint64_t> size = parse_size(text); size.ok()) {
-    value = is_valid ? value : *size;
-    is_valid = true;
-  }
-  if (is_valid && value <= max_value) return value;
+  uint64_t integer = 0;
+  const bool is_integer = text.starts_with("0x") ? absl::SimpleHexAtoi(text, &integer)
+                                                 : absl::SimpleAtoi(text, &integer);
+  const std::optional<uint64_t> value = is_integer ? integer : parse_exact_size(text);
+  if (value && *value <= max_value) return *value;
   return make_error(StatusCode::kInvalidArgument,
                     "invalid {} \"{}\": expected an integer from 0 to {}", name, text, max_value);
 }

@@ -1,4 +1,5 @@
 // minitx read, write and exec: one minitransaction from the shell.
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -109,8 +110,10 @@ Status run_single_item(const std::string& kind, const TransactionOptions& option
 }
 
 Status append_line(const std::string& line, Minitransaction& transaction) {
+  const auto trimmed_line = absl::StripLeadingAsciiWhitespace(line);
+  if (trimmed_line.empty() || trimmed_line.front() == '#') return {};
   MINITX_ASSIGN_OR_RETURN(const auto words, split_words(line));
-  return words.empty() || words[0].starts_with('#') ? Status() : append_item(words, transaction);
+  return append_item(words, transaction);
 }
 
 Status run_exec(const TransactionOptions& options) {
@@ -118,7 +121,7 @@ Status run_exec(const TransactionOptions& options) {
   if (!options.item_file.empty()) {
     MINITX_ASSIGN_OR_RETURN(const std::string text,
                             read_file(options.item_file == "-" ? "/dev/stdin" : options.item_file));
-    lines = absl::StrSplit(text, '\n');
+    lines = absl::StrSplit(std::string(strip_byte_order_mark(text)), '\n');
   }
   Minitransaction transaction;
   for (size_t index = 0; index < lines.size(); ++index) {

@@ -14,6 +14,8 @@ namespace minitx {
 
 using ClusterId = uint64_t;
 
+inline constexpr size_t kMaxReplicaCount = 7;
+
 struct ReplicaConfig {
   std::string address;  // "host:port"
   std::string data_directory;

@@ -11,7 +11,6 @@ namespace minitx {
 
 inline constexpr int kClusterFileVersion = 1;
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
-inline constexpr size_t kMaxReplicaCount = 7;
 // The size of a node is a multiple of this.
 inline constexpr uint64_t kNodeSizeAlignment = 4096;
 

@@ -15,8 +15,6 @@
 namespace minitx {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-
 bool has_same_shape(const ClusterConfig& old_config, const ClusterConfig& new_config) {
   const auto has_same_count = [](const NodeConfig& first, const NodeConfig& second) {
     return first.replicas.size() == second.replicas.size();
@@ -32,7 +30,7 @@ class ClusterFileEditor {
   // Precondition: parse_cluster_config accepts `text`.
   ClusterFileEditor(std::string_view text, const std::string& path)
       : text_(text), directory_(get_parent_directory(path)), root_(toml::parse(text)) {
-    line_offsets_.push_back(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+    line_offsets_.push_back(text.size() - strip_byte_order_mark(text).size());
     for (size_t offset = 0; offset < text.size(); ++offset) {
       if (text[offset] == '\n') line_offsets_.push_back(offset + 1);
     }

@@ -69,6 +69,11 @@ StatusOr<std::string> read_file(const std::string& path) {
   return contents;
 }
 
+std::string_view strip_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kMark = "\xef\xbb\xbf";
+  return text.substr(text.starts_with(kMark) ? kMark.size() : 0);
+}
+
 Status replace_file(const std::string& link_path, std::string_view contents) {
   const std::string path = std::filesystem::weakly_canonical(link_path);
   const std::string temporary_path = fmt::format("{}.{}.tmp", path, getpid());

@@ -15,6 +15,8 @@ inline constexpr size_t kMaxReadFileBytes = size_t{256} << 20;
 
 // Also reads pipes and files under /proc. Fails beyond kMaxReadFileBytes.
 StatusOr<std::string> read_file(const std::string& path);
+// Returns `text` without the UTF-8 byte order mark that some editors put first.
+std::string_view strip_byte_order_mark(std::string_view text);
 // After a crash the file has either its old or its new contents. Follows symbolic links, and keeps
 // the owner and the permissions.
 Status replace_file(const std::string& link_path, std::string_view contents);

@@ -39,9 +39,7 @@ uint64_t get_multiplier(const std::string& suffix) {
   return 0;
 }
 
-}  // namespace
-
-StatusOr<uint64_t> parse_size(std::string_view text) {
+std::optional<double> parse_fractional_size(std::string_view text) {
   std::string size(text);
   absl::StripAsciiWhitespace(&size);
   const size_t number_length = std::min(size.find_first_not_of("0123456789."), size.size());
@@ -49,11 +47,25 @@ StatusOr<uint64_t> parse_size(std::string_view text) {
   absl::StripAsciiWhitespace(&suffix);
   const uint64_t multiplier = get_multiplier(suffix);
   double number = 0;
-  if (multiplier != 0 && absl::SimpleAtod(size.substr(0, number_length), &number)) {
-    const double size_bytes = number * static_cast<double>(multiplier);
-    if (size_bytes <= kMaxSizeBytes && (multiplier > 1 || number == std::floor(number))) {
-      return static_cast<uint64_t>(std::llround(size_bytes));
-    }
+  if (multiplier == 0 || !absl::SimpleAtod(size.substr(0, number_length), &number)) return {};
+  const double size_bytes = number * static_cast<double>(multiplier);
+  if (size_bytes >= kMaxSizeBytes || (multiplier == 1 && number != std::floor(number))) return {};
+  return size_bytes;
+}
+
+}  // namespace
+
+std::optional<uint64_t> parse_exact_size(std::string_view text) {
+  // Covers the binary representation of a decimal fraction, as in 1.1KB.
+  constexpr double kTolerance = 0.001;
+  const std::optional<double> size_bytes = parse_fractional_size(text);
+  if (!size_bytes || std::abs(*size_bytes - std::round(*size_bytes)) > kTolerance) return {};
+  return std::llround(*size_bytes);
+}
+
+StatusOr<uint64_t> parse_size(std::string_view text) {
+  if (const std::optional<double> size_bytes = parse_fractional_size(text)) {
+    return static_cast<uint64_t>(std::llround(*size_bytes));
   }
   return make_error(StatusCode::kInvalidArgument,
                     "invalid size \"{}\": expected a number and a unit, such as 4096, 64MiB or "

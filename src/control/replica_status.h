@@ -74,4 +74,9 @@ struct ReplicaStatus {
                 contention)
 };
 
+// Returns whether the replica counts toward a quorum.
+inline bool is_voter(const ReplicaStatus& replica) {
+  return replica.role == ReplicaRole::kFollower || replica.role == ReplicaRole::kPrimary;
+}
+
 }  // namespace minitx

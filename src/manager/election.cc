@@ -33,10 +33,6 @@ bool has_best_log(std::span<const ReplicaStatus> replicas, QuorumKind quorum,
 
 }  // namespace
 
-bool is_voter(const ReplicaStatus& replica) {
-  return replica.role == ReplicaRole::kFollower || replica.role == ReplicaRole::kPrimary;
-}
-
 QuorumKind find_quorum(std::span<const ReplicaStatus> replicas, bool is_forced) {
   const size_t majority_count = get_majority_count(replicas.size());
   const size_t present_count = count_replicas(replicas, is_present);

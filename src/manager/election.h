@@ -19,7 +19,6 @@ enum class QuorumKind : uint8_t {
 };
 
 // In all functions, `replicas` has one element per replica of the node. An absent one is kDown.
-bool is_voter(const ReplicaStatus& replica);
 QuorumKind find_quorum(std::span<const ReplicaStatus> replicas, bool is_forced);
 
 // Returns the index of the replica to promote. Its log is the best of some quorum (S13). Among

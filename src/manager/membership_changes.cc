@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "control/quorum.h"
 
 namespace minitx {
 namespace {

@@ -93,3 +93,9 @@ def test_load_refuses_a_file_that_does_not_fit(start_cluster, tmp_path):
     result = cluster.run("load", 0, 1, input_file, check=False)
     assert result.returncode == 2 and "address_space_bytes=4096" in result.stderr
     assert read_bytes(cluster, 0, 0, 4096) == bytes(4096)
+
+
+def test_item_file_may_come_from_another_editor(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("exec", "--file", "-", input='\ufeffwrite 0 1.5K a\r\n  # 19" rack\r\n\r\n')
+    assert cluster.run("read", 0, 1536, 1, "--raw").stdout == "a"

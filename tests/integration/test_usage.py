@@ -44,6 +44,8 @@ def test_cluster_option_overrides_the_environment(command, tmp_path, monkeypatch
     (["down", "--replica", "-1"], "-1 is negative"),
     (["write", 0, 0, "a", "--mask", ""], "--mask: the value is empty"),
     (["write", 0, 0, "file:/dev/zero"], "/dev/zero is too large"),
+    (["read", 0, "1.3K", 1], "invalid offset"),
+    (["write", 0, 0, "u64:9007199254740993.0"], "invalid u64"),
     (["init", "--dir", "other", "--nodes", 1, "--hosts", "a,b,A"], "host A is listed twice"),
 ])
 def test_doubtful_argument_is_a_usage_error(arguments, expected_error, tmp_path, monkeypatch):
