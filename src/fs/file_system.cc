@@ -54,6 +54,12 @@ Task<Attributes> run_creation(Volume& volume, InodeId directory, std::string nam
 }  // namespace
 
 Result<std::unique_ptr<FileSystem>> FileSystem::open(Client& client, FileSystemOptions options) {
+  if (options.split_entry_count == 0 || options.timeout <= Duration::zero()) {
+    return make_errno(EINVAL, "split_entry_count={} and timeout_ns={} must be positive",
+                      options.split_entry_count, options.timeout.count());
+  }
+  // Keeps a deadline from overflowing.
+  options.timeout = std::min<Duration>(options.timeout, std::chrono::years(1));
   std::unique_ptr<FileSystem> file_system(
       new FileSystem(std::make_unique<Volume>(client, std::move(options))));
   const Result<> loaded = file_system->wait(load_superblock(*file_system->volume_));

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "fs/errors.h"
+
 namespace minitx::fs {
 namespace {
 
@@ -33,6 +35,7 @@ struct QueueAwaiter {
 
 Task<> run_in_parallel(size_t task_count, size_t max_running_count,
                        const std::function<Task<>(size_t)>& make_task) {
+  if (max_running_count == 0) co_return make_errno(EINVAL, "max_running_count=0 must be positive");
   Queue queue = {.task_count = task_count};
   for (size_t index = 0; index < std::min(task_count, max_running_count); ++index) {
     ++queue.running_count;

@@ -5,6 +5,7 @@
 
 #include "fixture.h"
 #include "fs/volume.h"
+#include "minitx/fs/parallel.h"
 
 namespace minitx::fs {
 namespace {
@@ -255,6 +256,15 @@ TEST_F(SmallClusterTest, UsesEveryBlockAndThenAddedSpace) {
   cluster_.resize_node(2, 8 * kMebibyte);
   fill_blocks();
   EXPECT_EQ(expect_consistent().block_count, 4 * Geometry()[Table::kBlocks].unit_count);
+}
+
+TEST_F(SmallClusterTest, ValidatesOptions) {
+  EXPECT_EQ(FileSystem::open(cluster_, {.split_entry_count = 0}).error().number, EINVAL);
+  EXPECT_EQ(FileSystem::open(cluster_, {.timeout = Duration::zero()}).error().number, EINVAL);
+  const std::function<Task<>(size_t)> make_task = [&](size_t) { return fs_->sync(); };
+  EXPECT_EQ(get_errno(run_in_parallel(1, 0, make_task)), EINVAL);
+  fs_ = open_file_system({.timeout = Duration::max()});
+  EXPECT_EQ(get_errno(fs_->create(root_, "file")), 0);
 }
 
 TEST_F(SmallClusterTest, UsesEveryInode) {
