@@ -99,7 +99,8 @@ StatusOr<Host> parse_host(std::string_view text) {
 }
 
 StatusOr<std::vector<Host>> parse_host_list(std::string_view text, std::string_view path) {
-  const std::vector<std::string> lines = absl::StrSplit(std::string(strip_byte_order_mark(text)), '\n');
+  const std::vector<std::string> lines =
+      absl::StrSplit(std::string(strip_byte_order_mark(text)), '\n');
   std::vector<Host> hosts;
   for (size_t index = 0; index < lines.size(); ++index) {
     std::vector<std::string> fields = absl::StrSplit(lines[index].substr(0, lines[index].find('#')),

@@ -7,6 +7,7 @@
 #include "cli/membership_editor.h"
 #include "config/address.h"
 #include "config/files.h"
+#include "control/quorum.h"
 
 namespace minitx::cli {
 namespace {
@@ -27,6 +28,29 @@ std::vector<ClusterProcess> list_siblings(const ClusterConfig& config,
     return other.node_id != process.node_id || other.index == process.index;
   });
   return siblings;
+}
+
+// A new replica starts empty, so the replicas that stay must keep the node's data.
+Status check_replacement(const ClusterProcess& replica, const NodeStatus& node,
+                         bool has_copied_directory) {
+  const bool is_running = node.replicas[replica.index].role != ReplicaRole::kDown;
+  if (node.replicas.size() == 1) {
+    if (has_copied_directory && !is_running) return {};
+    return make_error(StatusCode::kInvalidArgument,
+                      "{} is the only copy of its node; stop it, copy {} to the new host, and "
+                      "pass that path as --data-directory",
+                      replica.get_name(), replica.data_directory);
+  }
+  if (!is_running || !node.replicas[replica.index].is_intact) return {};
+  const size_t current_count = std::count_if(node.replicas.begin(), node.replicas.end(), is_voter) -
+                               is_voter(node.replicas[replica.index]);
+  const size_t required_count =
+      std::min(get_majority_count(node.replicas.size()), node.replicas.size() - 1);
+  if (current_count >= required_count) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "node {} needs the data of {}: other_current_count={} required_count={}; first "
+                    "repair its other replicas, and wait until `minitx status` shows them current",
+                    *replica.node_id, replica.get_name(), current_count, required_count);
 }
 
 class Replacer {
@@ -67,6 +91,16 @@ class Replacer {
       return make_error(StatusCode::kFailedPrecondition,
                         "{} is running; first stop it with `minitx down --manager {}`",
                         last.get_name(), last.index);
+    }
+    const auto pair = std::adjacent_find(
+        processes.begin(), processes.end(), [](const auto& first, const auto& second) {
+          return !first.is_manager() && first.node_id == second.node_id;
+        });
+    if (pair != processes.end()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "several replicas of node {} match, and new replicas start empty; replace "
+                        "one at a time with --node and --replica",
+                        *pair->node_id);
     }
     const size_t replica_count = std::count_if(
         processes.begin(), processes.end(), [](const auto& other) { return !other.is_manager(); });
@@ -141,18 +175,14 @@ class Replacer {
 
   Status replace_replicas() {
     MINITX_RETURN_IF_ERROR(editor_.fetch_membership());
+    const ClusterReport report = editor_.get_client().get_cluster_report();
     MINITX_ASSIGN_OR_RETURN(auto replicas, select_processes(editor_.get_config(), options_.filter));
     std::erase_if(replicas, std::mem_fn(&ClusterProcess::is_manager));
     const AddressAllocator allocate_address = editor_.create_allocator();
     std::vector<ReplaceReplica> requests;
     for (const ClusterProcess& replica : replicas) {
-      if (editor_.get_config().nodes[*replica.node_id].replicas.size() == 1 &&
-          options_.data_directory.empty()) {
-        return make_error(StatusCode::kInvalidArgument,
-                          "{} is the only copy of its node; stop it, copy {} to the new host, and "
-                          "pass that path as --data-directory",
-                          replica.get_name(), replica.data_directory);
-      }
+      MINITX_RETURN_IF_ERROR(check_replacement(replica, report.status.nodes[*replica.node_id],
+                                               !options_.data_directory.empty()));
       MINITX_ASSIGN_OR_RETURN(ReplicaConfig destination,
                               plan_replacement(replica, allocate_address));
       requests.push_back({*replica.node_id, replica.address, std::move(destination)});

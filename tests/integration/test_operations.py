@@ -111,6 +111,22 @@ def test_every_replica_of_a_node_can_be_replaced(start_cluster):
     assert cluster.run("read", 0, 0, 8, "--raw").stdout == "original"
 
 
+def test_replace_keeps_the_data_of_a_node(start_cluster):
+    cluster = start_cluster(node_count=1)
+    old_text = cluster.cluster_file.read_text()
+
+    def get_error(*selection):
+        return cluster.run("replace", *selection, "--with", "127.0.0.2", check=False).stderr
+
+    assert "several replicas of node 0" in get_error("--host", "127.0.0.1")
+    cluster.stop("--replica", 2)
+    assert "node 0 needs the data" in get_error("--node", 0, "--replica", 1)
+    assert cluster.cluster_file.read_text() == old_text
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert get_error("--node", 0, "--replica", 1) == ""
+
+
 def test_up_with_an_old_file_reports_a_replaced_replica(start_cluster):
     cluster = start_cluster(node_count=1)
     old_file = cluster.directory / "old.toml"
@@ -126,6 +142,8 @@ def test_only_replica_moves_with_its_files(start_cluster):
     cluster.run("write", 0, 0, "original")
     replace_arguments = ["replace", "--node", 0, "--replica", 0, "--with", "127.0.0.2"]
     assert "only copy" in cluster.run(*replace_arguments, check=False).stderr
+    result = cluster.run(*replace_arguments, "--data-directory", "copy", check=False)
+    assert "stop it" in result.stderr
     cluster.stop("--node", 0)
     new_directory = (cluster.directory / "node-0-0").rename(cluster.directory / "moved")
     cluster.run(*replace_arguments, "--data-directory", new_directory)
