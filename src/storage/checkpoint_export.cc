@@ -27,38 +27,47 @@ void CheckpointExport::read_piece(Callback callback) {
   MINITX_CHECK(!callback_ && !is_finished(), "invalid read: exported_bytes={} total_bytes={}",
                exported_bytes_, total_bytes_);
   callback_ = std::move(callback);
-  timer_.defer([this] { start_read(); });
+  timer_.defer([this] { deliver_piece(); });
+}
+
+uint64_t CheckpointExport::get_piece_bytes() const {
+  return kPieceStepCount * context_.options.step_bytes;
 }
 
 void CheckpointExport::start_read() {
-  const uint64_t piece_bytes = kPieceStepCount * context_.options.step_bytes;
-  if (exported_bytes_ < header_.size()) {
-    return deliver_piece({}, ByteView(header_).substr(exported_bytes_, piece_bytes));
-  }
+  read_status_.reset();
   if (file_ == nullptr) {
     auto file = open_extent_file(context_.disk);
-    if (!file.ok()) return deliver_piece(file.status(), {});
+    if (!file.ok()) {
+      read_status_ = file.status();
+      return;
+    }
     file_ = std::move(*file);
   }
   const size_t first_index = next_extent_index_;
-  for (uint64_t size = 0; size < piece_bytes && next_extent_index_ < extents_.size();) {
+  for (uint64_t size = 0; size < get_piece_bytes() && next_extent_index_ < extents_.size();) {
     size += extents_[next_extent_index_++].get_padded_size();
   }
   const auto extents = std::span(extents_).subspan(first_index, next_extent_index_ - first_index);
-  read_extents(*file_, extents, buffer_, [this, extents](Status status) {
-    if (status.ok()) {
-      status = verify_extents(context_.disk, extents, buffer_.get_view(),
-                              store_.get_manifest().chunk_bytes);
-    }
-    deliver_piece(status, buffer_.get_view());
+  read_extents(*file_, extents, buffer_, [this, extents](const Status& status) {
+    read_status_ = !status.ok() ? status
+                                : verify_extents(context_.disk, extents, buffer_.get_view(),
+                                                 store_.get_manifest().chunk_bytes);
+    deliver_piece();
   });
 }
 
-void CheckpointExport::deliver_piece(const Status& status, ByteView piece) {
+void CheckpointExport::deliver_piece() {
+  const bool is_header = exported_bytes_ < header_.size();
+  if (!callback_ || !(is_header || read_status_)) return;
+  timer_.cancel();
   Callback callback = std::exchange(callback_, nullptr);
-  if (!status.ok()) return callback(status);
+  if (!is_header && !read_status_->ok()) return callback(Status(*read_status_));
+  Bytes piece(is_header ? ByteView(header_).substr(exported_bytes_, get_piece_bytes())
+                        : buffer_.get_view());
   exported_bytes_ += piece.size();
-  callback(Bytes(piece));
+  if (exported_bytes_ >= header_.size() && !is_finished()) start_read();
+  callback(std::move(piece));
 }
 
 }  // namespace minitx

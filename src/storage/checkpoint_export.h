@@ -2,6 +2,8 @@
 // Storage::import_piece. Later checkpoints do not disturb it.
 #pragma once
 
+#include <optional>
+
 #include "storage/checkpoint_store.h"
 
 namespace minitx {
@@ -31,8 +33,10 @@ class CheckpointExport {
   void read_piece(Callback callback);
 
  private:
+  uint64_t get_piece_bytes() const;
+  // Reads the next extents into buffer_, while the caller still sends the previous piece.
   void start_read();
-  void deliver_piece(const Status& status, ByteView piece);
+  void deliver_piece();
 
   StorageContext& context_;
   CheckpointStore& store_;
@@ -45,6 +49,8 @@ class CheckpointExport {
   uint64_t exported_bytes_ = 0;
   size_t next_extent_index_ = 0;
   Callback callback_;
+  // Set once buffer_ holds the next piece of extents, or reading it has failed.
+  std::optional<Status> read_status_;
   AlignedBuffer buffer_;
   std::unique_ptr<File> file_;
   Timer timer_;
