@@ -184,6 +184,11 @@ TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& 
     finish_transaction(transaction);
     return id;
   }
+  // Such an update waits for most of its syncs anyway. If it were acknowledged before the rest, a
+  // conflicting successor would make every participant watch every other.
+  if (transaction.plan.is_update() && transaction.plan.get_shares().size() > kMaxEarlyPointCount) {
+    transaction.ack = Acknowledgment::kDurable;
+  }
   transaction.session_vector = session.get_vector();
   transaction.retry = session.get_compare_streak().classify_transaction(
       transaction.plan, scheduler_.get_time(), scheduler_.get_wall_time());
