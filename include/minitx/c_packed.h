@@ -29,6 +29,8 @@
 extern "C" {
 #endif
 
+#define MINITX_MIN_INDIRECT_LENGTH 32768
+
 /* Only the library creates one. It must not outlive its session. */
 typedef struct {
   const char* reply; /* NULL while the request is in flight. */
@@ -38,6 +40,12 @@ typedef struct {
 /* Starts the request and waits for its reply for up to `wait_us`. */
 minitx_call_t* minitx_call_start(minitx_session_t* session, const char* request,
                                  size_t request_length, uint64_t wait_us);
+/* Like minitx_call_start, without copying large items into the request and the reply. There, each
+ * `expected`, `data` or element of `reads` of at least MINITX_MIN_INDIRECT_LENGTH bytes is a u32
+ * length and a u64 address. The request's addresses must be valid until this function returns; the
+ * reply's are valid until minitx_call_destroy. */
+minitx_call_t* minitx_call_start_indirect(minitx_session_t* session, const char* request,
+                                          size_t request_length, uint64_t wait_us);
 void minitx_call_wait(minitx_call_t* call, uint64_t wait_us);
 /* Does not cancel a request in flight. */
 void minitx_call_destroy(minitx_call_t* call);

@@ -19,6 +19,9 @@ class Call(ctypes.Structure):
 RollbackCallback = ctypes.CFUNCTYPE(None, c_void_p, c_void_p)
 OverdueCallback = ctypes.CFUNCTYPE(None, c_void_p, c_uint64)
 
+# MINITX_MIN_INDIRECT_LENGTH: requests and replies hold the address of data that is this long.
+MIN_INDIRECT_LENGTH = 32768
+
 _SONAME = "libminitx.so.0"
 _OUTPUT = c_void_p
 # The result type, then the parameter types.
@@ -38,7 +41,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "minitx_notice_destroy": (None, c_void_p),
     "minitx_notice_get_failure_epoch": (c_uint32, c_void_p),
     "minitx_notice_get_transaction_ids": (POINTER(c_uint64), c_void_p, _OUTPUT),
-    "minitx_call_start": (c_void_p, c_void_p, c_char_p, c_size_t, c_uint64),
+    "minitx_call_start_indirect": (c_void_p, c_void_p, c_char_p, c_size_t, c_uint64),
     "minitx_call_wait": (None, c_void_p, c_uint64),
     "minitx_call_destroy": (None, c_void_p),
 }

@@ -15,7 +15,7 @@ from typing import Any, Literal
 from minitx._arguments import UINT32, UINT64, check_integer, convert_timeout, create_argument_error
 from minitx._library import Call, OverdueCallback, RollbackCallback, call_checked, load_library
 from minitx.errors import RollbackError
-from minitx.minitransaction import Minitransaction
+from minitx.minitransaction import Minitransaction, pack_request
 from minitx.result import Result, decode_reply
 
 Acknowledgment = Literal["durable", "early"]
@@ -184,7 +184,8 @@ class Session:
         if ack not in _ACKNOWLEDGMENTS:
             raise create_argument_error("ack", ack, "'durable' or 'early'")
         header = _pack_execute_header(_EXECUTE, convert_timeout(timeout), ack == "early")
-        return self._run_request(b"".join([header, *transaction._parts]))
+        parts = [header, *transaction._parts]
+        return self._run_request(pack_request(parts))
 
     def wait_until_durable(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Waits until every result so far is durable. Raises WaitTimeoutError or RollbackError."""
@@ -215,7 +216,8 @@ class Session:
 
     def _run_request(self, request: bytes) -> Result:
         library = self._library
-        handle = library.minitx_call_start(self._handle, request, len(request), _WAIT_INTERVAL_US)
+        start_call = library.minitx_call_start_indirect
+        handle = start_call(self._handle, request, len(request), _WAIT_INTERVAL_US)
         try:
             call = Call.from_address(handle)
             while not call.reply:

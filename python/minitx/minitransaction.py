@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import ctypes
 import struct
 from collections.abc import Iterable
-from typing import NamedTuple, Union
+from typing import Any, NamedTuple, Union
 
 from minitx._arguments import (
     INT64,
@@ -15,6 +16,7 @@ from minitx._arguments import (
     copy_bytes,
     create_argument_error,
 )
+from minitx._library import MIN_INDIRECT_LENGTH
 
 BytesLike = Union[bytes, bytearray, memoryview]
 
@@ -67,6 +69,23 @@ _COUNT = _Layout(count="I")
 _EMPTY_SEQUENCE = _COUNT.pack(0)
 
 
+class _IndirectData(NamedTuple):
+    """Data that a request holds by its address."""
+
+    data: bytes
+
+    def pack_address(self) -> bytes:
+        return bytes(ctypes.c_char_p(self.data)).ljust(8, b"\0")
+
+
+def pack_request(parts: list[Any]) -> bytes:
+    """Joins bytes and _IndirectData. The result is valid only while `parts` is unchanged."""
+    try:
+        return b"".join(parts)
+    except TypeError:
+        return b"".join(part if type(part) is bytes else part.pack_address() for part in parts)
+
+
 def _pack_mask(mask: BytesLike, data_length: int) -> bytes:
     mask_bytes = copy_bytes("mask", mask)
     if len(mask_bytes) != data_length:
@@ -92,7 +111,7 @@ class Minitransaction:
     __slots__ = ("_parts",)
 
     def __init__(self) -> None:
-        self._parts: list[bytes] = []
+        self._parts: list[bytes | _IndirectData] = []
 
     def compare(
         self, node_id: int, offset: int, expected: BytesLike, mask: BytesLike | None = None
@@ -102,7 +121,7 @@ class Minitransaction:
             expected = copy_bytes("expected", expected)
         self._parts += (
             _DATA_ITEM.pack(_COMPARE, node_id, offset, len(expected)),
-            expected,
+            expected if len(expected) < MIN_INDIRECT_LENGTH else _IndirectData(expected),
             _EMPTY_SEQUENCE if mask is None else _pack_mask(mask, len(expected)),
         )
         return self
@@ -125,7 +144,7 @@ class Minitransaction:
             data = copy_bytes("data", data)
         self._parts += (
             _DATA_ITEM.pack(_WRITE, node_id, offset, len(data)),
-            data,
+            data if len(data) < MIN_INDIRECT_LENGTH else _IndirectData(data),
             _EMPTY_SEQUENCE if mask is None else _pack_mask(mask, len(data)),
             _EMPTY_SEQUENCE if references is None else _pack_references(references),
         )

@@ -2,14 +2,17 @@
 
 from __future__ import annotations
 
+import ctypes
 import struct
 from typing import NamedTuple
 
+from minitx._library import MIN_INDIRECT_LENGTH
 from minitx.errors import create_error
 
 # The fixed part of a reply, and the length or count that always follows it.
 _HEADER = struct.Struct("<BQ??II")
 _unpack_count = struct.Struct("<I").unpack_from
+_unpack_address = struct.Struct("<Q").unpack_from
 _unpack_two_counts = struct.Struct("<II").unpack_from
 
 
@@ -36,7 +39,7 @@ class Result(NamedTuple):
 
 
 def decode_reply(reply: bytes) -> Result:
-    """Raises the reply's error, if it has one."""
+    """Raises the reply's error, if it has one. The reply's call must not be destroyed yet."""
     code, transaction_id, committed, durable, attempt_count, count = _HEADER.unpack_from(reply)
     if code != 0:
         raise create_error(code, reply[_HEADER.size:], transaction_id)
@@ -49,8 +52,13 @@ def _decode_commit(reply: bytes, read_count: int, result: Result) -> None:
     end = _HEADER.size
     for _ in range(read_count):
         start = end + 4
-        end = start + _unpack_count(reply, end)[0]
-        result.reads.append(reply[start:end])
+        (length,) = _unpack_count(reply, end)
+        if length < MIN_INDIRECT_LENGTH:
+            end = start + length
+            result.reads.append(reply[start:end])
+        else:
+            end = start + 8
+            result.reads.append(ctypes.string_at(_unpack_address(reply, start)[0], length))
     (allocation_count,) = _unpack_count(reply, end)
     end += 4
     for _ in range(allocation_count):

@@ -1,5 +1,7 @@
 #include "minitx/c_packed.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "client/c_handles.h"
 
@@ -20,6 +22,8 @@ struct PackedFailedCompare {
 
 struct Call : minitx_call_t {
   ClientSession& session;
+  bool is_indirect;
+  // Also owns the indirect reads of the reply.
   std::shared_ptr<Future> future;
   Bytes reply_bytes;
 };
@@ -29,8 +33,22 @@ bool read_values(Decoder& decoder, Values&... values) {
   return (decoder.read(values) && ...);
 }
 
+bool is_large(ByteView data) { return data.size() >= MINITX_MIN_INDIRECT_LENGTH; }
+
+bool read_data(Decoder& decoder, bool is_indirect, ByteView& data) {
+  uint32_t length = 0;
+  if (!is_indirect || !Decoder(decoder).read(length) || length < MINITX_MIN_INDIRECT_LENGTH) {
+    return decoder.read(data);
+  }
+  uint64_t address = 0;
+  if (!read_values(decoder, length, address)) return false;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the caller has packed a pointer.
+  data = {reinterpret_cast<const char*>(address), length};
+  return true;
+}
+
 // Returns false if the item is malformed.
-bool read_item(Decoder& decoder, Minitransaction& transaction) {
+bool read_item(Decoder& decoder, bool is_indirect, Minitransaction& transaction) {
   ItemKind kind{};
   NodeId node_id = 0;
   uint64_t offset = 0;
@@ -38,7 +56,7 @@ bool read_item(Decoder& decoder, Minitransaction& transaction) {
   if (kind == ItemKind::kCompare || kind == ItemKind::kWrite) {
     ByteView data;
     ByteView mask;
-    if (!read_values(decoder, data, mask)) return false;
+    if (!read_data(decoder, is_indirect, data) || !decoder.read(mask)) return false;
     std::vector<PackedReference> references;
     if (kind == ItemKind::kCompare) {
       transaction.compare(node_id, offset, data, mask);
@@ -68,7 +86,8 @@ bool read_item(Decoder& decoder, Minitransaction& transaction) {
 }
 
 // An ExecuteRequest in the result refers to `transaction`.
-std::optional<ClientSession::Request> read_request(Decoder& decoder, Minitransaction& transaction) {
+std::optional<ClientSession::Request> read_request(Decoder& decoder, bool is_indirect,
+                                                   Minitransaction& transaction) {
   Operation operation{};
   uint64_t timeout_us = 0;
   if (!read_values(decoder, operation, timeout_us)) return std::nullopt;
@@ -84,17 +103,29 @@ std::optional<ClientSession::Request> read_request(Decoder& decoder, Minitransac
   const StatusOr<Acknowledgment> acknowledgment = convert_acknowledgment(ack);
   if (!acknowledgment.ok()) return std::nullopt;
   while (!decoder.get_remainder().empty()) {
-    if (!read_item(decoder, transaction)) return std::nullopt;
+    if (!read_item(decoder, is_indirect, transaction)) return std::nullopt;
   }
   return {{ClientSession::ExecuteRequest{transaction, *acknowledgment}, timeout}};
 }
 
-Bytes encode_reply(const TransactionResult& result) {
+Bytes encode_indirect_reads(const std::vector<Bytes>& reads) {
+  Bytes output = encode(static_cast<uint32_t>(reads.size()));
+  for (const Bytes& read : reads) {
+    const uint64_t address = reinterpret_cast<uintptr_t>(read.data());
+    output += is_large(read) ? encode(static_cast<uint32_t>(read.size()), address) : encode(read);
+  }
+  return output;
+}
+
+Bytes encode_reply(const TransactionResult& result, bool is_indirect) {
   const auto encode_with = [&](const auto&... values) {
     return encode(result.status.code(), result.transaction_id, result.committed, result.durable,
                   result.attempt_count, values...);
   };
   if (!result.status.ok()) return encode_with(result.status.message());
+  if (is_indirect && std::any_of(result.reads.begin(), result.reads.end(), is_large)) {
+    return encode_with() + encode_indirect_reads(result.reads) + encode(result.allocations);
+  }
   if (result.committed) return encode_with(result.reads, result.allocations);
   std::vector<PackedFailedCompare> failed_compares;
   failed_compares.reserve(result.failed_compares.size());
@@ -105,10 +136,27 @@ Bytes encode_reply(const TransactionResult& result) {
 }
 
 void set_reply(Call& call, const TransactionResult& result) {
-  call.reply_bytes = encode_reply(result);
+  call.reply_bytes = encode_reply(result, call.is_indirect);
   call.reply = call.reply_bytes.data();
   call.reply_length = call.reply_bytes.size();
-  call.future.reset();
+  if (!call.is_indirect) call.future.reset();
+}
+
+Call* start_call(ClientSession& session, ByteView request, bool is_indirect, uint64_t wait_us) {
+  auto* call = new Call{{}, session, is_indirect};
+  Decoder decoder(request);
+  Minitransaction transaction;
+  const auto decoded_request = read_request(decoder, is_indirect, transaction);
+  if (!decoded_request || !decoder.get_remainder().empty()) {
+    set_reply(*call, {make_error(StatusCode::kInvalidArgument,
+                                 "malformed packed request: offset={} request_length={}",
+                                 request.size() - decoder.get_remainder().size(), request.size())});
+    return call;
+  }
+  auto started = session.start_future(*decoded_request, convert_timeout(wait_us));
+  call->future = std::move(started.future);
+  if (started.is_done) set_reply(*call, call->future->result);
+  return call;
 }
 
 }  // namespace
@@ -118,21 +166,12 @@ using minitx::Call;
 
 minitx_call_t* minitx_call_start(minitx_session_t* session, const char* request,
                                  size_t request_length, uint64_t wait_us) {
-  auto* call = new Call{{}, session->session};
-  minitx::Decoder decoder({request, request_length});
-  minitx::Minitransaction transaction;
-  const auto decoded_request = minitx::read_request(decoder, transaction);
-  if (!decoded_request || !decoder.get_remainder().empty()) {
-    set_reply(*call, {minitx::make_error(minitx::StatusCode::kInvalidArgument,
-                                         "malformed packed request: offset={} request_length={}",
-                                         request_length - decoder.get_remainder().size(),
-                                         request_length)});
-    return call;
-  }
-  auto started = call->session.start_future(*decoded_request, minitx::convert_timeout(wait_us));
-  call->future = std::move(started.future);
-  if (started.is_done) set_reply(*call, call->future->result);
-  return call;
+  return minitx::start_call(session->session, {request, request_length}, false, wait_us);
+}
+
+minitx_call_t* minitx_call_start_indirect(minitx_session_t* session, const char* request,
+                                          size_t request_length, uint64_t wait_us) {
+  return minitx::start_call(session->session, {request, request_length}, true, wait_us);
 }
 
 void minitx_call_wait(minitx_call_t* handle, uint64_t wait_us) {

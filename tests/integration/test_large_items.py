@@ -1,11 +1,13 @@
 """Large items, whose buffers clients and servers reuse."""
 
+import pickle
 import random
 import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import minitx
+import pytest
 from local_cluster import wait_until
 from minitx import Minitransaction
 
@@ -36,6 +38,24 @@ def test_concurrent_masked_writes_of_uneven_sizes_read_back(cluster):
 
     with minitx.connect(cluster.cluster_file) as client, ThreadPoolExecutor() as executor:
         list(executor.map(write_and_read, range(4)))
+
+
+@pytest.mark.parametrize("length", [32767, 32768, 5 * MIB])
+def test_large_and_small_items_mix_in_a_copied_transaction(start_cluster, length):
+    """From 32,768 bytes on, Python passes the address of the data instead of a copy."""
+    data = random.Random(length).randbytes(length)
+    transaction = pickle.loads(pickle.dumps(
+        Minitransaction().read(0, 0, 2).compare(0, 0, bytes(length)).read(0, 0, length)
+        .write(0, 0, bytearray(data)).allocate(0, length, 1).write(0, length + 1, b"end")
+    ))
+    with minitx.connect(start_cluster(1, 1).cluster_file) as client:
+        session = client.create_session()
+        result = session.execute(transaction)
+        assert result.reads == [bytes(2), bytes(length)]
+        assert len(result.allocations[0]) == 1
+        assert session.execute(transaction).failed_compares == [(0, data)]
+        query = Minitransaction().read(0, 0, length).read(0, length + 1, 3)
+        assert session.execute(query).reads == [data, b"end"]
 
 
 def test_servers_release_the_buffers_of_large_items(start_cluster, replica_count):
