@@ -15,6 +15,7 @@
 #include "config/cluster_file.h"
 #include "config/files.h"
 #include "config/units.h"
+#include "server/heap_trimmer.h"
 #include "server/local_addresses.h"
 
 namespace minitx::cli {
@@ -71,6 +72,7 @@ StatusOr<uint64_t> verify_nodes(const std::string& directory, const Catalog& cat
 }
 
 Status run_backup(BackupCommandOptions options) {
+  configure_heap();
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   const absl::Time start_time = absl::Now();
   const auto get_seconds = [&] { return absl::ToDoubleSeconds(absl::Now() - start_time); };

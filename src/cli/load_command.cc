@@ -23,7 +23,6 @@ struct LoadOptions {
   NodeId node_id = 0;
   std::string offset;
   std::string input_path;
-  // Below the servers' mmap threshold of 1 MiB, above which each buffer is mapped and zeroed anew.
   uint64_t chunk_bytes = uint64_t{256} << 10;
   uint32_t depth = 32;
   Duration timeout = std::chrono::seconds(60);

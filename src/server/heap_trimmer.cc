@@ -15,9 +15,13 @@ constexpr Duration kTrimInterval = 5s;
 
 }  // namespace
 
-HeapTrimmer::HeapTrimmer(Scheduler& scheduler) : timer_(scheduler) {
+void configure_heap() {
   mallopt(M_MMAP_THRESHOLD, kMaxHeapBlockBytes);
   mallopt(M_TRIM_THRESHOLD, kRetainedBytes);
+}
+
+HeapTrimmer::HeapTrimmer(Scheduler& scheduler) : timer_(scheduler) {
+  configure_heap();
   schedule_trim();
 }
 

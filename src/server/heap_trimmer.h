@@ -5,9 +5,11 @@
 
 namespace minitx {
 
-// Filling a new page costs about ten times as much as filling a resident one, so large buffers must
-// not be unmapped after each request. Left to itself, glibc would instead keep the memory of a
-// burst for good. journal/large-items.md has the measurements. The settings are process-wide.
+// Keeps malloc from unmapping large buffers after each request, in the whole process. Filling a new
+// page costs about ten times as much as filling a resident one; see journal/large-items.md.
+void configure_heap();
+
+// Calls configure_heap, and periodically releases the free memory that a burst has left.
 class HeapTrimmer {
  public:
   explicit HeapTrimmer(Scheduler& scheduler);
