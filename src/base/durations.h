@@ -1,6 +1,7 @@
-// Conversion of durations to floating-point numbers, for reports.
+// Conversion and clamping of durations.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 
 #include "minitx/types.h"
@@ -13,6 +14,11 @@ inline double to_seconds(Duration duration) {
 
 inline double to_microseconds(Duration duration) {
   return std::chrono::duration<double, std::micro>(duration).count();
+}
+
+// Returns a caller's timeout within [0, 1 year], so that adding it to a time cannot overflow.
+inline Duration clamp_timeout(Duration timeout) {
+  return std::clamp<Duration>(timeout, Duration::zero(), std::chrono::years(1));
 }
 
 }  // namespace minitx

@@ -13,8 +13,6 @@
 namespace minitx {
 namespace {
 
-constexpr Duration kMaxTimeout = 24h * 365;
-
 // Returns the number of forks between the first call, in any ancestor, and this process.
 uint64_t get_fork_count() {
   static std::atomic<uint64_t> fork_count = 0;
@@ -24,8 +22,6 @@ uint64_t get_fork_count() {
 }
 
 }  // namespace
-
-Duration clamp_timeout(Duration timeout) { return std::clamp<Duration>(timeout, 0s, kMaxTimeout); }
 
 StatusOr<std::shared_ptr<SharedClient>> SharedClient::connect(const std::string& cluster_file,
                                                               const ClientOptions& options) {

@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/durations.h"
 #include "client/loop_driver.h"
 #include "coordinator/coordinator.h"
 #include "minitx/client.h"
@@ -51,8 +52,5 @@ class SharedClient {
   std::unique_ptr<Coordinator> coordinator_;  // Null once closed.
   absl::flat_hash_set<ClientSession*> sessions_;
 };
-
-// Maps `timeout` into a range that cannot overflow when added to a time.
-Duration clamp_timeout(Duration timeout);
 
 }  // namespace minitx

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/durations.h"
 #include "base/errors.h"
 #include "base/sorted_keys.h"
 
@@ -12,7 +13,6 @@ using Stage = Transaction::Stage;
 
 constexpr SessionId kNoSession = 0;
 constexpr Duration kStallCheckInterval = 500ms;
-constexpr Duration kMaxTimeout = std::chrono::hours(24 * 365);
 // An update is revoked this long before its deadline, or an eighth of its timeout if that is less,
 // so that the caller usually gets a definite outcome.
 constexpr Duration kMaxRevocationLead = 100ms;
@@ -23,10 +23,6 @@ bool has_large_data(const Minitransaction& minitransaction) {
   if (minitransaction.get_items().empty()) return false;
   const Minitransaction::Item& item = minitransaction.get_items().back();
   return item.data_position + item.length > kMaxPooledBufferBytes;
-}
-
-Duration clamp_timeout(Duration timeout) {
-  return std::clamp(timeout, Duration::zero(), kMaxTimeout);
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ class NodeState {
   void update_tables(Lsn lsn, const RetirementRecord& record);
   // The table update of an UndoRecord; see SpeculativeCommits::remove_lost_commit.
   void remove_lost_commit(Lsn commit_lsn, absl::FunctionRef<void(const UndoItem&)> revert_item);
-  // Returns whether `lsn` is news. The primary may call this before it logs the LSN.
+  // Returns whether `lsn` exceeds the known LSN. The primary may call this before it logs the LSN.
   bool advance_persisted_lsn(NodeId node_id, Lsn lsn);
 
   Image& get_image() { return image_; }

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 
-#include "base/codec.h"
 #include "base/latency_histogram.h"
 
 namespace minitx {
@@ -36,12 +35,6 @@ struct ParticipantStatistics {
   LatencyHistogram durable_latency;
   // From the first query of a resolver to its decision.
   LatencyHistogram resolution_latency;
-  MINITX_FIELDS(lock_count, waiter_count, open_vote_count, speculative_commit_count,
-                kept_outcome_count, client_count, connection_count, commit_count, read_only_count,
-                failed_compare_count, forced_abort_count, revocation_count, refusal_count,
-                lock_wait_count, dependency_wait_count, resolution_count, undone_count,
-                rollback_count, max_rollback_depth, early_latency, durable_latency,
-                resolution_latency)
 };
 
 }  // namespace minitx

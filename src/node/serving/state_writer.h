@@ -31,7 +31,7 @@ class StateWriter {
   // Undoes the speculative commits that have a lost point, newest first.
   void undo_lost_commits();
 
-  // Returns whether `lsn` is news.
+  // Returns whether `lsn` exceeds the known LSN.
   bool record_persisted_lsn(NodeId node_id, Lsn lsn);
 
   // Merges into `vector` the local point that a read of `accesses` depends on.
