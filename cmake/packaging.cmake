@@ -34,6 +34,8 @@ install_service(minitx-node@.service "minitx replica of node %i" "node --node %i
   " minitx-manager.service")
 install_service(minitx-exporter.service "minitx Prometheus exporter"
   "exporter $MINITX_EXPORTER_OPTIONS" "")
+install_service(minitx-proxy.service "minitx connection multiplexer for clients"
+  "proxy $MINITX_PROXY_OPTIONS" "")
 install(FILES packaging/systemd/minitx.target DESTINATION lib/systemd/system)
 
 set(CPACK_GENERATOR DEB)

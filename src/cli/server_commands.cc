@@ -1,10 +1,12 @@
-// minitx manager and node: run one server process in the foreground.
+// minitx manager, node and proxy: run one process in the foreground.
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/logging.h"
 #include "config/cluster_file.h"
+#include "proxy/proxy.h"
+#include "proxy/proxy_socket.h"
 #include "server/process_filter.h"
 #include "server/server.h"
 
@@ -16,12 +18,12 @@ struct ServerOptions {
   ProcessFilter filter;
   std::string log_level = "info";
   std::string log_file;
+  size_t thread_count = get_default_proxy_thread_count();
 };
 
-Status run_selected_server(const ServerOptions& options) {
-  if (!options.log_file.empty()) MINITX_RETURN_IF_ERROR(log_to_file(options.log_file));
-  spdlog::set_level(spdlog::level::from_str(options.log_level));
-  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+using ServerAction = Status (*)(const ServerOptions& options, const ClusterConfig& config);
+
+Status run_selected_server(const ServerOptions& options, const ClusterConfig& config) {
   MINITX_ASSIGN_OR_RETURN(auto processes, select_processes(config, options.filter));
   const bool is_manager = !options.filter.node_id.has_value();
   std::erase_if(processes, [&](const auto& process) { return process.is_manager() != is_manager; });
@@ -35,7 +37,8 @@ Status run_selected_server(const ServerOptions& options) {
 }
 
 CLI::App& add_server_command(CLI::App& app, const std::string& name, const std::string& description,
-                             const std::shared_ptr<ServerOptions>& options) {
+                             const std::shared_ptr<ServerOptions>& options,
+                             ServerAction action = run_selected_server) {
   CLI::App& command = *app.add_subcommand(name, description);
   add_cluster_option(command, options->cluster_file);
   command.add_option("--log-level", options->log_level, "Least severe level to log")
@@ -46,7 +49,12 @@ CLI::App& add_server_command(CLI::App& app, const std::string& name, const std::
       .add_option("--log-file", options->log_file,
                   "Log to this file and rotate it; default: stderr")
       ->type_name("FILE");
-  set_action(command, [options] { return run_selected_server(*options); });
+  set_action(command, [options, action]() -> Status {
+    if (!options->log_file.empty()) MINITX_RETURN_IF_ERROR(log_to_file(options->log_file));
+    spdlog::set_level(spdlog::level::from_str(options->log_level));
+    MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options->cluster_file));
+    return action(*options, config);
+  });
   return command;
 }
 
@@ -64,6 +72,14 @@ void register_server_commands(CLI::App& app) {
   node.add_option("--node", options->filter.node_id, "Node id")->required();
   node.add_option("--replica", options->filter.replica_index,
                   "Index in cluster.toml; default: the node's replica on this machine");
+
+  CLI::App& proxy = add_server_command(
+      app, "proxy", "Run this machine's connection multiplexer for clients in the foreground",
+      options, [](const ServerOptions& values, const ClusterConfig& config) {
+        return run_proxy(config, values.thread_count);
+      });
+  proxy.add_option("--threads", options->thread_count, "Default: one per 8 cores, at most 4")
+      ->check(CLI::Range(size_t{1}, kMaxProxyShardCount));
 }
 
 }  // namespace minitx::cli

@@ -1,4 +1,4 @@
-minitx_add_module(client DEPENDS minitx_config minitx_coordinator minitx_runtime)
+minitx_add_module(client DEPENDS minitx_config minitx_coordinator minitx_proxy)
 
 # libminitx.so: the client and the file-system library, with only the public API exported.
 add_library(minitx SHARED $<TARGET_OBJECTS:minitx_client> $<TARGET_OBJECTS:minitx_fs>)

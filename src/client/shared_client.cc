@@ -8,7 +8,7 @@
 #include "base/errors.h"
 #include "client/client_session.h"
 #include "config/cluster_file.h"
-#include "runtime/tcp_network.h"
+#include "proxy/proxy_network.h"
 
 namespace minitx {
 namespace {
@@ -46,8 +46,7 @@ SharedClient::SharedClient(std::shared_ptr<LoopDriver> driver)
 
 Status SharedClient::start_coordinator(const ClusterConfig& config, Duration timeout) {
   LoopDriver::Lock lock = driver_->lock();
-  auto network = create_tcp_network(driver_->get_loop(),
-                                    {.credentials_directory = config.credentials_directory});
+  auto network = create_client_network(driver_->get_loop(), config);
   if (!network.ok()) return network.status();
   network_ = *std::move(network);
   driver_->get_loop().read_clock();

@@ -52,6 +52,8 @@ struct Settings {
   std::optional<uint32_t> in_memory_replica_count;
   std::optional<uint64_t> max_buffer_bytes;
   std::optional<bool> tls_resumption;
+  // False: clients connect directly even if a proxy runs on their host.
+  bool use_proxy = true;
 };
 
 inline bool is_size_setting(std::string_view key) {
@@ -72,6 +74,7 @@ void visit_settings(SettingsType& settings, Visitor visit) {
   visit("in_memory_replica_count", settings.in_memory_replica_count);
   visit("max_buffer_bytes", settings.max_buffer_bytes);
   visit("tls_resumption", settings.tls_resumption);
+  visit("use_proxy", settings.use_proxy);
 }
 
 struct ClusterConfig {

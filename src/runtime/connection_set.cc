@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "runtime/tcp_connection.h"
+#include "runtime/framed_connection.h"
 
 namespace minitx {
 namespace {
@@ -27,7 +27,7 @@ ConnectionSet::~ConnectionSet() {
   loop_.remove_output_queue(*this);
 }
 
-ConnectionId ConnectionSet::add_connection(TcpConnection& connection) {
+ConnectionId ConnectionSet::add_connection(FramedConnection& connection) {
   connections_.emplace(next_connection_id_, &connection);
   return next_connection_id_++;
 }
@@ -36,7 +36,7 @@ void ConnectionSet::remove_connection(ConnectionId connection_id) {
   connections_.erase(connection_id);
 }
 
-TcpConnection* ConnectionSet::find_connection(ConnectionId connection_id) const {
+FramedConnection* ConnectionSet::find_connection(ConnectionId connection_id) const {
   const auto entry = connections_.find(connection_id);
   return entry == connections_.end() ? nullptr : entry->second;
 }
@@ -55,19 +55,20 @@ bool ConnectionSet::close_oldest_unidentified() {
   return true;
 }
 
-void ConnectionSet::cancel_flush(TcpConnection& connection) {
-  std::erase(flush_list_, &connection);
+void ConnectionSet::schedule_flush(FramedConnection& connection) {
+  flush_lists_[static_cast<size_t>(connection.get_flush_phase())].push_back(&connection);
+}
+
+void ConnectionSet::cancel_flush(FramedConnection& connection) {
+  std::erase(flush_lists_[static_cast<size_t>(connection.get_flush_phase())], &connection);
 }
 
 void ConnectionSet::flush_output() {
-  // Flushing calls no handler, so the list does not change meanwhile.
-  // Outgoing connections go first: a primary's followers then work while it answers its clients.
-  for (const bool is_accepted : {false, true}) {
-    for (TcpConnection* connection : flush_list_) {
-      if (connection->is_accepted() == is_accepted) connection->flush_output();
-    }
+  // Flushing calls no handler, and adds only to the lists of later phases.
+  for (std::vector<FramedConnection*>& flush_list : flush_lists_) {
+    for (FramedConnection* connection : flush_list) connection->flush_output();
+    flush_list.clear();
   }
-  flush_list_.clear();
   schedule_cache_expiry();
 }
 

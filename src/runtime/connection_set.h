@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <memory>
 #include <span>
 #include <vector>
@@ -14,9 +15,13 @@
 
 namespace minitx {
 
-class TcpConnection;
+class FramedConnection;
 
 using ConnectionId = uint64_t;  // Ascends with the time of creation.
+
+// The order of the output at the end of a pass. Streams write into other connections. Outgoing
+// connections precede accepted ones, so a primary's followers work while it answers its clients.
+enum class FlushPhase : uint8_t { kStream, kOutgoing, kAccepted };
 
 class ConnectionSet final : private EventLoop::OutputQueue {
  public:
@@ -29,10 +34,11 @@ class ConnectionSet final : private EventLoop::OutputQueue {
   // Its contents last until the next connection reads.
   std::span<char> get_read_buffer() { return {read_buffer_.get(), kReadBufferBytes}; }
 
-  ConnectionId add_connection(TcpConnection& connection);
+  ConnectionId add_connection(FramedConnection& connection);
   void remove_connection(ConnectionId connection_id);
+  size_t get_connection_count() const { return connections_.size(); }
   // Returns nullptr if the connection was destroyed.
-  TcpConnection* find_connection(ConnectionId connection_id) const;
+  FramedConnection* find_connection(ConnectionId connection_id) const;
 
   // An accepted connection is unidentified until its first message. Beyond a limit on their
   // number, adding one closes the oldest.
@@ -42,11 +48,12 @@ class ConnectionSet final : private EventLoop::OutputQueue {
   bool close_oldest_unidentified();
 
   // Calls connection.flush_output at the end of the pass, unless cancelled.
-  void schedule_flush(TcpConnection& connection) { flush_list_.push_back(&connection); }
-  void cancel_flush(TcpConnection& connection);
+  void schedule_flush(FramedConnection& connection);
+  void cancel_flush(FramedConnection& connection);
 
   // Records a change in the memory of partially received frames.
   void update_frame_bytes(size_t old_size, size_t new_size) { frame_bytes_ += new_size - old_size; }
+  size_t get_buffer_bytes() const { return chunk_pool_.get_allocated_bytes() + frame_bytes_; }
   // Closes connections, largest buffers first, until the total is within max_buffer_bytes.
   void enforce_memory_limit() {
     if (get_buffer_bytes() > options_.max_buffer_bytes) [[unlikely]]
@@ -58,7 +65,6 @@ class ConnectionSet final : private EventLoop::OutputQueue {
   static constexpr size_t kReadBufferBytes = size_t{256} << 10;
 
   void flush_output() override;
-  size_t get_buffer_bytes() const { return chunk_pool_.get_allocated_bytes() + frame_bytes_; }
   void close_largest_connections();
   void schedule_cache_expiry();
 
@@ -68,8 +74,8 @@ class ConnectionSet final : private EventLoop::OutputQueue {
   Timer cache_timer_{loop_};
   std::unique_ptr<char[]> read_buffer_;
   size_t frame_bytes_ = 0;
-  std::vector<TcpConnection*> flush_list_;
-  absl::btree_map<ConnectionId, TcpConnection*> connections_;
+  std::array<std::vector<FramedConnection*>, 3> flush_lists_;  // Indexed by FlushPhase.
+  absl::btree_map<ConnectionId, FramedConnection*> connections_;
   absl::btree_set<ConnectionId> unidentified_ids_;
   ConnectionId next_connection_id_ = 0;
 };

@@ -91,6 +91,11 @@ Status generate_credentials(const std::string& directory) {
   return write_secret_file(cluster_path, get_bio_contents(text.get()));
 }
 
+bool is_same_token(ByteView token, ByteView expected_token) {
+  return token.size() == kTokenBytes && expected_token.size() == kTokenBytes &&
+         CRYPTO_memcmp(token.data(), expected_token.data(), kTokenBytes) == 0;
+}
+
 StatusOr<Credentials> load_credentials(const std::string& directory, Credential credential) {
   const std::string path = get_credential_path(directory, credential);
   MINITX_ASSIGN_OR_RETURN(const auto text, read_file(path));

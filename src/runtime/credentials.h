@@ -28,6 +28,9 @@ struct Credentials {
 // kFailedPrecondition if either exists.
 Status generate_credentials(const std::string& directory);
 
+// Takes the same time wherever the tokens differ. An empty token equals no other.
+bool is_same_token(ByteView token, ByteView expected_token);
+
 // Reads only the file of `credential`.
 StatusOr<Credentials> load_credentials(const std::string& directory, Credential credential);
 

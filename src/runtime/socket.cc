@@ -50,6 +50,7 @@ std::string format_endpoint(int descriptor, int (*get_name)(int, sockaddr*, sock
   std::array<char, NI_MAXHOST> host;
   std::array<char, NI_MAXSERV> port;
   if (get_name(descriptor, reinterpret_cast<sockaddr*>(&address.storage), &address.size) != 0 ||
+      address.storage.ss_family == AF_UNIX ||
       getnameinfo(address.get(), address.size, host.data(), host.size(), port.data(), port.size(),
                   NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
     return "unknown";

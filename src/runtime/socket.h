@@ -14,7 +14,7 @@ StatusOr<FileDescriptor> create_listening_socket(const SocketAddress& address);
 StatusOr<FileDescriptor> create_connecting_socket(const SocketAddress& address);
 Status finish_connect(int descriptor);
 
-// Returns "host:port", or "unknown" if the socket is not connected.
+// Returns "host:port", or "unknown" if the socket is not a connected TCP socket.
 std::string get_peer_address(int descriptor);
 
 }  // namespace minitx

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "runtime/connection_set.h"
 #include "runtime/socket.h"
+#include "runtime/stream_acceptor.h"
 #include "runtime/tcp_connection.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tls_connection.h"
@@ -22,16 +23,23 @@ namespace {
 constexpr size_t kMaxResolverThreadCount = 4;
 constexpr int kPreallocatedDescriptorCount = 16384;
 
-class TcpNetwork final : public Network {
+class LinuxTcpNetwork final : public TcpNetwork {
  public:
-  TcpNetwork(EventLoop& loop, const NetworkOptions& options,
-             std::unique_ptr<TlsContext> tls_context)
+  LinuxTcpNetwork(EventLoop& loop, const NetworkOptions& options,
+                  std::unique_ptr<TlsContext> tls_context)
       : tls_context_(std::move(tls_context)),
         connections_(loop, options),
         lookups_(loop, resolver_pool_) {}
 
   std::unique_ptr<Connection> connect(const std::string& address,
                                       ConnectionHandler& handler) override {
+    return open_connection(address, handler);
+  }
+
+  ConnectionSet& get_connection_set() override { return connections_; }
+
+  std::unique_ptr<FramedConnection> open_connection(const std::string& address,
+                                                    ConnectionHandler& handler) override {
     auto connection = create_connection(address);
     connection->set_handler(handler);
     const auto parsed_address = check_address(address);
@@ -51,6 +59,15 @@ class TcpNetwork final : public Network {
     if (!descriptor.ok()) {
       return make_error(descriptor.status().code(), "{}: address={}", descriptor.status().message(),
                         address);
+    }
+    if (connections_.get_options().accepts_streams) {
+      return TcpListener::create(
+          connections_, *std::move(descriptor),
+          [this, shared_callback = std::make_shared<AcceptCallback>(std::move(callback))](
+              FileDescriptor accepted_descriptor) {
+            stream_acceptor_.add_connection(create_connection(std::move(accepted_descriptor)),
+                                            shared_callback);
+          });
     }
     return TcpListener::create(
         connections_, *std::move(descriptor),
@@ -107,7 +124,7 @@ class TcpNetwork final : public Network {
                      const SocketAddress& socket_address) {
     const auto entry = waiting_ids_.extract(address);
     for (const ConnectionId connection_id : entry.mapped()) {
-      TcpConnection* connection = connections_.find_connection(connection_id);
+      auto* connection = static_cast<TcpConnection*>(connections_.find_connection(connection_id));
       if (connection == nullptr) continue;
       if (status.ok()) {
         connection->start_connect(socket_address);
@@ -119,6 +136,7 @@ class TcpNetwork final : public Network {
 
   std::unique_ptr<TlsContext> tls_context_;  // Null without TLS.
   ConnectionSet connections_;
+  StreamAcceptor stream_acceptor_{connections_};
   absl::flat_hash_map<std::string, std::vector<ConnectionId>> waiting_ids_;  // By address.
   WorkerPool resolver_pool_{kMaxResolverThreadCount};
   OperationGroup lookups_;
@@ -126,8 +144,8 @@ class TcpNetwork final : public Network {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Network>> create_tcp_network(EventLoop& loop,
-                                                      const NetworkOptions& options) {
+StatusOr<std::unique_ptr<TcpNetwork>> create_tcp_network(EventLoop& loop,
+                                                         const NetworkOptions& options) {
   std::unique_ptr<TlsContext> tls_context;
   if (!options.credentials_directory.empty()) {
     MINITX_ASSIGN_OR_RETURN(auto credentials,
@@ -135,8 +153,8 @@ StatusOr<std::unique_ptr<Network>> create_tcp_network(EventLoop& loop,
     tls_context =
         std::make_unique<TlsContext>(loop, std::move(credentials), options.tls_resumption);
   }
-  return std::unique_ptr<Network>(
-      std::make_unique<TcpNetwork>(loop, options, std::move(tls_context)));
+  return std::unique_ptr<TcpNetwork>(
+      std::make_unique<LinuxTcpNetwork>(loop, options, std::move(tls_context)));
 }
 
 void raise_descriptor_limit() {

@@ -30,12 +30,26 @@ struct NetworkOptions {
   Duration handshake_timeout = 10s;
   // Whether a server issues and accepts session tickets; docs/security.md has the trade-off.
   bool tls_resumption = true;
+  // Whether listeners also accept the streams of proxies; see runtime/stream_acceptor.h.
+  bool accepts_streams = false;
+};
+
+class ConnectionSet;
+class FramedConnection;
+
+// Adds what the two ends of a proxy need.
+class TcpNetwork : public Network {
+ public:
+  virtual ConnectionSet& get_connection_set() = 0;
+  // Like connect.
+  virtual std::unique_ptr<FramedConnection> open_connection(const std::string& address,
+                                                            ConnectionHandler& handler) = 0;
 };
 
 // Fails if the credentials cannot be loaded. `loop` must outlive the network, and the network its
 // connections and listeners.
-StatusOr<std::unique_ptr<Network>> create_tcp_network(EventLoop& loop,
-                                                      const NetworkOptions& options);
+StatusOr<std::unique_ptr<TcpNetwork>> create_tcp_network(EventLoop& loop,
+                                                         const NetworkOptions& options);
 
 // Raises the soft limit on open descriptors to the hard limit. Call it before create_tcp_network,
 // and before starting threads.

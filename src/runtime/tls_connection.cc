@@ -9,11 +9,6 @@ constexpr size_t kHandshakeReadBytes = 2048;
 // A long send queue is encrypted in parts, as the socket drains.
 constexpr size_t kMaxWireQueueBytes = size_t{256} << 10;
 
-bool is_same_token(ByteView token, ByteView expected_token) {
-  return token.size() == kTokenBytes && expected_token.size() == kTokenBytes &&
-         CRYPTO_memcmp(token.data(), expected_token.data(), kTokenBytes) == 0;
-}
-
 }  // namespace
 
 TlsConnection::~TlsConnection() { flush_and_close(); }
@@ -112,7 +107,7 @@ void TlsConnection::start_worker_step(ByteView input, TaskPriority priority) {
         return stream == nullptr ? Status() : stream->advance_handshake(input);
       },
       [&set = get_set(), connection_id = get_id()](const Status& status) {
-        if (TcpConnection* connection = set.find_connection(connection_id)) {
+        if (FramedConnection* connection = set.find_connection(connection_id)) {
           static_cast<TlsConnection*>(connection)->finish_worker_step(status);
         }
       },

@@ -1,1 +1,1 @@
-minitx_add_module(server DEPENDS minitx_administration minitx_etcd minitx_manager minitx_replica)
+minitx_add_module(server DEPENDS minitx_administration minitx_etcd minitx_manager minitx_proxy minitx_replica)

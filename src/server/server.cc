@@ -24,7 +24,8 @@ constexpr size_t kFormatBatchSize = 32;
 
 NetworkOptions get_network_options(const ClusterConfig& config) {
   NetworkOptions options{.credentials_directory = config.credentials_directory,
-                         .credential = Credential::kCluster};
+                         .credential = Credential::kCluster,
+                         .accepts_streams = true};
   options.max_buffer_bytes = config.settings.max_buffer_bytes.value_or(options.max_buffer_bytes);
   options.tls_resumption = config.settings.tls_resumption.value_or(options.tls_resumption);
   return options;

@@ -87,6 +87,7 @@ def test_package_declares_its_libraries_and_units(package_root):
     assert "libssl3" in (package_root / "DEBIAN/control").read_text()
     unit_directory = package_root / "usr/lib/systemd/system"
     assert sorted(path.name for path in unit_directory.iterdir()) == [
-        "minitx-exporter.service", "minitx-manager.service", "minitx-node@.service", "minitx.target"
+        "minitx-exporter.service", "minitx-manager.service", "minitx-node@.service",
+        "minitx-proxy.service", "minitx.target"
     ]
     assert "minitx node --node %i" in (unit_directory / "minitx-node@.service").read_text()

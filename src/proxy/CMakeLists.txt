@@ -1,0 +1,1 @@
+minitx_add_module(proxy DEPENDS minitx_runtime)

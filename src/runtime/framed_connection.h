@@ -1,0 +1,81 @@
+// What every connection of a real process shares, whatever carries its bytes: length-prefixed
+// messages, the send queue, the limits of the ConnectionSet, and the report of a failure.
+#pragma once
+
+#include <string>
+
+#include "env/network.h"
+#include "runtime/connection_set.h"
+#include "runtime/frame_reader.h"
+
+namespace minitx {
+
+class FramedConnection : public Connection {
+ public:
+  ~FramedConnection() override;
+
+  void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
+  char* append_message(size_t size) override;
+  size_t get_queued_bytes() const override { return send_queue_.get_size(); }
+
+  // Like append_message, but closes no connection. The caller bounds the queue, and only
+  // max_buffer_bytes applies to it, after the next read.
+  char* append_without_limits(size_t size);
+  // Closes the transport and frees the buffers now, and calls handle_close at the end of the pass.
+  void fail(const Status& reason);
+  // Only ConnectionSet calls this. It calls no handler.
+  void flush_output();
+  // Passes on as much of the send queue as the transport takes. Precondition: !is_closed().
+  virtual void write_output() = 0;
+
+  ConnectionHandler& get_handler() const { return *handler_; }
+  ConnectionId get_id() const { return id_; }
+  bool is_accepted() const { return is_accepted_; }
+  bool is_closed() const { return is_closed_; }
+  FlushPhase get_flush_phase() const { return flush_phase_; }
+  size_t get_buffer_bytes() const {
+    return get_queued_bytes() + frame_reader_.get_allocated_bytes();
+  }
+  // For error messages.
+  virtual std::string get_peer_name() const = 0;
+
+ protected:
+  // While an accepted connection has this much output queued, it takes further input only as that
+  // drains. An outgoing connection always does, so two peers cannot block each other.
+  static constexpr size_t kBackpressureBytes = size_t{4} << 20;
+
+  // An accepted connection is unidentified, and has a handshake timer, until its first message.
+  FramedConnection(ConnectionSet& set, bool is_accepted, FlushPhase flush_phase);
+
+  // Called once, by close_connection.
+  virtual void close_transport() = 0;
+  virtual void release_buffers();
+
+  ConnectionSet& get_set() { return set_; }
+  ByteQueue& get_send_queue() { return send_queue_; }
+  void start_handshake_timer();
+  void finish_handshake();
+  void schedule_flush();
+  // Returns false if the connection was closed or destroyed meanwhile.
+  bool deliver_messages(ByteView input);
+  // Calls no handler, now or later. The destructor of a subclass must call this.
+  void close_connection();
+
+ private:
+  // The members that every message touches come first.
+  ConnectionSet& set_;
+  ConnectionHandler* handler_ = nullptr;
+  bool* is_destroyed_ = nullptr;  // Points into the stack while a handler runs.
+  const FlushPhase flush_phase_;
+  const bool is_accepted_;
+  bool is_unidentified_;
+  bool is_closed_ = false;
+  bool is_flush_scheduled_ = false;
+  FrameReader frame_reader_;
+  ByteQueue send_queue_;
+
+  const ConnectionId id_;
+  Scheduler::TimerId timer_id_ = 0;  // The handshake timeout, or the call of handle_close.
+};
+
+}  // namespace minitx

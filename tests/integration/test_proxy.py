@@ -1,0 +1,156 @@
+"""Clients behind `minitx proxy`, while it and the servers fail."""
+
+import contextlib
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import pytest
+from counter_load import CounterLoad
+from local_cluster import (
+    MINITX,
+    find_free_ports,
+    kill_process,
+    run_in_background,
+    run_minitx,
+    wait_until,
+)
+
+import minitx
+
+NOBODY_USER_ID = 65534
+
+
+def get_socket_name(cluster):
+    cluster_id = tomllib.loads(cluster.cluster_file.read_text())["cluster_id"]
+    return f"minitx-proxy-{cluster_id}-0"
+
+
+def count_own_tcp_sockets():
+    inodes = {line.split()[9] for line in Path("/proc/net/tcp").read_text().splitlines()[1:]}
+    socket_count = 0
+    for link in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(OSError):
+            socket_count += os.readlink(link).removeprefix("socket:[").rstrip("]") in inodes
+    return socket_count
+
+
+@contextlib.contextmanager
+def run_proxy(cluster):
+    command = [MINITX, "proxy", "--cluster", cluster.directory, "--threads", 2]
+    with run_in_background(*command) as proxy:
+        name = get_socket_name(cluster)
+        wait_until(lambda: name in Path("/proc/net/unix").read_text(), "the proxy's socket")
+        yield proxy
+
+
+@pytest.fixture
+def tls_cluster(allocate_cluster):
+    cluster = allocate_cluster()
+    run_minitx("init", "--dir", cluster.directory, "--nodes", 3, "--hosts", "127.0.0.1", "--tls",
+               "--data-root", cluster.directory, "--base-port", find_free_ports(10))
+    cluster.start("--format")
+    return cluster
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
+def test_clients_continue_directly_when_the_proxy_fails(tls_cluster, signal_number):
+    initial_socket_count = count_own_tcp_sockets()
+    with run_proxy(tls_cluster) as proxy, CounterLoad(tls_cluster) as load:
+        load.wait_for_commits()
+        assert count_own_tcp_sockets() <= initial_socket_count
+        proxy.send_signal(signal_number)
+        wait_until(lambda: count_own_tcp_sockets() >= initial_socket_count + 3, "direct sockets")
+        load.wait_for_commits()
+        # A resumed proxy delivers old requests, which must not commit again.
+        proxy.send_signal(signal.SIGCONT)
+        load.wait_for_commits()
+        if signal_number == signal.SIGTERM:
+            assert proxy.wait(timeout=60) == 0
+
+
+def test_new_client_connects_although_the_proxy_is_stopped(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    with run_proxy(cluster) as proxy:
+        proxy.send_signal(signal.SIGSTOP)
+        with CounterLoad(cluster, node_count=1) as load:
+            load.wait_for_commits()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_failover_keeps_clients_on_the_proxy(tls_cluster, signal_number):
+    initial_socket_count = count_own_tcp_sockets()
+    with run_proxy(tls_cluster), CounterLoad(tls_cluster) as load:
+        load.wait_for_commits()
+        old_pid = tls_cluster.get_primary(0)["pid"]
+        os.kill(old_pid, signal_number)
+        wait_until(lambda: tls_cluster.get_primary(0)["pid"] != old_pid, "a new primary")
+        load.wait_for_commits()
+        assert count_own_tcp_sockets() <= initial_socket_count
+
+
+def test_killed_clients_leave_no_locks(start_cluster):
+    cluster = start_cluster(replica_count=1)
+    with run_proxy(cluster):
+        report = cluster.run_json("bench", "fs", "--clients", 8, "--depth", 4, "--duration", "1s",
+                                  "--warm-up", "0s", "--kill-fraction", 0.5)
+        assert report["verified"] and report["error_count"] == 0
+        wait_until(lambda: not any(node["lock_count"] for node in cluster.get_status()["nodes"]),
+                   "the release of every lock")
+
+
+def test_largest_item_passes_through_the_proxy(tls_cluster):
+    data = random.randbytes(16 << 20)
+    with run_proxy(tls_cluster), minitx.connect(str(tls_cluster.cluster_file)) as client:
+        session = client.create_session()
+        write, read = minitx.Minitransaction(), minitx.Minitransaction()
+        write.write(0, 0, data)
+        read.read(0, 0, len(data))
+        assert session.execute(write, timeout=60).committed
+        assert session.execute(read, timeout=60).reads[0] == data
+
+
+def test_random_bytes_close_only_their_connection(tls_cluster):
+    with run_proxy(tls_cluster) as proxy, CounterLoad(tls_cluster) as load:
+        for seed in range(20):
+            with socket.socket(socket.AF_UNIX) as peer:
+                peer.settimeout(60)
+                peer.connect("\0" + get_socket_name(tls_cluster))
+                peer.sendall((100).to_bytes(4, "little") + random.Random(seed).randbytes(100))
+                while peer.recv(4096):
+                    pass
+        load.wait_for_commits()
+        assert proxy.poll() is None
+
+
+def test_second_proxy_is_refused(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    with run_proxy(cluster) as proxy:
+        result = cluster.run("proxy", check=False)
+        assert result.returncode == 1 and "already running" in result.stderr
+        kill_process(proxy.pid)
+    with run_proxy(cluster):
+        cluster.run("read", 0, 0, 8)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+def test_client_sends_nothing_to_a_socket_of_another_user(tls_cluster):
+    program = f"""
+import os, socket
+os.setuid({NOBODY_USER_ID})
+listener = socket.socket(socket.AF_UNIX)
+listener.bind("\\0{get_socket_name(tls_cluster)}")
+listener.listen()
+print("listening", flush=True)
+listener.settimeout(60)
+print(listener.accept()[0].recv(4096))
+"""
+    with subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE) as listener:
+        listener.stdout.readline()
+        tls_cluster.run("read", 0, 0, 8)
+        assert listener.communicate(timeout=60)[0] == b"b''\n"
