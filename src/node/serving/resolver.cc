@@ -87,7 +87,10 @@ void Resolver::sweep_votes() {
     handle_open_vote(request);
     if (now >=
         get_arrival_deadline(request) + kSweepInterval + kSweepDecisionTimeCount * decision_time_) {
-      schedule_round(get_resolution(request), now);
+      // One resolver is enough, and all at once would send a quadratic number of queries.
+      const size_t index = *find_participant(request.prepare.participants, context_.node_id);
+      schedule_round(get_resolution(request),
+                     now + static_cast<int>(index) * get_round_trip_time());
     }
   }
 }
