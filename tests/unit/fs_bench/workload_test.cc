@@ -35,6 +35,8 @@ struct TestContext : bench::ClientContext {
   }
   void report_wrong_answer(const std::string&) override { ++totals.wrong_answer_count; }
   void add_to_counter(uint32_t, uint64_t) override {}
+  bench::Clock::time_point get_start_time(uint32_t) const override { return {}; }
+  bench::Clock::time_point get_fault_time() const override { return {}; }
 
   const bench::BenchOptions& options;
   Client& client;
