@@ -157,6 +157,7 @@ class Trials {
     std::optional<ProcessGroup::Exit> exit;
     while (!(exit = victim.reap_child())) client_.poll(100us);
     MINITX_ASSIGN_OR_RETURN(const uint64_t second_value, exchange_words());
+    MINITX_RETURN_IF_ERROR(measure_baseline());
     if (cut_ != nullptr) {
       measurements_.counters["late_outcome_count"] += state_[0].had_unknown_outcome.exchange(false);
     }
@@ -165,6 +166,15 @@ class Trials {
                                       kStepNames[step_index], first_value + second_value,
                                       exit->wait_status));
     }
+    return {};
+  }
+
+  // The waiter's minitransaction on an idle cluster.
+  Status measure_baseline() {
+    const Clock::time_point start_time = Clock::now() + kSettleTime;
+    while (Clock::now() < start_time) client_.poll(start_time - Clock::now());
+    MINITX_RETURN_IF_ERROR(exchange_words().status());
+    measurements_.operations["without_fault"].record_latency((Clock::now() - start_time) / 1us);
     return {};
   }
 

@@ -83,7 +83,7 @@ def test_coordinator_learns_its_outcome_after_a_network_cut(replica_count, cut_d
     environment = {**os.environ, "MINITX": str(MINITX)}
     report = json.loads(subprocess.check_output(command, env=environment, timeout=120))
     assert report["verified"]
-    assert len(report["operation_latency_us"]) == 5
+    assert report["update_latency_us"]["count"] == 5
     # The votes of the last three steps are complete; the cut hides the others' prepares.
     counters = report["counters"]
     assert counters["resolved_abort_count"] == 2 and counters["resolved_commit_count"] == 3
