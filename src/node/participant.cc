@@ -142,6 +142,7 @@ void Participant::update_membership(const std::vector<NodeConfig>& nodes) {
 void Participant::handle_log_progress() {
   handle_persisted_lsn(context_.node_id, context_.log.get_persisted_lsn());
   replies_.handle_log_progress();
+  resolver_.handle_log_progress();
   executor_.handle_resource_progress();
 }
 

@@ -76,7 +76,18 @@ void Resolver::handle_blocked_waiter(Request& vote, const Priority& waiter_prior
   }
 }
 
-void Resolver::handle_closed_vote(const Request& vote) { resolutions_.erase(vote.get_id()); }
+void Resolver::handle_closed_vote(const Request& vote) {
+  if (resolutions_.erase(vote.get_id()) > 0) replication_waiters_.erase(vote.vote_lsn);
+}
+
+void Resolver::handle_log_progress() {
+  while (!replication_waiters_.empty() &&
+         replication_waiters_.begin()->first <= context_.log.get_replicated_lsn()) {
+    Resolution& resolution = *resolutions_.at(replication_waiters_.begin()->second);
+    replication_waiters_.erase(replication_waiters_.begin());
+    if (!resolution.is_started) run_round(resolution);
+  }
+}
 
 void Resolver::sweep_votes() {
   const RequestTable& requests = executor_.get_requests();
@@ -126,7 +137,10 @@ void Resolver::run_round(Resolution& resolution) {
   const bool is_repeat = resolution.is_started;
   if (!resolution.is_started) {
     // The local vote counts only once it is replicated (S12).
-    if (vote.vote_lsn > context_.log.get_replicated_lsn()) return;
+    if (vote.vote_lsn > context_.log.get_replicated_lsn()) {
+      replication_waiters_.emplace(vote.vote_lsn, vote.get_id());
+      return;
+    }
     resolution.is_started = true;
     if (!resolution.start_time) resolution.start_time = context_.scheduler.get_time();
     if (resolution.mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) {

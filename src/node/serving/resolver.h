@@ -27,6 +27,7 @@ class Resolver final : public VoteObserver {
   bool handle_decision(InboundConnection& connection, const Decision& decision);
   void handle_reply(NodeId node_id, const Reply& reply);
   void handle_new_link(NodeId node_id);
+  void handle_log_progress();
 
   void handle_open_vote(Request& vote) override;
   void handle_blocked_waiter(Request& vote, const Priority& waiter_priority) override;
@@ -70,6 +71,8 @@ class Resolver final : public VoteObserver {
   StateWriter& writer_;
   Executor& executor_;
   absl::btree_map<AttemptId, std::unique_ptr<Resolution>> resolutions_;
+  // The resolutions that start once their own vote, at the given LSN, is replicated.
+  absl::btree_map<Lsn, AttemptId> replication_waiters_;
   // The smoothed time from a vote to its coordinator's decision.
   Duration decision_time_;
   Timer sweep_timer_;

@@ -44,6 +44,16 @@ TEST_F(ResolutionTest, OrphanWithAMissingVoteAborts) {
   expect_outcome(false);
 }
 
+TEST_F(ResolutionTest, OrphanIsResolvedAsSoonAsItsVoteIsReplicated) {
+  cluster_.pause_replication(0);
+  ASSERT_EQ(client_->deliver_prepare(attempt_, 0), std::nullopt);
+  crash_coordinator();
+  cluster_.run_for(30ms);
+  EXPECT_EQ(cluster_.get_statistics(0).lock_count, 1);
+  cluster_.persist_log(0);
+  expect_outcome(false);
+}
+
 TEST_F(ResolutionTest, OrphanLearnsTheCommitFromAKeptOutcome) {
   deliver_both_prepares();
   client_->deliver_commit(attempt_, 0);

@@ -14,6 +14,7 @@ Lsn ManualLog::append_record(size_t size, Urgency urgency, absl::FunctionRef<voi
 
 void ManualLog::persist_records() {
   persisted_lsn_ = last_lsn_;
+  replicated_lsn_.reset();
   oldest_unpersisted_time_.reset();
 }
 

@@ -25,7 +25,7 @@ class ManualLog final : public ReplicatedLog {
   Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) override;
   void expedite_records() override {}
   Lsn get_last_lsn() const override { return last_lsn_; }
-  Lsn get_replicated_lsn() const override { return last_lsn_; }
+  Lsn get_replicated_lsn() const override { return replicated_lsn_.value_or(last_lsn_); }
   Lsn get_persisted_lsn() const override { return persisted_lsn_; }
   TimePoint get_oldest_unpersisted_time() const override {
     return oldest_unpersisted_time_.value_or(scheduler_.get_time());
@@ -36,6 +36,8 @@ class ManualLog final : public ReplicatedLog {
   bool is_read_confirmed(ReadTicket /*ticket*/) override { return true; }
   Status get_write_status() const override { return {}; }
 
+  // Later records are not replicated until the next persist_records.
+  void pause_replication() { replicated_lsn_ = last_lsn_; }
   void persist_records();
   // Drops the unpersisted records, and returns the LSN of the last one left.
   Lsn start_next_ballot();
@@ -46,6 +48,7 @@ class ManualLog final : public ReplicatedLog {
   std::map<Lsn, Bytes> records_;
   Lsn last_lsn_ = 0;
   Lsn persisted_lsn_ = 0;
+  std::optional<Lsn> replicated_lsn_;
   std::optional<TimePoint> oldest_unpersisted_time_;
 };
 
@@ -56,6 +59,7 @@ class ScriptedCluster {
   void run_for(Duration duration) { world_.run_for(duration); }
   // Runs long enough for two round trips.
   void deliver_messages() { run_for(100us); }
+  void pause_replication(NodeId node_id) { nodes_[node_id]->log.pause_replication(); }
   void persist_log(NodeId node_id);
   // Restarts the node from its persisted records, and announces that to every node.
   void crash_node(NodeId node_id);
