@@ -27,8 +27,6 @@ struct TestContext : bench::ClientContext {
   Client& get_client() override { return client; }
   uint32_t get_client_index() const override { return index; }
   bench::RandomEngine& get_random() override { return random; }
-  bench::Clock::time_point get_start_time(uint32_t) const override { return {}; }
-  bench::Clock::time_point get_fault_time() const override { return {}; }
   void finish_operation(uint32_t, const bench::OperationResult& result) override {
     EXPECT_TRUE(result.status.ok()) << result.status.message();
     ++totals.operation_count;
