@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <arpa/inet.h>
 
 #include <algorithm>
 #include <random>
@@ -89,12 +90,23 @@ void choose_host(const std::vector<Host>& hosts, std::vector<HostLoad>& loads,
   chosen_indexes.push_back(best_index);
 }
 
+// Stricter than the cluster file, which 0.1.0 may have written with any host.
+Status validate_server_host(const std::string& host) {
+  MINITX_RETURN_IF_ERROR(validate_host(host));
+  in_addr address{};
+  const bool is_numeric = host.find_first_not_of("0123456789.") == std::string::npos;
+  const bool is_ipv4 = inet_pton(AF_INET, host.c_str(), &address) == 1;
+  if (is_numeric == is_ipv4 && host != "0.0.0.0" && host != "::") return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "invalid host \"{}\": expected the IP address of one machine", host);
+}
+
 }  // namespace
 
 StatusOr<Host> parse_host(std::string_view text) {
   const std::pair<std::string, std::string> parts =
       absl::StrSplit(std::string(text), absl::MaxSplits('@', 1));
-  MINITX_RETURN_IF_ERROR(validate_host(parts.first));
+  MINITX_RETURN_IF_ERROR(validate_server_host(parts.first));
   return Host{parts.first, parts.second};
 }
 
@@ -106,7 +118,7 @@ StatusOr<std::vector<Host>> parse_host_list(std::string_view text, std::string_v
     std::vector<std::string> fields = absl::StrSplit(lines[index].substr(0, lines[index].find('#')),
                                                      absl::ByAnyChar(" \t\r@"), absl::SkipEmpty());
     if (fields.empty()) continue;
-    const Status status = fields.size() <= 2 ? validate_host(fields[0])
+    const Status status = fields.size() <= 2 ? validate_server_host(fields[0])
                                              : Status(StatusCode::kInvalidArgument,
                                                       "expected a host and an optional zone");
     if (!status.ok())
@@ -162,7 +174,7 @@ StatusOr<ClusterConfig> plan_cluster(const PlacementOptions& options,
   std::random_device entropy;
   ClusterConfig config{.cluster_id = std::uniform_int_distribution<ClusterId>(1)(entropy)};
   for (const std::string& host : manager_hosts) {
-    MINITX_RETURN_IF_ERROR(validate_host(host));
+    MINITX_RETURN_IF_ERROR(validate_server_host(host));
     MINITX_ASSIGN_OR_RETURN(std::string address, allocate_address(host));
     config.managers.push_back({std::move(address), fmt::format("{}/manager-{}", options.data_root,
                                                                config.managers.size())});

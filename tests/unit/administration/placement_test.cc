@@ -93,5 +93,14 @@ TEST(PlacementTest, ParsesHostLists) {
               HasSubstr("f:2: invalid host \"b:7000\""));
 }
 
+TEST(PlacementTest, RefusesWildcardAndMalformedIpAddresses) {
+  for (const char* host : {"0.0.0.0", "::", "10.0.0.256", "10.0.1", "010.0.0.1", "7000"}) {
+    EXPECT_FALSE(parse_host(host).ok()) << host;
+  }
+  for (const char* host : {"10.0.0.255", "::1", "1a", "7.example"}) {
+    EXPECT_TRUE(parse_host(host).ok()) << host;
+  }
+}
+
 }  // namespace
 }  // namespace minitx
