@@ -3,7 +3,9 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <bitset>
 #include <cmath>
+#include <map>
 #include <set>
 
 #include "base/errors.h"
@@ -55,10 +57,32 @@ class LostUpdates {
   std::set<WordId> word_ids_;
 };
 
+// The mean, over the nodes and the intervals, of the distinct other nodes in a node's updates.
+class PeerCounter {
+ public:
+  void add_update(const TracedUpdate& update, int64_t interval_index) {
+    std::bitset<kMaxNodeCount> participants;
+    for (const WordId id : update.word_ids) participants[get_node_id(id) % kMaxNodeCount] = true;
+    nodes_ |= participants;
+    for (const WordId id : update.word_ids)
+      peers_[{interval_index, get_node_id(id)}] |= participants;
+  }
+
+  uint64_t compute_mean(size_t interval_count) const {
+    uint64_t sum = 0;
+    for (const auto& [key, participants] : peers_) sum += participants.count() - 1;
+    return sum / std::max<size_t>(1, nodes_.count() * interval_count);
+  }
+
+ private:
+  std::bitset<kMaxNodeCount> nodes_;
+  std::map<std::pair<int64_t, NodeId>, std::bitset<kMaxNodeCount>> peers_;
+};
+
 // Describes the load before the crash, and returns its p99 in microseconds.
 int64_t count_normal_updates(const RollbackTrace& trace, Counters& counters) {
   LatencyHistogram latencies;
-  std::set<std::pair<int64_t, NodeId>> interval_peers;
+  PeerCounter peers;
   uint64_t recent_count = 0;
   for (const TracedUpdate& update : trace.updates) {
     const int64_t age_us = trace.crash_us - update.end_us;
@@ -66,15 +90,11 @@ int64_t count_normal_updates(const RollbackTrace& trace, Counters& counters) {
     latencies.record_latency(update.end_us - update.start_us);
     if (age_us >= kPromisedDepthUs) continue;
     ++recent_count;
-    if (!has_node(update, trace.crashed_node_id)) continue;
-    for (const WordId word_id : update.word_ids) {
-      if (get_node_id(word_id) == trace.crashed_node_id) continue;
-      interval_peers.emplace(age_us / kPeerIntervalUs, get_node_id(word_id));
-    }
+    peers.add_update(update, age_us / kPeerIntervalUs);
   }
   const int64_t p99_us = std::llround(latencies.get_quantile(0.99));
   counters["last_200_ms_update_count"] = recent_count;
-  counters["peers_per_10_ms"] = interval_peers.size() * kPeerIntervalUs / kPromisedDepthUs;
+  counters["peers_per_10_ms"] = peers.compute_mean(kPromisedDepthUs / kPeerIntervalUs);
   counters["normal_p50_us"] = std::llround(latencies.get_quantile(0.5));
   counters["normal_p99_us"] = p99_us;
   return p99_us;

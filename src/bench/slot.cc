@@ -33,10 +33,17 @@ Status clear_nodes(Client& client, const BenchOptions& options, uint32_t node_co
   if (options.first_client_index != 0) return {};
   const std::unique_ptr<Session> session = client.create_session();
   const Bytes zeros(size_bytes, '\0');
+  Status status;
+  uint32_t pending_count = node_count;
   for (NodeId node_id = 0; node_id < node_count; ++node_id) {
-    MINITX_RETURN_IF_ERROR(session->execute(Minitransaction().write(node_id, 0, zeros)).status);
+    session->execute_async(Minitransaction().write(node_id, 0, zeros), {},
+                           [&](const TransactionResult& result) {
+                             if (status.ok()) status = result.status;
+                             --pending_count;
+                           });
   }
-  return {};
+  while (pending_count > 0) client.poll(std::chrono::seconds(1));
+  return status;
 }
 
 StatusOr<std::vector<Bytes>> read_nodes(Client& client, uint32_t node_count, uint64_t offset,

@@ -54,7 +54,7 @@ TEST(RollbackTraceTest, CountsDistinctPeersPerInterval) {
   for (int64_t start_us = -200'000; start_us < 0; start_us += 10'000) {
     trace.updates.push_back(create_update(1, start_us, 50, {0, 1, 2}, 1));
     trace.updates.push_back(create_update(2, start_us, 50, {0, 2, 3}, 2));
-    trace.updates.push_back(create_update(3, start_us, 50, {4, 5, 6}, 2));
+    trace.updates.push_back(create_update(3, start_us, 50, {0, 1, 3}, 3));
   }
   Counters counters;
   ASSERT_TRUE(analyze_rollback_trace(trace, counters).ok());
