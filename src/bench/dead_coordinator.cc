@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "base/durations.h"
 #include "bench/gated_network.h"
 #include "bench/hot_workloads.h"
 #include "bench/network_cut.h"
@@ -109,12 +108,11 @@ class Trials {
   StatusOr<Measurements> measure() {
     MINITX_RETURN_IF_ERROR(clear_nodes(client_, options_, kParticipantCount, kWordBytes));
     MINITX_RETURN_IF_ERROR(exchange_words().status());
-    measurements_ = {
-        .benchmark = kBenchmarkNames[static_cast<size_t>(scenario_.fault)],
-        .ack = options_.execute_options.ack == Acknowledgment::kDurable ? "durable" : "early",
-        .client_count = 1,
-        .depth = 1,
-        .duration_seconds = to_seconds(options_.duration)};
+    measurements_ = create_measurements(kBenchmarkNames[static_cast<size_t>(scenario_.fault)],
+                                        {.client_count = 1,
+                                         .depth = 1,
+                                         .duration = options_.duration,
+                                         .execute_options = options_.execute_options});
     const Clock::time_point start_time = Clock::now();
     for (size_t index = 0;
          index < kStepNames.size() || Clock::now() < start_time + options_.duration; ++index) {

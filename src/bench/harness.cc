@@ -221,8 +221,10 @@ class Run {
 StatusOr<Measurements> run_benchmark(Workload& workload, BenchOptions options,
                                      const ServerPidSource& list_server_pids) {
   MINITX_RETURN_IF_ERROR(resolve_options(options));
-  MINITX_RETURN_IF_ERROR(
-      run_with_client(options, [&](Client& client) { return workload.set_up(client, options); }));
+  MINITX_RETURN_IF_ERROR(run_with_client(options, [&](Client& client) {
+    MINITX_RETURN_IF_ERROR(client.get_node_size(options.watched_node_id.value_or(0)).status());
+    return workload.set_up(client, options);
+  }));
   StatusOr<Measurements> measurements = Run(workload, options).measure(list_server_pids);
   if (!measurements.ok()) return measurements;
   const Status status = run_with_client(options, [&](Client& client) {

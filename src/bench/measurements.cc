@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/durations.h"
 #include "base/errors.h"
 
 namespace minitx::bench {
@@ -27,10 +28,27 @@ void SplitLatencies::merge(const SplitLatencies& other) {
   unaffected.merge(other.unaffected);
 }
 
+Measurements create_measurements(std::string benchmark, const BenchOptions& options) {
+  return {.benchmark = std::move(benchmark),
+          .ack = options.execute_options.ack == Acknowledgment::kDurable ? "durable" : "early",
+          .seed = options.seed,
+          .client_count = options.client_count,
+          .first_client_indexes = {options.first_client_index},
+          .depth = options.depth,
+          .rate = options.rate,
+          .duration_seconds = to_seconds(options.duration),
+          .watched_node_id = options.watched_node_id ? int64_t{*options.watched_node_id} : -1};
+}
+
 Status merge_measurements(const Measurements& part, Measurements& total) {
   if (describe_settings(part) != describe_settings(total)) {
     return make_error(StatusCode::kInvalidArgument, "reports of different runs: ({}) and ({})",
                       describe_settings(total), describe_settings(part));
+  }
+  for (const uint32_t index : part.first_client_indexes) {
+    if (total.first_client_indexes.insert(index).second) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "two reports of the same host: first_client_index={}", index);
   }
   total.client_count += part.client_count;
   total.updates.merge(part.updates);

@@ -4,6 +4,7 @@
 #include <array>
 #include <chrono>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,8 @@ struct Measurements {
   std::string ack;
   uint64_t seed = 0;
   uint32_t client_count = 0;
+  // One per merged host; absent in version 1.
+  std::set<uint32_t> first_client_indexes;
   uint32_t depth = 0;
   double rate = 0;
   double duration_seconds = 0;
@@ -69,10 +72,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     Measurements, version, benchmark, ack, seed, client_count, depth, rate, duration_seconds,
     watched_node_id, updates, reads, operations, timeline, attempt_count,
     update_counts_by_node_count, min_slot_update_count, max_slot_update_count, killed_client_count,
-    wrong_answer_count, server_cpu_seconds, client_cpu_seconds, counters, rollback)
+    wrong_answer_count, server_cpu_seconds, client_cpu_seconds, counters, rollback,
+    first_client_indexes)
+
+// Returns empty measurements that describe a run with `options`.
+Measurements create_measurements(std::string benchmark, const BenchOptions& options);
 
 // Adds the measurements of another host in the same run to `total`. Counters whose names start
-// with "max_" keep their maximum. Fails if the two have different settings.
+// with "max_" keep their maximum. Fails if the two have different settings or share a host.
 Status merge_measurements(const Measurements& part, Measurements& total);
 
 // Prints a `status` that is not ok, and counts it as a wrong answer.

@@ -15,9 +15,10 @@ constexpr const char* kOwnNamespacePath = "/proc/self/ns/net";
 // Refers to the namespace in which it was opened.
 constexpr const char* kForwardingPath = "/proc/sys/net/ipv4/ip_forward";
 
-Status open_file(const std::string& path, int flags, FileDescriptor& descriptor) {
-  descriptor = FileDescriptor(open(path.c_str(), flags | O_CLOEXEC));
-  return descriptor.is_open() ? Status() : make_system_error("open", path);
+StatusOr<FileDescriptor> open_file(const std::string& path, int flags) {
+  FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC));
+  if (!descriptor.is_open()) return make_system_error("open", path);
+  return descriptor;
 }
 
 Status enter_namespace(const FileDescriptor& descriptor) {
@@ -39,15 +40,13 @@ StatusOr<std::unique_ptr<NetworkCut>> NetworkCut::create(const std::string& inne
                       inner_namespace, router_namespace);
   }
   auto cut = std::make_unique<NetworkCut>();
-  FileDescriptor own;
-  FileDescriptor router;
-  MINITX_RETURN_IF_ERROR(open_file(inner_namespace, O_RDONLY, cut->inner_namespace_));
-  MINITX_RETURN_IF_ERROR(open_file(kOwnNamespacePath, O_RDONLY, own));
-  MINITX_RETURN_IF_ERROR(open_file(router_namespace, O_RDONLY, router));
+  MINITX_ASSIGN_OR_RETURN(cut->inner_namespace_, open_file(inner_namespace, O_RDONLY));
+  MINITX_ASSIGN_OR_RETURN(const FileDescriptor own, open_file(kOwnNamespacePath, O_RDONLY));
+  MINITX_ASSIGN_OR_RETURN(const FileDescriptor router, open_file(router_namespace, O_RDONLY));
   MINITX_RETURN_IF_ERROR(enter_namespace(router));
-  const Status open_status = open_file(kForwardingPath, O_WRONLY, cut->forwarding_switch_);
+  StatusOr<FileDescriptor> forwarding_switch = open_file(kForwardingPath, O_WRONLY);
   MINITX_RETURN_IF_ERROR(enter_namespace(own));
-  MINITX_RETURN_IF_ERROR(open_status);
+  MINITX_ASSIGN_OR_RETURN(cut->forwarding_switch_, std::move(forwarding_switch));
   MINITX_RETURN_IF_ERROR(cut->set_forwarding(true));
   return cut;
 }

@@ -107,7 +107,13 @@ StatusOr<Measurements> read_report_file(const std::string& path) {
   std::ifstream file(path);
   if (!file) return make_error(StatusCode::kNotFound, "cannot open report: path={}", path);
   try {
-    return nlohmann::json::parse(file).at("measurements").get<Measurements>();
+    auto measurements = nlohmann::json::parse(file).at("measurements").get<Measurements>();
+    if (measurements.version > kMeasurementsVersion || measurements.timeline.empty()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "empty or newer benchmark report: path={} version={} max_version={}", path,
+                        measurements.version, kMeasurementsVersion);
+    }
+    return measurements;
   } catch (const nlohmann::json::exception& error) {
     return make_error(StatusCode::kInvalidArgument, "not a benchmark report: path={}: {}", path,
                       error.what());

@@ -31,15 +31,7 @@ SampleCollector::SampleCollector(const Workload& workload, const BenchOptions& o
       kinds_(workload.get_operation_kinds()),
       kind_latencies_(kinds_.size()),
       slot_update_counts_(size_t{options.client_count} * options.depth),
-      measurements_{
-          .benchmark = workload.get_name(),
-          .ack = options.execute_options.ack == Acknowledgment::kDurable ? "durable" : "early",
-          .seed = options.seed,
-          .client_count = options.client_count,
-          .depth = options.depth,
-          .rate = options.rate,
-          .duration_seconds = to_seconds(options.duration),
-          .watched_node_id = options.watched_node_id ? int64_t{*options.watched_node_id} : -1} {
+      measurements_(create_measurements(workload.get_name(), options)) {
   measurements_.timeline.resize((options.duration - Duration(1)) / kTimelineInterval + 1);
 }
 

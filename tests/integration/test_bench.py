@@ -114,6 +114,15 @@ def test_hosts_share_a_run_and_their_reports_merge(start_cluster, tmp_path, scen
     assert (merged["client_count"], merged["verified"]) == (8, True)
     assert merged["update_latency_us"]["count"] == sum(counts)
     assert ("undone_update_count" in merged["counters"]) == ("rollback" in scenario)
+    assert "same host" in run_minitx("bench", "merge", paths[0], paths[0], check=False).stderr
+    paths[0].write_text('{"measurements": {}}')
+    assert "empty" in run_minitx("bench", "merge", paths[0], check=False).stderr
+
+
+def test_watched_node_must_exist(start_cluster):
+    with start_bench(start_cluster(replica_count=1), "kv", "--watch-node", "99") as process:
+        assert "node_id=99" in process.communicate(timeout=60)[1]
+    assert process.returncode != 0
 
 
 def test_run_survives_killed_clients(cluster):
