@@ -25,7 +25,10 @@ void BufferCache::add_buffer(Buffer buffer) {
   if (buffer.capacity < kMinBufferBytes || buffer.capacity > kMaxTotalBytes) return;
   total_bytes_ += buffer.capacity;
   entries_.push_back({std::move(buffer)});
-  while (total_bytes_ > kMaxTotalBytes) remove_entry(entries_.begin());
+  while (total_bytes_ > kMaxTotalBytes) {
+    remove_entry(std::ranges::min_element(
+        entries_, {}, [](const Entry& entry) { return entry.buffer.capacity; }));
+  }
 }
 
 void BufferCache::free_unused_buffers() {

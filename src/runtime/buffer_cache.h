@@ -30,7 +30,7 @@ class BufferCache {
 
   // Returns a buffer of `min_capacity` to 2 * `min_capacity` bytes, or an empty one.
   Buffer take_buffer(size_t min_capacity);
-  // Frees `buffer` if it is outside the limits, and otherwise as many of the oldest as necessary.
+  // Beyond kMaxTotalBytes it frees the smallest buffers, which malloc is most likely to reuse.
   void add_buffer(Buffer buffer);
   // Frees the buffers that have been in the cache since before the previous call.
   void free_unused_buffers();

@@ -26,7 +26,7 @@ TEST(BufferCacheTest, ReturnsOnlyABufferOfUpToTwiceTheRequestedCapacity) {
   EXPECT_EQ(cache.get_total_bytes(), 0);
 }
 
-TEST(BufferCacheTest, FreesTheOldestBuffersBeyondItsLimit) {
+TEST(BufferCacheTest, FreesTheSmallestBuffersBeyondItsLimit) {
   BufferCache cache;
   cache.add_buffer(create_buffer(BufferCache::kMaxTotalBytes - kMebibyte));
   cache.add_buffer(create_buffer(kMebibyte));
@@ -34,7 +34,7 @@ TEST(BufferCacheTest, FreesTheOldestBuffersBeyondItsLimit) {
   cache.add_buffer(create_buffer(BufferCache::kMinBufferBytes - 1));
   EXPECT_EQ(cache.get_total_bytes(), BufferCache::kMaxTotalBytes);
   cache.add_buffer(create_buffer(2 * kMebibyte));
-  EXPECT_EQ(cache.get_total_bytes(), 3 * kMebibyte);
+  EXPECT_EQ(cache.get_total_bytes(), BufferCache::kMaxTotalBytes - kMebibyte);
 }
 
 TEST(BufferCacheTest, FreesABufferAfterAWholeIntervalWithoutAUse) {
