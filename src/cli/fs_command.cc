@@ -159,7 +159,8 @@ void register_mount_command(CLI::App& parent) {
                       "Wait for an unavailable node, before EIO");
   command.add_flag("--allow-other", options->allows_other_users, "Give other users access");
   set_action(command, [=]() -> Status {
-    MINITX_ASSIGN_OR_RETURN(const auto client, Client::connect(*cluster_file));
+    MINITX_ASSIGN_OR_RETURN(const auto client,
+                            Client::connect(*cluster_file, {.use_background_thread = false}));
     return mount::run_mount(*client, *options);
   });
 }

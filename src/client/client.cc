@@ -23,6 +23,8 @@ class OwningClient final : public Client {
   explicit OwningClient(std::shared_ptr<SharedClient> client) : client_(std::move(client)) {}
   ~OwningClient() override { client_->close(); }
 
+  SharedClient& get_shared_client() const { return *client_; }
+
   std::unique_ptr<Session> create_session(SessionOptions options) override {
     return std::make_unique<ClientSession>(client_, std::move(options));
   }
@@ -48,6 +50,10 @@ class OwningClient final : public Client {
 };
 
 }  // namespace
+
+SharedClient& get_shared_client(Client& client) {
+  return static_cast<OwningClient&>(client).get_shared_client();
+}
 
 StatusOr<std::unique_ptr<Client>> Client::connect(const std::string& cluster_file,
                                                   const ClientOptions& options) {

@@ -53,4 +53,7 @@ class SharedClient {
   absl::flat_hash_set<ClientSession*> sessions_;
 };
 
+// Precondition: Client::connect created `client`.
+SharedClient& get_shared_client(Client& client);
+
 }  // namespace minitx

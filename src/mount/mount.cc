@@ -1,30 +1,22 @@
-// The calling thread reads requests from the kernel and passes them to the client's background
-// thread, which runs any number of them at once and sends the replies.
+// One thread reads requests from the kernel, runs any number of them at once and sends the replies.
+// A hand-over to another thread would add a wake-up to each request.
 #include "mount/mount.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <atomic>
-#include <cstring>
-#include <thread>
-
 #include "base/errors.h"
 #include "fs/status.h"
+#include "mount/request_loop.h"
 #include "mount/server.h"
 
 namespace minitx::mount {
 namespace {
 
 struct Dispatcher {
-  Client& client;
   Server& server;
   // The kernel bounds this by the number of blocked threads plus max_background.
-  std::atomic<uint32_t> request_count = 0;
-
-  void wait_until_idle() const {
-    while (request_count > 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
+  uint32_t request_count = 0;
 };
 
 Dispatcher& get_dispatcher(fuse_req_t request) {
@@ -38,21 +30,17 @@ void reply_error(fuse_req_t request, const fs::Error& error) {
   fuse_reply_err(request, is_cluster_error ? EIO : error.number);
 }
 
-// Runs `(server.*method)(request, arguments...)` on the background thread.
+// Runs `(server.*method)(request, arguments...)` as a task.
 template <typename... Parameters>
 void dispatch(fuse_req_t request, Task<> (Server::*method)(fuse_req_t, Parameters...),
               std::type_identity_t<Parameters>... arguments) {
   Dispatcher& dispatcher = get_dispatcher(request);
   ++dispatcher.request_count;
-  dispatcher.client.schedule_callback(
-      Duration::zero(),
-      [&dispatcher, request, method, ... arguments = std::move(arguments)]() mutable {
-        fs::start_task((dispatcher.server.*method)(request, std::move(arguments)...),
-                       [&dispatcher, request](const fs::Result<>& result) {
-                         if (!result.ok()) reply_error(request, result.error());
-                         --dispatcher.request_count;
-                       });
-      });
+  fs::start_task((dispatcher.server.*method)(request, std::move(arguments)...),
+                 [&dispatcher, request](const fs::Result<>& result) {
+                   if (!result.ok()) reply_error(request, result.error());
+                   --dispatcher.request_count;
+                 });
 }
 
 void configure_connection(void*, fuse_conn_info* connection) {
@@ -137,7 +125,7 @@ void add_inode_operations(fuse_lowlevel_ops& operations) {
   };
 }
 
-Status serve_requests(Dispatcher& dispatcher, const MountOptions& options) {
+Status serve_requests(Client& client, Dispatcher& dispatcher, const MountOptions& options) {
   fuse_lowlevel_ops operations = {.init = configure_connection};
   add_name_operations(operations);
   add_inode_operations(operations);
@@ -158,13 +146,10 @@ Status serve_requests(Dispatcher& dispatcher, const MountOptions& options) {
     return make_error(StatusCode::kIoError, "cannot mount: mount_point={}", options.mount_point);
   }
   spdlog::info("mounted: mount_point={}", options.mount_point);
-  // Positive after a signal.
-  const int loop_result = fuse_session_loop(session.get());
-  dispatcher.wait_until_idle();
+  Status status = run_request_loop(client, *session);
+  while (dispatcher.request_count > 0) client.poll(std::chrono::seconds(1));
   fuse_session_unmount(session.get());
-  if (loop_result >= 0) return {};
-  return make_error(StatusCode::kIoError, "cannot read a FUSE request: {}",
-                    std::strerror(-loop_result));
+  return status;
 }
 
 }  // namespace
@@ -179,11 +164,12 @@ Status run_mount(Client& client, const MountOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const auto file_system, make_status_or(fs::FileSystem::open(
                                                       client, {.ack = options.ack,
                                                                .timeout = options.timeout,
+                                                               .use_background_thread = false,
                                                                .format = fs::FormatOptions(),
                                                                .on_rollback = handle_rollback})));
   server.attach(*file_system);
-  Dispatcher dispatcher = {client, server};
-  const Status status = serve_requests(dispatcher, options);
+  Dispatcher dispatcher = {server};
+  const Status status = serve_requests(client, dispatcher, options);
   const fs::Result<> shut_down = file_system->wait(server.shut_down());
   return status.ok() ? make_status(shut_down.error()) : status;
 }

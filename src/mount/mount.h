@@ -20,7 +20,7 @@ struct MountOptions {
 };
 
 // Formats the cluster if it is empty, and serves until the file system is unmounted or the process
-// gets SIGINT, SIGTERM or SIGHUP. `client` must have a background thread.
+// gets SIGINT, SIGTERM or SIGHUP. `client` must have no background thread.
 Status run_mount(Client& client, const MountOptions& options);
 
 }  // namespace minitx::mount
