@@ -19,10 +19,21 @@ namespace {
 
 constexpr Duration kDrainTimeout = 30s;
 
+// Returns the fraction of the open-loop requests that each connection gets.
+std::vector<double> compute_connection_shares(const ClientOptions& options) {
+  std::vector<double> weights(options.connection_count);
+  for (size_t rank = 0; rank < weights.size() * options.ranks_per_connection; ++rank) {
+    weights[rank % weights.size()] += std::pow(rank + 1, -options.zipf_exponent);
+  }
+  return std::discrete_distribution<size_t>(weights.begin(), weights.end()).probabilities();
+}
+
 // The connections of one thread. A request is its sequence number's low byte, repeated.
 class LoadGenerator {
  public:
   LoadGenerator(const ClientOptions& options, size_t thread_index) : options_(options) {
+    const std::vector<double> all_shares = compute_connection_shares(options);
+    std::vector<double> shares;
     for (size_t index = thread_index; index < options.connection_count;
          index += options.thread_count) {
       Channel& channel = channels_.emplace_back();
@@ -30,12 +41,17 @@ class LoadGenerator {
       channel.stream.emplace(*loop_,
                              connect_socket(addresses[index % addresses.size()], Purpose::kEcho),
                              [this, &channel](ByteView input) { handle_input(channel, input); });
+      shares.push_back(all_shares[index]);
+      rate_ += options.rate * all_shares[index];
     }
+    channel_distribution_ = {shares.begin(), shares.end()};
   }
 
   // Returns the latency of each request, from its scheduled start.
   std::vector<Duration> run_load(Duration duration) {
-    end_time_ = loop_->read_clock() + duration;
+    const auto warm_up = std::chrono::duration_cast<Duration>(options_.warm_up_seconds * 1s);
+    start_time_ = loop_->read_clock() + warm_up;
+    end_time_ = start_time_ + duration;
     if (options_.rate > 0) {
       schedule_arrival(loop_->get_time());
     } else if (options_.process_count > 0) {
@@ -44,7 +60,7 @@ class LoadGenerator {
       for (Channel& channel : channels_) send_requests(channel);
     }
     if (!loop_->run_until([this] { return loop_->get_time() >= end_time_ && open_count_ == 0; },
-                          duration + kDrainTimeout)) {
+                          warm_up + duration + kDrainTimeout)) {
       require_ok(make_error(StatusCode::kTimeout, "unanswered requests: count={}", open_count_));
     }
     return std::move(latencies_);
@@ -60,10 +76,8 @@ class LoadGenerator {
   };
 
   void schedule_arrival(TimePoint previous_time) {
-    const double rate = options_.rate * static_cast<double>(channels_.size()) /
-                        static_cast<double>(options_.connection_count);
     const TimePoint time = previous_time + std::chrono::duration_cast<Duration>(
-                                               std::exponential_distribution(rate)(random_) * 1s);
+                                               std::exponential_distribution(rate_)(random_) * 1s);
     loop_->start_timer(std::min(time, end_time_), [this, time] {
       if (time >= end_time_) return;
       start_random_request(time);
@@ -72,7 +86,8 @@ class LoadGenerator {
   }
 
   void start_random_request(TimePoint start_time) {
-    Channel& channel = channels_[random_() % channels_.size()];
+    Channel& channel = channels_[options_.rate > 0 ? channel_distribution_(random_)
+                                                   : random_() % channels_.size()];
     add_request(channel, start_time);
     send_requests(channel);
   }
@@ -115,7 +130,9 @@ class LoadGenerator {
       channel.partial_reply_bytes += part.size();
       if (channel.partial_reply_bytes < options_.message_bytes) break;
       channel.partial_reply_bytes = 0;
-      latencies_.push_back(now - channel.start_times.front());
+      if (const TimePoint time = channel.start_times.front(); time >= start_time_) {
+        latencies_.push_back(now - time);
+      }
       channel.start_times.pop_front();
       ++channel.answered_count;
       --open_count_;
@@ -130,6 +147,9 @@ class LoadGenerator {
   std::deque<Channel> channels_;
   std::vector<Duration> latencies_;
   Bytes output_;
+  std::discrete_distribution<size_t> channel_distribution_;
+  double rate_ = 0;
+  TimePoint start_time_;
   TimePoint end_time_;
   size_t open_count_ = 0;
 };
@@ -201,7 +221,8 @@ void run_client(const ClientOptions& options) {
         std::async(std::launch::async, &LoadGenerator::run_load, &generator, duration));
   }
   for (const auto& result : results) result.wait();
-  const double elapsed_seconds = (std::chrono::steady_clock::now() - start_time) / 1.0s;
+  const double elapsed_seconds =
+      (std::chrono::steady_clock::now() - start_time) / 1.0s - options.warm_up_seconds;
   const double cpu_seconds = query_total_cpu_seconds(options) - start_cpu_seconds;
 
   std::vector<Duration> latencies;

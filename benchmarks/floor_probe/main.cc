@@ -37,6 +37,12 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(0.0, 1e9));
   command->add_option("--duration", client.duration_seconds, "Seconds")
       ->check(CLI::Range(0.01, 3600.0));
+  command->add_option("--warm-up", client.warm_up_seconds, "Seconds whose latencies are left out")
+      ->check(CLI::Range(0.0, 3600.0));
+  command->add_option("--zipf", client.zipf_exponent, "With --rate: skew over the connections")
+      ->check(CLI::Range(0.0, 10.0));
+  command->add_option("--ranks", client.ranks_per_connection, "Zipf ranks per connection")
+      ->check(CLI::Range(1, 4096));
   command->callback([&] { run_client(client); });
 
   minitx::raise_descriptor_limit();

@@ -24,6 +24,10 @@ struct ClientOptions {
   size_t message_bytes = 600;  // About the size of a `bench kv` request.
   double rate = 0;             // Open-loop Poisson arrivals per second; 0 is closed-loop.
   double duration_seconds = 5;
+  double warm_up_seconds = 0;  // Load before the duration, whose latencies are not reported.
+  // With a rate, requests go to Zipf ranks, which are dealt to the connections in turn.
+  double zipf_exponent = 0;
+  size_t ranks_per_connection = 1;
   // If positive, this many processes each open all the connections, and keep `depth` requests in
   // flight in total, each on a random connection.
   size_t process_count = 0;
