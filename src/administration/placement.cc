@@ -64,8 +64,9 @@ std::vector<HostLoad> get_host_loads(const std::vector<Host>& hosts, const Clust
   return loads;
 }
 
-// Adds the index of the best host for a node's next replica to `chosen_indexes`.
-void choose_host(const std::vector<Host>& hosts, std::vector<HostLoad>& loads,
+// Adds the index of the best host for a node's next replica to `chosen_indexes`. Among equal
+// hosts, a follower gets the first that is more than `rotation` hosts after the primary's.
+void choose_host(const std::vector<Host>& hosts, size_t rotation, std::vector<HostLoad>& loads,
                  std::vector<size_t>& chosen_indexes) {
   const bool is_primary = chosen_indexes.empty();
   auto get_cost = [&](size_t index) {
@@ -75,9 +76,9 @@ void choose_host(const std::vector<Host>& hosts, std::vector<HostLoad>& loads,
       same_host_count += chosen_index == index;
       same_zone_count += hosts[chosen_index].zone == hosts[index].zone;
     }
-    // Breaking ties in rotation from the primary gives the nodes of one host different followers.
-    const size_t distance =
-        is_primary ? index : (index + hosts.size() - chosen_indexes.front()) % hosts.size();
+    const size_t first_index =
+        is_primary ? 0 : (chosen_indexes.front() + rotation + 1) % hosts.size();
+    const size_t distance = (index + hosts.size() - first_index) % hosts.size();
     return std::tuple(same_host_count, same_zone_count, is_primary ? loads[index].primary_count : 0,
                       loads[index].replica_count, distance);
   };
@@ -151,7 +152,12 @@ Status place_nodes(const PlacementOptions& options, const AddressAllocator& allo
   std::vector<HostLoad> loads = get_host_loads(options.hosts, config);
   std::vector<std::vector<size_t>> host_indexes(options.node_count);
   for (size_t round = 0; round < options.replica_count; ++round) {
-    for (std::vector<size_t>& indexes : host_indexes) choose_host(options.hosts, loads, indexes);
+    for (size_t index = 0; index < host_indexes.size(); ++index) {
+      // The primaries of one host get different successors, which then share its failover.
+      const size_t lap = (config.nodes.size() + index) / options.hosts.size();
+      const size_t rotation = lap % std::max<size_t>(options.hosts.size() - 1, 1);
+      choose_host(options.hosts, rotation, loads, host_indexes[index]);
+    }
   }
   for (const std::vector<size_t>& indexes : host_indexes) {
     NodeConfig node{.size_bytes = options.node_size_bytes};

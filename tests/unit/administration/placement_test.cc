@@ -64,6 +64,16 @@ TEST(PlacementTest, SeparatesReplicasAndBalancesHosts) {
   }
 }
 
+TEST(PlacementTest, PrimariesOfOneHostHaveDifferentSuccessors) {
+  const ClusterConfig config = *plan(make_options(40, 1, 200));
+  std::set<std::pair<std::string, std::string>> host_pairs;
+  for (const NodeConfig& node : config.nodes) {
+    host_pairs.emplace(get_address_host(node.replicas[0].address),
+                       get_address_host(node.replicas[1].address));
+  }
+  EXPECT_EQ(host_pairs.size(), 200);
+}
+
 TEST(PlacementTest, NewNodesGoToNewHostsAndUnusedPorts) {
   ClusterConfig config = *plan(make_options(3, 1, 3));
   ASSERT_TRUE(place_nodes(make_options(6, 1, 4),
