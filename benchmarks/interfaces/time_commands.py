@@ -9,14 +9,18 @@ import argparse
 import contextlib
 import filecmp
 import json
+import mmap
 import os
 import shutil
+import signal
+import socket
 import statistics
 import subprocess
 import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 MIB = 1 << 20
@@ -61,6 +65,33 @@ class Run:
             self.run_minitx("down", "--dir", self.cluster, "--kill")
             shutil.rmtree(self.cluster)
 
+    def time_floors(self, size: int) -> None:
+        """Times the steps that an item of `size` bytes cannot avoid, and a copy into new pages."""
+        label = f"{size // MIB} MiB"
+        source, target = mmap.mmap(-1, size), mmap.mmap(-1, size)
+        source[:] = target[:] = os.urandom(size)
+        with self.measure_time(f"floor: copy {label}", "ms", CALL_COUNT):
+            for _ in range(CALL_COUNT):
+                target[:] = source
+        with self.measure_time(f"floor: copy {label} into new pages", "ms", CALL_COUNT):
+            for _ in range(CALL_COUNT):
+                mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)[:] = source
+        with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
+            sender = socket.create_connection(listener.getsockname())
+            with sender, listener.accept()[0] as receiver:
+                with self.measure_time(f"floor: send {label} on loopback", "ms", CALL_COUNT):
+                    for _ in range(CALL_COUNT):
+                        executor.submit(sender.sendall, source)
+                        assert receiver.recv_into(target, size, socket.MSG_WAITALL) == size
+        path = self.directory / "output"
+        descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_DIRECT | os.O_DSYNC)
+        os.pwrite(descriptor, source, 0)
+        with self.measure_time(f"floor: overwrite and sync {label}", "ms", CALL_COUNT):
+            for _ in range(CALL_COUNT):
+                os.pwrite(descriptor, source, 0)
+        os.close(descriptor)
+        path.unlink()
+
     def time_calls(self) -> None:
         with self.measure_time("write 5 B", "ms", CALL_COUNT):
             for _ in range(CALL_COUNT):
@@ -73,9 +104,12 @@ class Run:
         size = input_file.stat().st_size
         label = f"{size // MIB} MiB"
         output = self.directory / "output"
-        with self.measure_time(f"dd {label}"):
+        with self.measure_time(f"dd write {label}"):
             subprocess.run(["dd", f"if={input_file}", f"of={output}", "bs=4M", "oflag=direct",
                             "conv=fsync", "status=none"], check=True)
+        with self.measure_time(f"dd read {label}"):
+            subprocess.run(["dd", f"if={output}", "of=/dev/null", "bs=4M", "iflag=direct",
+                            "status=none"], check=True)
         output.unlink()
         with self.measure_time(f"load {label}"):
             self.run_minitx("load", 0, 0, input_file)
@@ -93,7 +127,7 @@ class Run:
     def time_catch_up(self, label: str) -> None:
         replicas = json.loads(self.run_minitx("status", "--json"))["nodes"][0]["replicas"]
         follower = next(replica for replica in replicas if replica["role"] == "follower")
-        os.kill(follower["pid"], 9)
+        os.kill(follower["pid"], signal.SIGKILL)
         time.sleep(0.5)
         shutil.rmtree(follower["data_directory"])
         with self.measure_time(f"catch-up {label}"):
@@ -149,6 +183,8 @@ class Run:
 
 
 def time_parts(run: Run, parts: list[str], input_files: list[Path]) -> None:
+    for size in [MIB, 16 * MIB] if "floors" in parts else []:
+        run.time_floors(size)
     if "calls" in parts:
         with run.start_cluster():
             run.time_calls()
@@ -166,7 +202,7 @@ def time_parts(run: Run, parts: list[str], input_files: list[Path]) -> None:
 
 
 def main() -> None:
-    parts = ["calls", "transfers", "mount", "check"]
+    parts = ["floors", "calls", "transfers", "mount", "check"]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path,
                         default=Path(__file__).resolve().parents[2] / "build" / "bin" / "minitx")
