@@ -56,3 +56,7 @@ Runs of 50 to 150 s found three more defects. No earlier test edited these field
 
 After these fixes the test suite's 10 s run had a fixed seed for a while. That was less strict: a fresh checkout starts with
 an empty corpus, so every run repeated nearly the same inputs. The seed is random again, and a failure prints it.
+
+Later runs on one low-priority core each found nothing: 300 s per fuzzer at release 0.1.0 and again during 0.2.0, and
+1,200 s for the three message fuzzers. Those three make only 15 to 50 executions per second, so 300 s is a shallow
+search for them. `link` reports a relay that drops credits within 20 s.
