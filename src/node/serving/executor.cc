@@ -270,6 +270,10 @@ void Executor::reply_failure(Request& request) {
   finish_request(request);
 }
 
+bool Executor::has_reservation(const Request& request) const {
+  return reservations_.has_reservation(get_session_key(request));
+}
+
 void Executor::reserve_compares(const Request& request, Duration duration) {
   AccessList accesses;
   for (const PrepareItem& item : request.prepare.items) {

@@ -48,6 +48,7 @@ class Executor {
   void handle_resource_progress();
 
   const RequestTable& get_requests() const { return requests_; }
+  bool has_reservation(const Request& request) const;
   const LockTable& get_locks() const { return locks_; }
   const ConflictCounter& get_conflicts() const { return conflicts_; }
 

@@ -266,6 +266,11 @@ bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
 
 bool Resolver::may_keep_waiting(const Request& request, const Query& query) const {
   if (query.mode != QueryMode::kPoll || request.priority > query.waiter_priority) return false;
+  // The client can wait for the points instead, without the locks that block the waiter. This
+  // starves no attempt: a younger waiter polls only after the arrival timeout, which doubles.
+  if (request.stage == Request::Stage::kAwaitingPoints && !executor_.has_reservation(request)) {
+    return false;
+  }
   const LockOwner* holder = find_root_holder(request);
   const TimePoint progress_time = holder != nullptr ? holder->hold_time : request.stage_time;
   return context_.scheduler.get_time() - progress_time <

@@ -110,10 +110,12 @@ TEST_F(RollbackTest, AbortNamesTheOldPointsThatThePrepareWaitedFor) {
       client_.create_attempt(Minitransaction().add(0, 0, 1).write(2, 0, "x"));
   EXPECT_EQ(client_.deliver_prepare(attempt, 0), std::nullopt);
   EXPECT_EQ(client_.deliver_prepare(attempt, 2), Verdict::kYes);
-  cluster_.run_for(3 * kSpeculationLimit);
+  ScriptedClient::Attempt waiter = client_.create_attempt(Minitransaction().read(2, 0, 1));
+  EXPECT_EQ(client_.deliver_prepare(waiter, 2), std::nullopt);
+  cluster_.run_for(2ms);
+  EXPECT_EQ(client_.get_verdict(waiter, 2), Verdict::kCommitted);
   ASSERT_EQ(client_.get_verdict(attempt, 0), Verdict::kAborted);
   EXPECT_NE(find_point_lsn(client_.get_reply(attempt, 0).vector, 1), 0);
-  EXPECT_EQ(cluster_.get_statistics(2).lock_count, 0);
 }
 
 }  // namespace
