@@ -6,12 +6,16 @@ Arguments that this script does not know go to `bench fs`:
 """
 
 import argparse
+import contextlib
 import json
 import os
+import re
 import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -50,10 +54,64 @@ def measure_idle(directory: str, seconds: float) -> None:
           f"replica_mean={sum(percents) / len(percents):.3f} replica_max={max(percents):.3f}")
 
 
-def measure_load(directory: str, bench_arguments: list[str]) -> None:
+def read_network_counter(path: str, protocol: str, name: str) -> int:
+    rows = [line.split() for line in Path(path).read_text().splitlines()]
+    names, values = (row for row in rows if row[0] == f"{protocol}:")
+    return int(values[names.index(name)])
+
+
+def read_counters(proxy_pid: int | None) -> dict[str, float]:
+    """Returns the machine's totals of what `bench` does not measure, and the time in seconds."""
+    rows = {name: values for name, *values in map(str.split, Path("/proc/stat").open())}
+    user, nice, system, _, _, interrupt, soft_interrupt = map(int, rows["cpu"][:7])
+    busy_ticks = user + nice + system + interrupt + soft_interrupt
+    return {
+        "time": time.monotonic(),
+        "proxy_us": 1e6 * read_cpu_seconds(proxy_pid) if proxy_pid else 0,
+        "machine_us": 1e6 * busy_ticks / os.sysconf("SC_CLK_TCK"),
+        "tcp_segments": read_network_counter("/proc/net/snmp", "Tcp", "OutSegs"),
+        "delayed_acks": read_network_counter("/proc/net/netstat", "TcpExt", "DelayedACKs"),
+        "context_switches": int(rows["ctxt"][0]),
+    }
+
+
+@contextlib.contextmanager
+def run_proxy(directory: str, thread_count: int) -> Iterator[int]:
+    """Yields the pid of a proxy that listens."""
+    command = [MINITX, "proxy", "--cluster", directory]
+    if thread_count > 0:
+        command += ["--threads", str(thread_count)]
+    # A session of its own, like each server: the scheduler may share the CPUs among sessions.
+    with subprocess.Popen(command, stderr=subprocess.PIPE, start_new_session=True) as proxy:
+        try:
+            assert proxy.stderr and b"started" in proxy.stderr.readline()
+            yield proxy.pid
+        finally:
+            proxy.kill()
+
+
+def run_bench(arguments: list[str], proxy_pid: int | None) -> tuple[Any, dict[str, float]]:
+    """Returns the report, and the rates of read_counters between its first and last progress."""
+    samples = []
+    with tempfile.TemporaryFile() as output:
+        with subprocess.Popen([MINITX, "bench", *arguments, "--json"], stdout=output,
+                              stderr=subprocess.PIPE, text=True) as bench:
+            for line in bench.stderr or []:
+                sys.stderr.write(line)
+                if (match := re.match(r"(\d+)/(\d+) s", line)) and match[1] != match[2]:
+                    samples.append(read_counters(proxy_pid))
+        output.seek(0)
+        report = json.load(output)
+    if len(samples) < 2:
+        return report, {}
+    changes = {name: samples[-1][name] - value for name, value in samples[0].items()}
+    seconds = changes.pop("time")
+    return report, {name: change / seconds for name, change in changes.items()}
+
+
+def measure_load(directory: str, bench_arguments: list[str], proxy_pid: int | None) -> None:
     start_epoch = read_status(directory)["failure_epoch"]
-    report = json.loads(
-        run_minitx("bench", "fs", "--cluster", directory, "--json", *bench_arguments))
+    report, rates = run_bench([*bench_arguments, "--cluster", directory], proxy_pid)
     status = read_status(directory)
     totals: Counter[str] = Counter()
     for replica in list_replicas(status):
@@ -64,6 +122,7 @@ def measure_load(directory: str, bench_arguments: list[str]) -> None:
         *(f"{key}_ms={report['update_latency_us'][key] / 1e3:.4g}" for key in ["p50", "p99"]),
         *(f"{side}_us={1e6 * report[f'{side}_cpu_seconds'] / update_count:.0f}"
           for side in ["server", "client"]),
+        *(f"{name}={rate / report['updates_per_second']:.2f}" for name, rate in rates.items()),
         f"attempts={report['attempts_per_commit']:.2f} errors={report['error_count']}",
         f"verified={report['verified']} failovers={status['failure_epoch'] - start_epoch}",
         "; per commit record, with set-up:",
@@ -76,13 +135,18 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=200)
     parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--node-size", default="64MiB")
+    parser.add_argument("--workload", default="fs", choices=["fs", "kv"])
+    parser.add_argument("--proxy", type=int, nargs="?", const=0, metavar="THREADS",
+                        help="run `minitx proxy` for the clients")
     parser.add_argument("--idle-seconds", type=float, default=0, help="measure idle CPU afterwards")
     arguments, bench_arguments = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as directory:
         try:
             run_minitx("up", "--dir", directory, "--nodes", arguments.nodes,
                        "--replicas", arguments.replicas, "--node-size", arguments.node_size)
-            measure_load(directory, bench_arguments)
+            with (contextlib.nullcontext() if arguments.proxy is None
+                  else run_proxy(directory, arguments.proxy)) as proxy_pid:
+                measure_load(directory, [arguments.workload, *bench_arguments], proxy_pid)
             if arguments.idle_seconds > 0:
                 measure_idle(directory, arguments.idle_seconds)
         finally:

@@ -6,7 +6,6 @@
 #include "cli/logging.h"
 #include "config/cluster_file.h"
 #include "proxy/proxy.h"
-#include "proxy/proxy_socket.h"
 #include "server/process_filter.h"
 #include "server/server.h"
 
@@ -78,8 +77,9 @@ void register_server_commands(CLI::App& app) {
       options, [](const ServerOptions& values, const ClusterConfig& config) {
         return run_proxy(config, values.thread_count);
       });
-  proxy.add_option("--threads", options->thread_count, "Default: one per 8 cores, at most 4")
-      ->check(CLI::Range(size_t{1}, kMaxProxyShardCount));
+  proxy
+      .add_option("--threads", options->thread_count, "At most this many; default: one per 4 cores")
+      ->check(CLI::Range(size_t{1}, kMaxProxyThreadCount));
 }
 
 }  // namespace minitx::cli

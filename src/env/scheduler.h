@@ -1,5 +1,5 @@
 // Time, timers and randomness. With Network and Disk, this is all that the protocol logic knows of
-// the outside: src/runtime implements the interfaces on Linux, src/simulator from a seed.
+// the outside: src/runtime implements the interfaces on Linux, src/simulated_env from a seed.
 //
 // Each process has one logical thread. Events are handled in passes: handlers of ready events,
 // then expired timers, then deferred tasks until none is left, then queued messages are sent. No

@@ -11,15 +11,25 @@
 #include "proxy/proxy_shard.h"
 #include "proxy/proxy_socket.h"
 #include "runtime/signal_watcher.h"
+#include "runtime/tcp_listener.h"
 
 namespace minitx {
 namespace {
 
-constexpr size_t kCoresPerThread = 8;
-// Each thread costs a descriptor per client.
-constexpr size_t kMaxDefaultThreadCount = 4;
+constexpr size_t kCoresPerThread = 4;
 
 struct ShardThread {
+  Status start_thread(const ClusterConfig& config) {
+    MINITX_ASSIGN_OR_RETURN(loop, EventLoop::create());
+    loop->enable_overload_handling();
+    MINITX_ASSIGN_OR_RETURN(shard, ProxyShard::create(*loop, config));
+    thread = std::thread([this] {
+      pthread_setname_np(pthread_self(), "minitx-proxy");
+      loop->run();
+    });
+    return {};
+  }
+
   ~ShardThread() {
     if (!thread.joinable()) return;
     loop->post_task([this] { loop->stop(); });
@@ -31,11 +41,27 @@ struct ShardThread {
   std::thread thread;
 };
 
+void assign_client(std::vector<ShardThread>& threads, FileDescriptor descriptor) {
+  std::vector<size_t> client_counts;
+  client_counts.reserve(threads.size());
+  for (const ShardThread& thread : threads)
+    client_counts.push_back(thread.shard->get_client_count());
+  threads[select_proxy_thread(client_counts)].shard->add_client(std::move(descriptor));
+}
+
 }  // namespace
+
+size_t select_proxy_thread(std::span<const size_t> client_counts) {
+  auto choice = std::find_if(client_counts.begin(), client_counts.end(),
+                             [](size_t count) { return count < kMinClientsPerThread; });
+  if (choice == client_counts.end())
+    choice = std::min_element(client_counts.begin(), client_counts.end());
+  return choice - client_counts.begin();
+}
 
 size_t get_default_proxy_thread_count() {
   return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1,
-                            kMaxDefaultThreadCount);
+                            kMaxProxyThreadCount);
 }
 
 Status run_proxy(const ClusterConfig& config, size_t thread_count) {
@@ -47,19 +73,14 @@ Status run_proxy(const ClusterConfig& config, size_t thread_count) {
                             loop->stop();
                           }));
   std::vector<ShardThread> threads(thread_count);
-  // Shard 0 listens last, so a client that finds it finds them all.
-  for (size_t index = thread_count; index-- > 0;) {
-    ShardThread& thread = threads[index];
-    MINITX_ASSIGN_OR_RETURN(thread.loop, EventLoop::create());
-    if (getenv("X_PACE")) thread.loop->enable_overload_handling();
-    MINITX_ASSIGN_OR_RETURN(auto listener, create_proxy_listener(config.cluster_id, index));
-    MINITX_ASSIGN_OR_RETURN(thread.shard,
-                            ProxyShard::create(*thread.loop, config, std::move(listener)));
-    thread.thread = std::thread([&thread] {
-      pthread_setname_np(pthread_self(), "minitx-proxy");
-      thread.loop->run();
-    });
-  }
+  for (ShardThread& thread : threads) MINITX_RETURN_IF_ERROR(thread.start_thread(config));
+  MINITX_ASSIGN_OR_RETURN(FileDescriptor socket, create_proxy_listener(config.cluster_id));
+  ConnectionSet no_connections(*loop, {});
+  MINITX_ASSIGN_OR_RETURN(
+      const auto listener,
+      TcpListener::create(no_connections, std::move(socket), [&](FileDescriptor descriptor) {
+        assign_client(threads, std::move(descriptor));
+      }));
   spdlog::info("started the proxy: pid={} cluster_id={:016x} thread_count={}", getpid(),
                config.cluster_id, thread_count);
   loop->run();

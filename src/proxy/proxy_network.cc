@@ -1,10 +1,8 @@
 #include "proxy/proxy_network.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <xxhash.h>
 
 #include <utility>
-#include <vector>
 
 #include "base/errors.h"
 #include "proxy/proxy_socket.h"
@@ -28,15 +26,13 @@ class ProxyNetwork final : public Network {
   std::unique_ptr<Connection> connect(const std::string& address,
                                       ConnectionHandler& handler) override {
     const TimePoint now = set_.get_loop().get_time();
-    if (links_.empty() && now >= retry_time_) open_links();
+    if (link_ == nullptr && now >= retry_time_) open_link();
     const auto bypass = bypass_deadlines_.find(address);
-    if (links_.empty() || (bypass != bypass_deadlines_.end() && now < bypass->second) ||
+    if (link_ == nullptr || (bypass != bypass_deadlines_.end() && now < bypass->second) ||
         address.size() > kMaxFramePayloadBytes) {
       return network_->connect(address, handler);
     }
-    // Every client picks the same shard for a server, so that their messages share packets.
-    auto stream =
-        links_[XXH3_64bits(address.data(), address.size()) % links_.size()]->open_stream(address);
+    auto stream = link_->open_stream(address);
     stream->set_handler(handler);
     return stream;
   }
@@ -47,9 +43,9 @@ class ProxyNetwork final : public Network {
   }
 
  private:
-  class ShardLink final : public StreamLink {
+  class ProxyLink final : public StreamLink {
    public:
-    ShardLink(ProxyNetwork& network, std::unique_ptr<FramedConnection> connection)
+    ProxyLink(ProxyNetwork& network, std::unique_ptr<FramedConnection> connection)
         : StreamLink(network.set_, std::move(connection), network.token_),
           network_(network),
           silence_timer_(network.set_.get_loop()) {}
@@ -78,7 +74,7 @@ class ProxyNetwork final : public Network {
       network_.bypass_deadlines_[address] = network_.get_next_retry_time();
     }
 
-    void handle_link_close(const Status& /*reason*/) override { network_.close_links(); }
+    void handle_link_close(const Status& /*reason*/) override { network_.close_link(); }
 
     ProxyNetwork& network_;
     Timer silence_timer_;
@@ -86,21 +82,19 @@ class ProxyNetwork final : public Network {
 
   TimePoint get_next_retry_time() { return set_.get_loop().get_time() + options_.retry_delay; }
 
-  void open_links() {
-    for (size_t index = 0; index < kMaxProxyShardCount; ++index) {
-      StatusOr<ProxySocket> socket = connect_to_proxy(config_, index);
-      if (!socket.ok()) break;
-      auto connection =
-          std::make_unique<TcpConnection>(set_, get_proxy_socket_name(config_.cluster_id, index));
-      connection->adopt_socket(std::move(socket->descriptor));
-      links_.push_back(std::make_unique<ShardLink>(*this, std::move(connection)));
-    }
+  void open_link() {
     retry_time_ = get_next_retry_time();
+    StatusOr<ProxySocket> socket = connect_to_proxy(config_);
+    if (!socket.ok()) return;
+    auto connection =
+        std::make_unique<TcpConnection>(set_, get_proxy_socket_name(config_.cluster_id));
+    connection->adopt_socket(std::move(socket->descriptor));
+    link_ = std::make_unique<ProxyLink>(*this, std::move(connection));
   }
 
-  void close_links() {
+  void close_link() {
     retry_time_ = get_next_retry_time();
-    links_.clear();
+    link_.reset();
   }
 
   const std::unique_ptr<TcpNetwork> network_;
@@ -108,7 +102,7 @@ class ProxyNetwork final : public Network {
   const ClusterConfig config_;  // Only the fields that locate the proxy.
   const Bytes token_;
   const ProxyClientOptions options_;
-  std::vector<std::unique_ptr<ShardLink>> links_;  // Indexed by shard; empty without a proxy.
+  std::unique_ptr<ProxyLink> link_;  // Null without a proxy.
   TimePoint retry_time_ = TimePoint::min();
   // The servers that do not accept links, and until when to connect to them directly.
   absl::flat_hash_map<std::string, TimePoint> bypass_deadlines_;

@@ -9,16 +9,8 @@
 #include "proxy/proxy_socket.h"
 #include "runtime/credentials.h"
 #include "runtime/tcp_connection.h"
-#include "runtime/tcp_listener.h"
 
 namespace minitx {
-namespace {
-
-// The listener waits its turn behind thousands of busy clients, and a client that is not accepted
-// in time takes the proxy for hung.
-constexpr int kMaxAcceptsPerPass = 1024;
-
-}  // namespace
 
 class ProxyShard::ServerLink final : public RelayLink {
  public:
@@ -117,6 +109,7 @@ class ProxyShard::ClientLink final : public RelayLink {
     spdlog::debug("closed a client link: stream_count={}: {}", get_stream_count(),
                   reason.message());
     close_streams(make_close_frame(0, {StatusCode::kUnavailable, "the client left its proxy"}));
+    --shard_.client_count_;
     shard_.client_links_.extract(this);
   }
 
@@ -125,20 +118,12 @@ class ProxyShard::ClientLink final : public RelayLink {
 };
 
 StatusOr<std::unique_ptr<ProxyShard>> ProxyShard::create(EventLoop& loop,
-                                                         const ClusterConfig& config,
-                                                         FileDescriptor listener) {
+                                                         const ClusterConfig& config) {
   NetworkOptions options{.credentials_directory = config.credentials_directory};
   options.max_buffer_bytes = config.settings.max_buffer_bytes.value_or(options.max_buffer_bytes);
   MINITX_ASSIGN_OR_RETURN(auto network, create_tcp_network(loop, options));
   MINITX_ASSIGN_OR_RETURN(Bytes token, load_proxy_token(config));
-  std::unique_ptr<ProxyShard> shard(new ProxyShard(std::move(network), std::move(token)));
-  MINITX_ASSIGN_OR_RETURN(shard->listener_, TcpListener::create(
-                                                shard->set_, std::move(listener),
-                                                [shard = shard.get()](FileDescriptor descriptor) {
-                                                  shard->accept_client(std::move(descriptor));
-                                                },
-                                                kMaxAcceptsPerPass));
-  return shard;
+  return std::unique_ptr<ProxyShard>(new ProxyShard(std::move(network), std::move(token)));
 }
 
 ProxyShard::ProxyShard(std::unique_ptr<TcpNetwork> network, Bytes token)
@@ -148,7 +133,15 @@ ProxyShard::ProxyShard(std::unique_ptr<TcpNetwork> network, Bytes token)
 
 ProxyShard::~ProxyShard() = default;
 
-void ProxyShard::accept_client(FileDescriptor descriptor) {
+void ProxyShard::add_client(FileDescriptor descriptor) {
+  ++client_count_;
+  // The task is pending once per open descriptor.
+  set_.get_loop().post_task([this, descriptor = std::move(descriptor)]() mutable {
+    open_client_link(std::move(descriptor));
+  });
+}
+
+void ProxyShard::open_client_link(FileDescriptor descriptor) {
   auto link = std::make_unique<ClientLink>(*this, std::move(descriptor));
   ClientLink* key = link.get();
   client_links_.emplace(key, std::move(link));

@@ -1,9 +1,10 @@
-// One thread's part of a proxy: a link to each client, and one to each server that they use.
-// Shards share nothing. Not thread-safe.
+// One thread's part of a proxy: a link to each of its clients, and one to each server that they
+// use. Shards share nothing.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -22,12 +23,14 @@ class ProxyShard {
   // on a server thus gets a new TCP connection, as it would without a proxy.
   static constexpr Duration kMaxServerSilence = 500ms;
 
-  // `listener` comes from create_proxy_listener. `loop` must outlive the shard.
-  static StatusOr<std::unique_ptr<ProxyShard>> create(EventLoop& loop, const ClusterConfig& config,
-                                                      FileDescriptor listener);
+  // `loop` must outlive the shard.
+  static StatusOr<std::unique_ptr<ProxyShard>> create(EventLoop& loop, const ClusterConfig& config);
   ~ProxyShard();
 
-  size_t get_client_count() const { return client_links_.size(); }
+  // These two are thread-safe.
+  void add_client(FileDescriptor descriptor);
+  size_t get_client_count() const { return client_count_; }
+
   size_t get_server_link_count() const { return server_links_.size(); }
   size_t get_buffer_bytes() const { return set_.get_buffer_bytes(); }
 
@@ -36,7 +39,7 @@ class ProxyShard {
   class ServerLink;
 
   ProxyShard(std::unique_ptr<TcpNetwork> network, Bytes token);
-  void accept_client(FileDescriptor descriptor);
+  void open_client_link(FileDescriptor descriptor);
   // Returns nullptr if there are too many links.
   ServerLink* select_server_link(const std::string& address);
 
@@ -47,7 +50,7 @@ class ProxyShard {
   absl::flat_hash_map<ServerLink*, std::unique_ptr<ServerLink>> server_links_;
   // By address: the link that takes new streams.
   absl::flat_hash_map<std::string, ServerLink*> current_server_links_;
-  std::unique_ptr<Listener> listener_;
+  std::atomic<size_t> client_count_ = 0;
 };
 
 }  // namespace minitx

@@ -27,7 +27,7 @@ FileDescriptor create_unix_socket() {
 // Each of these users could already replace the certificate that the client trusts.
 bool is_trusted_user(const ClusterConfig& config, uid_t user_id) {
   if (user_id == 0 || user_id == geteuid()) return true;
-  const std::string path = config.credentials_directory + "/" + kClientCredentialFile;
+  const std::string path = get_credential_path(config.credentials_directory, Credential::kClient);
   struct stat file {};
   return !config.credentials_directory.empty() && stat(path.c_str(), &file) == 0 &&
          file.st_uid == user_id;
@@ -35,12 +35,12 @@ bool is_trusted_user(const ClusterConfig& config, uid_t user_id) {
 
 }  // namespace
 
-std::string get_proxy_socket_name(ClusterId cluster_id, size_t shard_index) {
-  return fmt::format("@minitx-proxy-{:016x}-{}", cluster_id, shard_index);
+std::string get_proxy_socket_name(ClusterId cluster_id) {
+  return fmt::format("@minitx-proxy-{:016x}", cluster_id);
 }
 
-StatusOr<FileDescriptor> create_proxy_listener(ClusterId cluster_id, size_t shard_index) {
-  const std::string name = get_proxy_socket_name(cluster_id, shard_index);
+StatusOr<FileDescriptor> create_proxy_listener(ClusterId cluster_id) {
+  const std::string name = get_proxy_socket_name(cluster_id);
   const SocketAddress address = make_abstract_address(name);
   FileDescriptor descriptor = create_unix_socket();
   if (descriptor.is_open() && bind(descriptor.get(), address.get(), address.size) == 0 &&
@@ -52,8 +52,8 @@ StatusOr<FileDescriptor> create_proxy_listener(ClusterId cluster_id, size_t shar
                     "a proxy of this cluster is already running: socket={}", name);
 }
 
-StatusOr<ProxySocket> connect_to_proxy(const ClusterConfig& config, size_t shard_index) {
-  const std::string name = get_proxy_socket_name(config.cluster_id, shard_index);
+StatusOr<ProxySocket> connect_to_proxy(const ClusterConfig& config) {
+  const std::string name = get_proxy_socket_name(config.cluster_id);
   const SocketAddress address = make_abstract_address(name);
   ProxySocket socket{create_unix_socket()};
   socklen_t size = sizeof(socket.peer);
@@ -69,7 +69,7 @@ StatusOr<ProxySocket> connect_to_proxy(const ClusterConfig& config, size_t shard
 }
 
 std::optional<pid_t> find_proxy_process_id(const ClusterConfig& config) {
-  const StatusOr<ProxySocket> socket = connect_to_proxy(config, 0);
+  const StatusOr<ProxySocket> socket = connect_to_proxy(config);
   // The pid is 0 if the proxy is in another pid namespace.
   if (!socket.ok() || socket->peer.pid == 0) return std::nullopt;
   return socket->peer.pid;

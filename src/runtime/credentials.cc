@@ -63,11 +63,6 @@ Status write_secret_file(const std::string& path, ByteView contents) {
   return make_system_error("create", path);
 }
 
-std::string get_credential_path(const std::string& directory, Credential credential) {
-  return std::filesystem::path(directory) /
-         (credential == Credential::kCluster ? kClusterCredentialFile : kClientCredentialFile);
-}
-
 }  // namespace
 
 Status generate_credentials(const std::string& directory) {
@@ -89,6 +84,11 @@ Status generate_credentials(const std::string& directory) {
   MINITX_CHECK_OPENSSL(
       PEM_write_bio_PrivateKey(text.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr));
   return write_secret_file(cluster_path, get_bio_contents(text.get()));
+}
+
+std::string get_credential_path(const std::string& directory, Credential credential) {
+  return std::filesystem::path(directory) /
+         (credential == Credential::kCluster ? kClusterCredentialFile : kClientCredentialFile);
 }
 
 bool is_same_token(ByteView token, ByteView expected_token) {

@@ -28,6 +28,8 @@ struct Credentials {
 // kFailedPrecondition if either exists.
 Status generate_credentials(const std::string& directory);
 
+std::string get_credential_path(const std::string& directory, Credential credential);
+
 // Takes the same time wherever the tokens differ. An empty token equals no other.
 bool is_same_token(ByteView token, ByteView expected_token);
 

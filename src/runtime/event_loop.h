@@ -62,7 +62,7 @@ class EventLoop final : public Scheduler {
   void run();
   // Makes the current or next call of run return after its pass.
   void stop();
-  // For a single-threaded server, before it creates its disk and network. Enables
+  // For the only thread that uses the loop, before it creates a disk or a network. Enables
   // prioritize_descriptor, and delays passes while the CPUs are oversubscribed.
   void enable_overload_handling();
 

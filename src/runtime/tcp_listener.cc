@@ -11,6 +11,8 @@
 namespace minitx {
 namespace {
 
+// Keeps a connection flood from delaying the established connections.
+constexpr int kMaxAcceptsPerPass = 32;
 // For one connection to each other node, and for files.
 constexpr int kMaxReservedDescriptorCount = 2048;
 constexpr Duration kAcceptRetryDelay = 50ms;
@@ -24,21 +26,18 @@ int get_first_reserved_descriptor() {
 
 StatusOr<std::unique_ptr<Listener>> TcpListener::create(ConnectionSet& set,
                                                         FileDescriptor descriptor,
-                                                        SocketCallback callback,
-                                                        int max_accepts_per_pass) {
+                                                        SocketCallback callback) {
   std::unique_ptr<TcpListener> listener(
-      new TcpListener(set, std::move(descriptor), std::move(callback), max_accepts_per_pass));
+      new TcpListener(set, std::move(descriptor), std::move(callback)));
   MINITX_RETURN_IF_ERROR(
       set.get_loop().watch_descriptor(listener->descriptor_.get(), EPOLLIN, *listener));
   return std::unique_ptr<Listener>(std::move(listener));
 }
 
-TcpListener::TcpListener(ConnectionSet& set, FileDescriptor descriptor, SocketCallback callback,
-                         int max_accepts_per_pass)
+TcpListener::TcpListener(ConnectionSet& set, FileDescriptor descriptor, SocketCallback callback)
     : set_(set),
       descriptor_(std::move(descriptor)),
       callback_(std::move(callback)),
-      max_accepts_per_pass_(max_accepts_per_pass),
       first_reserved_descriptor_(get_first_reserved_descriptor()),
       resume_timer_(set.get_loop()) {}
 
@@ -46,7 +45,7 @@ TcpListener::~TcpListener() { set_.get_loop().unwatch_descriptor(descriptor_.get
 
 void TcpListener::handle_events(uint32_t /*events*/) {
   const std::weak_ptr<bool> lifetime = lifetime_token_;
-  for (int count = 0; count < max_accepts_per_pass_; ++count) {
+  for (int count = 0; count < kMaxAcceptsPerPass; ++count) {
     if (!accept_connection() || lifetime.expired()) return;
   }
 }

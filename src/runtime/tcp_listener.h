@@ -10,15 +10,12 @@ class TcpListener final : public Listener, private EventLoop::Watcher {
  public:
   using SocketCallback = absl::AnyInvocable<void(FileDescriptor)>;
 
-  // `max_accepts_per_pass` keeps a connection flood from delaying the established connections.
   static StatusOr<std::unique_ptr<Listener>> create(ConnectionSet& set, FileDescriptor descriptor,
-                                                    SocketCallback callback,
-                                                    int max_accepts_per_pass = 32);
+                                                    SocketCallback callback);
   ~TcpListener() override;
 
  private:
-  TcpListener(ConnectionSet& set, FileDescriptor descriptor, SocketCallback callback,
-              int max_accepts_per_pass);
+  TcpListener(ConnectionSet& set, FileDescriptor descriptor, SocketCallback callback);
   void handle_events(uint32_t events) override;
   // Returns false if no further connection can be accepted now.
   bool accept_connection();
@@ -29,7 +26,6 @@ class TcpListener final : public Listener, private EventLoop::Watcher {
   ConnectionSet& set_;
   FileDescriptor descriptor_;
   SocketCallback callback_;
-  const int max_accepts_per_pass_;
   const int first_reserved_descriptor_;
   Timer resume_timer_;
   // Expires on destruction, which the callback may cause.

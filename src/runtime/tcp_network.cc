@@ -124,6 +124,7 @@ class LinuxTcpNetwork final : public TcpNetwork {
                      const SocketAddress& socket_address) {
     const auto entry = waiting_ids_.extract(address);
     for (const ConnectionId connection_id : entry.mapped()) {
+      // Only open_connection adds waiting ids, and ids are never reused.
       auto* connection = static_cast<TcpConnection*>(connections_.find_connection(connection_id));
       if (connection == nullptr) continue;
       if (status.ok()) {

@@ -28,7 +28,7 @@ NOBODY_USER_ID = 65534
 
 def get_socket_name(cluster):
     cluster_id = tomllib.loads(cluster.cluster_file.read_text())["cluster_id"]
-    return f"minitx-proxy-{cluster_id}-0"
+    return f"minitx-proxy-{cluster_id}"
 
 
 def count_own_tcp_sockets():

@@ -1,10 +1,13 @@
 // A client, a proxy shard and an echo server on one event loop, over real sockets.
+#include "proxy/proxy.h"
+
 #include "proxy/proxy_network.h"
 #include "proxy/proxy_shard.h"
 #include "proxy/proxy_socket.h"
 #include "runtime/credentials.h"
 #include "runtime/socket.h"
 #include "runtime/stream_acceptor.h"
+#include "runtime/tcp_listener.h"
 #include "unit/runtime/runtime_fixture.h"
 
 namespace minitx {
@@ -31,7 +34,6 @@ std::optional<Bytes> receive_available_bytes(const FileDescriptor& descriptor) {
 class ProxyTest : public EchoTest {
  protected:
   ProxyTest() { config_.cluster_id = loop_->generate_random(); }
-  ~ProxyTest() override { shard_.reset(); }
 
   void enable_tls() {
     config_.credentials_directory = directory_ + "/credentials";
@@ -46,8 +48,10 @@ class ProxyTest : public EchoTest {
   }
 
   void start_proxy() {
-    shard_ = unwrap(
-        ProxyShard::create(*loop_, config_, unwrap(create_proxy_listener(config_.cluster_id, 0))));
+    shard_ = unwrap(ProxyShard::create(*loop_, config_));
+    proxy_listener_ = unwrap(TcpListener::create(
+        no_connections_, unwrap(create_proxy_listener(config_.cluster_id)),
+        [this](FileDescriptor descriptor) { shard_->add_client(std::move(descriptor)); }));
   }
 
   Network& create_client(const ProxyClientOptions& options = kLongTimeouts) {
@@ -58,7 +62,7 @@ class ProxyTest : public EchoTest {
 
   // Returns a client's socket that has sent a hello, and then `frames`.
   FileDescriptor connect_raw_client(const Bytes& frames, const LinkHello& hello = {}) {
-    FileDescriptor descriptor = unwrap(connect_to_proxy(config_, 0)).descriptor;
+    FileDescriptor descriptor = unwrap(connect_to_proxy(config_)).descriptor;
     send_raw_bytes(descriptor, encode_frame(hello) + frames);
     return descriptor;
   }
@@ -86,8 +90,17 @@ class ProxyTest : public EchoTest {
   }
 
   ClusterConfig config_;
+  ConnectionSet no_connections_{*loop_, {}};
   std::unique_ptr<ProxyShard> shard_;
+  std::unique_ptr<Listener> proxy_listener_;
 };
+
+TEST(ProxyThreadTest, FillsThreadsInOrderAndThenEvenly) {
+  constexpr size_t kFull = kMinClientsPerThread;
+  EXPECT_EQ(select_proxy_thread(std::vector<size_t>{kFull - 1, 0, 0}), 0);
+  EXPECT_EQ(select_proxy_thread(std::vector<size_t>{kFull, 1, 0}), 1);
+  EXPECT_EQ(select_proxy_thread(std::vector<size_t>{kFull + 1, kFull + 1, kFull}), 2);
+}
 
 TEST_F(ProxyTest, ClientsShareOneConnectionAndGetOnlyTheirOwnMessages) {
   start_server_and_proxy();
@@ -174,6 +187,7 @@ TEST_F(ProxyTest, DeadProxyClosesEveryStreamAndClientsConnectDirectly) {
   Network& network = create_client();
   Endpoint& client = connect_client(network, address_);
   ASSERT_TRUE(is_echoed(client));
+  proxy_listener_.reset();
   shard_.reset();
   ASSERT_TRUE(wait_until([&] { return client.is_closed() && accepted_[0].is_closed(); }));
   EXPECT_EQ(client.close_reason.code(), StatusCode::kUnavailable);
@@ -182,7 +196,7 @@ TEST_F(ProxyTest, DeadProxyClosesEveryStreamAndClientsConnectDirectly) {
 
 TEST_F(ProxyTest, ClientLeavesASilentProxy) {
   start_server({});
-  const FileDescriptor listener = unwrap(create_proxy_listener(config_.cluster_id, 0));
+  const FileDescriptor listener = unwrap(create_proxy_listener(config_.cluster_id));
   Network& network = create_client({.ping_delay = 10ms, .ping_timeout = 10ms, .retry_delay = 1h});
   Endpoint& client = connect_client(network, address_);
   EXPECT_FALSE(is_echoed(client));
@@ -218,7 +232,7 @@ TEST_F(ProxyTest, SettingDisablesTheProxy) {
 
 TEST_F(ProxyTest, SecondProxyIsRefused) {
   start_proxy();
-  EXPECT_EQ(create_proxy_listener(config_.cluster_id, 0).status().code(),
+  EXPECT_EQ(create_proxy_listener(config_.cluster_id).status().code(),
             StatusCode::kFailedPrecondition);
   EXPECT_EQ(find_proxy_process_id(config_), getpid());
 }
