@@ -21,6 +21,8 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [checkpoint-format](checkpoint-format.md) | Copy-on-write extents of changed lines, loaded on demand. |
 | | [disk-io](disk-io.md) | io_uring, compared with a worker thread, and when it blocks. |
 | | [bulk-load](bulk-load.md) | Page faults limited `minitx load`. |
+| | [large-items](large-items.md) | Reusing buffers and removing copies, within the memory bound. |
+| | [commands-and-mount](commands-and-mount.md) | Updates of 200 nodes, backup, the mount's threads and process start. |
 | | [backup-cut](backup-cut.md) | A marker in the failure log gives a consistent cut. |
 | Runtime | [event-loop](event-loop.md) | System calls, timers and flush order. |
 | | [one-machine-scale](one-machine-scale.md) | Overload of a hot node, pacing, and the roofline of 200 nodes on one machine. |

@@ -28,3 +28,5 @@ Every byte goes to the disk twice, to the log and to the checkpoint, so the ceil
 
 Not done: raising the mmap threshold, which would undo its purpose; several interleaved loads into one node, which the
 detection does not recognise; and writing extents directly without the log, which needs a new replication path.
+
+The mmap threshold was later raised, together with a periodic trim: [large-items.md](large-items.md).

@@ -1,0 +1,86 @@
+# Wide updates, backup, the mount and process start
+
+[performance-scenarios.md](../docs/performance-scenarios.md#interfaces) has the current figures. Those below are from three
+cores of a shared 32-core machine, so only the alternating runs compare.
+
+## Updates of 200 nodes
+
+An early acknowledgment was no faster than a durable one. The guess was that the participant lists, which make the bytes
+quadratic, were the cause. They are 1 MB per update, and the tables that they fill were about 5% of the profile. Counting
+TCP segments in a network namespace found the causes. Per update, 60 updates per run:
+
+| Update | Servers' CPU time | Segments | Latency |
+|---|---|---|---|
+| Read | 30-34 ms | 810 | 16-21 ms |
+| Durable write | 200-330 ms | 3,600-11,600 | 73-81 ms |
+| Early write, before | 1,050-1,170 ms | 59,000-68,000 | 128-135 ms |
+| Early write, treated as durable (chosen; one run) | 212 ms | 3,300 | 78 ms |
+
+An early acknowledgment may depend on 64 points at most, so it waited for 136 of the 200 syncs. The session's next update
+then conflicted with a commit that was not yet durable, and each of its participants watched each open point. An update of
+more than 64 nodes is now always durable.
+
+Left as it is:
+
+- The client makes 400 `send` calls per update, and on loopback each also runs the receiver's TCP: 9-12 ms of CPU time.
+- Each node asks each peer for its progress every 4 s. That is 50 exchanges per second for a node, but 10,000 for a machine
+  with 200 nodes, and by this count about half of the durable write's segments. A longer interval would keep more outcomes in
+  every checkpoint.
+
+## Backup
+
+One request was in flight, so the source's disk read, both checksums and the transfer ran in turn.
+
+| Change | 1.5 GiB |
+|---|---|
+| The source reads one piece ahead | Copied in 3.4-4.4 s instead of 6.3-6.8 s (three alternating runs) |
+| The tool keeps freed buffers in its heap | 50,000 page faults instead of 430,000, and 1.1-1.3 s of system time instead of 2.4-2.6. The disk's noise hid the effect on wall time. |
+| Pieces of 4 MiB | Not built: `dd` is no faster with 4 MiB than with 1 MiB here, and the primary's event loop would stall longer. |
+
+The floor is a read, a write and the verification's read of each byte, on one disk.
+
+## Load
+
+Each byte goes to the log and to the checkpoint, so the ceiling is half of `dd`'s rate; see [bulk-load.md](bulk-load.md).
+In three runs in which `dd` wrote 750-1,050 MiB/s, no other chunk size or depth was faster than the default beyond the noise:
+
+| Chunk, depth | Empty node, MiB/s | Overwriting |
+|---|---|---|
+| 256 KiB, 32 (default) | 321-517 | 468-639 |
+| 256 KiB, 128 | 394-483 | 370-539 |
+| 1 MiB, 32 | 381-529 | 434-624 |
+| 64 KiB, 64 | 448-563 | 550-683 |
+
+Going further means writing each byte once. Suspending checkpoints would only postpone the second write, and lift the bound on restart time.
+
+## Mount
+
+One thread read the kernel's requests and handed each to the client's thread, through a timer. Now the client's event loop
+watches the FUSE descriptor. Medians in microseconds, of three runs that alternate between two mounts every 30 files:
+
+| Operation | Two threads | One thread | Gain in each run |
+|---|---|---|---|
+| `stat` | 708-1,103 | 524-804 | 21-27% |
+| Create, write 4 KiB, close | 1,665-2,532 | 1,266-2,009 | 19-24% |
+| Open, read 4 KiB, close | 1,524-2,319 | 1,148-1,670 | 12-28% |
+| `unlink` | 1,031-1,561 | 762-1,139 | 14-27% |
+| Write 16 MiB | 59,000-62,000 | 53,000-58,000 | 1-12% |
+
+The mount's CPU time fell by 21-27%. The servers' heap settings did not speed up its large files.
+
+## Process start
+
+`minitx read` is almost all process start: half in the kernel, and a third in the dynamic loader, for 31 libraries.
+`minitx --version`, mean of 150 runs, where `/bin/true` takes 0.9 ms:
+
+| Linking | Milliseconds |
+|---|---|
+| As built | 9.2 |
+| Not position-independent | 9.1 |
+| Static Abseil | 7.8 |
+| Also static libstdc++, and not position-independent | 8.0 |
+| Without cpp-httplib and its four compression libraries | 7.8 |
+| Static Abseil, and without cpp-httplib, OpenSSL, FUSE and prometheus-cpp | 4.0 |
+
+None was adopted. Even the last needs a second program for TLS, the mount and the exporter, and Debian has no static
+spdlog, fmt, toml++, cpp-httplib or prometheus-cpp. Scripts that make many calls should use the Python package.
