@@ -11,9 +11,10 @@ import tempfile
 import time
 import uuid
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 
-from promises.campaign import RunOptions, execute_run
+from promises.campaign import Run, RunOptions, execute_run
 from promises.checks import check_history
 from promises.checks.violation import Violation
 from promises.clients import ClientPool
@@ -24,6 +25,7 @@ from promises.network import Host
 from promises.overload import MIN_GOODPUT_RATIO, WORKLOADS, measure_overload
 from promises.recorder import run_client
 from promises.records import CLOCKS, RecordWriter
+from promises.scenarios import RELEASE_SCENARIOS, SCENARIOS
 from promises.soak import run_soak
 from promises.summary import format_counts, merge_totals, summarize_history
 
@@ -54,11 +56,34 @@ def run_campaign(arguments: argparse.Namespace) -> int:
             first_faults, itertools.count(arguments.seed), itertools.cycle(arguments.replicas)
         )
     ]
+    return execute_runs([(options, Run.inject_faults) for options in runs], arguments.jobs)
+
+
+def run_scenarios(arguments: argparse.Namespace) -> int:
+    directory = get_output_directory(arguments)
+    release = arguments.release.resolve() if arguments.release else None
+    scenarios = RELEASE_SCENARIOS if release else SCENARIOS
+    if unknown := set(arguments.only) - scenarios.keys():
+        sys.exit(f"unknown scenarios={sorted(unknown)} release={release} expected={[*scenarios]}")
+    pairs = itertools.product(arguments.only or scenarios, arguments.replicas)
+    runs = [
+        (RunOptions(
+            directory / f"{name}-{seed}", replica_count, arguments.faults, seed,
+            rate=arguments.rate, use_etcd=arguments.etcd, keep_files=arguments.keep,
+            release_directory=release,
+        ), scenarios[name])
+        for seed, (name, replica_count) in enumerate(pairs, arguments.seed)
+    ]
+    return execute_runs(runs, arguments.jobs)
+
+
+def execute_runs(runs: list[tuple[RunOptions, Callable[[Run], None]]], job_count: int) -> int:
+    """Prints the reports, and returns the exit code."""
     fault_counts: Counter[str] = Counter()
     totals: Counter[str] = Counter()
     violation_count = 0
-    with concurrent.futures.ProcessPoolExecutor(arguments.jobs) as executor:
-        futures = [executor.submit(execute_run, options) for options in runs]
+    with concurrent.futures.ProcessPoolExecutor(job_count) as executor:
+        futures = [executor.submit(execute_run, *run) for run in runs]
         for future in concurrent.futures.as_completed(futures):
             report = future.result()
             print(
@@ -85,7 +110,8 @@ def run_soak_command(arguments: argparse.Namespace) -> int:
 def run_overload_command(arguments: argparse.Namespace) -> int:
     directory = get_output_directory(arguments)
     result = measure_overload(
-        directory, arguments.replicas, arguments.seconds, WORKLOADS[arguments.workload]
+        directory, arguments.replicas, arguments.seconds, WORKLOADS[arguments.workload],
+        arguments.proxy,
     )
     print(f"{result} goodput_ratio={result.goodput_ratio:.2f}")
     violations = list(result.check_safety())
@@ -129,15 +155,24 @@ def add_local_commands(commands: "argparse._SubParsersAction[argparse.ArgumentPa
     run.set_defaults(handler=run_campaign)
     run.add_argument("--faults", type=int, default=100, help="total number of faults")
     run.add_argument("--faults-per-run", type=int, default=50, help="faults per cluster")
-    run.add_argument("--jobs", type=int, default=2, help="clusters at a time")
-    run.add_argument("--replicas", type=int, nargs="+", choices=[1, 3], default=[1, 3])
     run.add_argument("--only", nargs="+", default=[], choices=[fault.name for fault in FAULTS],
                      metavar="FAULT", help="inject only these faults")
     run.add_argument("--max-overlap", type=int, choices=[1, 2, 3], default=3)
-    run.add_argument("--rate", type=float, default=400, help="operations per second per client")
-    run.add_argument("--seed", type=int, default=random.randrange(10**6))
-    run.add_argument("--etcd", action="store_true", help="run two managers on etcd")
-    run.add_argument("--keep", action="store_true", help="keep the files of passing runs")
+
+    scenarios = commands.add_parser("scenarios", help="run scripted events under recorded load")
+    scenarios.set_defaults(handler=run_scenarios)
+    scenarios.add_argument("--only", nargs="+", default=[], metavar="SCENARIO")
+    scenarios.add_argument("--faults", type=int, default=30, help="in a scenario that has faults")
+    scenarios.add_argument("--release", type=Path, metavar="DIRECTORY",
+                           help="a built checkout of an earlier release; selects the upgrades")
+
+    for command in (run, scenarios):
+        command.add_argument("--jobs", type=int, default=2, help="clusters at a time")
+        command.add_argument("--replicas", type=int, nargs="+", choices=[1, 3], default=[1, 3])
+        command.add_argument("--rate", type=float, default=400, help="per second and client")
+        command.add_argument("--seed", type=int, default=random.randrange(10**6))
+        command.add_argument("--etcd", action="store_true", help="run two managers on etcd")
+        command.add_argument("--keep", action="store_true", help="keep the files of passing runs")
 
     soak = commands.add_parser("soak", help="track resource use under client churn")
     soak.set_defaults(handler=run_soak_command)
@@ -147,10 +182,11 @@ def add_local_commands(commands: "argparse._SubParsersAction[argparse.ArgumentPa
     overload.set_defaults(handler=run_overload_command)
     overload.add_argument("--seconds", type=int, default=10, help="duration of each load")
     overload.add_argument("--workload", choices=WORKLOADS, default="kv")
+    overload.add_argument("--proxy", action="store_true", help="connect through a proxy")
 
     for command in (soak, overload):
         command.add_argument("--replicas", type=int, choices=[1, 3], default=3)
-    for command in (run, soak, overload):
+    for command in (run, scenarios, soak, overload):
         command.add_argument("--directory", help="output directory; default: a temporary one")
 
 

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -13,8 +14,11 @@ from promises.checks import check_history
 from promises.checks.violation import Violation
 from promises.clients import ClientPool, start_command
 from promises.cluster import Cluster, ClusterOptions
-from promises.environment import wait_until
-from promises.faults import FAULTS, Fault, FaultContext, cut_power, start_servers
+from promises.environment import MINITX, get_release_program
+from promises.faults import (
+    FAULTS, Fault, FaultContext, cut_power, force_promotion, get_last_follower,
+    remove_latent_damage, start_servers, wait_for_failover,
+)
 from promises.history import load_history
 from promises.records import RecordWriter
 from promises.summary import summarize_history
@@ -22,6 +26,12 @@ from promises.summary import summarize_history
 # Time from one injection to the next step: shorter and longer than the failure detector's timeout.
 FAULT_SECONDS = (0.0, 0.03, 0.15, 0.5, 1.2, 6.0)
 FAULT_SECONDS_WEIGHTS = (6, 6, 6, 6, 6, 1)
+NODE_SIZE = "12MiB"
+# Each applies to half of the runs. The first puts both followers on disk, and the others make this
+# small load reach the node's overload queue and its refusals.
+OPTIONAL_SETTINGS = {
+    "in_memory_replica_count": 1, "max_requests_per_pass": 1, "max_queued_request_bytes": "64KiB",
+}
 
 
 @dataclass(frozen=True)
@@ -36,6 +46,8 @@ class RunOptions:
     rate: float = 400.0
     use_etcd: bool = False
     keep_files: bool = False
+    # A built checkout of an earlier release, on which the servers and half of the clients start.
+    release_directory: Path | None = None
 
 
 @dataclass
@@ -50,11 +62,11 @@ class RunReport:
 
 class Run:
     def __init__(self, cluster: Cluster, pool: ClientPool, report: RunReport) -> None:
-        self._cluster = cluster
-        self._pool = pool
-        self._report = report
+        self.cluster = cluster
+        self.pool = pool
+        self.report = report
         self._options = report.options
-        self._random = random.Random(self._options.seed)
+        self.generator = random.Random(self._options.seed)
         self._writer = RecordWriter(self._options.directory / "faults.jsonl", "monotonic")
         self._faults = []
         for fault in FAULTS:
@@ -68,23 +80,26 @@ class Run:
                 self._faults.append(fault)
 
     def inject_faults(self) -> None:
-        self._wait_for_recovery()
-        while self._faults and self._report.fault_counts.total() < self._options.fault_count:
+        while self._faults and self.report.fault_counts.total() < self._options.fault_count:
             self._run_episode(self._choose_faults())
-        self._pool.drain_clients()
+
+    def close(self) -> None:
         self._writer.close()
 
     def _choose_faults(self) -> list[Fault]:
         """Prefers the least used first fault, so that short runs cover many kinds."""
-        counts = self._report.fault_counts
-        first = min(self._faults, key=lambda fault: (counts[fault.name], self._random.random()))
+        counts = self.report.fault_counts
+        first = min(self._faults, key=lambda fault: (counts[fault.name], self.generator.random()))
         others = [fault for fault in self._faults if not fault.must_be_first]
-        count = min(self._random.choice([1, 1, 2, 2, 3]), self._options.max_overlap)
-        return [first, *self._random.choices(others, k=count - 1 if others else 0)]
+        count = min(self.generator.choice([1, 1, 2, 2, 3]), self._options.max_overlap)
+        return [first, *self.generator.choices(others, k=count - 1 if others else 0)]
 
     def _run_episode(self, faults: list[Fault]) -> None:
-        context = create_context(self._cluster, self._pool, self._random)
+        context = create_context(self.cluster, self.pool, self.generator)
         start_time = time.monotonic()
+        proxied_count = self.pool.get_proxied_count()
+        context.coverage["proxied_client_episodes"] += proxied_count
+        context.coverage["direct_client_episodes"] += len(self.pool.clients) - proxied_count
         descriptions = []
         active = []
         for fault in faults:
@@ -92,31 +107,42 @@ class Run:
             active.append(contextlib.ExitStack())
             descriptions.append(f"{fault.name}({active[-1].enter_context(fault.inject(context))})")
             self._writer.append_record("injected", fault=descriptions[-1])
-            self._report.fault_counts[fault.name] += 1
-            self._run_load(self._random.choices(FAULT_SECONDS, FAULT_SECONDS_WEIGHTS)[0])
-        for index in self._random.sample(range(len(active)), len(active)):
+            self.report.fault_counts[fault.name] += 1
+            self._run_load(self.generator.choices(FAULT_SECONDS, FAULT_SECONDS_WEIGHTS)[0])
+        for index in self.generator.sample(range(len(active)), len(active)):
             active[index].close()
             self._writer.append_record("healed", fault=descriptions[index])
-            self._run_load(self._random.choice([0.0, 0.1, 0.5]))
+            self._run_load(self.generator.choice([0.0, 0.1, 0.5]))
         try:
-            self._wait_for_recovery()
+            self.wait_for_recovery()
         except (TimeoutError, ChildProcessError) as error:
             raise type(error)(f"{error} faults={descriptions}") from error
         self._writer.append_record(
             "episode", faults=descriptions, start_time=start_time,
             crash_time=context.get_crash_time(),
         )
+        self.report.totals.update(context.coverage)
+        self._prepare_next_episode(context)
+
+    def _prepare_next_episode(self, context: FaultContext) -> None:
+        for server in context.damaged_replicas:
+            if remove_latent_damage(server):
+                self.report.totals["latent_damages"] += 1
+                self.wait_for_recovery()
+        # A client that has left its proxy returns only with new connections, so most are replaced.
+        for proxy in context.failed_proxies:
+            if self.generator.random() < 0.7:
+                self.cluster.start_proxies()
+                self.pool.restart_clients(proxy.host)
+                self.pool.wait_for_progress()
 
     def _run_load(self, seconds: float) -> None:
-        self._pool.replace_exited_clients()
+        self.pool.replace_exited_clients()
         time.sleep(seconds)
 
-    def _wait_for_recovery(self) -> None:
-        self._cluster.wait_until_healthy()
-        history_sizes = self._pool.get_history_sizes()
-        wait_until(
-            lambda: self._pool.has_progress_since(history_sizes), "a commit in every session"
-        )
+    def wait_for_recovery(self) -> None:
+        self.cluster.wait_until_healthy()
+        self.pool.wait_for_progress()
 
 
 def create_context(cluster: Cluster, pool: ClientPool, generator: random.Random) -> FaultContext:
@@ -133,36 +159,72 @@ def read_state(cluster: Cluster, output_file: Path) -> bytes:
     return output_file.read_bytes()
 
 
+def compare_state(cluster: Cluster, name: str, expected: bytes, report: RunReport) -> None:
+    if read_state(cluster, report.options.directory / name) != expected:
+        message = f"final-state.json differs from {name}"
+        report.violations.append(Violation("durable_survival", message))
+
+
+def promote_last_followers(context: FaultContext) -> None:
+    pairs = [
+        (primary, get_last_follower(context, node_id))
+        for node_id, primary in enumerate(context.primaries)
+    ]
+    for primary, follower in pairs:
+        force_promotion(context, primary, follower)
+    for primary, follower in pairs:
+        wait_for_failover(context, primary)
+        role = context.cluster.get_replica_status(follower).get("role")
+        context.coverage["compared_follower_images"] += role == "primary"
+
+
 def check_final_state(cluster: Cluster, pool: ClientPool, report: RunReport) -> None:
-    """Checks the history, then that the disks hold what the primaries served."""
+    """Checks the history, then that the followers and the disks hold what the primaries served."""
     directory = report.options.directory
     state = read_state(cluster, directory / "final-state.json")
     history = load_history(directory)
     report.violations += check_history(history)
-    report.totals = summarize_history(history)
+    report.totals.update(summarize_history(history))
     cluster.wait_until_unlocked()
     context = create_context(cluster, pool, random.Random(report.options.seed))
+    if {"replicas", "network"} <= cluster.get_capabilities():
+        promote_last_followers(context)
+        compare_state(cluster, "follower-state.json", state, report)
+        report.totals.update(context.coverage)
     cut_power(context, cluster.get_servers())
     start_servers(context, cluster.get_servers())
     cluster.wait_until_healthy()
-    if read_state(cluster, directory / "restarted-state.json") != state:
-        message = "final-state.json differs from restarted-state.json"
-        report.violations.append(Violation("durable_survival", message))
+    compare_state(cluster, "restarted-state.json", state, report)
 
 
-def execute_run(options: RunOptions) -> RunReport:
+def choose_cluster_options(options: RunOptions) -> ClusterOptions:
+    generator = random.Random(f"settings-{options.seed}")
+    settings = {key: value for key, value in OPTIONAL_SETTINGS.items() if generator.random() < 0.5}
+    release = options.release_directory
+    return ClusterOptions(
+        options.replica_count, NODE_SIZE, options.use_etcd, use_proxies=True,
+        program=get_release_program(release) if release else MINITX,
+        settings={} if release else settings,
+    )
+
+
+def execute_run(
+    options: RunOptions, scenario: Callable[[Run], None] = Run.inject_faults
+) -> RunReport:
     """Deletes the directory unless it is evidence of a violation."""
     report = RunReport(options)
-    cluster_options = ClusterOptions(options.replica_count, use_etcd=options.use_etcd)
     try:
         with (
-            Cluster(options.directory, cluster_options) as cluster,
+            Cluster(options.directory, choose_cluster_options(options)) as cluster,
             contextlib.closing(ClientPool(
                 cluster.cluster_file, options.directory / "history", cluster.client_hosts,
-                options.rate,
+                options.rate, release_directory=options.release_directory,
             )) as pool,
+            contextlib.closing(Run(cluster, pool, report)) as run,
         ):
-            Run(cluster, pool, report).inject_faults()
+            run.wait_for_recovery()
+            scenario(run)
+            pool.drain_clients()
             check_final_state(cluster, pool, report)
     except (TimeoutError, subprocess.TimeoutExpired) as error:
         report.violations.append(Violation("progress", str(error)))

@@ -7,9 +7,10 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
-from promises.environment import PYTHON_PATH
+from promises.environment import PYTHON_PATH, wait_until
 from promises.network import Host
 from promises.recorder import DRAIN_TIMEOUT_SECONDS, get_session_files
+from promises.resources import is_proxied
 
 
 @dataclass
@@ -19,11 +20,17 @@ class ClientProcess:
     process: "subprocess.Popen[bytes]"
 
 
-def start_command(host: Host, *arguments: object) -> "subprocess.Popen[bytes]":
-    """Starts a subcommand of this package on `host`."""
+def start_command(
+    host: Host, *arguments: object, release_directory: Path | None = None
+) -> "subprocess.Popen[bytes]":
+    """Starts a subcommand of this package on `host`, optionally with a release's library."""
+    environment = os.environ | {"PYTHONPATH": PYTHON_PATH}
+    if release_directory:
+        environment["PYTHONPATH"] = f"{release_directory / 'python'}:{PYTHON_PATH}"
+        environment["MINITX_LIBRARY"] = str(release_directory / "build" / "lib" / "libminitx.so")
     return subprocess.Popen(
         host.wrap_command([sys.executable, "-m", "promises", *map(str, arguments)]),
-        env=os.environ | {"PYTHONPATH": PYTHON_PATH},
+        env=environment,
     )
 
 
@@ -31,14 +38,19 @@ class ClientPool:
     def __init__(
         self, cluster_file: Path, directory: Path, hosts: list[Host], rate: float,
         clock: str = "monotonic", first_client_id: int = 0,
+        release_directory: Path | None = None,
     ) -> None:
-        """Runs one client per entry of `hosts`, each at up to `rate` operations per second."""
+        """Runs one client per entry of `hosts`, each at up to `rate` operations per second.
+
+        With `release_directory`, the clients with an odd id use that release.
+        """
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
         self._arguments = [
             "client", "--cluster", cluster_file, "--history", directory, "--rate", rate,
             "--clock", clock,
         ]
+        self._release_directory = release_directory
         self._next_client_id = first_client_id
         self.clients = [self._start_client(host) for host in hosts]
 
@@ -48,10 +60,21 @@ class ClientPool:
                 self._check_exit_code(client)
                 self.clients[index] = self._start_client(client.host)
 
-    def get_history_sizes(self) -> dict[Path, int]:
+    def get_proxied_count(self) -> int:
+        return sum(is_proxied(client.process.pid) for client in self.clients)
+
+    def restart_clients(self, host: Host) -> None:
+        self._drain_clients([client for client in self.clients if client.host == host])
+        self.replace_exited_clients()
+
+    def wait_for_progress(self) -> None:
+        history_sizes = self._get_history_sizes()
+        wait_until(lambda: self._has_progress_since(history_sizes), "a commit in every session")
+
+    def _get_history_sizes(self) -> dict[Path, int]:
         return {path: path.stat().st_size for path in self._get_session_files() if path.exists()}
 
-    def has_progress_since(self, history_sizes: dict[Path, int]) -> bool:
+    def _has_progress_since(self, history_sizes: dict[Path, int]) -> bool:
         """Whether each running session has recorded a commit beyond its size in the argument."""
         self.replace_exited_clients()
         for path in self._get_session_files():
@@ -65,9 +88,12 @@ class ClientPool:
 
     def drain_clients(self) -> None:
         """Stops each client after it has learned the durable outcome of all its operations."""
-        for client in self.clients:
+        self._drain_clients(self.clients)
+
+    def _drain_clients(self, clients: list[ClientProcess]) -> None:
+        for client in clients:
             client.process.terminate()
-        for client in self.clients:
+        for client in clients:
             client.process.wait(DRAIN_TIMEOUT_SECONDS + 15)
             self._check_exit_code(client)
 
@@ -86,7 +112,10 @@ class ClientPool:
     def _start_client(self, host: Host) -> ClientProcess:
         client_id = self._next_client_id
         self._next_client_id += 1
-        process = start_command(host, *self._arguments, "--client-id", client_id)
+        process = start_command(
+            host, *self._arguments, "--client-id", client_id,
+            release_directory=self._release_directory if client_id % 2 else None,
+        )
         return ClientProcess(client_id, host, process)
 
     @staticmethod

@@ -18,6 +18,7 @@ from promises.server import Server
 CLUSTER_SIZE = 4
 REPLICA_HOST_COUNT = 4
 CLIENT_HOST_COUNT = 3
+PROXY_HOST_COUNT = 2
 ETCD_GATEWAY_ADDRESS = "127.0.0.1:23790"
 # Frequent checkpoints make faults coincide with checkpoints and log truncation.
 DEFAULT_SETTINGS: dict[str, object] = {"checkpoint_log_bytes": "256KiB"}
@@ -33,6 +34,10 @@ class ClusterOptions:
     use_fault_disks: bool = True
     # Hosts in namespaces always use TLS.
     use_tls: bool = False
+    # Runs a proxy on some of the client hosts.
+    use_proxies: bool = False
+    # Creates the cluster, and runs its managers and replicas.
+    program: str = MINITX
     descriptor_limit: int | None = None
     settings: Mapping[str, object] = field(default_factory=dict)
 
@@ -47,6 +52,7 @@ class Cluster:
         self.replicas: list[Server] = []
         # With etcd, this includes the etcd processes.
         self.managers: list[Server] = []
+        self.proxies: list[Server] = []
         self._use_namespaces = options.use_namespaces and can_create_namespaces()
         if options.use_etcd and not self._use_namespaces:
             raise PermissionError("use_etcd=True requires network namespaces")
@@ -59,8 +65,11 @@ class Cluster:
             self._create_hosts()
             self._create_servers(self._create_cluster_file())
             for host in self.hosts[:REPLICA_HOST_COUNT]:
-                self.run_command("format", "--host", host.address, host=host)
+                self.run_command(
+                    "format", "--host", host.address, host=host, program=self.options.program
+                )
             self.start_servers()
+            self.start_proxies()
             self._resources = resources.pop_all()
         return self
 
@@ -89,11 +98,24 @@ class Cluster:
         for server in self.get_servers():
             server.start_process()
 
+    def start_proxies(self) -> None:
+        """Returns when each proxy listens."""
+        for proxy in self.proxies:
+            proxy.start_process()
+
+        def is_listening(proxy: Server) -> bool:
+            proxy.check_process()
+            sockets = Path(f"/proc/{proxy.get_pid()}/net/unix").read_text()
+            return f"@minitx-proxy-{self.cluster_id}-" in sockets
+
+        wait_until(lambda: all(map(is_listening, self.proxies)), "the sockets of the proxies")
+
     def run_command(
-        self, *arguments: object, check: bool = True, host: Host | None = None
+        self, *arguments: object, check: bool = True, host: Host | None = None,
+        program: str = MINITX,
     ) -> str:
         """Runs a minitx command, by default on the control host, and returns its output."""
-        command = [MINITX, *map(str, arguments), "--cluster", str(self.cluster_file)]
+        command = [program, *map(str, arguments), "--cluster", str(self.cluster_file)]
         result = subprocess.run(
             (host or self.control_host).wrap_command(command),
             capture_output=True, text=True, timeout=120,
@@ -106,6 +128,12 @@ class Cluster:
         output = self.run_command("status", "--json", check=False)
         return json.loads(output) if output else {"nodes": []}
 
+    def get_replica_status(self, server: Server) -> Any:
+        """Returns the server's entry in `status --json`, or an empty dictionary."""
+        address = f"{server.host.address}:{server.port}"
+        replicas = (replica for node in self.get_status()["nodes"] for replica in node["replicas"])
+        return next((replica for replica in replicas if replica["address"] == address), {})
+
     def wait_until_unlocked(self) -> None:
         def is_unlocked() -> bool:
             return [node["lock_count"] for node in self.get_status()["nodes"]] == [0] * CLUSTER_SIZE
@@ -117,7 +145,7 @@ class Cluster:
         primaries: list[Server] = []
 
         def is_healthy() -> bool:
-            for server in self.get_servers():
+            for server in self.get_servers() + self.proxies:
                 server.check_process()
             status = self.get_status()
             (self.directory / "status.json").write_text(json.dumps(status, indent=1))
@@ -139,7 +167,9 @@ class Cluster:
         if self._use_namespaces:
             self._network = self._resources.enter_context(contextlib.closing(Network(host_count)))
         self.hosts = self._network.hosts if self._network else create_loopback_hosts(host_count)
-        self.client_hosts = self.hosts[REPLICA_HOST_COUNT:REPLICA_HOST_COUNT + CLIENT_HOST_COUNT]
+        hosts = self.hosts[REPLICA_HOST_COUNT:REPLICA_HOST_COUNT + CLIENT_HOST_COUNT]
+        # One entry per client process. Two share the first host, and so its proxy.
+        self.client_hosts = [*hosts, hosts[0]]
         self._manager_hosts = self.hosts[-3:-1] if self.options.use_etcd else [self.hosts[-3]]
         self.control_host = self.hosts[-1]
 
@@ -159,7 +189,8 @@ class Cluster:
         arguments = [str(word) for option in options.items() for word in option]
         if self.options.use_tls:
             arguments.append("--tls")
-        subprocess.run([MINITX, "init", *arguments], check=True, stdout=subprocess.DEVNULL)
+        command = [self.options.program, "init", *arguments]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         lines = []
         for line in self.cluster_file.read_text().splitlines():
             # A data directory is a subdirectory of its disk, as in a deployment.
@@ -188,7 +219,16 @@ class Cluster:
         for index, host in enumerate(self._manager_hosts):
             self.managers.append(self._add_server(f"etcd-gateway-{index}", host, command))
 
+    def _create_proxies(self) -> None:
+        """Loopback hosts share one network namespace, and so one proxy."""
+        for index, host in enumerate(self.client_hosts[:PROXY_HOST_COUNT if self._network else 1]):
+            command = [MINITX, "proxy", f"--threads={index + 1}", f"--cluster={self.cluster_file}"]
+            self.proxies.append(self._add_server(f"proxy-{index}", host, command))
+
     def _create_servers(self, config: dict[str, Any]) -> None:
+        self.cluster_id: str = config["cluster_id"]
+        if self.options.use_proxies:
+            self._create_proxies()
         if self.options.use_etcd:
             self._create_etcd_servers()
         for index, manager in enumerate(config["managers"]):
@@ -202,7 +242,7 @@ class Cluster:
     def _add_minitx_server(self, config: dict[str, str], *arguments: object) -> Server:
         address, _, port = config["address"].rpartition(":")
         host = next(host for host in self.hosts if host.address == address)
-        command = [MINITX, *map(str, arguments), "--cluster", str(self.cluster_file)]
+        command = [self.options.program, *map(str, arguments), "--cluster", str(self.cluster_file)]
         if self.options.descriptor_limit:
             command = ["prlimit", f"--nofile={self.options.descriptor_limit}", *command]
         mount_point = (self.directory / config["data_directory"]).parent

@@ -44,10 +44,12 @@ def can_mount_disks() -> bool:
     return True
 
 
-def flip_bits(directory: Path, generator: random.Random, count: int) -> list[str]:
-    """Flips bits in nonzero bytes of random files, and returns their positions."""
+def flip_bits(
+    directory: Path, generator: random.Random, count: int, pattern: str = "*"
+) -> list[str]:
+    """Flips bits in nonzero bytes of random files that match, and returns their positions."""
     positions = []
-    paths = sorted(path for path in directory.rglob("*") if path.is_file())
+    paths = sorted(path for path in directory.rglob(pattern) if path.is_file())
     for path in generator.choices(paths, k=count) if paths else ():
         data = path.read_bytes().rstrip(b"\0")
         candidates = (generator.randrange(len(data)) for _ in range(10000 if data else 0))

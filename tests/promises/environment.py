@@ -13,6 +13,11 @@ FAULT_CLOCK = str(BUILD_DIRECTORY / "tests" / "libfault_clock.so")
 PYTHON_PATH = f"{REPOSITORY / 'python'}:{REPOSITORY / 'tests'}"
 
 
+def get_release_program(release_directory: Path) -> str:
+    """`release_directory` is a built checkout of an earlier release."""
+    return str(release_directory / "build" / "bin" / "minitx")
+
+
 def wait_until(is_done: Callable[[], object], description: str, timeout: float = 60.0) -> None:
     deadline = time.monotonic() + timeout
     while not is_done():

@@ -10,9 +10,11 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+from promises import layout
 from promises.clients import ClientPool
 from promises.cluster import Cluster
 from promises.disk import NORMAL_SYNC_LATENCY_US, flip_bits
+from promises.environment import MINITX, wait_until
 from promises.network import Host
 from promises.server import Server
 
@@ -33,6 +35,10 @@ class FaultContext:
     crashed: set[Server] = field(default_factory=set)
     # When the failure began: the first crash, or the first fault that can stop a majority sync.
     failure_time: float | None = None
+    failed_proxies: list[Server] = field(default_factory=list)
+    damaged_replicas: list[Server] = field(default_factory=list)
+    # How often the faults reached the state that they aim at.
+    coverage: Counter[str] = field(default_factory=Counter)
 
     def choose_replica(self) -> Server:
         if self.generator.random() < 0.25:
@@ -186,6 +192,19 @@ def pause_client(context: FaultContext) -> Steps:
     client.process.send_signal(signal.SIGCONT)
 
 
+def choose_proxy(context: FaultContext) -> Server:
+    context.failed_proxies.append(context.generator.choice(context.cluster.proxies))
+    return context.failed_proxies[-1]
+
+
+def kill_proxy(context: FaultContext) -> Steps:
+    return crash_servers(context, [choose_proxy(context)], kill_servers)
+
+
+def pause_proxy(context: FaultContext) -> Steps:
+    return pause_server(context, choose_proxy(context))
+
+
 def get_links(host: Host, peers: list[Host]) -> list[tuple[Host, Host]]:
     return [link for peer in peers if peer != host for link in ((host, peer), (peer, host))]
 
@@ -303,14 +322,95 @@ def stop_for_damage(context: FaultContext, server: Server) -> None:
 def flip_disk_bits(context: FaultContext) -> Steps:
     server = context.choose_replica()
     stop_for_damage(context, server)
+    context.damaged_replicas.append(server)
     positions = flip_bits(server.backing_directory, context.generator, count=3)
     yield f"{server.name} {' '.join(positions)}"
     server.start_process()
 
 
+def force_promotion(context: FaultContext, primary: Server, successor: Server) -> None:
+    """Kills `primary` at a time when `successor` has a longer log than the other follower."""
+    assert primary.node_id is not None
+    cluster = context.cluster
+    followers = set(cluster.get_replicas(primary.node_id)) - {primary, successor}
+    context.record_failure()
+    with cluster.get_network().drop_packets([(primary.host, each.host) for each in followers]):
+        cluster.run_command("exec", f"add {primary.node_id} {layout.UNUSED_OFFSET} 1")
+        kill_servers(context, [primary])
+        primary.wait_for_exit()
+
+
+def get_last_follower(context: FaultContext, node_id: int) -> Server:
+    """The end of a node's replica list keeps its image on disk."""
+    replicas = context.cluster.get_replicas(node_id)
+    return [server for server in replicas if server not in context.primaries][-1]
+
+
+def wait_for_failover(context: FaultContext, primary: Server) -> None:
+    def is_available() -> bool:
+        return any(
+            node["available"] and replica["role"] == "primary"
+            and replica["address"] != f"{primary.host.address}:{primary.port}"
+            for node in context.cluster.get_status()["nodes"] if node["node_id"] == primary.node_id
+            for replica in node["replicas"]
+        )
+
+    wait_until(is_available, f"a failover from {primary.name}")
+
+
+def promote_follower_on_disk(context: FaultContext) -> Steps:
+    primary = context.primaries[context.focus_node_id]
+    follower = get_last_follower(context, context.focus_node_id)
+    statistics = context.cluster.get_replica_status(follower).get("statistics", {})
+    force_promotion(context, primary, follower)
+    wait_for_failover(context, primary)
+    is_promoted = context.cluster.get_replica_status(follower).get("role") == "primary"
+    is_on_disk = statistics.get("unloaded_bytes", 0) > 0
+    context.coverage["promotions_from_disk"] += is_promoted and is_on_disk
+    yield f"{primary.name} successor={follower.name} is_promoted={is_promoted}"
+    primary.start_process()
+
+
+def promote_damaged_follower(context: FaultContext) -> Steps:
+    """The damage surfaces when the follower loads its image, so it counts as a second crash."""
+    primary = context.primaries[context.focus_node_id]
+    follower = get_last_follower(context, context.focus_node_id)
+    context.record_crash([follower])
+    context.damaged_replicas.append(follower)
+    follower.send_disk_command("freeze")
+    positions = flip_bits(follower.backing_directory, context.generator, 8, "extents")
+    follower.send_disk_command("heal")
+    force_promotion(context, primary, follower)
+    yield f"{primary.name} successor={follower.name} {' '.join(positions)}"
+    primary.start_process()
+
+
 def erase_disk(server: Server) -> None:
     """Keeps the directory itself, which fault_disk has open."""
     subprocess.run(["find", server.backing_directory, "-mindepth", "1", "-delete"], check=True)
+
+
+def is_directory_intact(server: Server) -> bool:
+    command = [MINITX, "inspect", str(server.backing_directory / "data")]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def remove_latent_damage(server: Server) -> bool:
+    """Erases the disk if it is still damaged, and returns whether it was.
+
+    The scrubber may need longer than an episode. Damage that stayed would add up with that of
+    later episodes to the loss of a majority, after which a node must wait.
+    """
+    server.send_disk_command("freeze")
+    is_intact = is_directory_intact(server)
+    server.send_disk_command("heal")
+    if not is_intact:
+        server.request_stop()
+        server.wait_for_exit()
+        server.send_disk_command("sync")
+        erase_disk(server)
+        server.start_process()
+    return not is_intact
 
 
 def empty_disk(context: FaultContext) -> Steps:
@@ -393,4 +493,8 @@ FAULTS = [
     Fault(flip_disk_bits, ("replicas",), must_be_first=True),
     Fault(empty_disk, ("replicas",), must_be_first=True),
     Fault(restore_old_disk, ("replicas", "disk"), must_be_first=True),
+    Fault(kill_proxy),
+    Fault(pause_proxy),
+    Fault(promote_follower_on_disk, ("replicas", "network"), must_be_first=True),
+    Fault(promote_damaged_follower, ("replicas", "network", "disk"), must_be_first=True),
 ]

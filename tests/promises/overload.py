@@ -38,9 +38,10 @@ WORKLOADS = {
 
 
 def get_peak_resident_bytes(cluster: Cluster) -> int:
-    for server in cluster.get_servers():
+    servers = cluster.get_servers() + cluster.proxies
+    for server in servers:
         server.check_process()
-    return max(get_resident_bytes(server, "VmHWM") for server in cluster.get_servers())
+    return max(get_resident_bytes(server, "VmHWM") for server in servers)
 
 
 @dataclass
@@ -49,6 +50,8 @@ class OverloadResult:
     overloaded_rate: float
     peak_resident_bytes: int
     is_verified: bool
+    # Starts of a primary under load, although no process failed.
+    failover_count: int
 
     @property
     def goodput_ratio(self) -> float:
@@ -72,16 +75,19 @@ def pin_servers(cluster: Cluster) -> None:
 
 
 def measure_overload(
-    directory: Path, replica_count: int, seconds: int, workload: OverloadWorkload
+    directory: Path, replica_count: int, seconds: int, workload: OverloadWorkload,
+    use_proxy: bool = False,
 ) -> OverloadResult:
     options = ClusterOptions(
         replica_count, NODE_SIZE, use_namespaces=False, use_fault_disks=False,
+        use_proxies=use_proxy,
         settings={"checkpoint_log_bytes": "64MiB", **BUFFER_SETTINGS},
     )
     command = ["bench", *workload.arguments, "--json", "--clients", 4, "--duration", f"{seconds}s"]
     with Cluster(directory, options) as cluster:
         cluster.wait_until_healthy()
         pin_servers(cluster)
+        first_epoch = cluster.get_status()["failure_epoch"]
         reports = [
             json.loads(cluster.run_command(*command, "--depth", depth)) for depth in workload.depths
         ]
@@ -92,6 +98,7 @@ def measure_overload(
         result = OverloadResult(
             peak_rate, reports[-1]["updates_per_second"], get_peak_resident_bytes(cluster),
             all(report["verified"] for report in reports),
+            cluster.get_status()["failure_epoch"] - first_epoch,
         )
     shutil.rmtree(directory / "disks")
     return result

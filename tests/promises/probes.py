@@ -6,6 +6,21 @@ import minitx
 
 from promises.cluster import CLUSTER_SIZE
 
+# Requests 512 MiB and stops itself before it reads the replies.
+STALLED_READER = """
+import os, signal, sys, threading, time, minitx
+client = minitx.connect(sys.argv[1])
+request = minitx.Minitransaction().read(0, 1 << 20, 8 << 20)
+sessions = [client.create_session() for _ in range(64)]
+sessions[0].execute(request)
+print(flush=True)
+sys.stdin.readline()
+for session in sessions:
+    threading.Thread(target=session.execute, args=(request, "durable", 60), daemon=True).start()
+time.sleep(0.5)
+os.kill(os.getpid(), signal.SIGSTOP)
+"""
+
 
 def read_bytes(session: minitx.Session, node_id: int, length: int, timeout: float = 30.0) -> bytes:
     transaction = minitx.Minitransaction().read(node_id, 0, length)

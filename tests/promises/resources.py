@@ -1,5 +1,6 @@
-"""Resource use of a server, measured from outside."""
+"""Resource use of a process, measured from outside."""
 
+import contextlib
 import os
 import re
 from pathlib import Path
@@ -16,6 +17,18 @@ def get_resident_bytes(server: Server, field: str = "VmRSS") -> int:
 
 def get_descriptor_count(server: Server) -> int:
     return len(os.listdir(f"/proc/{server.get_pid()}/fd"))
+
+
+def is_proxied(pid: int) -> bool:
+    """Whether the process has a Unix socket, which a client opens only to reach a proxy."""
+    with contextlib.suppress(OSError):  # The process exited.
+        rows = Path(f"/proc/{pid}/net/unix").read_text().splitlines()[1:]
+        sockets = {f"socket:[{row.split()[6]}]" for row in rows}
+        for path in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if int(path.name) > 2 and os.readlink(path) in sockets:
+                    return True
+    return False
 
 
 def get_disk_bytes(server: Server) -> int:

@@ -1,4 +1,4 @@
-"""One manager, replica or etcd process, with its host, disk and wall clock."""
+"""One manager, replica, proxy or etcd process, with its host, disk and wall clock."""
 
 import os
 import signal
@@ -27,7 +27,7 @@ class Server:
         self.log_file = directory / f"{name}.log"
         # Whether a fault explains an exit of the current process.
         self.is_exit_expected = False
-        self._command = command
+        self.command = command
         self._clock_file = directory / f"{name}.clock"
         self._process: subprocess.Popen[bytes] | None = None
         self._clock_file.write_bytes(bytes(8))
@@ -50,7 +50,7 @@ class Server:
         with self.log_file.open("a") as log:
             print(f"--- start: monotonic_time={time.monotonic():.4f}", file=log, flush=True)
             self._process = subprocess.Popen(
-                self.host.wrap_command(self._command),
+                self.host.wrap_command(self.command),
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment,
             )
 

@@ -37,7 +37,7 @@ Sample = dict[str, float]
 
 def take_sample(cluster: Cluster) -> Sample:
     sample: Sample = {}
-    for server in cluster.get_servers():
+    for server in cluster.get_servers() + cluster.proxies:
         server.check_process()
         if server.get_pid():
             sample[f"{server.name} resident_bytes"] = resources.get_resident_bytes(server)
@@ -76,15 +76,16 @@ def run_phase(
         pool.replace_exited_clients()
         time.sleep(CHURN_INTERVAL_SECONDS)
         samples.append(take_sample(cluster))
-        writer.append_record("sample", **samples[-1])
+        writer.append_record("sample", proxied_count=pool.get_proxied_count(), **samples[-1])
     return samples
 
 
 def run_soak(directory: Path, replica_count: int, seconds: float) -> list[Violation]:
     report = RunReport(RunOptions(directory, replica_count, fault_count=1, seed=0))
-    node_size = f"{8 + int(seconds / CHURN_INTERVAL_SECONDS) // 24}MiB"
+    node_size = f"{12 + int(seconds / CHURN_INTERVAL_SECONDS) // 24}MiB"
+    options = ClusterOptions(replica_count, node_size, use_proxies=True)
     with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(Cluster(directory, ClusterOptions(replica_count, node_size)))
+        cluster = stack.enter_context(Cluster(directory, options))
         cluster.wait_until_healthy()
         pool = stack.enter_context(contextlib.closing(ClientPool(
             cluster.cluster_file, directory / "history", cluster.client_hosts, OPERATIONS_PER_SECOND

@@ -5,7 +5,6 @@ from collections import Counter
 from promises.checks.rollback import get_rollback_age, iterate_rollbacks
 from promises.history import History
 
-# The one figure that combines across runs by maximum.
 MAX_AGE_KEY = "max_rollback_age_ms"
 
 
@@ -25,9 +24,9 @@ def summarize_history(history: History) -> Counter[str]:
 
 
 def merge_totals(totals: Counter[str], other: Counter[str]) -> None:
-    max_age = max(totals[MAX_AGE_KEY], other[MAX_AGE_KEY])
-    totals.update(other)
-    totals[MAX_AGE_KEY] = max_age
+    """Figures named max_* combine by maximum, and the others by sum."""
+    for name, count in other.items():
+        totals[name] = max(totals[name], count) if name.startswith("max_") else totals[name] + count
 
 
 def format_counts(counts: Counter[str]) -> str:

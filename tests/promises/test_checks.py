@@ -246,3 +246,13 @@ def test_record_that_a_kill_truncated_is_ignored(tmp_path):
     writer.close()
     path.write_text(path.read_text() + '{"event":"dur')
     assert [record["event"] for record in read_records(path)] == ["durable"]
+
+
+@pytest.mark.parametrize("key", range(layout.ZIPF_REGISTER_COUNT, layout.REGISTER_COUNT))
+def test_large_register_with_exchanged_pieces_is_torn(key):
+    data = layout.encode_register(key, version=3, tag=7)
+    assert layout.decode_register(data) == (3, 7)
+    # A failed masked compare returns only this prefix.
+    assert layout.decode_register(data[:24]) == (3, 7)
+    exchanged = data[:4096] + data[8192:12288] + data[4096:8192] + data[12288:]
+    assert layout.decode_register(exchanged) == (3, layout.TORN_TAG)

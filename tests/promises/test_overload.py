@@ -13,24 +13,9 @@ import pytest
 
 from promises import overload
 from promises.environment import PYTHON_PATH
-from promises.probes import check_service
+from promises.probes import STALLED_READER, check_service
 
 DESCRIPTOR_LIMIT = 512
-
-# Requests 512 MiB and stops itself before it reads the replies.
-STALLED_READER = """
-import os, signal, sys, threading, time, minitx
-client = minitx.connect(sys.argv[1])
-request = minitx.Minitransaction().read(0, 1 << 20, 8 << 20)
-sessions = [client.create_session() for _ in range(64)]
-sessions[0].execute(request)
-print(flush=True)
-sys.stdin.readline()
-for session in sessions:
-    threading.Thread(target=session.execute, args=(request, "durable", 60), daemon=True).start()
-time.sleep(0.5)
-os.kill(os.getpid(), signal.SIGSTOP)
-"""
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])

@@ -9,6 +9,8 @@ from promises import layout
 from promises.history import Item
 
 MAX_HELD_BIT_COUNT = 3
+# The probability that an operation also uses each of the registers after the Zipf-distributed ones.
+LARGE_REGISTER_PROBABILITIES = (0.01, 0.001)
 
 
 def get_zipf_weights(count: int, exponent: float) -> list[float]:
@@ -21,7 +23,7 @@ class Workload:
         self._node_ids = range(node_count)
         self._random = generator
         self._node_weights = get_zipf_weights(node_count, 0.7)
-        self._key_weights = get_zipf_weights(layout.REGISTER_COUNT, 1.3)
+        self._key_weights = get_zipf_weights(layout.ZIPF_REGISTER_COUNT, 1.3)
         # The last (version, tag) seen per (node_id, key). Often stale, so compares often fail.
         self._cache: dict[tuple[int, int], tuple[int, int]] = {}
         self._last_addresses: list[tuple[int, int]] = []
@@ -55,8 +57,11 @@ class Workload:
     def _choose_addresses(self) -> list[tuple[int, int]]:
         count = self._random.choice([1, 1, 2, 2, 3, 5])
         keys = self._random.choices(
-            range(layout.REGISTER_COUNT), cum_weights=self._key_weights, k=count
+            range(layout.ZIPF_REGISTER_COUNT), cum_weights=self._key_weights, k=count
         )
+        for key, probability in enumerate(LARGE_REGISTER_PROBABILITIES, layout.ZIPF_REGISTER_COUNT):
+            if self._random.random() < probability:
+                keys.insert(self._random.randint(0, len(keys)), key)
         return list(dict.fromkeys((self._choose_node(), key) for key in keys))
 
     def _generate_read(self) -> list[Item]:

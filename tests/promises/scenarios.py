@@ -1,0 +1,179 @@
+"""Scripted events under recorded load, for the promises that random faults cannot check.
+
+Each scenario gets a healthy cluster and leaves one. The checks of the history follow.
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+from collections.abc import Callable
+
+from promises.campaign import Run
+from promises.checks.violation import Violation
+from promises.disk import flip_bits
+from promises.environment import MINITX, PYTHON_PATH, wait_until
+from promises.faults import is_directory_intact
+from promises.probes import STALLED_READER
+from promises.recorder import TIMEOUTS_SECONDS
+from promises.records import read_records
+from promises.resources import get_resident_bytes
+
+STALLED_READER_COUNT = 4
+# The readers request 2 GiB, of which the proxy may hold 1 MiB per stream.
+MAX_PROXY_RESIDENT_BYTES = 64 << 20
+CHECKPOINT_LOAD_SECONDS = 3.0
+
+
+def report_violation(run: Run, check: str, message: str) -> None:
+    run.report.violations.append(Violation(check, message))
+
+
+def attach_clients(run: Run) -> None:
+    """Requires that new clients use the proxy of their host."""
+    run.cluster.start_proxies()
+    hosts = [proxy.host for proxy in run.cluster.proxies]
+    for host in hosts:
+        run.pool.restart_clients(host)
+    run.pool.wait_for_progress()
+    expected_count = sum(client.host in hosts for client in run.pool.clients)
+    if (count := run.pool.get_proxied_count()) < expected_count:
+        report_violation(run, "proxy_use", f"proxied_count={count} expected={expected_count}")
+
+
+def fail_proxies(run: Run) -> None:
+    """Every session commits while its proxy is still paused, dead or stopped."""
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL, signal.SIGTERM):
+        attach_clients(run)
+        for proxy in run.cluster.proxies:
+            proxy.is_exit_expected = signal_number != signal.SIGSTOP
+            proxy.send_signal(signal_number)
+        # The first commit may have been under way before the signal.
+        for _ in range(2):
+            run.pool.wait_for_progress()
+        for proxy in run.cluster.proxies:
+            proxy.send_signal(signal.SIGCONT)
+        time.sleep(1)
+    attach_clients(run)
+
+
+def stall_proxy_clients(run: Run) -> None:
+    """Clients that never read their replies neither fill the proxy nor stop its other clients."""
+    proxy = run.cluster.proxies[0]
+    command = [sys.executable, "-c", STALLED_READER, str(run.cluster.cluster_file)]
+    with contextlib.ExitStack() as stack:
+        for _ in range(STALLED_READER_COUNT):
+            reader = stack.enter_context(subprocess.Popen(
+                proxy.host.wrap_command(command), bufsize=0, stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE, env={"PYTHONPATH": PYTHON_PATH},
+            ))
+            stack.callback(reader.kill)
+            assert reader.stdin and reader.stdout and reader.stdout.readline() == b"\n"
+            # The reader sends its requests while no reply can reach it.
+            proxy.send_signal(signal.SIGSTOP)
+            reader.stdin.write(b"\n")
+            assert os.WIFSTOPPED(os.waitpid(reader.pid, os.WUNTRACED)[1])
+            proxy.send_signal(signal.SIGCONT)
+            run.pool.wait_for_progress()
+        attach_clients(run)
+        time.sleep(2)
+        run.pool.wait_for_progress()
+        peak_bytes = get_resident_bytes(proxy, "VmHWM")
+    run.report.totals["max_proxy_resident_mib"] = peak_bytes >> 20
+    if peak_bytes > MAX_PROXY_RESIDENT_BYTES:
+        message = f"{proxy.name} peak_bytes={peak_bytes} limit={MAX_PROXY_RESIDENT_BYTES}"
+        report_violation(run, "bounded_memory", message)
+
+
+def damage_idle_replicas(run: Run) -> None:
+    """Without a read or a restart, one replica per node finds and repairs a damaged checkpoint."""
+    cluster = run.cluster
+    time.sleep(CHECKPOINT_LOAD_SECONDS)
+    run.pool.drain_clients()
+    time.sleep(1)
+    count = cluster.options.replica_count
+    servers = [cluster.get_replicas(node_id)[node_id % count] for node_id in range(3)]
+    for server in servers:
+        # Most bytes of the file may be free space.
+        while is_directory_intact(server):
+            if not flip_bits(server.backing_directory, run.generator, 1, "extents"):
+                raise TimeoutError(f"no checkpoint to damage: server={server.name}")
+    for server in servers:
+        wait_until(lambda: is_directory_intact(server), f"the repair of {server.name}")
+        if not cluster.get_replica_status(server)["statistics"]["damaged_chunk_count"]:
+            report_violation(run, "damage_report", f"server={server.name} damaged_chunk_count=0")
+    run.wait_for_recovery()
+
+
+def move_manager(run: Run) -> None:
+    """Running clients follow a failover by the moved manager. Random faults follow."""
+    cluster = run.cluster
+    manager = cluster.managers[-1]
+    index = len(tomllib.loads(cluster.cluster_file.read_text())["managers"]) - 1
+    manager.kill_process()
+    manager.wait_for_exit()
+    # With etcd, the new host needs a gateway, so the manager moves to its peer's host.
+    manager.host = cluster.managers[-2].host if index else cluster.hosts[-2]
+    cluster.run_command(
+        "replace", "--manager", index, "--with", manager.host.address, "--no-start",
+        host=manager.host,
+    )
+    run.pool.wait_for_progress()
+    manager.start_process()
+    primaries = cluster.wait_until_healthy()
+    if cluster.options.replica_count > 1:
+        primaries[0].kill_process()
+        for _ in range(3):
+            run.pool.wait_for_progress()
+        primaries[0].start_process()
+    run.wait_for_recovery()
+    run.inject_faults()
+
+
+def upgrade_servers(run: Run, share: float) -> None:
+    """Restarts `share` of the servers with the current program, one at a time, in random order."""
+    old_program = run.cluster.options.program
+    servers = [server for server in run.cluster.get_servers() if old_program in server.command]
+    for server in run.generator.sample(servers, round(share * len(servers))):
+        server.request_stop()
+        server.wait_for_exit()
+        server.command[server.command.index(old_program)] = MINITX
+        server.start_process()
+        run.wait_for_recovery()
+        # Hosts that are not upgraded yet run the old tool.
+        wait_until(
+            lambda: run.cluster.run_command(
+                "status", "--check", check=False, program=old_program
+            ).startswith("healthy"), "the old `status --check`",
+        )
+        run.report.totals["upgraded_servers"] += 1
+
+
+def upgrade_cluster(run: Run) -> None:
+    """Nothing is rolled back, and no request with the longest timeout gets an error."""
+    upgrade_servers(run, 1.0)
+    run.pool.drain_clients()
+    for path in run.report.options.directory.rglob("session-*.jsonl"):
+        timeout = 0.0
+        for record in read_records(path):
+            if record["event"] == "request":
+                timeout = record["timeout"]
+            elif record["event"] == "result" and timeout == max(TIMEOUTS_SECONDS):
+                if record["status"] not in ("committed", "failed"):
+                    report_violation(run, "client_error", f"file={path.name} record={record}")
+
+
+def fail_mixed_versions(run: Run) -> None:
+    upgrade_servers(run, 0.5)
+    run.inject_faults()
+
+
+def index_scenarios(*functions: Callable[[Run], None]) -> dict[str, Callable[[Run], None]]:
+    return {function.__name__: function for function in functions}
+
+
+SCENARIOS = index_scenarios(fail_proxies, stall_proxy_clients, damage_idle_replicas, move_manager)
+RELEASE_SCENARIOS = index_scenarios(upgrade_cluster, fail_mixed_versions)
