@@ -106,7 +106,7 @@ class Cluster:
         def is_listening(proxy: Server) -> bool:
             proxy.check_process()
             sockets = Path(f"/proc/{proxy.get_pid()}/net/unix").read_text()
-            return f"@minitx-proxy-{self.cluster_id}-" in sockets
+            return f"@minitx-proxy-{self.cluster_id}" in sockets
 
         wait_until(lambda: all(map(is_listening, self.proxies)), "the sockets of the proxies")
 
