@@ -148,6 +148,8 @@ def measure_restart(node: LargeNode, settings: Json) -> Json:
 
 def measure_checkpoints(node: LargeNode, arguments: argparse.Namespace) -> Iterator[Json]:
     with node.serve({}):
+        # The long log of the previous round is removed first.
+        wait_until(lambda: node.get_statistic("replay_log_bytes") < FULL_LOG_BYTES)
         yield measure_latency(node, arguments, "--zipf", 0)
         yield measure_restart(node, {"checkpoint_log_bytes": "64GiB"})
         yield measure_latency(node, arguments, "--zipf", 0)

@@ -8,6 +8,7 @@ CheckpointScrubber::CheckpointScrubber(StorageContext& context, CheckpointStore&
       store_(store),
       on_damage_(std::move(on_damage)),
       next_record_index_(context.scheduler.generate_random()),
+      transfer_(context),
       timer_(context.scheduler) {
   schedule_next_chunk();
 }
@@ -32,7 +33,7 @@ void CheckpointScrubber::start_read() {
     file_ = *std::move(file);
   }
   pinned_version_ = store_.pin_extents();
-  read_extents(*file_, chunk_.extents, buffer_, [this](const Status& status) {
+  transfer_.read_extents(*file_, chunk_.extents, buffer_, [this](const Status& status) {
     if (!status.ok()) return finish_chunk(status);
     file_->run_computation(
         [this, chunk_bytes = store_.get_manifest().chunk_bytes] {

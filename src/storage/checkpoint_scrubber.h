@@ -3,6 +3,7 @@
 #pragma once
 
 #include "storage/checkpoint_store.h"
+#include "storage/paced_transfer.h"
 
 namespace minitx {
 
@@ -29,6 +30,7 @@ class CheckpointScrubber {
   ChunkRecord chunk_;
   std::optional<uint64_t> pinned_version_;
   AlignedBuffer buffer_;
+  PacedTransfer transfer_;
   std::unique_ptr<File> file_;
   Timer timer_;
 };

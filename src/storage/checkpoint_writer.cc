@@ -11,12 +11,14 @@ namespace {
 // The log volume between checkpoints, relative to the size of the last one.
 constexpr uint64_t kLogToCheckpointRatio = 4;
 
-constexpr size_t kStepExtentCount = 8;
-// A pause follows each step, this many times as long as the step and at most kMaxPause.
+// A step writes one extent, in pieces. Unless the checkpoint is behind its schedule, a pause
+// follows each piece, this many times as long as the piece and at most kMaxPause.
 constexpr int kPauseFactor = 7;
 constexpr Duration kMaxPause = 20ms;
-// While the log outruns the checkpoint, steps are this many times larger and have no pause.
-constexpr size_t kCatchUpFactor = 8;
+// Once it is behind by 1/kUrgentLagDivisor of due_bytes_, a step writes many extents at once.
+constexpr uint64_t kUrgentLagDivisor = 8;
+constexpr size_t kUrgentExtentCount = 64;
+constexpr uint64_t kUrgentStepCount = 8;  // In units of step_bytes.
 constexpr Duration kLoadPollInterval = 1ms;
 
 // A chunk is compacted when it has more extents than this, or wastes 1/kCompactionRatio of its
@@ -35,6 +37,7 @@ CheckpointWriter::CheckpointWriter(StorageContext& context, CheckpointStore& sto
       image_(image),
       log_(log),
       on_finished_(std::move(on_finished)),
+      transfer_(context, [this](Duration write_time) { return get_pause(write_time); }),
       timer_(context.scheduler),
       queue_(context) {
   set_due_bytes(context.statistics.checkpoint_stored_bytes / kCompactionPeriod);
@@ -74,35 +77,38 @@ void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
 }
 
 void CheckpointWriter::run_step() {
-  const TimePoint start_time = context_.scheduler.get_time();
-  const size_t factor = is_behind_log() ? kCatchUpFactor : 1;
+  const bool is_urgent = get_lag_bytes() > static_cast<int64_t>(due_bytes_ / kUrgentLagDivisor);
+  context_.is_checkpoint_urgent = is_urgent;
   const auto has_more_lines = [&] {
     return page_index_ != 0 || updates_.size() < chunk_indexes_.size();
   };
   step_extents_.clear();
   step_buffer_.clear();
-  while (has_more_lines() && step_extents_.size() < factor * kStepExtentCount &&
-         step_buffer_.get_size() < factor * context_.options.step_bytes && copy_next_extent()) {
+  while (has_more_lines() && step_extents_.size() < (is_urgent ? kUrgentExtentCount : 1) &&
+         step_buffer_.get_size() < kUrgentStepCount * context_.options.step_bytes &&
+         copy_next_extent()) {
   }
   if (step_extents_.empty()) {
     if (!has_more_lines()) return finish_copying();
     return timer_.start_after(kLoadPollInterval, [this] { run_step(); });
   }
   context_.statistics.checkpoint_written_bytes += step_buffer_.get_size();
-  queue_.push([this](DiskCallback callback) {
-    write_extents(*file_, step_extents_, step_buffer_.get_view(), std::move(callback));
+  queue_.push([this, is_urgent](DiskCallback callback) {
+    const ByteView data = step_buffer_.get_view();
+    if (is_urgent) return write_extents(*file_, step_extents_, data, std::move(callback));
+    transfer_.write(*file_, step_extents_.front().file_offset, data, std::move(callback));
   });
-  queue_.push_task([this, start_time] {
-    const Duration pause = kPauseFactor * (context_.scheduler.get_time() - start_time);
-    timer_.start_after(is_behind_log() ? 0ms : std::min(pause, kMaxPause), [this] { run_step(); });
-  });
+  queue_.push_task([this] { timer_.defer([this] { run_step(); }); });
 }
 
-bool CheckpointWriter::is_behind_log() const {
-  // The schedule is to finish before the log has grown by 5/8 of due_bytes_.
-  const uint64_t scheduled_bytes =
-      due_bytes_ / 8 + due_bytes_ / 2 * updates_.size() / (chunk_indexes_.size() + 1);
-  return log_.get_position() - begin_position_ > scheduled_bytes;
+int64_t CheckpointWriter::get_lag_bytes() const {
+  // The schedule is to finish when the log has grown by half of due_bytes_.
+  const uint64_t scheduled_bytes = due_bytes_ / 2 * updates_.size() / (chunk_indexes_.size() + 1);
+  return static_cast<int64_t>(log_.get_position() - begin_position_ - scheduled_bytes);
+}
+
+Duration CheckpointWriter::get_pause(Duration write_time) const {
+  return get_lag_bytes() > 0 ? 0ms : std::min(kPauseFactor * write_time, kMaxPause);
 }
 
 bool CheckpointWriter::begin_next_chunk() {

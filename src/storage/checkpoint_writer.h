@@ -7,6 +7,7 @@
 #include "storage/checkpoint_store.h"
 #include "storage/log.h"
 #include "storage/memory_image.h"
+#include "storage/paced_transfer.h"
 
 namespace minitx {
 
@@ -33,7 +34,9 @@ class CheckpointWriter {
   bool copy_next_extent();
   bool begin_next_chunk();
   bool choose_full_copy(uint32_t chunk_index, const ChunkUsage& usage);
-  bool is_behind_log() const;
+  // Returns by how many bytes the log is ahead of the schedule of the checkpoint.
+  int64_t get_lag_bytes() const;
+  Duration get_pause(Duration write_time) const;
   void finish_copying();
   void commit_manifest();
   void finish_checkpoint();
@@ -65,6 +68,7 @@ class CheckpointWriter {
 
   std::vector<Extent> step_extents_;
   AlignedBuffer step_buffer_;
+  PacedTransfer transfer_;
   std::unique_ptr<File> file_;
   Timer timer_;
   DiskQueue queue_;

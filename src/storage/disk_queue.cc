@@ -3,15 +3,12 @@
 #include <spdlog/spdlog.h>
 
 namespace minitx {
-namespace {
 
 DiskCallback make_sync_callback(DiskCallback callback) {
   return [callback = std::move(callback)](const Status& status) mutable {
     callback(status.ok() ? status : Status(StatusCode::kIoError, status.message()));
   };
 }
-
-}  // namespace
 
 DiskQueue::DiskQueue(StorageContext& context)
     : context_(context), timer_(context.scheduler), self_(std::make_shared<DiskQueue*>(this)) {}

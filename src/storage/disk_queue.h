@@ -8,6 +8,10 @@
 
 namespace minitx {
 
+// Adapts `callback` to a sync. A failed sync is never repeated, because the kernel may have dropped
+// the data.
+DiskCallback make_sync_callback(DiskCallback callback);
+
 // An operation that fails with kResourceExhausted is repeated until it succeeds. Any other failure
 // goes to StorageHandler::handle_storage_failure and stops the queue for good. The destructor drops
 // the remaining entries.
@@ -26,7 +30,6 @@ class DiskQueue {
   // The next three take the pointer by reference, and use it when their turn has come.
   void push_open(const std::string& name, std::unique_ptr<File>& file);
   void push_create(const std::string& name, std::unique_ptr<File>& file);
-  // A failed sync is never repeated, because the kernel may have dropped the data.
   void push_sync(const std::unique_ptr<File>& file);
   void push_directory_sync();
 

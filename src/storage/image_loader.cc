@@ -7,6 +7,7 @@ ImageLoader::ImageLoader(StorageContext& context, const Manifest& manifest, Memo
     : context_(context),
       manifest_(manifest),
       image_(image),
+      transfer_(context),
       file_(std::move(file)),
       timer_(context.scheduler) {
   image_.reset(manifest);
@@ -77,8 +78,12 @@ void ImageLoader::start_read(Slot& slot, uint32_t chunk_index) {
     file_ = *std::move(file);
   }
   ++read_count_;
-  read_extents(*file_, slot.extents, slot.buffer,
-               [this, &slot](const Status& status) { finish_read(slot, status); });
+  auto callback = [this, &slot](const Status& status) { finish_read(slot, status); };
+  // No request waits for an image on disk.
+  if (image_.is_on_disk() && !context_.is_checkpoint_urgent && &slot == slots_.data()) {
+    return transfer_.read_extents(*file_, slot.extents, slot.buffer, callback);
+  }
+  read_extents(*file_, slot.extents, slot.buffer, callback);
 }
 
 void ImageLoader::finish_read(Slot& slot, const Status& status) {

@@ -7,7 +7,7 @@
 
 #include "storage/manifest.h"
 #include "storage/memory_image.h"
-#include "storage/storage_context.h"
+#include "storage/paced_transfer.h"
 
 namespace minitx {
 
@@ -53,6 +53,8 @@ class ImageLoader {
   std::vector<uint32_t> background_chunks_;
   size_t read_count_ = 0;
   std::array<Slot, kSlotCount> slots_;
+  // For the first slot.
+  PacedTransfer transfer_;
   std::unique_ptr<File> file_;
   Timer timer_;
 };

@@ -82,7 +82,7 @@ StatusOr<MirroredValue> read_mirrored_value(Disk& disk, const std::string& name)
 }
 
 MirroredFile::MirroredFile(StorageContext& context, std::string name, const MirroredValue& current)
-    : name_(std::move(name)), generation_(current.generation), queue_(context) {
+    : name_(std::move(name)), generation_(current.generation), transfer_(context), queue_(context) {
   if (generation_ == 0) return;
   // After a process crash, a copy can be readable without being durable.
   for (size_t index = 0; index < copies_.size(); ++index) {
@@ -143,7 +143,13 @@ void MirroredFile::push_write(size_t copy_index) {
   const bool is_new = !std::exchange(is_created_[copy_index], true);
   if (is_new) queue_.push_create(get_copy_name(name_, copy_index), copies_[copy_index]);
   queue_.push([this, copy_index](DiskCallback callback) {
-    copies_[copy_index]->write_and_sync(0, buffer_.get_view(), std::move(callback));
+    File& file = *copies_[copy_index];
+    if (!is_large()) return file.write_and_sync(0, buffer_.get_view(), std::move(callback));
+    transfer_.write(file, 0, buffer_.get_view(), std::move(callback));
+  });
+  queue_.push([this, copy_index](DiskCallback callback) {
+    if (!is_large()) return callback({});
+    copies_[copy_index]->sync(make_sync_callback(std::move(callback)));
   });
   if (is_new) queue_.push_directory_sync();
 }

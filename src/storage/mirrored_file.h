@@ -10,6 +10,7 @@
 
 #include "storage/aligned_buffer.h"
 #include "storage/disk_queue.h"
+#include "storage/paced_transfer.h"
 
 namespace minitx {
 
@@ -47,6 +48,7 @@ class MirroredFile {
  private:
   void push_encode(uint64_t generation, Bytes payload);
   void encode_copy(uint64_t generation, absl::FunctionRef<void(AlignedBuffer&)> encode_payload);
+  bool is_large() const { return buffer_.get_size() > transfer_.get_piece_bytes(); }
   void push_writes();
   void push_write(size_t copy_index);
 
@@ -54,6 +56,7 @@ class MirroredFile {
   uint64_t generation_;
   std::array<bool, 2> is_created_ = {};
   AlignedBuffer buffer_;
+  PacedTransfer transfer_;
   std::array<std::unique_ptr<File>, 2> copies_;
   DiskQueue queue_;
 };
