@@ -89,6 +89,14 @@ TEST_F(ImageOnDiskTest, LoadThatSpansTheEndOfACheckpointKeepsItsWrites) {
   check_contents_before_and_after_restart();
 }
 
+TEST_F(ImageOnDiskTest, PromotionEndsARunningEviction) {
+  get_storage().set_image_on_disk(false);
+  replica_.check_contents();
+  get_storage().set_image_on_disk(true);
+  get_storage().set_image_on_disk(false);
+  EXPECT_FALSE(world_.run_until([&] { return get_statistics().unloaded_bytes > 0; }, 1s));
+}
+
 TEST_F(ImageOnDiskTest, PromotionLoadsEveryChunk) {
   replica_.sync_random_writes(20);
   get_storage().set_image_on_disk(false);
