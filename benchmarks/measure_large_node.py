@@ -55,8 +55,15 @@ class LargeNode:
     def get_replicas(self) -> list[Json]:
         return list(json.loads(self.run_command("status", "--json"))["nodes"][0]["replicas"])
 
-    def get_statistic(self, name: str) -> int:
-        return int(self.get_replicas()[0]["statistics"][name])
+    def get_statistic(self, name: str, replica_index: int = 0) -> int:
+        values: Json = {}
+
+        def read_statistics() -> bool:
+            values.update(self.get_replicas()[replica_index].get("statistics", {}))
+            return name in values
+
+        wait_until(read_statistics)
+        return int(values[name])
 
     def write_settings(self, settings: Json) -> None:
         lines = "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
@@ -193,7 +200,7 @@ def measure_followers(node: LargeNode, arguments: argparse.Namespace) -> Iterato
     for count in arguments.in_memory_counts:
         with node.serve({"in_memory_replica_count": count}):
             wait_until(lambda: not any(
-                replica["statistics"]["unloaded_bytes"] for replica in node.get_replicas()[:count]
+                node.get_statistic("unloaded_bytes", index) for index in range(count)
             ))
             before = list(map(read_usage, node.get_replicas()))
             latency = measure_latency(node, arguments)
