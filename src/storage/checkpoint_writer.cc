@@ -11,14 +11,17 @@ namespace {
 // The log volume between checkpoints, relative to the size of the last one.
 constexpr uint64_t kLogToCheckpointRatio = 4;
 
-// A step writes one extent, in pieces. Unless the checkpoint is behind its schedule, a pause
-// follows each piece, this many times as long as the piece and at most kMaxPause.
+constexpr size_t kStepExtentCount = 8;
+// Unless the checkpoint is behind its schedule, a pause follows each round of writes, this many
+// times as long as the round and at most kMaxPause.
 constexpr int kPauseFactor = 7;
 constexpr Duration kMaxPause = 20ms;
-// Once it is behind by 1/kUrgentLagDivisor of due_bytes_, a step writes many extents at once.
-constexpr uint64_t kUrgentLagDivisor = 8;
-constexpr size_t kUrgentExtentCount = 64;
-constexpr uint64_t kUrgentStepCount = 8;  // In units of step_bytes.
+// The lag level rises with each 1/kLagLevelDivisor of due_bytes_, and doubles the rounds. The
+// checkpoint thus settles at the smallest rounds that keep up with the log.
+constexpr uint64_t kLagLevelDivisor = 32;
+// At this level, steps are kUrgentFactor times larger and are written at once.
+constexpr uint64_t kUrgentLagLevel = 4;
+constexpr size_t kUrgentFactor = 8;
 constexpr Duration kLoadPollInterval = 1ms;
 
 // A chunk is compacted when it has more extents than this, or wastes 1/kCompactionRatio of its
@@ -77,16 +80,19 @@ void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
 }
 
 void CheckpointWriter::run_step() {
-  const bool is_urgent = get_lag_bytes() > static_cast<int64_t>(due_bytes_ / kUrgentLagDivisor);
-  context_.is_checkpoint_urgent = is_urgent;
+  const uint64_t lag_bytes = std::max<int64_t>(get_lag_bytes(), 0);
+  const uint64_t lag_level = std::min(lag_bytes * kLagLevelDivisor / due_bytes_, kUrgentLagLevel);
+  const bool is_urgent = lag_level == kUrgentLagLevel;
+  const size_t factor = is_urgent ? kUrgentFactor : 1;
+  context_.checkpoint_round_size = uint64_t{1} << lag_level;
+  transfer_.set_round_size(context_.checkpoint_round_size);
   const auto has_more_lines = [&] {
     return page_index_ != 0 || updates_.size() < chunk_indexes_.size();
   };
   step_extents_.clear();
   step_buffer_.clear();
-  while (has_more_lines() && step_extents_.size() < (is_urgent ? kUrgentExtentCount : 1) &&
-         step_buffer_.get_size() < kUrgentStepCount * context_.options.step_bytes &&
-         copy_next_extent()) {
+  while (has_more_lines() && step_extents_.size() < factor * kStepExtentCount &&
+         step_buffer_.get_size() < factor * context_.options.step_bytes && copy_next_extent()) {
   }
   if (step_extents_.empty()) {
     if (!has_more_lines()) return finish_copying();
@@ -96,7 +102,7 @@ void CheckpointWriter::run_step() {
   queue_.push([this, is_urgent](DiskCallback callback) {
     const ByteView data = step_buffer_.get_view();
     if (is_urgent) return write_extents(*file_, step_extents_, data, std::move(callback));
-    transfer_.write(*file_, step_extents_.front().file_offset, data, std::move(callback));
+    transfer_.write_extents(*file_, step_extents_, data, std::move(callback));
   });
   queue_.push_task([this] { timer_.defer([this] { run_step(); }); });
 }

@@ -80,7 +80,8 @@ void ImageLoader::start_read(Slot& slot, uint32_t chunk_index) {
   ++read_count_;
   auto callback = [this, &slot](const Status& status) { finish_read(slot, status); };
   // No request waits for an image on disk.
-  if (image_.is_on_disk() && !context_.is_checkpoint_urgent && &slot == slots_.data()) {
+  if (image_.is_on_disk() && &slot == slots_.data()) {
+    transfer_.set_round_size(context_.checkpoint_round_size);
     return transfer_.read_extents(*file_, slot.extents, slot.buffer, callback);
   }
   read_extents(*file_, slot.extents, slot.buffer, callback);

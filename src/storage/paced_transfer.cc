@@ -12,57 +12,79 @@ constexpr uint64_t kStepPieceCount = 4;
 PacedTransfer::PacedTransfer(StorageContext& context, PausePolicy get_pause)
     : scheduler_(context.scheduler),
       piece_bytes_(round_up_to_block(context.options.step_bytes / kStepPieceCount)),
+      round_bytes_(piece_bytes_),
       get_pause_(std::move(get_pause)),
       timer_(context.scheduler) {}
 
 void PacedTransfer::read_extents(File& file, std::span<const Extent> extents, AlignedBuffer& buffer,
                                  DiskCallback callback) {
-  std::span<char> output = buffer.reset(sum_padded_sizes(extents));
-  for (const Extent& extent : extents) {
-    for (uint64_t position = 0; position < extent.get_padded_size(); position += piece_bytes_) {
-      const auto piece = output.first(std::min(piece_bytes_, extent.get_padded_size() - position));
-      output = output.subspan(piece.size());
-      pieces_.emplace_back(
-          [&file, offset = extent.file_offset + position, piece](DiskCallback on_done) {
-            file.read(offset, piece, std::move(on_done));
-          });
-    }
-  }
-  callback_ = std::move(callback);
-  start_piece();
+  for (const Extent& extent : extents) add_pieces(extent.file_offset, extent.get_padded_size());
+  start_transfer(
+      [&file, output = buffer.reset(sum_padded_sizes(extents))](const Piece& piece,
+                                                                DiskCallback on_done) {
+        file.read(piece.file_offset, output.subspan(piece.buffer_offset, piece.size),
+                  std::move(on_done));
+      },
+      std::move(callback));
+}
+
+void PacedTransfer::write_extents(File& file, std::span<const Extent> extents, ByteView buffer,
+                                  DiskCallback callback) {
+  for (const Extent& extent : extents) add_pieces(extent.file_offset, extent.get_padded_size());
+  start_writes(file, buffer, std::move(callback));
 }
 
 void PacedTransfer::write(File& file, uint64_t offset, ByteView data, DiskCallback callback) {
-  for (uint64_t position = 0; position < data.size(); position += piece_bytes_) {
-    pieces_.emplace_back([&file, offset = offset + position,
-                          piece = data.substr(position, piece_bytes_)](DiskCallback on_done) {
-      file.write(offset, piece, std::move(on_done));
+  add_pieces(offset, data.size());
+  start_writes(file, data, std::move(callback));
+}
+
+void PacedTransfer::add_pieces(uint64_t file_offset, size_t size) {
+  while (size > 0) {
+    const Piece last = pieces_.empty() ? Piece{} : pieces_.back();
+    const bool extends_last =
+        last.size > 0 && last.size < piece_bytes_ && last.file_offset + last.size == file_offset;
+    if (!extends_last) pieces_.push_back({file_offset, last.buffer_offset + last.size, 0});
+    const size_t added_bytes = std::min(size, piece_bytes_ - pieces_.back().size);
+    pieces_.back().size += added_bytes;
+    file_offset += added_bytes;
+    size -= added_bytes;
+  }
+}
+
+void PacedTransfer::start_writes(File& file, ByteView buffer, DiskCallback callback) {
+  start_transfer(
+      [&file, buffer](const Piece& piece, DiskCallback on_done) {
+        file.write(piece.file_offset, buffer.substr(piece.buffer_offset, piece.size),
+                   std::move(on_done));
+      },
+      std::move(callback));
+}
+
+void PacedTransfer::start_transfer(PieceTransfer transfer_piece, DiskCallback callback) {
+  transfer_piece_ = std::move(transfer_piece);
+  callback_ = std::move(callback);
+  start_round();
+}
+
+void PacedTransfer::start_round() {
+  if (pieces_.empty()) return std::exchange(callback_, nullptr)(std::exchange(status_, {}));
+  for (uint64_t cost_bytes = 0; !pieces_.empty(); pieces_.pop_front()) {
+    cost_bytes += std::max(pieces_.front().size, piece_bytes_ / 2);
+    if (cost_bytes > round_bytes_) break;
+    ++running_count_;
+    transfer_piece_(pieces_.front(), [this, start_time = scheduler_.get_time()](Status status) {
+      if (status_.ok()) status_ = std::move(status);
+      if (--running_count_ == 0) finish_round(scheduler_.get_time() - start_time);
     });
   }
-  callback_ = std::move(callback);
-  start_piece();
 }
 
-void PacedTransfer::start_piece() {
-  pieces_.front()([this, start_time = scheduler_.get_time()](const Status& status) {
-    finish_piece(status, start_time);
-  });
-  pieces_.pop_front();
-}
-
-void PacedTransfer::finish_piece(const Status& status, TimePoint start_time) {
-  if (!status.ok()) {
-    pieces_.clear();
-    return std::exchange(callback_, nullptr)(status);
-  }
-  const Duration pause = get_pause_ ? get_pause_(scheduler_.get_time() - start_time) : 0ms;
-  if (pause == 0ms) return continue_transfer();
-  timer_.start_after(pause, [this] { continue_transfer(); });
-}
-
-void PacedTransfer::continue_transfer() {
-  if (!pieces_.empty()) return start_piece();
-  std::exchange(callback_, nullptr)({});
+void PacedTransfer::finish_round(Duration elapsed) {
+  if (!status_.ok()) pieces_.clear();
+  const Duration pause = get_pause_ && status_.ok() ? get_pause_(elapsed) : 0ms;
+  if (pause == 0ms) return start_round();
+  timer_.start_after(pause, [this] { start_round(); });
 }
 
 }  // namespace minitx

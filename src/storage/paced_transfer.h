@@ -1,5 +1,5 @@
-// Background I/O in small pieces, one at a time. A log sync waits for whatever the device has in
-// its queue or its write cache, so the size of a piece bounds what it adds to a commit.
+// Background I/O in rounds of a few small pieces. A log sync waits for whatever the device has in
+// its queue or its write cache, so the size of a round bounds what it adds to a commit.
 #pragma once
 
 #include <deque>
@@ -13,30 +13,45 @@ namespace minitx {
 // this object and its buffer, in that order.
 class PacedTransfer {
  public:
-  // Returns the pause after a piece that took `elapsed`.
+  // Returns the pause after a round that took `elapsed`.
   using PausePolicy = absl::AnyInvocable<Duration(Duration elapsed)>;
 
-  // Without `get_pause`, each piece follows the previous one at once.
+  // Without `get_pause`, each round follows the previous one at once.
   explicit PacedTransfer(StorageContext& context, PausePolicy get_pause = nullptr);
 
   uint64_t get_piece_bytes() const { return piece_bytes_; }
-  // Like the function of this name in extent.h.
+  // A round has about `piece_count` whole pieces, or twice as many small ones. Initially 1.
+  void set_round_size(uint64_t piece_count) { round_bytes_ = piece_count * piece_bytes_; }
+  // Like the functions of these names in extent.h.
   void read_extents(File& file, std::span<const Extent> extents, AlignedBuffer& buffer,
                     DiskCallback callback);
+  void write_extents(File& file, std::span<const Extent> extents, ByteView buffer,
+                     DiskCallback callback);
   // Like File::write. Precondition: !data.empty().
   void write(File& file, uint64_t offset, ByteView data, DiskCallback callback);
 
  private:
-  using Piece = absl::AnyInvocable<void(DiskCallback)>;
+  struct Piece {
+    uint64_t file_offset = 0;
+    size_t buffer_offset = 0;
+    size_t size = 0;
+  };
+  using PieceTransfer = absl::AnyInvocable<void(const Piece&, DiskCallback)>;
 
-  void start_piece();
-  void finish_piece(const Status& status, TimePoint start_time);
-  void continue_transfer();
+  void add_pieces(uint64_t file_offset, size_t size);
+  void start_transfer(PieceTransfer transfer_piece, DiskCallback callback);
+  void start_writes(File& file, ByteView buffer, DiskCallback callback);
+  void start_round();
+  void finish_round(Duration elapsed);
 
   Scheduler& scheduler_;
   const uint64_t piece_bytes_;
+  uint64_t round_bytes_;
   PausePolicy get_pause_;
   std::deque<Piece> pieces_;
+  PieceTransfer transfer_piece_;
+  size_t running_count_ = 0;
+  Status status_;
   DiskCallback callback_;
   Timer timer_;
 };

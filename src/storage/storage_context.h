@@ -33,8 +33,8 @@ struct StorageContext {
   // Number of DiskQueues that wait for disk space, and the error that the latest one received.
   int blocked_queue_count = 0;
   Status full_disk_status;
-  // The latest step of a checkpoint was far behind the log, so its I/O is not paced.
-  bool is_checkpoint_urgent = false;
+  // For PacedTransfer::set_round_size. It grows while the checkpoint is behind its schedule.
+  uint64_t checkpoint_round_size = 1;
 };
 
 // Returns a kCorruption status that names the file and the offset.
