@@ -6,6 +6,13 @@
 #include "storage/checksum.h"
 
 namespace minitx {
+namespace {
+
+// Freeing an extent takes about 0.5 us, and a checkpoint of 10 GiB retires over 10,000.
+constexpr size_t kFreeStepExtentCount = 256;
+constexpr Duration kFreeStepPause = 200us;
+
+}  // namespace
 
 StatusOr<Manifest> read_manifest(Disk& disk, MirroredValue& stored) {
   StatusOr<MirroredValue> value = read_mirrored_value(disk, kManifestName);
@@ -22,8 +29,11 @@ CheckpointStore::CheckpointStore(StorageContext& context, const MirroredValue& s
     : context_(context),
       manifest_(std::move(manifest)),
       allocator_(manifest_.list_extents()),
+      free_timer_(context.scheduler),
       manifest_file_(context, kManifestName, stored) {
-  update_stored_bytes();
+  uint64_t& stored_bytes = context_.statistics.checkpoint_stored_bytes;
+  stored_bytes = 0;
+  for (const ChunkRecord& chunk : manifest_.chunks) stored_bytes += sum_padded_sizes(chunk.extents);
 }
 
 CheckpointStore::~CheckpointStore() {
@@ -52,14 +62,14 @@ void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate
     std::vector<Extent>& extents = manifest.chunks.back().extents;
     if (update.replaces_extents) {
       retired.extents.insert(retired.extents.end(), extents.begin(), extents.end());
-      extents.clear();
+      context_.statistics.checkpoint_stored_bytes -= sum_padded_sizes(extents);
     }
-    extents.insert(extents.end(), update.new_extents.begin(), update.new_extents.end());
+    context_.statistics.checkpoint_stored_bytes += update.added_bytes;
+    extents = std::move(update.extents);
     if (extents.empty()) manifest.chunks.pop_back();
   }
   std::move(old_chunk, manifest_.chunks.end(), std::back_inserter(manifest.chunks));
   manifest_ = std::move(manifest);
-  update_stored_bytes();
   manifest_file_.store_encoded([this](AlignedBuffer& output) {
     encoded_manifest_bytes_ = get_encoded_size(manifest_);
     encode_to(output.extend(encoded_manifest_bytes_), manifest_);
@@ -82,17 +92,16 @@ void CheckpointStore::unpin_extents(uint64_t pinned_version) {
 
 void CheckpointStore::free_retired_extents() {
   const uint64_t oldest_version = pinned_versions_.empty() ? version_ : *pinned_versions_.begin();
+  size_t freed_count = 0;
   for (; !retired_.empty() && retired_.front().version <= oldest_version; retired_.pop_front()) {
-    for (const Extent& extent : retired_.front().extents) {
-      allocator_.free_range(extent.file_offset, extent.get_padded_size());
+    for (std::vector<Extent>& extents = retired_.front().extents; !extents.empty();
+         extents.pop_back()) {
+      if (freed_count++ == kFreeStepExtentCount) {
+        return free_timer_.start_after(kFreeStepPause, [this] { free_retired_extents(); });
+      }
+      allocator_.free_range(extents.back().file_offset, extents.back().get_padded_size());
     }
   }
-}
-
-void CheckpointStore::update_stored_bytes() {
-  uint64_t& stored_bytes = context_.statistics.checkpoint_stored_bytes;
-  stored_bytes = 0;
-  for (const ChunkRecord& chunk : manifest_.chunks) stored_bytes += sum_padded_sizes(chunk.extents);
 }
 
 }  // namespace minitx

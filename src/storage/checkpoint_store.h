@@ -11,12 +11,14 @@
 
 namespace minitx {
 
-// Changes to the extents of one chunk.
+// The new extent list of one chunk. It is complete, so that a commit only has to move it.
 struct ChunkUpdate {
   uint32_t chunk_index = 0;
   bool is_dense = false;
   bool replaces_extents = false;
-  std::vector<Extent> new_extents;
+  std::vector<Extent> extents;
+  // The padded size of those that the current manifest lacks.
+  uint64_t added_bytes = 0;
 };
 
 class CheckpointStore {
@@ -48,7 +50,6 @@ class CheckpointStore {
   };
 
   void free_retired_extents();
-  void update_stored_bytes();
 
   StorageContext& context_;
   Manifest manifest_;
@@ -58,6 +59,7 @@ class CheckpointStore {
   ExtentAllocator allocator_;
   std::multiset<uint64_t> pinned_versions_;
   std::deque<RetiredExtents> retired_;
+  Timer free_timer_;
   MirroredFile manifest_file_;
 };
 

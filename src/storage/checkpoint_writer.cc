@@ -129,6 +129,11 @@ bool CheckpointWriter::begin_next_chunk() {
                             ? usage.is_dense
                             : store_.get_manifest().find_chunk(chunk_index)->is_dense;
   updates_.push_back({chunk_index, is_dense, std::exchange(is_full_copy_chosen_, false)});
+  if (ChunkUpdate& update = updates_.back(); !update.replaces_extents) {
+    const std::span<const Extent> extents = store_.get_manifest().find_extents(chunk_index);
+    update.extents.reserve(extents.size() + 1);
+    update.extents.assign(extents.begin(), extents.end());
+  }
   return true;
 }
 
@@ -144,7 +149,8 @@ bool CheckpointWriter::copy_next_extent() {
   }
   if (step_buffer_.get_size() > start_offset) {
     step_extents_.push_back(store_.allocate_extent(step_buffer_.get_view().substr(start_offset)));
-    update.new_extents.push_back(step_extents_.back());
+    update.extents.push_back(step_extents_.back());
+    update.added_bytes += step_extents_.back().get_padded_size();
     step_buffer_.pad_to_block();
   }
   return true;
@@ -205,7 +211,7 @@ void CheckpointWriter::commit_manifest() {
   for (const ChunkUpdate& update : updates_) {
     if (image_.is_chunk_loaded(update.chunk_index)) continue;
     image_.release_copied_writes(update.chunk_index);
-    context_.statistics.unloaded_bytes += sum_padded_sizes(update.new_extents);
+    context_.statistics.unloaded_bytes += update.added_bytes;
   }
   store_.commit_manifest(std::exchange(manifest_, {}), std::exchange(updates_, {}),
                          [this] { finish_checkpoint(); });
