@@ -113,16 +113,17 @@ def move_manager(run: Run) -> None:
     cluster = run.cluster
     manager = cluster.managers[-1]
     index = len(tomllib.loads(cluster.cluster_file.read_text())["managers"]) - 1
-    manager.kill_process()
-    manager.wait_for_exit()
-    # With etcd, the new host needs a gateway, so the manager moves to its peer's host.
-    manager.host = cluster.managers[-2].host if index else cluster.hosts[-2]
+    # With etcd, the host's gateway moves too.
+    for server in [server for server in cluster.managers if server.host == manager.host]:
+        server.kill_process()
+        server.wait_for_exit()
+        server.host = cluster.control_host
     cluster.run_command(
         "replace", "--manager", index, "--with", manager.host.address, "--no-start",
         host=manager.host,
     )
     run.pool.wait_for_progress()
-    manager.start_process()
+    cluster.start_servers()
     primaries = cluster.wait_until_healthy()
     if cluster.options.replica_count > 1:
         primaries[0].kill_process()
