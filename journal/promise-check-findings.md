@@ -102,3 +102,31 @@ Each ran with one replica and with three. None found a defect.
 | `record` during `add-nodes`, `enlarge`, four `replace` and five `backup`; then `check` | 46,700 operations, no rollback |
 | Each backup restored and checked against that history, with later operations as unknown | Atomic, serializable, a prefix of each session, and with every earlier durable result |
 | The command line and the Python package with valid, boundary and invalid input | About 60 Python calls; about 55 commands over both modes |
+
+## Version 0.2.0
+
+The check gained proxies, large items, followers on disk and scripted scenarios; `docs/promise-check.md` lists them.
+
+| Finding in the product | Cause | Action | Why earlier tests missed it |
+|---|---|---|---|
+| A healthy-looking node became unavailable after one crash. Bits had been flipped 8 s earlier in the checkpoint of its follower on disk. That follower had the longest log, was elected, found the damage and stepped down. | A follower on disk reads a cold chunk only when the scrubber reaches it, at one chunk per 5 s. In 0.1.0 it would have served from memory. | None in the code: two of three replicas had failed, so waiting for the old primary is right, and no answer was wrong. `in_memory_replica_count = 3` avoids it. | A restart used to verify the whole checkpoint, so injected damage never outlasted its episode. |
+
+| What failed in the check itself | Result | Replacement |
+|---|---|---|
+| Requiring a failover while damage from an earlier episode remained (the finding above; seed 7100 of a run of eight fault kinds) | A false `progress` violation. | `remove_latent_damage` erases a replica whose damage outlasts its episode, which restores the old premise that an episode starts with intact disks. Seed, workload and limits are unchanged. A model that did not write the change reviewed it. It acted 7 times in the next 202 faults. |
+| Matching the word `healthy` in the old tool's output, which prints `healthy:` | All four upgrade runs timed out. | A prefix match. |
+| Moving a manager to the host of its etcd peer | `replace` refused, correctly. | The manager and its gateway move to a host without a manager. |
+
+**Coverage counters.** A client that leaves its proxy stays direct, so one `kill_proxy` would have turned the rest of a run into a
+test of direct connections. Most proxy faults are therefore followed by new clients, and each report counts the clients
+that had a proxy connection when an episode began: about 74% of them, where 75% is the maximum.
+
+**Promoting the follower on disk.** The final state comes from the primaries, and a plain failover prefers the follower in
+memory, so a wrong image on disk could stay unseen. The check drops the packets to the other follower, commits one
+update and kills the primary. It does so as a fault, and on every node before a second read of the final state.
+
+**Large items.** The registers repeat their writer's tag, which cannot reveal exchanged frames. The two large ones hold a
+SHAKE-128 stream of the tag instead.
+
+**Cost.** `test_campaign.py` took 55 s before and 61 s after, in one run each on eight shared cores. The scenarios take another
+minute, and stay out of CI, where the integration tests cover the same features without a recorded history.
