@@ -21,18 +21,22 @@ def run_program(*command: object) -> bytes:
 
 
 class Minitx(System):
-    """One memory node."""
+    """One memory node. A proxy runs on the clients' side, so its CPU time is not counted."""
 
-    def __init__(self, directory: Path, replica_count: int) -> None:
+    def __init__(self, directory: Path, replica_count: int, has_proxy: bool) -> None:
         super().__init__(directory)
+        self.has_proxy = has_proxy
         self.replica_count = replica_count
 
     def start(self) -> None:
         run_program(
             MINITX, "up", "--dir", self.directory, "--nodes", 1, "--replicas", self.replica_count
         )
+        if self.has_proxy:
+            self.start_process(MINITX, "proxy", "--cluster", self.directory)
 
     def stop(self) -> None:
+        super().stop()
         if (self.directory / "cluster.toml").exists():
             run_program(MINITX, "down", "--dir", self.directory)
 
