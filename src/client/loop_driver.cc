@@ -23,6 +23,7 @@ StatusOr<std::shared_ptr<LoopDriver>> LoopDriver::create(bool use_background_thr
   auto loop = EventLoop::create();
   if (!loop.ok()) return loop.status();
   std::shared_ptr<LoopDriver> driver(new LoopDriver(*std::move(loop)));
+  driver->loop_->set_polled(use_background_thread);
   if (use_background_thread) MINITX_RETURN_IF_ERROR(driver->start_background_thread(driver));
   return driver;
 }
@@ -72,6 +73,7 @@ void LoopDriver::run_loop_until(const bool& flag, TimePoint deadline) {
   leader_flag_ = &flag;
   // Before the request leaves, so that the reply cannot wake the background thread.
   set_standby_enabled(false);
+  loop_->set_polled(false);
   if (!callbacks_.empty()) schedule_callbacks();
   loop_->flush();
   // A poll whose callbacks were already queued still reads the sockets, or they could starve.
@@ -91,6 +93,7 @@ void LoopDriver::hand_over_loop() {
   if (!followers_.empty()) {
     followers_.back()->condition.notify_one();
   } else if (has_background_thread()) {
+    loop_->set_polled(true);
     loop_->flush();  // Arms the timer descriptor.
     set_standby_enabled(true);
   }

@@ -133,6 +133,7 @@ void EventLoop::stop() {
 void EventLoop::flush() {
   if (is_in_pass_) return;
   finish_pass();
+  if (!is_polled_ && !is_sleeping_) return;
   // The armed deadline may be the timeout of the sleeping thread.
   update_timer(
       std::min(timers_.get_earliest_deadline(), is_sleeping_ ? armed_deadline_ : TimePoint::max()));

@@ -75,6 +75,8 @@ class EventLoop final : public Scheduler {
   // For a thread that sleeps in its own poll call. After flush, the descriptor is readable whenever
   // run_pass has work, timers included.
   int get_epoll_descriptor() const { return epoll_descriptor_.get(); }
+  // While no thread polls that descriptor, flush leaves the kernel timer to the next pass.
+  void set_polled(bool is_polled) { is_polled_ = is_polled; }
 
   // These two are thread-safe and do not need the mutex.
   // Ends the current or next sleep.
@@ -125,6 +127,7 @@ class EventLoop final : public Scheduler {
   std::mt19937_64 random_engine_;
   std::mutex* mutex_ = nullptr;
   bool is_sleeping_ = false;
+  bool is_polled_ = true;
   bool is_in_pass_ = false;
   bool is_stop_requested_ = false;
 
