@@ -78,7 +78,7 @@ void register_server_commands(CLI::App& app) {
         return run_proxy(config, values.thread_count);
       });
   proxy
-      .add_option("--threads", options->thread_count, "At most this many; default: one per 4 cores")
+      .add_option("--threads", options->thread_count, "At most this many; default: one per 2 cores")
       ->check(CLI::Range(size_t{1}, kMaxProxyThreadCount));
 }
 

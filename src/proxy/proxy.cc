@@ -16,7 +16,7 @@
 namespace minitx {
 namespace {
 
-constexpr size_t kCoresPerThread = 4;
+constexpr size_t kCoresPerThread = 2;
 
 struct ShardThread {
   Status start_thread(const ClusterConfig& config) {
