@@ -15,6 +15,17 @@ class RollbackTest : public testing::Test {
   void commit_with_node(Minitransaction transaction, NodeId node_id) {
     commit(transaction.add(node_id, 1024, 1));
   }
+  // The attempt waits on node 0 for an old point of node 1, and holds a lock on node 2.
+  ScriptedClient::Attempt start_dependent_attempt() {
+    commit_with_node(Minitransaction().write(0, 0, "\x07"), 1);
+    cluster_.persist_log(0);
+    cluster_.run_for(2 * kSpeculationLimit);
+    ScriptedClient::Attempt attempt =
+        client_.create_attempt(Minitransaction().add(0, 0, 1).write(2, 0, "x"));
+    EXPECT_EQ(client_.deliver_prepare(attempt, 0), std::nullopt);
+    EXPECT_EQ(client_.deliver_prepare(attempt, 2), Verdict::kYes);
+    return attempt;
+  }
   uint64_t read_integer() { return *decode<uint64_t>(cluster_.read_image(0, 0, 8)); }
 
   ScriptedCluster cluster_{3};
@@ -102,14 +113,16 @@ TEST_F(RollbackTest, RequestWaitsInsteadOfInheritingAnOldPoint) {
   EXPECT_EQ(read_integer(), 1);
 }
 
+TEST_F(RollbackTest, SweepFreesTheLocksOfAnAttemptThatWaitsForOldPoints) {
+  const ScriptedClient::Attempt attempt = start_dependent_attempt();
+  cluster_.run_for(3 * kSpeculationLimit);
+  ASSERT_EQ(client_.get_verdict(attempt, 0), Verdict::kAborted);
+  EXPECT_NE(find_point_lsn(client_.get_reply(attempt, 0).vector, 1), 0);
+  EXPECT_EQ(cluster_.get_statistics(2).lock_count, 0);
+}
+
 TEST_F(RollbackTest, AbortNamesTheOldPointsThatThePrepareWaitedFor) {
-  commit_with_node(Minitransaction().write(0, 0, "\x07"), 1);
-  cluster_.persist_log(0);
-  cluster_.run_for(2 * kSpeculationLimit);
-  ScriptedClient::Attempt attempt =
-      client_.create_attempt(Minitransaction().add(0, 0, 1).write(2, 0, "x"));
-  EXPECT_EQ(client_.deliver_prepare(attempt, 0), std::nullopt);
-  EXPECT_EQ(client_.deliver_prepare(attempt, 2), Verdict::kYes);
+  const ScriptedClient::Attempt attempt = start_dependent_attempt();
   ScriptedClient::Attempt waiter = client_.create_attempt(Minitransaction().read(2, 0, 1));
   EXPECT_EQ(client_.deliver_prepare(waiter, 2), std::nullopt);
   cluster_.run_for(2ms);
