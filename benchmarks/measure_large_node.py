@@ -1,6 +1,6 @@
 """Measures checkpoints, restarts and followers on one large, full node under `minitx bench kv`.
 
-Usage: PYTHONPATH=python:tests/integration python3 benchmarks/measure_large_node.py SCENARIO DIR
+Usage: PYTHONPATH=python python3 benchmarks/measure_large_node.py SCENARIO DIR
 The first run creates and fills a cluster in DIR, and later ones reuse it. Prints one JSON object
 per trial. The results are in docs/performance-storage.md.
 """

@@ -19,6 +19,8 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [manager-restart](manager-restart.md) | How long a starting manager waits, and how a manager moves. |
 | Storage | [log-format](log-format.md) | One checksum per batch, in prewritten segments. |
 | | [checkpoint-format](checkpoint-format.md) | Copy-on-write extents of changed lines, loaded on demand. |
+| | [storage-stalls](storage-stalls.md) | What blocked the event loop and the disk on a large node, and what a restart waited for. |
+| | [followers-on-disk](followers-on-disk.md) | One, two or three copies in memory, and scrubbing. |
 | | [disk-io](disk-io.md) | io_uring, compared with a worker thread, and when it blocks. |
 | | [bulk-load](bulk-load.md) | Page faults limited `minitx load`. |
 | | [large-items](large-items.md) | Reusing buffers and removing copies, within the memory bound. |

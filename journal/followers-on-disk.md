@@ -1,0 +1,51 @@
+# Followers on disk
+
+## Problem
+
+Three copies of 2 TB in memory are the largest cost of the reference cluster. A follower never reads its image: it needs it
+only for checkpoints, and after a promotion.
+
+## How a follower does without its image
+
+| Option | Verdict |
+|---|---|
+| Load a chunk whenever a record or a checkpoint touches it | Not built. Scattered updates touch every chunk in every checkpoint, so each would read the whole 10 GB. |
+| Map the image from a file | Not built. Extents are not pages, and faults would block the event loop. |
+| Keep the writes aside, as replay already does, and store them as the chunk's next extent | Chosen. The files are unchanged, and only compaction reads. |
+
+After each checkpoint the follower evicts what it has loaded. Waiting for a chunk to be clean would evict nothing under
+steady load, so eviction turns the changed lines back into deferred writes.
+
+A chunk that is being loaded when a checkpoint ends keeps the writes that this checkpoint stored, because the load reads the
+previous extents. Removing that rule, or the copy of the changed lines, or the keeping of stored writes until the manifest
+has them, each made over 20 of the first 240 simulator seeds fail. A promotion that does not stop a running eviction passed
+2,000 seeds, so it has a unit test.
+
+## How many copies in memory
+
+4 GiB, 8,000 updates/s, three alternating runs on a busy machine. `docs/performance-storage.md` has the whole table.
+
+| In memory | Memory | Third replica: CPU relative to the primary, reads | Update p99, ms | Slowest update after a kill, ms |
+|---|---|---|---|---|
+| All three | 12.1 GiB | 0.52, 0.5 MiB/s | 7.9, 46, 5.3 | 160, 180, 157 |
+| The first two | 8.2 GiB | 0.65, 17 MiB/s | 3.4, 19, 4.4 | 166, 161, 163 |
+| The primary alone | 4.2 GiB | 0.63, 14 MiB/s | 79, 7.0, 7.0 | 2,274, 2,822, 2,839 |
+
+The p99 differences are noise from other jobs on the disk.
+
+With every follower on disk, a failover costs seconds: an update waits for two chunks of 2 MiB, so scattered load queues
+until most of the image is in. The p99 while a machine fails matters most, so that is only a setting.
+
+A majority in memory is the default. It saves a third, and the failover is unchanged, because the primary sends each batch
+to the second replica first, and ties in an election go to the earlier replica. The second replica won 30 of 30 elections
+after a kill and 12 of 12 after a pause, at 20,000 updates/s on loopback. If it lags when the primary fails, the third wins
+and costs the seconds of the last row. A hand-over from such a primary to the replica in memory was not built.
+
+For the same reason, the primary now moves back to a restarted first replica only once that has loaded its image.
+
+## Scrubbing
+
+The guess was that a follower on disk depends more on its extents. It does not: every replica depends on them after a
+restart, and one in memory never reads them at all. Damage to chunks that do not change could accumulate on all three
+copies, and a power loss would find it on all at once. So every replica scrubs, and one that has the chunk in memory
+rewrites it without a copy from a peer.
