@@ -45,7 +45,10 @@ For the same reason, the primary now moves back to a restarted first replica onl
 
 ## Scrubbing
 
-The guess was that a follower on disk depends more on its extents. It does not: every replica depends on them after a
-restart, and one in memory never reads them at all. Damage to chunks that do not change could accumulate on all three
+A follower on disk depends on its extents at a promotion. The promise check hit that: it damaged such a follower's disk and
+killed the primary, and the elected follower found the damage and stepped down, so the node waited for the old primary. That
+takes two faults and loses nothing, so the default stays.
+
+Every replica also depends on its extents after a restart, and one in memory never reads them at all. Damage to chunks that do not change could accumulate on all three
 copies, and a power loss would find it on all at once. So every replica scrubs, and one that has the chunk in memory
 rewrites it without a copy from a peer.

@@ -14,7 +14,7 @@ constexpr char kIncompleteState[] = "incomplete";
 constexpr char kForeignPrefix[] = "foreign-";
 
 // Renames the files of `disk`, so that an erasure spares them.
-Status set_files_aside(Disk& disk, const std::string& prefix) {
+Status rename_foreign_files(Disk& disk, const std::string& prefix) {
   const StatusOr<std::vector<std::string>> names = disk.list_files();
   if (!names.ok()) return names.status();
   for (const std::string& name : *names) {
@@ -79,7 +79,7 @@ void LocalCopy::erase() {
   begin_operation();
   persisted_lsn_ = 0;
   if (!foreign_file_prefix_.empty()) {
-    const Status status = set_files_aside(disk_, std::exchange(foreign_file_prefix_, {}));
+    const Status status = rename_foreign_files(disk_, std::exchange(foreign_file_prefix_, {}));
     if (!status.ok()) return observer_.handle_fatal_error(status);
   }
   storage_.format({cluster_id_, node_id_, ballot_, kIncompleteState},

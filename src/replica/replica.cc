@@ -17,7 +17,8 @@ class DirectoryFormatter final : private FailureOnlyStorageHandler {
   static void run(std::unique_ptr<DirectoryFormatter> self, const ReplicaMetadata& metadata) {
     DirectoryFormatter& formatter = *self;
     formatter.self_ = std::move(self);
-    formatter.storage_.format(metadata, [&formatter](const Status& s) { formatter.finish(s); });
+    formatter.storage_.format(metadata,
+                              [&formatter](const Status& status) { formatter.finish(status); });
   }
 
  private:

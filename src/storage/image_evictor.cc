@@ -23,6 +23,8 @@ void ImageEvictor::run_step(size_t record_index) {
       context_.statistics.unloaded_bytes += sum_padded_sizes(chunk.extents);
     }
   }
+  // A checkpoint may have become due during the pass.
+  context_.handler.handle_storage_progress();
 }
 
 }  // namespace minitx
