@@ -28,6 +28,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [backup-cut](backup-cut.md) | A marker in the failure log gives a consistent cut. |
 | Runtime | [event-loop](event-loop.md) | System calls, timers and flush order. |
 | | [one-machine-scale](one-machine-scale.md) | Overload of a hot node, pacing, and the roofline of 200 nodes on one machine. |
+| | [proxy](proxy.md) | One connection per host and node, compared with one per client. |
 | | [tls](tls.md) | A server certificate and a token, with resumption. |
 | | [client-threads](client-threads.md) | A blocked caller runs the event loop itself. |
 | File system | [filesystem-directory-index](filesystem-directory-index.md) | A hash index that inserts in one exchange. |
