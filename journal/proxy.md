@@ -1,0 +1,60 @@
+# A connection multiplexer per client host
+
+## Problem
+
+4,000 client processes and 200 nodes make 800,000 connections, each used less than once a second. An update then takes 5.5 to 6 TCP segments, no two messages
+share a system call, and a failover costs the new primary 4,000 TLS handshakes. On virtual machines the packet rate is the limit ([many-machines.md](many-machines.md)).
+
+Unless stated otherwise, figures are single runs of 6 to 8 s of `benchmarks/scale/measure_scale.py --clients 4000` on an otherwise idle 32-core AMD EPYC virtual machine.
+Equal runs differ by up to 25%. CPU times are per update.
+
+## Design
+
+The server turns each stream back into a `Connection`, so the protocol and its safety rules are unchanged.
+
+| Choice | Reason |
+|---|---|
+| Credits run from the client to the server, not per hop | The proxy can always read, so a stopped client blocks nobody, and the proxy needs no queue per stream. |
+| Stream ids are never reused | A close needs no acknowledgment, and late frames are ignored. |
+| Links use the server's normal port | No configuration. A 0.1.0 server refuses the first message, and clients then connect to it directly. |
+| An abstract Unix socket named after the cluster id | No path to configure and no stale file. Any user could bind it, so clients check the peer's user id. |
+| A silent server link is retired, not closed | Clients keep deciding when to give up, and a reconnection still gets a new TCP connection. |
+
+## How to divide the work among threads
+
+The first version (commit d9c233a) gave each thread a set of nodes, so that all messages to a node share one connection. Each client then needs a socket per thread.
+
+| Threads own | Threads | In flight per client | Updates/s | Server, client, proxy CPU, µs | TCP segments |
+|---|---|---|---|---|---|
+| No proxy | | 1 | 96,000 | 120, 148 | 6.0 |
+| Nodes | 4, paced | 1 | 46,000 | 146, 159, 64 | 2.4 |
+| Nodes | 16 processes | 1 | 38,000 | 179, 192, 86 | 2.7 |
+| Nodes | 12 processes with a session each (b) | 1 | 101,000 | 60, 124, 50 | 1.8 |
+| Clients | 16, paced (b) | 1 | 81,000 | 96, 130, 50 | 3.6 |
+| No proxy (b) | | 16 | 183,000 | | 5.6 |
+| Nodes | 4, paced (b) | 16 | 132,000 | 56, 83, 10 | 0.54 |
+| Nodes | 12 processes with a session each, paced (b) | 16 | 259,000 | 37, 41, 16 | 0.39 |
+| Clients | 8, paced | 16 | 193,000 and 238,000 | 42, 34, 8 | 0.8 to 1.0 |
+| Clients | 16, paced | 16 | 263,000 | | |
+
+(b) means that all processes ran under `SCHED_BATCH`.
+
+Threads that own clients were kept. They equal the best of the others in one process, with one descriptor per client, where the descriptor limit of 20,000 allows only four threads that own nodes.
+Their cost is a connection per thread and node, so a thread takes 128 clients before the next takes any.
+
+## What went wrong
+
+**The proxy was slower than direct connections while 44% of the CPU time was idle.** The first guess was that four threads were saturated, but sixteen were no better.
+Run queues showed the cause: woken clients queue on the CPU of the thread that woke them, 150 to 340 of them, while other CPUs have none. Direct connections hide this, because 200 servers do the waking.
+
+| Attempt, by itself | Result | Kept |
+|---|---|---|
+| Pace the proxy's passes like a server's (10 cores of a busy machine, 1,250 clients, 4 in flight) | 68,000 to 88,000 updates/s; proxy CPU 21 to 11 µs; segments 1.4 to 0.5 | Yes |
+| 16 threads instead of 8 | See above | Yes: one per two cores |
+| Clients sleep in `poll` on the epoll descriptor, which drops the kernel's hint to run them on the waker's CPU | 202,000 against 193,000; on 10 cores 82,000 against 88,000 | No |
+| Shared memory and an eventfd instead of the Unix socket, in a bare probe with 1,250 processes on 10 cores | 110,000-119,000 against 95,000-105,000 round trips/s; the waker's CPU 8-15 against 12-17 µs | Not built |
+
+Shared memory saves the reads and writes but not the wake-up, which was more than half of the proxy's time.
+
+**Clients took a busy proxy for a hung one.** In one run most had fallen back to direct connections. The probable cause was that the listener waited its turn behind thousands of ready sockets, and accepted 32 per turn.
+The main thread now does nothing but accept, and no later run fell back.
