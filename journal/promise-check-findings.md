@@ -119,7 +119,7 @@ The check gained proxies, large items, followers on disk and scripted scenarios;
 
 **Coverage counters.** A client that leaves its proxy stays direct, so one `kill_proxy` would have turned the rest of a run into a
 test of direct connections. Most proxy faults are therefore followed by new clients, and each report counts the clients
-that had a proxy connection when an episode began: about 74% of them, where 75% is the maximum.
+that had a proxy connection when an episode began: 685 of 916 in the first campaign, where three quarters is the maximum.
 
 **Promoting the follower on disk.** The final state comes from the primaries, and a plain failover prefers the follower in
 memory, so a wrong image on disk could stay unseen. The check drops the packets to the other follower, commits one
@@ -127,6 +127,8 @@ update and kills the primary. It does so as a fault, and on every node before a 
 
 **Large items.** The registers repeat their writer's tag, which cannot reveal exchanged frames. The two large ones hold a
 SHAKE-128 stream of the tag instead.
+
+**Wide updates,** checked once on 65 nodes: of 20 early-mode updates each, none of 64 nodes and all of 65 were reported as durable.
 
 **Cost.** `test_campaign.py` took 55 s before and 61 s after, in one run each on eight shared cores. The scenarios take another
 minute, and stay out of CI, where the integration tests cover the same features without a recorded history.
