@@ -59,4 +59,8 @@ A read still has two buffers, the C++ result and the `bytes` object, which is en
 Peak resident memory of a node under 16 MiB items rose from 103 to 114-117 MiB. With three replicas the primary's rose
 from 117 to 131-135, and a follower's from 79-95 to 96-120. All are within the bound of 146 MiB. Items of 30 MB exceed
 their bound of 160 MiB while they run: the primary peaked at 190 MiB before and 194 after, and a follower at 104 before and
-131-179 after. The caches are empty 2 s after the last use, and the heap is trimmed within 5 s.
+131-179 after. The caches are empty 2 s after the last use, and the heap is trimmed within a minute.
+
+An unconditional trim every 5 s was the longest stall of a 10 GiB node under `bench kv`: 2-6 ms, which raised p99.9 from 1.3 to
+3-5 ms. The heap is now trimmed that often only while it is 16 MiB larger than at the last trim of each minute. That node
+was not measured again.

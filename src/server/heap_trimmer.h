@@ -1,6 +1,8 @@
 // The policy of a server's heap: freed memory is reused for a few seconds, and then released.
 #pragma once
 
+#include <cstdint>
+
 #include "env/scheduler.h"
 
 namespace minitx {
@@ -9,14 +11,20 @@ namespace minitx {
 // page costs about ten times as much as filling a resident one; see journal/large-items.md.
 void configure_heap();
 
-// Calls configure_heap, and periodically releases the free memory that a burst has left.
+// Calls configure_heap, and releases the free memory that a burst has left. That can block the
+// event loop for several milliseconds, so it happens only once a minute unless the heap has grown.
 class HeapTrimmer {
  public:
   explicit HeapTrimmer(Scheduler& scheduler);
 
  private:
-  void schedule_trim();
+  void schedule_check();
+  void check_heap();
 
+  Scheduler& scheduler_;
+  // As of the last periodic trim.
+  TimePoint trim_time_;
+  intptr_t heap_end_;
   Timer timer_;
 };
 
