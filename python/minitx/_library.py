@@ -59,7 +59,9 @@ def load_library() -> ctypes.CDLL:
     except OSError as error:
         raise Error(f"{error}; run scripts/build, or set MINITX_LIBRARY to its path") from None
     for name, (result_type, *parameter_types) in _SIGNATURES.items():
-        function = getattr(library, name)
+        function = getattr(library, name, None)
+        if function is None:
+            raise Error(f"the library is older than this package: path={path} function={name}")
         function.restype = result_type
         function.argtypes = parameter_types
     return library

@@ -88,7 +88,8 @@ class BackupJob {
     if (copier.get_phase() == Phase::kFailed) {
       return make_error(error.code(), "cannot copy node {}: {}", node_id, error.message());
     }
-    const Duration silence = loop_.get_time() - std::max(start_time, copier.get_reply_time());
+    const TimePoint now = loop_.get_time();
+    const Duration silence = now - std::max(start_time, copier.get_request_time().value_or(now));
     if (copier.get_phase() == Phase::kAtCut || silence < options_.timeout) return {};
     return make_error(StatusCode::kUnavailable,
                       "node {} has no serving primary after timeout={}: {}", node_id,

@@ -32,7 +32,6 @@ NodeCopier::NodeCopier(CopyContext& context, NodeId node_id, NodeConfig node,
     : context_(context),
       node_id_(node_id),
       node_(std::move(node)),
-      reply_time_(context.scheduler.get_time()),
       disk_(std::move(disk)),
       storage_({.max_unsynced_bytes = kMaxUnsyncedLogBytes}, *disk_, context.scheduler, *this),
       channel_([this](ByteView message) { return handle_message(message); },
@@ -98,6 +97,7 @@ void NodeCopier::send_request() {
     channel_.send(ReadCheckpointPiece{received_checkpoint_bytes_});
   }
   has_request_ = true;
+  if (!request_time_) request_time_ = context_.scheduler.get_time();
   timer_.start_after(kReplyTimeout, [this] {
     retry_request({StatusCode::kTimeout, "the replica does not answer"});
   });
@@ -120,7 +120,7 @@ bool NodeCopier::handle_message(ByteView message) {
   if (!std::exchange(has_request_, false) || phase_ == Phase::kFailed) return false;
   timer_.cancel();
   const TimePoint now = context_.scheduler.get_time();
-  if (get_message_type(message) != Refusal::kType) reply_time_ = now;
+  if (get_message_type(message) != Refusal::kType) request_time_.reset();
   context_.received_bytes += message.size();
   if (context_.max_bytes_per_second > 0) {
     context_.next_request_time = std::max(context_.next_request_time, now) +

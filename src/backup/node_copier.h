@@ -2,6 +2,8 @@
 // It follows failovers by trying the node's replicas in turn.
 #pragma once
 
+#include <optional>
+
 #include "control/backup_messages.h"
 #include "control/message_channel.h"
 #include "storage/storage.h"
@@ -45,8 +47,8 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   Phase get_phase() const { return phase_; }
   // The failure of kFailed, or else the latest reason for a retry.
   const Status& get_error() const { return error_; }
-  // When a primary last answered, or the copy started.
-  TimePoint get_reply_time() const { return reply_time_; }
+  // When the first request since the last answer of a primary was sent, if there was one.
+  std::optional<TimePoint> get_request_time() const { return request_time_; }
   // Returns the share of the checkpoint that has been copied.
   double get_copied_fraction() const;
   // Precondition: the phase is kAtCut.
@@ -74,7 +76,7 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   size_t replica_index_ = 0;
   Phase phase_ = Phase::kCopyingCheckpoint;
   Status error_;
-  TimePoint reply_time_;
+  std::optional<TimePoint> request_time_;
 
   bool is_importing_ = false;
   uint64_t checkpoint_bytes_ = 0;

@@ -116,13 +116,16 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
     return make_error(StatusCode::kInvalidArgument, "{} exists, so --replicas does not apply",
                       path.native());
   }
+  for (const char* option : {"--node", "--replica", "--host"}) {
+    if (!creates_cluster || command.count(option) == 0) continue;
+    return make_error(StatusCode::kInvalidArgument, "{} does not exist, so {} does not apply",
+                      path.native(), option);
+  }
   MINITX_ASSIGN_OR_RETURN(
       const ClusterConfig config,
       creates_cluster ? plan_restored_cluster(catalog, options.replica_count, path.parent_path())
                       : load_cluster_config(path));
-  MINITX_ASSIGN_OR_RETURN(
-      auto replicas,
-      select_local_processes(config, creates_cluster ? ProcessFilter{} : options.filter));
+  MINITX_ASSIGN_OR_RETURN(auto replicas, select_local_processes(config, options.filter));
   MINITX_RETURN_IF_ERROR(check_restore_target(catalog, config, replicas));
   std::erase_if(replicas, [](const ClusterProcess& process) { return process.is_manager(); });
   std::set<NodeId> node_ids;

@@ -193,6 +193,7 @@ def test_unsafe_backup_and_restore_requests_are_refused(
     restore = ("restore", "--from", backup_directory, "--dir")
     assert "not a complete backup" in get_error(*restore, tmp_path / "new")
     run_minitx(*backup, backup_directory)
+    assert "--node does not apply" in get_error(*restore, tmp_path / "new", "--node", 0)
     assert "not an empty directory" in get_error(*backup, backup_directory)
     assert "the cluster that was backed up" in get_error(*restore, cluster.directory)
     assert "is not empty" in get_error(*restore, restore_cluster(backup_directory).directory)
@@ -216,6 +217,13 @@ def test_unsafe_backup_and_restore_requests_are_refused(
     kill_process(cluster.get_primary(1)["pid"])
     assert "node 1 has no serving primary" in get_error(*backup, tmp_path / "b", "--timeout", "1s")
     assert "not a complete backup" in get_error("inspect", tmp_path / "b")
+
+
+def test_a_pause_of_the_rate_limit_may_exceed_the_timeout(start_cluster, backup_directory):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("load", 0, 0, "-", input=b"x" * (256 << 10), text=False)
+    cluster.run("backup", "--output", backup_directory, "--max-rate", "64KiB", "--timeout", "3s")
+    assert (backup_directory / "backup.json").exists()
 
 
 def test_inspect_reports_damage_with_file_and_offset(start_cluster):
