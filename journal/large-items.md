@@ -64,3 +64,22 @@ their bound of 160 MiB while they run: the primary peaked at 190 MiB before and 
 An unconditional trim every 5 s was the longest stall of a 10 GiB node under `bench kv`: 2-6 ms, which raised p99.9 from 1.3 to
 3-5 ms. The heap is now trimmed that often only while it is 16 MiB larger than at the last trim of each minute. That node
 was not measured again.
+
+## Against 0.1.0
+
+Three alternating runs on an idle 32-core VM, one replica, in milliseconds. The cluster of 0.1.0 had one node, and the other 200.
+
+| Operation | 0.1.0 | After |
+|---|---|---|
+| 8 B durable write | 0.32-0.34 | 0.31-0.35 |
+| 64 KiB early write | 0.18-0.25 | 0.23-0.28 |
+| 1 MiB durable write | 2.9-3.8 | 2.3-2.7 |
+| 1 MiB read | 1.9-2.7 | 0.67-0.81 |
+| 16 MiB durable write | 100-114 | 33-40 |
+| 16 MiB early write | 98-105 | 17-19 |
+| 16 MiB read | 56-67 | 17-22 |
+| 16 MiB read in Python | 73-82 | 21-27 |
+| `load`, 200 MiB | 320-420 | 320-570 |
+| `backup`, 200 MiB | 960-1,230 | 670-920 |
+| Mount: `stat` | 0.58-0.66 | 0.49-0.55 |
+| Mount: write 200 MiB | 1,720-1,850 | 730-800 |
