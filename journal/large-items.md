@@ -83,3 +83,5 @@ Three alternating runs on an idle 32-core VM, one replica, in milliseconds. The 
 | `backup`, 200 MiB | 960-1,230 | 670-920 |
 | Mount: `stat` | 0.58-0.66 | 0.49-0.55 |
 | Mount: write 200 MiB | 1,720-1,850 | 730-800 |
+
+Three more alternating runs, both with one node, showed no difference at 64 KiB: 0.18-0.31 ms against 0.19-0.38, on a shared machine.
