@@ -30,10 +30,26 @@ Retrying at once without turns (`--retry unqueued`) took 16 to 44 attempts per c
 commits/s with 512. With backoff, some session committed nothing in 23 of 24 runs, while the luckiest made up to 3,015 commits. With
 turns on one node and 512 sessions, the counts per session differed by at most 2.
 
-Throughput does not fall with the number of sessions. The stricter target, 80% of the best at every count, is not shown: the medians at 512 sessions are 60% and 48%
-(one node) and 42% and 62% (three nodes) of those at 4,000, for one and three replicas. The 4,000-session runs batch four sessions per
-connection, and the noise is as large as the gaps. In one run with 4,000 sessions and three replicas, a pass through the queue took 5 s, and 3 updates that lost
-their turn exceeded the 10 s timeout.
+In one run with 4,000 sessions and three replicas, a pass through the queue took 5 s, and 3 updates that lost their turn exceeded the 10 s timeout.
+
+### 80% of the best rate at every session count
+
+The worst of four rates was 78 to 87% of the best. Two things cause that, and the length of the queue is not one of them.
+
+- **Noise.** On 20 VMs, four runs at *different* session counts gave worst / best medians of 71 to 84% per configuration. Four runs at the *same* count gave 58 to 85%.
+- **The number of processes.** 64 processes with one session each are the slowest shape in five of six configurations. A commit is one serial chain of two wake-ups, and a
+  process that last ran 10 ms ago has cold caches: in a profile, user time per commit is 3.8 times that of 8 processes, for the same messages.
+
+One node in tmpfs on four cores of a busy 32-core VM; medians of four interleaved runs of 1 s:
+
+| Commits/s at | 8 sessions | 64 | 512 | 4,000 | Worst / best |
+|---|---|---|---|---|---|
+| 8, 64, 64 and 200 processes | 10,200 | 6,490 | 8,770 | 9,370 | 64% |
+| Its client CPU per commit, µs | 74 | 122 | 68 | 66 | |
+| Always 8 processes | 10,200 | 9,210 | 8,490 | 9,940 | 84% |
+| As the first row, with idle-priority busy loops so that no core halts | 7,930 | 6,760 | 7,920 | 7,310 | 85% |
+
+The last row stands in for a node that polls while a turn is out. It evens the rates by lowering the best ones, so polling was not built. Nothing was changed.
 
 ### What the first version got wrong
 
@@ -77,9 +93,28 @@ A turn request costs a round trip, so the client sends one only after that hint.
 
 The same bitmap with compare and write would be the three-node rows above, at about 1,500 commits/s.
 
-With one request per process, the target of 50,000/s is missed. The hot node's thread is saturated, and 66% of its time is in the kernel: 22% wakes the
-clients, and 12% sends bare TCP acknowledgments from `recv`. The lock table and the allocator are about 6%. Connections that carry several requests
-amortize that, as the last row shows.
+### 1,000 processes
+
+With one request per process and direct connections, the target of 50,000/s is missed, on 32 cores as on 8. The hot node's thread is saturated at 35 µs per update: 41% in `send`,
+half of which wakes the client; 18% in `recv`; 35% in user space, where no function has over 2.3%. A decision travels with the client's next prepare, so an update already costs
+one read and one write. The floor probe, which only echoes after a sync, reaches 30,400, 39,700 and 31,500/s with 1,000 processes on the same three VMs, so no change to the node could reach the target.
+
+| Attempt, on 8-core VMs with one replica | Runs | Commits/s |
+|---|---|---|
+| None | 3 | 24,000-27,300 |
+| `--ack early`, which adds watches | 3 | 17,200-24,100 |
+| CUBIC instead of this kernel's default, BBR | 3 | 28,900-29,000 |
+| Clients under `SCHED_BATCH` | 3 | 24,900-31,200 |
+| A core reserved for the hot node | 3 | 24,900-30,600 |
+| None, on six other VMs | 6 | 26,800-32,200 |
+| The [proxy](../docs/proxy.md), 1 thread | 6 | 23,100-26,700 |
+| 4 threads, assigned by server | 6 | 24,400-29,000 |
+| 2 threads, assigned by client | 6 | 31,500-39,300 |
+| 4 threads, assigned by client | 6 | 34,700-45,400 |
+
+Assigning threads by server only moves the 1,000 wake-ups from the hot node to one thread. Assigning them by client spreads them, and lets a client send its three prepares in one write. The servers
+then use 1.6 cores instead of 2.9, and the clients' own CPU time is the largest part. On an idle 32-core VM, assignment by server gave 43,500/s (one run), and 8 threads, assigned by client, give
+61,800 to 73,200/s, which meets the target.
 
 ## Large minitransactions and deadlocks
 

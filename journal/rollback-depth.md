@@ -3,24 +3,39 @@
 [dependency-granularity.md](dependency-granularity.md) chose the design with a model, and has the figures of per-node tracking: about 60,000 updates undone, on all 200 nodes.
 This entry measures the real code.
 
-## 200 nodes, 50 peers per 10 ms
+## Which updates depend on the lost node
 
-That takes 200,000 three-node updates per second, more than the test machine can serve. `build/benchmarks/simulated_rollback` therefore runs the production nodes, manager and
-clients in simulated time, with early acknowledgments, 4,000 sessions and 5,000 Zipf 0.8 ranges per node. All replicas of one node lose power for 200 ms. Each run had 49 to 53 peers per 10 ms, and about
-40,000 updates in the last 200 ms.
+The target is that 95% of the updates that neither touch the lost node nor depend on it keep the normal p99. The first report counted the dependents as late, got 86 to 92% with 10 ms syncs, and
+took that for an artefact. It was not.
 
-| Replicas | Sync | Seeds | Undone | Nodes | Oldest undone | Other updates within the normal p99 |
-|---|---|---|---|---|---|---|
-| 1 | 250 us | 3 | 0-4 | 0-9 | 0.2 ms | 98.2-98.4% |
-| 3 | 250 us | 3 | 0-1 | 0-3 | 0.1 ms | 98.2-98.4% |
-| 1 | 10 ms | 3 | 105-148 (0.4%) | 141-167 | 14 ms | 90.6-91.6% |
-| 3 | 10 ms | 3 | 133-204 (0.5%) | 159-190 | 16 ms | 86.4-88.8% |
-| 1, `--ranges 100000` | 10 ms | 3 | 103-120 (0.3%) | 146-159 | 18 ms | 97.7-98.3% |
+Real and simulated runs now keep a trace of the updates around the crash, and share one analysis. An update is *dependent* if it shares a word or a session with an undone update: exactly then it
+would inherit a lost point. An update that only waits for the lock of a dependent one counts as independent, and so as late. A wider definition, by any pending update that names the lost node,
+would have excused most of the load.
 
-The last column is 99% without a failure. It counts the updates that wait because they depend on the lost node as late, so it is a lower bound for the
-target of 95% of the independent ones. With 10 ms syncs and few ranges it does not show that target.
+## 200 nodes, 50 peers per 10 ms, in simulated time
 
-The model predicted 5% undone with 10 ms syncs, and suggested a tighter limit on inherited points. The real code undoes a tenth of that, and a tighter limit only costs latency
+That takes 200,000 three-node updates per second. `build/benchmarks/simulated_rollback` runs the production nodes, manager and clients with early acknowledgments, 4,000 sessions and 5,000
+Zipf 0.8 ranges per node. All replicas of one node lose power for 200 ms. [performance.md](../docs/performance.md#rollback-depth) has the current figures.
+
+### Dependents kept their locks
+
+A dependent update waits for the lost point at one participant, without locks there. It kept its locks on the others. A waiter's poll aborted it only after 20 ms, and its client then retried at once.
+The number of such updates grows for as long as the node is down.
+
+| Independent updates within the normal p99, 10 ms syncs | 3 nodes per update, 1 replica | 3 replicas | 8 nodes per update, 1 s down |
+|---|---|---|---|
+| Before | 93.5% (one seed) | | 61.7% |
+| The abort names the points, and the client waits for them before it retries | 93.2-96.4% | 88.7-95.2% | 98.1% |
+| Also, the first poll aborts such a prepare | 95.4-98.2% | 95.9-97.2% | |
+
+Without a failure the figure is 99% by definition. Of the late ones that remain in the worst seed, three quarters overlap no other update on their words.
+
+Returning the points at once, without a poll, was rejected by reasoning: behind a disk that is always slow, an update would never reach the limit of three waits after which it runs regardless.
+The poll has no such problem, since it comes after the attempt's arrival timeout, which doubles.
+
+### The limit on inherited points
+
+The model predicted 5% undone with 10 ms syncs, and suggested a tighter limit on inherited points. The real code undoes about a tenth of that, and a tighter limit only costs latency
 (one replica, 10 ms syncs, 100,000 ranges, one seed):
 
 | Limit, in syncs | Undone | Normal p50 | Normal p99 |
@@ -34,16 +49,33 @@ With the default 5,000 ranges and three seeds, a limit of 1 sync undoes 51-95 up
 
 ## Real processes
 
-`minitx bench hot --scenario rollback --ack early` kills a node, which loses only the records that it had not yet written. It checks that each node's counter equals the acknowledged updates
-minus those in notices; that held in every run. The 32-core VM was shared with builds and other tests. Three runs each, of three-node updates:
+`benchmarks/scenarios/measure_rollback` stops one node without closing its sockets, and its FUSE disk drops the unsynced writes. Each node's counter must equal the acknowledged updates
+minus those in notices; that held in every run.
 
-| Cluster | Updates/s | Peers per 10 ms | Undone, of the last 200 ms | Oldest undone |
+A participant costs a server about 230 µs per update at these rates, and three times that with three replicas, since nearly every message and sync is a wake-up of its own. 50 peers with three-node
+updates are 600,000 participations per second. Updates over *k* nodes need only about 1,160,000 / (*k* - 1), so real runs use wide updates, and more ranges to keep their conflicts comparable.
+The price is that *k* / 200 of all updates name the lost node, which inflates the undone fraction.
+
+| Where | Nodes per update | Updates/s | Peers per 10 ms | Result |
 |---|---|---|---|---|
-| 200 nodes, 1 replica, local disk | 4,000 | 1 | 0 of about 780 | |
-| 16 nodes, 1 replica, 10 ms syncs | 3,000 | 7 | 10-26 of about 550 | 21 ms |
-| 16 nodes, 3 replicas, 10 ms syncs (disk emulation saturated) | 3,000 | 2-5 | 0-30 of 320-671 | 75 ms |
+| 100 VMs of 3 cores | 8 | 26,000; 15,000 | | Collapsed before the crash |
+| | 32 | 1,250 | | Collapsed, with 10,000 ranges |
+| 20 VMs of 8 cores | 16 | 5,200 | | Collapsed: a cold start, with 40,000 TLS handshakes between the nodes |
+| | 16 | 2,600 | 28 | 2 of 503 undone, 99.3% within the p99 of 86 ms |
+| | 32 | 1,250 | 46 | 4 of 232 undone, 54% within the p99; collapsed after the crash |
+| 32 cores, 3 replicas | 32 | 1,300 | 52 | CPUs saturated: median 0.3 s |
+| 32 cores, 1 replica, tmpfs, no tail dropped | 16 | 4,800 | 51 | Two runs with medians of 5 and 7 ms: 97.5% and 92.6% within the p99 |
+| The same | 32 | 1,300 | 59 | Median 3 ms: 89.7% within the p99 |
+| 32 cores, FUSE disks | 16 to 64 | 300 to 4,800 | 34-65 | The 18 runs in [performance.md](../docs/performance.md#rollback-depth) |
 
-At 16 nodes, 19% of the updates touch the lost node, so one sync interval of them is already 1%. The slow syncs came from `build/tests/fault_disk`, with `latency 10000`.
+The VM rows are single runs with one replica and 10 ms syncs. Their traffic passes a tunnel that saturated at a few thousand messages per second and VM. Peers then look silent for 50 ms, nodes refuse
+updates that name them, and the retries keep the tunnel saturated: 9.3 million refusals for 0.3 million commit records. Those runs predate the longer backoff after refusals.
+
+The two tmpfs rows predate the abort at the first poll. They show the limit of this method: the disk emulation's CPU time pushes the machine from a median of 5 ms into saturation. An unsaturated real run with 10 ms syncs,
+or with three replicas, needs more cores or a network without tunnels.
+
+Two mistakes cost runs. One FUSE mount serves ten calls at a time, so 48 replicas on one mount had 100 ms syncs; each node now has its own. And the script's first version
+did not put the node on its disk at all, which showed only as a suspicious zero updates undone.
 
 ### Wide updates were quadratic
 
@@ -58,6 +90,3 @@ client follows the same points anyway, so with four or more participants it now 
 
 The different load exaggerates the latency gain. The notice concerns only the client's own commit. Forwarding persisted LSNs instead would have let one client
 corrupt a node's knowledge of another.
-
-Real processes still reached only 42 peers per 10 ms (32 nodes per update), and only in overload, where goodput fell and attempts rose to between 3 and 12 per commit; with 10 ms syncs almost nothing committed. Two causes are suspected, and not fixed:
-a session's old points make every participant of its next update watch them all, and a node refuses updates that name a peer that has been silent for 50 ms, which a saturated machine causes.
