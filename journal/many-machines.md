@@ -67,6 +67,6 @@ progress. The load time comes from the storage benchmark instead.
 
 ## Not tried
 
-A connection multiplexer per client machine would remove most pure TCP acknowledgments (a client uses
+A connection multiplexer per client machine ([built later](proxy.md)) would remove most pure TCP acknowledgments (a client uses
 each connection about twice a second) and 79 of 80 handshakes, at the price of two local hops. Several
 replicas per process, and followers that keep their image on disk, were not built either.

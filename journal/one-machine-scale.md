@@ -2,7 +2,7 @@
 
 ## Problem
 
-The target is 300,000 durable updates/s. **It is missed**: the peak is about 115,000, and a closed loop with 16,000 updates in flight still decays.
+The target is 300,000 durable updates/s. **It is missed**: direct connections first peaked at about 115,000, and [a proxy](proxy.md) with 16 updates in flight per client sustains 249,000.
 
 Figures are from `benchmarks/scale/measure_scale.py` on an otherwise idle 32-core AMD EPYC virtual machine with one virtio disk. They are single
 runs of 6 to 8 s unless a range is given. Other tenants of the host took up to 15% of the CPU time in some runs, so differences under 15% are not established.
@@ -43,8 +43,20 @@ never late enough to batch, and its own run-queue delay would not show the overl
 
 The last is kept, but starts only above 8 runnable threads per CPU instead of 1, so that bursts add no latency. That threshold is a judgment, and depth 1 was not measured again with it.
 
-`SCHED_BATCH` for all processes (`chrt -b 0`) gave 87,700 against 75,000, and later 106,600 against 92,300, both at depth 4. It is not adopted: its latency cost at
-normal load is unmeasured. Not tried: the slice length, pure TCP acknowledgments, and the client's allocations (`malloc` and `free` have 3% of the samples).
+`SCHED_BATCH` for all processes (`chrt -b 0`) gave 87,700 against 75,000, and later 106,600 against 92,300, both at depth 4.
+
+## Further attempts, each by itself
+
+| Attempt | Measurement | Decision |
+|---|---|---|
+| `SCHED_BATCH` | 80 clients at 6,000 updates/s, three alternating runs: p50 0.71-0.83 against 0.69-0.82 ms. On 10 cores beside other load: 1.4-3.3 against 1.1-2.3 ms. Behind a proxy at depth 16: 255,000 against 249,000-263,000 updates/s. | Not set: no gain behind a proxy, and a client's policy belongs to its application. |
+| Pure TCP acknowledgments | Direct connections send 0.8 delayed acknowledgments per update, of 5.3 segments; a proxy sends none. | No socket option was tried: a connection that stays idle after a reply has nothing for them to ride on. |
+| A client's system calls | At 75 updates/s, per update: 2.0 `sendto`, 2.0 `epoll_wait`, 1.3 `recvfrom`, 3.1 `timerfd_settime`. Arming the timer only before a sleep leaves 1.8 of the last. | Kept. The CPU time is within the noise (219-283 against 241-296 µs). |
+| A client's allocations | `malloc` and `free` have 12% of a client's samples. Two thirds of its time is in user code, and no function has over 6%. | Not changed. |
+| Fewer syncs | Behind a proxy, a 60 s run at depth 16 made 0.08 syncs per commit record. | Pacing is unchanged. |
+| Several replicas per process | Bounded by 25 nodes in place of 200, at 40,000 updates/s from 400 clients: server CPU 143 against 236 µs, p50 2.1 against 15.9 ms. | Not built: it saves a fifth of the total, and only where nodes share a machine. |
+
+A client that wakes for one update costs 115 to 150 µs with or without a proxy, which alone exceeds the budget of 106 µs. With 16 in flight it costs 35 µs per update.
 
 ## Other measurements
 

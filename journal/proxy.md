@@ -35,7 +35,8 @@ The first version (commit d9c233a) gave each thread a set of nodes, so that all 
 | Nodes | 4, paced (b) | 16 | 132,000 | 56, 83, 10 | 0.54 |
 | Nodes | 12 processes with a session each, paced (b) | 16 | 259,000 | 37, 41, 16 | 0.39 |
 | Clients | 8, paced | 16 | 193,000 and 238,000 | 42, 34, 8 | 0.8 to 1.0 |
-| Clients | 16, paced | 16 | 263,000 | | |
+| Clients | 16, paced | 16 | 263,000; 249,000 over 60 s | 50, 35, 14 | 1.7 |
+| Clients | 32, paced | 16 | 228,000 | 63, 42, 18 | 2.3 |
 
 (b) means that all processes ran under `SCHED_BATCH`.
 
@@ -58,3 +59,13 @@ Shared memory saves the reads and writes but not the wake-up, which was more tha
 
 **Clients took a busy proxy for a hung one.** In one run most had fallen back to direct connections. The probable cause was that the listener waited its turn behind thousands of ready sockets, and accepted 32 per turn.
 The main thread now does nothing but accept, and no later run fell back.
+
+## The default
+
+[docs/proxy.md](../docs/proxy.md#when-to-run-it) has the comparison, from three alternating runs each. The proxy adds 0.1 to 0.4 ms to the median and 0 to 50% to transfers of 1 and 16 MiB, and lowers the throughput of
+4,000 clients with one update in flight each (81,000 to 90,000 against 96,000 and more). It removes a quarter to four fifths of the packets, up to two thirds of a server's CPU time, and the handshakes after a failover.
+Those gains matter between machines and the losses on loopback. So clients use a proxy whenever one runs, the deployment guide starts one on client hosts, and `minitx up` starts none.
+
+## Open
+
+A client that fell back stays direct after the proxy returns. Run queues remain uneven with 16 threads (1 to 500 threads per CPU, 10% idle).
