@@ -22,6 +22,17 @@ Bytes encode_tables(const Replica& replica) {
                 state.get_open_votes().size(), state.get_speculative_commits().get_commit_count());
 }
 
+// Returns nullptr if the first `size` bytes and the tables of the two replicas are equal.
+const char* find_difference(Replica& replica, Replica& primary, uint64_t size) {
+  Image* image = replica.get_image();
+  if (image == nullptr || image->get_size() < size) return "the image is missing or too small";
+  if (!image->load_range(0, size) || !primary.get_image()->load_range(0, size)) {
+    return "the image is not loaded";
+  }
+  if (image->read(0, size) != primary.get_image()->read(0, size)) return "the bytes differ";
+  return encode_tables(replica) != encode_tables(primary) ? "the tables differ" : nullptr;
+}
+
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(SimulationState& state)
@@ -107,12 +118,10 @@ Status SimulatedCluster::check_replicas_identical() const {
     Replica& primary = *find_primary(node_id)->get_replica();
     for (const auto& host : nodes_[node_id].replicas) {
       Replica& replica = *host->get_replica();
-      Image* image = replica.get_image();
-      if (image == nullptr || image->get_size() < size || !image->load_range(0, size) ||
-          !primary.get_image()->load_range(0, size) ||
-          image->read(0, size) != primary.get_image()->read(0, size) ||
-          encode_tables(replica) != encode_tables(primary)) {
-        return make_violation("replicas_differ", host->get_name() + describe_replicas());
+      const char* difference = find_difference(replica, primary, size);
+      if (difference != nullptr) {
+        return make_violation("replicas_differ", fmt::format("{}: {}{}", host->get_name(),
+                                                             difference, describe_replicas()));
       }
     }
   }
