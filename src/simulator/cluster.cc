@@ -114,6 +114,13 @@ Status SimulatedCluster::check_tables_drained(std::span<const char* const> stati
 Status SimulatedCluster::check_replicas_identical() const {
   MINITX_RETURN_IF_ERROR(check_health());
   const uint64_t size = state_.layout.get_node_bytes();
+  // The images on disk load together, since the polls would run out with one load per poll.
+  for (const auto& node : nodes_) {
+    for (const auto& host : node.replicas) {
+      Image* image = host->get_replica()->get_image();
+      if (image != nullptr && image->get_size() >= size) image->load_range(0, size);
+    }
+  }
   for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
     Replica& primary = *find_primary(node_id)->get_replica();
     for (const auto& host : nodes_[node_id].replicas) {
