@@ -1,6 +1,6 @@
 # 200 nodes on 200 machines
 
-All runs: 200 server VMs of 4 cores, each with one primary and two followers; 4,000 client processes on 50
+Up to "With the proxy", all runs use 200 server VMs of 4 cores, each with one primary and two followers; 4,000 client processes on 50
 VMs; TLS; `bench fs --directories-per-node 64`. The VMs share physical hosts (up to 40% steal time), and
 their traffic passes through a single-threaded tunnel on each VM.
 
@@ -10,8 +10,8 @@ The first run offered 300,000 updates/s plus 4 reads each, and achieved 166,000 
 latencies of seconds. The first guess was the hot node. The floor probe then showed a median of 3 s at
 the same rate on the 13 client machines that reported, and at a third of the rate it still saturated on
 some (p99 of 25 ms on the median machine, 1.5 s on the worst). At 10,000 requests/s a client machine's
-tunnel already takes 70% of a core. The full mix cannot be measured on this network, so the figures in
-`docs/performance.md` are for the two halves that it carries: the full update rate without reads, and a
+tunnel already takes 70% of a core. The full mix cannot be measured on this network, so the first figures
+were for the two halves that it carries: the full update rate without reads, and a
 sixth of the full mix.
 
 ## What the overload did expose
@@ -65,8 +65,36 @@ Resident memory reached the node's size 2 s after a restart, which would mean 5 
 reads 0.9. The loader populates huge pages ahead of the reads, so resident memory says nothing about
 progress. The load time comes from the storage benchmark instead.
 
-## Not tried
+## With the proxy
 
-A connection multiplexer per client machine ([built later](proxy.md)) would remove most pure TCP acknowledgments (a client uses
-each connection about twice a second) and 79 of 80 handshakes, at the price of two local hops. Several
-replicas per process, and followers that keep their image on disk, were not built either.
+The conclusion above, that the network saturates, was half wrong. With one connection per machine and server, the probe carried
+1,600,000 requests/s on 100 VMs, because the tunnel batches more as it falls behind. What runs out is CPU time on the physical hosts.
+
+| Machines | Offered updates/s, with 4 reads each | Result |
+|---|---|---|
+| 50 servers and 50 clients of 4 cores | 300,000 | 186,000/s; 11 needless failovers. The tunnel took over half of each hot machine. |
+| The same | 150,000 | 144,000/s, p99 2.3 s. The hottest primary got too little CPU time. |
+| 200 servers, 50 clients of 8 cores, Zipf 0.4, one proxy thread | 300,000 | 282,000/s. The proxy used 0.9 of a core, so it looked like the limit. |
+| Zipf 0.8, three proxy threads, without the two most starved clients | 300,000 | 284,000/s. The proxy still used 0.85, so it was not. Median latency per machine followed its steal time: 30 ms at 0%, 1.3 s at 10%, 6 s at 30%. |
+| Clients spread over the 145 least starved machines | 300,000 | 286,000/s on the 143 that started. Steal time moved with the load, and the floor's p99 rose from 0.4 to 1.4 s. |
+| The same | 150,000 | Sustained; `docs/performance.md` has the figures. |
+
+The nodes themselves stayed healthy in the first two 200-machine runs: 300 forced aborts in 10 million commit records. Steal time probably also
+explains the drift above, since [storage-stalls.md](storage-stalls.md) found that `bench fs` moves no chunk to a huge page. In one run at 50,000 updates/s
+the p99 per 100 ms doubled every 2.05 s; the cause is not known.
+
+## Failover with the proxy
+
+| Fault, on 200 nodes | Slowest update | What it showed |
+|---|---|---|
+| A partition of one of 50 machines | 1.9 s | No logs were kept. The partition may reach the machines at different times, or earlier overload had doubled the timeouts. Later trials freeze the processes first. |
+| A freeze of one of 40 machines | 0.60 s | The new primaries served after 250 ms, but all five were on one machine. Placement now spreads a host's successors; that was not timed by itself. |
+| A freeze of one primary | 0.42 s | Detection 205 ms, election 13, taking over 38. The new primary was then 60 to 90% busy for 300 ms, a quarter of it in OpenSSL and half in the kernel. |
+
+A shorter detection would meet 300 ms, but starved machines already fail over needlessly. Opening a follower's links to all peers in advance would triple the
+peer connections. Neither was built.
+
+## A second wrong measurement
+
+Restarts on 200 machines took 5 s to more than 10. The same restart had lowered `checkpoint_log_bytes` from 128 to 4 MiB, so each node found its log 30 times too long, and held updates until
+a checkpoint ended. With the setting unchanged, 20 nodes took 0.24 to 0.57 s. The run without checkpoints on those 200 machines was lost, because its clients missed their start time.

@@ -77,3 +77,9 @@ hundreds in flight thrash, and no backlog helps, since all hold locks. Updates/s
 The last two rows had a busier disk. Their rule is kept, with 0.05, although halving measured as well: it depends on the fraction of
 attempts that abort, whereas halving would throttle a client with a thousand attempts in flight for one abort in ten thousand.
 Counting first aborts too gave 1.1 attempts, but would put every isolated deadlock on the latency of its client's other updates.
+
+## Refusals
+
+On machines whose network was saturated, eight-node updates stayed collapsed: 1,170,000 refusals for 35,000 updates. Peers were silent for over 50 ms, nodes refused,
+and each waiting update came back every 100 ms with eight prepares and seven aborts. The refusal backoff now keeps growing to 1 s, and a refusal that took 20 ms counts
+against the window. That run was not repeated. A later cold start of 1,000 nodes under 250,000 updates/s had no error, but its p99 was still falling after 15 s.

@@ -88,3 +88,9 @@ The obvious way to learn the serial order is a sequence counter in every minitra
 all of them conflict and hide every dependency tracking bug. Reading commit order from the logs would
 trust the code under test. So each update writes private receipts, which conflict with nothing, and the
 order is inferred from values that name their writers.
+
+## Images on disk and the final comparison
+
+After followers could keep their image on disk, 7 of a million seeds failed with `replicas_differ`. No byte differed. The check returned at the first
+image that was not loaded, so it requested one load per poll, and those seeds had more such images than polls before the timeout. It now requests
+all of them first, and its message names the condition that failed. The timeout and the comparison are unchanged.

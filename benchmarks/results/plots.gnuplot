@@ -8,12 +8,10 @@ set output "docs/plots/failure-timeline.svg"
 set xlabel "Scheduled start (s)"
 set ylabel "Update p99 per 100 ms (ms)"
 set logscale y
-set arrow 1 from 6, graph 0 to 6, graph 1 nohead dashtype 2
-set label 1 "10% of clients killed " at 6, graph 0.06 right
-set arrow 2 from 7.7, graph 0 to 7.7, graph 1 nohead dashtype 2
-set label 2 " machine lost" at 7.7, graph 0.06
+set arrow 1 from 5, graph 0 to 5, graph 1 nohead dashtype 2
+set label 1 " machine lost, 10% of clients killed" at 5, graph 0.06
 data = "benchmarks/results/failure-timeline.csv"
-plot [0:12] [4:2000] data skip 1 using ($1 / 1e3):($2 / 1e3) with lines title "On the failed node", \
+plot [0:10] [10:2000] data skip 1 using ($1 / 1e3):($2 / 1e3) with lines title "On the failed node", \
   data skip 1 using ($1 / 1e3):($3 / 1e3) with lines title "Others"
 unset arrow
 unset label
