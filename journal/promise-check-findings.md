@@ -132,3 +132,20 @@ SHAKE-128 stream of the tag instead.
 
 **Cost.** `test_campaign.py` took 55 s before and 61 s after, in one run each on eight shared cores. The scenarios take another
 minute, and stay out of CI, where the integration tests cover the same features without a recorded history.
+
+No run of this version broke P1 to P6: about 2,900 faults while the code changed, and 2,722 on commit e749033.
+
+**Several hosts.** A fault tool reports a power loss only to within 0.3 to 0.7 s, too coarse for a 200 ms bound. Each server host
+therefore overwrote a timestamp every 5 ms in a file that survives, and its last value was the crash time. Hosts that lost power together
+stopped up to 134 ms apart; the episode took the earliest.
+
+### Review of changed fault tests
+
+A model that wrote none of these changes read every changed line of the existing tests since 0.1.0. No limit, timeout or seed was loosened.
+
+| Change | As strict? | Reason, and action |
+|---|---|---|
+| 91dce15: the simulator's final check loads all images at once | Yes | It compares the same bytes and tables within the same timeout, and an image that never loads still fails. The polls grow geometrically, so one load per poll ran out of polls, not of time. Seeds 171637, 423592 and 124235 now pass. |
+| 7b8a8c3: a rollback test asserts a waiter's commit in place of freed locks | No | It left the case without a waiter untested. `SweepFreesTheLocksOfAnAttemptThatWaitsForOldPoints` has the old assertions again. |
+| The storage crash test and the simulator draw the image's location and more options | Nearly | They reach more states with the same number of runs, so each old configuration gets fewer: half the rounds in the crash test. |
+| The fuzz step draws its seed; the interrupt test keeps Python's handler | Stricter | |
