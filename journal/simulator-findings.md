@@ -94,3 +94,9 @@ order is inferred from values that name their writers.
 After followers could keep their image on disk, 7 of a million seeds failed with `replicas_differ`. No byte differed. The check returned at the first
 image that was not loaded, so it requested one load per poll, and those seeds had more such images than polls before the timeout. It now requests
 all of them first, and its message names the condition that failed. The timeout and the comparison are unchanged.
+
+## A watermark that no follower got
+
+With that check repaired, seed 348737 failed: a follower kept one speculative commit that its primary had retired. A primary logs the persisted LSNs that it learns 20 ms
+later. This one stepped down in between and was elected again with its memory intact, so it never saw the LSN as new. No result was wrong, and the next watermark of that
+peer would have freed the commit. A new primary now logs all the LSNs that it knows. The defect was in 0.1.0 too; it needs a step-down within those 20 ms, a re-election, and no later traffic.

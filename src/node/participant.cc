@@ -42,6 +42,7 @@ Participant::Participant(NodeId node_id, const ClusterConfig& config, const Fail
   const Status status = merge_failure_entries({known_epoch, {entries.begin(), entries.end()}});
   MINITX_CHECK(status.ok(), "{}", status.message());
   writer_.record_persisted_lsn(node_id, log.get_persisted_lsn());
+  writer_.log_known_watermarks();
   update_membership(config.nodes);
   handle_image_progress();
 }

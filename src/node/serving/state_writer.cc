@@ -106,10 +106,7 @@ void StateWriter::undo_lost_commits() {
 bool StateWriter::record_persisted_lsn(NodeId node_id, Lsn lsn) {
   if (!context_.state.advance_persisted_lsn(node_id, lsn)) return false;
   if (node_id != context_.node_id) {
-    unlogged_watermarks_[node_id] = lsn;
-    if (!watermark_timer_.is_pending()) {
-      watermark_timer_.start_after(kWatermarkLogDelay, [this] { log_watermarks(); });
-    }
+    schedule_watermark(node_id, lsn);
     return true;
   }
   unpersisted_writes_.drop_persisted_writes(lsn);
@@ -118,6 +115,22 @@ bool StateWriter::record_persisted_lsn(NodeId node_id, Lsn lsn) {
     closed_votes_.pop_front();
   }
   return true;
+}
+
+void StateWriter::log_known_watermarks() {
+  const auto& lsns = context_.get_durability().get_persisted_lsns();
+  for (NodeId node_id = 0; node_id < lsns.size(); ++node_id) {
+    if (node_id != context_.node_id && get_lsn_index(lsns[node_id]) != 0) {
+      schedule_watermark(node_id, lsns[node_id]);
+    }
+  }
+}
+
+void StateWriter::schedule_watermark(NodeId node_id, Lsn lsn) {
+  unlogged_watermarks_[node_id] = lsn;
+  if (!watermark_timer_.is_pending()) {
+    watermark_timer_.start_after(kWatermarkLogDelay, [this] { log_watermarks(); });
+  }
 }
 
 void StateWriter::log_watermarks() {

@@ -33,6 +33,9 @@ class StateWriter {
 
   // Returns whether `lsn` exceeds the known LSN.
   bool record_persisted_lsn(NodeId node_id, Lsn lsn);
+  // Logs every persisted LSN of the other nodes. This replica may have learned one as the primary
+  // of an earlier ballot, and stepped down before it told its followers.
+  void log_known_watermarks();
 
   // Merges into `vector` the local point that a read of `accesses` depends on.
   void inherit_local_point(std::span<const Access> accesses, DependencyVector& vector) const;
@@ -52,6 +55,7 @@ class StateWriter {
     AttemptId attempt_id;
   };
 
+  void schedule_watermark(NodeId node_id, Lsn lsn);
   void log_watermarks();
   void watch_unannounced_commits();
 

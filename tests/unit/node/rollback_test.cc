@@ -42,6 +42,27 @@ TEST_F(RollbackTest, UndoesDependentsAndKeepsTheRest) {
   EXPECT_EQ(cluster_.get_statistics(0).undone_count, 2);
 }
 
+TEST_F(RollbackTest, NewPrimaryLogsThePersistedLsnsThatItKnows) {
+  commit_with_node(Minitransaction().write(0, 0, "a"), 1);
+  cluster_.persist_log(1);
+  const Lsn persisted_lsn = cluster_.get_log(1).get_persisted_lsn();
+  cluster_.run_for(30ms);
+  cluster_.persist_log(0);
+  cluster_.crash_node(0);
+  cluster_.run_for(30ms);
+
+  VectorImage image;
+  NodeState follower(0, image);
+  for (const auto& [lsn, record] : cluster_.get_log(0).get_records()) {
+    // The follower has missed the watermarks of the first ballot.
+    const bool is_watermark = record[0] == static_cast<char>(RecordType::kWatermarks);
+    if (is_watermark && get_lsn_ballot(lsn) != cluster_.get_log(0).get_ballot()) continue;
+    ASSERT_TRUE(follower.apply_record(lsn, record).ok());
+  }
+  EXPECT_EQ(follower.get_durability().get_persisted_lsn(1), persisted_lsn);
+  EXPECT_EQ(follower.get_speculative_commits().get_commit_count(), 0);
+}
+
 TEST(WideCommitTest, RetiresOnItsClientsNoticeOrElseAfterTheTimeout) {
   constexpr NodeId kNodeCount = kMinAnnouncedParticipantCount;
   ScriptedCluster cluster(kNodeCount);

@@ -65,6 +65,7 @@ class ScriptedCluster {
   void crash_node(NodeId node_id);
 
   Bytes read_image(NodeId node_id, uint64_t offset, uint64_t length);
+  const ManualLog& get_log(NodeId node_id) const { return nodes_[node_id]->log; }
   ParticipantStatistics get_statistics(NodeId node_id) const;
   ContentionReport get_contention_report(NodeId node_id) const {
     return nodes_[node_id]->participant->get_contention_report();
