@@ -83,3 +83,19 @@ Counting first aborts too gave 1.1 attempts, but would put every isolated deadlo
 On machines whose network was saturated, eight-node updates stayed collapsed: 1,170,000 refusals for 35,000 updates. Peers were silent for over 50 ms, nodes refused,
 and each waiting update came back every 100 ms with eight prepares and seven aborts. The refusal backoff now keeps growing to 1 s, and a refusal that took 20 ms counts
 against the window. That run was not repeated. A later cold start of 1,000 nodes under 250,000 updates/s had no error, but its p99 was still falling after 15 s.
+
+## The check on an idle machine
+
+`scripts/check-promises overload --workload fs`, as shares of the peak. The versions alternated on the idle machine.
+
+| Machine | Version | 1 replica | 3 replicas |
+|---|---|---|---|
+| Shared with other work, 3 s per load | 0.1.0 | 0.85, 0.98, 0.52 | 0.47, 0.63, 0.33 |
+| Lightly shared, 4 cores per run | This design | 0.86, 0.90, 0.86 | 0.85, 1.08, 0.7996 |
+| Idle | 0.1.0 | 0.82, 0.90, 1.02 | 0.95, 0.77, 0.91 |
+| Idle | This design | 0.91, 0.71, 0.95 | 1.00, 0.75, 0.87 |
+
+**On an idle machine this check shows no gain.** Its 4,096 requests in flight do not make 0.1.0 collapse there, and its noise covers the target: in the
+run with 0.71 and 0.75, the `kv` peaks beside it were a quarter below those of the run before. The gains above are for deeper queues, slower machines and wide updates. They rest on single runs and their counters.
+
+With twelve servers on one core, one of eight further runs still had a needless failover.
