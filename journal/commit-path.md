@@ -60,3 +60,14 @@ under 1%), and prefetching across a batch. A client costs 5 to 7 µs per update 
 
 The better ratios come from the idle machine, not from the changes above. ZooKeeper was still warming up, and the host withheld CPU time in the three-member runs, so its ratios flatter minitx.
 At depth 1 even the three-replica probe reaches only 14 times ZooKeeper.
+
+## Valkey again, for 0.2.0
+
+The ratio of 5.5 did not repeat. On another VM of the same kind Valkey reached 101,000 to 110,000 at depth 16, where it had made 78,000. Three alternating runs of both versions:
+
+| Version | Depth 16 | Ratio to Valkey | Depth 1 | Ratio to Valkey | Ratio to echo |
+|---|---|---|---|---|---|
+| 0.1.0 | 461,000 (413,000-494,000) | 4.2 (3.8-4.5) | 54,000 (47,000-54,000) | 1.6 (1.5-1.7) | 0.92 (0.82-0.96) |
+| 0.2.0 | 422,000 (368,000-435,000) | 4.1 (3.4-4.2) | 51,000 (48,000-57,000) | 1.4 (1.4-1.8) | 0.86 (0.83-0.98) |
+
+Five more alternating runs of 4 s at depth 16 gave 381,000 (360,000-485,000) for 0.1.0 and 400,000 (346,000-430,000) for 0.2.0, so no regression is established. No new attempt was made at this target.
