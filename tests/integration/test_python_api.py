@@ -209,3 +209,15 @@ def test_fork_and_exit_without_close(cluster):
     )
     assert (result.returncode, result.stderr) == (0, "")
     assert result.stdout.split() == ["True", r"[b'\x00']", r"[b'\x01']"]
+
+
+def test_update_of_more_than_64_nodes_is_durable_despite_early_acknowledgment(start_cluster):
+    node_count = 65
+    cluster = start_cluster(node_count=node_count, replica_count=1, node_size="1MiB")
+    update = minitx.Minitransaction()
+    for node_id in range(node_count):
+        update.add(node_id, 0, 1)
+    with minitx.connect(str(cluster.cluster_file)) as client:
+        session = client.create_session()
+        results = [session.execute(update, ack="early", timeout=60.0) for _ in range(20)]
+    assert [(result.committed, result.durable) for result in results] == [(True, True)] * 20
