@@ -2,6 +2,7 @@
 // check_liveness makes assertions, so a scenario ends whatever happens to its messages.
 #pragma once
 
+#include "fuzz/check_trap.h"
 #include "fuzz/message_editor.h"
 #include "unit/replica/test_cluster.h"
 
@@ -45,5 +46,13 @@ class FuzzedCluster final : public TestCluster {
 
 // Counts the messages that `run_scenario` edits when there is no edit.
 MessageCounts count_valid_messages(void (*run_scenario)(MessageEditor&));
+
+// Runs the scenario with the edits in `data`, for messages whose sender may stop the receiver.
+template <void (*kRunScenario)(MessageEditor&)>
+void run_with_trusted_edits(const uint8_t* data, size_t size) {
+  static const MessageCounts counts = count_valid_messages(kRunScenario);
+  MessageEditor editor(parse_edits(data, size), counts, /*is_trusted=*/true);
+  run_until_check_failure([&] { kRunScenario(editor); });
+}
 
 }  // namespace minitx

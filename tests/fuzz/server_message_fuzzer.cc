@@ -1,5 +1,4 @@
 // Edits the peer, replication, control and administration messages that servers receive.
-#include "fuzz/check_trap.h"
 #include "fuzz/fuzzed_cluster.h"
 
 namespace minitx {
@@ -16,9 +15,7 @@ void run_scenario(MessageEditor& editor) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  static const MessageCounts counts = count_valid_messages(run_scenario);
-  MessageEditor editor(parse_edits(data, size), counts, /*is_trusted=*/true);
-  run_until_check_failure([&] { run_scenario(editor); });
+  run_with_trusted_edits<run_scenario>(data, size);
   return 0;
 }
 
