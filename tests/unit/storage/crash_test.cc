@@ -63,8 +63,10 @@ void truncate_log(TestReplica& replica, bool is_interrupted) {
 }
 
 TEST(StorageCrashTest, RecoversSyncedRecordsAfterAnyCrash) {
+  // Half of the rounds keep the image on disk.
+  constexpr uint64_t kRunCount = 2 * kSeedCount;
   uint64_t checkpoint_count = 0;
-  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < kRunCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     SimulatedWorld world(seed);
     Random& random = world.get_random();
@@ -90,7 +92,7 @@ TEST(StorageCrashTest, RecoversSyncedRecordsAfterAnyCrash) {
       while (random.draw_chance(0.3)) crash_during_open(replica);
     }
   }
-  EXPECT_GT(checkpoint_count, kSeedCount * kCrashCount);
+  EXPECT_GT(checkpoint_count, kRunCount * kCrashCount);
 }
 
 TEST(StorageCrashTest, InterruptedFormatLeavesAnEmptyOrAFormattedDirectory) {
