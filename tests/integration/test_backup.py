@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import struct
 import threading
 from pathlib import Path
 
@@ -21,6 +22,9 @@ import minitx
 NODE_COUNT = 3
 WRITER_COUNT = 4
 BULK_OFFSET = 1 << 20
+BLOCK_BYTES = 4096
+# The header of a log frame; only its field "batch bytes" is decoded.
+FRAME_HEADER = struct.Struct("<40xQ8x")
 
 
 class CounterWorkload:
@@ -95,6 +99,17 @@ def flip_bit(path, offset):
         byte = file.read(1)[0]
         file.seek(offset)
         file.write(bytes([byte ^ 1]))
+
+
+def list_frame_content_offsets(segment_path):
+    """Returns the offsets in the log frames that hold records, without their block padding."""
+    segment = segment_path.read_bytes()
+    offsets = []
+    frame_offset = 0
+    while batch_bytes := FRAME_HEADER.unpack_from(segment, frame_offset)[0]:
+        offsets += range(frame_offset, frame_offset + FRAME_HEADER.size + batch_bytes)
+        frame_offset = (offsets[-1] // BLOCK_BYTES + 1) * BLOCK_BYTES
+    return offsets
 
 
 @pytest.fixture
@@ -209,10 +224,15 @@ def test_unsafe_backup_and_restore_requests_are_refused(
         assert f"{number} is not an unsigned integer" in get_error(*restore, tmp_path / "new")
     catalog_path.write_text(catalog_text)
 
-    flip_bit(backup_directory / "node-1" / "log-000001", 100)
-    error = get_error(*restore, tmp_path / "new")
-    assert re.search("node-1/log-000001|node 1 does not match", error)
-    assert not (tmp_path / "new").exists()
+    segment_path = backup_directory / "node-1" / "log-000001"
+    content_offsets = list_frame_content_offsets(segment_path)
+    assert len(content_offsets) > 100
+    for offset in content_offsets[::8]:
+        flip_bit(segment_path, offset)
+        error = get_error(*restore, tmp_path / "new")
+        assert re.search("node-1/log-000001|node 1 does not match", error)
+        assert not (tmp_path / "new").exists()
+        flip_bit(segment_path, offset)
 
     kill_process(cluster.get_primary(1)["pid"])
     assert "node 1 has no serving primary" in get_error(*backup, tmp_path / "b", "--timeout", "1s")
