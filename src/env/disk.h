@@ -1,7 +1,7 @@
 // The files of one data directory. See env/scheduler.h for the threading model.
 //
 // A power loss keeps any subset of the unsynced sectors, and of the unsynced directory changes.
-// A full disk fails an operation with kResourceExhausted.
+// A full disk or a lack of descriptors fails an operation with kResourceExhausted.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -37,6 +37,9 @@ class File {
   virtual void write_and_sync(uint64_t offset, ByteView data, DiskCallback callback) = 0;
   // Makes every completed write durable.
   virtual void sync(DiskCallback callback) = 0;
+  // Frees the blocks after the first `size` bytes. A power loss may undo that. Precondition:
+  // size <= get_size(), and no write is in flight.
+  virtual void truncate(uint64_t size, DiskCallback callback) = 0;
   // Runs `computation`, which prepares or consumes a large transfer, on another thread, and passes
   // its result to `callback`. It counts as an operation in flight.
   virtual void run_computation(absl::AnyInvocable<Status()> computation, DiskCallback callback) = 0;

@@ -74,7 +74,7 @@ void BackupSource::send_persisted_batches() {
 
 void BackupSource::refuse_request(const Status& reason) {
   send_refusal(channel_.get_connection(), reason);
-  if (reason.code() != StatusCode::kNotFound) copy_.handle_storage_failure(reason);
+  copy_.handle_read_failure(reason);
   release_data();
 }
 

@@ -210,8 +210,7 @@ void FollowerLink::handle_batches(const StatusOr<std::vector<Bytes>>& batches) {
 }
 
 void FollowerLink::handle_read_failure(const Status& failure) {
-  // After kNotFound, the next connection copies the checkpoint.
-  if (failure.code() != StatusCode::kNotFound) context_.copy.handle_storage_failure(failure);
+  context_.copy.handle_read_failure(failure);
   reconnect();
 }
 

@@ -243,6 +243,12 @@ void LocalCopy::start_due_checkpoint() {
   }
 }
 
+void LocalCopy::handle_read_failure(const Status& failure) {
+  const StatusCode code = failure.code();
+  if (code != StatusCode::kNotFound && code != StatusCode::kResourceExhausted)
+    handle_storage_failure(failure);
+}
+
 void LocalCopy::handle_storage_failure(const Status& failure) {
   if (failure.code() != StatusCode::kCorruption) return observer_.handle_fatal_error(failure);
   if (!is_loaded()) return;

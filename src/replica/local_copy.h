@@ -75,12 +75,14 @@ class LocalCopy final : private StorageHandler {
   void flush_log();
   void raise_persisted_lsn(Lsn lsn);
   void mark_intact(Task on_durable);
-  // Treats a failure of a LogReader or a CheckpointExport as one of the storage engine.
-  void handle_storage_failure(const Status& failure) override;
+  // For the failure of a LogReader or CheckpointExport. Recycled records and a lack of descriptors
+  // concern only that reader.
+  void handle_read_failure(const Status& failure);
 
  private:
   void handle_sealed_batch(ByteView batch) override { observer_.handle_sealed_batch(batch); }
   void handle_storage_progress() override;
+  void handle_storage_failure(const Status& failure) override;
   void handle_image_progress() override { observer_.handle_image_progress(); }
 
   void begin_operation();

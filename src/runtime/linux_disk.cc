@@ -1,5 +1,6 @@
 #include "runtime/linux_disk.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -12,6 +13,7 @@
 
 #include "base/errors.h"
 #include "config/files.h"
+#include "runtime/descriptor_reserve.h"
 #include "runtime/worker_pool.h"
 #include "runtime/write_ring.h"
 
@@ -19,15 +21,31 @@ namespace minitx {
 namespace {
 
 constexpr size_t kMaxDiskThreadCount = 64;
+// For the files that a replica opens after its start, with two followers that are catching up.
+constexpr size_t kReservedDescriptorCount = 16;
 // The lock of a killed process lasts until its writes have ended.
 constexpr Duration kLockTimeout = 2s;
 constexpr Duration kLockRetryDelay = 2ms;
 
+// The last close of a removed file frees its blocks, which waits for the disk.
+void close_on_worker(WorkerPool& pool, DescriptorReserve& reserve, FileDescriptor descriptor) {
+  pool.submit_task([&reserve, descriptor = std::move(descriptor)]() mutable {
+    reserve.close_file(std::move(descriptor));
+  });
+}
+
+Status make_open_error(std::string_view action, const std::string& path) {
+  const bool lacks_descriptor = errno == EMFILE || errno == ENFILE;
+  const Status status = make_system_error(action, path);
+  return {lacks_descriptor ? StatusCode::kResourceExhausted : status.code(), status.message()};
+}
+
 class LinuxFile final : public File {
  public:
-  LinuxFile(EventLoop& loop, WorkerPool& pool, WriteRing* ring, std::string path,
-            FileDescriptor descriptor, uint64_t size)
+  LinuxFile(EventLoop& loop, WorkerPool& pool, DescriptorReserve& reserve, WriteRing* ring,
+            std::string path, FileDescriptor descriptor, uint64_t size)
       : pool_(pool),
+        reserve_(reserve),
         ring_(ring),
         path_(std::move(path)),
         descriptor_(std::move(descriptor)),
@@ -37,8 +55,7 @@ class LinuxFile final : public File {
   ~LinuxFile() override {
     if (ring_ != nullptr) ring_->abandon_writes(descriptor_.get());
     operations_.reset();
-    // The last close of a removed file frees its blocks, which waits for the disk.
-    pool_.submit_task([descriptor = std::move(descriptor_)] {});
+    close_on_worker(pool_, reserve_, std::move(descriptor_));
   }
 
   uint64_t get_size() const override { return size_; }
@@ -82,6 +99,16 @@ class LinuxFile final : public File {
     operations_->start_operation(
         [this] {
           return fdatasync(descriptor_.get()) == 0 ? Status() : make_system_error("sync", path_);
+        },
+        std::move(callback));
+  }
+
+  void truncate(uint64_t size, DiskCallback callback) override {
+    size_ = size;
+    operations_->start_operation(
+        [this, size] {
+          return ftruncate(descriptor_.get(), size) == 0 ? Status()
+                                                         : make_system_error("truncate", path_);
         },
         std::move(callback));
   }
@@ -136,6 +163,7 @@ class LinuxFile final : public File {
   }
 
   WorkerPool& pool_;
+  DescriptorReserve& reserve_;
   WriteRing* ring_;  // May be null.
   const std::string path_;
   FileDescriptor descriptor_;
@@ -143,11 +171,16 @@ class LinuxFile final : public File {
   std::optional<OperationGroup> operations_;
 };
 
+struct DirectoryCloser {
+  void operator()(DIR* stream) const { closedir(stream); }
+};
+using DirectoryStream = std::unique_ptr<DIR, DirectoryCloser>;
+
 class LinuxDisk final : public Disk {
  public:
-  LinuxDisk(EventLoop& loop, std::string directory, FileDescriptor descriptor)
-      : loop_(loop), directory_(std::move(directory)), descriptor_(std::move(descriptor)) {
-    if (auto ring = WriteRing::create(loop_, descriptor_.get()); ring.ok()) {
+  LinuxDisk(EventLoop& loop, std::string directory, DirectoryStream stream)
+      : loop_(loop), directory_(std::move(directory)), stream_(std::move(stream)) {
+    if (auto ring = WriteRing::create(loop_, descriptor_); ring.ok()) {
       ring_ = *std::move(ring);
     } else {
       spdlog::warn("log writes use worker threads, which are slower: {}", ring.status().message());
@@ -155,65 +188,73 @@ class LinuxDisk final : public Disk {
   }
 
   // The ring would keep the lock until the kernel has freed it in the background.
-  ~LinuxDisk() override { flock(descriptor_.get(), LOCK_UN); }
+  ~LinuxDisk() override { flock(descriptor_, LOCK_UN); }
 
   const std::string& get_directory() const override { return directory_; }
 
   StatusOr<std::unique_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
     std::string path = get_path(name);
     const int create_flag = mode == OpenMode::kCreateIfMissing ? O_CREAT : 0;
-    FileDescriptor descriptor(
-        openat(descriptor_.get(), name.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC | create_flag, 0600));
+    FileDescriptor descriptor =
+        reserve_.open_at(descriptor_, name.c_str(), O_RDWR | O_DIRECT | create_flag);
     struct stat attributes {};
     if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0) {
-      return make_system_error("open for direct I/O", path);
+      return make_open_error("open for direct I/O", path);
     }
-    return std::unique_ptr<File>(std::make_unique<LinuxFile>(
-        loop_, pool_, ring_.get(), std::move(path), std::move(descriptor), attributes.st_size));
+    return std::unique_ptr<File>(std::make_unique<LinuxFile>(loop_, pool_, reserve_, ring_.get(),
+                                                             std::move(path), std::move(descriptor),
+                                                             attributes.st_size));
   }
 
   void create_file(const std::string& name, DiskCallback callback) override {
     operations_.start_operation(
         [this, name] {
-          const FileDescriptor descriptor(
-              openat(descriptor_.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-          return descriptor.is_open() ? Status() : make_system_error("create", get_path(name));
+          FileDescriptor descriptor = reserve_.open_at(descriptor_, name.c_str(), O_RDWR | O_CREAT);
+          if (!descriptor.is_open()) return make_open_error("create", get_path(name));
+          reserve_.close_file(std::move(descriptor));
+          return Status();
         },
         std::move(callback));
   }
 
   StatusOr<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(directory_, error), end; !error && entry != end;
-         entry.increment(error)) {
+    rewinddir(stream_.get());
+    while (true) {
+      errno = 0;
+      const dirent* entry = readdir(stream_.get());  // NOLINT(concurrency-mt-unsafe)
+      if (entry == nullptr) break;
       // A directory that is a mount point contains lost+found.
-      std::error_code type_error;
-      if (!entry->is_directory(type_error)) names.push_back(entry->path().filename());
+      struct stat attributes {};
+      fstatat(descriptor_, entry->d_name, &attributes, 0);
+      if (!S_ISDIR(attributes.st_mode)) names.emplace_back(entry->d_name);
     }
-    errno = error.value();
-    if (error) return make_system_error("list", directory_);
+    if (errno != 0) return make_system_error("list", directory_);
     std::sort(names.begin(), names.end());
     return names;
   }
 
   Status rename_file(const std::string& old_name, const std::string& new_name) override {
-    if (renameat(descriptor_.get(), old_name.c_str(), descriptor_.get(), new_name.c_str()) == 0) {
+    if (renameat(descriptor_, old_name.c_str(), descriptor_, new_name.c_str()) == 0) {
       return {};
     }
     return make_system_error("rename", get_path(old_name) + " to " + new_name);
   }
 
   Status remove_file(const std::string& name) override {
-    const std::string path = get_path(name);
-    if (unlinkat(descriptor_.get(), name.c_str(), 0) == 0) return {};
-    return make_system_error("remove", path);
+    // While the file is open, unlinkat does not free its blocks.
+    FileDescriptor descriptor = reserve_.open_at(descriptor_, name.c_str(), O_PATH);
+    Status status = unlinkat(descriptor_, name.c_str(), 0) == 0
+                        ? Status()
+                        : make_system_error("remove", get_path(name));
+    if (descriptor.is_open()) close_on_worker(pool_, reserve_, std::move(descriptor));
+    return status;
   }
 
   void sync_directory(DiskCallback callback) override {
     operations_.start_operation(
         [this] {
-          return fsync(descriptor_.get()) == 0 ? Status() : make_system_error("sync", directory_);
+          return fsync(descriptor_) == 0 ? Status() : make_system_error("sync", directory_);
         },
         std::move(callback));
   }
@@ -223,15 +264,14 @@ class LinuxDisk final : public Disk {
 
   EventLoop& loop_;
   const std::string directory_;
-  FileDescriptor descriptor_;
+  // It stays open, so that list_files needs no descriptor.
+  const DirectoryStream stream_;
+  const int descriptor_ = dirfd(stream_.get());
   std::unique_ptr<WriteRing> ring_;
+  DescriptorReserve reserve_{kReservedDescriptorCount};
   WorkerPool pool_{kMaxDiskThreadCount};
   OperationGroup operations_{loop_, pool_};
 };
-
-FileDescriptor open_directory(const std::filesystem::path& path) {
-  return FileDescriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-}
 
 // Precondition: `path` is absolute.
 Status create_directory_durably(const std::filesystem::path& path) {
@@ -240,14 +280,14 @@ Status create_directory_durably(const std::filesystem::path& path) {
   if (mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) {
     return make_system_error("create directory", path.native());
   }
-  const FileDescriptor parent = open_directory(path.parent_path());
+  const FileDescriptor parent(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (parent.is_open() && fsync(parent.get()) == 0) return {};
   return make_system_error("sync the parent of", path.native());
 }
 
-Status lock_directory(const FileDescriptor& descriptor, const std::string& directory) {
+Status lock_directory(int descriptor, const std::string& directory) {
   for (Duration waited_time = 0s; waited_time < kLockTimeout; waited_time += kLockRetryDelay) {
-    if (flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return {};
+    if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return {};
     if (errno != EWOULDBLOCK) return make_system_error("lock data directory", directory);
     std::this_thread::sleep_for(kLockRetryDelay);
   }
@@ -266,10 +306,10 @@ StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& di
     if (error) return make_system_error("create directory", directory);
     MINITX_RETURN_IF_ERROR(create_directory_durably(path));
   }
-  FileDescriptor descriptor = open_directory(directory);
-  if (!descriptor.is_open()) return make_system_error("open data directory", directory);
-  MINITX_RETURN_IF_ERROR(lock_directory(descriptor, directory));
-  return std::unique_ptr<Disk>(std::make_unique<LinuxDisk>(loop, directory, std::move(descriptor)));
+  DirectoryStream stream(opendir(directory.c_str()));
+  if (stream == nullptr) return make_system_error("open data directory", directory);
+  MINITX_RETURN_IF_ERROR(lock_directory(dirfd(stream.get()), directory));
+  return std::unique_ptr<Disk>(std::make_unique<LinuxDisk>(loop, directory, std::move(stream)));
 }
 
 }  // namespace minitx

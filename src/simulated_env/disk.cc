@@ -93,6 +93,13 @@ class SimulatedDisk::OpenFile final : public File {
                             });
   }
 
+  void truncate(uint64_t size, DiskCallback callback) override {
+    poster_.post_completion(disk_.options_.transfer_latency, std::move(callback), [this, size] {
+      content_->truncate(size);
+      return Status();
+    });
+  }
+
   void run_computation(absl::AnyInvocable<Status()> computation, DiskCallback callback) override {
     poster_.post_completion(disk_.options_.transfer_latency, std::move(callback),
                             std::move(computation));
@@ -144,6 +151,10 @@ class SimulatedDisk::MountedDisk final : public Disk {
   const std::string& get_directory() const override { return disk_.directory_; }
 
   StatusOr<std::unique_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
+    if (disk_.lacks_descriptors_) {
+      return make_error(StatusCode::kResourceExhausted, "no free descriptor: path={}/{}",
+                        disk_.directory_, name);
+    }
     if (!disk_.files_.contains(name)) {
       if (mode == OpenMode::kExisting) return make_missing_error(name);
       if (disk_.is_full_) return disk_.make_full_error();

@@ -52,6 +52,8 @@ class SimulatedDisk {
   void set_sync_failure(bool is_failing) { is_sync_failing_ = is_failing; }
   // While set, creating a file or writing a new block fails with kResourceExhausted.
   void set_full(bool is_full) { is_full_ = is_full; }
+  // While set, opening or creating a file fails with kResourceExhausted.
+  void set_descriptor_shortage(bool lacks_descriptors) { lacks_descriptors_ = lacks_descriptors; }
   // Flips one bit of a random nonzero byte of a random file. Returns false if that file has none.
   bool flip_random_bit();
   // Returns nullptr if there is no such file.
@@ -96,6 +98,7 @@ class SimulatedDisk {
   std::vector<Task> stalled_operations_;
   bool is_sync_failing_ = false;
   bool is_full_ = false;
+  bool lacks_descriptors_ = false;
   Directory files_;
   Directory durable_files_;
   std::deque<DirectoryChange> unsynced_changes_;

@@ -51,6 +51,15 @@ void FileContent::write_durably(uint64_t offset, ByteView data) {
   durable_size_ = std::max(durable_size_, offset + data.size());
 }
 
+void FileContent::truncate(uint64_t size) {
+  const uint64_t end_index = size / kDiskBlockBytes;
+  blocks_.erase(blocks_.lower_bound(end_index), blocks_.end());
+  unsynced_block_indexes_.erase(unsynced_block_indexes_.lower_bound(end_index),
+                                unsynced_block_indexes_.end());
+  size_ = size;
+  durable_size_ = std::min(durable_size_, size);
+}
+
 void FileContent::sync(SyncPoint point) {
   std::erase_if(unsynced_block_indexes_, [&](uint64_t block_index) {
     Versions& versions = get_versions(block_index);

@@ -35,6 +35,8 @@ class FileContent {
   void write(uint64_t offset, ByteView data);
   // Writes `data` and makes only that range durable.
   void write_durably(uint64_t offset, ByteView data);
+  // Durable at once. Precondition: size <= get_size().
+  void truncate(uint64_t size);
   SyncPoint get_sync_point() const { return {write_count_, size_}; }
   void sync(SyncPoint point);
 

@@ -9,7 +9,8 @@ ImageLoader::ImageLoader(StorageContext& context, const Manifest& manifest, Memo
       image_(image),
       transfer_(context),
       file_(std::move(file)),
-      timer_(context.scheduler) {
+      timer_(context.scheduler),
+      open_timer_(context.scheduler) {
   image_.reset(manifest);
   context_.statistics.unloaded_bytes = context_.statistics.checkpoint_stored_bytes;
 }
@@ -37,6 +38,20 @@ void ImageLoader::stop_background_load() {
   background_chunks_.clear();
 }
 
+bool ImageLoader::open_file_if_closed() {
+  if (file_ != nullptr) return true;
+  auto file = open_extent_file(context_.disk);
+  if (file.ok()) {
+    file_ = *std::move(file);
+  } else if (file.status().code() == StatusCode::kResourceExhausted) {
+    open_timer_.start_after(context_.options.full_disk_retry_delay, [this] { start_reads(); });
+  } else {
+    open_timer_.defer(
+        [this, status = file.status()] { context_.handler.handle_storage_failure(status); });
+  }
+  return file_ != nullptr;
+}
+
 void ImageLoader::start_reads() {
   for (size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
@@ -45,6 +60,7 @@ void ImageLoader::start_reads() {
       request_background_chunk();
     }
     if (!requested_chunks_.empty()) {
+      if (!open_file_if_closed()) return;
       const uint32_t chunk_index = requested_chunks_.front();
       requested_chunks_.pop_front();
       start_read(slot, chunk_index);
@@ -69,14 +85,6 @@ void ImageLoader::start_read(Slot& slot, uint32_t chunk_index) {
   slot.is_busy = true;
   slot.chunk_index = chunk_index;
   slot.extents.assign(extents.begin(), extents.end());
-  if (file_ == nullptr) {
-    auto file = open_extent_file(context_.disk);
-    if (!file.ok()) {
-      return timer_.defer(
-          [this, status = file.status()] { context_.handler.handle_storage_failure(status); });
-    }
-    file_ = *std::move(file);
-  }
   ++read_count_;
   auto callback = [this, &slot](const Status& status) { finish_read(slot, status); };
   // No request waits for an image on disk.

@@ -39,6 +39,8 @@ class ImageLoader {
     AlignedBuffer buffer;
   };
 
+  // Returns false after a failure, which it retries or reports.
+  bool open_file_if_closed();
   void start_reads();
   void request_background_chunk();
   void start_read(Slot& slot, uint32_t chunk_index);
@@ -57,6 +59,7 @@ class ImageLoader {
   PacedTransfer transfer_;
   std::unique_ptr<File> file_;
   Timer timer_;
+  Timer open_timer_;
 };
 
 }  // namespace minitx

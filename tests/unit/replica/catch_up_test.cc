@@ -43,6 +43,19 @@ TEST_F(CatchUpTest, EmptyDiskGetsCheckpointAndLog) {
   expect_replica_2_to_catch_up();
 }
 
+TEST_F(CatchUpTest, PrimaryWithoutAFreeDescriptorSendsTheCheckpointLater) {
+  start_cluster(3);
+  write_bulk_data();
+  increment_counter();
+  world_.run_for(1s);
+  get_replica(0).disk.set_descriptor_shortage(true);
+  restart_with_disk(get_replica(2), {});
+  world_.run_for(2s);
+  EXPECT_TRUE(get_replica(0).fatal_error.ok()) << get_replica(0).fatal_error.message();
+  get_replica(0).disk.set_descriptor_shortage(false);
+  expect_replica_2_to_catch_up();
+}
+
 TEST_F(CatchUpTest, OldDiskCatchesUp) {
   start_cluster(3);
   const SimulatedDisk::Snapshot old_disk = get_replica(2).disk.take_snapshot();

@@ -151,6 +151,59 @@ TEST_F(LinuxDiskTest, SyncsOverwritesWhereIoUringIsProhibited) {
   }).join();
 }
 
+TEST_F(LinuxDiskTest, TruncationFreesTheEndOfAFile) {
+  ASSERT_TRUE(write_block(2 * kDiskBlockBytes, 'a').ok());
+  ASSERT_TRUE(run_operation([&](auto callback) {
+                file_->truncate(kDiskBlockBytes, std::move(callback));
+              }).ok());
+  EXPECT_EQ(file_->get_size(), kDiskBlockBytes);
+  EXPECT_EQ(std::filesystem::file_size(data_directory_ + "log"), kDiskBlockBytes);
+}
+
+class DescriptorShortageTest : public LinuxDiskTest {
+ protected:
+  DescriptorShortageTest() {
+    getrlimit(RLIMIT_NOFILE, &original_limit_);
+    const rlimit small_limit{128, original_limit_.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &small_limit);
+    take_free_descriptors();
+  }
+  ~DescriptorShortageTest() override { setrlimit(RLIMIT_NOFILE, &original_limit_); }
+
+  void take_free_descriptors() {
+    while (taken_descriptors_.emplace_back(dup(STDERR_FILENO)).is_open()) {
+    }
+  }
+
+  rlimit original_limit_{};
+  std::vector<FileDescriptor> taken_descriptors_;
+};
+
+TEST_F(DescriptorShortageTest, OpensListsAndRemovesFilesWithoutAFreeDescriptor) {
+  ASSERT_TRUE(run_operation([&](auto callback) {
+                disk_->create_file("extents", std::move(callback));
+              }).ok());
+  // More files than the reserve has descriptors, so closed ones must return to it.
+  for (int round = 0; round < 50; ++round) {
+    take_free_descriptors();
+    auto file = disk_->open_file("extents", OpenMode::kExisting);
+    ASSERT_TRUE(file.ok()) << file.status().message();
+    file_ = *std::move(file);
+    ASSERT_TRUE(write_block(round * kDiskBlockBytes, 'a').ok());
+  }
+  take_free_descriptors();
+  EXPECT_TRUE(disk_->remove_file("log").ok());
+  EXPECT_THAT(unwrap(disk_->list_files()), ElementsAre("extents"));
+}
+
+TEST_F(DescriptorShortageTest, ReportsAnExhaustedReserveAsATemporaryFailure) {
+  std::vector<StatusOr<std::unique_ptr<File>>> files;
+  while (files.emplace_back(disk_->open_file("log", OpenMode::kExisting)).ok()) {
+  }
+  EXPECT_EQ(files.back().status().code(), StatusCode::kResourceExhausted);
+  EXPECT_THAT(files.back().status().message(), HasSubstr("log: Too many open files"));
+}
+
 TEST_F(LinuxDiskTest, ReportsExhaustedSpaceWithPathAndOffset) {
   rlimit original_limit{};
   getrlimit(RLIMIT_FSIZE, &original_limit);
