@@ -10,12 +10,10 @@ namespace {
 
 // The log volume between checkpoints, relative to the size of the last one.
 constexpr uint64_t kLogToCheckpointRatio = 4;
+// Updates wait for a running checkpoint at this multiple of max_checkpoint_log_bytes.
+constexpr uint64_t kMaxReplayFactor = 4;
 
 constexpr size_t kStepExtentCount = 8;
-// Unless the checkpoint is behind its schedule, a pause follows each round of writes, this many
-// times as long as the round and at most kMaxPause.
-constexpr int kPauseFactor = 7;
-constexpr Duration kMaxPause = 20ms;
 // The lag level rises with each 1/kLagLevelDivisor of due_bytes_, and doubles the rounds. The
 // checkpoint thus settles at the smallest rounds that keep up with the log.
 constexpr uint64_t kLagLevelDivisor = 32;
@@ -40,6 +38,8 @@ CheckpointWriter::CheckpointWriter(StorageContext& context, CheckpointStore& sto
       image_(image),
       log_(log),
       on_finished_(std::move(on_finished)),
+      inherited_bytes_(log.get_replay_bytes() -
+                       std::min(log.get_replay_bytes(), context.options.max_checkpoint_log_bytes)),
       transfer_(context, [this](Duration write_time) { return get_pause(write_time); }),
       timer_(context.scheduler),
       queue_(context) {
@@ -58,6 +58,10 @@ bool CheckpointWriter::is_due() const {
       log_.get_replay_bytes() >= due_bytes_ && log_.get_last_lsn() > manifest.anchor.checkpoint_lsn;
   return !is_running() && (is_log_full || is_requested_) &&
          log_.get_last_lsn() >= manifest.consistent_lsn;
+}
+
+uint64_t CheckpointWriter::get_max_replay_bytes() const {
+  return kMaxReplayFactor * context_.options.max_checkpoint_log_bytes + inherited_bytes_;
 }
 
 void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
@@ -108,13 +112,15 @@ void CheckpointWriter::run_step() {
 }
 
 int64_t CheckpointWriter::get_lag_bytes() const {
+  // The log then stops growing, which must not pass for being on schedule.
+  if (is_blocking_updates()) return static_cast<int64_t>(due_bytes_);
   // The schedule is to finish when the log has grown by half of due_bytes_.
   const uint64_t scheduled_bytes = due_bytes_ / 2 * updates_.size() / (chunk_indexes_.size() + 1);
   return static_cast<int64_t>(log_.get_position() - begin_position_ - scheduled_bytes);
 }
 
 Duration CheckpointWriter::get_pause(Duration write_time) const {
-  return get_lag_bytes() > 0 ? 0ms : std::min(kPauseFactor * write_time, kMaxPause);
+  return get_lag_bytes() > 0 ? 0ms : get_background_pause(write_time);
 }
 
 bool CheckpointWriter::begin_next_chunk() {
@@ -219,6 +225,7 @@ void CheckpointWriter::commit_manifest() {
 
 void CheckpointWriter::finish_checkpoint() {
   phase_ = Phase::kIdle;
+  inherited_bytes_ = 0;
   StorageStatistics& statistics = context_.statistics;
   set_due_bytes(statistics.checkpoint_written_bytes - begin_written_bytes_);
   ++statistics.checkpoint_count;

@@ -6,8 +6,14 @@ namespace minitx {
 namespace {
 
 constexpr uint64_t kStepPieceCount = 4;
+constexpr int kPauseFactor = 7;
+constexpr Duration kMaxPause = 20ms;
 
 }  // namespace
+
+Duration get_background_pause(Duration elapsed) {
+  return std::min(kPauseFactor * elapsed, kMaxPause);
+}
 
 PacedTransfer::PacedTransfer(StorageContext& context, PausePolicy get_pause)
     : scheduler_(context.scheduler),

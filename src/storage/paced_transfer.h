@@ -9,6 +9,10 @@
 
 namespace minitx {
 
+// Returns the pause after background I/O that took `elapsed`, which leaves the disk to the log for
+// most of the time.
+Duration get_background_pause(Duration elapsed);
+
 // Runs one transfer at a time, and ends it at the first error. To abandon one, destroy its file,
 // this object and its buffer, in that order.
 class PacedTransfer {

@@ -22,10 +22,8 @@ uint64_t parse_file_number(std::string_view file_name) {
 }  // namespace
 
 SegmentPool::SegmentPool(StorageContext& context, const LogScan& scan, Task on_added)
-    : context_(context),
-      on_added_(std::move(on_added)),
-      segments_(scan.free_segments),
-      queue_(context) {
+    : context_(context), on_added_(std::move(on_added)), queue_(context), remover_(context) {
+  for (const LogSegment& segment : scan.free_segments) recycle_segment(segment, false);
   const auto skip_number = [&](const LogSegment& segment) {
     next_file_number_ = std::max(next_file_number_, parse_file_number(segment.file_name) + 1);
   };
@@ -47,17 +45,16 @@ void SegmentPool::recycle_segment(LogSegment segment, bool has_large_frames) {
   for (const LogSegment& other : segments_) free_bytes += other.file_bytes;
   if (!is_oversized && free_bytes <= 2 * context_.options.max_checkpoint_log_bytes) {
     segments_.push_back(std::move(segment));
-    return;
+  } else {
+    remover_.add_segment(std::move(segment));
   }
-  queue_.push([this, name = std::move(segment.file_name)](DiskCallback callback) {
-    // The blocks of an open file are freed when it is closed, which happens off the event loop.
-    const auto file = context_.disk.open_file(name, OpenMode::kExisting);
-    callback(context_.disk.remove_file(name));
-  });
 }
 
 void SegmentPool::prewrite_segment_if_empty(uint64_t log_bytes) {
   if (is_prewriting_ || !is_empty()) return;
+  if (std::optional<LogSegment> segment = remover_.take_waiting_segment()) {
+    return segments_.push_back(*std::move(segment));
+  }
   is_prewriting_ = true;
   const StorageOptions& options = context_.options;
   LogSegment segment{fmt::format("{}{:06}", kSegmentNamePrefix, next_file_number_++),

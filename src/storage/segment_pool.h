@@ -2,10 +2,9 @@
 // the pool recycles old segments and prewrites a new one whenever it is empty.
 #pragma once
 
-#include <optional>
-
 #include "storage/disk_queue.h"
 #include "storage/log_scan.h"
+#include "storage/segment_remover.h"
 
 namespace minitx {
 
@@ -20,7 +19,8 @@ class SegmentPool {
   // Removes the file instead if the pool has enough. Unless `has_large_frames`, as in a bulk load,
   // it also removes one that frames have extended far, because a restart reads segments whole.
   void recycle_segment(LogSegment segment, bool has_large_frames);
-  // Starts to prewrite a segment if the pool is empty. Its size grows with `log_bytes`.
+  // If the pool is empty, takes back a segment that awaits its removal, or starts to prewrite one
+  // whose size grows with `log_bytes`.
   void prewrite_segment_if_empty(uint64_t log_bytes);
 
  private:
@@ -32,6 +32,7 @@ class SegmentPool {
   AlignedBuffer zeros_;
   std::unique_ptr<File> new_file_;
   DiskQueue queue_;
+  SegmentRemover remover_;
 };
 
 }  // namespace minitx

@@ -16,8 +16,6 @@ namespace {
 
 // The size of a LogSpan, in units of step_bytes.
 constexpr uint64_t kSpanStepCount = 4;
-// Updates wait for a running checkpoint at this multiple of max_checkpoint_log_bytes.
-constexpr uint64_t kMaxReplayFactor = 4;
 
 bool is_data_file(const std::string& name) {
   return name.starts_with(kSegmentNamePrefix) || name == kExtentFileName;
@@ -301,10 +299,9 @@ Status Storage::get_write_status() const {
     return make_error(StatusCode::kUnavailable, "log syncs lag: unsynced_bytes={} limit={}",
                       log_->get_unsynced_bytes(), options.max_unsynced_bytes);
   }
-  const uint64_t max_replay_bytes = kMaxReplayFactor * options.max_checkpoint_log_bytes;
-  if (is_checkpoint_running() && log_->get_replay_bytes() > max_replay_bytes) {
+  if (writer_ != nullptr && writer_->is_blocking_updates()) {
     return make_error(StatusCode::kUnavailable, "the checkpoint lags: replay_bytes={} limit={}",
-                      log_->get_replay_bytes(), max_replay_bytes);
+                      log_->get_replay_bytes(), writer_->get_max_replay_bytes());
   }
   return {};
 }

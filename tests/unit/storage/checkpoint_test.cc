@@ -21,6 +21,22 @@ class CheckpointTest : public testing::Test {
     replica_.complete_checkpoint();
   }
 
+  void restart_with_checkpoint_log_bytes(uint64_t byte_count) {
+    replica_.kill();
+    replica_.options.min_checkpoint_log_bytes = byte_count;
+    replica_.options.max_checkpoint_log_bytes = byte_count;
+    ASSERT_THAT(replica_.start(), IsOk());
+  }
+
+  // Returns the simulated time that a checkpoint of a rewritten image takes.
+  Duration time_checkpoint() {
+    replica_.append_write(0, Bytes(kTestImageBytes, 'y'));
+    replica_.sync_log();
+    const WorldTime start_time = world_.get_time();
+    replica_.complete_checkpoint();
+    return world_.get_time() - start_time;
+  }
+
   // Copies the checkpoint while the source keeps writing and checkpointing.
   std::vector<Bytes> export_pieces(CheckpointExport& source) {
     std::vector<Bytes> pieces;
@@ -77,6 +93,82 @@ TEST_F(CheckpointTest, DiskUseStaysBounded) {
   replica_.sync_random_writes(10'000);
   EXPECT_LT(count_disk_bytes(), disk_bytes * 5 / 4);
   EXPECT_LT(get_storage().get_statistics().checkpoint_stored_bytes, 2 * kTestImageBytes);
+}
+
+TEST_F(CheckpointTest, LogFromBeforeACutOfTheLimitBlocksNoUpdate) {
+  replica_.runs_checkpoints = false;
+  replica_.sync_random_writes(200);
+  restart_with_checkpoint_log_bytes(4 * kDiskBlockBytes);
+  replica_.begin_checkpoint();
+  replica_.sync_random_writes(12);
+  EXPECT_THAT(get_storage().get_write_status(), IsOk());
+  // The limit still applies to the new log, and to all of it from the next checkpoint on.
+  replica_.sync_random_writes(1);
+  EXPECT_THAT(get_storage().get_write_status(),
+              HasError(StatusCode::kUnavailable, "checkpoint lags"));
+  replica_.complete_checkpoint();
+  replica_.begin_checkpoint();
+  replica_.sync_random_writes(4);
+  EXPECT_THAT(get_storage().get_write_status(), HasError(StatusCode::kUnavailable, "limit=65536"));
+}
+
+TEST_F(CheckpointTest, DoesNotPauseWhileUpdatesWaitForIt) {
+  replica_.runs_checkpoints = false;
+  const Duration paced_time = time_checkpoint();
+  restart_with_checkpoint_log_bytes(4 * kDiskBlockBytes);
+  EXPECT_LT(time_checkpoint(), paced_time / 4);
+}
+
+TEST_F(CheckpointTest, RemovesSurplusSegmentsInSteps) {
+  replica_.runs_checkpoints = false;
+  replica_.sync_random_writes(500);
+  replica_.complete_checkpoint();
+  const uint64_t initial_bytes = count_disk_bytes();
+  uint64_t disk_bytes = initial_bytes;
+  for (int round = 0; round < 2000; ++round) {
+    // A step and its pause take at least 8 times the disk's shortest latency of 20 us.
+    world_.run_for(150us);
+    const uint64_t previous_bytes = std::exchange(disk_bytes, count_disk_bytes());
+    ASSERT_GE(disk_bytes + replica_.options.step_bytes, previous_bytes);
+  }
+  EXPECT_GT(initial_bytes, 500 * kDiskBlockBytes);
+  EXPECT_LT(disk_bytes, initial_bytes / 3);
+}
+
+TEST_F(CheckpointTest, RemovalOfSegmentsResumesAfterPowerLosses) {
+  replica_.runs_checkpoints = false;
+  replica_.sync_random_writes(500);
+  replica_.complete_checkpoint();
+  const uint64_t initial_bytes = count_disk_bytes();
+  for (int round = 0; round < 10; ++round) {
+    replica_.sync_random_writes(2);
+    replica_.lose_power();
+    ASSERT_THAT(replica_.start(), IsOk());
+    replica_.check_contents();
+  }
+  replica_.complete_checkpoint();
+  world_.run_for(1s);
+  EXPECT_LT(count_disk_bytes(), initial_bytes / 3);
+}
+
+TEST_F(CheckpointTest, WritesAndLoadsWaitForAFreeDescriptor) {
+  replica_.runs_checkpoints = false;
+  get_storage().set_image_on_disk(true);
+  replica_.sync_random_writes(20);
+  replica_.disk.set_descriptor_shortage(true);
+  replica_.begin_checkpoint();
+  world_.run_for(1s);
+  replica_.disk.set_descriptor_shortage(false);
+  replica_.complete_checkpoint();
+  world_.run_for(1s);
+
+  replica_.disk.set_descriptor_shortage(true);
+  get_storage().set_image_on_disk(false);
+  world_.run_for(1s);
+  EXPECT_GT(get_storage().get_statistics().unloaded_bytes, 0);
+  replica_.disk.set_descriptor_shortage(false);
+  replica_.check_contents();
+  EXPECT_THAT(replica_.failure, IsOk());
 }
 
 TEST_F(CheckpointTest, ReplayReadsNoChunkAndLaterLoadsKeepItsWrites) {
