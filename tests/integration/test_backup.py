@@ -102,14 +102,20 @@ def flip_bit(path, offset):
 
 
 def list_frame_content_offsets(segment_path):
-    """Returns the offsets in the log frames that hold records, without their block padding."""
+    """Returns the offsets in a segment's frames, without their block padding.
+
+    Frames after the last record are omitted: they are empty, and their loss is a torn tail.
+    """
     segment = segment_path.read_bytes()
     offsets = []
-    frame_offset = 0
-    while batch_bytes := FRAME_HEADER.unpack_from(segment, frame_offset)[0]:
+    frame_offset = end_offset = 0
+    while any(segment[frame_offset:frame_offset + FRAME_HEADER.size]):
+        (batch_bytes,) = FRAME_HEADER.unpack_from(segment, frame_offset)
         offsets += range(frame_offset, frame_offset + FRAME_HEADER.size + batch_bytes)
+        if batch_bytes > 0:
+            end_offset = offsets[-1] + 1
         frame_offset = (offsets[-1] // BLOCK_BYTES + 1) * BLOCK_BYTES
-    return offsets
+    return [offset for offset in offsets if offset < end_offset]
 
 
 @pytest.fixture
@@ -227,7 +233,7 @@ def test_unsafe_backup_and_restore_requests_are_refused(
     segment_path = backup_directory / "node-1" / "log-000001"
     content_offsets = list_frame_content_offsets(segment_path)
     assert len(content_offsets) > 100
-    for offset in content_offsets[::8]:
+    for offset in content_offsets[::4]:
         flip_bit(segment_path, offset)
         error = get_error(*restore, tmp_path / "new")
         assert re.search("node-1/log-000001|node 1 does not match", error)
