@@ -3,9 +3,8 @@
 import contextlib
 import json
 import os
-import random
+import re
 import signal
-import socket
 import subprocess
 import time
 from pathlib import Path
@@ -33,17 +32,6 @@ def run_in_background(*command):
             yield process
         finally:
             process.kill()
-
-
-def find_free_ports(port_count):
-    """Returns the first of consecutive free ports, below those that `minitx up` chooses."""
-    while True:
-        first_port = random.SystemRandom().randrange(2000, 9900)
-        with contextlib.suppress(OSError):
-            for port in range(first_port, first_port + port_count):
-                with socket.socket() as probe:
-                    probe.bind(("", port))
-            return first_port
 
 
 def wait_until(predicate, description, timeout=60.0):

@@ -1,14 +1,13 @@
 """Clusters made by `minitx init`, whose hosts are loopback addresses."""
 
-import random
-
 from local_cluster import run_minitx
 
+from promises.network import create_loopback_hosts
 
-def choose_hosts(count=3):
-    """The subnet is random, so that concurrent tests can use the same ports."""
-    subnet = f"127.{random.randrange(1, 256)}.{random.randrange(256)}"
-    return [f"{subnet}.{index + 1}" for index in range(count)]
+
+def reserve_hosts(count=3):
+    """Returns addresses on which no concurrent test listens, so that any port is free."""
+    return [host.address for host in create_loopback_hosts(count)]
 
 
 def start_on_hosts(cluster, hosts, *init_arguments):

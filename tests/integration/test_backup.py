@@ -9,13 +9,9 @@ from pathlib import Path
 
 import pytest
 from local_cluster import (
-    MINITX,
-    find_free_ports,
-    kill_process,
-    run_in_background,
-    run_minitx,
-    wait_until,
+    MINITX, kill_process, list_replicas, run_in_background, run_minitx, wait_until,
 )
+from loopback_hosts import reserve_hosts
 
 import minitx
 
@@ -275,8 +271,7 @@ def test_host_that_missed_the_restore_cannot_be_formatted(allocate_cluster):
     cluster = allocate_cluster()
     run_minitx(
         *("init", "--for-restore", "--dir", cluster.directory, "--nodes", 2),
-        *("--hosts", "127.0.0.1", "--base-port", find_free_ports(7)),
-        *("--data-root", cluster.directory),
+        *("--hosts", *reserve_hosts(1), "--data-root", cluster.directory),
     )
     for command in [("format",), ("up", "--format")]:
         result = run_minitx(*command, "--dir", cluster.directory, check=False)

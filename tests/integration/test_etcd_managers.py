@@ -7,14 +7,14 @@ import subprocess
 import minitx
 import pytest
 from local_cluster import kill_process, wait_until
-from loopback_hosts import choose_hosts, start_on_hosts
+from loopback_hosts import reserve_hosts, start_on_hosts
 
 TIMEOUT_SECONDS = 60
 
 
 @pytest.fixture
 def hosts():
-    return choose_hosts()
+    return reserve_hosts()
 
 
 @pytest.fixture

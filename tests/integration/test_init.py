@@ -3,7 +3,8 @@
 import tomllib
 
 import pytest
-from local_cluster import find_free_ports, run_minitx
+from local_cluster import run_minitx
+from loopback_hosts import reserve_hosts
 
 
 def load_cluster_file(directory):
@@ -44,10 +45,9 @@ def test_init_rejects_bad_input_and_writes_nothing(tmp_path, arguments, expected
 
 def test_each_host_starts_with_one_command(allocate_cluster, replica_count):
     cluster = allocate_cluster()
-    hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    *hosts, new_host = reserve_hosts(4)
     run_minitx("init", "--dir", cluster.directory, "--hosts", ",".join(hosts), "--tls",
-               "--nodes", 3, "--replicas", replica_count, "--data-root", cluster.directory,
-               "--base-port", find_free_ports(4))
+               "--nodes", 3, "--replicas", replica_count, "--data-root", cluster.directory)
     for host in reversed(hosts):
         cluster.start("--format", "--host", host)
     cluster.wait_until_healthy()
@@ -57,7 +57,7 @@ def test_each_host_starts_with_one_command(allocate_cluster, replica_count):
     if replica_count == 3:
         cluster.stop("--kill", "--host", hosts[2])
         assert f"host {hosts[2]}: all 3 replicas are down" in cluster.run("status").stdout
-        cluster.run("replace", "--host", hosts[2], "--with", "127.0.0.5")
+        cluster.run("replace", "--host", hosts[2], "--with", new_host)
         cluster.wait_until_healthy()
     result = cluster.run("exec", "read 0 0 1", "read 1 0 1", "read 2 0 1", "--raw")
     assert result.stdout == "abc"

@@ -11,7 +11,8 @@ import urllib.request
 import minitx
 import pytest
 from counter_load import CounterLoad
-from local_cluster import MINITX, find_free_ports, run_in_background, wait_until
+from local_cluster import MINITX, run_in_background, wait_until
+from loopback_hosts import reserve_hosts
 
 REQUIRED_METRICS = [
     "aborts_total", "checkpoint_age_seconds", "durability_lag_seconds", "replication_lag_records",
@@ -34,7 +35,7 @@ def fetch_url(url):
 
 @pytest.fixture
 def exporter_address(cluster):
-    address = f"127.0.0.1:{find_free_ports(1)}"
+    address = f"{reserve_hosts(1)[0]}:9740"
     with run_in_background(MINITX, "exporter", "--cluster", cluster.directory, "--listen", address):
         wait_until(lambda: fetch_url(f"http://{address}/ready")[0] == 200, "the exporter")
         yield address
@@ -53,7 +54,7 @@ def test_prometheus_scrapes_the_exporter(cluster, exporter_address, tmp_path):
     job = {"job_name": "minitx", "scrape_interval": "1s",
            "static_configs": [{"targets": [exporter_address]}]}
     config_file.write_text(json.dumps({"scrape_configs": [job]}))
-    address = f"127.0.0.1:{find_free_ports(1)}"
+    address = f"{reserve_hosts(1)[0]}:9090"
 
     def query_value(expression):
         parameters = urllib.parse.urlencode({"query": expression})
@@ -88,7 +89,7 @@ def test_top_shows_rates_and_the_contended_range(cluster):
             while not stop_event.is_set():
                 session.execute(transaction)
 
-    def shows_contention():
+    def is_contention_shown():
         screen = cluster.run("top", "--count", 1, "--interval", "300ms").stdout
         return re.search(r"^ +1 +12288 +5 +[1-9]\d*$", screen, re.MULTILINE) and re.search(
             r"^ +all +[1-9]\d* +\d+ +[1-9]\d* .* <[\d.]+ms$", screen, re.MULTILINE
@@ -98,7 +99,7 @@ def test_top_shows_rates_and_the_contended_range(cluster):
     thread.start()
     try:
         with CounterLoad(cluster):
-            wait_until(shows_contention, "the range and the rates in minitx top")
+            wait_until(is_contention_shown, "the range and the rates in minitx top")
     finally:
         stop_event.set()
         thread.join()

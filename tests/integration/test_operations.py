@@ -3,7 +3,7 @@
 import minitx
 from counter_load import CounterLoad
 from local_cluster import kill_process, run_minitx, wait_until
-from loopback_hosts import choose_hosts, start_on_hosts
+from loopback_hosts import reserve_hosts, start_on_hosts
 
 
 def test_rolling_restart_causes_no_client_error(cluster, replica_count):
@@ -170,7 +170,7 @@ def test_only_manager_moves_while_replicas_and_clients_run(cluster):
 
 
 def test_lost_host_with_the_only_manager_is_replaced(allocate_cluster):
-    lost_host, *hosts, new_host = choose_hosts(4)
+    lost_host, *hosts, new_host = reserve_hosts(4)
     cluster = start_on_hosts(allocate_cluster(), [lost_host, *hosts])
     with minitx.connect(cluster.cluster_file) as client:
         session = client.create_session()

@@ -12,14 +12,8 @@ from pathlib import Path
 
 import pytest
 from counter_load import CounterLoad
-from local_cluster import (
-    MINITX,
-    find_free_ports,
-    kill_process,
-    run_in_background,
-    run_minitx,
-    wait_until,
-)
+from local_cluster import MINITX, kill_process, run_in_background, run_minitx, wait_until
+from loopback_hosts import reserve_hosts
 
 import minitx
 
@@ -52,8 +46,8 @@ def run_proxy(cluster):
 @pytest.fixture
 def tls_cluster(allocate_cluster):
     cluster = allocate_cluster()
-    run_minitx("init", "--dir", cluster.directory, "--nodes", 3, "--hosts", "127.0.0.1", "--tls",
-               "--data-root", cluster.directory, "--base-port", find_free_ports(10))
+    run_minitx("init", "--dir", cluster.directory, "--nodes", 3, "--hosts", *reserve_hosts(1),
+               "--tls", "--data-root", cluster.directory)
     cluster.start("--format")
     return cluster
 

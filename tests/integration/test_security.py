@@ -5,12 +5,12 @@ import shutil
 import minitx
 import pytest
 from local_cluster import LocalCluster, kill_process, run_minitx
-from loopback_hosts import choose_hosts, start_on_hosts
+from loopback_hosts import reserve_hosts, start_on_hosts
 
 
 @pytest.fixture
 def cluster(allocate_cluster):
-    return start_on_hosts(allocate_cluster(), choose_hosts(), "--tls")
+    return start_on_hosts(allocate_cluster(), reserve_hosts(), "--tls")
 
 
 def create_client_host(cluster, directory, credential_file):

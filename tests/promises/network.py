@@ -1,8 +1,10 @@
 """Test hosts: network namespaces on a private bridge, or loopback addresses without privileges."""
 
 import contextlib
+import errno
 import itertools
 import random
+import socket
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -25,9 +27,25 @@ def can_create_namespaces() -> bool:
     return probe.returncode == 0
 
 
+def reserve_loopback_subnet() -> str:
+    """Returns a prefix 127.X.Y that no other call returns until this process exits."""
+    reservation = socket.socket(socket.AF_UNIX)
+    while True:
+        # 127.0.0 belongs to `minitx up`, and 127.210.1 to the archives of released data.
+        prefix = f"127.{random.randint(1, 199)}.{random.randint(1, 254)}"
+        try:
+            reservation.bind(f"\0minitx-test-subnet-{prefix}")
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+        else:
+            reservation.detach()
+            return prefix
+
+
 def create_loopback_hosts(host_count: int) -> list[Host]:
-    """A random prefix keeps the ports of concurrent clusters apart."""
-    prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    """Each call gets its own subnet, so that concurrent clusters can use the same ports."""
+    prefix = reserve_loopback_subnet()
     return [Host(f"{prefix}.{index + 1}") for index in range(host_count)]
 
 
