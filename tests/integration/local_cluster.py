@@ -24,6 +24,17 @@ def run_minitx(*arguments, check=True, input=None, text=True, timeout=120):
     return result
 
 
+def run_program(*command, directory=None, timeout=120, **variables):
+    """Asserts that the exit code is 0, and returns the output. Adds `variables` to os.environ."""
+    environment = {**os.environ, **{name: str(value) for name, value in variables.items()}}
+    result = subprocess.run(
+        list(map(str, command)), cwd=directory, env=environment, capture_output=True, text=True,
+        timeout=timeout,
+    )
+    assert result.returncode == 0, f"{command}:\n{result.stdout}{result.stderr}"
+    return result.stdout
+
+
 @contextlib.contextmanager
 def run_in_background(*command):
     """Yields the Popen, and kills the process on exit."""
@@ -56,6 +67,18 @@ def kill_process(pid, signal_number=signal.SIGKILL):
     """Sends the signal and waits for the exit."""
     os.kill(pid, signal_number)
     wait_until(lambda: not is_process_running(pid), f"the exit of pid={pid}")
+
+
+def get_resident_bytes(pid):
+    return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024
+
+
+def list_replicas(status):
+    return [replica for node in status["nodes"] for replica in node["replicas"]]
+
+
+def list_pids(status):
+    return [process["pid"] for process in status["managers"] + list_replicas(status)]
 
 
 class LocalCluster:

@@ -139,10 +139,10 @@ def test_each_cut_is_atomic_and_has_the_earlier_durable_updates(
     data = write_bulk_data(cluster)
     min_counts = []
     with CounterWorkload(cluster) as workload:
+        wait_until(lambda: workload.durable_counts[0], "a durable update")
         for index in range(3):
             min_counts.append(list(workload.durable_counts))
             cluster.run("backup", "--output", backup_directory / str(index))
-    assert min_counts[-1][0] > 0
     for index, counts in enumerate(min_counts):
         restored = restore_cluster(backup_directory / str(index))
         check_counters(restored, counts)
@@ -178,8 +178,7 @@ def test_file_system_is_consistent_after_a_restore(
 
 
 def count_commits(cluster):
-    nodes = cluster.get_status()["nodes"]
-    replicas = [replica for node in nodes for replica in node["replicas"]]
+    replicas = list_replicas(cluster.get_status())
     return sum(replica["statistics"].get("commit_count", 0) for replica in replicas)
 
 

@@ -9,9 +9,8 @@ from pathlib import Path
 
 import minitx
 import pytest
-from local_cluster import MINITX, is_process_running, run_minitx, wait_until
+from local_cluster import MINITX, REPOSITORY, is_process_running, run_minitx, wait_until
 
-REPOSITORY = Path(__file__).parents[2]
 SHORT_RUN = ["--duration", "300ms", "--warm-up", "50ms", "--clients", "4"]
 
 

@@ -5,14 +5,7 @@ import re
 import subprocess
 import sys
 
-from local_cluster import BUILD_DIRECTORY, REPOSITORY, kill_process
-
-
-def run_program(*command, **variables):
-    environment = {**os.environ, **{name: str(value) for name, value in variables.items()}}
-    result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
-    assert result.returncode == 0, result.stdout + result.stderr
-    return result.stdout
+from local_cluster import BUILD_DIRECTORY, REPOSITORY, kill_process, run_program
 
 
 def test_cpp_and_c_interfaces(cluster):

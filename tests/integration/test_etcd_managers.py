@@ -48,7 +48,7 @@ class Counter:
         self.session = session
         self.expected_value = 0
 
-    def increment(self):
+    def commit_increment(self):
         wait_until(self.try_increment, "a commit", TIMEOUT_SECONDS)
 
     def try_increment(self):
@@ -69,9 +69,9 @@ class Counter:
 def counter(cluster):
     with minitx.connect(cluster.cluster_file) as client:
         counter = Counter(client.create_session())
-        counter.increment()
+        counter.commit_increment()
         yield counter
-        counter.increment()
+        counter.commit_increment()
 
 
 def get_manager_roles(cluster):
@@ -90,7 +90,7 @@ def wait_for_leader_pid(cluster, excluded_pid=None):
 def fail_over_primary(cluster, counter, node_id):
     old_failure_epoch = cluster.get_status()["failure_epoch"]
     kill_process(cluster.get_primary(node_id)["pid"])
-    counter.increment()
+    counter.commit_increment()
     wait_until(
         lambda: cluster.get_status()["failure_epoch"] > old_failure_epoch, "a new failure epoch"
     )
@@ -100,7 +100,7 @@ def test_a_standby_replaces_a_killed_manager_and_then_a_killed_primary(cluster, 
     assert get_manager_roles(cluster) == ["leader", "standby", "standby"]
     old_pid = wait_for_leader_pid(cluster)
     kill_process(old_pid)
-    counter.increment()
+    counter.commit_increment()
     wait_for_leader_pid(cluster, excluded_pid=old_pid)
     assert get_manager_roles(cluster) == ["down", "leader", "standby"]
     fail_over_primary(cluster, counter, node_id=0)
@@ -124,7 +124,7 @@ def test_a_paused_leader_returns_as_a_standby(cluster, counter):
     primary_pid = cluster.get_primary(1)["pid"]
     os.kill(old_pid, signal.SIGSTOP)
     kill_process(primary_pid)
-    counter.increment()
+    counter.commit_increment()
     os.kill(old_pid, signal.SIGCONT)
     wait_until(
         lambda: get_manager_roles(cluster) == ["leader", "standby", "standby"], "a single leader"
@@ -138,4 +138,4 @@ def test_failover_needs_a_majority_of_etcd_and_commits_need_none(cluster, counte
     for member in etcd_members:
         member.kill()
     wait_until(lambda: "leader" not in get_manager_roles(cluster), "the leader to step down")
-    counter.increment()
+    counter.commit_increment()

@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 import pytest
-from local_cluster import MINITX, kill_process
+from local_cluster import MINITX, kill_process, list_pids
 
 GROUP_BYTES = 4 << 20
 BLOCK_BITMAP_OFFSET = 512
@@ -31,13 +31,8 @@ def start_benchmark(cluster, journal, *arguments):
     return process
 
 
-def list_server_pids(cluster):
-    status = cluster.get_status()
-    replicas = [replica for node in status["nodes"] for replica in node["replicas"]]
-    return [process["pid"] for process in replicas + status["managers"]]
-
-
 def kill_servers(pids):
+    print(f"killed_pids={pids}")
     for pid in pids[1:]:
         os.kill(pid, signal.SIGSTOP)
     for pid in pids:
@@ -55,9 +50,8 @@ def test_repeated_runs_are_verified_and_remove_earlier_files(cluster):
 
 @pytest.mark.parametrize("killed_fraction", [0.4, 1.0])
 def test_durable_updates_survive_killed_servers_and_clients(cluster, tmp_path, killed_fraction):
-    pids = list_server_pids(cluster)
+    pids = list_pids(cluster.get_status())
     killed_pids = random.sample(pids, round(len(pids) * killed_fraction))
-    print(f"killed_pids={killed_pids} of pids={pids}")
     with start_benchmark(cluster, tmp_path / "journal", "--duration", "60s") as benchmark:
         try:
             kill_servers(killed_pids)
@@ -70,7 +64,7 @@ def test_durable_updates_survive_killed_servers_and_clients(cluster, tmp_path, k
 
 @pytest.mark.parametrize("ack", ["durable", "early"])
 def test_a_run_continues_across_killed_servers_and_clients(cluster, tmp_path, ack):
-    pids = list_server_pids(cluster)
+    pids = list_pids(cluster.get_status())
     arguments = ["--duration", "4s", "--timeout", "60s", "--kill-fraction", "0.5", "--ack", ack]
     with start_benchmark(cluster, tmp_path / "journal", *arguments) as benchmark:
         kill_servers(random.sample(pids, len(pids) // 2 + 1))

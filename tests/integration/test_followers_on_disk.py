@@ -1,17 +1,27 @@
 """Followers that keep their image on disk."""
 
 import random
-from pathlib import Path
 
-from local_cluster import kill_process, wait_until
+from local_cluster import get_resident_bytes, kill_process, wait_until
 
 NODE_BYTES = 256 << 20
 READ_BYTES = 8 << 20
 SETTINGS = '[settings]\nin_memory_replica_count = 1\ncheckpoint_log_bytes = "2MiB"\n'
 
 
-def get_resident_bytes(replica):
-    return int(Path(f"/proc/{replica['pid']}/statm").read_text().split()[1]) * 4096
+def are_images_freed(cluster):
+    """Reads one status, since a failover may change the roles between two."""
+    replicas = cluster.get_replicas(0)
+    if [replica["role"] for replica in replicas] != ["primary", "follower", "follower"]:
+        return False
+    primary, *followers = replicas
+    max_resident_bytes = get_resident_bytes(primary["pid"]) - NODE_BYTES // 2
+    # A follower has no storage statistics while it truncates its log after a failover.
+    return all(
+        follower["statistics"].get("unloaded_bytes", 0) > NODE_BYTES * 3 // 4
+        and get_resident_bytes(follower["pid"]) < max_resident_bytes
+        for follower in followers
+    )
 
 
 def test_follower_frees_its_image_and_serves_it_after_a_failover(start_cluster, tmp_path):
@@ -26,7 +36,6 @@ def test_follower_frees_its_image_and_serves_it_after_a_failover(start_cluster, 
     data_file.write_bytes(data * (NODE_BYTES // READ_BYTES))
     cluster.run("load", 0, 0, data_file)
     data_file.unlink()
-    primary = cluster.get_primary(0)
 
     # The benchmark checks each value, before and after the checkpoints of its scattered writes.
     region_bytes = NODE_BYTES // 2
@@ -34,14 +43,7 @@ def test_follower_frees_its_image_and_serves_it_after_a_failover(start_cluster, 
         "bench", "kv", "--spread", "--region-size", region_bytes, "--keys", 4096, "--duration", "2s"
     )
     assert report["verified"]
-    wait_until(
-        lambda: all(
-            replica["statistics"]["unloaded_bytes"] > NODE_BYTES * 3 // 4
-            and get_resident_bytes(replica) < get_resident_bytes(primary) - NODE_BYTES // 2
-            for replica in cluster.get_replicas(0, "follower")
-        ),
-        "the followers to free their images",
-    )
+    wait_until(lambda: are_images_freed(cluster), "the followers to free their images")
 
     def read_image():
         return [
@@ -51,6 +53,6 @@ def test_follower_frees_its_image_and_serves_it_after_a_failover(start_cluster, 
 
     expected_image = read_image()
     assert expected_image[0] != data and expected_image[-1] == data
-    kill_process(primary["pid"])
+    kill_process(cluster.get_primary(0)["pid"])
     assert read_image() == expected_image
     assert cluster.get_primary(0)["statistics"]["unloaded_bytes"] == 0

@@ -2,20 +2,14 @@
 
 import pickle
 import random
-import re
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import minitx
 import pytest
-from local_cluster import wait_until
+from local_cluster import get_resident_bytes, wait_until
 from minitx import Minitransaction
 
 MIB = 1 << 20
-
-
-def get_resident_bytes(pid):
-    return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024
 
 
 def test_concurrent_masked_writes_of_uneven_sizes_read_back(cluster):
@@ -29,12 +23,13 @@ def test_concurrent_masked_writes_of_uneven_sizes_read_back(cluster):
             length = int(2 ** generator.uniform(13, 19))
             data = generator.randbytes(length).translate(keep_bit)
             update, query = Minitransaction(), Minitransaction()
-            for node_id in generator.choice([[0], [0, 1]]):
+            node_ids = generator.choice([[0], [0, 1]])
+            for node_id in node_ids:
                 update.write(node_id, 0, data, mask=bytes([1 << bit_index]) * length)
                 query.read(node_id, 0, length // 3).read(node_id, length // 3, length - length // 3)
             assert session.execute(update, "early", timeout=60).committed
             actual = b"".join(session.execute(query, timeout=60).reads).translate(keep_bit)
-            assert actual == data * (len(actual) // length)
+            assert actual == data * len(node_ids)
 
     with minitx.connect(cluster.cluster_file) as client, ThreadPoolExecutor() as executor:
         list(executor.map(write_and_read, range(4)))

@@ -7,15 +7,9 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from local_cluster import is_process_running, kill_process, run_minitx, wait_until
-
-
-def list_replicas(status):
-    return [replica for node in status["nodes"] for replica in node["replicas"]]
-
-
-def list_pids(status):
-    return [process["pid"] for process in status["managers"] + list_replicas(status)]
+from local_cluster import (
+    is_process_running, kill_process, list_pids, list_replicas, run_minitx, wait_until,
+)
 
 
 def get_port(process):
@@ -98,7 +92,7 @@ def test_log_rotates_and_keeps_the_reason_of_an_exit(start_cluster):
     assert result.returncode == 1 and log_file.read_text().splitlines()[-1] in result.stderr
 
 
-def test_up_refuses_another_shape_and_orphaned_data(start_cluster):
+def test_up_refuses_another_node_count_and_orphaned_data(start_cluster):
     cluster = start_cluster(node_count=2, replica_count=1)
     cluster.start("--nodes", 2)
     result = cluster.run("up", "--nodes", 3, check=False)

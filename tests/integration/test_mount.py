@@ -11,7 +11,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import MINITX, REPOSITORY, kill_process, wait_until
+from local_cluster import MINITX, REPOSITORY, kill_process, run_program, wait_until
 from mounts import mount_file_system, requires_fuse
 
 pytestmark = requires_fuse
@@ -20,12 +20,6 @@ pytestmark = requires_fuse
 @pytest.fixture
 def small_cluster(start_cluster):
     return start_cluster(replica_count=1)
-
-
-def run_program(*command, directory):
-    result = subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=120)
-    assert result.returncode == 0, result.stdout + result.stderr
-    return result.stdout
 
 
 def assert_clean(cluster):

@@ -1,13 +1,11 @@
 """Clients that are built outside the checkout, against installed files."""
 
-import os
 import shutil
-import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from local_cluster import BUILD_DIRECTORY, REPOSITORY
+from local_cluster import BUILD_DIRECTORY, REPOSITORY, run_program
 
 PYTHON_CLIENT = """
 import sys, minitx
@@ -19,22 +17,14 @@ with minitx.connect(sys.argv[1]) as client:
 """
 
 
-def run_tool(*command, **variables):
-    environment = {**os.environ, **{name: str(value) for name, value in variables.items()}}
-    result = subprocess.run(
-        list(map(str, command)), env=environment, capture_output=True, text=True, timeout=600
-    )
-    assert result.returncode == 0, f"{command}:\n{result.stdout}{result.stderr}"
-    return result.stdout
-
-
 @pytest.fixture(scope="module")
 def package_root(tmp_path_factory):
     """The unpacked Debian package."""
     directory = tmp_path_factory.mktemp("package")
-    run_tool("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
+    run_program("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory,
+                timeout=600)
     (package_file,) = directory.glob("minitx_*.deb")
-    run_tool("dpkg-deb", "--raw-extract", package_file, directory / "root")
+    run_program("dpkg-deb", "--raw-extract", package_file, directory / "root")
     return directory / "root"
 
 
@@ -49,25 +39,25 @@ def cluster(start_cluster):
 
 
 def read_counter(prefix, cluster):
-    return run_tool(prefix / "bin/minitx", "read", "--cluster", cluster.cluster_file, 0, 0, 1)
+    return run_program(prefix / "bin/minitx", "read", "--cluster", cluster.cluster_file, 0, 0, 1)
 
 
 def test_cmake_client_builds_against_cmake_install(cluster, source_directory, tmp_path):
     prefix, build_directory = tmp_path / "prefix", tmp_path / "build"
-    run_tool("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix)
-    run_tool("cmake", "-S", source_directory, "-B", build_directory, CMAKE_PREFIX_PATH=prefix)
-    run_tool("cmake", "--build", build_directory)
-    run_tool(build_directory / "installed_client", cluster.cluster_file)
+    run_program("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix)
+    run_program("cmake", "-S", source_directory, "-B", build_directory, CMAKE_PREFIX_PATH=prefix)
+    run_program("cmake", "--build", build_directory)
+    run_program(build_directory / "installed_client", cluster.cluster_file)
     assert read_counter(prefix, cluster) == "01\n"
 
 
 def test_pkg_config_client_builds_against_the_package(cluster, source_directory, package_root):
     prefix, program = package_root / "usr", source_directory / "client"
-    flags = run_tool(
+    flags = run_program(
         "pkg-config", "--cflags", "--libs", "minitx", PKG_CONFIG_PATH=prefix / "lib/pkgconfig"
     )
-    run_tool("g++", "-std=c++20", source_directory / "client.cc", "-o", program, *flags.split())
-    run_tool(program, cluster.cluster_file, LD_LIBRARY_PATH=prefix / "lib")
+    run_program("g++", "-std=c++20", source_directory / "client.cc", "-o", program, *flags.split())
+    run_program(program, cluster.cluster_file, LD_LIBRARY_PATH=prefix / "lib")
     assert read_counter(prefix, cluster) == "01\n"
 
 
@@ -75,11 +65,11 @@ def test_python_client_runs_from_the_package_and_from_pip(cluster, package_root,
     prefix, source_directory = package_root / "usr", tmp_path / "source"
     shutil.copytree(REPOSITORY / "python", source_directory / "python")
     shutil.copy(REPOSITORY / "pyproject.toml", source_directory)
-    run_tool(sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation",
-             "--target", tmp_path / "site", source_directory)
+    run_program(sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation",
+                "--target", tmp_path / "site", source_directory)
     for directory in [prefix / "lib/python3/dist-packages", tmp_path / "site"]:
-        run_tool(sys.executable, "-c", PYTHON_CLIENT, cluster.cluster_file, directory,
-                 PYTHONPATH=directory, LD_LIBRARY_PATH=prefix / "lib")
+        run_program(sys.executable, "-c", PYTHON_CLIENT, cluster.cluster_file, directory,
+                    PYTHONPATH=directory, LD_LIBRARY_PATH=prefix / "lib")
     assert read_counter(prefix, cluster) == "02\n"
 
 

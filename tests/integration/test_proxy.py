@@ -16,6 +16,7 @@ from local_cluster import MINITX, kill_process, run_in_background, run_minitx, w
 from loopback_hosts import reserve_hosts
 
 import minitx
+from promises.network import has_unix_listener
 
 NOBODY_USER_ID = 65534
 
@@ -26,11 +27,11 @@ def get_socket_name(cluster):
 
 
 def count_own_tcp_sockets():
-    inodes = {line.split()[9] for line in Path("/proc/net/tcp").read_text().splitlines()[1:]}
     socket_count = 0
     for link in Path("/proc/self/fd").iterdir():
+        # Only an open socket has this attribute.
         with contextlib.suppress(OSError):
-            socket_count += os.readlink(link).removeprefix("socket:[").rstrip("]") in inodes
+            socket_count += os.getxattr(link, "system.sockprotoname").startswith(b"TCP")
     return socket_count
 
 
@@ -39,7 +40,7 @@ def run_proxy(cluster):
     command = [MINITX, "proxy", "--cluster", cluster.directory, "--threads", 2]
     with run_in_background(*command) as proxy:
         name = get_socket_name(cluster)
-        wait_until(lambda: name in Path("/proc/net/unix").read_text(), "the proxy's socket")
+        wait_until(lambda: has_unix_listener(proxy.pid, name), "the proxy's socket")
         yield proxy
 
 

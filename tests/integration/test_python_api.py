@@ -173,8 +173,8 @@ def interrupt_handler():
 def test_signal_and_close_end_a_blocked_call(cluster, client, session):
     assert read_word(session, 0) == 0
     with pause_node(cluster, 0):
-        threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
         with pytest.raises(KeyboardInterrupt):
+            threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
             session.execute(Minitransaction().add(0, 0, 1), timeout=600)
         assert read_word(session, 1) == 0
         threading.Timer(0.1, client.close).start()

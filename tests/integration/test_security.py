@@ -1,4 +1,4 @@
-"""The credentials of a TLS cluster, as its users meet them."""
+"""The credentials of a TLS cluster, on client hosts and from another cluster."""
 
 import shutil
 
@@ -42,7 +42,7 @@ def test_the_credential_of_another_cluster_is_rejected(cluster, tmp_path):
                "--hosts", "127.0.0.1")
     other_file = tmp_path / "other" / "credentials" / "client.pem"
     host = create_client_host(cluster, tmp_path / "client", other_file)
-    result = host.run("write", 0, 0, "intruder", "--timeout", "3s", check=False)
+    result = host.run("write", 0, 0, "rejected", "--timeout", "3s", check=False)
     assert result.returncode != 0
     assert "certificate differs" in result.stderr
     assert cluster.run("read", 0, 0, 8, "--raw", text=False).stdout == bytes(8)

@@ -95,7 +95,7 @@ def test_load_refuses_a_file_that_does_not_fit(start_cluster, tmp_path):
     assert read_bytes(cluster, 0, 0, 4096) == bytes(4096)
 
 
-def test_item_file_may_come_from_another_editor(start_cluster):
+def test_item_file_may_have_a_byte_order_mark_and_carriage_returns(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)
     cluster.run("exec", "--file", "-", input='\ufeffwrite 0 1.5K a\r\n  # 19" rack\r\n\r\n')
     assert cluster.run("read", 0, 1536, 1, "--raw").stdout == "a"

@@ -48,7 +48,7 @@ def test_cluster_option_overrides_the_environment(command, tmp_path, monkeypatch
     (["write", 0, 0, "u64:9007199254740993.0"], "invalid u64"),
     (["init", "--dir", "other", "--nodes", 1, "--hosts", "a,b,A"], "host A is listed twice"),
 ])
-def test_doubtful_argument_is_a_usage_error(arguments, expected_error, tmp_path, monkeypatch):
+def test_invalid_argument_is_a_usage_error(arguments, expected_error, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("MINITX_CLUSTER", ".")
     run_minitx("init", "--dir", ".", "--nodes", 1, "--hosts", "127.0.0.1")

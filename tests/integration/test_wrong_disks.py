@@ -53,7 +53,7 @@ def test_only_replica_is_refused(start_cluster, disk_kind):
     cluster = start_cluster(node_count=2, replica_count=1)
     directory = prepare_wrong_disk(cluster, start_cluster, disk_kind, 1)
     cluster.stop("--node", 0)
-    right_directory = shutil.copytree(cluster.directory / "node-0-0", cluster.directory / "right")
+    saved_directory = shutil.copytree(cluster.directory / "node-0-0", cluster.directory / "saved")
     install_disk(cluster, directory)
     result = cluster.run("up", "--format", check=False)
     assert result.returncode == 1 and "node 0" in result.stderr
@@ -61,7 +61,7 @@ def test_only_replica_is_refused(start_cluster, disk_kind):
     assert cluster.run("read", 0, 0, 3, "--timeout", "300ms", check=False).returncode != 0
 
     cluster.stop("--kill", "--node", 0)
-    install_disk(cluster, right_directory)
+    install_disk(cluster, saved_directory)
     cluster.start()
     assert read_value(cluster) == "new"
 

@@ -12,7 +12,9 @@ from typing import Any
 
 from promises.disk import FaultDisk, can_mount_disks
 from promises.environment import MINITX, wait_until
-from promises.network import Host, Network, can_create_namespaces, create_loopback_hosts
+from promises.network import (
+    Host, Network, can_create_namespaces, create_loopback_hosts, has_unix_listener,
+)
 from promises.server import Server
 
 CLUSTER_SIZE = 4
@@ -105,8 +107,7 @@ class Cluster:
 
         def is_listening(proxy: Server) -> bool:
             proxy.check_process()
-            sockets = Path(f"/proc/{proxy.get_pid()}/net/unix").read_text()
-            return f"@minitx-proxy-{self.cluster_id}" in sockets
+            return has_unix_listener(proxy.get_pid(), f"minitx-proxy-{self.cluster_id}")
 
         wait_until(lambda: all(map(is_listening, self.proxies)), "the sockets of the proxies")
 

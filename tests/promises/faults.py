@@ -16,7 +16,7 @@ from promises.cluster import Cluster
 from promises.disk import NORMAL_SYNC_LATENCY_US, flip_bits
 from promises.environment import MINITX, wait_until
 from promises.network import Host
-from promises.server import Server
+from promises.server import Server, power_off_servers
 
 # A fault yields a description of its targets.
 Steps = Iterator[str]
@@ -80,11 +80,7 @@ def cut_power(context: FaultContext, servers: list[Server]) -> None:
         server.send_disk_command("freeze")
     # Early acknowledgments continue briefly, as they would during one slow sync.
     time.sleep(context.generator.choice([0, 0.01, 0.03]))
-    kill_servers(context, servers)
-    for server in servers:
-        server.send_disk_command("power_off")
-    for server in servers:
-        server.wait_for_exit()
+    power_off_servers(servers)
 
 
 def start_servers(context: FaultContext, servers: list[Server]) -> None:

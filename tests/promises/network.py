@@ -8,6 +8,10 @@ import socket
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
+
+# The flags column of /proc/net/unix after listen(2).
+LISTENING_FLAGS = "00010000"
 
 
 @dataclass(frozen=True)
@@ -47,6 +51,12 @@ def create_loopback_hosts(host_count: int) -> list[Host]:
     """Each call gets its own subnet, so that concurrent clusters can use the same ports."""
     prefix = reserve_loopback_subnet()
     return [Host(f"{prefix}.{index + 1}") for index in range(host_count)]
+
+
+def has_unix_listener(pid: int | None, abstract_name: str) -> bool:
+    """Whether a socket in the process's network namespace is bound to the name and listens."""
+    rows = map(str.split, Path(f"/proc/{pid}/net/unix").read_text().splitlines())
+    return any(row[3] == LISTENING_FLAGS and row[-1] == f"@{abstract_name}" for row in rows)
 
 
 def run_ip_commands(commands: list[str], namespace: str | None = None) -> None:

@@ -99,3 +99,13 @@ class Server:
         if self.disk:
             self.disk.close()
         self.wait_for_exit()
+
+
+def power_off_servers(servers: list[Server]) -> None:
+    """Kills the processes, and reverts their unsynced writes. Precondition: frozen disks."""
+    for server in servers:
+        server.kill_process()
+    for server in servers:
+        server.send_disk_command("power_off")
+    for server in servers:
+        server.wait_for_exit()

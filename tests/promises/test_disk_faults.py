@@ -10,6 +10,7 @@ from promises.disk import flip_bits
 from promises.environment import wait_until
 from promises.faults import erase_disk
 from promises.probes import check_service, read_bytes
+from promises.server import power_off_servers
 
 NO_ANSWER = (minitx.AbortedError, minitx.OutcomeUnknownError)
 
@@ -73,11 +74,7 @@ def test_idle_session_is_told_of_a_stalled_disk_and_of_the_rollback(start_cluste
         with pytest.raises(NO_ANSWER):
             transaction = minitx.Minitransaction().write(0, 4096, b"withheld")
             client.create_session().execute(transaction, ack="early", timeout=0.5)
-        for server in cluster.get_replicas(0):
-            server.kill_process()
-        for server in cluster.get_replicas(0):
-            server.send_disk_command("power_off")
-            server.wait_for_exit()
+        power_off_servers(cluster.get_replicas(0))
         cluster.start_servers()
         notice = notices.get(timeout=60)
         assert notice.transaction_ids == [result.transaction_id]

@@ -69,7 +69,7 @@ def test_flood_of_silent_connections_leaves_descriptors_for_storage(start_cluste
     cluster.wait_until_healthy()
 
 
-def test_excess_load_leaves_memory_bounded_and_answers_right(tmp_path):
+def test_excess_load_leaves_memory_bounded_and_results_correct(tmp_path):
     result = overload.measure_overload(
         tmp_path / "cluster", replica_count=3, seconds=1, workload=overload.WORKLOADS["kv"]
     )

@@ -15,6 +15,7 @@ import pytest
 from promises.cluster import CLUSTER_SIZE
 from promises.environment import wait_until
 from promises.probes import read_bytes
+from promises.server import power_off_servers
 
 SESSION_COUNT = 2
 THREADS_PER_SESSION = 6
@@ -75,11 +76,7 @@ def lose_node_power(cluster, node_id):
     for server in servers:
         server.send_disk_command("freeze")
     time.sleep(0.03)
-    for server in servers:
-        server.kill_process()
-    for server in servers:
-        server.send_disk_command("power_off")
-        server.wait_for_exit()
+    power_off_servers(servers)
     cluster.start_servers()
     cluster.wait_until_healthy()
 
