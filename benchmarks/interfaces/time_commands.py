@@ -16,12 +16,16 @@ import signal
 import socket
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from commands import MINITX, run_minitx  # noqa: E402
 
 MIB = 1 << 20
 CALL_COUNT = 50
@@ -33,20 +37,13 @@ class Run:
     """One cluster in `directory`. Adds its measurements to `samples`, by row name."""
 
     def __init__(
-        self, program: Path, directory: Path, replica_count: int, samples: dict[str, list[float]]
+        self, directory: Path, replica_count: int, samples: dict[str, list[float]]
     ) -> None:
-        self.program = program
         self.directory = directory
         self.cluster = directory / "cluster"
+        os.environ["MINITX_CLUSTER"] = str(self.cluster)
         self.replica_count = replica_count
         self.samples = samples
-
-    def run_minitx(self, *arguments: object) -> bytes:
-        command = [str(self.program), *map(str, arguments)]
-        environment = {**os.environ, "MINITX_CLUSTER": str(self.cluster)}
-        result = subprocess.run(command, env=environment, capture_output=True)
-        assert result.returncode == 0, f"command={command} stderr={result.stderr!r}"
-        return result.stdout
 
     @contextlib.contextmanager
     def measure_time(self, name: str, unit: str = "s", operation_count: int = 1) -> Iterator[None]:
@@ -57,12 +54,12 @@ class Run:
 
     @contextlib.contextmanager
     def start_cluster(self) -> Iterator[None]:
-        self.run_minitx("up", "--dir", self.cluster, "--nodes", 1, "--node-size", "16GiB",
-                        "--replicas", self.replica_count)
+        run_minitx("up", "--dir", self.cluster, "--nodes", 1, "--node-size", "16GiB",
+                   "--replicas", self.replica_count)
         try:
             yield
         finally:
-            self.run_minitx("down", "--dir", self.cluster, "--kill")
+            run_minitx("down", "--dir", self.cluster, "--kill")
             shutil.rmtree(self.cluster)
 
     def time_floors(self, size: int) -> None:
@@ -95,10 +92,10 @@ class Run:
     def time_calls(self) -> None:
         with self.measure_time("write 5 B", "ms", CALL_COUNT):
             for _ in range(CALL_COUNT):
-                self.run_minitx("write", 0, 0, "value")
+                run_minitx("write", 0, 0, "value")
         with self.measure_time("read 5 B", "ms", CALL_COUNT):
             for _ in range(CALL_COUNT):
-                assert self.run_minitx("read", 0, 0, 5, "--raw") == b"value"
+                assert run_minitx("read", 0, 0, 5, "--raw") == b"value"
 
     def time_transfers(self, input_file: Path) -> None:
         size = input_file.stat().st_size
@@ -112,34 +109,34 @@ class Run:
                             "status=none"], check=True)
         output.unlink()
         with self.measure_time(f"load {label}"):
-            self.run_minitx("load", 0, 0, input_file)
+            run_minitx("load", 0, 0, input_file)
         with input_file.open("rb") as file:
             file.seek(size - MIB)
-            assert self.run_minitx("read", 0, size - MIB, MIB, "--raw") == file.read()
+            assert run_minitx("read", 0, size - MIB, MIB, "--raw") == file.read()
         # The last checkpoint of the load must not count in the backup.
         time.sleep(1)
         with self.measure_time(f"backup {label}"):
-            self.run_minitx("backup", "--output", output)
+            run_minitx("backup", "--output", output)
         shutil.rmtree(output)
         if self.replica_count > 1:
             self.time_catch_up(label)
 
     def time_catch_up(self, label: str) -> None:
-        replicas = json.loads(self.run_minitx("status", "--json"))["nodes"][0]["replicas"]
+        replicas = json.loads(run_minitx("status", "--json"))["nodes"][0]["replicas"]
         follower = next(replica for replica in replicas if replica["role"] == "follower")
         os.kill(follower["pid"], signal.SIGKILL)
         time.sleep(0.5)
         shutil.rmtree(follower["data_directory"])
         with self.measure_time(f"catch-up {label}"):
-            self.run_minitx("up", "--dir", self.cluster)
-            while not json.loads(self.run_minitx("status", "--json"))["healthy"]:
+            run_minitx("up", "--dir", self.cluster)
+            while not json.loads(run_minitx("status", "--json"))["healthy"]:
                 time.sleep(0.02)
 
     @contextlib.contextmanager
     def start_mount(self) -> Iterator[Path]:
         mount_point = self.directory / "mount"
         mount_point.mkdir(exist_ok=True)
-        command = [self.program, "fs", "mount", "--cluster", self.cluster, mount_point]
+        command = [MINITX, "fs", "mount", "--cluster", self.cluster, mount_point]
         with subprocess.Popen(list(map(str, command)), stderr=subprocess.DEVNULL) as process:
             try:
                 while not mount_point.is_mount():
@@ -176,10 +173,10 @@ class Run:
         path.unlink()
 
     def time_check(self, file_count: int) -> None:
-        self.run_minitx("bench", "fs", "--clients", 10, "--files-per-client", file_count // 10,
-                        "--duration", "100ms", "--warm-up", "1ms")
+        run_minitx("bench", "fs", "--clients", 10, "--files-per-client", file_count // 10,
+                   "--duration", "100ms", "--warm-up", "1ms")
         with self.measure_time(f"fs check {file_count} files"):
-            self.run_minitx("fs", "check")
+            run_minitx("fs", "check")
 
 
 def time_parts(run: Run, parts: list[str], input_files: list[Path]) -> None:
@@ -204,8 +201,6 @@ def time_parts(run: Run, parts: list[str], input_files: list[Path]) -> None:
 def main() -> None:
     parts = ["floors", "calls", "transfers", "mount", "check"]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--program", type=Path,
-                        default=Path(__file__).resolve().parents[2] / "build" / "bin" / "minitx")
     parser.add_argument("--directory", help="on the disk to measure")
     parser.add_argument("--parts", nargs="+", choices=parts, default=parts)
     parser.add_argument("--replicas", type=int, default=1)
@@ -220,7 +215,7 @@ def main() -> None:
                 file.writelines(os.urandom(MIB) for _ in range(size))
                 os.fsync(file)
         for _ in range(options.runs):
-            run = Run(options.program, Path(directory), options.replicas, samples)
+            run = Run(Path(directory), options.replicas, samples)
             time_parts(run, options.parts, input_files)
     for name, values in samples.items():
         print(f"| {name} | {statistics.median(values):.4g} ({min(values):.4g}-{max(values):.4g}) |")

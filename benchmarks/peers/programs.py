@@ -1,23 +1,12 @@
 """The systems of this repository, which have their own load generators."""
 
 import json
-import os
-import subprocess
 from pathlib import Path
 
+from commands import BUILD_DIRECTORY, MINITX, run_minitx, run_program
 from peers.system import Load, Result, System, find_free_ports, wait_until_listening
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-BUILD_DIRECTORY = Path(os.environ.get("MINITX_BUILD_DIRECTORY", REPOSITORY / "build"))
-MINITX = BUILD_DIRECTORY / "bin" / "minitx"
 FLOOR_PROBE = BUILD_DIRECTORY / "benchmarks" / "floor_probe"
-
-
-def run_program(*command: object) -> bytes:
-    result = subprocess.run(list(map(str, command)), capture_output=True)
-    if result.returncode != 0:
-        raise RuntimeError(f"{result.args} failed: {(result.stdout + result.stderr).decode()}")
-    return result.stdout
 
 
 class Minitx(System):
@@ -29,20 +18,18 @@ class Minitx(System):
         self.replica_count = replica_count
 
     def start(self) -> None:
-        run_program(
-            MINITX, "up", "--dir", self.directory, "--nodes", 1, "--replicas", self.replica_count
-        )
+        run_minitx("up", "--dir", self.directory, "--nodes", 1, "--replicas", self.replica_count)
         if self.has_proxy:
             self.start_process(MINITX, "proxy", "--cluster", self.directory)
 
     def stop(self) -> None:
         super().stop()
         if (self.directory / "cluster.toml").exists():
-            run_program(MINITX, "down", "--dir", self.directory)
+            run_minitx("down", "--dir", self.directory)
 
     def run_load(self, load: Load) -> Result:
-        output = run_program(
-            MINITX, "bench", "kv", "--cluster", self.directory / "cluster.toml", "--json",
+        output = run_minitx(
+            "bench", "kv", "--cluster", self.directory / "cluster.toml", "--json",
             "--clients", load.client_count, "--depth", load.depth,
             "--duration", f"{round(1000 * load.duration_seconds)}ms",
         )

@@ -1,22 +1,23 @@
 """Measures what replication costs one node with three replicas: idle, per update and per read.
 
-Usage: PYTHONPATH=python:tests python3 benchmarks/replication/measure_overhead.py
+Usage: PYTHONPATH=python python3 benchmarks/replication/measure_overhead.py
 """
 
 import argparse
 import json
 import re
 import statistics
-import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from promises.environment import MINITX
-
 import minitx
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from commands import run_minitx  # noqa: E402
 
 IDLE_SECONDS = 10
 LOAD_SECONDS = 3
@@ -26,11 +27,6 @@ LOADS = {
     "early, 1 client": "--ack early --clients 1",
     "durable, 8 clients, depth 16": "--ack durable --clients 8 --depth 16",
 }
-
-
-def run_minitx(*arguments: object) -> str:
-    command = [MINITX, *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, check=True).stdout
 
 
 def list_replicas(cluster_file: Path) -> Any:
@@ -114,7 +110,7 @@ def main() -> None:
                 measure_updates(cluster_file, name, options)
             measure_reads(cluster_file)
         finally:
-            run_minitx("down", "--dir", directory, "--kill")
+            run_minitx("down", "--dir", directory, "--kill", check=False)
 
 
 if __name__ == "__main__":

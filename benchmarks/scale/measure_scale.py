@@ -19,13 +19,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-MINITX = os.environ.get("MINITX", str(Path(__file__).parents[2] / "build/bin/minitx"))
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from commands import MINITX, run_minitx  # noqa: E402
+
 EVENT_NAMES = ["log_sync", "lock_wait", "dependency_wait", "resolution", "revocation", "refusal"]
-
-
-def run_minitx(*arguments: object) -> str:
-    command = [MINITX, *map(str, arguments)]
-    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
 
 
 def read_status(directory: str) -> Any:
@@ -150,7 +147,7 @@ def main() -> None:
             if arguments.idle_seconds > 0:
                 measure_idle(directory, arguments.idle_seconds)
         finally:
-            run_minitx("down", "--dir", directory, "--kill")
+            run_minitx("down", "--dir", directory, "--kill", check=False)
 
 
 if __name__ == "__main__":
