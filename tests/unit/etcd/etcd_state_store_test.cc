@@ -64,8 +64,8 @@ class EtcdStateStoreTest : public RuntimeTest {
         [&](auto callback) { store.compare_and_swap(version, changes, callback); });
   }
 
-  ClusterConfig config_{.cluster_id = 7, .etcd_endpoints = {"http://" + find_free_address()}};
-  std::string peer_url_ = "http://" + find_free_address();
+  ClusterConfig config_{.cluster_id = 7, .etcd_endpoints = {"http://" + reserve_address()}};
+  std::string peer_url_ = "http://" + reserve_address();
   pid_t etcd_pid_ = 0;
 };
 
@@ -111,7 +111,7 @@ TEST_F(EtcdStateStoreTest, KeepsTheLargestChangesAcrossAnEtcdCrash) {
 }
 
 TEST_F(EtcdStateStoreTest, SkipsADeadEndpointAndTimesOutOnAPausedOne) {
-  config_.etcd_endpoints.push_back("http://" + find_free_address());
+  config_.etcd_endpoints.push_back("http://" + reserve_address());
   ASSERT_NO_FATAL_FAILURE(start_etcd());
   const auto store = create_store();
   const uint64_t version = unwrap(swap_values(*store, 0, {{"a", "1"}}));
@@ -130,7 +130,7 @@ TEST_F(EtcdStateStoreTest, UsesMutualTlsForHttpsEndpoints) {
       directory_);
   ASSERT_EQ(std::system(command.c_str()), 0);
   config_.credentials_directory = directory_;
-  config_.etcd_endpoints = {"https://" + find_free_address()};
+  config_.etcd_endpoints = {"https://" + reserve_address()};
   ASSERT_NO_FATAL_FAILURE(
       start_etcd(fmt::format("--client-cert-auth --trusted-ca-file {0}/etcd_ca.pem --cert-file "
                              "{0}/etcd_ca.pem --key-file {0}/key.pem",

@@ -25,15 +25,6 @@ T unwrap(StatusOr<T> result) {
   return *std::move(result);
 }
 
-inline std::string find_free_address() {
-  const FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM, 0));
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof(address);
-  EXPECT_EQ(bind(descriptor.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
-  getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&address), &size);
-  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
-}
-
 // Returns a blocking socket that is connected to `address`.
 inline FileDescriptor connect_raw_socket(const std::string& address) {
   const SocketAddress socket_address = unwrap(resolve_address(unwrap(split_address(address))));
@@ -80,6 +71,20 @@ class RuntimeTest : public testing::Test {
     loop_->run_until([] { return false; }, duration);
   }
 
+  // Returns a loopback address that refuses connections until a socket with SO_REUSEADDR listens on
+  // it. The kernel assigns its port to no other socket during the test.
+  std::string reserve_address() {
+    const int descriptor = reserved_sockets_.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof(address);
+    EXPECT_EQ(bind(descriptor, reinterpret_cast<sockaddr*>(&address), size), 0);
+    const int enabled = 1;
+    EXPECT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)), 0);
+    getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
+    return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+  }
+
+  std::vector<FileDescriptor> reserved_sockets_;
   std::string directory_ = testing::TempDir() + "minitx_runtime_XXXXXX";
   std::unique_ptr<EventLoop> loop_ = unwrap(EventLoop::create());
 };
@@ -121,7 +126,7 @@ class EchoTest : public RuntimeTest {
     return wait_until([&] { return accepted_.size() > index && accepted_[index].is_closed(); });
   }
 
-  std::string address_ = find_free_address();
+  std::string address_ = reserve_address();
   std::function<void(Endpoint&, ByteView)> on_server_message_ = &Endpoint::send_message;
   std::unique_ptr<Network> server_network_;
   std::vector<std::unique_ptr<Network>> client_networks_;
