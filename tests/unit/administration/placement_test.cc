@@ -29,7 +29,7 @@ PlacementOptions make_options(size_t host_count, size_t zone_count, uint32_t nod
   return options;
 }
 
-StatusOr<ClusterConfig> plan(const PlacementOptions& options) {
+StatusOr<ClusterConfig> plan_test_cluster(const PlacementOptions& options) {
   return plan_cluster(options, {"host0"}, create_sequential_allocator({}, kDefaultBasePort));
 }
 
@@ -47,7 +47,7 @@ TEST(PlacementTest, SeparatesReplicasAndBalancesHosts) {
   for (const auto& [host_count, zone_count] :
        std::map<size_t, size_t>{{3, 1}, {7, 1}, {20, 2}, {30, 3}, {100, 4}, {200, 1}}) {
     SCOPED_TRACE(fmt::format("host_count={} zone_count={}", host_count, zone_count));
-    const ClusterConfig config = *plan(make_options(host_count, zone_count, 200));
+    const ClusterConfig config = *plan_test_cluster(make_options(host_count, zone_count, 200));
     for (const NodeConfig& node : config.nodes) {
       std::set<std::string> hosts;
       std::set<std::string> zones;
@@ -65,7 +65,7 @@ TEST(PlacementTest, SeparatesReplicasAndBalancesHosts) {
 }
 
 TEST(PlacementTest, PrimariesOfOneHostHaveDifferentSuccessors) {
-  const ClusterConfig config = *plan(make_options(40, 1, 200));
+  const ClusterConfig config = *plan_test_cluster(make_options(40, 1, 200));
   std::set<std::pair<std::string, std::string>> host_pairs;
   for (const NodeConfig& node : config.nodes) {
     host_pairs.emplace(get_address_host(node.replicas[0].address),
@@ -75,7 +75,7 @@ TEST(PlacementTest, PrimariesOfOneHostHaveDifferentSuccessors) {
 }
 
 TEST(PlacementTest, NewNodesGoToNewHostsAndUnusedPorts) {
-  ClusterConfig config = *plan(make_options(3, 1, 3));
+  ClusterConfig config = *plan_test_cluster(make_options(3, 1, 3));
   ASSERT_TRUE(place_nodes(make_options(6, 1, 4),
                           create_sequential_allocator(config, kDefaultBasePort), config)
                   .ok());
@@ -86,9 +86,9 @@ TEST(PlacementTest, NewNodesGoToNewHostsAndUnusedPorts) {
 
 TEST(PlacementTest, RejectsTooFewHostsAndRepeatedHosts) {
   PlacementOptions options = make_options(2, 1, 1);
-  EXPECT_THAT(plan(options).status().message(), HasSubstr("replica_count=3 requires"));
+  EXPECT_THAT(plan_test_cluster(options).status().message(), HasSubstr("replica_count=3 requires"));
   options.hosts.push_back(options.hosts.front());
-  EXPECT_THAT(plan(options).status().message(), HasSubstr("host0 is listed twice"));
+  EXPECT_THAT(plan_test_cluster(options).status().message(), HasSubstr("host0 is listed twice"));
 }
 
 TEST(PlacementTest, ParsesHostLists) {

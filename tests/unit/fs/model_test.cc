@@ -54,25 +54,28 @@ class ModelTest : public FileSystemFixture, public testing::WithParamInterface<i
     cluster_.abort_probability = cluster_.unknown_outcome_probability = 0.02;
   }
 
-  uint64_t draw(uint64_t limit) { return random_() % limit; }
-  FileSystem& draw_client() { return *clients_[draw(clients_.size())]; }
+  uint64_t draw_index(uint64_t limit) { return random_() % limit; }
+  FileSystem& draw_client() { return *clients_[draw_index(clients_.size())]; }
   std::string draw_name(const ModelInode& directory) {
-    if (!directory.entries.empty() && draw(2) == 0) {
-      return std::next(directory.entries.begin(), draw(directory.entries.size()))->first;
+    if (!directory.entries.empty() && draw_index(2) == 0) {
+      return std::next(directory.entries.begin(), draw_index(directory.entries.size()))->first;
     }
-    const uint64_t index = draw(400);
+    const uint64_t index = draw_index(400);
     return std::to_string(index) + std::string(index % 8 == 0 ? index / 2 : 0, 'n');
   }
   // Prefers live inodes of `type`.
   ModelInode& draw_inode(uint32_t type) {
-    if (type == S_IFDIR && draw(3) == 0) return inodes_[0];
+    if (type == S_IFDIR && draw_index(3) == 0) return inodes_[0];
     while (true) {
-      ModelInode& inode = inodes_[draw(inodes_.size())];
-      if ((inode.id.get_type() == type && inode.link_count > 0) || draw(100) == 0) return inode;
+      ModelInode& inode = inodes_[draw_index(inodes_.size())];
+      if ((inode.id.get_type() == type && inode.link_count > 0) || draw_index(100) == 0)
+        return inode;
     }
   }
   // Covers the direct pointers and the first pointer block.
-  uint64_t draw_offset() { return draw(draw(4) == 0 ? 24 * kBlockBytes : 2 * kBlockBytes); }
+  uint64_t draw_offset() {
+    return draw_index(draw_index(4) == 0 ? 24 * kBlockBytes : 2 * kBlockBytes);
+  }
 
   static void drop_entry(ModelInode& directory, const std::string& name) {
     --directory.entries.extract(name).mapped()->link_count;
@@ -88,9 +91,9 @@ class ModelTest : public FileSystemFixture, public testing::WithParamInterface<i
   }
 
   void create_inode(ModelInode& directory, const std::string& name) {
-    const uint64_t choice = draw(6);
-    const Bytes target(choice == 0 ? 1 + draw(400) : 0, 't');
-    const CreateOptions options = {.node_id = draw(3)};
+    const uint64_t choice = draw_index(6);
+    const Bytes target(choice == 0 ? 1 + draw_index(400) : 0, 't');
+    const CreateOptions options = {.node_id = draw_index(3)};
     FileSystem& client = draw_client();
     Attributes created;
     if (expect_errno(
@@ -116,7 +119,7 @@ class ModelTest : public FileSystemFixture, public testing::WithParamInterface<i
 
   void remove_entry(ModelInode& directory, const std::string& name) {
     const ModelInode* target = directory.find(name);
-    const bool is_rmdir = draw(3) == 0;
+    const bool is_rmdir = draw_index(3) == 0;
     const auto remove = is_rmdir ? &FileSystem::remove_directory : &FileSystem::unlink;
     const int expected = get_first_errno(
         {directory.get_directory_errno(), target ? get_removal_errno(*target, is_rmdir) : ENOENT});
@@ -127,7 +130,7 @@ class ModelTest : public FileSystemFixture, public testing::WithParamInterface<i
   void rename_entry(ModelInode& directory, const std::string& name) {
     ModelInode& destination = draw_inode(S_IFDIR);
     const std::string new_name = draw_name(destination);
-    const RenameMode mode = draw(5) == 0 ? RenameMode::kNoReplace : RenameMode::kReplace;
+    const RenameMode mode = draw_index(5) == 0 ? RenameMode::kNoReplace : RenameMode::kReplace;
     ModelInode* moved = directory.find(name);
     const ModelInode* replaced = destination.find(new_name);
     int expected = get_first_errno({directory.get_directory_errno(), moved ? 0 : ENOENT,
@@ -183,8 +186,8 @@ class ModelTest : public FileSystemFixture, public testing::WithParamInterface<i
     const int expected = file.get_file_errno();
     const uint64_t offset = draw_offset();
     const uint64_t first_block = offset / kBlockBytes;
-    const uint64_t block_count = 1 + draw(3);
-    const uint64_t choice = draw(5);
+    const uint64_t block_count = 1 + draw_index(3);
+    const uint64_t choice = draw_index(5);
     if (choice == 0) {
       if (expect_errno(draw_client().truncate(file.id, offset), expected)) contents.resize(offset);
     } else if (choice == 1) {
@@ -198,13 +201,13 @@ class ModelTest : public FileSystemFixture, public testing::WithParamInterface<i
       std::fill(contents.begin() + std::min(size, first_block * kBlockBytes),
                 contents.begin() + std::min(size, (first_block + block_count) * kBlockBytes), '\0');
     } else {
-      const Bytes data(1 + draw(2 * kBlockBytes), static_cast<char>(1 + draw(255)));
+      const Bytes data(1 + draw_index(2 * kBlockBytes), static_cast<char>(1 + draw_index(255)));
       if (!expect_errno(draw_client().write(file.id, offset, data), expected)) return;
       contents.resize(std::max(contents.size(), offset + data.size()));
       contents.replace(offset, data.size(), data);
     }
-    const size_t read_offset = draw(2) * draw_offset();
-    const size_t length = draw(30 * kBlockBytes);
+    const size_t read_offset = draw_index(2) * draw_offset();
+    const size_t length = draw_index(30 * kBlockBytes);
     if (expected != 0) return;
     EXPECT_TRUE(run_task(draw_client().read(file.id, read_offset, length)) ==
                 contents.substr(std::min(read_offset, contents.size()), length));
@@ -216,8 +219,8 @@ class ModelTest : public FileSystemFixture, public testing::WithParamInterface<i
                                         &ModelTest::rename_entry, &ModelTest::look_up_entry};
     for (int index = 0; index < operation_count && !HasFailure(); ++index) {
       ModelInode& directory = draw_inode(S_IFDIR);
-      (this->*kOperations[draw(kOperations.size())])(directory, draw_name(directory));
-      if (draw(2) == 0) change_contents(draw_inode(S_IFREG));
+      (this->*kOperations[draw_index(kOperations.size())])(directory, draw_name(directory));
+      if (draw_index(2) == 0) change_contents(draw_inode(S_IFREG));
     }
   }
 
@@ -232,9 +235,9 @@ class ModelTest : public FileSystemFixture, public testing::WithParamInterface<i
 
   Task<> run_any_operation(FileSystem& client) {
     const InodeId directory = draw_inode(S_IFDIR).id;
-    const std::string name = std::to_string(draw(60));
-    const std::string other_name = std::to_string(draw(60));
-    const uint64_t choice = draw(10);
+    const std::string name = std::to_string(draw_index(60));
+    const std::string other_name = std::to_string(draw_index(60));
+    const uint64_t choice = draw_index(10);
     if (choice <= 1) co_await client.create(directory, name);
     if (choice == 2) co_await client.unlink(directory, name);
     if (choice == 3) co_await client.rename(directory, name, draw_inode(S_IFDIR).id, other_name);

@@ -11,9 +11,9 @@ namespace {
 
 class FileStateStoreTest : public testing::Test {
  protected:
-  FileStateStoreTest() { restart(); }
+  FileStateStoreTest() { restart_store(); }
 
-  void restart() {
+  void restart_store() {
     if (process_) process_->lose_power();
     store_.reset();
     mount_.reset();
@@ -23,7 +23,7 @@ class FileStateStoreTest : public testing::Test {
     store_ = create_file_state_store(*process_, *mount_);
   }
 
-  StoredState load() {
+  StoredState load_state() {
     std::optional<StatusOr<StoredState>> result;
     store_->load([&](StatusOr<StoredState> state) { result = std::move(state); });
     EXPECT_TRUE(world_.run_until([&] { return result.has_value(); }, 1s) && result->ok());
@@ -50,19 +50,19 @@ TEST_F(FileStateStoreTest, ChangesMergeAndSurvivePowerLoss) {
   EXPECT_EQ(compare_and_swap(0, {{"a", "1"}, {"b", "2"}}), StatusCode::kOk);
   EXPECT_EQ(compare_and_swap(0, {{"a", "9"}}), StatusCode::kFailedPrecondition);
   EXPECT_EQ(compare_and_swap(1, {{"b", "3"}}), StatusCode::kOk);
-  restart();
-  EXPECT_EQ(load().version, 2);
-  EXPECT_EQ(load().values, (StateValues{{"a", "1"}, {"b", "3"}}));
+  restart_store();
+  EXPECT_EQ(load_state().version, 2);
+  EXPECT_EQ(load_state().values, (StateValues{{"a", "1"}, {"b", "3"}}));
 }
 
 TEST_F(FileStateStoreTest, InterruptedChangeIsAtomic) {
   ASSERT_EQ(compare_and_swap(0, {{"value", Bytes(20'000, 1)}}), StatusCode::kOk);
   for (Duration delay = 0us; delay < 1ms; delay += 25us) {
-    const uint64_t version = load().version;
+    const uint64_t version = load_state().version;
     store_->compare_and_swap(version, {{"value", Bytes(20'000, version + 1)}}, [](const auto&) {});
     world_.run_for(delay);
-    restart();
-    const StoredState state = load();
+    restart_store();
+    const StoredState state = load_state();
     EXPECT_GE(state.version, version);
     EXPECT_TRUE(state.values.at("value") == Bytes(20'000, state.version));
   }
@@ -72,7 +72,7 @@ TEST_F(FileStateStoreTest, FailedSyncIsReported) {
   disk_.set_sync_failure(true);
   EXPECT_EQ(compare_and_swap(0, {{"a", "1"}}), StatusCode::kIoError);
   disk_.set_sync_failure(false);
-  EXPECT_EQ(compare_and_swap(load().version, {{"a", "2"}}), StatusCode::kOk);
+  EXPECT_EQ(compare_and_swap(load_state().version, {{"a", "2"}}), StatusCode::kOk);
 }
 
 }  // namespace

@@ -133,10 +133,10 @@ TEST_F(ContentionTest, ReservationDelaysWritersButNotReadsOrFirstFailures) {
   reserve_first_byte();
   const auto writer = start_attempt(Minitransaction().write(0, 0, "w"));
   const auto reader = start_attempt(Minitransaction().read(0, 0, 1));
-  const auto loser = start_attempt(Minitransaction().compare(0, 0, "z").write(0, 0, "z"));
+  const auto failed_compare = start_attempt(Minitransaction().compare(0, 0, "z").write(0, 0, "z"));
   EXPECT_EQ(client_.get_verdict(writer, 0), std::nullopt);
   EXPECT_EQ(client_.get_verdict(reader, 0), Verdict::kCommitted);
-  EXPECT_EQ(client_.get_verdict(loser, 0), Verdict::kFailed);
+  EXPECT_EQ(client_.get_verdict(failed_compare, 0), Verdict::kFailed);
   EXPECT_EQ(other_client_.execute_transaction(
                 Minitransaction().compare(0, 0, Bytes(1, 0)).write(0, 0, "y")),
             Verdict::kCommitted);

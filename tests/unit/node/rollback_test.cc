@@ -8,12 +8,12 @@ namespace {
 
 class RollbackTest : public testing::Test {
  protected:
-  void commit(const Minitransaction& transaction) {
+  void commit_transaction(const Minitransaction& transaction) {
     ASSERT_EQ(client_.execute_transaction(transaction), Verdict::kCommitted);
   }
   // Commits `transaction` together with an add on `node_id`, which conflicts with no other.
   void commit_with_node(Minitransaction transaction, NodeId node_id) {
-    commit(transaction.add(node_id, 1024, 1));
+    commit_transaction(transaction.add(node_id, 1024, 1));
   }
   // The attempt waits on node 0 for an old point of node 1, and holds a lock on node 2.
   ScriptedClient::Attempt start_dependent_attempt() {
@@ -33,10 +33,10 @@ class RollbackTest : public testing::Test {
 };
 
 TEST_F(RollbackTest, UndoesDependentsAndKeepsTheRest) {
-  commit(Minitransaction().write(0, 0, "abc"));
+  commit_transaction(Minitransaction().write(0, 0, "abc"));
   commit_with_node(Minitransaction().write(0, 0, "X"), 1);
-  commit(Minitransaction().compare(0, 0, "X").write(0, 1, "Y"));
-  commit(Minitransaction().write(0, 2, "Z"));
+  commit_transaction(Minitransaction().compare(0, 0, "X").write(0, 1, "Y"));
+  commit_transaction(Minitransaction().write(0, 2, "Z"));
   cluster_.crash_node(1);
   EXPECT_EQ(cluster_.read_image(0, 0, 3), "abZ");
   EXPECT_EQ(cluster_.get_statistics(0).undone_count, 2);
@@ -82,14 +82,14 @@ TEST(WideCommitTest, RetiresOnItsClientsNoticeOrElseAfterTheTimeout) {
 
 TEST_F(RollbackTest, RestoresOnlyItsOwnBits) {
   commit_with_node(Minitransaction().write(0, 0, "\xff", "\x0f"), 1);
-  commit(Minitransaction().write(0, 0, "\xff", "\x30"));
+  commit_transaction(Minitransaction().write(0, 0, "\xff", "\x30"));
   cluster_.crash_node(1);
   EXPECT_EQ(read_integer(), 0x30);
 }
 
 TEST_F(RollbackTest, SubtractsOnlyItsOwnDelta) {
   commit_with_node(Minitransaction().add(0, 0, 5), 1);
-  commit(Minitransaction().add(0, 0, 30));
+  commit_transaction(Minitransaction().add(0, 0, 30));
   commit_with_node(Minitransaction().add(0, 0, -100), 1);
   cluster_.crash_node(1);
   EXPECT_EQ(read_integer(), 30);
@@ -97,7 +97,7 @@ TEST_F(RollbackTest, SubtractsOnlyItsOwnDelta) {
 
 TEST_F(RollbackTest, KeepsTheHighestSurvivingMaximum) {
   commit_with_node(Minitransaction().maximize(0, 0, 90), 1);
-  commit(Minitransaction().maximize(0, 0, 20));
+  commit_transaction(Minitransaction().maximize(0, 0, 20));
   commit_with_node(Minitransaction().maximize(0, 0, 50), 2);
   commit_with_node(Minitransaction().maximize(0, 0, 70), 1);
   cluster_.crash_node(1);

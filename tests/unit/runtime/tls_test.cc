@@ -172,7 +172,7 @@ class TlsStreamTest : public TlsTest {
     ASSERT_EQ(unwrap(client_->decrypt_record(input, buffer_)), "");
   }
 
-  Bytes encrypt(ByteView plaintext) {
+  Bytes encrypt_message(ByteView plaintext) {
     ByteQueue queue(pool_);
     EXPECT_EQ(unwrap(client_->encrypt_record(plaintext, queue, /*max_records_per_key=*/3)),
               plaintext.size());
@@ -214,7 +214,7 @@ TEST_F(TlsStreamTest, UpdatesItsKeyAtTheRecordLimitAndReadsSingleBytes) {
   std::vector<size_t> sizes;
   Bytes received;
   for (const char* plaintext : {"a", "b", "c", "d", "e", "f", "g"}) {
-    const Bytes records = encrypt(plaintext);
+    const Bytes records = encrypt_message(plaintext);
     sizes.push_back(records.size());
     for (const char& byte : records) {
       ByteView input(&byte, 1);
@@ -228,7 +228,7 @@ TEST_F(TlsStreamTest, UpdatesItsKeyAtTheRecordLimitAndReadsSingleBytes) {
 
 TEST_F(TlsStreamTest, RejectsAReplayedRecord) {
   connect_streams(credentials_);
-  const Bytes record = encrypt("message");
+  const Bytes record = encrypt_message("message");
   const Bytes records = record + record;
   ByteView input = records;
   EXPECT_EQ(unwrap(server_->decrypt_record(input, buffer_)), "message");

@@ -18,7 +18,7 @@ constexpr CellRange kBitmap{0, RegionKind::kBitmap, 0, 8};
 class CheckersTest : public testing::Test {
  protected:
   // Appends a durable commit, in its own session, that starts after all earlier ones have ended.
-  Operation& commit(std::vector<Access> accesses, std::vector<Bytes> reads = {}) {
+  Operation& append_commit(std::vector<Access> accesses, std::vector<Bytes> reads = {}) {
     const auto id = static_cast<OperationId>(history_.operations.size() + 1);
     Operation& operation = history_.operations.emplace_back(Operation{id, id, std::move(accesses)});
     operation.submit_event = ++history_.event_count;
@@ -35,13 +35,13 @@ class CheckersTest : public testing::Test {
   }
 
   Operation& write_register(const CellRange& range) {
-    Operation& operation = commit({{AccessKind::kWrite, range}});
+    Operation& operation = append_commit({{AccessKind::kWrite, range}});
     set_final_bytes(range, encode_value(operation.id));
     return operation;
   }
 
   Operation& allocate_first_bit() {
-    Operation& operation = commit({{AccessKind::kAllocate, kBitmap, {}, 1}});
+    Operation& operation = append_commit({{AccessKind::kAllocate, kBitmap, {}, 1}});
     operation.result->allocations = {{0}};
     set_final_bytes({0, RegionKind::kReceipts, operation.id},
                     encode(uint64_t{1}, kReceiptResultBase));
@@ -52,7 +52,7 @@ class CheckersTest : public testing::Test {
   // Appends an early acknowledgment of an add that the final state lacks.
   Operation& commit_lost_add(WorldTime result_time = 1s) {
     Operation& operation =
-        commit({{AccessKind::kAdd, kCounter, {}, 1U << history_.operations.size()}});
+        append_commit({{AccessKind::kAdd, kCounter, {}, 1U << history_.operations.size()}});
     operation.result_time = result_time;
     roll_back(operation);
     return operation;
@@ -84,7 +84,7 @@ class CheckersTest : public testing::Test {
 
   // Appends the final read, and returns the name of the failed check, or "".
   std::string find_violation() {
-    Operation& final_read = commit({});
+    Operation& final_read = append_commit({});
     OperationGenerator(layout_, {}, kNodeCount, random_).generate_final_read(final_read);
     for (const Access& access : final_read.accesses) {
       final_read.result->reads.push_back(images_[access.range.node_id].substr(
@@ -104,10 +104,10 @@ class CheckersTest : public testing::Test {
 
 TEST_F(CheckersTest, AcceptsCorrectHistoryWithRollback) {
   write_register(kRegister0);
-  commit({{AccessKind::kRead, kRegister0}}, {encode_value(1)});
+  append_commit({{AccessKind::kRead, kRegister0}}, {encode_value(1)});
   write_register(kRegister0);
   allocate_first_bit();
-  commit({{AccessKind::kAdd, kCounter, {}, ~uint64_t{0}}});
+  append_commit({{AccessKind::kAdd, kCounter, {}, ~uint64_t{0}}});
   set_final_bytes(kCounter, encode(~uint64_t{0}));
   commit_lost_add();
   record_crash();
@@ -115,7 +115,8 @@ TEST_F(CheckersTest, AcceptsCorrectHistoryWithRollback) {
 }
 
 TEST_F(CheckersTest, RejectsCommitOnOneOfTwoNodes) {
-  set_marker(commit({{AccessKind::kWrite, kRegister0}, {AccessKind::kWrite, kRegister1}}), 1, 0);
+  set_marker(append_commit({{AccessKind::kWrite, kRegister0}, {AccessKind::kWrite, kRegister1}}), 1,
+             0);
   EXPECT_EQ(find_violation(), "partial_commit");
 }
 
@@ -167,20 +168,22 @@ TEST_F(CheckersTest, RejectsSurvivorAfterUndoneOperationOfSession) {
 
 TEST_F(CheckersTest, RejectsStaleRead) {
   write_register(kRegister0);
-  commit({{AccessKind::kRead, kRegister0}}, {encode_value(0)});
+  append_commit({{AccessKind::kRead, kRegister0}}, {encode_value(0)});
   EXPECT_EQ(find_violation(), "dependency_cycle");
 }
 
 TEST_F(CheckersTest, AcceptsOldValueInConcurrentRead) {
   write_register(kRegister0);
-  commit({{AccessKind::kRead, kRegister0}}, {encode_value(0)});
+  append_commit({{AccessKind::kRead, kRegister0}}, {encode_value(0)});
   make_all_concurrent();
   EXPECT_EQ(find_violation(), "");
 }
 
 TEST_F(CheckersTest, RejectsWriteSkew) {
-  commit({{AccessKind::kRead, kRegister0}, {AccessKind::kWrite, kRegister1}}, {encode_value(0)});
-  commit({{AccessKind::kRead, kRegister1}, {AccessKind::kWrite, kRegister0}}, {encode_value(0)});
+  append_commit({{AccessKind::kRead, kRegister0}, {AccessKind::kWrite, kRegister1}},
+                {encode_value(0)});
+  append_commit({{AccessKind::kRead, kRegister1}, {AccessKind::kWrite, kRegister0}},
+                {encode_value(0)});
   set_final_bytes(kRegister1, encode_value(1));
   set_final_bytes(kRegister0, encode_value(2));
   make_all_concurrent();
@@ -188,36 +191,36 @@ TEST_F(CheckersTest, RejectsWriteSkew) {
 }
 
 TEST_F(CheckersTest, RejectsSurvivingReadOfUndoneWrite) {
-  roll_back(commit({{AccessKind::kWrite, kRegister0}}));
-  commit({{AccessKind::kRead, kRegister0}}, {encode_value(1)});
+  roll_back(append_commit({{AccessKind::kWrite, kRegister0}}));
+  append_commit({{AccessKind::kRead, kRegister0}}, {encode_value(1)});
   record_crash();
   EXPECT_EQ(find_violation(), "read_of_unapplied_write");
 }
 
 TEST_F(CheckersTest, RejectsUndoneReadOfPartOfUpdate) {
-  roll_back(commit({{AccessKind::kWrite, kRegister0}, {AccessKind::kWrite, kRegister1}}));
-  roll_back(commit({{AccessKind::kRead, kRegister0}, {AccessKind::kRead, kRegister1}},
-                   {encode_value(1), encode_value(0)}));
+  roll_back(append_commit({{AccessKind::kWrite, kRegister0}, {AccessKind::kWrite, kRegister1}}));
+  roll_back(append_commit({{AccessKind::kRead, kRegister0}, {AccessKind::kRead, kRegister1}},
+                          {encode_value(1), encode_value(0)}));
   record_crash();
   EXPECT_EQ(find_violation(), "partial_read");
 }
 
 TEST_F(CheckersTest, RejectsInexactSum) {
-  commit({{AccessKind::kAdd, kCounter, {}, 1}});
+  append_commit({{AccessKind::kAdd, kCounter, {}, 1}});
   set_final_bytes(kCounter, encode(uint64_t{2}));
   EXPECT_EQ(find_violation(), "value_without_writer");
 }
 
 TEST_F(CheckersTest, RejectsAddThatOutlastsLaterReset) {
-  commit({{AccessKind::kAdd, kCounter, {}, 1}});
-  commit({{AccessKind::kReset, kCounter}});
+  append_commit({{AccessKind::kAdd, kCounter, {}, 1}});
+  append_commit({{AccessKind::kReset, kCounter}});
   set_final_bytes(kCounter, encode(uint64_t{1}, uint64_t{2}));
   EXPECT_EQ(find_violation(), "dependency_cycle");
 }
 
 TEST_F(CheckersTest, RejectsMaximumBelowSurvivingOperand) {
-  commit({{AccessKind::kMaximize, kMaximum, {}, 9}});
-  commit({{AccessKind::kMaximize, kMaximum, {}, 5}});
+  append_commit({{AccessKind::kMaximize, kMaximum, {}, 9}});
+  append_commit({{AccessKind::kMaximize, kMaximum, {}, 5}});
   set_final_bytes(kMaximum, encode(uint64_t{5}));
   EXPECT_EQ(find_violation(), "dependency_cycle");
 }
@@ -236,7 +239,7 @@ TEST_F(CheckersTest, RejectsLeakedBit) {
 }
 
 TEST_F(CheckersTest, RejectsFailedAllocationFromEmptyBitmap) {
-  Operation& operation = commit({{AccessKind::kAllocate, kBitmap, {}, 1}});
+  Operation& operation = append_commit({{AccessKind::kAllocate, kBitmap, {}, 1}});
   operation.result = {.failed_allocations = {0}};
   set_marker(operation, 0, 0);
   EXPECT_EQ(find_violation(), "allocation_failed_with_clear_bits");

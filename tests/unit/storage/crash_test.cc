@@ -21,7 +21,7 @@ void run_random_workload(TestReplica& replica) {
   replica.disk.set_full(false);
 }
 
-void crash(TestReplica& replica) {
+void crash_replica(TestReplica& replica) {
   replica.world.get_random().draw_chance(0.7) ? replica.lose_power() : replica.kill();
 }
 
@@ -29,7 +29,7 @@ void crash_during_open(TestReplica& replica) {
   replica.start_process();
   replica.storage->open([](const Status& status) { EXPECT_THAT(status, IsOk()); });
   replica.world.run_for(replica.world.get_random().draw_duration({0us, 3ms}));
-  crash(replica);
+  crash_replica(replica);
 }
 
 // Removes a random suffix that no checkpoint needs.
@@ -88,7 +88,7 @@ TEST(StorageCrashTest, RecoversSyncedRecordsAfterAnyCrash) {
       if (random.draw_chance(0.3)) truncate_log(replica, random.draw_chance(0.4));
       EXPECT_THAT(replica.failure, IsOk());
       checkpoint_count += replica.storage->get_statistics().checkpoint_count;
-      crash(replica);
+      crash_replica(replica);
       while (random.draw_chance(0.3)) crash_during_open(replica);
     }
   }
@@ -103,7 +103,7 @@ TEST(StorageCrashTest, InterruptedFormatLeavesAnEmptyOrAFormattedDirectory) {
       replica.start_process();
       replica.storage->format({.cluster_id = 7}, [](const Status&) {});
       world.run_for(world.get_random().draw_duration({0us, 4ms}));
-      crash(replica);
+      crash_replica(replica);
     }
     ASSERT_THAT(replica.start(), IsOk()) << "seed=" << seed;
     EXPECT_EQ(replica.storage->get_metadata().cluster_id, 7);
@@ -120,7 +120,7 @@ TEST(StorageCrashTest, FormatErasesDataOnlyAfterTheMetadataIsDurable) {
     replica.begin_interrupted_operation();
     replica.storage->format({.replica_state = "recovering"}, [](const Status&) {});
     world.run_for(world.get_random().draw_duration({0us, 4ms}));
-    crash(replica);
+    crash_replica(replica);
     replica.synced_lsn = 0;
     ASSERT_THAT(replica.start(), IsOk());
     replica.check_contents();
@@ -146,7 +146,7 @@ TEST(StorageCrashTest, MetadataIsTheAcknowledgedValueOrALaterOne) {
       replica.storage->save_metadata(metadata, [&] { ++durable_ballot; });
     }
     world.run_for(world.get_random().draw_duration({0us, 2ms}));
-    crash(replica);
+    crash_replica(replica);
   }
   EXPECT_GT(durable_ballot, 300);
 }
