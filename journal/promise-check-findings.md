@@ -149,3 +149,27 @@ A model that wrote none of these changes read every changed line of the existing
 | 7b8a8c3: a rollback test asserts a waiter's commit in place of freed locks | No | It left the case without a waiter untested. `SweepFreesTheLocksOfAnAttemptThatWaitsForOldPoints` has the old assertions again. |
 | The storage crash test and the simulator draw the image's location and more options | Nearly | They reach more states with the same number of runs, so each old configuration gets fewer: half the rounds in the crash test. |
 | The fuzz step draws its seed; the interrupt test keeps Python's handler | Stricter | |
+
+### Review of the damaged backup test
+
+`test_unsafe_backup_and_restore_requests_are_refused` flipped a bit at offset 100 of a backup's log, and failed when the restore
+succeeded. 365aeb6 flips bits in the frames' contents instead. A model that did not write that change reviewed it.
+
+**Cause, confirmed.** The backup writes its first batch, 92 bytes with the frame header, as a frame of its own if the next reply comes
+after that write has started. Offset 100 is then block padding, which no reader uses. Of 300 backups, 19 had this layout, and
+exactly those 19 were restored after the flip. `inspect` gave the same report with and without it. In each of nine layouts, a flip in
+any byte of a frame up to the last record was refused. The product was right and the test wrong.
+
+**Why it was missed.** The first failure was followed by about 30 passing runs and written off. At one failure in 16, that happens
+14% of the time. Nobody looked at the file, which shows the cause at once. The layout depends on timing: with
+`--max-rate` at 150 to 400 bytes per second, all 48 backups had the short first frame.
+
+| Change | As strict? | Reason, and action |
+|---|---|---|
+| 365aeb6: a flip in every eighth byte of the frames | Stricter, but it could fail wrongly too | It requires the same error, and no directory, after each of 30 or more flips. It took an empty frame for the end of the log, though a backup that pauses for 100 ms writes one between its records. In all 48 slow backups it saw 92 bytes, which fails its own length check. c72e153 reads past such frames, and flips every fourth byte. |
+
+| Planted defect | Offset 100 detects it | 365aeb6 | c72e153 |
+|---|---|---|---|
+| The batch checksum is not verified | 0 of 5 runs | 5 of 5 | 5 of 5 |
+| The frame header's checksum is not verified | 1 of 5; it also fails without a defect | 5 of 5 | 5 of 5 |
+| A log that ends before the cut is accepted | 5 of 5 | 5 of 5 | 5 of 5 |
