@@ -19,6 +19,13 @@ bool is_following(const ReplicaStatus& status) {
   return status.role == ReplicaRole::kFollower && status.has_primary;
 }
 
+void move_statistics(ReplicaStatus& source, ReplicaStatus& destination) {
+  destination.lock_count = source.lock_count;
+  destination.statistics = std::move(source.statistics);
+  destination.histograms = std::move(source.histograms);
+  destination.contention = std::move(source.contention);
+}
+
 }  // namespace
 
 NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Scheduler& scheduler,
@@ -88,7 +95,9 @@ void NodeSupervisor::detach_replica(size_t index) {
 
 void NodeSupervisor::handle_report(size_t index, const Report& report) {
   ReplicaView& replica = replicas_[index];
-  replica.report = report;
+  ReplicaStatus old_status = std::exchange(replica.report, report).status;
+  // Only the answer to a Poll has statistics, and other reports may follow it before the poll ends.
+  if (report.status.statistics.empty()) move_statistics(old_status, replica.report.status);
   replica.is_unresponsive = false;
   replica.channel->send(CurrentBallot{get_stored_ballot()});
   raise_persisted_lsn(report.status.persisted_lsn);

@@ -25,6 +25,16 @@ TEST_F(AdministrationTest, ManagerCrashAtAnyMomentOfAFailoverOnlyDelaysIt) {
   }
 }
 
+TEST_F(AdministrationTest, PeriodicReportDuringAPollKeepsTheStatistics) {
+  manager_options_.poll_timeout = 2 * replica_options_.report_interval;
+  start_cluster(3);
+  get_replica(2).process->pause();
+  ASSERT_TRUE(administer(GetClusterStatus{}).ok());
+  const NodeStatus node = get_node_status();
+  EXPECT_FALSE(node.replicas[0].statistics.empty());
+  EXPECT_FALSE(node.replicas[1].histograms.empty());
+}
+
 TEST_F(AdministrationTest, RestartedManagerDoesNotWaitForADeadPrimary) {
   manager_options_.adoption_timeout = 1h;
   start_cluster(3, 2);
