@@ -333,7 +333,7 @@ void AttemptRunner::start_resolution(Transaction& transaction) {
 void AttemptRunner::send_revocation(const Transaction& transaction, size_t participant_index) {
   const ParticipantToken& participant = transaction.participants[participant_index];
   NodeLink& link = links_.get_link(participant.node_id);
-  if (link.is_ready()) {
+  if (link.accepts_queries()) {
     link.send(Query{{client_id_, transaction.sequence}, participant.token, QueryMode::kRevoke, {}});
   }
   link.probe_primary();
@@ -376,14 +376,14 @@ void AttemptRunner::probe_missing_participants(const Transaction& transaction) {
   }
 }
 
-void AttemptRunner::handle_link_up(NodeId node_id, bool is_new_connection) {
-  NodeTraffic& traffic = traffic_[node_id];
-  if (is_new_connection) {
-    for (const uint64_t sequence : traffic.resolving_sequences) {
-      const Transaction& transaction = *attempts_.at(sequence);
-      send_revocation(transaction, *find_participant(transaction.participants, node_id));
-    }
+void AttemptRunner::handle_new_connection(NodeId node_id) {
+  for (const uint64_t sequence : traffic_[node_id].resolving_sequences) {
+    const Transaction& transaction = *attempts_.at(sequence);
+    send_revocation(transaction, *find_participant(transaction.participants, node_id));
   }
+}
+
+void AttemptRunner::handle_link_up(NodeId node_id) {
   for (const auto& [id, transaction] : gate_.take_link_waiters(node_id)) {
     start_attempt(*transaction);
   }

@@ -34,7 +34,8 @@ class AttemptRunner {
   void handle_reply(NodeId node_id, Reply& reply);
   void handle_blocking(uint64_t sequence);
   void handle_persisted_lsn(NodeId node_id) { gate_.handle_persisted_lsn(node_id); }
-  void handle_link_up(NodeId node_id, bool is_new_connection);
+  void handle_new_connection(NodeId node_id);
+  void handle_link_up(NodeId node_id);
   void handle_link_down(NodeId node_id, bool was_ready);
 
  private:

@@ -74,9 +74,9 @@ void Coordinator::handle_subscription_failure(const Status& reason) {
   links_.get_link(scheduler_.generate_random() % get_nodes().size()).probe_primary();
 }
 
-void Coordinator::handle_link_up(NodeId node_id, bool is_new_connection) {
+void Coordinator::handle_link_up(NodeId node_id) {
   finish_connecting({});
-  runner_.handle_link_up(node_id, is_new_connection);
+  runner_.handle_link_up(node_id);
 }
 
 void Coordinator::handle_link_down(NodeId node_id, bool was_ready) {

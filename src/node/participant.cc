@@ -83,6 +83,7 @@ void Participant::start_serving() {
     }
   }
   for (const Token token : get_sorted_keys(connections_)) send_welcome(*connections_.at(token));
+  replay_timer_.defer([this] { replay_postponed_messages(); });
 }
 
 void Participant::roll_back_lost_work() {
@@ -127,6 +128,7 @@ Status Participant::merge_failure_entries(const FailureEntries& message) {
   if (is_deposed()) close_connections();
   if (is_serving_) roll_back_lost_work();
   links_.follow_failure_entries(*entries);
+  resolver_.probe_for_sealing();
   if (postponement_timer_.is_pending())
     replay_timer_.defer([this] { replay_postponed_messages(); });
   return {};
@@ -179,7 +181,8 @@ void Participant::handle_message(InboundConnection& connection, ByteView message
   Status status;
   const Token token = connection.get_token();
   const auto entries = decode_message<FailureEntries>(message);
-  if (must_postpone(connection, entries)) {
+  if (must_postpone(connection, entries) ||
+      (!is_serving_ && get_message_type(message) == Query::kType)) {
     status = postpone_message(token, message, entries);
   } else if (entries) {
     connection.get_channel().raise_peer_epoch(entries->start_epoch + entries->entries.size());
@@ -214,11 +217,11 @@ Status Participant::postpone_message(Token token, ByteView message,
                       "too many messages wait for failure entries: node_id={} max_bytes={}",
                       context_.node_id, PostponedMessages::kMaxBytes);
   }
+  if (!entries) return {};
   if (!postponement_timer_.is_pending()) {
     postponement_timer_.start_after(PostponedMessages::kTimeout,
                                     [this] { refuse_postponed_connections(); });
   }
-  if (!entries) return {};
   // The manager may be unreachable, but the node that an entry names has it too.
   for (const FailureEntry& entry : entries->entries) {
     if (entry.node_id != context_.node_id && entry.node_id < links_.get_nodes().size()) {
@@ -328,10 +331,6 @@ void Participant::handle_reply(NodeId node_id, Reply& reply) {
 
 void Participant::handle_progress(NodeId node_id, const Progress& message) {
   context_.apply_record(PeerProgressRecord{node_id, message}, Urgency::kLazy);
-}
-
-void Participant::handle_link_up(NodeId node_id, bool is_new_connection) {
-  if (is_new_connection) resolver_.handle_new_link(node_id);
 }
 
 }  // namespace minitx

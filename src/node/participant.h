@@ -42,7 +42,8 @@ class Participant final : private InboundObserver, private LinkObserver {
   void handle_persisted_lsn(NodeId node_id, Lsn lsn) override;
   void handle_reply(NodeId node_id, Reply& reply) override;
   void handle_progress(NodeId node_id, const Progress& message) override;
-  void handle_link_up(NodeId node_id, bool is_new_connection) override;
+  void handle_new_connection(NodeId node_id) override { resolver_.handle_new_link(node_id); }
+  void handle_link_up(NodeId /*node_id*/) override {}
   void handle_link_down(NodeId /*node_id*/, bool /*was_ready*/) override {}
 
   bool load_recovered_ranges();
@@ -71,7 +72,7 @@ class Participant final : private InboundObserver, private LinkObserver {
   Timer replay_timer_{context_.scheduler};
   Timer postponement_timer_{context_.scheduler};
   // False until the ranges that recovery may commit or undo are loaded. Connections wait for their
-  // Welcome meanwhile.
+  // Welcome meanwhile, and their queries are postponed.
   bool is_serving_ = false;
   Token last_token_;
   Decision decision_;  // Reused for its capacity.

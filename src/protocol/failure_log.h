@@ -42,6 +42,10 @@ class FailureLog {
   }
   // Returns the newest entry of `node_id`, or nullptr. Appending invalidates the pointer.
   const FailureEntry* find_latest_entry(NodeId node_id) const;
+  // Returns the epoch that `entry`, an element of this log, has started.
+  FailureEpoch get_entry_epoch(const FailureEntry& entry) const {
+    return static_cast<FailureEpoch>(&entry - entries_.data()) + 1;
+  }
   bool is_lost(NodeId node_id, Lsn lsn) const;
 
   // Sets the entry's chain_hash and appends it. Only the manager creates entries.

@@ -19,6 +19,11 @@ constexpr uint32_t kNewPrimaryAttemptCount = 5;
 // A primary is probed after at least this much silence, and suspected after as much again.
 constexpr Duration kMinSuspicionDelay = 30ms;
 constexpr int kSilenceFactor = 8;
+// With the first sample as the start value, one slow answer would hide a failure for seconds.
+constexpr Duration kInitialResponseTime = 100us;
+// A new primary first serves the requests that have waited for it. Connections ahead of need start
+// after half to all of this time.
+constexpr Duration kFailoverOpeningDelay = 1s;
 
 }  // namespace
 
@@ -31,6 +36,7 @@ NodeLink::NodeLink(NodeLinks& links, NodeId node_id)
     : links_(links),
       node_id_(node_id),
       timer_(links.scheduler_),
+      response_time_(kInitialResponseTime),
       suspicion_timer_(links.scheduler_) {}
 
 void NodeLink::expect_reply() {
@@ -68,11 +74,11 @@ Duration NodeLink::get_silence() const {
 }
 
 Duration NodeLink::get_silence_limit(Duration minimum) const {
-  return std::max(minimum, kSilenceFactor * response_time_);
+  return std::max(minimum, kSilenceFactor * response_time_.get_value());
 }
 
 void NodeLink::record_response_time(Duration response_time) {
-  response_time_ += (std::min(response_time, kInitialLivenessTimeout) - response_time_) / 8;
+  response_time_.add_sample(std::min(response_time, kInitialLivenessTimeout));
 }
 
 void NodeLink::watch_lsn(Lsn lsn) {
@@ -81,6 +87,23 @@ void NodeLink::watch_lsn(Lsn lsn) {
     if (is_ready()) send(Watch{lsn});
   }
   ensure_connection();
+}
+
+bool NodeLink::may_open_ahead() const {
+  return !channel_ && !timer_.is_pending() && links_.scheduler_.get_time() >= min_opening_time_;
+}
+
+void NodeLink::queue_opening() {
+  if (!may_open_ahead()) return;
+  is_queued_ = true;
+  links_.opening_queue_.add_node(node_id_);
+}
+
+bool NodeLink::run_queued_opening() {
+  is_queued_ = false;
+  if (!may_open_ahead()) return false;
+  open_connection();
+  return true;
 }
 
 bool NodeLink::is_needed() const {
@@ -115,13 +138,9 @@ void NodeLink::open_connection() {
   const FailureLog& failure_log = links_.durability_.get_failure_log();
   address_ = choose_address();
   was_refused_ = false;
-  std::unique_ptr<Connection> connection = standby_ ? standby_->take_connection(address_) : nullptr;
-  if (connection) {
-    connection->set_handler(*this);
-  } else {
-    connection = links_.network_.connect(address_, *this);
-  }
-  channel_.emplace(std::move(connection), links_.durability_, links_.scheduler_);
+  channel_.emplace(standby_ ? standby_->connect(links_.network_, address_, *this)
+                            : links_.network_.connect(address_, *this),
+                   links_.durability_, links_.scheduler_);
   Hello hello = links_.hello_;
   hello.node_id = node_id_;
   hello.failure_epoch = failure_log.get_epoch();
@@ -129,6 +148,13 @@ void NodeLink::open_connection() {
   send_message(channel_->get_connection(), hello);
   request_time_ = links_.scheduler_.get_time();
   start_liveness_timer();
+  if (new_primary_epoch_ == 0) return;
+  channel_->raise_peer_epoch(std::exchange(new_primary_epoch_, 0));
+  start_accepting_queries();
+}
+
+void NodeLink::start_accepting_queries() {
+  if (!std::exchange(accepts_queries_, true)) links_.observer_.handle_new_connection(node_id_);
 }
 
 void NodeLink::start_liveness_timer() {
@@ -152,7 +178,9 @@ void NodeLink::handle_close(const Status& reason) {
   last_error_ =
       make_error(reason.code(), "node_id={} address={}: {}", node_id_, address_, reason.message());
   token_ = 0;
+  accepts_queries_ = false;
   channel_.reset();
+  links_.opening_queue_.finish_opening(node_id_);
   suspicion_timer_.cancel();
   if (!was_ready && ++failure_count_ == 1 && !was_refused_) {
     // Deferred, because follow_failure_entry also closes connections, and then resets the count.
@@ -174,8 +202,16 @@ void NodeLink::follow_failure_entry(const FailureEntry& entry) {
         make_error(StatusCode::kUnavailable, "the primary has changed: ballot={}", entry.ballot));
   }
   failure_count_ = 0;
+  min_opening_time_ =
+      links_.scheduler_.get_time() +
+      draw_backoff(links_.scheduler_, kFailoverOpeningDelay, 0, kFailoverOpeningDelay);
+  if (channel_) return;
+  new_primary_epoch_ = links_.durability_.get_failure_log().get_entry_epoch(entry);
+  // A peer probes for votes, most of which their clients now revoke. It would also refuse their
+  // retries because of the old primary's silence.
+  if (links_.hello_.purpose == ConnectionPurpose::kPeer) probe_time_.reset();
   // Not at once: the observer may have further entries to apply.
-  if (!channel_) timer_.defer([this] { ensure_connection(); });
+  timer_.defer([this] { ensure_connection(); });
 }
 
 void NodeLink::handle_message(ByteView message) {
@@ -186,7 +222,8 @@ void NodeLink::handle_message(ByteView message) {
   } else if (is_ready() && (probe_time_ || !was_ready)) {
     if (was_ready) record_response_time(get_silence());
     probe_time_.reset();
-    links_.observer_.handle_link_up(node_id_, !was_ready);
+    start_accepting_queries();
+    links_.observer_.handle_link_up(node_id_);
   }
 }
 
@@ -253,6 +290,7 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
     return;
   }
   token_ = welcome.token;
+  links_.opening_queue_.finish_opening(node_id_);
   failure_count_ = 0;
   last_error_ = {};
   channel_->raise_peer_epoch(welcome.failure_epoch);
@@ -271,7 +309,9 @@ NodeLinks::NodeLinks(const Hello& hello, std::vector<NodeConfig> nodes,
       durability_(durability),
       scheduler_(scheduler),
       network_(network),
-      observer_(observer) {}
+      observer_(observer),
+      opening_queue_(scheduler,
+                     [this](NodeId node_id) { return links_[node_id]->run_queued_opening(); }) {}
 
 NodeLink& NodeLinks::get_link(NodeId node_id) {
   if (node_id >= links_.size()) links_.resize(node_id + 1);

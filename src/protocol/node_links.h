@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "base/smoothed_duration.h"
 #include "protocol/channel.h"
+#include "protocol/link_opening_queue.h"
 #include "protocol/standby_connection.h"
 
 namespace minitx {
@@ -23,8 +25,10 @@ class LinkObserver {
   virtual void handle_reply(NodeId node_id, Reply& reply) = 0;
   virtual void handle_blocking(NodeId /*node_id*/, const Blocking& /*message*/) {}
   virtual void handle_progress(NodeId /*node_id*/, const Progress& /*message*/) {}
-  // The link has a new connection, or has answered a probe.
-  virtual void handle_link_up(NodeId node_id, bool is_new_connection) = 0;
+  // The link has a new connection, and NodeLink::accepts_queries has become true.
+  virtual void handle_new_connection(NodeId node_id) = 0;
+  // The link has become ready, or has answered a probe.
+  virtual void handle_link_up(NodeId node_id) = 0;
   // An open connection closed, or an attempt to connect failed; see NodeLink::get_last_error.
   virtual void handle_link_down(NodeId node_id, bool was_ready) = 0;
 };
@@ -38,7 +42,9 @@ class NodeLink final : private ConnectionHandler {
   bool is_ready() const { return token_ != 0; }
   // Precondition: is_ready().
   Token get_token() const { return token_; }
-  // Precondition: is_ready().
+  // A Query needs no token of this connection, so after a failover it directly follows the Hello.
+  bool accepts_queries() const { return accepts_queries_; }
+  // Precondition: is_ready(), or accepts_queries() for a Query.
   template <typename Message>
   void send(const Message& message) {
     channel_->send(message);
@@ -47,9 +53,10 @@ class NodeLink final : private ConnectionHandler {
   // Announces that a reply is due. If the primary stays silent, the link prepares for a failover.
   void expect_reply();
 
-  // Opens a connection ahead of need, unless one exists or a backoff is running.
+  // Opens a connection ahead of need, in its turn in the LinkOpeningQueue. Does nothing if one
+  // exists, during a backoff, and shortly after the node's failover.
   void open_if_closed() {
-    if (!channel_ && !timer_.is_pending()) open_connection();
+    if (!channel_ && !is_queued_) queue_opening();
   }
   // Connects, or asks the connected primary for any message; LinkObserver::handle_link_up follows.
   void probe_primary();
@@ -79,9 +86,13 @@ class NodeLink final : private ConnectionHandler {
   void handle_welcome(const Welcome& welcome);
   void follow_failure_entry(const FailureEntry& entry);
 
+  bool may_open_ahead() const;
+  void queue_opening();
+  bool run_queued_opening();
   bool is_needed() const;
   void ensure_connection();
   void open_connection();
+  void start_accepting_queries();
   std::string choose_address() const;
   void open_standby_connection();
   void start_liveness_timer();
@@ -92,15 +103,21 @@ class NodeLink final : private ConnectionHandler {
   std::optional<Channel> channel_;
   std::string address_;
   Token token_ = 0;
+  bool accepts_queries_ = false;
+  // From a failure entry of the node until the next opening: an epoch that its primary has.
+  FailureEpoch new_primary_epoch_ = 0;
   uint32_t failure_count_ = 0;
   bool was_refused_ = false;  // The last connection ended with a Refusal.
+  bool is_queued_ = false;    // In the LinkOpeningQueue.
+  // Until this time, the link opens only on demand.
+  TimePoint min_opening_time_ = TimePoint::min();
   Status last_error_;
   // Without a channel, the backoff. With one, the next liveness check.
   Timer timer_;
   std::optional<TimePoint> probe_time_;
   // When the current connection was opened, or last probed.
   TimePoint request_time_;
-  Duration response_time_{};
+  SmoothedDuration response_time_;
   Lsn watched_lsn_ = 0;
   Timer suspicion_timer_;  // Pending from expect_reply until any message arrives.
   std::unique_ptr<StandbyConnection> standby_;  // Null until it is first needed.
@@ -139,6 +156,7 @@ class NodeLinks {
   Network& network_;
   LinkObserver& observer_;
   std::vector<std::unique_ptr<NodeLink>> links_;
+  LinkOpeningQueue opening_queue_;
   Reply reply_;  // Reused for its capacity.
 };
 

@@ -28,10 +28,12 @@ class StandbyConnection final : private ConnectionHandler {
     return connection_ && scheduler_.get_time() - open_time_ < kFailoverDuration;
   }
 
-  // Returns nullptr unless a connection to `address` is open. The caller sets its handler.
-  std::unique_ptr<Connection> take_connection(const std::string& address) {
-    if (address != address_ || !connection_) return nullptr;
+  // Like Network::connect, but takes this connection if it is open and leads to `address`.
+  std::unique_ptr<Connection> connect(Network& network, const std::string& address,
+                                      ConnectionHandler& handler) {
+    if (address != address_ || !connection_) return network.connect(address, handler);
     timer_.cancel();
+    connection_->set_handler(handler);
     return std::move(connection_);
   }
 

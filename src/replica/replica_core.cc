@@ -176,12 +176,22 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
   follower_.set_voter(true);
   has_reported_end_lsn_ = false;
   primary_ = std::make_unique<Primary>(create_hello(ConnectionPurpose::kReplication), address_,
-                                       options_, scheduler_, network_, copy_,
+                                       options_, scheduler_, replication_network_, copy_,
                                        static_cast<Primary::Observer&>(*this));
   primary_->update_followers(*find_node());
   update_image_location();
   manager_.schedule_report();
   return true;
+}
+
+void ReplicaCore::handle_follower_change() {
+  manager_.schedule_report();
+  const bool is_candidate =
+      !primary_ && !is_stopping_ && follower_.is_voter() && !follower_.has_primary();
+  if (!is_candidate || find_node() == nullptr) return;
+  for (const ReplicaConfig& replica : find_node()->replicas) {
+    if (replica.address != address_) replication_network_.preconnect(replica.address);
+  }
 }
 
 void ReplicaCore::handle_log_progress() {

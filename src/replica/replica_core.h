@@ -10,6 +10,7 @@
 #include "replica/backup_source.h"
 #include "replica/follower.h"
 #include "replica/manager_link.h"
+#include "replica/preconnected_network.h"
 #include "replica/primary.h"
 
 namespace minitx {
@@ -60,7 +61,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void handle_image_progress() override;
   void handle_fatal_error(Status error) override;
   bool is_member(const std::string& address) const override;
-  void handle_follower_change() override { manager_.schedule_report(); }
+  void handle_follower_change() override;
   bool is_awaiting_replication() const override {
     return participant_ && participant_->is_awaiting_replication();
   }
@@ -93,6 +94,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   const ReplicaOptions options_;
   Scheduler& scheduler_;
   Network& network_;
+  PreconnectedNetwork replication_network_{scheduler_, network_};
   FatalErrorCallback on_fatal_error_;
 
   // 0 until a manager has sent the membership.

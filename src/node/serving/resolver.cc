@@ -156,7 +156,7 @@ void Resolver::run_round(Resolution& resolution) {
     if (resolution.tally.has_vote(index)) continue;
     NodeLink& link = links_.get_link(participants[index].node_id);
     const bool is_silent = link.get_silence() > Duration::zero();
-    if (link.is_ready() && !(is_repeat && is_silent)) send_query(resolution, index);
+    if (link.accepts_queries() && !(is_repeat && is_silent)) send_query(resolution, index);
     if (!link.is_ready() || is_repeat) link.probe_primary();
   }
 }
@@ -173,6 +173,17 @@ void Resolver::handle_new_link(NodeId node_id) {
     const auto index = find_participant(resolution->vote.prepare.participants, node_id);
     if (index && resolution->is_started && !resolution->tally.has_vote(*index)) {
       send_query(*resolution, *index);
+    }
+  }
+}
+
+void Resolver::probe_for_sealing() {
+  for (const auto& [attempt_id, resolution] : resolutions_) {
+    if (resolution->mode != QueryMode::kSeal || !resolution->is_started) continue;
+    const ParticipantList& participants = resolution->vote.prepare.participants;
+    for (size_t index = 0; index < participants.size(); ++index) {
+      NodeLink& link = links_.get_link(participants[index].node_id);
+      if (!resolution->tally.has_vote(index) && !link.is_ready()) link.probe_primary();
     }
   }
 }

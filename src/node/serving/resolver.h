@@ -27,6 +27,9 @@ class Resolver final : public VoteObserver {
   bool handle_decision(InboundConnection& connection, const Decision& decision);
   void handle_reply(NodeId node_id, const Reply& reply);
   void handle_new_link(NodeId node_id);
+  // A failover ends the probes of its node. This repeats those that no coordinator will make
+  // unnecessary; the next round repeats the others.
+  void probe_for_sealing();
   void handle_log_progress();
 
   void handle_open_vote(Request& vote) override;

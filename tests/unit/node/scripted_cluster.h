@@ -120,7 +120,8 @@ class ScriptedClient final : private LinkObserver {
   Status merge_failure_entries(const FailureEntries& message) override;
   void handle_persisted_lsn(NodeId /*node_id*/, Lsn /*lsn*/) override {}
   void handle_reply(NodeId node_id, Reply& reply) override;
-  void handle_link_up(NodeId /*node_id*/, bool /*is_new_connection*/) override {}
+  void handle_new_connection(NodeId /*node_id*/) override {}
+  void handle_link_up(NodeId /*node_id*/) override {}
   void handle_link_down(NodeId /*node_id*/, bool /*was_ready*/) override {}
 
   template <typename Message>
