@@ -1,7 +1,8 @@
 // The Network of a client: connects through the host's proxy if one runs, and directly otherwise.
 //
 // A proxy that exits, refuses the client or stops answering fails the connections that it carries.
-// Their replacements are direct, and stay so for as long as they last.
+// Their replacements are direct. Once a proxy answers again, the direct connections fail in turn,
+// all at once, so that a minitransaction is interrupted only once.
 #pragma once
 
 #include <memory>
@@ -16,7 +17,8 @@ struct ProxyClientOptions {
   // ping is unanswered for `ping_timeout`.
   Duration ping_delay = 500ms;
   Duration ping_timeout = 1s;
-  // After a failure, new connections are direct for this long.
+  // A client without a proxy looks for one after a random half to all of this time. The time
+  // doubles when a proxy in use falls silent again, since the load may be the cause.
   Duration retry_delay = 5s;
 };
 

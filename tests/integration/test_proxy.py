@@ -69,6 +69,18 @@ def test_clients_continue_directly_when_the_proxy_fails(tls_cluster, signal_numb
             assert proxy.wait(timeout=60) == 0
 
 
+def test_clients_return_to_a_restarted_proxy(tls_cluster):
+    initial_socket_count = count_own_tcp_sockets()
+    with run_proxy(tls_cluster) as proxy, CounterLoad(tls_cluster) as load:
+        load.wait_for_commits()
+        kill_process(proxy.pid)
+        wait_until(lambda: count_own_tcp_sockets() >= initial_socket_count + 3, "direct sockets")
+        with run_proxy(tls_cluster):
+            wait_until(lambda: count_own_tcp_sockets() <= initial_socket_count, "the return")
+            load.wait_for_commits()
+            assert count_own_tcp_sockets() <= initial_socket_count
+
+
 def test_new_client_connects_although_the_proxy_is_stopped(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)
     with run_proxy(cluster) as proxy:

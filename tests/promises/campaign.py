@@ -129,7 +129,7 @@ class Run:
             if remove_latent_damage(server):
                 self.report.totals["latent_damages"] += 1
                 self.wait_for_recovery()
-        # A client that has left its proxy returns only with new connections, so most are replaced.
+        # A client returns to its proxy only after seconds, so most are replaced.
         for proxy in context.failed_proxies:
             if self.generator.random() < 0.7:
                 self.cluster.start_proxies()

@@ -32,20 +32,24 @@ def report_violation(run: Run, check: str, message: str) -> None:
     run.report.violations.append(Violation(check, message))
 
 
+def count_clients_with_proxy(run: Run) -> int:
+    hosts = [proxy.host for proxy in run.cluster.proxies]
+    return sum(client.host in hosts for client in run.pool.clients)
+
+
 def attach_clients(run: Run) -> None:
     """Requires that new clients use the proxy of their host."""
     run.cluster.start_proxies()
-    hosts = [proxy.host for proxy in run.cluster.proxies]
-    for host in hosts:
-        run.pool.restart_clients(host)
+    for proxy in run.cluster.proxies:
+        run.pool.restart_clients(proxy.host)
     run.pool.wait_for_progress()
-    expected_count = sum(client.host in hosts for client in run.pool.clients)
+    expected_count = count_clients_with_proxy(run)
     if (count := run.pool.get_proxied_count()) < expected_count:
         report_violation(run, "proxy_use", f"proxied_count={count} expected={expected_count}")
 
 
 def fail_proxies(run: Run) -> None:
-    """Every session commits while its proxy is still paused, dead or stopped."""
+    """Every session commits while its proxy is still paused, dead or stopped, and returns to it."""
     for signal_number in (signal.SIGSTOP, signal.SIGKILL, signal.SIGTERM):
         attach_clients(run)
         for proxy in run.cluster.proxies:
@@ -57,6 +61,10 @@ def fail_proxies(run: Run) -> None:
         for proxy in run.cluster.proxies:
             proxy.send_signal(signal.SIGCONT)
         time.sleep(1)
+    run.cluster.start_proxies()
+    wait_until(lambda: run.pool.get_proxied_count() >= count_clients_with_proxy(run),
+               "the return of the running clients to their proxies")
+    run.pool.wait_for_progress()
     attach_clients(run)
 
 

@@ -17,6 +17,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 constexpr ProxyClientOptions kLongTimeouts = {.ping_delay = 1h, .retry_delay = 1h};
+constexpr ProxyClientOptions kFrequentSearches = {
+    .ping_delay = 1h, .ping_timeout = 1h, .retry_delay = 10ms};
 
 template <typename Message>
 Bytes encode_frame(const Message& message) {
@@ -214,13 +216,39 @@ TEST_F(ProxyTest, ClientKeepsAProxyWhoseServerIsSilent) {
   EXPECT_FALSE(client.is_closed());
 }
 
-TEST_F(ProxyTest, NewConnectionsUseAProxyThatStartedLater) {
+TEST_F(ProxyTest, DirectConnectionsMoveToAProxyThatStartedLater) {
   start_server({.accepts_streams = true});
-  Network& network = create_client({.ping_delay = 1h, .retry_delay = 0s});
-  ASSERT_TRUE(is_echoed(connect_client(network, address_)));
+  Network& network = create_client(kFrequentSearches);
+  Endpoint& first_client = connect_client(network, address_);
+  Endpoint& second_client = connect_client(network, address_);
+  ASSERT_TRUE(is_echoed(first_client));
   start_proxy();
+  ASSERT_TRUE(wait_until([&] { return first_client.is_closed(); }));
+  EXPECT_TRUE(second_client.is_closed());
+  EXPECT_EQ(first_client.close_reason.code(), StatusCode::kUnavailable);
   ASSERT_TRUE(is_echoed(connect_client(network, address_)));
-  EXPECT_EQ(shard_->get_client_count(), 1);
+  EXPECT_EQ(shard_->get_server_link_count(), 1);
+}
+
+TEST_F(ProxyTest, DirectConnectionOutlastsAProxyThatDoesNotAnswer) {
+  start_server({.accepts_streams = true});
+  Network& network = create_client({.ping_timeout = 10ms, .retry_delay = 10ms});
+  Endpoint& client = connect_client(network, address_);
+  const FileDescriptor listener = unwrap(create_proxy_listener(config_.cluster_id));
+  for (int count = 0; count < 20; ++count, run_for(5ms)) {
+    ASSERT_TRUE(is_echoed(client));
+    ASSERT_TRUE(is_echoed(connect_client(network, address_)));
+  }
+}
+
+TEST_F(ProxyTest, DirectConnectionOutlastsAProxyThatRefusesTheToken) {
+  start_server({.accepts_streams = true});
+  Network& network = create_client(kFrequentSearches);
+  Endpoint& client = connect_client(network, address_);
+  enable_tls();
+  start_proxy();
+  run_for(100ms);
+  EXPECT_TRUE(is_echoed(client));
 }
 
 TEST_F(ProxyTest, SettingDisablesTheProxy) {
