@@ -63,12 +63,6 @@ fs::AttributeChanges make_changes(const struct stat& values, int field_mask) {
   return changes;
 }
 
-Task<> reply_success(fuse_req_t request, Task<> task) {
-  co_await task;
-  fuse_reply_err(request, 0);
-  co_return kDone;
-}
-
 class DirectoryBuffer {
  public:
   DirectoryBuffer(fuse_req_t request, size_t max_bytes)
@@ -102,31 +96,41 @@ void Server::attach(fs::FileSystem& file_system) {
   nodes_[FUSE_ROOT_ID].attributes.inode = file_system.get_root();
 }
 
-fuse_entry_param Server::make_entry(const fs::Attributes& attributes) {
+Task<fuse_entry_param> Server::make_entry(fs::Attributes attributes) {
   Node& node = nodes_[attributes.inode.generation];
   node.attributes = attributes;
-  ++node.lookup_count;
-  return {.ino = attributes.inode.generation,
-          .attr = make_stat(attributes),
-          .attr_timeout = cache_timeout_seconds_,
-          .entry_timeout = cache_timeout_seconds_};
+  if (node.lookup_count++ == 0) co_await file_system_->pin(attributes.inode);
+  co_return fuse_entry_param{.ino = attributes.inode.generation,
+                             .attr = make_stat(attributes),
+                             .attr_timeout = cache_timeout_seconds_,
+                             .entry_timeout = cache_timeout_seconds_};
 }
 
 Task<> Server::reply_entry(fuse_req_t request, Task<fs::Attributes> task) {
   const fs::Attributes attributes = co_await task;
-  const fuse_entry_param entry = make_entry(attributes);
-  if (fuse_reply_entry(request, &entry) != 0) drop_lookups(entry.ino, 1);
+  const fuse_entry_param entry = co_await make_entry(attributes);
+  if (fuse_reply_entry(request, &entry) != 0) co_await drop_lookups(entry.ino, 1);
   co_return kDone;
 }
 
-void Server::drop_lookups(fuse_ino_t node, uint64_t lookup_count) {
-  if (node != FUSE_ROOT_ID && (nodes_.at(node).lookup_count -= lookup_count) == 0)
-    nodes_.erase(node);
+Task<> Server::drop_lookups(fuse_ino_t node, uint64_t lookup_count) {
+  if (node == FUSE_ROOT_ID || (nodes_.at(node).lookup_count -= lookup_count) > 0) co_return kDone;
+  const fs::InodeId inode = get_inode(node);
+  nodes_.erase(node);
+  co_return co_await reclaims_.run_unpin(file_system_->unpin(inode));
 }
 
 Task<> Server::forget(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
-  drop_lookups(node, lookup_count);
   fuse_reply_none(request);
+  return drop_lookups(node, lookup_count);
+}
+
+Task<> Server::reply_removal(fuse_req_t request, Task<> removal) {
+  if (reclaims_.get_running_count() >= ReclaimTracker::kMaxRunningCount) {
+    co_await reclaims_.wait_for_running_reclaims();
+  }
+  co_await removal;
+  fuse_reply_err(request, 0);
   co_return kDone;
 }
 
@@ -187,11 +191,11 @@ Task<> Server::create(fuse_req_t request, Name name, mode_t mode, fuse_file_info
     co_return fs::make_errno(ESTALE, "{}", created.error().message);
   }
   if (!created.ok()) co_return created.error();
-  file.fh = co_await open_handle(created->inode);
-  const fuse_entry_param entry = make_entry(*created);
+  const fuse_entry_param entry = co_await make_entry(*created);
+  file.fh = open_handle(created->inode);
   if (fuse_reply_create(request, &entry, &file) != 0) {
-    drop_lookups(entry.ino, 1);
-    (void)co_await close_handle(file.fh).capture();
+    handles_.erase(file.fh);
+    co_await drop_lookups(entry.ino, 1);
   }
   co_return kDone;
 }
@@ -202,11 +206,11 @@ Task<> Server::link(fuse_req_t request, fuse_ino_t node, Name name) {
 }
 
 Task<> Server::unlink(fuse_req_t request, Name name) {
-  return reply_success(request, file_system_->unlink(get_inode(name.parent), std::move(name.name)));
+  return reply_removal(request, file_system_->unlink(get_inode(name.parent), std::move(name.name)));
 }
 
 Task<> Server::remove_directory(fuse_req_t request, Name name) {
-  return reply_success(
+  return reply_removal(
       request, file_system_->remove_directory(get_inode(name.parent), std::move(name.name)));
 }
 
@@ -214,29 +218,26 @@ Task<> Server::rename(fuse_req_t request, Name old_name, Name new_name, unsigned
   if ((flags & ~RENAME_NOREPLACE) != 0)
     co_return fs::make_errno(EINVAL, "unsupported flags={}", flags);
   const auto mode = flags == 0 ? fs::RenameMode::kReplace : fs::RenameMode::kNoReplace;
-  co_return co_await reply_success(
+  co_return co_await reply_removal(
       request, file_system_->rename(get_inode(old_name.parent), old_name.name,
                                     get_inode(new_name.parent), new_name.name, mode));
 }
 
-Task<uint64_t> Server::open_handle(fs::InodeId inode) {
-  co_await file_system_->pin(inode);
+uint64_t Server::open_handle(fs::InodeId inode) {
   handles_[++last_handle_].inode = inode;
-  co_return last_handle_;
-}
-
-Task<> Server::close_handle(uint64_t handle) {
-  return file_system_->unpin(handles_.extract(handle).mapped().inode);
+  return last_handle_;
 }
 
 Task<> Server::open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
-  file.fh = co_await open_handle(get_inode(node));
-  if (fuse_reply_open(request, &file) != 0) (void)co_await close_handle(file.fh).capture();
+  file.fh = open_handle(get_inode(node));
+  if (fuse_reply_open(request, &file) != 0) handles_.erase(file.fh);
   co_return kDone;
 }
 
 Task<> Server::release(fuse_req_t request, uint64_t handle) {
-  return reply_success(request, close_handle(handle));
+  handles_.erase(handle);
+  fuse_reply_err(request, 0);
+  co_return kDone;
 }
 
 void Server::handle_rollback() {
@@ -301,6 +302,7 @@ Task<> Server::read_directory(fuse_req_t request, fuse_ino_t node, uint64_t hand
 }
 
 Task<> Server::get_usage(fuse_req_t request) {
+  co_await reclaims_.wait_for_running_reclaims();
   const fs::Usage usage = co_await file_system_->get_usage();
   struct statvfs values = {};
   values.f_bsize = values.f_frsize = fs::kBlockBytes;
@@ -314,7 +316,10 @@ Task<> Server::get_usage(fuse_req_t request) {
 }
 
 Task<> Server::shut_down() {
-  while (!handles_.empty()) co_await close_handle(handles_.begin()->first);
+  nodes_.erase(FUSE_ROOT_ID);
+  for (const auto& entry : nodes_) {
+    (void)co_await file_system_->unpin(entry.second.attributes.inode).capture();
+  }
   co_return co_await file_system_->sync();
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "minitx/fs/file_system.h"
+#include "mount/reclaim_tracker.h"
 
 namespace minitx::mount {
 
@@ -52,11 +53,12 @@ class Server {
 
   // Makes the next fsync of every open handle fail.
   void handle_rollback();
-  // Closes the handles that the kernel did not release, and waits for durability.
+  // Unpins the inodes that the kernel did not forget, and waits for durability.
   Task<> shut_down();
 
  private:
   // An inode that the kernel knows. Its FUSE node id is its generation, or 1 for the root.
+  // It is pinned: the kernel may open it after its last name is removed, until it forgets it.
   struct Node {
     fs::Attributes attributes;  // As last sent to the kernel.
     uint64_t lookup_count = 0;
@@ -71,19 +73,20 @@ class Server {
 
   fs::InodeId get_inode(fuse_ino_t node) const { return nodes_.at(node).attributes.inode; }
   // Counts one lookup.
-  fuse_entry_param make_entry(const fs::Attributes& attributes);
-  void drop_lookups(fuse_ino_t node, uint64_t lookup_count);
+  Task<fuse_entry_param> make_entry(fs::Attributes attributes);
+  Task<> drop_lookups(fuse_ino_t node, uint64_t lookup_count);
   Task<> reply_entry(fuse_req_t request, Task<fs::Attributes> task);
   Task<fs::Attributes> create_inode(fuse_req_t request, Name name, mode_t mode, dev_t device,
                                     std::string link_target);
-  Task<uint64_t> open_handle(fs::InodeId inode);
-  Task<> close_handle(uint64_t handle);
+  Task<> reply_removal(fuse_req_t request, Task<> removal);
+  uint64_t open_handle(fs::InodeId inode);
 
   fs::FileSystem* file_system_ = nullptr;
   double cache_timeout_seconds_;
   absl::flat_hash_map<fuse_ino_t, Node> nodes_;
   absl::node_hash_map<uint64_t, Handle> handles_;
   uint64_t last_handle_ = 0;
+  ReclaimTracker reclaims_;
 };
 
 }  // namespace minitx::mount

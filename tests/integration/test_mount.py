@@ -69,6 +69,63 @@ def test_an_open_file_outlives_its_name(small_cluster, tmp_path):
     assert assert_clean(small_cluster)["inode_count"] == 1
 
 
+def test_a_file_that_the_kernel_has_looked_up_can_be_opened_after_its_unlink(
+    small_cluster, tmp_path
+):
+    root = tmp_path / "mount"
+    with mount_file_system(small_cluster, root):
+        (root / "file").write_bytes(b"data")
+        # O_PATH stops where an `open` that races an unlink is: after the lookup.
+        descriptor = os.open(root / "file", os.O_PATH)
+        (root / "file").unlink()
+        with open(f"/proc/self/fd/{descriptor}", "rb") as file:
+            assert file.read() == b"data"
+        os.close(descriptor)
+        wait_until(lambda: small_cluster.run_json("fs", "check")["inode_count"] == 1, "the reclaim")
+    assert_clean(small_cluster)
+
+
+@pytest.mark.parametrize("removal", ["unlink", "rename"])
+def test_open_that_races_a_removal_succeeds_or_gives_enoent(small_cluster, tmp_path, removal):
+    root = tmp_path / "mount"
+
+    def replace_repeatedly():
+        for _ in range(300):
+            (root / "new").write_bytes(b"data")
+            if removal == "unlink":
+                (root / "file").unlink(missing_ok=True)
+            (root / "new").rename(root / "file")
+
+    def read_repeatedly(writer):
+        while not writer.done():
+            with contextlib.suppress(FileNotFoundError):
+                assert (root / "file").read_bytes() == b"data"
+
+    with mount_file_system(small_cluster, root), ThreadPoolExecutor(4) as pool:
+        writer = pool.submit(replace_repeatedly)
+        for future in [writer] + [pool.submit(read_repeatedly, writer) for _ in range(3)]:
+            future.result()
+    assert assert_clean(small_cluster)["inode_count"] == 2
+
+
+def test_the_space_of_an_unlinked_file_is_free_for_the_next_call(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="256MiB")
+    root = tmp_path / "mount"
+
+    def allocate_file(name):
+        with open(root / name, "wb") as file:
+            os.posix_fallocate(file.fileno(), 0, 128 << 20)
+
+    with mount_file_system(cluster, root):
+        allocate_file("first")
+        (root / "first").unlink()
+        allocate_file("second")
+        (root / "second").unlink()
+        usage = os.statvfs(root)
+        assert usage.f_bfree * usage.f_frsize > 128 << 20
+    assert_clean(cluster)
+
+
 def test_check_reclaims_the_open_files_of_a_killed_mount(small_cluster, tmp_path):
     root = tmp_path / "mount"
     with mount_file_system(small_cluster, root) as process:
