@@ -221,3 +221,17 @@ def test_update_of_more_than_64_nodes_is_durable_despite_early_acknowledgment(st
         session = client.create_session()
         results = [session.execute(update, ack="early", timeout=60.0) for _ in range(20)]
     assert [(result.committed, result.durable) for result in results] == [(True, True)] * 20
+
+
+def test_older_library_gives_an_error_that_names_the_missing_function(tmp_path):
+    source_file, library_file = tmp_path / "old.c", tmp_path / "libminitx.so.0"
+    source_file.write_text("void minitx_free(void* pointer) {}")
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library_file, source_file], check=True)
+    environment = {**os.environ, "MINITX_LIBRARY": str(library_file),
+                   "PYTHONPATH": str(REPOSITORY / "python")}
+    result = subprocess.run([sys.executable, "-c", "import minitx; minitx.connect('cluster')"],
+                            env=environment, capture_output=True, text=True, timeout=60)
+    assert result.stderr.splitlines()[-1] == (
+        "minitx.errors.Error: the library is older than this package: "
+        f"path={library_file} function=minitx_client_connect"
+    )
