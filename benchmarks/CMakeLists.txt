@@ -10,6 +10,7 @@ endfunction()
 
 minitx_add_benchmark(floor_probe
   floor_probe/client.cc floor_probe/main.cc floor_probe/server.cc floor_probe/stream.cc)
+minitx_add_benchmark(packet_delay replication/packet_delay.cc)
 minitx_add_benchmark(sync_cost sync_cost.cc)
 minitx_add_benchmark(tls_cost tls_cost.cc)
 minitx_add_benchmark(storage_benchmark storage_benchmark.cc)
