@@ -1,6 +1,8 @@
 #include "bench/harness.h"
 
+#include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -57,6 +59,14 @@ Status run_with_client(const BenchOptions& options, absl::FunctionRef<Status(Cli
   return client.ok() ? body(**client) : client.status();
 }
 
+// With the share of one client among thousands, the parent takes its CPU samples and injects its
+// faults seconds late. Without CAP_SYS_NICE this has no effect. Children do not inherit it.
+void raise_priority() {
+  const sched_param parameters{};
+  sched_setscheduler(0, sched_getscheduler(0) | SCHED_RESET_ON_FORK, &parameters);
+  setpriority(PRIO_PROCESS, 0, PRIO_MIN);
+}
+
 // The life cycle of this host's client processes.
 class Run {
  public:
@@ -69,6 +79,7 @@ class Run {
   StatusOr<Measurements> measure(const ServerPidSource& list_server_pids) {
     const std::vector<pid_t> server_pids = list_server_pids();
     MINITX_RETURN_IF_ERROR(start_clients());
+    raise_priority();
     MINITX_RETURN_IF_ERROR(publish_start_time());
     supervise_until(measurement_start_time_);
     server_meter_.emplace(server_pids);
