@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/sorted_keys.h"
 #include "node/state/prepare_validation.h"
 
 namespace minitx {
@@ -99,6 +100,12 @@ Lsn NodeState::get_known_persisted_lsn(NodeId node_id) const {
   return entry != nullptr && get_lsn_index(lsn) == 0 ? entry->end_lsn : lsn;
 }
 
+std::vector<const NodeState::OpenVote*> NodeState::list_open_votes() const {
+  std::vector<const OpenVote*> votes;
+  for (const AttemptId& id : get_sorted_keys(open_votes_)) votes.push_back(&open_votes_.at(id));
+  return votes;
+}
+
 bool NodeState::is_valid_range(uint64_t offset, uint64_t length) const {
   return length > 0 && offset <= image_.get_size() && length <= image_.get_size() - offset;
 }
@@ -181,7 +188,7 @@ Bytes NodeState::serialize_snapshot() const {
                     .failures = {0, {entries.begin(), entries.end()}},
                     .persisted_lsns = durability_.get_persisted_lsns(),
                     .outcomes = outcomes_.make_snapshot()};
-  for (const auto& [attempt_id, vote] : open_votes_) snapshot.open_votes.push_back(vote);
+  for (const OpenVote* vote : list_open_votes()) snapshot.open_votes.push_back(*vote);
   for (const SpeculativeCommits::Commit* commit : speculative_commits_.get_commits()) {
     snapshot.speculative_commits.push_back(*commit);
   }
@@ -202,7 +209,7 @@ Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
   if (!snapshot || snapshot->image_bytes > kMaxNodeBytes ||
       snapshot->persisted_lsns.size() > kMaxNodeCount ||
       !is_valid_record(FailuresRecord{snapshot->failures}) ||
-      !outcomes_.restore_snapshot(std::move(snapshot->outcomes))) {
+      !outcomes_.restore_snapshot(snapshot->outcomes)) {
     return malformed;
   }
   image_.grow(snapshot->image_bytes);

@@ -1,7 +1,7 @@
 // The replicated state of a memory node: a deterministic function of its log.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "node/state/outcome_table.h"
 #include "node/state/records.h"
@@ -53,7 +53,9 @@ class NodeState {
   const FailureLog& get_failure_log() const { return durability_.get_failure_log(); }
   // Returns the highest record of `node_id` known to be persisted that does not start a ballot.
   Lsn get_known_persisted_lsn(NodeId node_id) const;
-  const absl::btree_map<AttemptId, OpenVote>& get_open_votes() const { return open_votes_; }
+  const absl::flat_hash_map<AttemptId, OpenVote>& get_open_votes() const { return open_votes_; }
+  // In the order of their attempt ids.
+  std::vector<const OpenVote*> list_open_votes() const;
   const SpeculativeCommits& get_speculative_commits() const { return speculative_commits_; }
   const OutcomeTable& get_outcomes() const { return outcomes_; }
 
@@ -69,7 +71,7 @@ class NodeState {
   const NodeId node_id_;
   Image& image_;
   DurabilityTable durability_;
-  absl::btree_map<AttemptId, OpenVote> open_votes_;
+  absl::flat_hash_map<AttemptId, OpenVote> open_votes_;
   SpeculativeCommits speculative_commits_;
   OutcomeTable outcomes_;
   CommitRecord replayed_commit_;  // Reused for its capacity.

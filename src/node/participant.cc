@@ -54,9 +54,9 @@ void Participant::close_connections() {
 bool Participant::load_recovered_ranges() {
   Image& image = context_.state.get_image();
   bool is_loaded = true;
-  for (const auto& [attempt_id, open_vote] : context_.state.get_open_votes()) {
+  for (const NodeState::OpenVote* open_vote : context_.state.list_open_votes()) {
     Request request;
-    restore_vote(open_vote, context_.node_id, request);
+    restore_vote(*open_vote, context_.node_id, request);
     is_loaded = load_items(request.prepare, image) && is_loaded;
   }
   for (const auto* commit : context_.state.get_speculative_commits().get_commits()) {

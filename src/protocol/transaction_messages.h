@@ -23,6 +23,11 @@ struct AttemptId {
   uint64_t sequence = 0;
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
   auto operator<=>(const AttemptId&) const = default;
+  template <typename State>
+  // NOLINTNEXTLINE(readability-identifier-naming): Abseil chooses the name.
+  friend State AbslHashValue(State state, const AttemptId& id) {
+    return State::combine(std::move(state), id.client_id, id.sequence);
+  }
   MINITX_FIELDS(client_id, sequence)
 };
 

@@ -227,17 +227,24 @@ void Executor::execute_request(Request& request) {
     return observer_.handle_open_vote(request);
   }
 
-  auto reply = replies_.create_reply(request.get_id(), Verdict::kCommitted);
-  if (!request.allocations.empty())
-    reply->votes.push_back({context_.node_id, 0, request.allocations});
-  if (!substitute_allocations(request, reply->votes)) {
+  std::vector<VoteSummary> votes;
+  if (!request.allocations.empty()) votes.push_back({context_.node_id, 0, request.allocations});
+  if (!substitute_allocations(request, votes)) {
     return reply_abort(request, {StatusCode::kInvalidArgument, "malformed allocation reference"});
   }
-  if (prepare.is_update) writer_.commit_request(request, reply->votes);
+  if (prepare.is_update) writer_.commit_request(request, votes);
   if (prepare.is_turn_request) reserve_compares(request, 1us * prepare.reservation_us);
-  reply->vector = request.vector;
-  if (!request.reads.empty()) reply->data.swap(request.reads);
-  replies_.send_reply(request.token, std::move(reply), condition, read_parts_);
+  if (prepare.is_update && prepare.await_persistence && request.vector.size() == 1 &&
+      votes.empty() && request.reads.empty()) {
+    replies_.send_durable_commit(request.token, request.get_id(), request.vector.front().lsn,
+                                 condition.timing);
+  } else {
+    auto reply = replies_.create_reply(request.get_id(), Verdict::kCommitted);
+    reply->votes = std::move(votes);
+    reply->vector = request.vector;
+    if (!request.reads.empty()) reply->data.swap(request.reads);
+    replies_.send_reply(request.token, std::move(reply), condition, read_parts_);
+  }
   finish_request(request);
 }
 
@@ -389,9 +396,9 @@ std::vector<AttemptId> Executor::close_connection(ClientId client_id, Token toke
 }
 
 void Executor::restore_votes() {
-  for (const auto& [attempt_id, open_vote] : context_.state.get_open_votes()) {
+  for (const NodeState::OpenVote* open_vote : context_.state.list_open_votes()) {
     Request& request = requests_.start_request();
-    restore_vote(open_vote, context_.node_id, request);
+    restore_vote(*open_vote, context_.node_id, request);
     request.is_sealed = is_rule_enabled(SafetyRule::kRecoveredVoteSealing);
     if (!is_rule_enabled(SafetyRule::kRecoveredVoteLocks)) request.accesses.clear();
     enter_stage(request, Request::Stage::kVoted);

@@ -72,14 +72,14 @@ void OutcomeCollector::schedule_progress_requests() {
 }
 
 void OutcomeCollector::send_progress_requests() {
-  const std::vector<uint32_t>& counts = context_.state.get_outcomes().get_pending_vote_counts();
+  const auto& pending_votes = context_.state.get_outcomes().get_pending_votes();
   ++round_count_;
-  for (NodeId node_id = 0; node_id < counts.size(); ++node_id) {
-    if (counts[node_id] == 0) continue;
+  for (NodeId node_id = 0; node_id < pending_votes.size(); ++node_id) {
+    if (pending_votes[node_id].empty()) continue;
     NodeLink& link = links_.get_link(node_id);
     if (!link.is_ready()) {
       link.open_if_closed();
-    } else if (counts[node_id] >= kUrgentOutcomeCount ||
+    } else if (pending_votes[node_id].size() >= kUrgentOutcomeCount ||
                (node_id + round_count_) % kRoundsPerPeer == 0) {
       link.send(ProgressRequest{});
     }

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 namespace minitx {
-namespace {
 
-size_t get_memory_bytes(const Reply& reply) { return sizeof(reply) + reply.data.size(); }
-
-}  // namespace
+size_t ReplyQueue::get_memory_bytes(const HeldReply& held_reply) {
+  return sizeof(held_reply) +
+         (held_reply.reply ? sizeof(Reply) + held_reply.reply->data.size() : 0);
+}
 
 std::unique_ptr<Reply> ReplyQueue::create_reply(const AttemptId& attempt_id, Verdict verdict) {
   std::unique_ptr<Reply> reply = pool_.take_object();
@@ -28,13 +28,19 @@ void ReplyQueue::send_reply(Token token, std::unique_ptr<Reply> reply,
   const Lsn required_lsn =
       std::max(condition.persisted_lsn, condition.await_persistence ? local_lsn : 0);
   const ReadTicket read_ticket = condition.await_lease ? context_.log.register_read() : 0;
-  HeldReply held_reply{local_lsn, token, read_ticket, condition.timing, std::move(reply)};
+  HeldReply held_reply{local_lsn,         token,           read_ticket, condition.timing,
+                       reply->attempt_id, std::move(reply)};
   if (required_lsn > context_.get_persisted_lsn()) {
     held_reply.lsn = required_lsn;
     hold_reply(awaiting_persistence_, std::move(held_reply), data_parts);
   } else {
     send_when_replicated(std::move(held_reply), data_parts);
   }
+}
+
+void ReplyQueue::send_durable_commit(Token token, const AttemptId& attempt_id, Lsn lsn,
+                                     const ReplyTiming& timing) {
+  hold_reply(awaiting_persistence_, {lsn, token, 0, timing, attempt_id, nullptr}, {});
 }
 
 ReplyQueue::Queue::iterator ReplyQueue::find_position(Queue& queue, Lsn lsn) {
@@ -44,7 +50,7 @@ ReplyQueue::Queue::iterator ReplyQueue::find_position(Queue& queue, Lsn lsn) {
 
 void ReplyQueue::hold_reply(Queue& queue, HeldReply&& held_reply, DataParts data_parts) {
   for (const ByteView part : data_parts) held_reply.reply->data += part;
-  held_bytes_ += get_memory_bytes(*held_reply.reply);
+  held_bytes_ += get_memory_bytes(held_reply);
   if (queue.empty() || queue.back().lsn <= held_reply.lsn) {
     queue.push_back(std::move(held_reply));
   } else {
@@ -67,6 +73,8 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
     hold_reply(awaiting_lease_, std::move(held_reply), data_parts);
     return;
   }
+  if (!held_reply.reply)
+    held_reply.reply = create_reply(held_reply.attempt_id, Verdict::kCommitted);
   Reply& reply = *held_reply.reply;
   context_.get_durability().prune_vector(reply.vector);
   reply.persisted_lsn = connection->reported_lsn = context_.get_persisted_lsn();
@@ -87,10 +95,11 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
 void ReplyQueue::expedite_vote(const AttemptId& attempt_id, Lsn lsn) {
   Queue& queue = awaiting_persistence_;
   for (auto entry = find_position(queue, lsn); entry != queue.end() && entry->lsn == lsn; ++entry) {
-    if (entry->reply->attempt_id != attempt_id || entry->reply->verdict != Verdict::kYes) continue;
+    if (entry->attempt_id != attempt_id || !entry->reply || entry->reply->verdict != Verdict::kYes)
+      continue;
     HeldReply held_reply = std::move(*entry);
     queue.erase(entry);
-    held_bytes_ -= get_memory_bytes(*held_reply.reply);
+    held_bytes_ -= get_memory_bytes(held_reply);
     send_when_replicated(std::move(held_reply));
     return;
   }
@@ -111,7 +120,7 @@ void ReplyQueue::send_watermark(InboundConnection& connection) {
 
 void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {
   while (!queue.empty() && queue.front().lsn <= end_lsn) {
-    held_bytes_ -= get_memory_bytes(*queue.front().reply);
+    held_bytes_ -= get_memory_bytes(queue.front());
     send_when_replicated(std::move(queue.front()));
     queue.pop_front();
   }

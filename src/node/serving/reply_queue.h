@@ -39,6 +39,9 @@ class ReplyQueue {
   // `data_parts`, if any, replace the reply's data. They are copied once if it can leave now.
   void send_reply(Token token, std::unique_ptr<Reply> reply, const ReplyCondition& condition = {},
                   DataParts data_parts = {});
+  // Sends Verdict::kCommitted, without results or points, once `lsn` is persisted.
+  void send_durable_commit(Token token, const AttemptId& attempt_id, Lsn lsn,
+                           const ReplyTiming& timing);
   // Cancels await_persistence of the attempt's yes vote, whose local point is `lsn`.
   void expedite_vote(const AttemptId& attempt_id, Lsn lsn);
   // Sends a Watermark once `lsn` is persisted.
@@ -54,11 +57,15 @@ class ReplyQueue {
     Token token;
     ReadTicket read_ticket;  // 0 unless the reply awaits the lease.
     ReplyTiming timing;
+    AttemptId attempt_id;
+    // Null for a commit without results that awaits only the persistence of its own record. Most
+    // replies are such, and hundreds of objects per sync would leave the CPU's cache.
     std::unique_ptr<Reply> reply;
   };
   // By `lsn`. Nearly every insertion is at the end.
   using Queue = std::deque<HeldReply>;
 
+  static size_t get_memory_bytes(const HeldReply& held_reply);
   static Queue::iterator find_position(Queue& queue, Lsn lsn);
   void hold_reply(Queue& queue, HeldReply&& held_reply, DataParts data_parts);
   void release_replies(Queue& queue, Lsn end_lsn);

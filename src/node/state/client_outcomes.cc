@@ -37,7 +37,7 @@ void ClientOutcomes::remove_confirmed_entries(const Confirmation& confirmation) 
     if (std::binary_search(open_sequences.begin(), open_sequences.end(), entry.sequence)) {
       std::swap(entries_[--begin_], entry);
     } else {
-      entry.results.reset();
+      Bytes().swap(entry.results);
     }
   }
   if (2 * begin_ > entries_.size()) {

@@ -1,9 +1,9 @@
 // The committed outcomes that one client has not confirmed.
 #pragma once
 
-#include <memory>
+#include <absl/container/inlined_vector.h>
+
 #include <span>
-#include <vector>
 
 #include "protocol/transaction_messages.h"
 
@@ -13,20 +13,20 @@ namespace minitx {
 // allocation.
 class ClientOutcomes {
  public:
-  struct Results {
-    Bytes reads;
-    std::vector<VoteSummary> votes;
-  };
   struct Entry {
     uint64_t sequence;
     Token token;
     Lsn commit_lsn;
     Lsn local_lsn;
-    std::unique_ptr<Results> results;  // Null if there are none.
+    // The encoded reads and votes, or empty if there are none. They are hardly ever asked for, so
+    // one allocation holds them all.
+    Bytes results;
   };
 
   // By sequence.
-  std::span<const Entry> get_entries() const { return std::span(entries_).subspan(begin_); }
+  std::span<const Entry> get_entries() const {
+    return {entries_.data() + begin_, entries_.size() - begin_};
+  }
   const Entry* find_entry(uint64_t sequence) const;
 
   void add_entry(Entry entry);
@@ -36,8 +36,8 @@ class ClientOutcomes {
  private:
   size_t find_position(uint64_t sequence) const;
 
-  // The first `begin_` elements are removed ones.
-  std::vector<Entry> entries_;
+  // The first `begin_` elements are removed ones. Most clients have one outcome on a node.
+  absl::InlinedVector<Entry, 1> entries_;
   size_t begin_ = 0;
 };
 

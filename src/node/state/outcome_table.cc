@@ -2,24 +2,28 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/safety_rules.h"
 #include "base/sorted_keys.h"
 
 namespace minitx {
 namespace {
 
-std::unique_ptr<ClientOutcomes::Results> make_results(ByteView reads,
-                                                      const std::vector<VoteSummary>& votes) {
-  if (reads.empty() && votes.empty()) return nullptr;
-  return std::make_unique<ClientOutcomes::Results>(ClientOutcomes::Results{Bytes(reads), votes});
+Bytes encode_results(ByteView reads, const std::vector<VoteSummary>& votes) {
+  return reads.empty() && votes.empty() ? Bytes() : encode(reads, votes);
+}
+
+ClientOutcomes::Entry make_entry(const Outcome& outcome) {
+  return {outcome.attempt_id.sequence, outcome.token, outcome.commit_lsn, outcome.local_lsn,
+          encode_results(outcome.reads, outcome.votes)};
 }
 
 Outcome expand_entry(ClientId client_id, const ClientOutcomes::Entry& entry) {
   Outcome outcome{{client_id, entry.sequence}, entry.token, entry.commit_lsn, entry.local_lsn};
-  if (entry.results) {
-    outcome.reads = entry.results->reads;
-    outcome.votes = entry.results->votes;
-  }
+  Decoder decoder(entry.results);
+  MINITX_CHECK(
+      entry.results.empty() || (decoder.read(outcome.reads) && decoder.read(outcome.votes)),
+      "malformed results: commit_lsn={:#x}", entry.commit_lsn);
   return outcome;
 }
 
@@ -45,59 +49,70 @@ void OutcomeTable::expire_client(ClientId client_id) {
 
 void OutcomeTable::add_outcome(Lsn commit_lsn, const CommitRecord& record) {
   const AttemptId& attempt_id = record.attempt_id;
+  const auto make_record_entry = [&](ByteView reads) {
+    return ClientOutcomes::Entry{attempt_id.sequence, record.token, commit_lsn, record.local_lsn,
+                                 encode_results(reads, record.votes)};
+  };
   if (const auto client = clients_.find(attempt_id.client_id); client != clients_.end()) {
     ClientOutcomes& outcomes = client->second.outcomes;
     outcomes.remove_confirmed_entries(record.confirmation);
-    outcomes.add_entry({attempt_id.sequence, record.token, commit_lsn, record.local_lsn,
-                        make_results(record.reads, record.votes)});
+    outcomes.add_entry(make_record_entry(record.reads));
   } else {
     expired_token_ = std::max(expired_token_, record.token);
   }
   if (record.votes.size() <= 1 || !is_rule_enabled(SafetyRule::kOutcomeRetention)) return;
   PeerOutcome& peer_outcome = peer_outcomes_[attempt_id];
-  peer_outcome.outcome = {attempt_id, record.token, commit_lsn, record.local_lsn, {}, record.votes};
+  peer_outcome.entry = make_record_entry({});
   for (const VoteSummary& vote : record.votes) {
-    if (vote.node_id != node_id_) add_pending_vote(vote.node_id, vote.lsn, peer_outcome);
+    if (vote.node_id == node_id_) continue;
+    peer_outcome.pending_vote_count += add_pending_vote({vote.node_id, vote.lsn, attempt_id});
   }
   if (peer_outcome.pending_vote_count == 0) peer_outcomes_.erase(attempt_id);
 }
 
-void OutcomeTable::add_pending_vote(NodeId node_id, Lsn lsn, PeerOutcome& peer_outcome) {
-  if (!pending_votes_.try_emplace({node_id, lsn}, peer_outcome.outcome.attempt_id).second) return;
-  if (node_id >= pending_vote_counts_.size()) pending_vote_counts_.resize(node_id + 1);
-  ++pending_vote_counts_[node_id];
-  ++peer_outcome.pending_vote_count;
-}
-
-OutcomeTable::PendingVotes::iterator OutcomeTable::remove_pending_vote(
-    PendingVotes::iterator vote) {
-  --pending_vote_counts_[vote->first.first];
-  const auto peer_outcome = peer_outcomes_.find(vote->second);
-  if (--peer_outcome->second.pending_vote_count == 0) peer_outcomes_.erase(peer_outcome);
-  return pending_votes_.erase(vote);
+bool OutcomeTable::add_pending_vote(const PendingVote& vote) {
+  if (vote.node_id >= pending_votes_.size()) pending_votes_.resize(vote.node_id + 1);
+  std::vector<PendingVote>& votes = pending_votes_[vote.node_id];
+  // Decisions arrive in nearly the order of their votes.
+  const auto previous = std::find_if(votes.rbegin(), votes.rend(), [&](const PendingVote& other) {
+    return other.lsn <= vote.lsn;
+  });
+  if (previous != votes.rend() && previous->lsn == vote.lsn) return false;
+  votes.insert(previous.base(), vote);
+  return true;
 }
 
 void OutcomeTable::remove_outcome(const AttemptId& attempt_id) {
   if (const auto client = clients_.find(attempt_id.client_id); client != clients_.end()) {
     client->second.outcomes.remove_entry(attempt_id.sequence);
   }
-  if (const std::optional<Outcome> outcome = find_peer_outcome(attempt_id)) {
-    for (const VoteSummary& vote : outcome->votes) {
-      const auto pending_vote = pending_votes_.find({vote.node_id, vote.lsn});
-      if (pending_vote != pending_votes_.end()) remove_pending_vote(pending_vote);
-    }
+  const std::optional<Outcome> outcome = find_peer_outcome(attempt_id);
+  if (!outcome) return;
+  for (const VoteSummary& vote : outcome->votes) {
+    remove_pending_votes(vote.node_id, [&](Lsn lsn) { return lsn == vote.lsn; });
   }
 }
 
 void OutcomeTable::apply_peer_progress(NodeId node_id, const Progress& progress) {
-  const std::vector<Lsn>& unresolved_lsns = progress.unresolved_lsns;
-  auto vote = pending_votes_.lower_bound({node_id, 0});
-  while (vote != pending_votes_.end() &&
-         vote->first <= std::pair(node_id, progress.persisted_lsn)) {
-    const bool is_unresolved =
-        std::binary_search(unresolved_lsns.begin(), unresolved_lsns.end(), vote->first.second);
-    vote = is_unresolved ? std::next(vote) : remove_pending_vote(vote);
+  remove_pending_votes(node_id, [&](Lsn lsn) {
+    const std::vector<Lsn>& unresolved_lsns = progress.unresolved_lsns;
+    return lsn <= progress.persisted_lsn &&
+           !std::binary_search(unresolved_lsns.begin(), unresolved_lsns.end(), lsn);
+  });
+}
+
+void OutcomeTable::remove_pending_votes(NodeId node_id, absl::FunctionRef<bool(Lsn)> is_selected) {
+  if (node_id >= pending_votes_.size()) return;
+  std::vector<PendingVote>& votes = pending_votes_[node_id];
+  for (const PendingVote& vote : votes) {
+    if (is_selected(vote.lsn)) peer_outcomes_.prefetch(vote.attempt_id);
   }
+  std::erase_if(votes, [&](const PendingVote& vote) {
+    if (!is_selected(vote.lsn)) return false;
+    const auto peer_outcome = peer_outcomes_.find(vote.attempt_id);
+    if (--peer_outcome->second.pending_vote_count == 0) peer_outcomes_.erase(peer_outcome);
+    return true;
+  });
 }
 
 std::optional<Outcome> OutcomeTable::find_client_outcome(const AttemptId& attempt_id) const {
@@ -111,7 +126,7 @@ std::optional<Outcome> OutcomeTable::find_client_outcome(const AttemptId& attemp
 std::optional<Outcome> OutcomeTable::find_peer_outcome(const AttemptId& attempt_id) const {
   const auto found = peer_outcomes_.find(attempt_id);
   if (found == peer_outcomes_.end()) return std::nullopt;
-  return found->second.outcome;
+  return expand_entry(attempt_id.client_id, found->second.entry);
 }
 
 bool OutcomeTable::may_have_expired(ClientId client_id, Token token) const {
@@ -138,16 +153,16 @@ OutcomeSnapshot OutcomeTable::make_snapshot() const {
       snapshot.client_outcomes.push_back(expand_entry(client_id, entry));
     }
   }
-  for (const auto& [attempt_id, peer_outcome] : peer_outcomes_) {
-    snapshot.peer_outcomes.push_back(peer_outcome.outcome);
+  for (const AttemptId& attempt_id : get_sorted_keys(peer_outcomes_)) {
+    snapshot.peer_outcomes.push_back(*find_peer_outcome(attempt_id));
   }
-  for (const auto& [vote, attempt_id] : pending_votes_) {
-    snapshot.pending_votes.push_back({vote.first, vote.second, attempt_id});
+  for (const std::vector<PendingVote>& votes : pending_votes_) {
+    snapshot.pending_votes.insert(snapshot.pending_votes.end(), votes.begin(), votes.end());
   }
   return snapshot;
 }
 
-bool OutcomeTable::restore_snapshot(OutcomeSnapshot snapshot) {
+bool OutcomeTable::restore_snapshot(const OutcomeSnapshot& snapshot) {
   expired_token_ = snapshot.expired_token;
   for (const ClientArrivalRecord& client : snapshot.clients) {
     add_client(client.client_id, client.token);
@@ -155,18 +170,15 @@ bool OutcomeTable::restore_snapshot(OutcomeSnapshot snapshot) {
   for (const Outcome& outcome : snapshot.client_outcomes) {
     const auto client = clients_.find(outcome.attempt_id.client_id);
     if (client == clients_.end()) return false;
-    client->second.outcomes.add_entry({outcome.attempt_id.sequence, outcome.token,
-                                       outcome.commit_lsn, outcome.local_lsn,
-                                       make_results(outcome.reads, outcome.votes)});
+    client->second.outcomes.add_entry(make_entry(outcome));
   }
-  for (Outcome& outcome : snapshot.peer_outcomes) {
-    PeerOutcome& peer_outcome = peer_outcomes_[outcome.attempt_id];
-    peer_outcome.outcome = std::move(outcome);
+  for (const Outcome& outcome : snapshot.peer_outcomes) {
+    peer_outcomes_[outcome.attempt_id].entry = make_entry(outcome);
   }
   for (const PendingVote& vote : snapshot.pending_votes) {
     const auto peer_outcome = peer_outcomes_.find(vote.attempt_id);
     if (peer_outcome == peer_outcomes_.end() || vote.node_id >= kMaxNodeCount) return false;
-    add_pending_vote(vote.node_id, vote.lsn, peer_outcome->second);
+    peer_outcome->second.pending_vote_count += add_pending_vote(vote);
   }
   return true;
 }

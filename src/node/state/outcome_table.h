@@ -1,12 +1,10 @@
 // The committed outcomes that a client or another participant may still ask for (S5).
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
-#include <memory>
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include "node/state/client_outcomes.h"
@@ -63,15 +61,15 @@ class OutcomeTable {
 
   // In ascending order.
   std::vector<ClientId> get_client_ids() const;
-  // By node id: how many outcomes wait for that participant.
-  const std::vector<uint32_t>& get_pending_vote_counts() const { return pending_vote_counts_; }
+  // By node id: that participant's votes for which outcomes wait, by LSN.
+  const std::vector<std::vector<PendingVote>>& get_pending_votes() const { return pending_votes_; }
   size_t get_client_count() const { return clients_.size(); }
   size_t get_peer_outcome_count() const { return peer_outcomes_.size(); }
   size_t count_outcomes() const;
 
   OutcomeSnapshot make_snapshot() const;
   // Returns false if `snapshot` is inconsistent.
-  bool restore_snapshot(OutcomeSnapshot snapshot);
+  bool restore_snapshot(const OutcomeSnapshot& snapshot);
 
  private:
   struct Client {
@@ -79,22 +77,22 @@ class OutcomeTable {
     ClientOutcomes outcomes;
   };
   struct PeerOutcome {
-    Outcome outcome;
+    ClientOutcomes::Entry entry;
     size_t pending_vote_count = 0;
   };
-  using PendingVotes = absl::btree_map<std::pair<NodeId, Lsn>, AttemptId>;
 
-  void add_pending_vote(NodeId node_id, Lsn lsn, PeerOutcome& peer_outcome);
-  PendingVotes::iterator remove_pending_vote(PendingVotes::iterator vote);
+  // Returns false, and does nothing, if the node has a pending vote at that LSN.
+  bool add_pending_vote(const PendingVote& vote);
+  // Also removes each outcome that then waits for no vote.
+  void remove_pending_votes(NodeId node_id, absl::FunctionRef<bool(Lsn)> is_selected);
 
   const NodeId node_id_;
   absl::flat_hash_map<ClientId, Client> clients_;
   // The highest token of any outcome that was dropped unconfirmed. It stands in for a list of the
   // expired clients, which would grow without bound.
   Token expired_token_ = 0;
-  absl::btree_map<AttemptId, PeerOutcome> peer_outcomes_;
-  PendingVotes pending_votes_;
-  std::vector<uint32_t> pending_vote_counts_;
+  absl::flat_hash_map<AttemptId, PeerOutcome> peer_outcomes_;
+  std::vector<std::vector<PendingVote>> pending_votes_;
 };
 
 }  // namespace minitx
