@@ -5,6 +5,10 @@
 namespace minitx::fs {
 namespace {
 
+// After this many lost claims, inodes and blocks come from a random node. A nearly full node always
+// shows a few units that were just freed, and every client then tries the same ones.
+constexpr uint32_t kMaxLostClaimCount = 3;
+
 // Leaves the cache alone if it no longer has `cached`: a commit may be newer than the read.
 Task<> refresh_object(Volume& volume, Address object, Bytes cached) {
   Bytes current =
@@ -25,8 +29,8 @@ ByteView get_zero_block() {
   return view_bytes(kZeros);
 }
 
-Transaction::Transaction(Volume& volume, Deadline deadline, uint32_t attempt_index)
-    : volume_(volume), deadline_(deadline), attempt_index_(attempt_index) {
+Transaction::Transaction(Volume& volume, Deadline deadline, AttemptHistory& history)
+    : volume_(volume), deadline_(deadline), history_(history) {
   if (volume_.spare_items.empty()) return;
   items_ = std::move(volume_.spare_items.back());
   volume_.spare_items.pop_back();
@@ -123,6 +127,9 @@ void Transaction::record_cache_update(CacheUpdate::Kind kind, Field field, ByteV
 }
 
 Task<Address> Transaction::claim(Table table, NodeId node_id, size_t count) {
+  if (history_.lost_claim_count >= kMaxLostClaimCount && table != Table::kCells) {
+    node_id = volume_.random() % volume_.channel.get_node_count();
+  }
   const BitmapBits bits = co_await volume_.free_space.take(table, node_id, count, deadline_);
   if (!claims_.empty() && claims_.back().bits.word_address == bits.word_address) {
     claims_.back().bits.mask |= bits.mask;
@@ -220,6 +227,11 @@ Task<> Transaction::handle_failure(const TransactionResult& result) {
   for (const FailedCompare& failure : result.failed_compares) {
     correct_guess(guards_[failure.index], failure.actual);
   }
+  history_.lost_claim_count +=
+      std::any_of(result.failed_compares.begin(), result.failed_compares.end(),
+                  [this](const FailedCompare& failure) {
+                    return guards_[failure.index].kind == Guard::Kind::kClaim;
+                  });
   Trace* trace = co_await TraceAwaiter();
   if (trace == nullptr) co_return make_restart();
   const Guard::Kind kind = result.failed_compares.empty()

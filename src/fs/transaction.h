@@ -27,16 +27,22 @@ struct Field {
 Timestamp get_current_time();
 ByteView get_zero_block();
 
+// What the earlier attempts of an operation went through.
+struct AttemptHistory {
+  uint32_t attempt_count = 0;
+  uint32_t lost_claim_count = 0;  // The attempts that claimed a unit in use.
+};
+
 class Transaction {
  public:
-  Transaction(Volume& volume, Deadline deadline, uint32_t attempt_index);
+  Transaction(Volume& volume, Deadline deadline, AttemptHistory& history);
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
   ~Transaction();
 
   Volume& get_volume() const { return volume_; }
   Deadline get_deadline() const { return deadline_; }
-  uint32_t get_attempt_index() const { return attempt_index_; }
+  uint32_t get_attempt_index() const { return history_.attempt_count; }
   Timestamp get_time() const { return time_; }
 
   // Returns the cached object, or null. The results of find and fetch are valid until the next use
@@ -118,7 +124,7 @@ class Transaction {
 
   Volume& volume_;
   Deadline deadline_;
-  uint32_t attempt_index_;
+  AttemptHistory& history_;
   Timestamp time_ = get_current_time();
   Minitransaction items_;
   size_t read_count_ = 0;
@@ -137,8 +143,8 @@ class Transaction {
 template <typename Stage>
 std::invoke_result_t<Stage, Transaction&> run_transaction(Volume& volume, Stage stage) {
   const Deadline deadline = volume.channel.make_deadline();
-  for (uint32_t attempt_index = 0;; ++attempt_index) {
-    Transaction transaction(volume, deadline, attempt_index);
+  for (AttemptHistory history;; ++history.attempt_count) {
+    Transaction transaction(volume, deadline, history);
     auto result = co_await stage(transaction).capture();
     if (result.ok()) co_return *std::move(result);
     const Result<> confirmed = co_await transaction.confirm_error(result.error()).capture();

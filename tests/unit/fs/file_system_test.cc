@@ -258,6 +258,23 @@ TEST_F(SmallClusterTest, UsesEveryBlockAndThenAddedSpace) {
   EXPECT_EQ(expect_consistent().block_count, 4 * Geometry()[Table::kBlocks].unit_count);
 }
 
+TEST_F(SmallClusterTest, WriteLeavesANodeWhoseLastBlockOthersKeepTaking) {
+  const InodeId file = create_file(root_, "file");
+  const TableLayout layout = Geometry()[Table::kBlocks];
+  std::optional<int> error;
+  start_task(fs_->write(file, 0, "x"), [&](const auto& result) { error = result.error().number; });
+  // Node 0 has one free block, and another one after each event.
+  for (uint64_t free_index = 1; !error && free_index < layout.unit_count; ++free_index) {
+    Bytes bitmap(layout.unit_count / 8, '\xff');
+    bitmap[free_index / 8] = static_cast<char>(~(1 << free_index % 8));
+    cluster_.execute_now(
+        Minitransaction().write(0, get_group_address(0, 0) + layout.bitmap_offset, bitmap));
+    cluster_.poll({});
+  }
+  ASSERT_EQ(error, 0);
+  EXPECT_EQ(run_task(fs_->read(file, 0, 1)), "x");
+}
+
 TEST_F(SmallClusterTest, ValidatesOptions) {
   EXPECT_EQ(FileSystem::open(cluster_, {.split_entry_count = 0}).error().number, EINVAL);
   EXPECT_EQ(FileSystem::open(cluster_, {.timeout = Duration::zero()}).error().number, EINVAL);
