@@ -16,9 +16,10 @@ namespace {
 // then only add latency.
 constexpr double kMaxUnpacedQueueLength = 8;
 constexpr Duration kIntervalPerQueuedThread = 400us;
-constexpr Duration kMaxPassInterval = 10ms;
-constexpr Duration kSampleInterval = 10ms;
-constexpr double kSampleWeight = 0.25;
+// Two passes are a round trip, which must stay far below the timeouts of failure detection.
+constexpr Duration kMaxPassInterval = 25ms;
+constexpr Duration kSampleInterval = 40ms;
+constexpr double kSampleWeight = 0.5;
 
 }  // namespace
 

@@ -38,7 +38,7 @@ TEST(PassPacerTest, DelaysPassesOnlyWhileThreadsQueueForCpus) {
   EXPECT_EQ(compute_pass_interval(128, 32), 0s);
   EXPECT_GT(compute_pass_interval(320, 32), 0s);
   EXPECT_GT(compute_pass_interval(640, 32), compute_pass_interval(320, 32));
-  EXPECT_LE(compute_pass_interval(1e6, 32), 10ms);
+  EXPECT_LE(compute_pass_interval(1e6, 32), 25ms);
 }
 
 }  // namespace
