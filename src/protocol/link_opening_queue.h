@@ -20,7 +20,8 @@ class LinkOpeningQueue {
   using OpenCallback = absl::AnyInvocable<bool(NodeId)>;
 
   static constexpr Duration kMinPause = 10ms;
-  static constexpr int kPauseFactor = 4;
+  static constexpr Duration kMaxPause = 1s;
+  static constexpr int kPauseFactor = 16;
   // An opening that takes longer counts as finished, so that a silent node blocks no others.
   static constexpr Duration kMaxOpeningTime = 250ms;
 
@@ -37,8 +38,8 @@ class LinkOpeningQueue {
   void finish_opening(NodeId node_id) {
     if (opening_node_id_ != node_id) return;
     opening_node_id_.reset();
-    const Duration duration = std::min(scheduler_.get_time() - start_time_, kMaxOpeningTime);
-    timer_.start_after(std::max(kMinPause, kPauseFactor * duration),
+    const Duration duration = scheduler_.get_time() - start_time_;
+    timer_.start_after(std::clamp(kPauseFactor * duration, kMinPause, kMaxPause),
                        [this] { start_next_opening(); });
   }
 

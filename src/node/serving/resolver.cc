@@ -152,12 +152,18 @@ void Resolver::run_round(Resolution& resolution) {
     resolution.tally.add_reply(*find_participant(participants, context_.node_id), local_vote,
                                context_.get_durability());
   }
+  // On a slow cluster the sweep reaches every vote, and its handshakes would slow it further.
+  const bool is_urgent = resolution.mode == QueryMode::kSeal || !vote.blocked_owners.empty();
   for (size_t index = 0; index < participants.size(); ++index) {
     if (resolution.tally.has_vote(index)) continue;
     NodeLink& link = links_.get_link(participants[index].node_id);
     const bool is_silent = link.get_silence() > Duration::zero();
     if (link.accepts_queries() && !(is_repeat && is_silent)) send_query(resolution, index);
-    if (!link.is_ready() || is_repeat) link.probe_primary();
+    if (!link.is_ready() && !is_urgent) {
+      link.open_if_closed();
+    } else if (!link.is_ready() || is_repeat) {
+      link.probe_primary();
+    }
   }
 }
 

@@ -28,7 +28,7 @@ class Resolver final : public VoteObserver {
   void handle_reply(NodeId node_id, const Reply& reply);
   void handle_new_link(NodeId node_id);
   // A failover ends the probes of its node. This repeats those that no coordinator will make
-  // unnecessary; the next round repeats the others.
+  // unnecessary; the next round repeats the others if a request waits.
   void probe_for_sealing();
   void handle_log_progress();
 

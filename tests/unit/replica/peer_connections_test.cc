@@ -66,6 +66,20 @@ TEST_F(PeerConnectionsTest, WideUpdateOnAColdClusterOpensOneConnectionPerNodeAtA
   EXPECT_EQ(count_peer_hellos(), kNodeCount * (kNodeCount - 1));
 }
 
+TEST_F(PeerConnectionsTest, VotesThatBlockNobodyAreResolvedWithoutABurstOfConnections) {
+  constexpr size_t kNodeCount = 12;
+  start_cluster(1, kNodeCount);
+  for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) increment_counter(node_id);
+  world_.get_network().get_options().delay = {2 * kOneWayDelay, 2 * kOneWayDelay};
+  record_deliveries();
+  coordinator_->execute(session_id_, create_wide_update(), {}, [](const TransactionResult&) {});
+  wait_until([&] { return get_replica(0).get_status().lock_count > 0; });
+  client_process_.pause();
+  world_.run_for(400ms);
+  EXPECT_EQ(count_peer_hellos(), kNodeCount);
+  wait_until([&] { return get_replica(0).get_status().lock_count == 0; });
+}
+
 TEST_F(PeerConnectionsTest, SilentNodeDoesNotBlockTheConnectionsToOthers) {
   start_cluster(1, 3);
   world_.get_network().partition_hosts(get_replica(0, 0).address, get_replica(0, 1).address);
