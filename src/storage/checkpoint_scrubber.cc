@@ -46,7 +46,7 @@ void CheckpointScrubber::start_read() {
 void CheckpointScrubber::finish_chunk(const Status& status) {
   context_.statistics.scrubbed_bytes += buffer_.get_size();
   buffer_.clear(0);
-  // A compaction replaces all extents of a chunk, and cannot reuse the pinned ones.
+  // A full copy replaces all extents of a chunk, and cannot reuse the pinned ones.
   const std::span<const Extent> extents = store_.get_manifest().find_extents(chunk_.chunk_index);
   const bool is_current =
       !extents.empty() && extents.front().file_offset == chunk_.extents.front().file_offset;

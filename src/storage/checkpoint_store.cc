@@ -60,10 +60,9 @@ void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate
     }
     manifest.chunks.back().is_dense = update.is_dense;
     std::vector<Extent>& extents = manifest.chunks.back().extents;
-    if (update.replaces_extents) {
-      retired.extents.insert(retired.extents.end(), extents.begin(), extents.end());
-      context_.statistics.checkpoint_stored_bytes -= sum_padded_sizes(extents);
-    }
+    const auto replaced = std::span(extents).subspan(update.kept_extent_count);
+    retired.extents.insert(retired.extents.end(), replaced.begin(), replaced.end());
+    context_.statistics.checkpoint_stored_bytes -= sum_padded_sizes(replaced);
     context_.statistics.checkpoint_stored_bytes += update.added_bytes;
     extents = std::move(update.extents);
     if (extents.empty()) manifest.chunks.pop_back();

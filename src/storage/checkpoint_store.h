@@ -15,7 +15,8 @@ namespace minitx {
 struct ChunkUpdate {
   uint32_t chunk_index = 0;
   bool is_dense = false;
-  bool replaces_extents = false;
+  // This many extents at the start of the current list remain.
+  size_t kept_extent_count = 0;
   std::vector<Extent> extents;
   // The padded size of those that the current manifest lacks.
   uint64_t added_bytes = 0;

@@ -22,13 +22,6 @@ constexpr uint64_t kUrgentLagLevel = 4;
 constexpr size_t kUrgentFactor = 8;
 constexpr Duration kLoadPollInterval = 1ms;
 
-// A chunk is compacted when it has more extents than this, or wastes 1/kCompactionRatio of its
-// size. Compaction thus writes about kCompactionRatio times as much as the changed lines.
-constexpr size_t kMaxChunkExtentCount = 48;
-constexpr uint64_t kCompactionRatio = 4;
-// Within this many checkpoints, a changing chunk earns the credit for its own compaction.
-constexpr uint64_t kCompactionPeriod = 32;
-
 }  // namespace
 
 CheckpointWriter::CheckpointWriter(StorageContext& context, CheckpointStore& store,
@@ -40,6 +33,7 @@ CheckpointWriter::CheckpointWriter(StorageContext& context, CheckpointStore& sto
       on_finished_(std::move(on_finished)),
       inherited_bytes_(log.get_replay_bytes() -
                        std::min(log.get_replay_bytes(), context.options.max_checkpoint_log_bytes)),
+      policy_(store.get_manifest().chunk_bytes, context.options.step_bytes),
       transfer_(context, [this](Duration write_time) { return get_pause(write_time); }),
       timer_(context.scheduler),
       queue_(context) {
@@ -128,18 +122,25 @@ bool CheckpointWriter::begin_next_chunk() {
   const auto load_chunk = [&] { return image_.load_range(chunk_index * manifest_.chunk_bytes, 1); };
   if (!image_.can_copy_deferred_writes(chunk_index) && !load_chunk()) return false;
   const ChunkUsage usage = image_.measure_chunk(chunk_index);
-  is_full_copy_chosen_ = is_full_copy_chosen_ || choose_full_copy(chunk_index, usage);
-  if (is_full_copy_chosen_ && !load_chunk()) return false;
+  std::span<const Extent> extents = store_.get_manifest().find_extents(chunk_index);
+  is_compaction_chosen_ = is_compaction_chosen_ || policy_.choose_compaction(extents, usage);
+  if (is_compaction_chosen_ && !load_chunk()) return false;
+  if (!std::exchange(is_compaction_chosen_, false)) {
+    copy_mode_ = CopyMode::kChangedLines;
+  } else if (policy_.can_merge_deltas(extents, usage)) {
+    copy_mode_ = CopyMode::kLinesSinceBase;
+    extents = get_base_extents(extents, context_.options.step_bytes);
+  } else {
+    copy_mode_ = CopyMode::kNonzeroLines;
+    extents = {};
+  }
   if (usage.is_dense) image_.use_huge_page(chunk_index);
   const bool is_dense = image_.is_chunk_loaded(chunk_index)
                             ? usage.is_dense
                             : store_.get_manifest().find_chunk(chunk_index)->is_dense;
-  updates_.push_back({chunk_index, is_dense, std::exchange(is_full_copy_chosen_, false)});
-  if (ChunkUpdate& update = updates_.back(); !update.replaces_extents) {
-    const std::span<const Extent> extents = store_.get_manifest().find_extents(chunk_index);
-    update.extents.reserve(extents.size() + 1);
-    update.extents.assign(extents.begin(), extents.end());
-  }
+  updates_.push_back({chunk_index, is_dense, extents.size()});
+  updates_.back().extents.reserve(extents.size() + 1);
+  updates_.back().extents.assign(extents.begin(), extents.end());
   return true;
 }
 
@@ -148,7 +149,7 @@ bool CheckpointWriter::copy_next_extent() {
   ChunkUpdate& update = updates_.back();
   const size_t start_offset = step_buffer_.get_size();
   if (image_.is_chunk_loaded(update.chunk_index)) {
-    page_index_ = image_.copy_lines(update.chunk_index, page_index_, update.replaces_extents,
+    page_index_ = image_.copy_lines(update.chunk_index, page_index_, copy_mode_,
                                     context_.options.step_bytes, step_buffer_);
   } else {
     image_.copy_deferred_writes(update.chunk_index, step_buffer_);
@@ -159,31 +160,6 @@ bool CheckpointWriter::copy_next_extent() {
     update.added_bytes += step_extents_.back().get_padded_size();
     step_buffer_.pad_to_block();
   }
-  return true;
-}
-
-// Under uniform writes all chunks need compaction at the same time. The credit, which incremental
-// extents earn, spreads that over many checkpoints and so keeps each one short.
-bool CheckpointWriter::choose_full_copy(uint32_t chunk_index, const ChunkUsage& usage) {
-  if (usage.is_damaged) return true;
-  if (usage.changed_bytes == 0) return false;
-  const std::span<const Extent> extents = store_.get_manifest().find_extents(chunk_index);
-  uint64_t run_bytes = usage.changed_bytes;
-  for (const Extent& extent : extents) run_bytes += extent.size;
-  const uint64_t full_bytes = std::min(run_bytes, usage.resident_bytes);
-  if (2 * usage.changed_bytes >= full_bytes) return true;
-
-  const uint64_t incremental_bytes = round_up_to_block(usage.changed_bytes);
-  const uint64_t earned_bytes =
-      std::max(kCompactionRatio * incremental_bytes, full_bytes / kCompactionPeriod);
-  compaction_credit_ =
-      std::min<int64_t>(compaction_credit_ + earned_bytes, 2 * manifest_.chunk_bytes);
-  const uint64_t padding_bytes = (full_bytes / context_.options.step_bytes + 2) * kDiskBlockBytes;
-  const uint64_t max_stored_bytes = full_bytes + full_bytes / kCompactionRatio + padding_bytes;
-  const bool needs_compaction = extents.size() >= kMaxChunkExtentCount ||
-                                sum_padded_sizes(extents) + incremental_bytes > max_stored_bytes;
-  if (!needs_compaction || compaction_credit_ <= 0) return false;
-  compaction_credit_ -= static_cast<int64_t>(full_bytes);
   return true;
 }
 

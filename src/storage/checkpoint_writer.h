@@ -5,6 +5,7 @@
 #pragma once
 
 #include "storage/checkpoint_store.h"
+#include "storage/compaction_policy.h"
 #include "storage/log.h"
 #include "storage/memory_image.h"
 #include "storage/paced_transfer.h"
@@ -38,7 +39,6 @@ class CheckpointWriter {
   // These return false if the next chunk has to be loaded first.
   bool copy_next_extent();
   bool begin_next_chunk();
-  bool choose_full_copy(uint32_t chunk_index, const ChunkUsage& usage);
   // Returns by how many bytes the log is ahead of the schedule of the checkpoint.
   int64_t get_lag_bytes() const;
   Duration get_pause(Duration write_time) const;
@@ -63,16 +63,16 @@ class CheckpointWriter {
   // Log::get_position and checkpoint_written_bytes at the start of the running checkpoint.
   uint64_t begin_position_ = 0;
   uint64_t begin_written_bytes_ = 0;
-  // Compaction may write this much; see choose_full_copy.
-  int64_t compaction_credit_ = 0;
+  CompactionPolicy policy_;
 
   Manifest manifest_;
   // The chunks to copy. The last update is incomplete if `page_index_` is not 0.
   std::vector<uint32_t> chunk_indexes_;
   std::vector<ChunkUpdate> updates_;
   uint32_t page_index_ = 0;
-  // The next chunk has been chosen for a full copy.
-  bool is_full_copy_chosen_ = false;
+  CopyMode copy_mode_ = CopyMode::kChangedLines;
+  // The next chunk has been chosen for compaction.
+  bool is_compaction_chosen_ = false;
 
   std::vector<Extent> step_extents_;
   AlignedBuffer step_buffer_;

@@ -56,6 +56,13 @@ void visit_valid_runs(ByteView runs, absl::FunctionRef<void(uint32_t, ByteView)>
   MINITX_CHECK(visit_runs(runs, UINT32_MAX, visitor), "malformed runs: size={}", runs.size());
 }
 
+std::span<const Extent> get_base_extents(std::span<const Extent> extents, uint64_t step_bytes) {
+  size_t count = 0;
+  while (count < extents.size() && extents[count++].size >= step_bytes) {
+  }
+  return extents.first(count);
+}
+
 StatusOr<std::unique_ptr<File>> open_extent_file(Disk& disk) {
   auto file = disk.open_file(kExtentFileName, OpenMode::kExisting);
   if (file.status().code() != StatusCode::kNotFound) return file;

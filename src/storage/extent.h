@@ -36,6 +36,10 @@ struct RunHeader {
 void visit_valid_runs(ByteView runs,
                       absl::FunctionRef<void(uint32_t chunk_offset, ByteView)> visitor);
 
+// Returns a prefix of a chunk's `extents` that includes its last full copy, which ends with the
+// first extent of less than `step_bytes`. Appending extents never shortens the prefix.
+std::span<const Extent> get_base_extents(std::span<const Extent> extents, uint64_t step_bytes);
+
 // Fails with kCorruption if the file is missing.
 StatusOr<std::unique_ptr<File>> open_extent_file(Disk& disk);
 

@@ -27,6 +27,24 @@ uint64_t make_mask(uint64_t first, uint64_t last) {
   return (~uint64_t{0} << first) & (~uint64_t{0} >> (kPageLineCount - 1 - last));
 }
 
+// Sets the bits of the lines that overlap a range. Precondition: length > 0.
+void set_line_bits(uint64_t* bitmap, uint64_t offset, uint64_t length) {
+  const uint64_t last_line = (offset + length - 1) / kLineBytes;
+  for (uint64_t line = offset / kLineBytes; line <= last_line;) {
+    const uint64_t page_last_line = std::min(last_line, line | (kPageLineCount - 1));
+    bitmap[line / kPageLineCount] |=
+        make_mask(line % kPageLineCount, page_last_line % kPageLineCount);
+    line = page_last_line + 1;
+  }
+}
+
+void clear_line_bits(uint64_t* bitmap, uint64_t first_page, uint64_t page_count) {
+  for (uint64_t& lines : std::span(bitmap + first_page, page_count)) {
+    // Writing a zero would make an untouched page of the bitmap resident.
+    if (lines != 0) lines = 0;
+  }
+}
+
 // Passes `visitor` the offset and length of each series of set bits in `lines`, which describes the
 // page at `page_offset`.
 template <typename Visitor>
@@ -68,6 +86,7 @@ void MemoryImage::reset(const Manifest& manifest) {
   chunk_shift_ = std::countr_zero(manifest.chunk_bytes);
   bytes_.clear();
   changed_lines_.clear();
+  delta_lines_.clear();
   written_pages_.clear();
   chunks_.clear();
   changed_chunks_.clear();
@@ -98,6 +117,7 @@ void MemoryImage::grow(uint64_t size) {
   const uint64_t page_count = (chunks_.size() << chunk_shift_) / kPageBytes;
   bytes_.grow(page_count * kPageBytes);
   changed_lines_.grow(page_count * sizeof(uint64_t));
+  delta_lines_.grow(page_count * sizeof(uint64_t));
   written_pages_.grow(page_count);
 }
 
@@ -185,14 +205,10 @@ void MemoryImage::populate_ahead_of_run(uint64_t offset, uint64_t length) {
 
 void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
   if (length >= kMinSequentialWriteBytes) populate_ahead_of_run(offset, length);
-  const uint64_t last_line = (offset + length - 1) / kLineBytes;
-  for (uint64_t line = offset / kLineBytes; line <= last_line;) {
-    const uint64_t page_last_line = std::min(last_line, line | (kPageLineCount - 1));
-    get_changed_lines()[line / kPageLineCount] |=
-        make_mask(line % kPageLineCount, page_last_line % kPageLineCount);
-    mark_chunk_changed(static_cast<uint32_t>((line * kLineBytes) >> chunk_shift_));
-    line = page_last_line + 1;
-  }
+  set_line_bits(get_changed_lines(), offset, length);
+  const uint64_t last_index = (offset + length - 1) >> chunk_shift_;
+  for (uint64_t index = offset >> chunk_shift_; index <= last_index; ++index)
+    mark_chunk_changed(index);
 }
 
 void MemoryImage::mark_chunk_changed(uint32_t chunk_index) {
@@ -212,26 +228,28 @@ void MemoryImage::use_huge_page(uint32_t chunk_index) {
   bytes_.collapse_huge_page(uint64_t{chunk_index} << chunk_shift_);
 }
 
-void MemoryImage::apply_runs(uint32_t chunk_index, ByteView runs) {
+void MemoryImage::apply_runs(uint32_t chunk_index, ByteView runs, bool is_delta) {
   visit_valid_runs(runs, [&](uint32_t offset, ByteView data) {
     const uint64_t start = (uint64_t{chunk_index} << chunk_shift_) + offset;
     std::fill(get_written_pages() + start / kPageBytes,
               get_written_pages() + (start + data.size() - 1) / kPageBytes + 1, true);
+    if (is_delta) set_line_bits(get_delta_lines(), start, data.size());
     std::memcpy(bytes_.get_data() + start, data.data(), data.size());
   });
 }
 
 void MemoryImage::fill_chunk(uint32_t chunk_index, std::span<const Extent> extents,
-                             ByteView buffer) {
+                             size_t base_extent_count, ByteView buffer) {
   const std::shared_lock lock(mapping_mutex_);
-  for (const Extent& extent : extents) {
-    apply_runs(chunk_index, buffer.substr(0, extent.size));
-    buffer.remove_prefix(extent.get_padded_size());
+  for (size_t index = 0; index < extents.size(); ++index) {
+    apply_runs(chunk_index, buffer.substr(0, extents[index].size), index >= base_extent_count);
+    buffer.remove_prefix(extents[index].get_padded_size());
   }
 }
 
 void MemoryImage::finish_load(uint32_t chunk_index) {
-  apply_runs(chunk_index, deferred_writes_.take_runs(chunk_index));
+  // A checkpoint may have stored some of these as a delta during the load.
+  apply_runs(chunk_index, deferred_writes_.take_runs(chunk_index), /*is_delta=*/true);
   chunks_[chunk_index].is_unloaded = false;
   chunks_[chunk_index].is_requested = false;
   --unloaded_count_;
@@ -249,6 +267,7 @@ bool MemoryImage::evict_chunk(uint32_t chunk_index) {
                     });
   }
   bytes_.discard_range(base, get_chunk_bytes());
+  clear_line_bits(get_delta_lines(), base / kPageBytes, get_chunk_bytes() / kPageBytes);
   std::fill_n(get_written_pages() + base / kPageBytes, get_chunk_bytes() / kPageBytes, false);
   chunks_[chunk_index].is_unloaded = true;
   chunks_[chunk_index].resident_page_count = usage.resident_bytes / kPageBytes;
@@ -263,10 +282,7 @@ bool MemoryImage::can_copy_deferred_writes(uint32_t chunk_index) const {
 void MemoryImage::copy_deferred_writes(uint32_t chunk_index, AlignedBuffer& output) {
   deferred_writes_.copy_runs(chunk_index, output);
   const uint64_t page_count = get_chunk_bytes() / kPageBytes;
-  for (uint64_t& lines : std::span(get_changed_lines() + chunk_index * page_count, page_count)) {
-    // Writing a zero would make an untouched page of the bitmap resident.
-    if (lines != 0) lines = 0;
-  }
+  clear_line_bits(get_changed_lines(), chunk_index * page_count, page_count);
 }
 
 void MemoryImage::release_copied_writes(uint32_t chunk_index) {
@@ -284,9 +300,12 @@ ChunkUsage MemoryImage::measure_chunk(uint32_t chunk_index) {
   const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
   const ChunkState chunk = chunks_[chunk_index];
   ChunkUsage usage{.is_damaged = chunk.is_damaged};
+  uint64_t merged_line_count = 0;
   for (uint64_t page = base / kPageBytes; page < (base + get_chunk_bytes()) / kPageBytes; ++page) {
     const uint64_t lines = get_changed_lines()[page];
     if (lines != 0) usage.changed_bytes += std::popcount(lines) * kLineBytes;
+    const uint64_t merged_lines = chunk.is_unloaded ? 0 : lines | get_delta_lines()[page];
+    if (merged_lines != 0) merged_line_count += std::popcount(merged_lines);
     if (lines != 0 || (!chunk.is_unloaded && get_written_pages()[page])) {
       usage.resident_bytes += kPageBytes;
     }
@@ -297,6 +316,7 @@ ChunkUsage MemoryImage::measure_chunk(uint32_t chunk_index) {
         known_bytes == 0 ? get_chunk_bytes() : std::max(known_bytes, usage.resident_bytes);
     return usage;
   }
+  usage.merged_bytes = merged_line_count * kLineBytes;
   usage.is_dense = usage.resident_bytes >= kMinHugePageResidentBytes;
   return usage;
 }
@@ -312,12 +332,12 @@ uint64_t MemoryImage::find_nonzero_lines(uint64_t page) const {
   return lines;
 }
 
-uint32_t MemoryImage::copy_lines(uint32_t chunk_index, uint32_t page_index, bool is_full_copy,
+uint32_t MemoryImage::copy_lines(uint32_t chunk_index, uint32_t page_index, CopyMode mode,
                                  uint64_t max_bytes, AlignedBuffer& output) {
   const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
   const uint64_t size_limit = output.get_size() + max_bytes;
   RunWriter writer(output);
-  if (is_full_copy) chunks_[chunk_index].is_damaged = false;
+  if (mode == CopyMode::kNonzeroLines) chunks_[chunk_index].is_damaged = false;
   for (; page_index < get_chunk_bytes() / kPageBytes; ++page_index) {
     if (output.get_size() >= size_limit) return page_index;
     const uint64_t page = base / kPageBytes + page_index;
@@ -325,8 +345,13 @@ uint32_t MemoryImage::copy_lines(uint32_t chunk_index, uint32_t page_index, bool
     if (lines != 0) {
       get_changed_lines()[page] = 0;
       get_written_pages()[page] = true;
+      if (mode != CopyMode::kNonzeroLines) get_delta_lines()[page] |= lines;
     }
-    if (is_full_copy && get_written_pages()[page]) lines = find_nonzero_lines(page);
+    if (mode == CopyMode::kLinesSinceBase) lines = get_delta_lines()[page];
+    if (mode == CopyMode::kNonzeroLines && get_written_pages()[page]) {
+      clear_line_bits(get_delta_lines(), page, 1);
+      lines = find_nonzero_lines(page);
+    }
     visit_line_runs(lines, page_index * kPageBytes, [&](uint32_t offset, size_t length) {
       writer.add_run(offset, {bytes_.get_data() + base + offset, length});
     });

@@ -4,6 +4,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <optional>
 #include <shared_mutex>
 #include <vector>
 
@@ -19,6 +20,15 @@ struct ChunkUsage {
   uint64_t resident_bytes = 0;  // In pages that have ever been written; estimated if unloaded.
   bool is_dense = false;        // It is loaded, and a huge page would hardly add to resident_bytes.
   bool is_damaged = false;      // It needs a full copy.
+  // The size of a copy under CopyMode::kLinesSinceBase. Unknown if the chunk is unloaded.
+  std::optional<uint64_t> merged_bytes;
+};
+
+// The lines of a chunk that a checkpoint copies.
+enum class CopyMode : uint8_t {
+  kChangedLines,
+  kLinesSinceBase,  // These replace the extents after get_base_extents.
+  kNonzeroLines,    // A full copy, which replaces all extents.
 };
 
 class MemoryImage final : public Image {
@@ -48,9 +58,11 @@ class MemoryImage final : public Image {
   bool is_chunk_loaded(uint32_t chunk_index) const { return !chunks_[chunk_index].is_unloaded; }
   // Returns false if the chunk is loaded or requested already. If not, the caller must load it.
   bool mark_requested(uint32_t chunk_index);
-  // Copies `buffer`, the verified contents of `extents`, into a requested chunk. Any thread may
-  // call this, while the others call anything but reset.
-  void fill_chunk(uint32_t chunk_index, std::span<const Extent> extents, ByteView buffer);
+  // Copies `buffer`, the verified contents of `extents`, into a requested chunk, whose base has
+  // `base_extent_count` extents. Any thread may call this, while the others call anything but
+  // reset.
+  void fill_chunk(uint32_t chunk_index, std::span<const Extent> extents, size_t base_extent_count,
+                  ByteView buffer);
   // Applies the deferred writes to the filled chunk, which is then loaded.
   void finish_load(uint32_t chunk_index);
   // Turns the changed lines of a loaded chunk into deferred writes and frees it, unless they are
@@ -66,10 +78,10 @@ class MemoryImage final : public Image {
   ChunkUsage measure_chunk(uint32_t chunk_index);
   void use_huge_page(uint32_t chunk_index);
   // Appends runs to `output`, from page `page_index` of the chunk on, until it has added about
-  // `max_bytes`. The runs hold the changed lines, or under `is_full_copy` the non-zero lines, and
-  // the pages then count as unchanged. Returns the next page index, or 0 at the end of the chunk.
-  uint32_t copy_lines(uint32_t chunk_index, uint32_t page_index, bool is_full_copy,
-                      uint64_t max_bytes, AlignedBuffer& output);
+  // `max_bytes`. The pages then count as unchanged. Returns the next page index, or 0 at the end of
+  // the chunk.
+  uint32_t copy_lines(uint32_t chunk_index, uint32_t page_index, CopyMode mode, uint64_t max_bytes,
+                      AlignedBuffer& output);
   // Returns whether the deferred writes of an unloaded chunk are few enough for one extent.
   bool can_copy_deferred_writes(uint32_t chunk_index) const;
   // Like copy_lines for the changes to a whole unloaded chunk.
@@ -96,7 +108,7 @@ class MemoryImage final : public Image {
   };
 
   void check_range(uint64_t offset, uint64_t length) const;
-  void apply_runs(uint32_t chunk_index, ByteView runs);
+  void apply_runs(uint32_t chunk_index, ByteView runs, bool is_delta);
   void mark_changed(uint64_t offset, uint64_t length);
   void mark_chunk_changed(uint32_t chunk_index);
   void populate_ahead_of_run(uint64_t offset, uint64_t length);
@@ -105,8 +117,10 @@ class MemoryImage final : public Image {
   uint64_t get_max_deferred_bytes() const { return get_chunk_bytes() / 4; }
   // One bit per line, so one word per page.
   uint64_t* get_changed_lines() { return reinterpret_cast<uint64_t*>(changed_lines_.get_data()); }
+  // Includes every line that the extents after the base of its chunk contain.
+  uint64_t* get_delta_lines() { return reinterpret_cast<uint64_t*>(delta_lines_.get_data()); }
   // Whether a page had been written when its chunk was last loaded or copied. Only fill_chunk
-  // accesses this and the bytes of an unloaded chunk.
+  // accesses this, the delta lines and the bytes of an unloaded chunk.
   bool* get_written_pages() { return reinterpret_cast<bool*>(written_pages_.get_data()); }
 
   LoadRequest request_load_;
@@ -117,6 +131,7 @@ class MemoryImage final : public Image {
   std::shared_mutex mapping_mutex_;
   SparseMemory bytes_;
   SparseMemory changed_lines_;
+  SparseMemory delta_lines_;
   SparseMemory written_pages_;
   std::vector<ChunkState> chunks_;
   std::vector<uint32_t> changed_chunks_;
