@@ -3,9 +3,12 @@
 #include <linux/mman.h>
 #include <sys/mman.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdint>
 #include <fstream>
+#include <memory>
+#include <mutex>
 #include <set>
 #include <string>
 
@@ -22,6 +25,27 @@ constexpr size_t kMaxHugeRangeCount = 4096;
 __attribute__((no_sanitize("thread"))) void touch_page(volatile char* address) {
   __atomic_fetch_or(address, 0, __ATOMIC_RELAXED);
 }
+
+// Makes a range resident in huge pages. Any number of threads share the work.
+class HugePagePopulation {
+ public:
+  HugePagePopulation(char* start, size_t size) : start_(start), size_(size) {}
+
+  void touch_pages() {
+    std::call_once(advice_flag_, [this] { madvise(start_, size_, MADV_HUGEPAGE); });
+    for (size_t offset = 0; (offset = next_offset_.fetch_add(kHugePageBytes)) < size_;) {
+      touch_page(start_ + offset);
+      if ((touched_bytes_ += kHugePageBytes) == size_) madvise(start_, size_, MADV_NOHUGEPAGE);
+    }
+  }
+
+ private:
+  char* const start_;
+  const size_t size_;
+  std::once_flag advice_flag_;
+  std::atomic<size_t> next_offset_ = 0;
+  std::atomic<size_t> touched_bytes_ = 0;
+};
 
 // Returns a mapping that is aligned to a huge page.
 char* map_aligned(size_t size) {
@@ -85,7 +109,7 @@ void SparseMemory::clear() {
 }
 
 void SparseMemory::cancel_page_tasks() {
-  populating_worker_.cancel_tasks();
+  for (PageWorker& worker : populating_workers_) worker.cancel_tasks();
   collapsing_worker_.cancel_tasks();
 }
 
@@ -104,13 +128,10 @@ void SparseMemory::collapse_huge_page(size_t offset) {
 }
 
 void SparseMemory::populate_huge_pages(size_t offset, size_t size) {
-  populating_worker_.submit_task([start = data_ + offset, size] {
-    madvise(start, size, MADV_HUGEPAGE);
-    for (size_t position = 0; position < size; position += kHugePageBytes) {
-      touch_page(start + position);
-    }
-    madvise(start, size, MADV_NOHUGEPAGE);
-  });
+  const auto population = std::make_shared<HugePagePopulation>(data_ + offset, size);
+  for (PageWorker& worker : populating_workers_) {
+    worker.submit_task([population] { population->touch_pages(); });
+  }
 }
 
 void SparseMemory::advise_huge_pages(std::vector<size_t> offsets) {

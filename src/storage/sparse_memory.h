@@ -1,6 +1,7 @@
 // Growable, zero-initialised anonymous memory. Only the pages that are written become resident.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <vector>
 
@@ -47,7 +48,9 @@ class SparseMemory {
   char* data_ = nullptr;
   size_t size_ = 0;
   std::vector<size_t> advised_offsets_;
-  PageWorker populating_worker_{0};
+  // On a virtual machine, one thread may zero only 300 MiB/s of new pages.
+  std::array<PageWorker, 4> populating_workers_{PageWorker(0), PageWorker(0), PageWorker(0),
+                                                PageWorker(0)};
   PageWorker collapsing_worker_{kCollapsePauseFactor};
 };
 
