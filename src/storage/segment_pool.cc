@@ -11,6 +11,8 @@ namespace {
 
 // A new segment has this fraction of the size of the log, so an idle replica uses little disk.
 constexpr uint64_t kGrowthDivisor = 4;
+// Prewriting pauses only while it advances this many times as fast as the log.
+constexpr uint64_t kPrewriteSpeedFactor = 2;
 
 // Returns 0 if `file_name` has no number.
 uint64_t parse_file_number(std::string_view file_name) {
@@ -22,7 +24,11 @@ uint64_t parse_file_number(std::string_view file_name) {
 }  // namespace
 
 SegmentPool::SegmentPool(StorageContext& context, const LogScan& scan, Task on_added)
-    : context_(context), on_added_(std::move(on_added)), queue_(context), remover_(context) {
+    : context_(context),
+      on_added_(std::move(on_added)),
+      transfer_(context, [this](Duration write_time) { return get_pause(write_time); }),
+      queue_(context),
+      remover_(context) {
   for (const LogSegment& segment : scan.free_segments) recycle_segment(segment, false);
   const auto skip_number = [&](const LogSegment& segment) {
     next_file_number_ = std::max(next_file_number_, parse_file_number(segment.file_name) + 1);
@@ -32,6 +38,7 @@ SegmentPool::SegmentPool(StorageContext& context, const LogScan& scan, Task on_a
 }
 
 LogSegment SegmentPool::take_segment() {
+  take_position_ = context_.statistics.log_written_bytes;
   const auto largest = std::ranges::max_element(segments_, {}, &LogSegment::file_bytes);
   LogSegment segment = std::move(*largest);
   segments_.erase(largest);
@@ -50,6 +57,14 @@ void SegmentPool::recycle_segment(LogSegment segment, bool has_large_frames) {
   }
 }
 
+Duration SegmentPool::get_pause(Duration write_time) const {
+  if (!take_position_) return 0ms;
+  const uint64_t log_bytes = context_.statistics.log_written_bytes - *take_position_;
+  return new_file_->get_size() < kPrewriteSpeedFactor * log_bytes
+             ? 0ms
+             : get_background_pause(write_time);
+}
+
 void SegmentPool::prewrite_segment_if_empty(uint64_t log_bytes) {
   if (is_prewriting_ || !is_empty()) return;
   if (std::optional<LogSegment> segment = remover_.take_waiting_segment()) {
@@ -65,7 +80,7 @@ void SegmentPool::prewrite_segment_if_empty(uint64_t log_bytes) {
   for (uint64_t offset = 0; offset < segment.file_bytes; offset += zeros_.get_size()) {
     const ByteView zeros = zeros_.get_view().substr(0, segment.file_bytes - offset);
     queue_.push([this, offset, zeros](DiskCallback callback) {
-      new_file_->write(offset, zeros, std::move(callback));
+      transfer_.write(*new_file_, offset, zeros, std::move(callback));
     });
   }
   queue_.push_sync(new_file_);

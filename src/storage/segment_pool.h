@@ -4,6 +4,7 @@
 
 #include "storage/disk_queue.h"
 #include "storage/log_scan.h"
+#include "storage/paced_transfer.h"
 #include "storage/segment_remover.h"
 
 namespace minitx {
@@ -24,12 +25,17 @@ class SegmentPool {
   void prewrite_segment_if_empty(uint64_t log_bytes);
 
  private:
+  Duration get_pause(Duration write_time) const;
+
   StorageContext& context_;
   Task on_added_;
   std::vector<LogSegment> segments_;
   uint64_t next_file_number_ = 1;
   bool is_prewriting_ = false;
+  // log_written_bytes when the latest segment was taken. Before the first, the log waits for one.
+  std::optional<uint64_t> take_position_;
   AlignedBuffer zeros_;
+  PacedTransfer transfer_;
   std::unique_ptr<File> new_file_;
   DiskQueue queue_;
   SegmentRemover remover_;

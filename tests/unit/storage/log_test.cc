@@ -126,6 +126,22 @@ TEST_F(LogTest, FullDiskDelaysRecordsAndLosesNone) {
   EXPECT_EQ(replica_.records.size(), 30);
 }
 
+TEST(SegmentPoolTest, PrewritingPausesUnlessTheLogWaitsForIt) {
+  SimulatedWorld world(1);
+  TestReplica replica(world, {.min_segment_bytes = 4 << 20});
+  std::map<std::string, std::vector<WorldTime>> write_times;
+  replica.disk.set_observer([&](const std::string& name, bool is_synced) {
+    if (!is_synced) write_times[name].push_back(world.get_time());
+  });
+  ASSERT_THAT(replica.start(), IsOk());
+  replica.sync_random_writes(1);
+  world.run_for(1s);
+  const auto get_write_duration = [&](const std::string& name) {
+    return write_times.at(name).back() - write_times.at(name).front();
+  };
+  EXPECT_GT(get_write_duration("log-000002"), 4 * get_write_duration(kFirstSegment));
+}
+
 TEST_F(LogTest, AppendBatchRejectsDamageAndGaps) {
   replica_.sync_random_writes(2);
   TestReplica follower(world_);
