@@ -1,8 +1,8 @@
 """Measures checkpoints, restarts and followers on one large, full node under `minitx bench kv`.
 
 Usage: PYTHONPATH=python python3 benchmarks/measure_large_node.py SCENARIO DIR
-The first run creates and fills a cluster in DIR, and later ones reuse it. Prints one JSON object
-per trial. The results are in docs/performance-storage.md.
+The first run creates and fills clusters in DIR, and later ones reuse them. Prints one JSON
+object per trial. The results are in docs/performance-storage.md.
 """
 
 import argparse
@@ -10,6 +10,8 @@ import contextlib
 import json
 import os
 import re
+import shutil
+import signal
 import statistics
 import subprocess
 import sys
@@ -26,6 +28,10 @@ FILL_BLOCK_BYTES = 64 << 20
 # Enough for every chunk to need compaction, as on a node that has served for a while.
 AGING_CHECKPOINT_COUNT = 60
 FULL_LOG_BYTES = 128 << 20
+SEGMENT_BYTES = 16 << 20
+# An upper bound at 20,000 updates/s.
+LOG_BYTES_PER_SECOND = 24 << 20
+NO_CHECKPOINTS = {"checkpoint_log_bytes": "64GiB"}
 TIMEOUT_SECONDS = 300
 INTERVALS_PER_SECOND = 10
 
@@ -40,14 +46,16 @@ def wait_until(predicate: Callable[[], bool]) -> None:
 
 
 class LargeNode:
-    def __init__(self, directory: Path, size_gib: int) -> None:
+    def __init__(self, directory: Path, size_gib: int, key_count: int = 16384) -> None:
+        self.key_count = key_count
         self.directory = directory
+        self.program = MINITX
         self.size_bytes = size_gib << 30
         self.cluster_file = directory / "cluster.toml"
 
     def run_command(self, *arguments: object) -> str:
         return subprocess.run(
-            [MINITX, *map(str, arguments)], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
+            [self.program, *map(str, arguments)], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
             text=True, check=arguments[0] != "status", timeout=TIMEOUT_SECONDS,
             env={**os.environ, "MINITX_CLUSTER": str(self.directory)},
         ).stdout
@@ -93,21 +101,36 @@ class LargeNode:
         finally:
             self.run_command("down", "--kill")
 
+    def find_process_ids(self) -> list[int]:
+        status = json.loads(self.run_command("status", "--json"))
+        return [process["pid"] for process in status["nodes"][0]["replicas"] + status["managers"]]
+
+    def add_free_segments(self, byte_count: int) -> None:
+        """Without checkpoints no segment is recycled, and prewriting would load the disk."""
+        directory = self.directory / "node-0-0"
+        last_number = max(int(path.name[4:]) for path in directory.glob("log-*"))
+        for index in range(byte_count // SEGMENT_BYTES):
+            with open(directory / f"log-{last_number + 1 + index:06}", "wb") as segment:
+                segment.write(bytes(SEGMENT_BYTES))
+                os.fsync(segment.fileno())
+
     def run_load(self, seconds: float, *arguments: object) -> Json:
         report: Json = json.loads(self.run_command(
             "bench", "kv", "--json", "--spread", "--region-size", self.size_bytes,
-            "--keys", 16384, "--duration", f"{seconds}s", *arguments,
+            "--keys", self.key_count, "--duration", f"{seconds}s", *arguments,
         ))
         assert report["verified"], "the benchmark received a wrong answer"
         return report
 
-    def create(self, replica_count: int) -> None:
+    def create_if_missing(self, replica_count: int) -> None:
+        if self.cluster_file.exists():
+            return
         self.run_command(
             "up", "--nodes", 1, "--replicas", replica_count, "--node-size", self.size_bytes
         )
         self.run_command("down")
         with self.serve({"checkpoint_log_bytes": "16MiB"}):
-            command = [str(MINITX), "load", "--cluster", str(self.directory), "0", "0", "-"]
+            command = [str(self.program), "load", "--cluster", str(self.directory), "0", "0", "-"]
             with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=sys.stderr) as load:
                 assert load.stdin is not None
                 block = os.urandom(FILL_BLOCK_BYTES)
@@ -120,16 +143,42 @@ class LargeNode:
 
 def measure_latency(node: LargeNode, arguments: argparse.Namespace, *options: object) -> Json:
     start_count = node.get_statistic("checkpoint_count")
+    start_bytes = node.get_statistic("checkpoint_written_bytes")
     report = node.run_load(arguments.seconds, "--rate", arguments.rate, *options)
     latency = report["update_latency_us"]
     return {
         "checkpoints": node.get_statistic("checkpoint_count") - start_count,
+        "checkpoint_mib": (node.get_statistic("checkpoint_written_bytes") - start_bytes) >> 20,
         **{f"{name}_us": latency[name] for name in ["p50", "p99", "p999", "max"]},
     }
 
 
-def measure_restart(node: LargeNode, settings: Json) -> Json:
-    """Kills the only replica with a full log, and starts it with `settings`."""
+def signal_processes(process_ids: list[int], signal_number: int) -> None:
+    for process_id in process_ids:
+        os.kill(process_id, signal_number)
+
+
+def alternate_nodes(
+    variants: list[tuple[LargeNode, Json]], arguments: argparse.Namespace
+) -> Iterator[Json]:
+    """Loads each node in turn. The others are stopped, so that their checkpoints do not advance."""
+    with contextlib.ExitStack() as stack:
+        process_ids = []
+        for node, settings in variants:
+            stack.enter_context(node.serve(settings))
+            process_ids.append(node.find_process_ids())
+            signal_processes(process_ids[-1], signal.SIGSTOP)
+            stack.callback(signal_processes, process_ids[-1], signal.SIGCONT)
+        for _ in range(arguments.rounds):
+            for (node, _), node_process_ids in zip(variants, process_ids):
+                signal_processes(node_process_ids, signal.SIGCONT)
+                latency = measure_latency(node, arguments, "--zipf", 0)
+                signal_processes(node_process_ids, signal.SIGSTOP)
+                yield {"node": node.directory.name, **latency}
+
+
+def measure_restart(node: LargeNode) -> Json:
+    """Kills the only replica with a full log, and starts it."""
     with minitx.connect(str(node.cluster_file)) as client:
         transaction = minitx.Minitransaction()
         transaction.add(0, node.size_bytes - 8, 1)
@@ -138,7 +187,6 @@ def measure_restart(node: LargeNode, settings: Json) -> Json:
         while (log_bytes := node.get_statistic("replay_log_bytes")) < FULL_LOG_BYTES:
             node.run_load(0.2, "--depth", 16, "--warm-up", "0s")
         node.run_command("down", "--kill", "--node", 0)
-        node.write_settings(settings)
         start_time = time.monotonic()
         with ThreadPoolExecutor() as executor:
             start = executor.submit(node.run_command, "up")
@@ -153,13 +201,26 @@ def measure_restart(node: LargeNode, settings: Json) -> Json:
     }
 
 
-def measure_checkpoints(node: LargeNode, arguments: argparse.Namespace) -> Iterator[Json]:
+def create_node(arguments: argparse.Namespace, name: str, replica_count: int) -> LargeNode:
+    node = LargeNode(arguments.directory.resolve() / name, arguments.size_gib, arguments.keys)
+    node.create_if_missing(replica_count)
+    return node
+
+
+def measure_checkpoints(arguments: argparse.Namespace) -> Iterator[Json]:
+    node = create_node(arguments, "with-checkpoints", 1)
+    reference_node = create_node(arguments, "without-checkpoints", 1)
+    load_seconds = arguments.rounds * (arguments.seconds + 1)
+    reference_node.add_free_segments(int(load_seconds * LOG_BYTES_PER_SECOND))
+    settings = {"checkpoint_log_bytes": arguments.checkpoint_log_bytes}
+    yield from alternate_nodes([(node, settings), (reference_node, NO_CHECKPOINTS)], arguments)
+
+
+def measure_restarts(arguments: argparse.Namespace) -> Iterator[Json]:
+    node = create_node(arguments, "with-checkpoints", 1)
     with node.serve({}):
-        # The long log of the previous round is removed first.
-        wait_until(lambda: node.get_statistic("replay_log_bytes") < FULL_LOG_BYTES)
-        yield measure_latency(node, arguments, "--zipf", 0)
-        yield measure_restart(node, {"checkpoint_log_bytes": "64GiB"})
-        yield measure_latency(node, arguments, "--zipf", 0)
+        for _ in range(arguments.rounds):
+            yield measure_restart(node)
 
 
 def read_usage(replica: Json) -> tuple[float, int, int]:
@@ -196,8 +257,9 @@ def measure_failover(node: LargeNode, rate: int) -> Json:
     }
 
 
-def measure_followers(node: LargeNode, arguments: argparse.Namespace) -> Iterator[Json]:
-    for count in arguments.in_memory_counts:
+def measure_followers(arguments: argparse.Namespace) -> Iterator[Json]:
+    node = create_node(arguments, "replicated", 3)
+    for count in arguments.in_memory_counts * arguments.rounds:
         with node.serve({"in_memory_replica_count": count}):
             wait_until(lambda: not any(
                 node.get_statistic("unloaded_bytes", index) for index in range(count)
@@ -215,24 +277,44 @@ def measure_followers(node: LargeNode, arguments: argparse.Namespace) -> Iterato
             }
 
 
+def measure_catch_up(arguments: argparse.Namespace) -> Iterator[Json]:
+    """Times the copy to an empty replica without a rate limit, from the start of its process."""
+    node = create_node(arguments, "replicated", 3)
+    with node.serve({"catch_up_bytes_per_second": "64GiB", "in_memory_replica_count": 1}):
+        for _ in range(arguments.rounds):
+            node.run_command("down", "--kill", "--node", 0, "--replica", 2)
+            shutil.rmtree(node.directory / "node-0-2")
+            os.sync()
+            start_time = time.monotonic()
+            node.run_command("up")
+            wait_until(lambda: str(node.get_replicas()[2]["role"]) == "follower")
+            seconds = time.monotonic() - start_time
+            stored_mib = node.get_statistic("checkpoint_stored_bytes") >> 20
+            yield {"stored_mib": stored_mib, "seconds": round(seconds, 2)}
+
+
+SCENARIOS = {
+    "checkpoints": measure_checkpoints,
+    "restarts": measure_restarts,
+    "followers": measure_followers,
+    "catch-up": measure_catch_up,
+}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=["checkpoints", "followers"])
+    parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--size-gib", type=int, default=10)
     parser.add_argument("--rate", type=int, default=20000, help="updates per second")
+    parser.add_argument("--keys", type=int, default=16384, help="for each of 8 clients")
+    parser.add_argument("--checkpoint-log-bytes", default="128MiB")
     parser.add_argument("--seconds", type=float, default=15)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--in-memory-counts", type=int, nargs="+", default=[3, 2, 1])
     arguments = parser.parse_args()
-    node = LargeNode(arguments.directory.resolve(), arguments.size_gib)
-    has_followers = arguments.scenario == "followers"
-    if not node.cluster_file.exists():
-        node.create(3 if has_followers else 1)
-    measure = measure_followers if has_followers else measure_checkpoints
-    for _ in range(arguments.rounds):
-        for result in measure(node, arguments):
-            print(json.dumps(result), flush=True)
+    for result in SCENARIOS[arguments.scenario](arguments):
+        print(json.dumps(result), flush=True)
 
 
 if __name__ == "__main__":
