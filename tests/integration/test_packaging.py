@@ -1,6 +1,7 @@
 """Clients that are built outside the checkout, against installed files."""
 
 import shutil
+import subprocess
 import sys
 from pathlib import Path
 
@@ -81,3 +82,16 @@ def test_package_declares_its_libraries_and_units(package_root):
         "minitx-proxy.service", "minitx.target"
     ]
     assert "minitx node --node %i" in (unit_directory / "minitx-node@.service").read_text()
+
+
+def test_systemd_accepts_the_units_and_never_stops_restarting_them(package_root):
+    unit_files = sorted((package_root / "usr/lib/systemd/system").iterdir())
+    # The package root lacks systemd's own units.
+    result = subprocess.run(
+        ["systemd-analyze", "verify", f"--root={package_root}", "--recursive-errors=no",
+         *(path.name.replace("@", "@0") for path in unit_files)],
+        capture_output=True, text=True, timeout=60,
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+    for path in unit_files:
+        assert path.suffix != ".service" or "\nStartLimitIntervalSec=0\n" in path.read_text()
