@@ -147,8 +147,7 @@ void StateWriter::extend_log_to(Lsn lsn) {
   }
 }
 
-void StateWriter::inherit_local_point(std::span<const Access> accesses,
-                                      DependencyVector& vector) const {
+void StateWriter::inherit_local_point(std::span<const Access> accesses, DependencyVector& vector) {
   const Lsn lsn = unpersisted_writes_.find_highest_lsn(accesses);
   if (lsn != 0) context_.get_durability().merge_point(context_.make_local_point(lsn), vector);
 }

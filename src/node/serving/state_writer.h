@@ -38,7 +38,7 @@ class StateWriter {
   void log_known_watermarks();
 
   // Merges into `vector` the local point that a read of `accesses` depends on.
-  void inherit_local_point(std::span<const Access> accesses, DependencyVector& vector) const;
+  void inherit_local_point(std::span<const Access> accesses, DependencyVector& vector);
   // Returns the LSN of the attempt's revocation if that is unpersisted (S3), otherwise 0.
   Lsn find_revocation_lsn(const AttemptId& attempt_id) const;
   Progress get_progress() const;

@@ -1,5 +1,7 @@
 #include "node/serving/unpersisted_writes.h"
 
+#include <utility>
+
 namespace minitx {
 namespace {
 
@@ -38,9 +40,17 @@ void UnpersistedWrites::add_run(uint64_t offset, uint32_t length, uint8_t mask_b
     runs_.resize(2 * old_size);
     std::copy_n(runs_.begin(), old_size, runs_.begin() + static_cast<ptrdiff_t>(old_size));
   }
-  uint64_t& head = chain_heads_[get_chain_index(offset / kBucketBytes)];
-  runs_[end_serial_ & (runs_.size() - 1)] = {offset, length, mask_byte, lsn, highest_lsn_, head};
-  head = end_serial_++;
+  get_run(end_serial_++) = {offset, length, mask_byte, lsn, highest_lsn_, 0};
+}
+
+void UnpersistedWrites::chain_new_runs() {
+  for (uint64_t serial = std::max(begin_serial_, unchained_serial_); serial < end_serial_;
+       ++serial) {
+    Run& run = get_run(serial);
+    run.previous_serial =
+        std::exchange(chain_heads_[get_chain_index(run.offset / kBucketBytes)], serial);
+  }
+  unchained_serial_ = end_serial_;
 }
 
 void UnpersistedWrites::drop_persisted_writes(Lsn persisted_lsn) {
@@ -53,9 +63,10 @@ void UnpersistedWrites::drop_persisted_writes(Lsn persisted_lsn) {
   }
 }
 
-Lsn UnpersistedWrites::find_highest_lsn(std::span<const Access> accesses) const {
+Lsn UnpersistedWrites::find_highest_lsn(std::span<const Access> accesses) {
   Lsn found_lsn = 0;
   if (begin_serial_ == end_serial_) return found_lsn;
+  chain_new_runs();
   for (const Access& access : accesses) {
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
       for (uint64_t serial = chain_heads_[get_chain_index(bucket)]; serial >= begin_serial_;) {

@@ -11,7 +11,8 @@
 namespace minitx {
 
 // A ring of writes, chained by a hash of their bucket. Adding a write allocates nothing, and a
-// persisted write needs no removal from its chain.
+// persisted write needs no removal from its chain. A write enters its chain only when a search
+// follows it, since the head of the chain is a cache miss.
 class UnpersistedWrites {
  public:
   UnpersistedWrites();
@@ -21,7 +22,7 @@ class UnpersistedWrites {
   void drop_persisted_writes(Lsn persisted_lsn);
   // Returns the highest LSN among the writes that share a bit with `accesses`, or 0. The LSN may
   // be persisted.
-  Lsn find_highest_lsn(std::span<const Access> accesses) const;
+  Lsn find_highest_lsn(std::span<const Access> accesses);
 
  private:
   // Bytes inside one bucket that have the same mask.
@@ -35,13 +36,15 @@ class UnpersistedWrites {
   };
 
   void add_run(uint64_t offset, uint32_t length, uint8_t mask_byte, Lsn lsn);
-  const Run& get_run(uint64_t serial) const { return runs_[serial & (runs_.size() - 1)]; }
+  void chain_new_runs();
+  Run& get_run(uint64_t serial) { return runs_[serial & (runs_.size() - 1)]; }
   static size_t get_chain_index(uint64_t bucket);
 
   // Holds the runs with serial numbers in [begin_serial_, end_serial_). The size is a power of 2.
   std::vector<Run> runs_;
   uint64_t begin_serial_ = 1;
   uint64_t end_serial_ = 1;
+  uint64_t unchained_serial_ = 1;  // This run and the later ones are in no chain.
   Lsn highest_lsn_ = 0;
   std::vector<uint64_t> chain_heads_;
 };
