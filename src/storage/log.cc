@@ -1,5 +1,7 @@
 #include "storage/log.h"
 
+#include <absl/base/optimization.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -16,6 +18,15 @@ constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 constexpr size_t kMaxKeptFrameBytes = size_t{4} << 20;
 // Bounds Log::recent_batches_, in units of step_bytes.
 constexpr uint64_t kMaxRecentStepCount = 16;
+
+// The disk has read a frame buffer since its last use, so a store must first take each cache line
+// back. Requests them a few records ahead of the one of `size` bytes at `record`.
+void prefetch_next_records(const char* record, size_t size) {
+  constexpr size_t kDistanceBytes = 1024;
+  for (size_t offset = 0; offset < std::min(size, kDistanceBytes); offset += ABSL_CACHELINE_SIZE) {
+    __builtin_prefetch(record + kDistanceBytes + offset, 1);
+  }
+}
 
 }  // namespace
 
@@ -60,6 +71,7 @@ void Log::append_record(Lsn lsn, size_t size, absl::FunctionRef<void(char*)> fil
     open_frame_.extend(sizeof(BatchHeader));
   }
   char* record = open_frame_.extend(sizeof(uint32_t) + size);
+  prefetch_next_records(record, size);
   store_fixed(record, static_cast<uint32_t>(size));
   fill(record + sizeof(uint32_t));
   last_lsn_ = lsn;
