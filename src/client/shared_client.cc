@@ -118,9 +118,8 @@ Status SharedClient::schedule_callback(Duration delay, std::function<void()> cal
   const auto guard = lock();
   if (!guard.ok()) return guard.status();
   EventLoop& loop = driver_->get_loop();
-  // The nanosecond makes it a timer, not a deferred task, so that a callback that schedules itself
-  // cannot keep a pass from ending.
-  loop.start_timer(loop.get_time() + clamp_timeout(delay) + 1ns,
+  // As a deferred task, a callback that schedules itself would keep a pass from ending.
+  loop.start_timer(loop.get_time() + clamp_timeout(delay) + kNextPassDelay,
                    [driver = driver_.get(), callback = std::move(callback)]() mutable {
                      driver->queue_callback(driver, std::move(callback));
                    });

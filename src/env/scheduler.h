@@ -25,6 +25,9 @@ using TimePoint = std::chrono::time_point<BootClock>;
 
 using Task = absl::AnyInvocable<void()>;
 
+// A timer with this delay runs in the next pass, after that pass's events, and without a sleep.
+inline constexpr Duration kNextPassDelay = 1ns;
+
 class Scheduler {
  public:
   using TimerId = uint64_t;  // Never 0.

@@ -83,7 +83,7 @@ void EventLoop::run_pass(Duration timeout) {
   std::array<epoll_event, kMaxEventsPerPass> events;
   const int event_count = wait_for_events(events, add_saturating(read_clock(), timeout));
   read_clock();
-  mean_pass_interval_ += (time_ - std::exchange(last_pass_time_, time_) - mean_pass_interval_) / 8;
+  mean_pass_interval_.add_sample(time_ - std::exchange(last_pass_time_, time_));
 
   is_in_pass_ = true;
   for (int index = 0; index < event_count; ++index) {
@@ -93,7 +93,7 @@ void EventLoop::run_pass(Duration timeout) {
   if (has_backlog && priority_epoll_descriptor_.is_open()) dispatch_prioritized_events();
   timers_.run_expired_timers(time_);
   finish_pass();
-  if (pacer_ && !has_backlog && timers_.get_earliest_deadline() > time_ + 1ns) {
+  if (pacer_ && !has_backlog && timers_.get_earliest_deadline() > time_ + kNextPassDelay) {
     pacer_->delay_next_pass(last_pass_time_);
   }
 }
@@ -212,7 +212,8 @@ void EventLoop::arm_timer(TimePoint deadline) {
 void EventLoop::update_timer(TimePoint deadline) {
   // Most timers are cancelled, so the kernel timer stays armed for too early a deadline until it is
   // about to cause a needless wake-up; see journal/event-loop.md.
-  const bool is_expiry_near = armed_deadline_ - time_ < kWakeUpCostInRearms * mean_pass_interval_;
+  const bool is_expiry_near =
+      armed_deadline_ - time_ < kWakeUpCostInRearms * mean_pass_interval_.get_value();
   if (deadline < armed_deadline_ || (deadline > armed_deadline_ && is_expiry_near)) {
     arm_timer(deadline);
   }

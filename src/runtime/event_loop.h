@@ -18,6 +18,7 @@
 #include <span>
 #include <vector>
 
+#include "base/smoothed_duration.h"
 #include "env/scheduler.h"
 #include "minitx/status.h"
 #include "runtime/file_descriptor.h"
@@ -123,7 +124,7 @@ class EventLoop final : public Scheduler {
   TimePoint time_;
   TimePoint armed_deadline_ = TimePoint::max();
   TimePoint last_pass_time_;
-  Duration mean_pass_interval_{0};
+  SmoothedDuration mean_pass_interval_;
   std::mt19937_64 random_engine_;
   std::mutex* mutex_ = nullptr;
   bool is_sleeping_ = false;

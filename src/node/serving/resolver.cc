@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMinRoundTripTime = 200us;
 constexpr Duration kMaxRoundTripTime = 5ms;
 constexpr Duration kMaxDecisionTime = 200ms;
+constexpr int kDecisionWeightDivisor = 16;
 constexpr Duration kMaxRoundInterval = 50ms;
 // The sweep resolves votes that are older than its interval plus this many decision times. Under
 // overload it would otherwise resolve nearly every vote, and add to the load.
@@ -38,11 +39,11 @@ Resolver::Resolver(PrimaryContext& context, NodeLinks& links, const InboundConne
       replies_(replies),
       writer_(writer),
       executor_(executor),
-      decision_time_(kMinRoundTripTime),
+      decision_time_(kMinRoundTripTime, kDecisionWeightDivisor),
       sweep_timer_(context.scheduler) {}
 
 Duration Resolver::get_round_trip_time() const {
-  return std::min(decision_time_, kMaxRoundTripTime);
+  return std::min(decision_time_.get_value(), kMaxRoundTripTime);
 }
 
 Resolver::Resolution& Resolver::get_resolution(Request& vote) {
@@ -96,8 +97,8 @@ void Resolver::sweep_votes() {
     Request& request = *requests.find_request(attempt_id);
     if (request.stage != Request::Stage::kVoted || resolutions_.contains(attempt_id)) continue;
     handle_open_vote(request);
-    if (now >=
-        get_arrival_deadline(request) + kSweepInterval + kSweepDecisionTimeCount * decision_time_) {
+    if (now >= get_arrival_deadline(request) + kSweepInterval +
+                   kSweepDecisionTimeCount * decision_time_.get_value()) {
       // One resolver is enough, and all at once would send a quadratic number of queries.
       const size_t index = *find_participant(request.prepare.participants, context_.node_id);
       schedule_round(get_resolution(request),
@@ -248,10 +249,9 @@ bool Resolver::handle_decision(InboundConnection& connection, const Decision& de
       resolve_orphan(decision.attempt_id);
       return true;
     }
-    const Duration sample =
-        std::min(context_.scheduler.get_time() - request->stage_time, 4 * decision_time_);
-    decision_time_ = std::clamp(decision_time_ + (sample - decision_time_) / 16, kMinRoundTripTime,
-                                kMaxDecisionTime);
+    const Duration sample = std::min(context_.scheduler.get_time() - request->stage_time,
+                                     4 * decision_time_.get_value());
+    decision_time_.add_sample(std::clamp(sample, kMinRoundTripTime, kMaxDecisionTime));
   }
   return executor_.apply_decision(*request, decision);
 }

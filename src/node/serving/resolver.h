@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/smoothed_duration.h"
 #include "node/serving/executor.h"
 #include "protocol/vote_tally.h"
 
@@ -77,7 +78,7 @@ class Resolver final : public VoteObserver {
   // The resolutions that start once their own vote, at the given LSN, is replicated.
   absl::btree_map<Lsn, AttemptId> replication_waiters_;
   // The smoothed time from a vote to its coordinator's decision.
-  Duration decision_time_;
+  SmoothedDuration decision_time_;
   Timer sweep_timer_;
 };
 
