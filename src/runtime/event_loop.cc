@@ -98,8 +98,8 @@ void EventLoop::run_pass(Duration timeout) {
   }
 }
 
-void EventLoop::enable_overload_handling() {
-  pacer_.emplace();
+void EventLoop::enable_overload_handling(Duration max_pass_interval) {
+  pacer_.emplace(max_pass_interval);
   priority_epoll_descriptor_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
 }
 

@@ -65,7 +65,7 @@ class EventLoop final : public Scheduler {
   void stop();
   // For the only thread that uses the loop, before it creates a disk or a network. Enables
   // prioritize_descriptor, and delays passes while the CPUs are oversubscribed.
-  void enable_overload_handling();
+  void enable_overload_handling(Duration max_pass_interval = kMaxPassInterval);
 
   // `mutex` must outlive the loop.
   void set_mutex(std::mutex& mutex) { mutex_ = &mutex; }

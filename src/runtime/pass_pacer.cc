@@ -16,22 +16,22 @@ namespace {
 // then only add latency.
 constexpr double kMaxUnpacedQueueLength = 8;
 constexpr Duration kIntervalPerQueuedThread = 400us;
-// Two passes are a round trip, which must stay far below the timeouts of failure detection.
-constexpr Duration kMaxPassInterval = 25ms;
 constexpr Duration kSampleInterval = 40ms;
 constexpr double kSampleWeight = 0.5;
 
 }  // namespace
 
-Duration compute_pass_interval(double runnable_thread_count, size_t cpu_count) {
+Duration compute_pass_interval(double runnable_thread_count, size_t cpu_count,
+                               Duration max_interval) {
   const double queue_length = runnable_thread_count / static_cast<double>(cpu_count);
   const auto interval = std::chrono::duration_cast<Duration>(
       (queue_length - kMaxUnpacedQueueLength) * kIntervalPerQueuedThread);
-  return std::clamp(interval, Duration::zero(), kMaxPassInterval);
+  return std::clamp(interval, Duration::zero(), max_interval);
 }
 
-PassPacer::PassPacer()
-    : load_file_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)),
+PassPacer::PassPacer(Duration max_interval)
+    : max_interval_(max_interval),
+      load_file_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)),
       cpu_count_(sysconf(_SC_NPROCESSORS_ONLN)) {}
 
 void PassPacer::delay_next_pass(TimePoint pass_time) {
@@ -39,7 +39,7 @@ void PassPacer::delay_next_pass(TimePoint pass_time) {
     next_sample_time_ = pass_time + kSampleInterval;
     sample_run_queues();
   }
-  const Duration interval = compute_pass_interval(mean_runnable_count_, cpu_count_);
+  const Duration interval = compute_pass_interval(mean_runnable_count_, cpu_count_, max_interval_);
   if (interval == Duration::zero()) return;
   const Duration time = (pass_time + interval).time_since_epoch();
   const timespec deadline{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};

@@ -13,18 +13,22 @@
 
 namespace minitx {
 
+inline constexpr Duration kMaxPassInterval = 25ms;
+
 // Returns the minimum time between the starts of two passes.
-Duration compute_pass_interval(double runnable_thread_count, size_t cpu_count);
+Duration compute_pass_interval(double runnable_thread_count, size_t cpu_count,
+                               Duration max_interval);
 
 class PassPacer {
  public:
-  PassPacer();
+  explicit PassPacer(Duration max_interval);
   // Sleeps until the next pass may start. The previous one started at `pass_time`.
   void delay_next_pass(TimePoint pass_time);
 
  private:
   void sample_run_queues();
 
+  Duration max_interval_;
   FileDescriptor load_file_;
   size_t cpu_count_;
   TimePoint next_sample_time_;

@@ -52,6 +52,14 @@ ReplicaOptions get_replica_options(const Settings& settings) {
   return options;
 }
 
+// A heartbeat and its answer wait for several passes. Longer ones cause needless failovers.
+Duration get_max_pass_interval(const ClusterConfig& config, const ClusterProcess& process) {
+  constexpr int kMinPassesPerHeartbeat = 5;
+  if (process.node_id && config.nodes[*process.node_id].replicas.size() == 1)
+    return kMaxPassInterval;
+  return get_replica_options(config.settings).heartbeat_interval / kMinPassesPerHeartbeat;
+}
+
 class Server {
  public:
   Server(const ClusterConfig& config, const ClusterProcess& process)
@@ -60,7 +68,7 @@ class Server {
   Status run() {
     raise_descriptor_limit();
     MINITX_ASSIGN_OR_RETURN(loop_, EventLoop::create());
-    loop_->enable_overload_handling();
+    loop_->enable_overload_handling(get_max_pass_interval(config_, process_));
     const HeapTrimmer heap_trimmer(*loop_);
     MINITX_ASSIGN_OR_RETURN(signal_watcher_,
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},

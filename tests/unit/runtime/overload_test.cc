@@ -34,11 +34,11 @@ TEST_F(OverloadTest, ServesAPrioritizedDescriptorBeforeTheBacklog) {
 }
 
 TEST(PassPacerTest, DelaysPassesOnlyWhileThreadsQueueForCpus) {
-  EXPECT_EQ(compute_pass_interval(0, 32), 0s);
-  EXPECT_EQ(compute_pass_interval(128, 32), 0s);
-  EXPECT_GT(compute_pass_interval(320, 32), 0s);
-  EXPECT_GT(compute_pass_interval(640, 32), compute_pass_interval(320, 32));
-  EXPECT_LE(compute_pass_interval(1e6, 32), 25ms);
+  EXPECT_EQ(compute_pass_interval(0, 32, 10ms), 0s);
+  EXPECT_EQ(compute_pass_interval(128, 32, 10ms), 0s);
+  EXPECT_GT(compute_pass_interval(320, 32, 10ms), 0s);
+  EXPECT_GT(compute_pass_interval(640, 32, 10ms), compute_pass_interval(320, 32, 10ms));
+  EXPECT_EQ(compute_pass_interval(1e6, 32, 10ms), 10ms);
 }
 
 }  // namespace
