@@ -36,3 +36,15 @@ client's first guess on a node fails as often as units are in use, and later one
 A Zipf distribution over fixed bitmaps would keep the hottest one full: it has 632 blocks, and by
 calculation its share of the benchmark's blocks is several times that. The benchmark therefore
 rotates which bitmaps are hot.
+
+## A nearly full node
+
+With 4,000 clients and 32 updates in flight each, up to 2,638 updates of a 10 s run timed out. A trace of the slow ones showed only `mkdir` and `allocate` on node 0, with 8 to 22 bitmap
+collisions each. Zipf traffic fills the hottest node's blocks. Other clients keep freeing a few, so every read of its bitmaps finds some, the node never counts as full, and all clients claim the same ones.
+
+| Option | Verdict |
+|---|---|
+| Mark the node as full after several wrong guesses | Not built: a client would avoid a node for good because of one burst. |
+| After three lost claims, take an operation's inodes and blocks from a random node | Chosen. With 2,000 clients and 100 nodes, 30 and 47 timeouts per 12 s became 0. |
+
+The unit tests filled a node with one client, and the earlier timeouts of saturated runs were taken for overload.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The target is 300,000 durable updates/s. **It is missed**: direct connections first peaked at about 115,000, and [a proxy](proxy.md) with 16 updates in flight per client sustains 249,000.
+The target is 300,000 durable updates/s. Direct connections first peaked at about 115,000, and [a proxy](proxy.md) with 16 updates in flight per client at 249,000. [Longer passes](#longer-passes) closed the rest of the gap, for a closed loop.
 
 Figures are from `benchmarks/scale/measure_scale.py` on an otherwise idle 32-core AMD EPYC virtual machine with one virtio disk. They are single
 runs of 6 to 8 s unless a range is given. Other tenants of the host took up to 15% of the CPU time in some runs, so differences under 15% are not established.
@@ -79,3 +79,53 @@ idle time follows the load directly, and at 200 nodes probably includes the coll
 | Server CPU per update, us | 9 | 41 | 61 | 95 | 206 |
 
 All nodes share the CPUs and the disk, so more nodes mean smaller batches, not more capacity.
+
+## Longer passes
+
+With a proxy and 16 updates in flight, a profile put 44% of the machine in the servers, 29% in the clients and 11% in the proxy. The run queues held 125 threads per CPU, for which
+the pacer's formula asks for 47 ms, but its limit was 10 ms. So each of the 3,200 links carried about one message per segment. Single runs of 10 s:
+
+| Limit in servers, in the proxy | Proxy threads | In flight | Updates/s | p99 | Server, client, proxy CPU, µs | Segments | Failed |
+|---|---|---|---|---|---|---|---|
+| 10, 10 ms | 16 | 16 | 223,000 | 1.3 s | 61, 47, 17 | 2.0 | 0 |
+| 25, 10 ms | 16 | 16 | 232,000 | 0.9 s | 40, 48, 11 | 1.0 | 0 |
+| 25, 25 ms | 16 | 16 | 300,000 | 0.8 s | 35, 41, 11 | 1.0 | 0 |
+| 25, 25 ms | 10 | 16 | 324,000 | 0.7 s | 30, 41, 8 | 0.6 | 1 |
+| 25, 25 ms | 8 | 16 | 314,000 | 0.7 s | 30, 40, 8 | 0.6 | 0 |
+| 10, 10 ms | 16 | 32 | 269,000 | 2.8 s | 55, 36, 13 | 1.8 | 235 |
+| 25, 25 ms | 16 | 32 | 398,000 | 2.2 s | 32, 31, 7 | 0.9 | 2,638 |
+| 25 ms, no proxy | | 32 | 209,000 | 2.5 s | 72, 68 | 6.3 | 1 |
+| 25 ms, no proxy | | 1 | 122,000 | 0.12 s | 81, 137 | 5.8 | 0 |
+| 25, 25 ms, `--rate 300000` | 16 | Up to 64 | 266,000 | 7.8 s | 33, 50, 13 | 1.1 | 0 |
+| The same | 8 | Up to 64 | 234,000 | 7.5 s | 33, 63, 8 | 0.6 | 0 |
+
+The limit is now 25 ms. Pacing only the servers saves their time but leaves it idle. Fewer proxy threads help a closed loop and hurt an open one, so their number is unchanged.
+An open loop stays behind: its clients also wake for their arrivals, and a fifth of the CPU time is idle beside long run queues.
+
+**With three replicas, 25 ms caused 27 needless failovers** in one run (171,000 updates/s at 32 in flight). A replicated node therefore keeps a fifth of its heartbeat interval, 10 ms by default.
+
+The failed updates had been put down to overload. They were a defect of the file-system library; see [filesystem-free-space.md](filesystem-free-space.md#a-nearly-full-node).
+The 25 ms rows with 8 threads, without a proxy and with `--rate` have its fix.
+
+**A wrong measurement.** Two equal runs reported 19 and 49 µs of server CPU per update. The benchmark's parent had the CPU share of one client among thousands, and took its first sample
+seconds late. It now raises its priority. The earlier CPU figures of saturated runs in this entry may be too low; their rates and latencies come from the clients and are not affected.
+
+## Cold caches
+
+A process that has just woken pays about 200 ns per cache miss on these machines. A random read in 512 MiB took 940 ns in small pages and 310 ns in huge ones.
+At the customer's mix a client spends about 100 of its 135 µs per operation in user code, and a fifth of that in `malloc` and `free`.
+
+Consecutive runs of a shared machine differ by 25%, which hid every effect below. The variants therefore ran **at the same time**, on the same 16 cores and at the same fixed rate, which
+repeats to about 3%: 30 nodes and 150 clients at 5,000 updates/s, or 8 nodes and 100 clients at 3,000 with 4 reads each. One to three rounds.
+
+| Change | Server CPU | Client CPU | Kept |
+|---|---|---|---|
+| Hash tables and sorted arrays in place of three B-trees, and an outcome's results in one allocation | -2% | | Yes |
+| The program's code in huge pages (a 2 MiB alignment and `MADV_COLLAPSE`) | 0 to -6% | 0 to -12% | No: the gain did not repeat with reads, and a library cannot do it for its application |
+| Then the heap in huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=4194304`) | -6% | -5% | No: one round, and a fault can wait for compaction. The variable needs no code. |
+| Or mimalloc | 0 to -2% | -5 to +1% | No: the bounds on resident memory rest on glibc's trimming |
+| `-O2` in place of `-O3` | -2 to +2% | -2 to 0% | No |
+| Then link-time optimisation, `-fno-plt` and a static libstdc++ | -2 to +1% | 0 to -6% | No: every link is slow |
+| A pool for coroutine frames, which are 17 of an operation's 27 allocations | | -2, -1, +5% | No |
+
+The misses that the profile charges to `malloc` move to the first use of the block. Only less code and data per operation would remove them.
