@@ -13,6 +13,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | Rollback | [dependency-granularity](dependency-granularity.md) | Dependencies per range with an age limit, compared with dependencies per node. |
 | | [rollback-depth](rollback-depth.md) | How many updates a crash undoes in the real code. |
 | Replication | [failure-detection](failure-detection.md) | Followers time the last proof that the primary hears them. |
+| | [peer-connections](peer-connections.md) | Pacing the handshakes between nodes, and the round trips of a failover. |
 | | [read-leases](read-leases.md) | Leases, compared with a majority confirmation of each read. |
 | | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |

@@ -68,6 +68,14 @@ watches the FUSE descriptor. Medians in microseconds, of three runs that alterna
 
 The mount's CPU time fell by 21-27%. The servers' heap settings did not speed up its large files.
 
+### `open` racing `unlink`
+
+The mount pinned an inode from `open` to `release`. But the kernel looks a name up and opens it in two requests, and an `unlink` between them freed the
+inode. `fuse_lowlevel.h` says so: an inode may receive requests until its `forget`, and its removal should wait for that. The pin now lasts from the first lookup to the `forget`.
+
+The space is thus freed after `unlink` returns, so `statfs` waits for running reclaims. A retry of writes after `ENOSPC` was built too, and removed because no test could reach
+it: a reclaim frees 32 MiB per minitransaction, and `ENOSPC` takes two passes over all nodes.
+
 ## Process start
 
 `minitx read` is almost all process start: half in the kernel, and a third in the dynamic loader, for 31 libraries.

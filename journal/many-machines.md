@@ -92,7 +92,7 @@ the p99 per 100 ms doubled every 2.05 s; the cause is not known.
 | A freeze of one primary | 0.42 s | Detection 205 ms, election 13, taking over 38. The new primary was then 60 to 90% busy for 300 ms, a quarter of it in OpenSSL and half in the kernel. |
 
 A shorter detection would meet 300 ms, but starved machines already fail over needlessly. Opening a follower's links to all peers in advance would triple the
-peer connections. Neither was built.
+peer connections. Neither was built; [peer-connections.md](peer-connections.md) has what was.
 
 ## A second wrong measurement
 

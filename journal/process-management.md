@@ -48,3 +48,9 @@ An idle replica used 0.19% of a core and 2.2 MB of private memory, and the manag
   location. For an address that the file knows, the file's path now wins.
 - `up` on a replaced host with an old `cluster.toml` reported success: it waited only for members, and
   the replicas exited just afterwards. A run over four network namespaces showed it.
+
+## The systemd units
+
+They were checked with `systemd-analyze verify` and against the manual pages of systemd 252, and have not run under systemd. `verify` found nothing. The manual did: a server
+exits with 1 at once if the host does not have its address or cannot resolve its name yet, and with `RestartSec=1` the default limit of five starts in 10 s then leaves the unit failed
+for good. The limit is now off. The cost is that the unit of a replaced replica restarts until it is disabled.

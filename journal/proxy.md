@@ -66,6 +66,19 @@ The main thread now does nothing but accept, and no later run fell back.
 4,000 clients with one update in flight each (81,000 to 90,000 against 96,000 to 124,000). It removes a quarter to four fifths of the packets, up to two thirds of a server's CPU time, and the handshakes after a failover.
 Those gains matter between machines and the losses on loopback. So clients use a proxy whenever one runs, the deployment guide starts one on client hosts, and `minitx up` starts none.
 
+## Returning to the proxy
+
+A client that fell back used to stay direct, so one restart of the proxy left its host with a connection per client and node. The options were reasoned, not measured:
+
+| Option | Verdict |
+|---|---|
+| Close direct connections one at a time | An update of many nodes would be interrupted by each, and could time out. |
+| Close only idle ones | The connection to a hot node is never idle, and the network layer cannot tell a waiting request from none. |
+| Close all at once, at a random time per client | Chosen. It is one interruption, the same as the proxy's failure. |
+
+A stopped proxy still accepts connections, so the client moves only after a pong. That also ends a stall of 1.5 s for each connection that was opened while the
+proxy stayed stopped. If overload silenced the proxy, returning clients would do so again, so each repeated silence doubles the delay.
+
 ## Open
 
-A client that fell back stays direct after the proxy returns. Run queues remain uneven with 16 threads (1 to 500 threads per CPU, 10% idle).
+Run queues remain uneven with 16 threads (1 to 500 threads per CPU, 10% idle).
