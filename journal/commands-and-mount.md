@@ -73,7 +73,8 @@ The mount's CPU time fell by 21-27%. The servers' heap settings did not speed up
 The mount pinned an inode from `open` to `release`. But the kernel looks a name up and opens it in two requests, and an `unlink` between them freed the
 inode. `fuse_lowlevel.h` says so: an inode may receive requests until its `forget`, and its removal should wait for that. The pin now lasts from the first lookup to the `forget`.
 
-The space is thus freed after `unlink` returns, so `statfs` waits for running reclaims. A retry of writes after `ENOSPC` was built too, and removed because no test could reach
+The space is thus freed after `unlink` returns, so `statfs` waits for running reclaims. That was not enough: 11 to 54 of 750 calls passed the `forget` itself, which is asynchronous. `statfs` now also waits for the
+`forget` of each closed, unlinked file, for up to 1 s and only once, since an `O_PATH` descriptor can postpone it for good. None of 750 calls then missed the space. A retry of writes after `ENOSPC` was built too, and removed because no test could reach
 it: a reclaim frees 32 MiB per minitransaction, and `ENOSPC` takes two passes over all nodes.
 
 ## Process start

@@ -41,6 +41,7 @@ class Channel {
   Task<TransactionResult> execute(const Minitransaction& items, Deadline deadline);
   Task<Bytes> read(Address address, size_t length, Deadline deadline);
   Task<> sync();
+  Task<> sleep_for(Duration delay);
 
   // Runs `task` without a waiter, unless one with the same `key` or too many others are running.
   void start_background_task(uint64_t key, Task<> task);
@@ -62,7 +63,6 @@ class Channel {
   // Awaits the callback that `start` receives.
   template <typename Value, typename Start>
   auto await_callback(Start start);
-  Task<> sleep_for(Duration delay);
   void handle_rollback();
 
   Client& client_;

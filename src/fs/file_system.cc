@@ -234,6 +234,21 @@ Task<> FileSystem::unpin(InodeId inode) {
   co_return kDone;
 }
 
+Task<std::vector<InodeId>> FileSystem::wait_for_unpins(std::vector<InodeId> inodes,
+                                                       Duration timeout) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(1);
+  const auto start_time = std::chrono::steady_clock::now();
+  while (true) {
+    std::erase_if(inodes, [this](InodeId inode) {
+      const auto pin = volume_->pins.find(inode.generation);
+      return pin == volume_->pins.end() || !pin->second.is_unlinked;
+    });
+    if (inodes.empty() || std::chrono::steady_clock::now() - start_time >= timeout)
+      co_return inodes;
+    co_await volume_->channel.sleep_for(kPollInterval);
+  }
+}
+
 Task<> FileSystem::reclaim(InodeId inode) { return reclaim_unlinked_inode(*volume_, inode); }
 
 Task<> FileSystem::wait_for_background_tasks() {

@@ -1,5 +1,7 @@
 #include "mount/server.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <limits>
@@ -15,6 +17,7 @@ namespace {
 using fs::kDone;
 
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+constexpr Duration kForgetTimeout = std::chrono::seconds(1);
 // The offsets 1 and 2 follow "." and "..". Each further one is a cursor of the library plus 2.
 constexpr off_t kDotEntryCount = 2;
 
@@ -301,8 +304,24 @@ Task<> Server::read_directory(fuse_req_t request, fuse_ino_t node, uint64_t hand
   co_return kDone;
 }
 
-Task<> Server::get_usage(fuse_req_t request) {
+Task<> Server::wait_for_freed_space() {
+  absl::flat_hash_set<uint64_t> open_generations;
+  for (const auto& entry : handles_) open_generations.insert(entry.second.inode.generation);
+  std::vector<fs::InodeId> inodes;
+  for (const auto& entry : nodes_) {
+    if (!entry.second.is_held && !open_generations.contains(entry.first)) {
+      inodes.push_back(entry.second.attributes.inode);
+    }
+  }
+  auto wait = file_system_->wait_for_unpins(std::move(inodes), kForgetTimeout);
+  const std::vector<fs::InodeId> held_inodes = co_await wait;
+  for (const fs::InodeId inode : held_inodes) nodes_.at(inode.generation).is_held = true;
   co_await reclaims_.wait_for_running_reclaims();
+  co_return kDone;
+}
+
+Task<> Server::get_usage(fuse_req_t request) {
+  co_await wait_for_freed_space();
   const fs::Usage usage = co_await file_system_->get_usage();
   struct statvfs values = {};
   values.f_bsize = values.f_frsize = fs::kBlockBytes;

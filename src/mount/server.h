@@ -62,6 +62,8 @@ class Server {
   struct Node {
     fs::Attributes attributes;  // As last sent to the kernel.
     uint64_t lookup_count = 0;
+    // It has no name, but a working directory or an O_PATH descriptor seems to refer to it.
+    bool is_held = false;
   };
   struct Handle {
     fs::InodeId inode;
@@ -80,6 +82,9 @@ class Server {
                                     std::string link_target);
   Task<> reply_removal(fuse_req_t request, Task<> removal);
   uint64_t open_handle(fs::InodeId inode);
+  // Waits until the files that are unlinked and closed now have been freed. Their forget requests
+  // are asynchronous, so later requests can pass them.
+  Task<> wait_for_freed_space();
 
   fs::FileSystem* file_system_ = nullptr;
   double cache_timeout_seconds_;

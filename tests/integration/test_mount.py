@@ -126,6 +126,25 @@ def test_the_space_of_an_unlinked_file_is_free_for_the_next_call(start_cluster, 
     assert_clean(cluster)
 
 
+def test_statfs_does_not_pass_the_forget_of_an_unlinked_file(small_cluster, tmp_path):
+    root = tmp_path / "mount"
+    with mount_file_system(small_cluster, root):
+        free_counts = set()
+        for _ in range(400):
+            (root / "file").write_bytes(b"x" * 8192)
+            (root / "file").unlink()
+            free_counts.add(os.statvfs(root).f_bfree)
+        assert len(free_counts) == 1
+
+        # The kernel does not forget this file while the descriptor is open.
+        (root / "file").write_bytes(b"x" * 8192)
+        descriptor = os.open(root / "file", os.O_PATH)
+        (root / "file").unlink()
+        assert os.statvfs(root).f_bfree == free_counts.pop() - 2
+        os.close(descriptor)
+    assert_clean(small_cluster)
+
+
 def test_check_reclaims_the_open_files_of_a_killed_mount(small_cluster, tmp_path):
     root = tmp_path / "mount"
     with mount_file_system(small_cluster, root) as process:

@@ -75,6 +75,9 @@ class FileSystem {
   // link count of 0. The last unpin frees it. Pins nest, and other processes do not see them.
   Task<> pin(InodeId inode);
   Task<> unpin(InodeId inode);
+  // Waits for the last unpin of each of `inodes` that has no name left. Returns those that are
+  // still pinned after `timeout`.
+  Task<std::vector<InodeId>> wait_for_unpins(std::vector<InodeId> inodes, Duration timeout);
   // Frees an inode with a link count of 0 that a dead process left. Fails with EBUSY on any other.
   Task<> reclaim(InodeId inode);
 
