@@ -1,7 +1,12 @@
 // The checksum of every stored structure, and access to fixed-layout headers.
 #pragma once
 
+#ifdef __x86_64__
+// Redirects XXH3 to the library's vector code, which gives the same values 15 times as fast.
+#include <xxh_x86dispatch.h>
+#else
 #include <xxhash.h>
+#endif
 
 #include <cstring>
 #include <type_traits>
