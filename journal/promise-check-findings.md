@@ -173,3 +173,26 @@ any byte of a frame up to the last record was refused. The product was right and
 | The batch checksum is not verified | 0 of 5 runs | 5 of 5 | 5 of 5 |
 | The frame header's checksum is not verified | 1 of 5; it also fails without a defect | 5 of 5 | 5 of 5 |
 | A log that ends before the cut is accepted | 5 of 5 | 5 of 5 | 5 of 5 |
+
+### Repeated runs of the test suite
+
+The whole pytest suite then ran 19 times, on two cores or with three to six workers on four, beside other load. Most of its tests
+with real processes ran 13 more times, with up to 12 workers on four cores. The unit tests that use real time ran 35 to 581 times each.
+
+| Failure | Cause | Action | Why earlier runs missed it |
+|---|---|---|---|
+| `KeyError` on a replica's statistics, in two tests; 5 of 25 runs of one | In the product: an unrequested report replaced the polled one in the manager. While one follower was paused, 36 of 108 healthy replicas had no statistics. | 05df5fe; then 0 of 108. | The window is the duration of a poll, which is short on an idle machine. |
+| `statfs` lacked the space of an unlinked file, in 13 of 28 runs | In the product, from 3da401f: the request passed the kernel's forget. | 21af8a7; then 0 of 2,250 calls, where 93 had failed. | The test made one call, and most calls were right. |
+| UBSan reported an invalid vptr in `DescriptorShortageTest`, in every run | The check opens a pipe to probe memory, which failed with `EMFILE`. | Those two tests run in the release and TSan builds only. | The test was new, and passes without UBSan. |
+
+Reading the tests found these, none of which had failed:
+
+| Defect | Action |
+|---|---|
+| Each pytest worker with a campaign test ran all eight campaigns, and discarded the violations of the others. | Each test runs its own. |
+| The test of followers on disk passed if no replica was a follower, and could compare a replica with itself after a failover. | It requires a primary and two followers in one status. |
+| An exception in a test's load thread was only a warning. | It is an error. |
+| Ports were probed and then released, and a proxy counted as ready before it listened. | Tests reserve a subnet or a port, and wait for the listener. |
+
+Some tests still need the machine to respond within a fixed time: 100 ms between the freeze and the early write in
+`test_disk_faults.py`, and 300 ms in the short runs of `test_bench.py`. None of them failed.
