@@ -47,7 +47,8 @@ class RollbackExperiment final : public TestCluster {
     for (size_t index = 0; index < options_.replica_count; ++index) get_replica(index).lose_power();
     generate_load(1ms * options_.downtime_ms);
     trace_.restart_us = get_time_us();
-    for (size_t index = 0; index < options_.replica_count; ++index) start(get_replica(index));
+    for (size_t index = 0; index < options_.replica_count; ++index)
+      start_machine(get_replica(index));
     wait_until([&] { return idle_sessions_.size() == sessions_.size(); });
     wait_until_healthy();
     world_.run_for(1s);

@@ -18,10 +18,10 @@ TEST_F(AdministrationTest, ManagerCrashAtAnyMomentOfAFailoverOnlyDelaysIt) {
     stop_gracefully(get_replica(0));
     world_.run_for(delay);
     get_manager().lose_power();
-    start(get_manager());
+    start_machine(get_manager());
     increment_counter();
     EXPECT_EQ(read_counter(), ++expected_count);
-    start(get_replica(0));
+    start_machine(get_replica(0));
   }
 }
 
@@ -29,7 +29,7 @@ TEST_F(AdministrationTest, PeriodicReportDuringAPollKeepsTheStatistics) {
   manager_options_.poll_timeout = 2 * replica_options_.report_interval;
   start_cluster(3);
   get_replica(2).process->pause();
-  ASSERT_TRUE(administer(GetClusterStatus{}).ok());
+  ASSERT_TRUE(execute_request(GetClusterStatus{}).ok());
   const NodeStatus node = get_node_status();
   EXPECT_FALSE(node.replicas[0].statistics.empty());
   EXPECT_FALSE(node.replicas[1].histograms.empty());
@@ -41,7 +41,7 @@ TEST_F(AdministrationTest, RestartedManagerDoesNotWaitForADeadPrimary) {
   increment_counter();
   get_manager().kill();
   get_replica(0).lose_power();
-  start(get_manager());
+  start_machine(get_manager());
   increment_counter();
   EXPECT_EQ(read_counter(), 2);
 }
@@ -55,7 +55,7 @@ TEST_F(AdministrationTest, RestartedManagerWaitsForAQuorumOfEveryNode) {
     world_.get_network().block_link(get_replica(index, 1).address, get_manager().address);
   }
   get_replica(0).kill();
-  start(get_manager());
+  start_machine(get_manager());
   world_.run_for(5s);
   EXPECT_EQ(get_node_status().ballot, 1);
   world_.get_network().heal_partitions();
@@ -66,14 +66,14 @@ TEST_F(AdministrationTest, RestartedManagerWaitsForAQuorumOfEveryNode) {
 TEST_F(AdministrationTest, ManagerWithAnOldFileAdoptsTheReplicasState) {
   start_cluster(3);
   const SimulatedDisk::Snapshot old_disk = get_manager().disk.take_snapshot();
-  ASSERT_TRUE(administer(EnlargeNode{0, 2 * kNodeBytes}).ok());
-  ASSERT_TRUE(administer(AppendMarker{}).ok());
+  ASSERT_TRUE(execute_request(EnlargeNode{0, 2 * kNodeBytes}).ok());
+  ASSERT_TRUE(execute_request(AppendMarker{}).ok());
   get_replica(0).kill();
   increment_counter();
   for (const SimulatedDisk::Snapshot& snapshot : {old_disk, SimulatedDisk::Snapshot{}}) {
     get_manager().kill();
     get_manager().disk.restore_snapshot(snapshot);
-    start(get_manager());
+    start_machine(get_manager());
     world_.run_for(5s);
     EXPECT_EQ(get_failure_epoch(), 3);
     EXPECT_EQ(get_node_status().ballot, 2);
@@ -85,14 +85,14 @@ TEST_F(AdministrationTest, ManagerStopsWhenFailureLogsDiverge) {
   start_cluster(1);
   const SimulatedDisk::Snapshot old_disk = get_manager().disk.take_snapshot();
   get_replica(0).kill();
-  start(get_replica(0));
+  start_machine(get_replica(0));
   increment_counter();
   get_manager().kill();
   get_manager().disk.restore_snapshot(old_disk);
-  isolate(get_replica(0));
-  start(get_manager());
+  isolate_machine(get_replica(0));
+  start_machine(get_manager());
   world_.run_for(manager_options_.adoption_timeout + 1s);
-  ASSERT_TRUE(administer(AppendMarker{}).ok());
+  ASSERT_TRUE(execute_request(AppendMarker{}).ok());
   world_.get_network().heal_partitions();
   wait_until([&] { return !get_manager().fatal_error.ok(); });
   EXPECT_EQ(get_manager().fatal_error.code(), StatusCode::kCorruption);
@@ -103,8 +103,8 @@ TEST_F(AdministrationTest, ReplacedPrimaryStopsAndItsSuccessorCatchesUp) {
   write_bulk_data();
   increment_counter();
   TestMachine& spare = add_machine("spare:1", 0);
-  ASSERT_TRUE(administer(ReplaceReplica{0, get_replica(0).address, {spare.address}}).ok());
-  start(spare);
+  ASSERT_TRUE(execute_request(ReplaceReplica{0, get_replica(0).address, {spare.address}}).ok());
+  start_machine(spare);
   wait_until([&] { return spare.get_status().is_serving; });
   EXPECT_EQ(get_replica(0).fatal_error.code(), StatusCode::kNotFound);
   EXPECT_EQ(read_counter(), 1);
@@ -115,9 +115,9 @@ TEST_F(AdministrationTest, AddedAndEnlargedNodesServe) {
   start_cluster(1);
   TestMachine& added = add_machine("added:1", 1);
   format_directory(added, config_.cluster_id);
-  ASSERT_TRUE(administer(AddNodes{1, {{kNodeBytes, {{added.address}}}}}).ok());
-  ASSERT_TRUE(administer(EnlargeNode{0, 2 * kNodeBytes}).ok());
-  start(added);
+  ASSERT_TRUE(execute_request(AddNodes{1, {{kNodeBytes, {{added.address}}}}}).ok());
+  ASSERT_TRUE(execute_request(EnlargeNode{0, 2 * kNodeBytes}).ok());
+  start_machine(added);
   wait_until_healthy();
   wait_until([&] { return coordinator_->get_nodes()[0].size_bytes == 2 * kNodeBytes; });
   const TransactionResult result = execute(Minitransaction().add(0, kNodeBytes, 1).add(1, 0, 1));
@@ -136,7 +136,7 @@ TEST_F(AdministrationTest, ClientIgnoresAMembershipWithoutReplicas) {
     membership->nodes[0].replicas.clear();
     return std::vector{encode(Membership::kType, *membership)};
   });
-  ASSERT_TRUE(administer(EnlargeNode{0, 2 * kNodeBytes}).ok());
+  ASSERT_TRUE(execute_request(EnlargeNode{0, 2 * kNodeBytes}).ok());
   world_.run_for(1s);
   world_.get_network().set_message_editor({});
   EXPECT_GT(edit_count, 0);
@@ -155,7 +155,7 @@ TEST_F(AdministrationTest, LastBallotServesAndIsNeverFollowed) {
   wait_until([&] { return get_node_status().ballot == kMaxBallot; });
   increment_counter();
   get_replica(0).kill();
-  start(get_replica(0));
+  start_machine(get_replica(0));
   world_.run_for(5s);
   EXPECT_EQ(get_node_status().ballot, kMaxBallot);
   EXPECT_THAT(get_node_status().wait_reason, testing::HasSubstr("used all its ballots"));
@@ -163,10 +163,10 @@ TEST_F(AdministrationTest, LastBallotServesAndIsNeverFollowed) {
 
 TEST_F(AdministrationTest, InvalidRequestsAreRefused) {
   start_cluster(1);
-  EXPECT_EQ(administer(ForceRecovery{5}).code(), StatusCode::kInvalidArgument);
-  EXPECT_EQ(administer(EnlargeNode{0, 1}).code(), StatusCode::kInvalidArgument);
-  EXPECT_EQ(administer(GetReplicaStatus{}).code(), StatusCode::kInvalidArgument);
-  EXPECT_TRUE(administer(GetClusterStatus{}).ok());
+  EXPECT_EQ(execute_request(ForceRecovery{5}).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(execute_request(EnlargeNode{0, 1}).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(execute_request(GetReplicaStatus{}).code(), StatusCode::kInvalidArgument);
+  EXPECT_TRUE(execute_request(GetClusterStatus{}).ok());
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ class CatchUpTest : public TestCluster {
   void restart_with_disk(TestMachine& machine, const SimulatedDisk::Snapshot& snapshot) {
     machine.kill();
     machine.disk.restore_snapshot(snapshot);
-    start(machine);
+    start_machine(machine);
   }
 
   // Proves that replica 2 has everything, by making it half of the only quorum.
@@ -77,7 +77,7 @@ TEST_F(CatchUpTest, InterruptedCopyStartsAgain) {
   wait_until([&] { return !is_copying(); });
   wait_until(is_copying);
   get_replica(2).lose_power();
-  start(get_replica(2));
+  start_machine(get_replica(2));
   expect_replica_2_to_catch_up();
 }
 
@@ -98,7 +98,7 @@ TEST_F(CatchUpTest, ImportFromSilentPrimaryDoesNotBlockElection) {
   replica_options_.catch_up_bytes_per_second = 1 << 20;
   world_.get_network().get_options().keepalive_timeout = 2 * kTimeout;
   start_cluster(3);
-  isolate(get_replica(2));
+  isolate_machine(get_replica(2));
   world_.run_for(replica_options_.follower_timeout * 2);
   write_bulk_data();
   increment_counter();
@@ -108,14 +108,14 @@ TEST_F(CatchUpTest, ImportFromSilentPrimaryDoesNotBlockElection) {
   world_.run_for(5ms);
   get_replica(0).lose_power();
   restart_with_disk(get_replica(1), {});
-  start(get_replica(0));
+  start_machine(get_replica(0));
   EXPECT_EQ(read_counter(), 1);
 }
 
 TEST_F(CatchUpTest, LaggingFollowerStaysAVoterDuringItsCopy) {
   replica_options_.catch_up_bytes_per_second = 1 << 20;
   start_cluster(3);
-  isolate(get_replica(2));
+  isolate_machine(get_replica(2));
   world_.run_for(replica_options_.follower_timeout * 2);
   write_bulk_data();
   increment_counter();
@@ -131,7 +131,7 @@ TEST_F(CatchUpTest, ForeignFilesAreKept) {
   get_replica(2).kill();
   get_replica(2).disk.restore_snapshot();
   format_directory(get_replica(2), 0xabc);
-  start(get_replica(2));
+  start_machine(get_replica(2));
   expect_replica_2_to_catch_up();
   EXPECT_NE(get_replica(2).disk.find_file("foreign-0000000000000abc-0-metadata.0"), nullptr);
 }
@@ -142,7 +142,7 @@ TEST_F(CatchUpTest, DamagedDiskIsRepaired) {
   increment_counter();
   get_replica(2).kill();
   for (int index = 0; index < 100; ++index) get_replica(2).disk.flip_random_bit();
-  start(get_replica(2));
+  start_machine(get_replica(2));
   world_.run_for(1s);
   expect_replica_2_to_catch_up();
 }
@@ -152,7 +152,7 @@ TEST_F(CatchUpTest, PowerLossOfEveryMachineKeepsDurableUpdates) {
   increment_counter();
   for (TestMachine& machine : machines_) machine.lose_power();
   get_replica(0).disk.restore_snapshot();
-  for (TestMachine& machine : machines_) start(machine);
+  for (TestMachine& machine : machines_) start_machine(machine);
   wait_until_healthy();
   EXPECT_EQ(read_counter(), 1);
 }
@@ -161,10 +161,10 @@ TEST_F(CatchUpTest, RestartedMajorityWaitsForTheMissingReplica) {
   start_cluster(3);
   increment_counter();
   for (const size_t index : {0, 1, 2}) get_replica(index).kill();
-  for (const size_t index : {1, 2}) start(get_replica(index));
+  for (const size_t index : {1, 2}) start_machine(get_replica(index));
   wait_until_operator_is_needed();
   EXPECT_THAT(get_node_status().wait_reason, HasSubstr(get_replica(0).address + " is down"));
-  start(get_replica(0));
+  start_machine(get_replica(0));
   wait_until_healthy();
   EXPECT_EQ(read_counter(), 1);
 }
@@ -172,14 +172,14 @@ TEST_F(CatchUpTest, RestartedMajorityWaitsForTheMissingReplica) {
 TEST_F(CatchUpTest, ForcedRecoveryNeedsAMajorityAndAnUnavailableNode) {
   start_cluster(3);
   increment_counter();
-  EXPECT_EQ(administer(ForceRecovery{0}).code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(execute_request(ForceRecovery{0}).code(), StatusCode::kFailedPrecondition);
   get_replica(0).kill();
   get_replica(2).kill();
   wait_until_operator_is_needed();
-  EXPECT_EQ(administer(ForceRecovery{0}).code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(execute_request(ForceRecovery{0}).code(), StatusCode::kFailedPrecondition);
   restart_with_disk(get_replica(2), {});
   wait_until_operator_is_needed();
-  EXPECT_TRUE(administer(ForceRecovery{0}).ok());
+  EXPECT_TRUE(execute_request(ForceRecovery{0}).ok());
   EXPECT_EQ(read_counter(), 1);
 }
 
@@ -202,7 +202,7 @@ TEST_F(CatchUpTest, OnlyReplicaWaitsIfAPeerHasSeenMoreOfItsLog) {
   wait_until([&] { return peer_state.get_known_persisted_lsn(0) > old_lsn; });
   const SimulatedDisk::Snapshot current_disk = get_replica(0).disk.take_snapshot();
   restart_with_disk(get_replica(0), old_disk);
-  start(get_manager());
+  start_machine(get_manager());
   wait_until_operator_is_needed();
   EXPECT_THAT(get_node_status().wait_reason, HasSubstr("the data directory is old"));
   restart_with_disk(get_replica(0), current_disk);
@@ -229,7 +229,7 @@ TEST_F(CatchUpTest, GracefulStopSyncsEarlyAcknowledgments) {
   ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly}).committed);
   stop_gracefully(get_replica(0));
   get_replica(0).disk.lose_power(0);
-  start(get_replica(0));
+  start_machine(get_replica(0));
   EXPECT_EQ(read_counter(), 1);
   EXPECT_EQ(rollback_count_, 0);
 }

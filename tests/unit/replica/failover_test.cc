@@ -75,7 +75,7 @@ TEST_F(FailoverTest, PausedPrimaryIsReplacedAndRejoins) {
 }
 
 TEST_F(FailoverTest, IsolatedPrimaryIsReplaced) {
-  isolate(get_replica(0));
+  isolate_machine(get_replica(0));
   expect_failover_without_loss();
 }
 
@@ -107,7 +107,7 @@ TEST_F(FailoverTest, PrimaryWithoutQuorumAnswersNoReadAfterItsLease) {
 }
 
 TEST_F(FailoverTest, LossOfOneFollowerOrOfTheManagerChangesNothing) {
-  isolate(get_replica(1));
+  isolate_machine(get_replica(1));
   get_manager().kill();
   EXPECT_LT(increment_for(3s), kNormalLatency);
   EXPECT_TRUE(get_replica(0).get_status().is_serving);
@@ -152,7 +152,7 @@ TEST_F(FailoverTest, PrimaryThatCannotReadItsLogHandsOver) {
   for (const size_t index : {1, 2}) get_replica(index).process->resume();
   world_.run_for(2s);
   EXPECT_EQ(get_replica(0).get_status().role, ReplicaRole::kFollower);
-  start(get_manager());
+  start_machine(get_manager());
   EXPECT_LT(increment_counter(), 5s);
 }
 
@@ -168,7 +168,7 @@ TEST_F(FailoverTest, RollingRestartWaitsForNoLease) {
   for (const size_t index : {0, 1, 2}) {
     stop_gracefully(get_replica(index));
     EXPECT_LT(increment_counter(), replica_options_.hand_over_timeout);
-    start(get_replica(index));
+    start_machine(get_replica(index));
     wait_until_healthy();
   }
   EXPECT_EQ(read_counter(), 4);
@@ -178,7 +178,7 @@ TEST_F(FailoverTest, RollingRestartWaitsForNoLease) {
 TEST_F(FailoverTest, PrimaryMovesBackAfterRepair) {
   get_replica(0).kill();
   expect_failover_without_loss();
-  start(get_replica(0));
+  start_machine(get_replica(0));
   wait_until([&] { return get_replica(0).get_status().is_serving; });
   EXPECT_EQ(read_counter(), 2);
 }
@@ -213,7 +213,7 @@ TEST_F(FailoverTest, ClientOfSilentManagerFindsNewPrimary) {
   // The client subscribes meanwhile.
   world_.run_for(1s);
   get_manager().lose_power();
-  start(get_manager());
+  start_machine(get_manager());
   world_.run_for(manager_options_.replica_timeout);
   get_replica(0).lose_power();
   EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1)).committed);

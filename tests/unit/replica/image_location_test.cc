@@ -43,7 +43,7 @@ TEST_F(ImageLocationTest, PromotedFollowerLoadsAndEvictsAfterItsTerm) {
   get_replica(0).kill();
   increment_counter();
   wait_until([&] { return has_whole_image(1); });
-  start(get_replica(0));
+  start_machine(get_replica(0));
   wait_until([&] { return is_primary(0); });
   EXPECT_TRUE(has_whole_image(1));
   wait_until([&] { return !has_whole_image(1); });
@@ -68,7 +68,7 @@ TEST_F(ImageLocationTest, FailbackWaitsUntilThePreferredReplicaHasLoaded) {
   start_with_data();
   get_replica(0).kill();
   increment_counter();
-  start(get_replica(0));
+  start_machine(get_replica(0));
   wait_until([&] { return is_primary(0); });
   EXPECT_TRUE(has_whole_image(0));
 }

@@ -51,7 +51,7 @@ void TestCluster::start_cluster(size_t replica_count, size_t node_count) {
       format_directory(machine, config_.cluster_id);
     }
   }
-  for (TestMachine& machine : machines_) start(machine);
+  for (TestMachine& machine : machines_) start_machine(machine);
   coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
   session_id_ = coordinator_->create_session(
       {.on_rollback = [this](const RollbackNotice&) { ++rollback_count_; }});
@@ -72,7 +72,7 @@ void TestCluster::format_directory(TestMachine& machine, ClusterId cluster_id) {
   ASSERT_TRUE(result->ok()) << result->message();
 }
 
-void TestCluster::start(TestMachine& machine) {
+void TestCluster::start_machine(TestMachine& machine) {
   MINITX_CHECK(!machine.process, "the machine is running: address={}", machine.address);
   machine.fatal_error = {};
   machine.process = std::make_unique<SimulatedProcess>(world_, machine.address);
@@ -100,7 +100,7 @@ void TestCluster::stop_gracefully(TestMachine& machine) {
   machine.kill();
 }
 
-void TestCluster::isolate(const TestMachine& machine) {
+void TestCluster::isolate_machine(const TestMachine& machine) {
   for (const TestMachine& other : machines_) {
     if (&other != &machine) world_.get_network().partition_hosts(machine.address, other.address);
   }

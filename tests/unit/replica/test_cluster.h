@@ -48,9 +48,9 @@ class TestCluster : public testing::Test {
   void start_cluster(size_t replica_count, size_t node_count = 1);
   TestMachine& add_machine(const std::string& address, std::optional<NodeId> node_id);
   void format_directory(TestMachine& machine, ClusterId cluster_id);
-  void start(TestMachine& machine);
+  void start_machine(TestMachine& machine);
   void stop_gracefully(TestMachine& machine);
-  void isolate(const TestMachine& machine);
+  void isolate_machine(const TestMachine& machine);
 
   TestMachine& get_manager() { return machines_.front(); }
   TestMachine& get_replica(size_t index, NodeId node_id = 0);
@@ -73,7 +73,7 @@ class TestCluster : public testing::Test {
 
   // Returns the manager's Refusal, or ok.
   template <typename Request>
-  Status administer(const Request& request) {
+  Status execute_request(const Request& request) {
     return send_administration_request(encode(Request::kType, request));
   }
 
