@@ -21,6 +21,7 @@ from promises.clients import ClientPool
 from promises.faults import FAULTS
 from promises.final_state import save_final_state
 from promises.history import load_history
+from promises.images import ImageOptions, check_images
 from promises.network import Host
 from promises.overload import MIN_GOODPUT_RATIO, WORKLOADS, measure_overload
 from promises.recorder import run_client
@@ -70,7 +71,7 @@ def run_scenarios(arguments: argparse.Namespace) -> int:
         (RunOptions(
             directory / f"{name}-{seed}", replica_count, arguments.faults, seed,
             rate=arguments.rate, use_etcd=arguments.etcd, keep_files=arguments.keep,
-            release_directory=release,
+            release_directory=release, fault_names=tuple(arguments.only_faults),
         ), scenarios[name])
         for seed, (name, replica_count) in enumerate(pairs, arguments.seed)
     ]
@@ -105,6 +106,14 @@ def run_soak_command(arguments: argparse.Namespace) -> int:
     return report_violations(
         run_soak(get_output_directory(arguments), arguments.replicas, arguments.seconds)
     )
+
+
+def run_images_command(arguments: argparse.Namespace) -> int:
+    release = arguments.release.resolve() if arguments.release else None
+    options = ImageOptions(arguments.replicas, arguments.rounds, arguments.seed, release)
+    violations, totals = check_images(get_output_directory(arguments), options)
+    print(f"{options} {format_counts(totals)}")
+    return report_violations(violations)
 
 
 def run_overload_command(arguments: argparse.Namespace) -> int:
@@ -163,6 +172,8 @@ def add_local_commands(commands: "argparse._SubParsersAction[argparse.ArgumentPa
     scenarios.set_defaults(handler=run_scenarios)
     scenarios.add_argument("--only", nargs="+", default=[], metavar="SCENARIO")
     scenarios.add_argument("--faults", type=int, default=30, help="in a scenario that has faults")
+    scenarios.add_argument("--only-faults", nargs="+", default=[], metavar="FAULT",
+                           choices=[fault.name for fault in FAULTS])
     scenarios.add_argument("--release", type=Path, metavar="DIRECTORY",
                            help="a built checkout of an earlier release; selects the upgrades")
 
@@ -184,9 +195,16 @@ def add_local_commands(commands: "argparse._SubParsersAction[argparse.ArgumentPa
     overload.add_argument("--workload", choices=WORKLOADS, default="kv")
     overload.add_argument("--proxy", action="store_true", help="connect through a proxy")
 
-    for command in (soak, overload):
+    images = commands.add_parser("images", help="compare every byte after checkpoints and crashes")
+    images.set_defaults(handler=run_images_command)
+    images.add_argument("--rounds", type=int, default=30, help="each ends with a comparison")
+    images.add_argument("--seed", type=int, default=random.randrange(10**6))
+    images.add_argument("--release", type=Path, metavar="DIRECTORY",
+                        help="a built checkout of an earlier release; runs the first third")
+
+    for command in (soak, overload, images):
         command.add_argument("--replicas", type=int, choices=[1, 3], default=3)
-    for command in (run, scenarios, soak, overload):
+    for command in (run, scenarios, soak, overload, images):
         command.add_argument("--directory", help="output directory; default: a temporary one")
 
 

@@ -79,8 +79,9 @@ class Run:
             else:
                 self._faults.append(fault)
 
-    def inject_faults(self) -> None:
-        while self._faults and self.report.fault_counts.total() < self._options.fault_count:
+    def inject_faults(self, share: float = 1.0) -> None:
+        """Continues until the run has had `share` of its faults."""
+        while self._faults and self.report.fault_counts.total() < share * self._options.fault_count:
             self._run_episode(self._choose_faults())
 
     def close(self) -> None:

@@ -1,7 +1,10 @@
 """The faults. Each is a generator that injects, yields while the fault lasts, and then heals."""
 
 import contextlib
+import itertools
+import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -283,6 +286,47 @@ def lose_power_on_slow_disks(context: FaultContext) -> Steps:
     start_servers(context, servers)
 
 
+def load_image_slowly(context: FaultContext) -> Steps:
+    """The next primary is elected, and receives queries, before it has loaded the voted ranges."""
+    servers = context.cluster.get_replicas(context.focus_node_id)
+    latency_us = context.generator.choice([50_000, 200_000])
+    # Votes stay open while syncs stall, and the other nodes resolve those of killed clients.
+    context.record_crash(servers)
+    for server in servers:
+        server.send_disk_command("stall")
+    time.sleep(context.generator.choice([0.005, 0.03]))
+    kill_servers(context, servers)
+    for client in context.generator.sample(context.pool.clients, context.generator.choice([0, 2])):
+        client.process.kill()
+    for server in servers:
+        server.send_disk_command(f"load_latency {latency_us}")
+    start_servers(context, servers)
+    time.sleep(context.generator.uniform(0.2, 1.5))
+    yield f"{get_names(servers)} latency_us={latency_us}"
+    for server in servers:
+        server.send_disk_command("load_latency 0")
+
+
+def exhaust_descriptors(context: FaultContext) -> Steps:
+    """Lowers the limit of a running replica to its lowest free descriptor."""
+    server = context.choose_replica()
+    pid = server.get_pid()
+    assert pid is not None
+    context.record_failure()
+    if MINITX not in server.command:  # Version 0.1.0 exits if it cannot open a file.
+        context.record_crash([server])
+        server.is_exit_expected = True
+    descriptors = set(map(int, os.listdir(f"/proc/{pid}/fd")))
+    limit = next(number for number in itertools.count() if number not in descriptors)
+    old_limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, old_limits[1]))
+    yield f"{server.name} limit={limit}"
+    if server.get_pid() == pid:
+        with contextlib.suppress(ProcessLookupError):
+            resource.prlimit(pid, resource.RLIMIT_NOFILE, old_limits)
+    server.start_process()
+
+
 def set_disk_mode(context: FaultContext, server: Server, mode: str) -> Steps:
     context.record_failure()
     server.send_disk_command(mode)
@@ -493,4 +537,6 @@ FAULTS = [
     Fault(pause_proxy),
     Fault(promote_follower_on_disk, ("replicas", "network"), must_be_first=True),
     Fault(promote_damaged_follower, ("replicas", "network", "disk"), must_be_first=True),
+    Fault(load_image_slowly, ("disk",)),
+    Fault(exhaust_descriptors, must_be_first=True),
 ]

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from promises.campaign import Run
 from promises.checks.violation import Violation
 from promises.disk import flip_bits
-from promises.environment import MINITX, PYTHON_PATH, wait_until
+from promises.environment import PYTHON_PATH, wait_until
 from promises.faults import is_directory_intact
 from promises.probes import STALLED_READER
 from promises.recorder import TIMEOUTS_SECONDS
@@ -149,7 +149,7 @@ def upgrade_servers(run: Run, share: float) -> None:
     for server in run.generator.sample(servers, round(share * len(servers))):
         server.request_stop()
         server.wait_for_exit()
-        server.command[server.command.index(old_program)] = MINITX
+        server.upgrade_program(old_program)
         server.start_process()
         run.wait_for_recovery()
         # Hosts that are not upgraded yet run the old tool.
@@ -180,9 +180,17 @@ def fail_mixed_versions(run: Run) -> None:
     run.inject_faults()
 
 
+def fail_during_upgrade(run: Run) -> None:
+    """Each upgraded server is followed by faults, so that they meet every mixture of versions."""
+    server_count = len(run.cluster.get_servers())
+    for index in range(server_count):
+        upgrade_servers(run, 1 / (server_count - index))
+        run.inject_faults((index + 1) / server_count)
+
+
 def index_scenarios(*functions: Callable[[Run], None]) -> dict[str, Callable[[Run], None]]:
     return {function.__name__: function for function in functions}
 
 
 SCENARIOS = index_scenarios(fail_proxies, stall_proxy_clients, damage_idle_replicas, move_manager)
-RELEASE_SCENARIOS = index_scenarios(upgrade_cluster, fail_mixed_versions)
+RELEASE_SCENARIOS = index_scenarios(upgrade_cluster, fail_mixed_versions, fail_during_upgrade)

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from promises.disk import FaultDisk
-from promises.environment import FAULT_CLOCK
+from promises.environment import FAULT_CLOCK, MINITX
 from promises.network import Host
 
 STOP_TIMEOUT_SECONDS = 60.0
@@ -81,6 +81,10 @@ class Server:
         """A killed process exits only after the disk has answered its requests."""
         if self._process:
             self._process.wait(STOP_TIMEOUT_SECONDS)
+
+    def upgrade_program(self, old_program: str) -> None:
+        """The next start runs the current build."""
+        self.command[self.command.index(old_program)] = MINITX
 
     def connect_socket(self) -> socket.socket:
         assert self.host.namespace is None, f"only loopback hosts are reachable: host={self.host}"

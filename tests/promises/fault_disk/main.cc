@@ -5,6 +5,7 @@
 // Each line of standard input is a command, answered by "ok" on standard output. End of input
 // unmounts.
 //   latency <us>  sets the duration of a sync
+//   load_latency <us>  sets the duration of a read of the checkpoint's extents
 //   stall         blocks syncs
 //   sync_error    syncs discard their data and fail with EIO
 //   full          writes and allocations fail with ENOSPC
@@ -22,7 +23,9 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <iostream>
+#include <string_view>
 #include <thread>
 
 #include "disk.h"
@@ -34,6 +37,7 @@ using fault_disk::FileHandle;
 using fault_disk::get_result;
 
 fault_disk::Disk disk;
+std::atomic<int64_t> load_latency_us = 0;
 
 // The working directory is the backing directory.
 std::filesystem::path get_relative_path(const char* path) {
@@ -61,7 +65,11 @@ void add_file_operations(fuse_operations& operations) {
     delete &get_file(info);
     return 0;
   };
-  operations.read = [](const char*, char* data, size_t length, off_t offset, fuse_file_info* info) {
+  operations.read = [](const char* path, char* data, size_t length, off_t offset,
+                       fuse_file_info* info) {
+    if (path != nullptr && std::string_view(path).ends_with("/extents")) {
+      std::this_thread::sleep_for(std::chrono::microseconds(load_latency_us));
+    }
     return get_result(pread(get_file(info)->descriptor, data, length, offset));
   };
   operations.write = [](const char*, const char* data, size_t length, off_t offset,
@@ -133,6 +141,10 @@ void serve_commands() {
       int64_t microseconds = 0;
       std::cin >> microseconds;
       disk.set_latency(std::chrono::microseconds(microseconds));
+    } else if (command == "load_latency") {
+      int64_t microseconds = 0;
+      std::cin >> microseconds;
+      load_latency_us = microseconds;
     } else if (command == "sync") {
       disk.sync_all();
     } else {
