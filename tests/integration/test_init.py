@@ -47,7 +47,9 @@ def test_each_host_starts_with_one_command(allocate_cluster, replica_count):
     cluster = allocate_cluster()
     *hosts, new_host = reserve_hosts(4)
     run_minitx("init", "--dir", cluster.directory, "--hosts", ",".join(hosts), "--tls",
-               "--nodes", 3, "--replicas", replica_count, "--data-root", cluster.directory)
+               "--nodes", 3, "--replicas", replica_count, "--data-root", cluster.directory,
+               "--base-port", 7600)
+    assert f'"{hosts[0]}:7600"' in cluster.cluster_file.read_text()
     for host in reversed(hosts):
         cluster.start("--format", "--host", host)
     cluster.wait_until_healthy()

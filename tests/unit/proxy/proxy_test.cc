@@ -227,6 +227,7 @@ TEST_F(ProxyTest, DirectConnectionsMoveToAProxyThatStartedLater) {
   EXPECT_TRUE(second_client.is_closed());
   EXPECT_EQ(first_client.close_reason.code(), StatusCode::kUnavailable);
   ASSERT_TRUE(is_echoed(connect_client(network, address_)));
+  EXPECT_EQ(shard_->get_client_count(), 1);
   EXPECT_EQ(shard_->get_server_link_count(), 1);
 }
 
