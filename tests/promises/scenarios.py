@@ -110,7 +110,12 @@ def damage_idle_replicas(run: Run) -> None:
             if not flip_bits(server.backing_directory, run.generator, 1, "extents"):
                 raise TimeoutError(f"no checkpoint to damage: server={server.name}")
     for server in servers:
-        wait_until(lambda: is_directory_intact(server), f"the repair of {server.name}")
+        # An erased directory passes `inspect` before the copy that repairs it has arrived.
+        wait_until(
+            lambda: is_directory_intact(server)
+            and cluster.get_replica_status(server).get("problem") == "",
+            f"the repair of {server.name}",
+        )
         if not cluster.get_replica_status(server)["statistics"]["damaged_chunk_count"]:
             report_violation(run, "damage_report", f"server={server.name} damaged_chunk_count=0")
     run.wait_for_recovery()
