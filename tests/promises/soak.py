@@ -20,6 +20,8 @@ from promises.records import RecordWriter
 from promises.summary import format_counts
 
 CHURN_INTERVAL_SECONDS = 4.0
+# Nodes drop outcomes in a cycle of 4 s too, which one sample per interval would alias to minutes.
+SAMPLES_PER_INTERVAL = 8
 OPERATIONS_PER_SECOND = 300.0
 # A figure is flat if it grows by no more than this ratio plus its absolute allowance. Each new
 # session touches one more slot, so the data itself grows by a few MiB.
@@ -74,9 +76,12 @@ def run_phase(
         random.choice(pool.clients).process.kill()
         time.sleep(0.1)
         pool.replace_exited_clients()
-        time.sleep(CHURN_INTERVAL_SECONDS)
-        samples.append(take_sample(cluster))
-        writer.append_record("sample", proxied_count=pool.get_proxied_count(), **samples[-1])
+        start_time = time.monotonic()
+        for index in range(1, SAMPLES_PER_INTERVAL + 1):
+            sample_time = start_time + CHURN_INTERVAL_SECONDS * index / SAMPLES_PER_INTERVAL
+            time.sleep(max(sample_time - time.monotonic(), 0))
+            samples.append(take_sample(cluster))
+            writer.append_record("sample", proxied_count=pool.get_proxied_count(), **samples[-1])
     return samples
 
 
