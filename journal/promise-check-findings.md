@@ -196,3 +196,65 @@ Reading the tests found these, none of which had failed:
 
 Some tests still need the machine to respond within a fixed time: 100 ms between the freeze and the early write in
 `test_disk_faults.py`, and 300 ms in the short runs of `test_bench.py`. None of them failed.
+
+## After the changes to failover, compaction and log segments
+
+### Does the check reach them?
+
+A scratch build logged each pass through the new code. The existing faults reached most of it, but hardly a query to a primary
+that is still loading: the images are small, so that state lasts a millisecond.
+
+| Event | 102 random faults | 164 `load_image_slowly` during upgrades | 80 random faults on 16 nodes |
+|---|---|---|---|
+| A revocation is sent before the Welcome | 76 | 81 | 59 |
+| A loading primary postpones a client's query, a peer's query | 5, 0 | 33, 40 | 9, 0 |
+| A loading 0.1.0 primary refuses a client's query, a peer's query | | 28, 9 | |
+| A peer connection opens in its turn | 172 | 92 | 1,383 |
+| A follower connects during an election | 209 | 101 | 560 |
+| A client returns to its proxy; `fail_proxies` also requires it | 1 | 0 | 3 |
+| Deltas are merged | 1,007 | 2,063 | 1,703 |
+| A segment is removed in steps, or taken back | 505, 8 | 1,339, 26 | 995, 16 |
+| A reserved descriptor is used | 3 | 0 | 4 |
+| The reserve is empty | 0 | 0 | 0 |
+
+Version 0.1.0 calls such a query malformed and closes the connection. The sender reconnects and waits for the Welcome, so that
+costs only time. The first `load_image_slowly` was a power loss with slow reads: 40 of them gave one refusal and no query of a peer.
+A primary delays its Welcome only for open votes, and a peer queries only for a dead client. The fault now stalls the syncs first, keeps
+the written votes by killing the node instead, and kills two clients half of the time.
+
+**Merged deltas** ran often, but the workload would overwrite most lost lines before the final read. `images` compares cold data.
+It reported each of three planted defects within 12 s, and nothing for the same seed without them:
+
+| Planted defect | Replicas | Wrong bytes |
+|---|---|---|
+| A load does not mark the lines of its deltas | 1 | 368,617 |
+| A merge omits lines of zeros | 1 | 63 |
+| The deferred writes of an unloaded chunk are not marked | 3 | 5,099 |
+
+**The mount,** checked once: eight threads raced `open`, `O_PATH`, `link`, `unlink`, `rename`, `rmdir` and `statfs` through 30 failovers.
+About 4,700 operations gave right contents or `ENOENT`, and `fs check` found no unlinked inode left.
+
+### What failed in the check itself
+
+No run found a defect in the product. A model that did not write them reviewed the last two replacements.
+
+| Attempt | Result | Replacement |
+|---|---|---|
+| In `images`, restarting a lagging follower while the primary stays down | The node waited, as documented: a restarted replica is no voter. | All three start, the primary with an empty disk. |
+| `damage_idle_replicas` took a passing `inspect` for a repair | A `KeyError`: the erased directory passes too, and the replica has no storage statistics during its copy. | It also waits until the replica reports no problem, within the same 60 s. With syncs of 100 ms the old one failed 2 of 3 runs, and the new one none. |
+| One soak sample per churn interval | Two soaks of 15 minutes reported that `kept_outcome_count` grew from about 200 to 350. The table is a sawtooth of 130 to 550 entries with a period of 4 s, which samples 4.15 s apart aliased to two minutes. A quarter of a 30-minute soak's phase covers that wave; a shorter one does not. | Eight samples per interval, with the same limits and workload. |
+
+### Review of changed tests
+
+A model that wrote none of these changes read every changed line of the existing tests since b79cd85. No limit, timeout, workload or seed was loosened.
+
+| Change | As strict? | Reason, and action |
+|---|---|---|
+| 5b87ce4: a loopback subnet per test instead of probed ports | No | No test passed `--base-port` to the current `init` any more. `test_init.py` does again, and asserts the port. |
+| cf7ef90: direct connections move to a later proxy | Nearly | The behaviour changed on purpose, but the test no longer required exactly one link from the client. That assertion is back. |
+| 387422b: followers on disk | Stricter | It needs one primary and two followers in one status. A missing statistic is now waited for; 05df5fe has its own test for lost statistics. |
+| 387422b: backup, large items, interrupt, proxy socket, shared helpers | Yes, or stricter | Every backup has a durable update before it, a short read fails, an exception in a thread fails, and most packaging commands get 120 s instead of 600 s. |
+| 985c080: one campaign per test | Yes | The same seeds, fault groups and counts. The two new faults join two of the groups. |
+| 92cb448, 6d69b6e: the pass interval's limit is a parameter | Yes | The product's limit changed on purpose, and the test now asserts equality with it. |
+| 7e0f3df: the descriptor shortage tests skip the sanitizers | Yes | They are new, and run in the plain build. UBSan needs a descriptor itself. |
+| 1cf5796, 32856c1: reserved ports and renamed helpers | Yes | No assertion changed. |
