@@ -7,8 +7,7 @@
 
 namespace minitx {
 
-// g++ 12 compiles std::ranges::copy to a loop that is slower than memcpy.
-void AlignedBuffer::append(ByteView data) { data.copy(extend(data.size()), data.size()); }
+void AlignedBuffer::append(ByteView data) { std::ranges::copy(data, extend(data.size())); }
 
 void AlignedBuffer::pad_to_block() {
   const size_t padding_bytes = round_up_to_block(size_) - size_;
@@ -29,7 +28,7 @@ void AlignedBuffer::reserve(size_t min_capacity) {
   capacity_ = round_up_to_block(std::max(min_capacity, 2 * capacity_));
   auto* data = static_cast<char*>(std::aligned_alloc(kDiskBlockBytes, capacity_));
   MINITX_CHECK(data != nullptr, "out of memory: capacity={}", capacity_);
-  get_view().copy(data, size_);
+  std::ranges::copy(get_view(), data);
   data_.reset(data);
 }
 
