@@ -28,6 +28,7 @@ FILL_BLOCK_BYTES = 64 << 20
 # Enough for every chunk to need compaction, as on a node that has served for a while.
 AGING_CHECKPOINT_COUNT = 60
 FULL_LOG_BYTES = 128 << 20
+LOG_FILL_SECONDS = 30
 SEGMENT_BYTES = 16 << 20
 # An upper bound at 20,000 updates/s.
 LOG_BYTES_PER_SECOND = 24 << 20
@@ -184,7 +185,11 @@ def measure_restart(node: LargeNode) -> Json:
         transaction.add(0, node.size_bytes - 8, 1)
         session = client.create_session()
         session.execute(transaction)
+        # Small checkpoints start sooner, and the log then never gets that long.
+        deadline = time.monotonic() + LOG_FILL_SECONDS
         while (log_bytes := node.get_statistic("replay_log_bytes")) < FULL_LOG_BYTES:
+            if time.monotonic() > deadline:
+                break
             node.run_load(0.2, "--depth", 16, "--warm-up", "0s")
         node.run_command("down", "--kill", "--node", 0)
         start_time = time.monotonic()

@@ -21,9 +21,11 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | Storage | [log-format](log-format.md) | One checksum per batch, in prewritten segments. |
 | | [checkpoint-format](checkpoint-format.md) | Copy-on-write extents of changed lines, loaded on demand. |
 | | [storage-stalls](storage-stalls.md) | What blocked the event loop and the disk on a large node, and what a restart waited for. |
+| | [checkpoint-interference](checkpoint-interference.md) | What a commit waits for during a checkpoint, and merging deltas instead of rewriting chunks. |
+| | [storage-limits](storage-limits.md) | No free descriptor, a checkpoint that blocks updates, and the removal of segments. |
 | | [followers-on-disk](followers-on-disk.md) | One, two or three copies in memory, and scrubbing. |
 | | [disk-io](disk-io.md) | io_uring, compared with a worker thread, and when it blocks. |
-| | [bulk-load](bulk-load.md) | Page faults limited `minitx load`. |
+| | [bulk-load](bulk-load.md) | The limits of `minitx load` and of catch-up. |
 | | [large-items](large-items.md) | Reusing buffers and removing copies, within the memory bound. |
 | | [commands-and-mount](commands-and-mount.md) | Updates of 200 nodes, backup, the mount's threads and process start. |
 | | [backup-cut](backup-cut.md) | A marker in the failure log gives a consistent cut. |

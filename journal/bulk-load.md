@@ -30,3 +30,45 @@ Not done: raising the mmap threshold, which would undo its purpose; several inte
 detection does not recognise; and writing extents directly without the log, which needs a new replication path.
 
 The mmap threshold was later raised, together with a periodic trim: [large-items.md](large-items.md).
+
+## A second attempt
+
+The target is the rate of `dd`, and 0.38 of it was measured. On an idle 32-core VM, `dd` writes 1,100 to 2,000 MiB/s, and two at once, one of
+them with a sync per 4 MiB like the log, write 940 to 1,180 MiB/s each. That is the floor of a load. The node writes 1.9 to 2.0 bytes per byte.
+
+The disk is not the limit there. Of the about 3.3 s for 2 GiB, the event loop is busy for 2 to 3 s and the client for 2.4 to 2.9 s.
+The loop's samples, on the shared machine: 28% in four copies, 17% in checksums, 8% in the search for zero lines, and 39% in the kernel.
+
+| Change | Shared machine, MiB/s | Idle VM, MiB/s | Verdict |
+|---|---|---|---|
+| Before | 288, 268 | 496, 715, 673; 464, 640, 598 | |
+| Four threads populate the pages, and `memcpy` replaces `std::ranges::copy` | 425, 390 | 679, 586, 582; 589, 564, 674 | Kept. It helps where new pages fault in the host, which took 3 s of CPU time per GiB on the shared machine. |
+| `--depth 128` | 295, 361 | 557, 567, 578 | No gain |
+| `--chunk-size 1MiB` | 416, 343 | 480, 486, 643 | No gain |
+| Vector checksums, against "before" in the same runs | 428, 430 against 369, 388 | 695, 571, 629, 665 against 627, 730, 673, 709 | Kept for the commit path and restarts. |
+| `memcpy` by itself | 410, 364 with it; 428, 430 without | | No gain, removed |
+
+The rows for depth, chunk size and checksums include the four threads and paced prewriting. **On the idle VM nothing gained**: the median
+of ten runs fell from 657 to 609 MiB/s, and in the last four the loop used 2.4 to 3.0 s instead of 2.0 to 2.6, despite the faster
+checksums. The cause was not found; the four threads and the smaller prewrites are the suspects. That VM keeps its memory between runs, and a
+real load fills pages that were never touched, so the threads stay.
+
+Debian's plain `XXH3_64bits_withSeed` runs at 4 GB/s on inputs of 4 KiB or more. The same library has a dispatching entry point, which runs at 60 to 77 GB/s in the cache.
+
+Not built: copying and checksumming checkpoints on a worker, about a fifth of the loop's time. The image would then be read while it
+changes, and the client would be the limit at about 800 MiB/s.
+
+## Catch-up
+
+The 130 to 270 MiB/s of an earlier run came from three busy cores and a shared disk. On the idle VM, an aged checkpoint of 2,459 MiB is copied
+at 610 to 715 MiB/s, and `dd` copies the same file on the same disk at 1,280 MiB/s. The default limit of 256 MiB/s is below both.
+
+| Attempt | Before, MiB/s | After, MiB/s |
+|---|---|---|
+| Read four pieces ahead, and verify them on a worker (shared machine, 1 GiB) | 572, 504, 400 | 529, 470, 566 |
+| The same, with the follower on tmpfs; `dd` read the source at about 1,000 | 829, 1074, 900 | 915, 810, 813 |
+| Also write all queued pieces with one call (shared machine) | 462, 555, 435 | 493, 523, 464 |
+| Both (idle VM, 2 GiB) | 610, 715, 715 | 707, 695, 661 |
+
+Neither gained anything, and both were removed. The guess that one piece in flight left the disk idle was wrong. The remaining factor
+of two appears only when one disk serves both sides, and was not explained.

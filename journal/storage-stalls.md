@@ -47,7 +47,8 @@ Compaction comes in waves of about 32 checkpoints, because uniform writes bring 
 runs did not record which part of a wave they hit.
 
 The first two rows also had single stalls of 30 to 50 ms. They followed the runs without checkpoints, whose long log was
-then removed from a file system mounted with `discard`, so the benchmark now waits for that. The removal itself is not paced.
+then removed from a file system mounted with `discard`, so the benchmark now waits for that. The removal was
+paced later: [storage-limits.md](storage-limits.md).
 
 ## Restart
 
