@@ -71,3 +71,28 @@ The ratio of 5.5 did not repeat. On another VM of the same kind Valkey reached 1
 | 0.2.0 | 422,000 (368,000-435,000) | 4.1 (3.4-4.2) | 51,000 (48,000-57,000) | 1.4 (1.4-1.8) | 0.86 (0.83-0.98) |
 
 Five more alternating runs of 4 s at depth 16 gave 381,000 (360,000-485,000) for 0.1.0 and 400,000 (346,000-430,000) for 0.2.0, so no regression is established. No new attempt was made at this target.
+
+## Cache misses
+
+Consecutive runs differ by more than any of these changes, so the variants ran at the same time on the same 16 cores, in 8 to 14 rounds of 2 s at depth 16. Each row includes the earlier kept ones.
+
+| Change | Evidence | Server CPU per update | Kept |
+|---|---|---|---|
+| A plain durable commit holds no `Reply` during its sync; outcomes in less memory | Creating and releasing replies had 6.6% of the samples | 0.96-0.97 | Yes |
+| Prefetch the log's frame buffer for reading | The functions that follow the record's stores stall | 0.96 | No |
+| Chain unpersisted writes only when a read searches them; append outcomes without `insert` | 90% of `add_run` was the load of a chain's head | 0.94 | Yes |
+| Prefetch the frame buffer **for writing** | Without `-mprfchw`, g++ had compiled the first attempt to a read prefetch | 0.89-0.91 | Yes |
+| Link-time optimisation and a static libstdc++, measured by itself | | 0.99 | No |
+
+At depth 1 the same method shows no change (0.99 to 1.05). What remains at depth 16 is flat: 6,250 instructions, of which no function has over 7%. The kernel has 65% of the time,
+and waking the clients' idle CPUs alone 29%. Prefetching the next request's lines would need a second decoding, which costs half of the 3% that it could save.
+
+Three alternating runs of both commits on an idle VM did **not** show that gain. They measured the first seconds of a new cluster:
+
+| Commit | Depth 16 | Ratio to Valkey | Depth 1 | Ratio to echo |
+|---|---|---|---|---|
+| b79cd85 | 487,000 (416,000-494,000) | 4.4-4.5 | 55,000 (48,000-55,000) | 0.79-0.90 |
+| 21af8a7 | 399,000 (341,000-504,000) | 3.4-4.8 | 48,000 (43,000-49,000) | 0.72-0.76 |
+
+The later commit also paces the prewriting of segments, which raises the worker threads from 2.3 to 4.9% of the samples while a log grows. That explains only part of the difference, and side by side the later commit
+still took 0.90 of the time at depth 16. Five rounds on a grown log, on a third VM and without the old commit, gave the figures in `docs/performance.md`: 4.8 times Valkey. The gain is thus established side by side only.

@@ -107,6 +107,10 @@ An open loop stays behind: its clients also wake for their arrivals, and a fifth
 The failed updates had been put down to overload. They were a defect of the file-system library; see [filesystem-free-space.md](filesystem-free-space.md#a-nearly-full-node).
 The 25 ms rows with 8 threads, without a proxy and with `--rate` have its fix.
 
+The finished version against commit b79cd85, in three alternating runs of 60 s with 24 in flight: 320,000 (305,000-355,000) against 253,000 (214,000-286,000) updates/s. Both timed out 40,000 to 100,000 updates,
+and the new one fell to 210,000-250,000/s around the 25th second. The probable cause is the queue of the hottest node, where a closed loop puts its surplus; 50 nodes with 45,000 slots did not reproduce it.
+With 16 in flight, on another VM, the new version made 346,000, 399,000 and 403,000/s with 99, 0 and 0 timeouts. Three replicas made 172,000/s, and still had 12 needless failovers at 10 ms.
+
 **A wrong measurement.** Two equal runs reported 19 and 49 µs of server CPU per update. The benchmark's parent had the CPU share of one client among thousands, and took its first sample
 seconds late. It now raises its priority. The earlier CPU figures of saturated runs in this entry may be too low; their rates and latencies come from the clients and are not affected.
 

@@ -98,7 +98,7 @@ pacing only after 250 ms of long queues was tried, in alternating runs:
 | After 250 ms | 400, 438, 459 | 348, 421 | 264, 272, 275 | 201, 202 |
 
 It gains 20 to 50 ms in one column and loses in the next, and only where clients share the server's machine. The first row is worse than the table above; the
-VM and the pacer's limit both differ, and were not separated.
+VM and the pacer's limit both differ, and were not separated. With the limit back at 10 ms for replicated nodes, direct clients waited 357, 365 and 442 ms after `STOP`, and 272 and 275 ms after `KILL`.
 
 ## Not built
 
