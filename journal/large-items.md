@@ -65,6 +65,9 @@ An unconditional trim every 5 s was the longest stall of a 10 GiB node under `be
 3-5 ms. The heap is now trimmed that often only while it is 16 MiB larger than at the last trim of each minute. That node
 was not measured again.
 
+That growth was first measured as the heap's size. A soak then showed replicas growing by 1 to 2 MiB/s up to 172 MiB, and falling at each trim of the minute. After one large burst the heap keeps its size,
+and later ones fill its trimmed pages again unnoticed. The check now counts resident pages with `mincore`. No test had two bursts.
+
 ## Against 0.1.0
 
 Three alternating runs on an idle 32-core VM, one replica, in milliseconds. The cluster of 0.1.0 had one node, and the other 200.

@@ -1,1 +1,2 @@
-minitx_add_module(server DEPENDS minitx_administration minitx_etcd minitx_manager minitx_proxy minitx_replica)
+minitx_add_module(server DEPENDS minitx_administration minitx_etcd minitx_manager minitx_proxy minitx_replica
+  TEST_DEPENDS minitx_simulated_env)

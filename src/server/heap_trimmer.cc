@@ -1,7 +1,11 @@
 #include "server/heap_trimmer.h"
 
 #include <malloc.h>
+#include <sys/mman.h>
 #include <unistd.h>
+
+#include <algorithm>
+#include <vector>
 
 namespace minitx {
 namespace {
@@ -13,11 +17,21 @@ constexpr int kMaxHeapBlockBytes = 4 << 20;
 constexpr int kRetainedBytes = 32 << 20;
 constexpr size_t kRetainedBytesAfterTrim = size_t{4} << 20;
 // More than the buffers of a checkpoint.
-constexpr intptr_t kMinGrowthBytes = 16 << 20;
+constexpr size_t kMinGrowthBytes = size_t{16} << 20;
 constexpr Duration kCheckInterval = 5s;
 constexpr Duration kMaxTrimInterval = 60s;
 
-intptr_t get_heap_end() { return reinterpret_cast<intptr_t>(sbrk(0)); }
+char* get_heap_end() { return static_cast<char*>(sbrk(0)); }
+
+// Counts the pages of the heap from `start` on. Its size would miss the reuse of trimmed pages.
+size_t count_resident_bytes(char* start) {
+  const size_t page_bytes = getpagesize();
+  start -= reinterpret_cast<uintptr_t>(start) % page_bytes;
+  std::vector<unsigned char> pages(std::max<ptrdiff_t>(get_heap_end() - start, 0) / page_bytes);
+  mincore(start, pages.size() * page_bytes, pages.data());
+  return page_bytes *
+         std::ranges::count_if(pages, [](unsigned char page) { return (page & 1) != 0; });
+}
 
 }  // namespace
 
@@ -28,8 +42,8 @@ void configure_heap() {
 
 HeapTrimmer::HeapTrimmer(Scheduler& scheduler)
     : scheduler_(scheduler),
+      heap_start_(get_heap_end()),
       trim_time_(scheduler.read_clock()),
-      heap_end_(get_heap_end()),
       timer_(scheduler) {
   configure_heap();
   schedule_check();
@@ -44,11 +58,11 @@ void HeapTrimmer::schedule_check() {
 
 void HeapTrimmer::check_heap() {
   const bool is_periodic = scheduler_.get_time() - trim_time_ >= kMaxTrimInterval;
-  if (!is_periodic && get_heap_end() - heap_end_ < kMinGrowthBytes) return;
+  if (!is_periodic && count_resident_bytes(heap_start_) < resident_bytes_ + kMinGrowthBytes) return;
   malloc_trim(kRetainedBytesAfterTrim);
   if (!is_periodic) return;
   trim_time_ = scheduler_.get_time();
-  heap_end_ = get_heap_end();
+  resident_bytes_ = count_resident_bytes(heap_start_);
 }
 
 }  // namespace minitx

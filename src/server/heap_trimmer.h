@@ -1,7 +1,7 @@
 // The policy of a server's heap: freed memory is reused for a few seconds, and then released.
 #pragma once
 
-#include <cstdint>
+#include <cstddef>
 
 #include "env/scheduler.h"
 
@@ -12,7 +12,8 @@ namespace minitx {
 void configure_heap();
 
 // Calls configure_heap, and releases the free memory that a burst has left. That can block the
-// event loop for several milliseconds, so it happens only once a minute unless the heap has grown.
+// event loop for several milliseconds, so it happens only once a minute unless the resident part of
+// the heap has grown.
 class HeapTrimmer {
  public:
   explicit HeapTrimmer(Scheduler& scheduler);
@@ -22,9 +23,10 @@ class HeapTrimmer {
   void check_heap();
 
   Scheduler& scheduler_;
+  char* const heap_start_;
   // As of the last periodic trim.
   TimePoint trim_time_;
-  intptr_t heap_end_;
+  size_t resident_bytes_ = 0;
   Timer timer_;
 };
 
