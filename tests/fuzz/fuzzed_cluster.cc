@@ -88,7 +88,7 @@ void FuzzedCluster::wait_for_results() {
 
 void FuzzedCluster::restart_machine(TestMachine& machine) {
   machine.lose_power();
-  start(machine);
+  start_machine(machine);
 }
 
 void FuzzedCluster::write_past_checkpoint() {
@@ -145,7 +145,7 @@ void FuzzedCluster::run_server_scenario() {
   follower.kill();
   follower.disk.restore_snapshot();
   write_past_checkpoint();
-  start(follower);
+  start_machine(follower);
   world_.run_for(50ms);
   send_requests(
       get_replica(0).address,
@@ -164,7 +164,7 @@ void FuzzedCluster::run_server_scenario() {
   // A manager without state adopts the replicas' copies.
   get_manager().kill();
   get_manager().disk.restore_snapshot();
-  start(get_manager());
+  start_machine(get_manager());
   world_.run_for(100ms);
   kill_client();
 }
