@@ -234,9 +234,32 @@ It reported each of three planted defects within 12 s, and nothing for the same 
 **The mount,** checked once: eight threads raced `open`, `O_PATH`, `link`, `unlink`, `rename`, `rmdir` and `statfs` through 30 failovers.
 About 4,700 operations gave right contents or `ENOENT`, and `fs check` found no unlinked inode left.
 
+### Findings in the product
+
+No run broke P1 to P6: about 3,700 faults while the code changed, 1,663 on a38d5d6 and 1,304 on 7ed034e.
+
+**Freed heap stayed resident.** With three replicas, a soak of 15 minutes at b62c34e missed `flat_resources` narrowly (42 to 58 MiB), and one of
+21 minutes at a38d5d6 clearly (58 to 87 MiB). In the second, all replicas of one node grew by 1 to 2 MiB/s for two minutes, up to 172 MiB, and fell at each trim
+of the minute. Afterwards their heaps held 5 to 9 MiB, so it was no leak. 7ed034e trims when the resident part of the heap grows; see [large-items](large-items.md).
+The same soak then passed, with a peak of 75 MiB, but by only 0.3 MiB on one replica. Only one soak had had such a burst, so one run does not show that the change caused the pass.
+
+What starts such a burst is unknown. It coincided with manifests of 4 to 6 MiB, and lasted as long as `client_expiry`, which suggested the large
+reads of a killed client in each checkpoint's state. Clients that exited after one to three reads of 2 MiB did not reproduce it. Soaks of 17 and 16 minutes with
+all nodes up, side by side, passed and peaked at 85 MiB on both a38d5d6 and b79cd85. In those, the mean still rose from 40 to about 65 and 55 MiB, which is not explained either.
+
+**Goodput under overload** missed its target in 8 of the first 12 runs of 7ed034e, after 0 of 12 on a38d5d6; other programs kept the VM busy during both. Runs side by side with one replica
+show no consistent difference between the commits. The misses stay open, and `docs/guarantees.md` counts all runs.
+
+| Side by side | `kv` | `fs` |
+|---|---|---|
+| a38d5d6 | 1.13, 0.88, 1.05 | 0.80, 1.06, 0.64 |
+| 7ed034e | 1.01, 0.77, 0.86 | 0.90, 1.14, 1.38 |
+| b79cd85 | 1.93, 0.98, 1.02, 1.20 | 0.99, 0.73, 0.83, 0.88 |
+| 7ed034e | 1.97, 1.09, 1.02, 1.08 | 0.81, 0.69, 0.82, 0.99 |
+
 ### What failed in the check itself
 
-No run found a defect in the product. A model that did not write them reviewed the last two replacements.
+A model that did not write them reviewed the last two replacements.
 
 | Attempt | Result | Replacement |
 |---|---|---|
@@ -257,4 +280,4 @@ A model that wrote none of these changes read every changed line of the existing
 | 985c080: one campaign per test | Yes | The same seeds, fault groups and counts. The two new faults join two of the groups. |
 | 92cb448, 6d69b6e: the pass interval's limit is a parameter | Yes | The product's limit changed on purpose, and the test now asserts equality with it. |
 | 7e0f3df: the descriptor shortage tests skip the sanitizers | Yes | They are new, and run in the plain build. UBSan needs a descriptor itself. |
-| 1cf5796, 32856c1: reserved ports and renamed helpers | Yes | No assertion changed. |
+| 1cf5796, 32856c1, b71bbbf: reserved ports and renamed helpers | Yes | No assertion changed. |
