@@ -133,3 +133,14 @@ repeats to about 3%: 30 nodes and 150 clients at 5,000 updates/s, or 8 nodes and
 | A pool for coroutine frames, which are 17 of an operation's 27 allocations | | -2, -1, +5% | No |
 
 The misses that the profile charges to `malloc` move to the first use of the block. Only less code and data per operation would remove them.
+
+## Open: four saturated nodes are slower than in 0.1.0
+
+`measure_scale.py --nodes N --clients 320 --depth 4 --duration 2s` on an idle VM, in three alternating runs. Thousands of updates/s:
+
+| Nodes | 0.1.0 | b79cd85 | 7ed034e |
+|---|---|---|---|
+| 1 | 72-76 | 68-86 | 74-84 |
+| 4 | 72-84 | 55-69 | 59-65 |
+
+The loss of a quarter at four nodes precedes b79cd85. It has not been profiled. The backlog and the attempt window of [overload.md](overload.md) are the first suspects.
