@@ -2,15 +2,13 @@
 
 #include <linux/mman.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cerrno>
 #include <cstdint>
-#include <fstream>
 #include <memory>
 #include <mutex>
-#include <set>
-#include <string>
 
 #include "base/errors.h"
 
@@ -60,26 +58,22 @@ char* map_aligned(size_t size) {
   return data;
 }
 
-// mremap moves one kernel mapping at a time, and the kernel does not always merge the parts into
-// which madvise has split the range.
+// Asks to extend the range without its last page over that page, which never succeeds. The error
+// is EFAULT if the range has several mappings. Unlike /proc/self/maps, this needs no descriptor.
+bool is_one_mapping(char* start, size_t size) {
+  return mremap(start, size - getpagesize(), size, 0) == MAP_FAILED && errno == ENOMEM;
+}
+
+// Before Linux 6.17, mremap moves only one mapping at a time. Growth and madvise split the range
+// into several, always between two huge pages.
 void move_pages(char* source, size_t size, char* destination) {
-  const auto address = reinterpret_cast<uintptr_t>(source);
-  std::set<size_t> end_offsets{size};
-  std::ifstream mappings("/proc/self/maps");
-  for (std::string line; std::getline(mappings, line);) {
-    const uintptr_t start_address = std::stoull(line, nullptr, 16);
-    if (start_address > address && start_address < address + size) {
-      end_offsets.insert(start_address - address);
-    }
+  if (size > kHugePageBytes && !is_one_mapping(source, size)) {
+    const size_t head_bytes = round_up_to_huge_page(size / 2);
+    move_pages(source, head_bytes, destination);
+    return move_pages(source + head_bytes, size - head_bytes, destination + head_bytes);
   }
-  size_t offset = 0;
-  for (const size_t end_offset : end_offsets) {
-    const size_t length = end_offset - offset;
-    MINITX_CHECK(mremap(source + offset, length, length, MREMAP_MAYMOVE | MREMAP_FIXED,
-                        destination + offset) != MAP_FAILED,
-                 "mremap failed: offset={} length={} errno={}", offset, length, errno);
-    offset = end_offset;
-  }
+  MINITX_CHECK(mremap(source, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, destination) != MAP_FAILED,
+               "mremap failed: size={} errno={}", size, errno);
 }
 
 }  // namespace
