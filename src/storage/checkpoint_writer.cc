@@ -10,8 +10,6 @@ namespace {
 
 // The log volume between checkpoints, relative to the size of the last one.
 constexpr uint64_t kLogToCheckpointRatio = 4;
-// Updates wait for a running checkpoint at this multiple of max_checkpoint_log_bytes.
-constexpr uint64_t kMaxReplayFactor = 4;
 
 constexpr size_t kStepExtentCount = 8;
 // The lag level rises with each 1/kLagLevelDivisor of due_bytes_, and doubles the rounds. The
@@ -31,8 +29,6 @@ CheckpointWriter::CheckpointWriter(StorageContext& context, CheckpointStore& sto
       image_(image),
       log_(log),
       on_finished_(std::move(on_finished)),
-      inherited_bytes_(log.get_replay_bytes() -
-                       std::min(log.get_replay_bytes(), context.options.max_checkpoint_log_bytes)),
       policy_(store.get_manifest().chunk_bytes, context.options.step_bytes),
       transfer_(context, [this](Duration write_time) { return get_pause(write_time); }),
       timer_(context.scheduler),
@@ -52,10 +48,6 @@ bool CheckpointWriter::is_due() const {
       log_.get_replay_bytes() >= due_bytes_ && log_.get_last_lsn() > manifest.anchor.checkpoint_lsn;
   return !is_running() && (is_log_full || is_requested_) &&
          log_.get_last_lsn() >= manifest.consistent_lsn;
-}
-
-uint64_t CheckpointWriter::get_max_replay_bytes() const {
-  return kMaxReplayFactor * context_.options.max_checkpoint_log_bytes + inherited_bytes_;
 }
 
 void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
@@ -201,7 +193,6 @@ void CheckpointWriter::commit_manifest() {
 
 void CheckpointWriter::finish_checkpoint() {
   phase_ = Phase::kIdle;
-  inherited_bytes_ = 0;
   StorageStatistics& statistics = context_.statistics;
   set_due_bytes(statistics.checkpoint_written_bytes - begin_written_bytes_);
   ++statistics.checkpoint_count;

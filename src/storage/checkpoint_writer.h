@@ -25,9 +25,8 @@ class CheckpointWriter {
   bool is_running() const { return phase_ != Phase::kIdle; }
   // Returns whether updates must wait for the running checkpoint, to bound the time of a restart.
   bool is_blocking_updates() const {
-    return is_running() && log_.get_replay_bytes() > get_max_replay_bytes();
+    return is_running() && log_.get_replay_bytes() > context_.options.get_max_replay_bytes();
   }
-  uint64_t get_max_replay_bytes() const;
   void begin_checkpoint(Bytes snapshot);
   // Call it whenever `persisted_lsn` or the synced LSN advances.
   void commit_if_persisted(Lsn persisted_lsn);
@@ -57,9 +56,6 @@ class CheckpointWriter {
   Lsn persisted_lsn_ = 0;
   // The log volume after which a checkpoint is due.
   uint64_t due_bytes_ = 0;
-  // By how much the log exceeded max_checkpoint_log_bytes at the reload, as after a cut of that
-  // option. Waiting would not shorten it, so it does not count against the first checkpoint.
-  uint64_t inherited_bytes_;
   // Log::get_position and checkpoint_written_bytes at the start of the running checkpoint.
   uint64_t begin_position_ = 0;
   uint64_t begin_written_bytes_ = 0;

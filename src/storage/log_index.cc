@@ -13,7 +13,8 @@ void LogIndex::add_segment(LogSegment segment) {
 
 const LogSpan* LogIndex::add_frame(const FrameHeader& header, uint64_t offset) {
   const uint64_t size = header.get_frame_bytes();
-  segments_.back().file_bytes = std::max(segments_.back().file_bytes, offset + size);
+  end_offset_ = offset + size;
+  segments_.back().file_bytes = std::max(segments_.back().file_bytes, end_offset_);
   end_lsn_ = header.last_lsn;
   if (!spans_.empty() && spans_.back().segment_sequence == header.segment_sequence &&
       spans_.back().size < span_bytes_) {

@@ -35,6 +35,8 @@ class LogIndex {
   // Adds a frame to the last segment. Returns its span, or nullptr if it needs none.
   const LogSpan* add_frame(const FrameHeader& header, uint64_t offset);
   LogSegment remove_first_segment();
+  // Ends the last segment after its last frame, and returns its new size.
+  uint64_t trim_last_segment() { return segments_.back().file_bytes = end_offset_; }
 
   const std::deque<LogSegment>& get_segments() const { return segments_; }
   const std::string& get_file_name(const LogSpan& span) const;
@@ -51,6 +53,7 @@ class LogIndex {
   std::deque<LogSegment> segments_;
   std::deque<LogSpan> spans_;
   Lsn end_lsn_;
+  uint64_t end_offset_ = 0;  // In the last segment.
   uint64_t span_bytes_;
 };
 

@@ -130,8 +130,14 @@ void Storage::open_log() {
     queue_->push_directory_sync();
   }
   if (!scan->index.get_segments().empty()) {
-    // After a process crash, the last frame can be readable without being durable.
     queue_->push_open(scan->index.get_segments().back().file_name, recovered_file_);
+    // Each start begins a new segment, so repeated crashes would add one each to a full log.
+    if (scan->index.count_bytes_before(UINT64_MAX) > context_.options.get_max_replay_bytes()) {
+      queue_->push([this, size = scan->index.trim_last_segment()](DiskCallback callback) {
+        recovered_file_->truncate(size, std::move(callback));
+      });
+    }
+    // After a process crash, the last frame can be readable without being durable.
     queue_->push_sync(recovered_file_);
   }
   queue_->push_task([this, scan = *std::move(scan)]() mutable {
@@ -301,7 +307,7 @@ Status Storage::get_write_status() const {
   }
   if (writer_ != nullptr && writer_->is_blocking_updates()) {
     return make_error(StatusCode::kUnavailable, "the checkpoint lags: replay_bytes={} limit={}",
-                      log_->get_replay_bytes(), writer_->get_max_replay_bytes());
+                      log_->get_replay_bytes(), options.get_max_replay_bytes());
   }
   return {};
 }

@@ -38,6 +38,9 @@ struct StorageOptions {
   Duration scrub_interval = 5s;
   // Interval between attempts to write to a full disk.
   Duration full_disk_retry_delay = 100ms;
+
+  // Updates wait for the running checkpoint while the log after the previous one exceeds this.
+  uint64_t get_max_replay_bytes() const { return 4 * max_checkpoint_log_bytes; }
 };
 
 }  // namespace minitx

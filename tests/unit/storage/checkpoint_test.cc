@@ -95,21 +95,41 @@ TEST_F(CheckpointTest, DiskUseStaysBounded) {
   EXPECT_LT(get_storage().get_statistics().checkpoint_stored_bytes, 2 * kTestImageBytes);
 }
 
-TEST_F(CheckpointTest, LogFromBeforeACutOfTheLimitBlocksNoUpdate) {
+TEST_F(CheckpointTest, CrashesDuringCheckpointsKeepTheLogWithinItsLimit) {
+  constexpr int kCrashCount = 30;
+  replica_.runs_checkpoints = false;
+  for (int crash_index = 0; crash_index < kCrashCount; ++crash_index) {
+    // Like the record that starts a ballot, this one does not wait for the checkpoint.
+    replica_.sync_random_writes(1);
+    replica_.begin_checkpoint();
+    while (get_storage().get_write_status().ok()) replica_.sync_random_writes(1);
+    crash_index % 2 == 0 ? replica_.kill() : replica_.lose_power();
+    ASSERT_THAT(replica_.start(), IsOk());
+  }
+  const StorageOptions& options = replica_.options;
+  const uint64_t limit_bytes = 4 * options.max_checkpoint_log_bytes + options.max_segment_bytes +
+                               2 * kCrashCount * kDiskBlockBytes;
+  EXPECT_LE(get_storage().get_statistics().replay_log_bytes, limit_bytes);
+  // The directory also has a free segment and a checkpoint.
+  EXPECT_LE(count_disk_bytes(), limit_bytes + options.max_segment_bytes + kTestImageBytes);
+  replica_.check_contents();
+  replica_.complete_checkpoint();
+  EXPECT_THAT(get_storage().get_write_status(), IsOk());
+}
+
+TEST_F(CheckpointTest, UpdatesWaitForOneCheckpointAfterACutOfTheLimit) {
   replica_.runs_checkpoints = false;
   replica_.sync_random_writes(200);
   restart_with_checkpoint_log_bytes(4 * kDiskBlockBytes);
   replica_.begin_checkpoint();
-  replica_.sync_random_writes(12);
+  EXPECT_THAT(get_storage().get_write_status(), HasError(StatusCode::kUnavailable, "limit=65536"));
+  replica_.complete_checkpoint();
+  replica_.begin_checkpoint();
+  replica_.sync_random_writes(16);
   EXPECT_THAT(get_storage().get_write_status(), IsOk());
-  // The limit still applies to the new log, and to all of it from the next checkpoint on.
   replica_.sync_random_writes(1);
   EXPECT_THAT(get_storage().get_write_status(),
               HasError(StatusCode::kUnavailable, "checkpoint lags"));
-  replica_.complete_checkpoint();
-  replica_.begin_checkpoint();
-  replica_.sync_random_writes(4);
-  EXPECT_THAT(get_storage().get_write_status(), HasError(StatusCode::kUnavailable, "limit=65536"));
 }
 
 TEST_F(CheckpointTest, DoesNotPauseWhileUpdatesWaitForIt) {
