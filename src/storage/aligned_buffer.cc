@@ -1,9 +1,6 @@
 #include "storage/aligned_buffer.h"
 
 #include <algorithm>
-#include <cstring>
-
-#include "base/errors.h"
 
 namespace minitx {
 
@@ -24,12 +21,16 @@ std::span<char> AlignedBuffer::reset(size_t size) {
   return {extend(size), size};
 }
 
+// The aligned_alloc of glibc before 2.38 cannot reuse a freed buffer for one of the same size, so
+// the heap would keep growing. See journal/heap-fragmentation.md.
 void AlignedBuffer::reserve(size_t min_capacity) {
   capacity_ = round_up_to_block(std::max(min_capacity, 2 * capacity_));
-  auto* data = static_cast<char*>(std::aligned_alloc(kDiskBlockBytes, capacity_));
-  MINITX_CHECK(data != nullptr, "out of memory: capacity={}", capacity_);
+  auto allocation = std::make_unique_for_overwrite<char[]>(capacity_ + kDiskBlockBytes);
+  const auto address = reinterpret_cast<uintptr_t>(allocation.get());
+  char* const data = allocation.get() + (round_up_to_block(address) - address);
   std::ranges::copy(get_view(), data);
-  data_.reset(data);
+  allocation_ = std::move(allocation);
+  data_ = data;
 }
 
 }  // namespace minitx

@@ -1,7 +1,6 @@
 // A growable byte buffer that is aligned for direct I/O.
 #pragma once
 
-#include <cstdlib>
 #include <memory>
 #include <span>
 
@@ -13,7 +12,7 @@ constexpr uint64_t round_up_to_block(uint64_t size) {
   return (size + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
 }
 
-// Growing invalidates pointers and views.
+// Growing invalidates pointers and views. After a move, only assign to the source or destroy it.
 class AlignedBuffer {
  public:
   // Adds `size` uninitialised bytes and returns their address.
@@ -22,7 +21,7 @@ class AlignedBuffer {
       reserve(size_ + size);
     }
     size_ += size;
-    return data_.get() + size_ - size;
+    return data_ + size_ - size;
   }
   void append(ByteView data);
   // Adds zeros up to a multiple of kDiskBlockBytes.
@@ -33,17 +32,14 @@ class AlignedBuffer {
   std::span<char> reset(size_t size);
 
   size_t get_size() const { return size_; }
-  char* get_data() { return data_.get(); }
-  ByteView get_view() const { return {data_.get(), size_}; }
+  char* get_data() { return data_; }
+  ByteView get_view() const { return {data_, size_}; }
 
  private:
-  struct Deleter {
-    void operator()(char* data) const { std::free(data); }
-  };
-
   void reserve(size_t min_capacity);
 
-  std::unique_ptr<char, Deleter> data_;
+  std::unique_ptr<char[]> allocation_;
+  char* data_ = nullptr;  // The first aligned byte of allocation_.
   size_t size_ = 0;
   size_t capacity_ = 0;
 };
