@@ -16,6 +16,20 @@
 namespace minitx {
 namespace {
 
+StatusOr<std::string> read_descriptor(int descriptor, std::string_view name) {
+  std::string contents;
+  std::array<char, 65536> buffer;
+  while (const ssize_t length = read(descriptor, buffer.data(), buffer.size())) {
+    if (length < 0) return make_system_error("read", name);
+    if (contents.size() + length > kMaxReadFileBytes) {
+      return make_error(StatusCode::kInvalidArgument, "{} is too large: limit_bytes={}", name,
+                        kMaxReadFileBytes);
+    }
+    contents.append(buffer.data(), length);
+  }
+  return contents;
+}
+
 Status write_and_sync(const std::string& path, int flags, std::string_view contents) {
   const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
   if (descriptor < 0) return make_system_error("open", path);
@@ -28,11 +42,12 @@ Status write_and_sync(const std::string& path, int flags, std::string_view conte
   return fsync(descriptor) == 0 ? Status() : make_system_error("sync", path);
 }
 
-// Only a privileged process can give a file to another owner.
+// Only a privileged process can set another owner, but any member of the group can set the group.
 Status copy_permissions(const std::string& source_path, const std::string& path) {
   struct stat source {};
   if (stat(source_path.c_str(), &source) != 0) return {};
-  if ((chown(path.c_str(), source.st_uid, source.st_gid) != 0 && errno != EPERM) ||
+  if ((chown(path.c_str(), -1, source.st_gid) != 0 && errno != EPERM) ||
+      (chown(path.c_str(), source.st_uid, -1) != 0 && errno != EPERM) ||
       chmod(path.c_str(), source.st_mode & ACCESSPERMS) != 0) {
     return make_system_error("set the permissions of", path);
   }
@@ -56,17 +71,11 @@ StatusOr<std::string> read_file(const std::string& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return make_system_error("open", path);
   const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
-  std::string contents;
-  std::array<char, 65536> buffer;
-  while (const ssize_t length = read(descriptor, buffer.data(), buffer.size())) {
-    if (length < 0) return make_system_error("read", path);
-    if (contents.size() + length > kMaxReadFileBytes) {
-      return make_error(StatusCode::kInvalidArgument, "{} is too large: limit_bytes={}", path,
-                        kMaxReadFileBytes);
-    }
-    contents.append(buffer.data(), length);
-  }
-  return contents;
+  return read_descriptor(descriptor, path);
+}
+
+StatusOr<std::string> read_standard_input() {
+  return read_descriptor(STDIN_FILENO, "the standard input");
 }
 
 std::string_view strip_byte_order_mark(std::string_view text) {

@@ -15,6 +15,9 @@ inline constexpr size_t kMaxReadFileBytes = size_t{256} << 20;
 
 // Also reads pipes and files under /proc. Fails beyond kMaxReadFileBytes.
 StatusOr<std::string> read_file(const std::string& path);
+// Like read_file, from the current position. Opening /dev/stdin would restart a regular file at
+// offset 0, and fails for a socket.
+StatusOr<std::string> read_standard_input();
 // Returns `text` without the UTF-8 byte order mark that some editors put first.
 std::string_view strip_byte_order_mark(std::string_view text);
 // After a crash the file has either its old or its new contents. Follows symbolic links, and keeps
