@@ -172,7 +172,7 @@ Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uin
   if (auto error = check_range(offset, length)) co_return *error;
   Volume& volume = transaction.get_volume();
   const NodeId node_id = placement.node_id.value_or(id.get_node_id());
-  if (!volume.channel.contains(get_group_address(node_id, 0))) {
+  if (node_id >= kMaxNodeCount || !volume.channel.contains(get_group_address(node_id, 0))) {
     co_return make_errno(EINVAL, "node has no blocks: node_id={} node_count={}", node_id,
                          volume.channel.get_node_count());
   }

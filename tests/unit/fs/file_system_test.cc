@@ -99,6 +99,7 @@ TEST_F(FileSystemTest, RejectsBadArguments) {
   EXPECT_EQ(get_errno(fs_->truncate(file, kMaxFileBytes + 1)), EFBIG);
   EXPECT_EQ(get_errno(fs_->read(file, 0, kMaxTransferBytes + 1)), EINVAL);
   EXPECT_EQ(get_errno(fs_->allocate_blocks(file, 0, 1, {.node_id = 3})), EINVAL);
+  EXPECT_EQ(get_errno(fs_->allocate_blocks(file, 0, 1, {.node_id = 1U << 31})), EINVAL);
   EXPECT_EQ(get_errno(fs_->get_attributes({})), ESTALE);
   EXPECT_EQ(get_errno(fs_->set_attributes({UINT64_MAX, file.generation}, {})), ESTALE);
   EXPECT_EQ(get_errno(fs_->unpin(file)), EINVAL);
