@@ -53,17 +53,7 @@ void add_load_options(CLI::App& command, bench::BenchOptions& options) {
       ->check(CLI::Range(1U, kMaxDepth));
   add_duration_option(command, "--duration", options.duration, "Measured time");
   add_duration_option(command, "--warm-up", options.warm_up, "Unmeasured load before it");
-  add_duration_option(command, "--timeout", options.execute_options.timeout, "Of one operation");
-  command
-      .add_option_function<std::string>(
-          "--ack",
-          [&](const std::string& name) {
-            options.execute_options.ack =
-                name == "early" ? Acknowledgment::kEarly : Acknowledgment::kDurable;
-          },
-          "Acknowledgment mode")
-      ->check(CLI::IsMember({"durable", "early"}))
-      ->default_str("durable");
+  add_execute_options(command, options.execute_options, "Of one operation");
   command.add_option("--seed", options.seed, "Random seed; default: a new one");
   command.add_option_function<NodeId>(
       "--watch-node", [&](NodeId node_id) { options.watched_node_id = node_id; },

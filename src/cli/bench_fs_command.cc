@@ -23,9 +23,15 @@ void register_fs_benchmark(CLI::App& bench) {
       ->default_str("mixed");
   command.add_option("--read-ratio", options->reads_per_update, "Reads per update")
       ->check(create_range_validator(0, 1000));
+  const auto store_node_mix = [options](const std::vector<double>& weights) {
+    if (weights.size() != options->node_mix.size()) {
+      throw CLI::ValidationError("--node-mix", "expected three weights, such as 70,24,6");
+    }
+    std::copy(weights.begin(), weights.end(), options->node_mix.begin());
+  };
   command
-      .add_option("--node-mix", options->node_mix,
-                  "Weights of updates on 1, 2, and 3 or more nodes")
+      .add_option_function<std::vector<double>>("--node-mix", store_node_mix,
+                                                "Weights of updates on 1, 2, and 3 or more nodes")
       ->delimiter(',')
       ->check(create_range_validator(0, 100))
       ->default_str("70,24,6");

@@ -6,6 +6,7 @@
 
 #include "config/cluster_file.h"
 #include "config/files.h"
+#include "config/units.h"
 
 namespace minitx::cli {
 namespace {
@@ -14,6 +15,11 @@ template <typename Value>
 Value get_option_value(const std::string& option_name, StatusOr<Value> value) {
   if (!value.ok()) throw CLI::ValidationError(option_name, value.status().message());
   return *std::move(value);
+}
+
+std::string check_node_size(const std::string& text) {
+  const StatusOr<uint64_t> size_bytes = parse_size(text);
+  return size_bytes.ok() ? validate_node_size(*size_bytes).message() : "";
 }
 
 }  // namespace
@@ -44,6 +50,7 @@ CLI::Option* add_node_options(CLI::App& command, PlacementOptions& placement) {
       ->default_str(placement.replica_count == 0 ? "" : std::to_string(placement.replica_count))
       ->needs(nodes);
   add_size_option(command, "--node-size", placement.node_size_bytes, "Address space of each node")
+      ->check(CLI::Validator(check_node_size, ""))
       ->needs(nodes);
   return nodes;
 }

@@ -49,6 +49,11 @@ std::string normalize_unsigned_integer(std::string& value) {
   return "";
 }
 
+std::string check_nonzero_duration(const std::string& text) {
+  const StatusOr<Duration> duration = parse_duration(text);
+  return duration.ok() && *duration == Duration::zero() ? "the duration must be positive" : "";
+}
+
 }  // namespace
 
 void configure_options(CLI::App& app) {
@@ -72,7 +77,7 @@ void configure_options(CLI::App& app) {
 void set_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
     Status status = action();
-    if (std::fflush(stdout) != 0 && status.ok()) status = make_system_error("write", "the output");
+    if (Status flushed = write_output(""); status.ok()) status = std::move(flushed);
     if (status.ok()) return;
     fmt::print(stderr, "minitx: {}\n", status.message());
     exit_with_code(get_exit_code(status));
@@ -80,6 +85,12 @@ void set_action(CLI::App& command, std::function<Status()> action) {
 }
 
 void exit_with_code(ExitCode code) { throw CLI::RuntimeError(static_cast<int>(code)); }
+
+Status write_output(std::string_view text) {
+  const bool is_written =
+      std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0;
+  return is_written ? Status() : make_system_error("write", "the output");
+}
 
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file) {
   return command.add_option("--cluster", cluster_file, "cluster.toml, or its directory")
@@ -98,6 +109,18 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
                                  const std::string& description) {
   return add_parsed_option(command, name, duration, description, parse_duration, format_duration)
       ->type_name("DURATION");
+}
+
+void add_execute_options(CLI::App& command, ExecuteOptions& options,
+                         const std::string& timeout_description) {
+  const auto store_ack = [&options](const std::string& name) {
+    options.ack = name == "early" ? Acknowledgment::kEarly : Acknowledgment::kDurable;
+  };
+  command.add_option_function<std::string>("--ack", store_ack, "Acknowledgment mode")
+      ->check(CLI::IsMember({"durable", "early"}))
+      ->default_str("durable");
+  add_duration_option(command, "--timeout", options.timeout, timeout_description)
+      ->check(CLI::Validator(check_nonzero_duration, ""));
 }
 
 }  // namespace minitx::cli

@@ -13,6 +13,7 @@
 #include <functional>
 #include <string>
 
+#include "minitx/minitransaction.h"
 #include "minitx/status.h"
 #include "minitx/types.h"
 
@@ -24,12 +25,15 @@ enum class ExitCode : uint8_t {
   kInvalidArgument = 2,
   kNotCommitted = 3,  // A compare or an allocation failed.
   kOutcomeUnknown = 4,
+  kResultNotPrinted = 5,  // An update committed, but the standard output failed.
 };
 
 // Runs `action` after parsing. An error is printed to stderr and sets the exit code.
 void set_action(CLI::App& command, std::function<Status()> action);
 // Ends an action without a message, unwinding the stack.
 [[noreturn]] void exit_with_code(ExitCode code);
+// Writes `text` to stdout and flushes it.
+Status write_output(std::string_view text);
 
 // Call once every command is registered. Makes each option refuse an empty value and read integers
 // as decimal, and each environment variable apply only to the command that runs.
@@ -42,5 +46,8 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
                              const std::string& description);
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
                                  const std::string& description);
+// Adds --ack, and --timeout, which must be positive.
+void add_execute_options(CLI::App& command, ExecuteOptions& options,
+                         const std::string& timeout_description);
 
 }  // namespace minitx::cli

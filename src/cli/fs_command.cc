@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "fs/status.h"
+#include "fs/volume.h"
 #include "fs_bench/journal.h"
 #include "minitx/fs/check.h"
 #include "mount/mount.h"
@@ -128,16 +129,32 @@ Status print_usage(fs::FileSystem& file_system) {
   return {};
 }
 
+Status check_geometry(fs::FileSystem& file_system, const fs::FormatOptions& options) {
+  const uint64_t inodes_per_group =
+      file_system.get_volume().geometry[fs::Table::kInodes].unit_count;
+  if (inodes_per_group == options.inodes_per_group) return {};
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "the file system exists with inodes_per_group={}, so --inodes-per-group {} does not apply",
+      inodes_per_group, options.inodes_per_group);
+}
+
 void register_format_command(CLI::App& parent) {
   auto cluster_file = std::make_shared<std::string>();
   auto options = std::make_shared<fs::FormatOptions>();
   CLI::App& command = *parent.add_subcommand("format", "Create the file system, unless it exists");
   add_cluster_option(command, *cluster_file);
-  command
-      .add_option("--inodes-per-group", options->inodes_per_group,
-                  "Inodes in each 4 MiB; a multiple of 64 up to 8192")
-      ->capture_default_str();
-  set_action(command, [=] { return use_file_system(*cluster_file, *options, print_usage); });
+  const CLI::Option* inode_option =
+      command
+          .add_option("--inodes-per-group", options->inodes_per_group,
+                      "Inodes in each 4 MiB; a multiple of 64 up to 8192")
+          ->capture_default_str();
+  set_action(command, [=] {
+    return use_file_system(*cluster_file, *options, [&](fs::FileSystem& file_system) {
+      if (inode_option->count() > 0) MINITX_RETURN_IF_ERROR(check_geometry(file_system, *options));
+      return print_usage(file_system);
+    });
+  });
 }
 
 void register_mount_command(CLI::App& parent) {

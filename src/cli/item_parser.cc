@@ -116,7 +116,7 @@ StatusOr<uint64_t> parse_number(const std::string& text, std::string_view name,
 }
 
 StatusOr<Bytes> parse_data(const std::string& text) {
-  if (text == "-") return read_file("/dev/stdin");
+  if (text == "-") return read_standard_input();
   if (text.starts_with("0x")) {
     return make_error(StatusCode::kInvalidArgument,
                       "ambiguous data \"{0}\": write hex:{1} for these bytes, u64:{0} for a "
@@ -147,8 +147,16 @@ StatusOr<std::vector<std::string>> split_words(const std::string& line) {
   std::istringstream input(line);
   std::vector<std::string> words;
   while (!(input >> std::ws).eof()) {
+    const bool is_quoted = input.peek() == '"';
+    const std::streampos start = input.tellg();
     if (!(input >> std::quoted(words.emplace_back()))) {
       return Status(StatusCode::kInvalidArgument, "a double quote is not closed");
+    }
+    if (!is_quoted) continue;
+    // std::quoted drops the backslash of any escape, so it would read "\n" as "n".
+    if ((std::ostringstream() << std::quoted(words.back())).tellp() != input.tellg() - start) {
+      return Status(StatusCode::kInvalidArgument,
+                    R"(unknown escape: expected \" or \\; write other bytes with hex:)");
     }
   }
   return words;

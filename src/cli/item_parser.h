@@ -16,7 +16,7 @@ StatusOr<uint64_t> parse_number(const std::string& text, std::string_view name,
 // for the standard input.
 StatusOr<Bytes> parse_data(const std::string& text);
 
-// Splits at white space. Double quotes, with backslash escapes, may enclose a whole word.
+// Splits at white space. Double quotes, with the escapes \" and \\, may enclose a whole word.
 StatusOr<std::vector<std::string>> split_words(const std::string& line);
 
 // Appends the item that `words` describes, such as {"read", "0", "4096", "8"}.

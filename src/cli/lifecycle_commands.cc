@@ -79,7 +79,6 @@ Status run_up(const CLI::App& command, const LifecycleOptions& options) {
   const bool may_create = options.placement.node_count > 0;
   const std::string cluster_file = resolve_cluster_file(options.cluster_file);
   if (may_create) {
-    MINITX_RETURN_IF_ERROR(validate_node_size(options.placement.node_size_bytes));
     MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(cluster_file)));
   } else if (!std::filesystem::exists(cluster_file)) {
     return make_error(StatusCode::kInvalidArgument,

@@ -29,12 +29,9 @@ Status run_top(const MonitoringOptions& options) {
     std::this_thread::sleep_until(previous_time + options.interval);
     ClusterReport current = client->get_cluster_report();
     const Clock::time_point now = Clock::now();
-    fmt::print("{}{}",
-               isatty(STDOUT_FILENO) == 1 ? kClearScreen
-               : index == 0               ? ""
-                                          : "\n",
-               format_top_view(previous, current, now - previous_time, options.row_count));
-    std::fflush(stdout);
+    const char* separator = isatty(STDOUT_FILENO) == 1 ? kClearScreen : index == 0 ? "" : "\n";
+    MINITX_RETURN_IF_ERROR(write_output(
+        separator + format_top_view(previous, current, now - previous_time, options.row_count)));
     previous = std::move(current);
     previous_time = now;
   }

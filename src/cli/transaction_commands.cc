@@ -1,6 +1,8 @@
 // minitx read, write and exec: one minitransaction from the shell.
+#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -25,7 +27,8 @@ constexpr const char* kItemHelp = R"(Each item is one argument, or one line of -
   add      NODE OFFSET DELTA
   maximize NODE OFFSET VALUE
   allocate NODE OFFSET LENGTH [count=N]
-The exit code is 3 if a compare or an allocation failed, and 4 if the outcome is unknown.
+The exit code is 3 if a compare or an allocation failed, 4 if the outcome is unknown, and 5 if
+an update committed but its result could not be printed.
 )";
 
 struct TransactionOptions {
@@ -39,13 +42,12 @@ struct TransactionOptions {
   std::vector<std::string> items;
   std::string item_file;
 
-  std::string ack = "durable";
-  Duration timeout = std::chrono::seconds(10);
+  ExecuteOptions execution;
   bool prints_json = false;
   bool prints_raw = false;
 };
 
-void print_json(const TransactionResult& result) {
+std::string format_json(const TransactionResult& result) {
   using Json = nlohmann::ordered_json;
   Json output = {
       {"committed", result.committed},    {"durable", result.durable},
@@ -56,49 +58,53 @@ void print_json(const TransactionResult& result) {
     output["failed_compares"].push_back(
         {{"index", compare.index}, {"actual", absl::BytesToHexString(compare.actual)}});
   }
-  fmt::print("{}\n", output.dump());
+  return output.dump() + "\n";
 }
 
-void print_text(const TransactionResult& result) {
-  fmt::print("{}\n", result.committed ? "committed" : "not committed");
+std::string format_text(const TransactionResult& result) {
+  std::string text = result.committed ? "committed\n" : "not committed\n";
   for (size_t index = 0; index < result.reads.size(); ++index) {
-    fmt::print("read {}: hex:{}\n", index, absl::BytesToHexString(result.reads[index]));
+    text += fmt::format("read {}: hex:{}\n", index, absl::BytesToHexString(result.reads[index]));
   }
   for (size_t index = 0; index < result.allocations.size(); ++index) {
-    fmt::print("allocate {}: {}\n", index, fmt::join(result.allocations[index], " "));
+    text += fmt::format("allocate {}: {}\n", index, fmt::join(result.allocations[index], " "));
   }
   for (const FailedCompare& compare : result.failed_compares) {
-    fmt::print("compare {} failed: actual hex:{}\n", compare.index,
-               absl::BytesToHexString(compare.actual));
+    text += fmt::format("compare {} failed: actual hex:{}\n", compare.index,
+                        absl::BytesToHexString(compare.actual));
   }
   for (const uint32_t index : result.failed_allocations) {
-    fmt::print("allocate {} failed: too few clear bits\n", index);
+    text += fmt::format("allocate {} failed: too few clear bits\n", index);
   }
+  return text;
 }
 
-void print_read(const TransactionResult& result) {
-  fmt::print("{}\n", absl::BytesToHexString(result.reads.front()));
+std::string format_first_read(const TransactionResult& result) {
+  return absl::BytesToHexString(result.reads.front()) + "\n";
+}
+
+bool is_modification(const Minitransaction::Item& item) {
+  return item.kind != ItemKind::kCompare && item.kind != ItemKind::kRead;
 }
 
 Status execute_and_print(const Minitransaction& transaction, const TransactionOptions& options,
-                         void (*print_default)(const TransactionResult&)) {
-  MINITX_ASSIGN_OR_RETURN(const auto client,
-                          Client::connect(options.cluster_file, {.connect_timeout = options.timeout,
-                                                                 .use_background_thread = false}));
-  const Acknowledgment ack =
-      options.ack == "early" ? Acknowledgment::kEarly : Acknowledgment::kDurable;
+                         std::string (*format_default)(const TransactionResult&)) {
+  MINITX_ASSIGN_OR_RETURN(
+      const auto client,
+      Client::connect(options.cluster_file, {.connect_timeout = options.execution.timeout,
+                                             .use_background_thread = false}));
   const TransactionResult result =
-      client->create_session()->execute(transaction, {ack, options.timeout});
+      client->create_session()->execute(transaction, options.execution);
   MINITX_RETURN_IF_ERROR(result.status);
-  if (options.prints_json) {
-    print_json(result);
-  } else if (options.prints_raw) {
-    for (const Bytes& bytes : result.reads) fmt::print("{}", bytes);
-  } else {
-    print_default(result);
-  }
+  Status output_status = write_output(options.prints_json  ? format_json(result)
+                                      : options.prints_raw ? absl::StrJoin(result.reads, "")
+                                                           : format_default(result));
   if (!result.committed) exit_with_code(ExitCode::kNotCommitted);
-  return {};
+  if (output_status.ok() || absl::c_none_of(transaction.get_items(), is_modification))
+    return output_status;
+  // After ExitCode::kFailure, a script may repeat the update.
+  fmt::print(stderr, "minitx: the minitransaction committed, but {}\n", output_status.message());
+  exit_with_code(ExitCode::kResultNotPrinted);
 }
 
 Status run_single_item(const std::string& kind, const TransactionOptions& options) {
@@ -106,7 +112,7 @@ Status run_single_item(const std::string& kind, const TransactionOptions& option
   if (options.mask) words.push_back("mask=" + *options.mask);
   Minitransaction transaction;
   MINITX_RETURN_IF_ERROR(append_item(words, transaction));
-  return execute_and_print(transaction, options, kind == "read" ? print_read : print_text);
+  return execute_and_print(transaction, options, kind == "read" ? format_first_read : format_text);
 }
 
 Status append_line(const std::string& line, Minitransaction& transaction) {
@@ -119,8 +125,9 @@ Status append_line(const std::string& line, Minitransaction& transaction) {
 Status run_exec(const TransactionOptions& options) {
   std::vector<std::string> lines = options.items;
   if (!options.item_file.empty()) {
-    MINITX_ASSIGN_OR_RETURN(const std::string text,
-                            read_file(options.item_file == "-" ? "/dev/stdin" : options.item_file));
+    MINITX_ASSIGN_OR_RETURN(const std::string text, options.item_file == "-"
+                                                        ? read_standard_input()
+                                                        : read_file(options.item_file));
     lines = absl::StrSplit(std::string(strip_byte_order_mark(text)), '\n');
   }
   Minitransaction transaction;
@@ -134,7 +141,7 @@ Status run_exec(const TransactionOptions& options) {
   if (transaction.get_items().empty()) {
     return {StatusCode::kInvalidArgument, "no item is given; see `minitx exec --help`"};
   }
-  return execute_and_print(transaction, options, print_text);
+  return execute_and_print(transaction, options, format_text);
 }
 
 CLI::App& add_transaction_command(CLI::App& app, const std::string& name,
@@ -145,10 +152,7 @@ CLI::App& add_transaction_command(CLI::App& app, const std::string& name,
     command.add_option("node", options.node_id, "Node id")->required();
     command.add_option("offset", options.offset, "Byte offset in the node")->required();
   }
-  command.add_option("--ack", options.ack, "Acknowledgment mode")
-      ->check(CLI::IsMember({"durable", "early"}))
-      ->capture_default_str();
-  add_duration_option(command, "--timeout", options.timeout, "Limit on connecting and executing");
+  add_execute_options(command, options.execution, "Limit on connecting, and on executing");
   CLI::Option* json = command.add_flag("--json", options.prints_json, "Print the result as JSON");
   if (name != "write") {
     command.add_flag("--raw", options.prints_raw, "Print only the bytes read")->excludes(json);

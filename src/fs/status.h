@@ -12,6 +12,8 @@ inline Status make_status(const Error& error) {
   switch (error.number) {
     case 0:
       return {};
+    case EINVAL:
+      return {StatusCode::kInvalidArgument, error.message};
     case ETIMEDOUT:
       return {StatusCode::kAborted, error.message};
     case EINPROGRESS:

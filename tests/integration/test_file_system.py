@@ -95,3 +95,12 @@ def test_check_reports_damage_and_an_unformatted_cluster(start_cluster):
     result = cluster.run("fs", "check", "--json", check=False)
     assert result.returncode == 1
     assert json.loads(result.stdout)["problem_counts"] == {"leaked_space": 2}
+
+
+def test_format_refuses_an_inode_count_that_it_cannot_apply(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    assert cluster.run("fs", "format", "--inodes-per-group", 100, check=False).returncode == 2
+    for options in [["--inodes-per-group", 128], ["--inodes-per-group", 128], []]:
+        cluster.run("fs", "format", *options)
+    result = cluster.run("fs", "format", "--inodes-per-group", 256, check=False)
+    assert result.returncode == 2 and "inodes_per_group=128" in result.stderr

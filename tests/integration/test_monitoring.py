@@ -103,3 +103,9 @@ def test_top_shows_rates_and_the_contended_range(cluster):
     finally:
         stop_event.set()
         thread.join()
+
+
+def test_top_exits_if_its_output_fails(start_cluster):
+    command = [MINITX, "top", "--cluster", start_cluster(1, 1).cluster_file, "--interval", "10ms"]
+    with open("/dev/full", "wb") as output:
+        assert subprocess.run(command, stdout=output, timeout=60).returncode == 1

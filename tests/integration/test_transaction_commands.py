@@ -2,12 +2,20 @@
 
 import os
 import signal
+import socket
+import subprocess
 
 import pytest
+from local_cluster import MINITX
 
 
 def read_bytes(cluster, node_id, offset, length):
     return cluster.run("read", node_id, offset, length, "--raw", text=False).stdout
+
+
+def run_with_streams(cluster, *arguments, **streams):
+    command = [MINITX, *arguments, "--cluster", cluster.cluster_file]
+    return subprocess.run(command, timeout=60, **streams).returncode
 
 
 def test_write_and_read_are_binary_safe(cluster):
@@ -99,3 +107,44 @@ def test_item_file_may_have_a_byte_order_mark_and_carriage_returns(start_cluster
     cluster = start_cluster(node_count=1, replica_count=1)
     cluster.run("exec", "--file", "-", input='\ufeffwrite 0 1.5K a\r\n  # 19" rack\r\n\r\n')
     assert cluster.run("read", 0, 1536, 1, "--raw").stdout == "a"
+
+
+def test_quoted_word_may_escape_a_quote_and_a_backslash(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("exec", r'write 0 0 "a \"b\" \\"', r"write 0 7 \n")
+    assert read_bytes(cluster, 0, 0, 9) == rb'a "b" \\n'
+
+
+@pytest.mark.parametrize("arguments, data", [
+    (["write", "0", "0", "-"], b"body"), (["exec", "--file", "-"], b"write 0 0 body"),
+])
+def test_standard_input_is_read_from_its_position(start_cluster, tmp_path, arguments, data):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    (tmp_path / "input").write_bytes(b"head" + data)
+    with open(tmp_path / "input", "rb") as input_file:
+        input_file.seek(4)
+        assert run_with_streams(cluster, *arguments, stdin=input_file) == 0
+    assert read_bytes(cluster, 0, 0, 8) == b"body" + bytes(4)
+
+
+def test_standard_input_may_be_a_socket(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    sender, receiver = socket.socketpair()
+    with sender:
+        sender.sendall(b"body")
+    with receiver:
+        assert run_with_streams(cluster, "write", "0", "0", "-", stdin=receiver) == 0
+    assert read_bytes(cluster, 0, 0, 4) == b"body"
+
+
+def test_exit_code_tells_whether_an_update_committed_if_the_output_fails(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    with open("/dev/full", "wb") as output:
+        for items, expected_code in [
+            (["add 0 0 1"], 5),
+            (["add 0 0 1", "read 0 0 1MiB"], 5),
+            (["add 0 0 1", "compare 0 0 u8:9"], 3),
+            (["read 0 0 1"], 1),
+        ]:
+            assert run_with_streams(cluster, "exec", *items, stdout=output) == expected_code, items
+    assert read_bytes(cluster, 0, 0, 1) == b"\x02"
