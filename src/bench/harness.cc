@@ -45,10 +45,13 @@ Status resolve_options(BenchOptions& options) {
                       "too many operations in flight: total_client_count={} depth={} limit={}",
                       options.total_client_count, options.depth, kMaxSlotCount);
   }
-  if (options.duration <= 0s || options.duration > kMaxRunTime) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "duration out of range: duration_ms={} limit_ms={}", options.duration / 1ms,
-                      kMaxRunTime / 1ms);
+  const Duration timeout = options.execute_options.timeout;
+  if (options.duration <= 0s ||
+      std::max({options.duration, options.warm_up, timeout}) > kMaxRunTime) {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "duration out of range: duration_ms={} warm_up_ms={} timeout_ms={} limit_ms={}",
+        options.duration / 1ms, options.warm_up / 1ms, timeout / 1ms, kMaxRunTime / 1ms);
   }
   return {};
 }

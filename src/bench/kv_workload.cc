@@ -215,7 +215,11 @@ class KvWorkload final : public Workload {
   Status set_up(Client& client, const BenchOptions& bench_options) override {
     KvOptions& options = layout_.options;
     if (options.node_count == 0) options.node_count = client.get_node_count();
-    options.node_count = std::max(options.node_count, options.nodes_per_update);
+    if (options.node_count < options.nodes_per_update) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "too few nodes: node_count={} nodes_per_update={}", options.node_count,
+                        options.nodes_per_update);
+    }
     const uint64_t min_key_count = kKeysPerUpdate * bench_options.depth;
     const uint64_t key_count = std::max<uint64_t>(options.key_count, 2 * min_key_count);
     layout_.keys_per_node =

@@ -9,10 +9,11 @@ namespace minitx::bench {
 namespace {
 
 std::string describe_settings(const Measurements& measurements) {
-  return fmt::format("version={} benchmark={} ack={} rate={} duration_seconds={} interval_count={}",
-                     measurements.version, measurements.benchmark, measurements.ack,
-                     measurements.rate, measurements.duration_seconds,
-                     measurements.timeline.size());
+  return fmt::format(
+      "version={} benchmark={} ack={} rate={} duration_seconds={} interval_count={} "
+      "watched_node_id={}",
+      measurements.version, measurements.benchmark, measurements.ack, measurements.rate,
+      measurements.duration_seconds, measurements.timeline.size(), measurements.watched_node_id);
 }
 
 }  // namespace
@@ -58,6 +59,7 @@ Status merge_measurements(const Measurements& part, Measurements& total) {
     total.timeline[index].finished_update_count += part.timeline[index].finished_update_count;
     total.timeline[index].updates.merge(part.timeline[index].updates);
   }
+  total.finished_read_count += part.finished_read_count;
   total.attempt_count += part.attempt_count;
   for (size_t index = 0; index < part.update_counts_by_node_count.size(); ++index) {
     total.update_counts_by_node_count[index] += part.update_counts_by_node_count[index];

@@ -14,7 +14,7 @@
 
 namespace minitx::bench {
 
-inline constexpr uint32_t kMeasurementsVersion = 2;
+inline constexpr uint32_t kMeasurementsVersion = 3;
 inline constexpr std::chrono::milliseconds kTimelineInterval{100};
 
 // Latencies of updates or of reads, split by whether the operation touched the watched node.
@@ -51,6 +51,8 @@ struct Measurements {
   SplitLatencies reads;
   std::map<std::string, LatencyHistogram> operations;
   std::vector<TimelineInterval> timeline;
+  // Reads that finished successfully inside the measured duration; absent before version 3.
+  uint64_t finished_read_count = 0;
   // Over the successful updates.
   uint64_t attempt_count = 0;
   std::array<uint64_t, 3> update_counts_by_node_count{};  // One, two, and more nodes.
@@ -73,7 +75,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     watched_node_id, updates, reads, operations, timeline, attempt_count,
     update_counts_by_node_count, min_slot_update_count, max_slot_update_count, killed_client_count,
     wrong_answer_count, server_cpu_seconds, client_cpu_seconds, counters, rollback,
-    first_client_indexes)
+    first_client_indexes, finished_read_count)
 
 // Returns empty measurements that describe a run with `options`.
 Measurements create_measurements(std::string benchmark, const BenchOptions& options);

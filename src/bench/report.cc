@@ -26,7 +26,8 @@ struct Summary {
     }
     updates_per_second = compute_ratio(finished_count, measurements.duration_seconds);
     updates_per_cpu_second = compute_ratio(finished_count, measurements.server_cpu_seconds);
-    reads_per_second = compute_ratio(reads.get_success_count(), measurements.duration_seconds);
+    reads_per_second =
+        compute_ratio(measurements.finished_read_count, measurements.duration_seconds);
     attempts_per_commit = compute_ratio(measurements.attempt_count, updates.get_success_count());
     error_count = updates.get_failure_count() + reads.get_failure_count();
     for (size_t index = 0; index < node_mix.size(); ++index) {
@@ -113,8 +114,11 @@ StatusOr<Measurements> read_report_file(const std::string& path) {
                         "empty or newer benchmark report: path={} version={} max_version={}", path,
                         measurements.version, kMeasurementsVersion);
     }
+    if (measurements.version < 3) {
+      measurements.finished_read_count = measurements.reads.combine().get_success_count();
+    }
     return measurements;
-  } catch (const nlohmann::json::exception& error) {
+  } catch (const std::exception& error) {
     return make_error(StatusCode::kInvalidArgument, "not a benchmark report: path={}: {}", path,
                       error.what());
   }

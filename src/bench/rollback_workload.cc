@@ -59,7 +59,9 @@ class RollbackSlot final : public Slot {
 
   void begin_operation() override {
     RandomEngine& random = context_.get_random();
-    update_ = {.start_time = get_start_time()};
+    update_.start_time = get_start_time();
+    update_.word_ids.clear();
+    update_.entry = nullptr;
     while (update_.word_ids.size() < state_.options.nodes_per_update) {
       const NodeId node_id = random() % state_.node_count;
       if (absl::c_any_of(update_.word_ids, [&](WordId id) { return get_node_id(id) == node_id; })) {

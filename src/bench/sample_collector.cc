@@ -78,10 +78,10 @@ Measurements SampleCollector::take_measurements() {
 
 void SampleCollector::record_sample(uint32_t local_index, const Sample& sample) {
   const bool is_update = kinds_.at(sample.kind_index).is_update;
-  if (is_update) {
-    record_latency(sample, recent_updates_);
-    TimelineInterval* finish_interval = find_interval(sample.start_us + sample.latency_us);
-    if (!sample.failed && finish_interval != nullptr) ++finish_interval->finished_update_count;
+  if (is_update) record_latency(sample, recent_updates_);
+  TimelineInterval* finish_interval = find_interval(sample.start_us + sample.latency_us);
+  if (!sample.failed && finish_interval != nullptr) {
+    ++(is_update ? finish_interval->finished_update_count : measurements_.finished_read_count);
   }
   TimelineInterval* start_interval = find_interval(sample.start_us);
   if (start_interval == nullptr) return;

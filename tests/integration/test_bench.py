@@ -124,6 +124,23 @@ def test_watched_node_must_exist(start_cluster):
     assert process.returncode != 0
 
 
+def test_kv_writes_only_to_the_selected_nodes(start_cluster):
+    cluster = start_cluster(replica_count=1)
+    arguments = ["bench", "kv", "--nodes", 1, "--nodes-per-update", 2, *SHORT_RUN]
+    assert "node_count=1 nodes_per_update=2" in cluster.run(*arguments, check=False).stderr
+    assert cluster.run("read", 1, 0, 128, "--raw", text=False).stdout == bytes(128)
+
+
+def test_merge_reads_the_read_rate_of_version_2(start_cluster, tmp_path):
+    report = run_bench(start_cluster(replica_count=1), "fs", "--read-ratio", 1)
+    report["measurements"]["version"] = 2
+    del report["measurements"]["finished_read_count"]
+    path = tmp_path / "report.json"
+    path.write_text(json.dumps(report))
+    merged = json.loads(run_minitx("bench", "merge", path, "--json").stdout)
+    assert merged["reads_per_second"] == pytest.approx(report["read_latency_us"]["count"] / 0.3)
+
+
 def test_run_survives_killed_clients(cluster):
     report = run_bench(cluster, "hot", "--scenario", "deadlock", "--kill-fraction", "0.5")
     assert report["killed_client_count"] == 2
@@ -149,7 +166,9 @@ def test_foreign_write_is_detected(start_cluster, arguments):
 
 
 @pytest.mark.parametrize(
-    "arguments", ["--clients 0", "--rate nan", "--duration 0", "--first-client 1", "--ack fast"]
+    "arguments",
+    ["--clients 0", "--rate nan", "--duration 0", "--first-client 1", "--ack fast", "--timeout 0",
+     "--timeout 876000h"],
 )
 def test_bad_option_is_rejected(tmp_path, arguments):
     result = run_minitx("bench", "kv", "--cluster", tmp_path, *arguments.split(), check=False)

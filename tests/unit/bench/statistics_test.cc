@@ -4,6 +4,7 @@
 
 #include "bench/client_channel.h"
 #include "bench/report.h"
+#include "bench/sample_collector.h"
 #include "bench/zipf.h"
 
 namespace minitx::bench {
@@ -60,6 +61,35 @@ TEST(ReportTest, MergeRejectsADifferentRun) {
   Measurements part = total;
   part.benchmark = "fs";
   EXPECT_EQ(merge_measurements(part, total).code(), StatusCode::kInvalidArgument);
+}
+
+TEST(ReportTest, MergeRejectsAnotherWatchedNode) {
+  Measurements total = make_measurements(100, 1);
+  Measurements part = total;
+  part.watched_node_id = 1;
+  EXPECT_EQ(merge_measurements(part, total).code(), StatusCode::kInvalidArgument);
+}
+
+class ReadWorkload final : public Workload {
+ public:
+  std::string get_name() const override { return "read"; }
+  std::vector<OperationKind> get_operation_kinds() const override { return {{"read", false}}; }
+  Status set_up(Client&, const BenchOptions&) override { return {}; }
+  StatusOr<std::unique_ptr<Worker>> create_worker(ClientContext&) override { return {nullptr}; }
+  Status verify(Client&, uint32_t, Counters&) override { return {}; }
+};
+
+TEST(ReportTest, ReadRateOmitsReadsThatFinishAfterTheMeasuredDuration) {
+  const BenchOptions options{.client_count = 1, .depth = 1, .duration = std::chrono::seconds(1)};
+  const ReadWorkload workload;
+  ClientChannel channel(1);
+  SampleCollector collector(workload, options, channel);
+  for (const uint32_t latency_us : {100, 200, 2'000'000}) {
+    ASSERT_TRUE(channel.append_sample(0, {.latency_us = latency_us}));
+  }
+  const auto report = build_json_report(collector.take_measurements());
+  EXPECT_EQ(report["reads_per_second"], 2);
+  EXPECT_EQ(report["read_latency_us"]["count"], 3);
 }
 
 TEST(ZipfDistributionTest, FrequenciesMatchTheWeights) {
