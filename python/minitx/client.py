@@ -13,7 +13,8 @@ from concurrent.futures import Future
 from typing import Any, Literal
 
 from minitx._arguments import UINT32, UINT64, check_integer, convert_timeout, create_argument_error
-from minitx._library import Call, OverdueCallback, RollbackCallback, call_checked, load_library
+from minitx._callbacks import CallbackRegistry, SessionCallbacks, convert_notice
+from minitx._library import Call, call_checked, load_library
 from minitx.errors import RollbackError
 from minitx.minitransaction import Minitransaction, pack_request
 from minitx.result import Result, decode_reply
@@ -71,6 +72,7 @@ class Client:
     def __init__(self, handle: int | None) -> None:
         self._library = library = load_library()
         self._handle = handle
+        self._callback_registry = CallbackRegistry()
         _destroy_with_owner(self, lambda: library.minitx_client_destroy(handle))
         _live_clients.add(self)
 
@@ -86,6 +88,7 @@ class Client:
     def close(self) -> None:
         """Closes the client and its sessions. Idempotent."""
         self._library.minitx_client_close(self._handle)
+        self._callback_registry.remove_all_callbacks()
 
     def create_session(
         self,
@@ -96,9 +99,10 @@ class Client:
 
         on_rollback gets each rollback notice. on_durability_overdue gets the transaction_id of
         each early acknowledgment that is not durable after 200 ms. Both run on the client's
-        thread; they may call acknowledge_rollback, but no method that has a timeout.
+        thread; they may call acknowledge_rollback, but no method that has a timeout. A session
+        that its own callback refers to stays open until it or its client is closed.
         """
-        return Session(self, on_rollback, on_durability_overdue)
+        return Session(self, SessionCallbacks(on_rollback, on_durability_overdue))
 
     def get_node_count(self) -> int:
         return self._get_integer(self._library.minitx_client_get_node_count, ctypes.c_uint32())
@@ -117,44 +121,25 @@ class Client:
         return int(output.value)
 
 
-def _convert_notice(handle: int) -> RollbackError:
-    library = load_library()
-    failure_epoch = library.minitx_notice_get_failure_epoch(handle)
-    count = ctypes.c_size_t()
-    ids = library.minitx_notice_get_transaction_ids(handle, ctypes.byref(count))[:count.value]
-    message = f"rolled back: failure_epoch={failure_epoch} transaction_count={count.value}"
-    return RollbackError(message, failure_epoch, ids)
-
-
-def _wrap_callback(name: str, callback: Any, c_type: Any, convert: Callable[[int], object]) -> Any:
-    if callback is None:
-        return None
-    if not callable(callback):
-        raise create_argument_error(name, callback, "callable")
-    return c_type(lambda _context, value: callback(convert(value)))
-
-
 class Session:
     """Each minitransaction depends on every result that its session received before it."""
 
-    def __init__(
-        self,
-        client: Client,
-        on_rollback: Callable[[RollbackError], object] | None,
-        on_durability_overdue: Callable[[int], object] | None,
-    ) -> None:
+    def __init__(self, client: Client, callbacks: SessionCallbacks) -> None:
         self._client = client
         self._library = library = load_library()
-        callbacks = (
-            _wrap_callback("on_rollback", on_rollback, RollbackCallback, _convert_notice),
-            _wrap_callback("on_durability_overdue", on_durability_overdue, OverdueCallback, int),
-        )
+        registry = client._callback_registry
+        pointers, key = registry.add_callbacks(callbacks)
+        self._callback_key = key
         handle = ctypes.c_void_p()
+
+        def destroy_session() -> None:
+            library.minitx_session_destroy(handle)
+            registry.remove_callbacks(key)
+
+        _destroy_with_owner(self, destroy_session)
         create = library.minitx_session_create
-        call_checked(create, client._handle, *callbacks, None, ctypes.byref(handle))
+        call_checked(create, client._handle, *pointers, key, ctypes.byref(handle))
         self._handle = handle.value
-        # The finalizer owns the callbacks, so they outlive the last call from the library.
-        _destroy_with_owner(self, lambda: (library.minitx_session_destroy(handle), callbacks))
 
     def __enter__(self) -> Session:
         return self
@@ -168,6 +153,7 @@ class Session:
     def close(self) -> None:
         """Minitransactions in flight run to completion. Idempotent."""
         self._library.minitx_session_close(self._handle)
+        self._client._callback_registry.remove_callbacks(self._callback_key)
 
     def execute(
         self,
@@ -201,7 +187,7 @@ class Session:
         """Returns the unacknowledged notice, if there is one."""
         handle = self._library.minitx_session_get_rollback_notice(self._handle)
         try:
-            return _convert_notice(handle) if handle else None
+            return convert_notice(handle) if handle else None
         finally:
             self._library.minitx_notice_destroy(handle)
 

@@ -27,17 +27,20 @@ def execute_with_retry(
     the list is empty on the first attempt and after an abort. A failed compare is retried at once,
     because the node queues contenders, and AbortedError after a delay. A failed allocation is
     returned, and every other exception propagates. Each attempt has the whole `timeout`; once that
-    has passed in total, no attempt starts and AbortedError is raised.
+    has passed in total, no attempt starts and AbortedError is raised. The result's attempt_count
+    is the sum over all results.
     """
     deadline = time.monotonic() + convert_timeout(timeout) / 1e6
     failed_compares: list[FailedCompare] = []
     abort_delay = _MIN_ABORT_DELAY
+    attempt_count = 0
     while True:
         try:
             transaction = build_transaction(failed_compares)
             result = session.execute(transaction, ack, timeout)
+            attempt_count += result.attempt_count
             if not result.failed_compares:
-                return result
+                return result._replace(attempt_count=attempt_count)
             failed_compares, reason = result.failed_compares, "a compare failed"
         except AbortedError as error:
             failed_compares, reason = [], str(error)

@@ -1,12 +1,14 @@
 """The Python package against real clusters."""
 
 import contextlib
+import gc
 import os
 import signal
 import struct
 import subprocess
 import sys
 import threading
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import minitx
@@ -235,3 +237,25 @@ def test_older_library_gives_an_error_that_names_the_missing_function(tmp_path):
         "minitx.errors.Error: the library is older than this package: "
         f"path={library_file} function=minitx_client_connect"
     )
+
+
+def test_retry_counts_every_attempt(start_cluster):
+    def build_transaction(failed_compares):
+        return Minitransaction().compare(0, 0, b"\0" if failed_compares else b"\1")
+
+    with minitx.connect(start_cluster(1, 1).cluster_file) as client:
+        result = minitx.execute_with_retry(client.create_session(), build_transaction)
+    assert result.attempt_count > 1
+
+
+@pytest.mark.parametrize("closes_client", [False, True])
+def test_close_frees_a_session_that_its_callback_refers_to(start_cluster, closes_client):
+    def create_and_close_session(client):
+        session = client.create_session(on_rollback=lambda _: session.get_rollback_notice())
+        (client if closes_client else session).close()
+        return weakref.ref(session)
+
+    with minitx.connect(start_cluster(1, 1).cluster_file) as client:
+        reference = create_and_close_session(client)
+        gc.collect()
+        assert reference() is None
