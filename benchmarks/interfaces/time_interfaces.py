@@ -17,7 +17,10 @@ from pathlib import Path
 import minitx
 from minitx.client import Acknowledgment
 
-PROGRAM = Path(__file__).resolve().parents[2] / "build" / "benchmarks" / "time_interfaces"
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from commands import BUILD_DIRECTORY  # noqa: E402
+
+PROGRAM = BUILD_DIRECTORY / "benchmarks" / "time_interfaces"
 ITEM_SIZES = [8, 4 << 10, 64 << 10, 1 << 20, 16 << 20]
 NODE_COUNTS = [2, 3, 16, 200]
 ROUND_COUNT = 3

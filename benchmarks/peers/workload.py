@@ -100,6 +100,8 @@ class Store(System):
         """Runs in a client process."""
 
     def run_load(self, load: Load) -> Result:
+        if 2 * load.depth > KEYS_PER_CLIENT:
+            raise ValueError(f"too few keys: depth={load.depth} max_depth={KEYS_PER_CLIENT // 2}")
         context = multiprocessing.get_context("spawn")  # gRPC does not survive a fork.
         barrier = context.Barrier(load.client_count + 1, timeout=BARRIER_TIMEOUT_SECONDS)
         counts: SimpleQueue[int] = context.SimpleQueue()
