@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/codec.h"
 #include "bench/client_channel.h"
 #include "bench/workload.h"
 
@@ -15,9 +16,7 @@ namespace minitx::bench {
 inline constexpr uint64_t kScratchBytes = uint64_t{4} << 20;
 inline constexpr uint64_t kWordBytes = sizeof(uint64_t);
 
-inline Bytes encode_word(uint64_t value) {
-  return {reinterpret_cast<const char*>(&value), kWordBytes};
-}
+inline Bytes encode_word(uint64_t value) { return encode(value); }
 
 // Precondition: `bytes` has a word at `word_index`.
 inline uint64_t decode_word(ByteView bytes, size_t word_index = 0) {

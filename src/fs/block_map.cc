@@ -9,10 +9,6 @@ ByteView view_pointers(std::span<const uint64_t> pointers) {
   return {reinterpret_cast<const char*>(pointers.data()), pointers.size_bytes()};
 }
 
-Field get_element(Field array, size_t index) {
-  return {array.object, static_cast<uint32_t>(array.offset + index * sizeof(uint64_t))};
-}
-
 }  // namespace
 
 Subtree Subtree::get_child(size_t child_index) const {
@@ -34,11 +30,6 @@ Error BlockMap::reject_pointer(Field field, uint64_t pointer) {
   transaction_.expect(field, view_bytes(pointer));
   return make_errno(EIO, "invalid block pointer: inode_number={} pointer={:#x}", id_.number,
                     pointer);
-}
-
-Task<ByteView> BlockMap::load_pointer_block(Address address) {
-  if (const Bytes* cached = transaction_.find(address, kBlockBytes)) co_return *cached;
-  co_return co_await transaction_.fetch(address, kBlockBytes);
 }
 
 Address BlockMap::find_new_pointer_block(Field parent) const {
@@ -64,13 +55,13 @@ Task<PointerRun> BlockMap::find_run(uint64_t first_index, uint64_t max_count, Ac
   };
 
   while (subtree.depth > 0) {
-    const Field field = get_element(array, index);
+    const Field field = array.get_element(index);
     Address block = read_pointer(index, subtree.depth);
     if (!is_valid_pointer(block, subtree.depth)) co_return reject_pointer(field, block);
     if (access != Access::kPeek && !is_new) transaction_.expect(field, view_bytes(block));
     is_new = block == 0;
     if (!is_new) {
-      bytes = co_await load_pointer_block(block);
+      bytes = co_await transaction_.load(block, kBlockBytes);
     } else if (access == Access::kExtend) {
       block = find_new_pointer_block(field);
       if (block == 0) {
@@ -91,10 +82,10 @@ Task<PointerRun> BlockMap::find_run(uint64_t first_index, uint64_t max_count, Ac
   }
 
   PointerRun run;
-  run.field = get_element(array, index);
+  run.field = array.get_element(index);
   for (; index < array_size && run.pointers.size() < max_count; ++index) {
     const uint64_t pointer = read_pointer(index, 0);
-    if (!is_valid_pointer(pointer, 0)) co_return reject_pointer(get_element(array, index), pointer);
+    if (!is_valid_pointer(pointer, 0)) co_return reject_pointer(array.get_element(index), pointer);
     run.pointers.push_back(pointer);
   }
   if (access != Access::kPeek && !is_new)
@@ -132,7 +123,7 @@ Task<> BlockMap::free_children(Field array, std::span<const uint64_t> pointers,
   while (begin < end && subtrees[begin].get_end_index() <= request.first_index) ++begin;
   while (begin < end && subtrees[end - 1].first_index >= request.end_index) --end;
   if (begin == end) co_return kDone;
-  transaction_.expect(get_element(array, begin),
+  transaction_.expect(array.get_element(begin),
                       view_pointers(pointers.subspan(begin, end - begin)));
 
   // The freed pointers lie in [first_freed, end_freed), with only zeros between them.
@@ -143,7 +134,7 @@ Task<> BlockMap::free_children(Field array, std::span<const uint64_t> pointers,
     if (pointer == 0) continue;
     const Subtree& subtree = subtrees[index];
     if (!is_valid_pointer(pointer, subtree.depth)) {
-      co_return reject_pointer(get_element(array, index), pointer);
+      co_return reject_pointer(array.get_element(index), pointer);
     }
     if (subtree.depth > 0) co_await free_pointer_block(pointer, subtree, request);
     const bool is_covered =
@@ -159,14 +150,14 @@ Task<> BlockMap::free_children(Field array, std::span<const uint64_t> pointers,
     if (request.cost >= kMaxFreedBlockCount) request.stop_index = subtree.first_index;
   }
   if (end_freed > 0) {
-    transaction_.write(get_element(array, first_freed),
+    transaction_.write(array.get_element(first_freed),
                        get_zero_block().substr(0, (end_freed - first_freed) * sizeof(uint64_t)));
   }
   co_return kDone;
 }
 
 Task<> BlockMap::free_pointer_block(Address block, Subtree subtree, FreeRequest& request) {
-  const ByteView bytes = co_await load_pointer_block(block);
+  const ByteView bytes = co_await transaction_.load(block, kBlockBytes);
   std::vector<uint64_t> pointers(kPointersPerBlock);
   std::vector<Subtree> children(kPointersPerBlock);
   for (size_t index = 0; index < kPointersPerBlock; ++index) {

@@ -31,10 +31,6 @@ struct PointerRun {
   // Has object 0 if the pointer block does not exist.
   Field field;
   absl::InlinedVector<uint64_t, 8> pointers;
-
-  Field get_field(size_t index) const {
-    return {field.object, static_cast<uint32_t>(field.offset + index * sizeof(uint64_t))};
-  }
 };
 
 // Limit on the blocks that one transaction frees.
@@ -80,7 +76,6 @@ class BlockMap {
   bool is_valid_pointer(uint64_t pointer, size_t depth);
   // Returns the error for an invalid pointer, and expects it, because it is probably stale.
   Error reject_pointer(Field field, uint64_t pointer);
-  Task<ByteView> load_pointer_block(Address address);
   Address find_new_pointer_block(Field parent) const;
   Task<> free_pointer_block(Address block, Subtree subtree, FreeRequest& request);
   // Frees the requested blocks below the `pointers` at `array`. `subtrees` describes each.

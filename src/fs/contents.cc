@@ -27,7 +27,7 @@ Task<MappedBlocks> map_blocks(BlockMap& map, BlockRange range, BlockMap::Access 
     const PointerRun run = co_await map.find_run(range.first_index + blocks.size(),
                                                  range.count - blocks.size(), access);
     for (size_t index = 0; index < run.pointers.size(); ++index) {
-      blocks.push_back({run.get_field(index), run.pointers[index]});
+      blocks.push_back({run.field.get_element(index), run.pointers[index]});
     }
   }
   co_return blocks;

@@ -14,7 +14,7 @@ constexpr uint32_t kMaxGuessingAttemptCount = 3;
 uint64_t get_window_key(uint64_t hash) { return hash | uint64_t{1} << 63; }
 
 Field get_slot_field(const Probe& probe, size_t index) {
-  return {probe.window_address, static_cast<uint32_t>(index * sizeof(Slot))};
+  return Field{probe.window_address}.get_element(index);
 }
 
 // Expects the slots from probe.expected_slot_count up to `end_index`.
@@ -162,7 +162,7 @@ Task<Probe> find_entry(Transaction& transaction, InodeId directory, std::string_
                        name);
 }
 
-Task<Probe> find_vacancy(Transaction& transaction, InodeId directory, std::string_view name) {
+Task<Probe> probe_absent_name(Transaction& transaction, InodeId directory, std::string_view name) {
   Probe probe = co_await probe_name(transaction, directory, name);
   if (!probe.target) co_return probe;
   co_return make_errno(EEXIST, "entry exists: directory_number={} name=\"{}\"", directory.number,
@@ -175,7 +175,7 @@ Task<> insert_entry(Transaction& transaction, const Probe& probe, InodeId target
   while (index < kWindowSlotCount && probe.window[index].is_occupied()) ++index;
   if (index == kWindowSlotCount) {
     volume.cache.erase(get_window_key(probe.hash));
-    co_await make_room(volume, probe.directory, probe.hash);
+    co_await split_full_block(volume, probe.directory, probe.hash);
     co_return make_restart();
   }
   expect_slots(transaction, probe, index + 1);

@@ -44,7 +44,7 @@ struct Probe {
 Task<Probe> probe_name(Transaction& transaction, InodeId directory, std::string_view name);
 // Also fails with ENOENT if the name does not exist, or with EEXIST if it does.
 Task<Probe> find_entry(Transaction& transaction, InodeId directory, std::string_view name);
-Task<Probe> find_vacancy(Transaction& transaction, InodeId directory, std::string_view name);
+Task<Probe> probe_absent_name(Transaction& transaction, InodeId directory, std::string_view name);
 
 // These do not change the directory's inode.
 Task<> insert_entry(Transaction& transaction, const Probe& probe, InodeId target);
@@ -52,7 +52,7 @@ void replace_entry(Transaction& transaction, const Probe& probe, InodeId target)
 void remove_entry(Transaction& transaction, const Probe& probe);
 
 // Splits the block for `hash` if the window of `hash` is full.
-Task<> make_room(Volume& volume, InodeId directory, uint64_t hash);
+Task<> split_full_block(Volume& volume, InodeId directory, uint64_t hash);
 // Splits blocks, from the one for `hash` on, while the directory has too many entries for them.
 Task<> grow_directory(Volume& volume, InodeId directory, uint64_t hash);
 

@@ -99,7 +99,7 @@ Task<> discard_result(Task<bool> task) {
 
 }  // namespace
 
-Task<> make_room(Volume& volume, InodeId directory, uint64_t hash) {
+Task<> split_full_block(Volume& volume, InodeId directory, uint64_t hash) {
   return discard_result(run_split(volume, directory, hash, std::nullopt));
 }
 

@@ -4,6 +4,7 @@
 #include <future>
 #include <utility>
 
+#include "base/durations.h"
 #include "fs/contents.h"
 #include "fs/directory.h"
 #include "fs/names.h"
@@ -58,8 +59,7 @@ Result<std::unique_ptr<FileSystem>> FileSystem::open(Client& client, FileSystemO
     return make_errno(EINVAL, "split_entry_count={} and timeout_ns={} must be positive",
                       options.split_entry_count, options.timeout.count());
   }
-  // Keeps a deadline from overflowing.
-  options.timeout = std::min<Duration>(options.timeout, std::chrono::years(1));
+  options.timeout = clamp_timeout(options.timeout);
   std::unique_ptr<FileSystem> file_system(
       new FileSystem(std::make_unique<Volume>(client, std::move(options))));
   const Result<> loaded = file_system->wait(load_superblock(*file_system->volume_));

@@ -102,9 +102,8 @@ Task<> expect_outside_subtree(Transaction& transaction, InodeId directory, Inode
     if (!visited.insert(address).second || !transaction.is_valid_address(Table::kInodes, address)) {
       co_return make_errno(EIO, "directory has no path to the root: number={}", directory.number);
     }
-    if (!transaction.find(address, sizeof(Inode)))
-      co_await transaction.fetch(address, sizeof(Inode));
-    const Address parent = parse_bytes<Inode>(*transaction.find(address, sizeof(Inode))).parent;
+    const ByteView bytes = co_await transaction.load(address, sizeof(Inode));
+    const Address parent = parse_bytes<Inode>(bytes).parent;
     transaction.expect_identity({address, offsetof(Inode, parent)}, view_bytes(parent));
     address = parent;
   }
@@ -123,7 +122,7 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
                               const CreateOptions& options, std::string_view link_target) {
   Volume& volume = transaction.get_volume();
   const NodeId node_id = co_await choose_node(volume, name.directory, type, options.node_id);
-  const Probe probe = co_await find_vacancy(transaction, name.directory, name.name);
+  const Probe probe = co_await probe_absent_name(transaction, name.directory, name.name);
   const Address address = co_await transaction.claim(Table::kInodes, node_id);
   Inode inode = make_inode(volume, type, options, transaction.get_time());
   inode.size = link_target.size();
@@ -143,7 +142,7 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
 }
 
 Task<> link_inode(Transaction& transaction, InodeId inode, Name name) {
-  const Probe probe = co_await find_vacancy(transaction, name.directory, name.name);
+  const Probe probe = co_await probe_absent_name(transaction, name.directory, name.name);
   if (is_directory(inode))
     co_return make_errno(EPERM, "cannot link a directory: number={}", inode.number);
   const bool is_linked = co_await expect_live_inode(transaction, inode);
@@ -170,7 +169,7 @@ Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expect
 Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_name,
                               RenameMode mode) {
   const Probe source = co_await find_entry(transaction, old_name.directory, old_name.name);
-  const auto find_destination = mode == RenameMode::kReplace ? probe_name : find_vacancy;
+  const auto find_destination = mode == RenameMode::kReplace ? probe_name : probe_absent_name;
   const Probe destination =
       co_await find_destination(transaction, new_name.directory, new_name.name);
   const InodeId moved = *source.target;

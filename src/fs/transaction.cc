@@ -59,6 +59,11 @@ Task<ByteView> Transaction::fetch(Address object, size_t length) {
   co_return volume_.cache.insert(object, std::move(bytes));
 }
 
+Task<ByteView> Transaction::load(Address object, size_t length) {
+  if (const Bytes* cached = find(object, length)) co_return *cached;
+  co_return co_await fetch(object, length);
+}
+
 bool Transaction::is_valid_address(Table table, Address address, size_t count) {
   return volume_.geometry[table].contains(address, count) && volume_.channel.contains(address);
 }

@@ -22,6 +22,10 @@ struct Field {
   uint32_t offset = 0;
 
   Address get_address() const { return object + offset; }
+  // Returns element `index` of the array of 64-bit words that starts here.
+  Field get_element(size_t index) const {
+    return {object, static_cast<uint32_t>(offset + index * sizeof(uint64_t))};
+  }
 };
 
 Timestamp get_current_time();
@@ -45,11 +49,13 @@ class Transaction {
   uint32_t get_attempt_index() const { return history_.attempt_count; }
   Timestamp get_time() const { return time_; }
 
-  // Returns the cached object, or null. The results of find and fetch are valid until the next use
-  // of the cache.
+  // Returns the cached object, or null. The results of find, fetch and load are valid until the
+  // next use of the cache.
   const Bytes* find(Address object, size_t length);
   // Reads the object into the cache.
   Task<ByteView> fetch(Address object, size_t length);
+  // Returns the cached object, and fetches it on a miss.
+  Task<ByteView> load(Address object, size_t length);
   // Returns whether `count` units of `table` can be at `address`. A stale pointer can be anything.
   bool is_valid_address(Table table, Address address, size_t count = 1);
 

@@ -33,24 +33,23 @@ Task<> format_volume(Volume& volume, FormatOptions options) {
     co_return make_errno(EINVAL, "inodes_per_group={} is not a multiple of 64 from 64 to 8192",
                          options.inodes_per_group);
   }
-  const TableLayout layout = Geometry(options.inodes_per_group)[Table::kInodes];
-  const Address root_address = kSuperblockAddress + layout.table_offset;
-  const BitmapBits root_bits = layout.get_bits(root_address);
+  // The root is the first inode of the group, and its directory block is the first block.
+  const Geometry geometry(options.inodes_per_group);
+  const Address root_address = kSuperblockAddress + geometry[Table::kInodes].table_offset;
   Inode root = make_inode(volume, S_IFDIR, {.permissions = 0755}, get_current_time());
   root.parent = root_address;
+  root.pointers[0] = kSuperblockAddress + geometry[Table::kBlocks].table_offset;
+  root.block_count = 1;
+  const BitmapBits root_bits = geometry[Table::kInodes].get_bits(root_address);
+  const BitmapBits block_bits = geometry[Table::kBlocks].get_bits(root.pointers[0]);
   const Superblock superblock = {kMagic, kFormatVersion, options.inodes_per_group, root.generation};
   const Superblock blank;
 
   Minitransaction items;
   items.compare(0, kSuperblockAddress, view_bytes(blank))
       .write(0, kSuperblockAddress, view_bytes(superblock))
-      .write(0, root_bits.word_address, view_bytes(root_bits.mask));
-  // The root's first directory block is the first block of the group.
-  const TableLayout blocks = Geometry(options.inodes_per_group)[Table::kBlocks];
-  root.pointers[0] = kSuperblockAddress + blocks.table_offset;
-  root.block_count = 1;
-  const BitmapBits block_bits = blocks.get_bits(root.pointers[0]);
-  items.write(0, block_bits.word_address, view_bytes(block_bits.mask))
+      .write(0, root_bits.word_address, view_bytes(root_bits.mask))
+      .write(0, block_bits.word_address, view_bytes(block_bits.mask))
       .write(0, root.pointers[0], get_zero_block())
       .write(0, root_address, view_bytes(root));
   co_await volume.channel.execute(items, volume.channel.make_deadline());
