@@ -69,17 +69,16 @@ void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate
   }
   std::move(old_chunk, manifest_.chunks.end(), std::back_inserter(manifest.chunks));
   manifest_ = std::move(manifest);
-  manifest_file_.store_encoded([this](AlignedBuffer& output) {
-    encoded_manifest_bytes_ = get_encoded_size(manifest_);
-    encode_to(output.extend(encoded_manifest_bytes_), manifest_);
+  const size_t manifest_bytes = get_encoded_size(manifest_);
+  manifest_file_.store_encoded(manifest_bytes,
+                               [this](char* output) { encode_to(output, manifest_); });
+  wait_until_durable([this, manifest_bytes, retired = std::move(retired),
+                      on_durable = std::move(on_durable)]() mutable {
+    context_.statistics.checkpoint_written_bytes += 2 * manifest_bytes;
+    retired_.push_back(std::move(retired));
+    free_retired_extents();
+    on_durable();
   });
-  wait_until_durable(
-      [this, retired = std::move(retired), on_durable = std::move(on_durable)]() mutable {
-        context_.statistics.checkpoint_written_bytes += 2 * encoded_manifest_bytes_;
-        retired_.push_back(std::move(retired));
-        free_retired_extents();
-        on_durable();
-      });
 }
 
 uint64_t CheckpointStore::pin_extents() { return *pinned_versions_.insert(version_); }

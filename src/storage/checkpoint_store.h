@@ -54,8 +54,6 @@ class CheckpointStore {
 
   StorageContext& context_;
   Manifest manifest_;
-  // Set by the thread that encodes `manifest_`.
-  uint64_t encoded_manifest_bytes_ = 0;
   uint64_t version_ = 0;
   ExtentAllocator allocator_;
   std::multiset<uint64_t> pinned_versions_;

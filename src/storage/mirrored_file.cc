@@ -1,5 +1,7 @@
 #include "storage/mirrored_file.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "storage/checksum.h"
 
@@ -22,23 +24,8 @@ std::string get_copy_name(const std::string& name, size_t copy_index) {
   return fmt::format("{}.{}", name, copy_index);
 }
 
-// Fails with kNotFound if the file is missing or empty.
-StatusOr<MirroredValue> read_copy(Disk& disk, const std::string& copy_name) {
-  AlignedBuffer buffer;
-  MINITX_RETURN_IF_ERROR(read_whole_file(disk, copy_name, buffer));
-  if (buffer.get_size() == 0) return make_error(StatusCode::kNotFound, "{} is empty", copy_name);
-  return decode_mirrored_copy(buffer.get_view());
-}
-
-}  // namespace
-
-Status read_whole_file(Disk& disk, const std::string& name, AlignedBuffer& buffer) {
-  MINITX_ASSIGN_OR_RETURN(const auto file, disk.open_file(name, OpenMode::kExisting));
-  const std::span<char> contents = buffer.reset(round_up_to_block(file->get_size()));
-  return contents.empty() ? Status() : file->read_blocking(0, contents);
-}
-
-StatusOr<MirroredValue> decode_mirrored_copy(ByteView contents) {
+// Fails with kCorruption, or with kFailedPrecondition if another format version wrote `contents`.
+StatusOr<MirroredValue> decode_copy(ByteView contents) {
   const Status damage(StatusCode::kCorruption, "checksum mismatch");
   if (contents.size() < sizeof(CopyHeader)) return damage;
   const auto header = load_fixed<CopyHeader>(contents);
@@ -54,6 +41,17 @@ StatusOr<MirroredValue> decode_mirrored_copy(ByteView contents) {
   }
   return MirroredValue{header.generation, Bytes(contents.substr(sizeof(header)))};
 }
+
+// Fails with kNotFound if the file is missing or empty.
+StatusOr<MirroredValue> read_copy(Disk& disk, const std::string& copy_name) {
+  MINITX_ASSIGN_OR_RETURN(const auto file, disk.open_file(copy_name, OpenMode::kExisting));
+  if (file->get_size() == 0) return make_error(StatusCode::kNotFound, "{} is empty", copy_name);
+  AlignedBuffer buffer;
+  MINITX_RETURN_IF_ERROR(file->read_blocking(0, buffer.reset(round_up_to_block(file->get_size()))));
+  return decode_copy(buffer.get_view());
+}
+
+}  // namespace
 
 StatusOr<MirroredValue> read_mirrored_value(Disk& disk, const std::string& name) {
   std::array copies = {read_copy(disk, get_copy_name(name, 0)),
@@ -103,12 +101,15 @@ void MirroredFile::store(Bytes payload) {
   push_writes();
 }
 
-void MirroredFile::store_encoded(absl::AnyInvocable<void(AlignedBuffer&)> encode_payload) {
-  queue_.push([this, generation = ++generation_,
-               encode_payload = std::move(encode_payload)](DiskCallback callback) mutable {
+void MirroredFile::store_encoded(size_t payload_bytes, absl::AnyInvocable<void(char*)> fill) {
+  queue_.push([this, generation = ++generation_, payload_bytes,
+               fill = std::move(fill)](DiskCallback callback) mutable {
+    // The worker must not allocate the buffer: its own heap would keep the freed pages resident.
     copies_[0]->run_computation(
-        [this, generation, encode_payload = std::move(encode_payload)]() mutable {
-          encode_copy(generation, [&](AlignedBuffer& output) { encode_payload(output); });
+        [this, generation, payload_bytes, payload = begin_copy(payload_bytes),
+         fill = std::move(fill)]() mutable {
+          fill(payload);
+          finish_copy(generation, payload_bytes);
           return Status();
         },
         std::move(callback));
@@ -118,15 +119,16 @@ void MirroredFile::store_encoded(absl::AnyInvocable<void(AlignedBuffer&)> encode
 
 void MirroredFile::push_encode(uint64_t generation, Bytes payload) {
   queue_.push_task([this, generation, payload = std::move(payload)] {
-    encode_copy(generation, [&](AlignedBuffer& output) { output.append(payload); });
+    std::ranges::copy(payload, begin_copy(payload.size()));
+    finish_copy(generation, payload.size());
   });
 }
 
-void MirroredFile::encode_copy(uint64_t generation,
-                               absl::FunctionRef<void(AlignedBuffer&)> encode_payload) {
-  buffer_.reset(sizeof(CopyHeader));
-  encode_payload(buffer_);
-  const uint64_t payload_bytes = buffer_.get_size() - sizeof(CopyHeader);
+char* MirroredFile::begin_copy(size_t payload_bytes) {
+  return buffer_.reset(sizeof(CopyHeader) + payload_bytes).data() + sizeof(CopyHeader);
+}
+
+void MirroredFile::finish_copy(uint64_t generation, size_t payload_bytes) {
   store_fixed(buffer_.get_data(),
               CopyHeader{.generation = generation, .payload_bytes = payload_bytes});
   store_fixed(buffer_.get_data(), compute_leading_checksum(buffer_.get_view()));

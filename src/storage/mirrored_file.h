@@ -4,8 +4,6 @@
 // harmless, and an update of equal size needs neither disk space nor a file system journal commit.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <array>
 
 #include "storage/aligned_buffer.h"
@@ -21,15 +19,8 @@ struct MirroredValue {
   std::optional<size_t> stale_copy_index;
 };
 
-// Decodes the untrusted contents of one copy. Fails with kCorruption, or with kFailedPrecondition
-// if another format version wrote it.
-StatusOr<MirroredValue> decode_mirrored_copy(ByteView contents);
-
 // Returns the newest valid copy. Fails with kNotFound if no value was ever stored completely.
 StatusOr<MirroredValue> read_mirrored_value(Disk& disk, const std::string& name);
-
-// Replaces the contents of `buffer` by those of the file `name`, padded to whole blocks.
-Status read_whole_file(Disk& disk, const std::string& name, AlignedBuffer& buffer);
 
 class MirroredFile {
  public:
@@ -39,15 +30,17 @@ class MirroredFile {
 
   bool has_value() const { return generation_ > 0; }
   void store(Bytes payload);
-  // Like store for a large value. Another thread calls `encode_payload`, which appends the payload
-  // to its argument, before the value is durable. Precondition: has_value().
-  void store_encoded(absl::AnyInvocable<void(AlignedBuffer&)> encode_payload);
+  // Like store for a large value. Another thread calls `fill`, which writes the `payload_bytes` of
+  // the payload, before the value is durable. Precondition: has_value().
+  void store_encoded(size_t payload_bytes, absl::AnyInvocable<void(char*)> fill);
   // Runs `task` once every earlier value is durable in both copies; possibly inside this call.
   void wait_until_durable(Task task) { queue_.push_task(std::move(task)); }
 
  private:
   void push_encode(uint64_t generation, Bytes payload);
-  void encode_copy(uint64_t generation, absl::FunctionRef<void(AlignedBuffer&)> encode_payload);
+  // Sizes `buffer_` for a copy, and returns the address of its payload.
+  char* begin_copy(size_t payload_bytes);
+  void finish_copy(uint64_t generation, size_t payload_bytes);
   bool is_large() const { return buffer_.get_size() > transfer_.get_piece_bytes(); }
   void push_writes();
   void push_write(size_t copy_index);
