@@ -90,19 +90,28 @@ TEST_F(ContentionTest, RetryThatAwaitsAnOldPointReservesOnlyItsCompares) {
 
 TEST_F(ContentionTest, VoterPassesTheBacklogOfSingleParticipantRequests) {
   hold_locks(Minitransaction().write(0, 8, "a"));
-  constexpr size_t kPassLimit = Settings().max_requests_per_pass;
-  constexpr size_t kAdderCount = kPassLimit + 10;
+  constexpr uint64_t kPassLimit = Settings().max_requests_per_pass;
+  constexpr uint64_t kAdderCount = kPassLimit + 10;
   std::vector<ScriptedClient::Attempt> adders;
   for (size_t index = 0; index < kAdderCount; ++index) {
     adders.push_back(client_.create_attempt(Minitransaction().add(0, 0, 1)));
   }
-  auto voter = client_.create_attempt(Minitransaction().read(0, 0, 1).read(1, 0, 1));
+  auto voter = client_.create_attempt(Minitransaction().read(0, 0, 8).read(1, 0, 1));
   for (ScriptedClient::Attempt& adder : adders) client_.send_prepare(adder, 0);
   ASSERT_EQ(client_.deliver_prepare(voter, 0), Verdict::kYes);
-  EXPECT_EQ(client_.get_reply(voter, 0).data, Bytes(1, static_cast<char>(kPassLimit)));
+  EXPECT_EQ(client_.get_reply(voter, 0).data, encode(kPassLimit));
   client_.deliver_prepare(voter, 1);
   client_.deliver_commit(voter, 0);
-  EXPECT_EQ(cluster_.read_image(0, 0, 1), Bytes(1, static_cast<char>(kAdderCount)));
+  EXPECT_EQ(cluster_.read_image(0, 0, 8), encode(kAdderCount));
+}
+
+TEST_F(ContentionTest, AllocateSkipsLockedBitsAcrossManyWords) {
+  constexpr uint64_t kLockedBitCount = 8 * 200 + 3;
+  hold_locks(Minitransaction().allocate(0, 5, 300, kLockedBitCount));
+  // Another offset, so that the search starts before the locked bits.
+  const auto attempt = start_attempt(Minitransaction().allocate(0, 6, 299, 2));
+  EXPECT_THAT(client_.get_reply(attempt, 0).votes[0].allocations,
+              ElementsAre(kLockedBitCount - 8, kLockedBitCount - 7));
 }
 
 TEST_F(ContentionTest, AllocateSkipsLockedBits) {
