@@ -81,8 +81,8 @@ ContentionReport create_contention_report(const PrimaryContext& context,
   for (const auto* commit : context.state.get_speculative_commits().get_commits()) {
     count_dependent(commit->remote_points);
   }
-  for (const AttemptId& attempt_id : requests.get_attempt_ids()) {
-    const Request& request = *requests.find_request(attempt_id);
+  for (const auto& [attempt_id, entry] : requests.get_index()) {
+    const Request& request = *entry;
     if (request.stage == Request::Stage::kAwaitingPoints) count_dependent(request.vector);
     if (request.stage == Request::Stage::kVoted && !request.accesses.empty()) {
       const Access& access = request.accesses.front();

@@ -234,17 +234,7 @@ void Executor::execute_request(Request& request) {
   }
   if (prepare.is_update) writer_.commit_request(request, votes);
   if (prepare.is_turn_request) reserve_compares(request, 1us * prepare.reservation_us);
-  if (prepare.is_update && prepare.await_persistence && request.vector.size() == 1 &&
-      votes.empty() && request.reads.empty()) {
-    replies_.send_durable_commit(request.token, request.get_id(), request.vector.front().lsn,
-                                 condition.timing);
-  } else {
-    auto reply = replies_.create_reply(request.get_id(), Verdict::kCommitted);
-    reply->votes = std::move(votes);
-    reply->vector = request.vector;
-    if (!request.reads.empty()) reply->data.swap(request.reads);
-    replies_.send_reply(request.token, std::move(reply), condition, read_parts_);
-  }
+  replies_.send_commit(request, std::move(votes), condition, read_parts_);
   finish_request(request);
 }
 

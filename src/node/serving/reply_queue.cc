@@ -38,9 +38,21 @@ void ReplyQueue::send_reply(Token token, std::unique_ptr<Reply> reply,
   }
 }
 
-void ReplyQueue::send_durable_commit(Token token, const AttemptId& attempt_id, Lsn lsn,
-                                     const ReplyTiming& timing) {
-  hold_reply(awaiting_persistence_, {lsn, token, 0, timing, attempt_id, nullptr}, {});
+void ReplyQueue::send_commit(Request& request, std::vector<VoteSummary> votes,
+                             const ReplyCondition& condition, DataParts data_parts) {
+  // The only point of such an update is its own record.
+  if (request.prepare.is_update && condition.await_persistence && request.vector.size() == 1 &&
+      votes.empty() && request.reads.empty()) {
+    return hold_reply(
+        awaiting_persistence_,
+        {request.vector.front().lsn, request.token, 0, condition.timing, request.get_id(), nullptr},
+        {});
+  }
+  std::unique_ptr<Reply> reply = create_reply(request.get_id(), Verdict::kCommitted);
+  reply->votes = std::move(votes);
+  reply->vector = request.vector;
+  if (!request.reads.empty()) reply->data.swap(request.reads);
+  send_reply(request.token, std::move(reply), condition, data_parts);
 }
 
 ReplyQueue::Queue::iterator ReplyQueue::find_position(Queue& queue, Lsn lsn) {

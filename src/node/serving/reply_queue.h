@@ -9,6 +9,7 @@
 #include "base/object_pool.h"
 #include "node/serving/inbound_connections.h"
 #include "node/serving/primary_context.h"
+#include "node/serving/request.h"
 
 namespace minitx {
 
@@ -39,9 +40,9 @@ class ReplyQueue {
   // `data_parts`, if any, replace the reply's data. They are copied once if it can leave now.
   void send_reply(Token token, std::unique_ptr<Reply> reply, const ReplyCondition& condition = {},
                   DataParts data_parts = {});
-  // Sends Verdict::kCommitted, without results or points, once `lsn` is persisted.
-  void send_durable_commit(Token token, const AttemptId& attempt_id, Lsn lsn,
-                           const ReplyTiming& timing);
+  // Sends Verdict::kCommitted for a request with one participant, and takes its reads.
+  void send_commit(Request& request, std::vector<VoteSummary> votes,
+                   const ReplyCondition& condition, DataParts data_parts);
   // Cancels await_persistence of the attempt's yes vote, whose local point is `lsn`.
   void expedite_vote(const AttemptId& attempt_id, Lsn lsn);
   // Sends a Watermark once `lsn` is persisted.

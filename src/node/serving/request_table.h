@@ -14,6 +14,8 @@ namespace minitx {
 // A request that finishes on arrival never enters the index, and its memory is reused.
 class RequestTable {
  public:
+  using Index = absl::btree_map<AttemptId, std::unique_ptr<Request>>;
+
   // Returns the scratch request, reset except for the capacity of its buffers. It stays valid
   // until the next call, or, once retained, until it is removed.
   Request& start_request();
@@ -23,6 +25,8 @@ class RequestTable {
   void remove_request(Request& request);
 
   Request* find_request(const AttemptId& attempt_id) const;
+  // By attempt id. To remove requests during an iteration, use get_attempt_ids.
+  const Index& get_index() const { return requests_; }
   // Both in ascending order.
   std::vector<AttemptId> get_attempt_ids() const;
   std::vector<AttemptId> get_attempt_ids(ClientId client_id, Token token) const;
@@ -30,7 +34,7 @@ class RequestTable {
   size_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
-  absl::btree_map<AttemptId, std::unique_ptr<Request>> requests_;
+  Index requests_;
   std::unique_ptr<Request> scratch_request_;
   ObjectPool<Request> pool_;
   size_t memory_bytes_ = 0;

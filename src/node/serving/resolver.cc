@@ -91,10 +91,9 @@ void Resolver::handle_log_progress() {
 }
 
 void Resolver::sweep_votes() {
-  const RequestTable& requests = executor_.get_requests();
   const TimePoint now = context_.scheduler.get_time();
-  for (const AttemptId& attempt_id : requests.get_attempt_ids()) {
-    Request& request = *requests.find_request(attempt_id);
+  for (const auto& [attempt_id, entry] : executor_.get_requests().get_index()) {
+    Request& request = *entry;
     if (request.stage != Request::Stage::kVoted || resolutions_.contains(attempt_id)) continue;
     handle_open_vote(request);
     if (now >= get_arrival_deadline(request) + kSweepInterval +

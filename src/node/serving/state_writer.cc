@@ -58,9 +58,9 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
 }
 
 void StateWriter::retire_commit(const AttemptId& attempt_id) {
-  const auto outcome = context_.state.get_outcomes().find_peer_outcome(attempt_id);
-  if (outcome && context_.state.get_speculative_commits().find_commit(outcome->commit_lsn)) {
-    context_.apply_record(RetirementRecord{outcome->commit_lsn}, Urgency::kLazy);
+  const Lsn commit_lsn = context_.state.get_outcomes().find_peer_commit_lsn(attempt_id);
+  if (context_.state.get_speculative_commits().find_commit(commit_lsn) != nullptr) {
+    context_.apply_record(RetirementRecord{commit_lsn}, Urgency::kLazy);
   }
 }
 

@@ -9,13 +9,11 @@
 namespace minitx {
 namespace {
 
-Bytes encode_results(ByteView reads, const std::vector<VoteSummary>& votes) {
-  return reads.empty() && votes.empty() ? Bytes() : encode(reads, votes);
-}
-
-ClientOutcomes::Entry make_entry(const Outcome& outcome) {
-  return {outcome.attempt_id.sequence, outcome.token, outcome.commit_lsn, outcome.local_lsn,
-          encode_results(outcome.reads, outcome.votes)};
+// `source` is a CommitRecord or an Outcome.
+template <typename Source>
+ClientOutcomes::Entry make_entry(const Source& source, Lsn commit_lsn, ByteView reads) {
+  return {source.attempt_id.sequence, source.token, commit_lsn, source.local_lsn,
+          reads.empty() && source.votes.empty() ? Bytes() : encode(reads, source.votes)};
 }
 
 Outcome expand_entry(ClientId client_id, const ClientOutcomes::Entry& entry) {
@@ -49,20 +47,16 @@ void OutcomeTable::expire_client(ClientId client_id) {
 
 void OutcomeTable::add_outcome(Lsn commit_lsn, const CommitRecord& record) {
   const AttemptId& attempt_id = record.attempt_id;
-  const auto make_record_entry = [&](ByteView reads) {
-    return ClientOutcomes::Entry{attempt_id.sequence, record.token, commit_lsn, record.local_lsn,
-                                 encode_results(reads, record.votes)};
-  };
   if (const auto client = clients_.find(attempt_id.client_id); client != clients_.end()) {
     ClientOutcomes& outcomes = client->second.outcomes;
     outcomes.remove_confirmed_entries(record.confirmation);
-    outcomes.add_entry(make_record_entry(record.reads));
+    outcomes.add_entry(make_entry(record, commit_lsn, record.reads));
   } else {
     expired_token_ = std::max(expired_token_, record.token);
   }
   if (record.votes.size() <= 1 || !is_rule_enabled(SafetyRule::kOutcomeRetention)) return;
   PeerOutcome& peer_outcome = peer_outcomes_[attempt_id];
-  peer_outcome.entry = make_record_entry({});
+  peer_outcome.entry = make_entry(record, commit_lsn, {});
   for (const VoteSummary& vote : record.votes) {
     if (vote.node_id == node_id_) continue;
     peer_outcome.pending_vote_count += add_pending_vote({vote.node_id, vote.lsn, attempt_id});
@@ -103,11 +97,7 @@ void OutcomeTable::apply_peer_progress(NodeId node_id, const Progress& progress)
 
 void OutcomeTable::remove_pending_votes(NodeId node_id, absl::FunctionRef<bool(Lsn)> is_selected) {
   if (node_id >= pending_votes_.size()) return;
-  std::vector<PendingVote>& votes = pending_votes_[node_id];
-  for (const PendingVote& vote : votes) {
-    if (is_selected(vote.lsn)) peer_outcomes_.prefetch(vote.attempt_id);
-  }
-  std::erase_if(votes, [&](const PendingVote& vote) {
+  std::erase_if(pending_votes_[node_id], [&](const PendingVote& vote) {
     if (!is_selected(vote.lsn)) return false;
     const auto peer_outcome = peer_outcomes_.find(vote.attempt_id);
     if (--peer_outcome->second.pending_vote_count == 0) peer_outcomes_.erase(peer_outcome);
@@ -127,6 +117,11 @@ std::optional<Outcome> OutcomeTable::find_peer_outcome(const AttemptId& attempt_
   const auto found = peer_outcomes_.find(attempt_id);
   if (found == peer_outcomes_.end()) return std::nullopt;
   return expand_entry(attempt_id.client_id, found->second.entry);
+}
+
+Lsn OutcomeTable::find_peer_commit_lsn(const AttemptId& attempt_id) const {
+  const auto found = peer_outcomes_.find(attempt_id);
+  return found == peer_outcomes_.end() ? 0 : found->second.entry.commit_lsn;
 }
 
 bool OutcomeTable::may_have_expired(ClientId client_id, Token token) const {
@@ -170,10 +165,11 @@ bool OutcomeTable::restore_snapshot(const OutcomeSnapshot& snapshot) {
   for (const Outcome& outcome : snapshot.client_outcomes) {
     const auto client = clients_.find(outcome.attempt_id.client_id);
     if (client == clients_.end()) return false;
-    client->second.outcomes.add_entry(make_entry(outcome));
+    client->second.outcomes.add_entry(make_entry(outcome, outcome.commit_lsn, outcome.reads));
   }
   for (const Outcome& outcome : snapshot.peer_outcomes) {
-    peer_outcomes_[outcome.attempt_id].entry = make_entry(outcome);
+    peer_outcomes_[outcome.attempt_id].entry =
+        make_entry(outcome, outcome.commit_lsn, outcome.reads);
   }
   for (const PendingVote& vote : snapshot.pending_votes) {
     const auto peer_outcome = peer_outcomes_.find(vote.attempt_id);

@@ -55,6 +55,8 @@ class OutcomeTable {
   bool has_client(ClientId client_id) const { return clients_.contains(client_id); }
   std::optional<Outcome> find_client_outcome(const AttemptId& attempt_id) const;
   std::optional<Outcome> find_peer_outcome(const AttemptId& attempt_id) const;
+  // Returns 0 if find_peer_outcome would find nothing.
+  Lsn find_peer_commit_lsn(const AttemptId& attempt_id) const;
   // Returns whether an outcome of the client's connection `token` may have been dropped
   // unconfirmed.
   bool may_have_expired(ClientId client_id, Token token) const;
