@@ -25,14 +25,20 @@ Status fetch_membership(const ClusterConfig& config, const std::string& cluster_
 
 Status print_unit_names(const ClusterConfig& config) {
   MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, {}));
+  std::string names;
+  const ClusterProcess* previous = nullptr;
   for (const ClusterProcess& process : processes) {
-    if (process.is_manager()) {
-      fmt::print("minitx-manager.service\n");
-    } else {
-      fmt::print("minitx-node@{}.service\n", *process.node_id);
+    if (previous != nullptr && previous->node_id == process.node_id) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "{} and {} are both on this machine, but would share one unit; start them "
+                        "with `minitx up`",
+                        previous->get_name(), process.get_name());
     }
+    names += process.is_manager() ? "minitx-manager.service\n"
+                                  : fmt::format("minitx-node@{}.service\n", *process.node_id);
+    previous = &process;
   }
-  return {};
+  return write_output(names);
 }
 
 Status run_config(const ConfigOptions& options) {

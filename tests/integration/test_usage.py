@@ -59,3 +59,17 @@ def test_invalid_argument_is_a_usage_error(arguments, expected_error, tmp_path, 
     run_minitx("init", "--dir", ".", "--nodes", 1, "--hosts", "127.0.0.1")
     result = run_minitx(*arguments, check=False)
     assert result.returncode == 2 and expected_error in result.stderr
+
+
+def test_config_lists_units_only_if_each_has_one_process(tmp_path):
+    def list_units(replica_count):
+        directory = tmp_path / str(replica_count)
+        run_minitx("init", "--dir", directory, "--nodes", 2, "--replicas", replica_count,
+                   "--hosts", "127.0.0.1,127.0.0.2")
+        return run_minitx("config", "--cluster", directory, "--units", check=False)
+
+    assert list_units(1).stdout.split() == [
+        "minitx-manager.service", "minitx-node@0.service", "minitx-node@1.service"
+    ]
+    result = list_units(2)
+    assert (result.returncode, result.stdout) == (2, "") and "share one unit" in result.stderr
