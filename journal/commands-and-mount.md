@@ -68,6 +68,18 @@ watches the FUSE descriptor. Medians in microseconds, of three runs that alterna
 
 The mount's CPU time fell by 21-27%. The servers' heap settings did not speed up its large files.
 
+Whole programs on the two-thread mount of 0.1.0, on a 32-core VM at a load average of 60 to 180. A repeat on 0.2.1, on four
+cores at a load average of 300, was too noisy to replace them: `tar x` took 15 to 31 s, and 5 to 16 s with the cache.
+
+| Mount, 4 nodes with 3 replicas, 3 runs | Default | `--cache-timeout 1s` | Local disk |
+|---|---|---|---|
+| `tar x` of 1,613 headers, 17 MB | 5.7 to 6.4 s | 2.8 to 3.7 s | 0.07 to 0.09 s |
+| `git clone` of this repository | 12 to 15 s | 2.7 to 3.4 s | 0.17 to 0.19 s |
+| Compiling two C++ files | 4.1 to 4.2 s | 3.0 to 3.2 s | 2.2 to 3.1 s |
+| Writing 128 MiB, with `fsync` | 1.7 to 1.9 s | 1.7 to 2.1 s | 0.12 to 0.14 s |
+| Reading and comparing it | 0.35 to 0.50 s | 0.35 to 0.61 s | 0.10 to 0.13 s |
+| `dbench 4` | 29 MB/s | 35 to 37 MB/s | 318 to 431 MB/s |
+
 ### `open` racing `unlink`
 
 The mount pinned an inode from `open` to `release`. But the kernel looks a name up and opens it in two requests, and an `unlink` between them freed the
