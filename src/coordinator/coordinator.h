@@ -49,6 +49,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void handle_reply(NodeId node_id, Reply& reply) override { runner_.handle_reply(node_id, reply); }
   void handle_blocking(NodeId node_id, const Blocking& message) override;
   void handle_new_connection(NodeId node_id) override { runner_.handle_new_connection(node_id); }
+  void handle_suspected_primary() override { subscription_.announce_wait(); }
   void handle_link_up(NodeId node_id) override;
   void handle_link_down(NodeId node_id, bool was_ready) override;
   void handle_membership(Membership membership) override;

@@ -12,6 +12,8 @@ constexpr Duration kInitialBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kInitialAnswerTimeout = 1s;
 constexpr Duration kMaxAnswerTimeout = 8s;
+// Bounds the manager's load while an overloaded cluster makes every client suspect its primaries.
+constexpr Duration kMinAnnouncementInterval = 1s;
 
 bool is_valid_membership(const Membership& membership) {
   return std::none_of(membership.nodes.begin(), membership.nodes.end(),
@@ -46,6 +48,12 @@ void ManagerSubscription::probe_manager() {
   if (!connection_ || timer_.is_pending()) return;
   send_message(*connection_, SubscriptionProbe{});
   start_answer_timer();
+}
+
+void ManagerSubscription::announce_wait() {
+  if (!connection_ || scheduler_.get_time() < min_announcement_time_) return;
+  min_announcement_time_ = scheduler_.get_time() + kMinAnnouncementInterval;
+  if (!timer_.is_pending()) send_message(*connection_, SubscriptionProbe{});
 }
 
 void ManagerSubscription::start_answer_timer() {

@@ -26,6 +26,8 @@ class ManagerSubscription final : private ConnectionHandler {
   // Subscribes anew unless the manager answers. A manager that is paused or has lost power does
   // not close the connection.
   void probe_manager();
+  // Asks to get the next failure entry before the subscribers that start to wait later.
+  void announce_wait();
 
  private:
   void open_connection();
@@ -44,6 +46,7 @@ class ManagerSubscription final : private ConnectionHandler {
   uint32_t failure_count_ = 0;
   // Only the failures by timeout lengthen the next timeout; refusals are prompt answers.
   uint32_t timeout_count_ = 0;
+  TimePoint min_announcement_time_ = TimePoint::min();
   // The backoff, or the timeout of an answer.
   Timer timer_;
 };

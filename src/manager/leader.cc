@@ -17,14 +17,16 @@ Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
     : address_(std::move(address)),
       pid_(pid),
       keeper_(keeper),
-      replicas_(options, scheduler, keeper, may_be_old, std::move(on_fatal_error)) {}
+      replicas_(options, scheduler, keeper, may_be_old, std::move(on_fatal_error)),
+      subscribers_(scheduler) {}
 
 void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   switch (hello.purpose) {
     case ConnectionPurpose::kControl:
       return replicas_.accept_connection(std::move(connection), hello);
     case ConnectionPurpose::kSubscriber:
-      return accept_subscriber(std::move(connection), hello);
+      return subscribers_.accept_connection(std::move(connection), hello,
+                                            keeper_.get_stored_state());
     case ConnectionPurpose::kAdministration: {
       const ChannelId id = next_channel_id_++;
       return tools_.try_emplace(id, *this, id).first->second.channel.adopt(std::move(connection));
@@ -36,26 +38,6 @@ void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hel
   }
 }
 
-void Leader::accept_subscriber(std::unique_ptr<Connection> connection, const Hello& hello) {
-  const ClusterState& state = keeper_.get_stored_state();
-  if (hello.failure_epoch <= state.failure_log.get_epoch() &&
-      hello.chain_hash != state.failure_log.get_chain_hash(hello.failure_epoch)) {
-    return send_refusal(
-        *connection, make_error(StatusCode::kCorruption, "failure logs diverge: failure_epoch={}",
-                                hello.failure_epoch));
-  }
-  send_failure_entries(*connection, state.failure_log, hello.failure_epoch);
-  send_message(*connection, state.membership);
-  const ChannelId id = next_channel_id_++;
-  const auto on_message = [this, id](ByteView message) {
-    const auto probe = decode_message<SubscriptionProbe>(message);
-    if (probe) subscribers_.at(id).send(*probe);
-    return probe.has_value();
-  };
-  const auto on_close = [this, id] { subscribers_.erase(ChannelId{id}); };
-  subscribers_.try_emplace(id, on_message, on_close).first->second.adopt(std::move(connection));
-}
-
 void Leader::handle_stored_change(const StateChange& change) {
   // Encoded once for thousands of receivers.
   std::vector<Bytes> messages;
@@ -64,9 +46,7 @@ void Leader::handle_stored_change(const StateChange& change) {
   }
   if (change.membership) messages.push_back(encode(Membership::kType, *change.membership));
   replicas_.handle_stored_change(change, messages);
-  for (const Bytes& message : messages) {
-    for (auto& [id, channel] : subscribers_) channel.send_encoded(message);
-  }
+  for (const Bytes& message : messages) subscribers_.broadcast_message(message);
 }
 
 ClusterStatus Leader::get_cluster_status() const {

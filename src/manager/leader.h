@@ -4,6 +4,7 @@
 #include <map>
 
 #include "manager/replica_directory.h"
+#include "manager/subscriber_set.h"
 
 namespace minitx {
 
@@ -26,7 +27,6 @@ class Leader {
     bool has_request = false;
   };
 
-  void accept_subscriber(std::unique_ptr<Connection> connection, const Hello& hello);
   bool handle_tool_message(ChannelId id, ByteView message);
   Status handle_request(ChannelId id, const GetClusterStatus& request);
   Status handle_request(ChannelId id, const ForceRecovery& request);
@@ -42,8 +42,8 @@ class Leader {
   uint32_t pid_;
   StateKeeper& keeper_;
   ReplicaDirectory replicas_;
+  SubscriberSet subscribers_;
   ChannelId next_channel_id_ = 0;
-  std::map<ChannelId, MessageChannel> subscribers_;
   std::map<ChannelId, Tool> tools_;
 };
 

@@ -70,7 +70,8 @@ struct Membership {
   MINITX_FIELDS(version, nodes)
 };
 
-// From a subscriber to its manager, which sends it back.
+// From a subscriber that waits for a failure entry. The manager sends it back, and sends the next
+// entries first to the subscribers with a recent probe, in the order of the probes.
 struct SubscriptionProbe {
   static constexpr MessageType kType = 5;
   MINITX_FIELDS()

@@ -55,7 +55,8 @@ void NodeLink::open_standby_connection() {
   for (const ReplicaConfig& replica : links_.nodes_[node_id_].replicas) {
     if (replica.address == entry->primary_address) continue;
     if (!standby_) standby_ = std::make_unique<StandbyConnection>(links_.scheduler_);
-    return standby_->open(links_.network_, replica.address);
+    standby_->open(links_.network_, replica.address);
+    return links_.observer_.handle_suspected_primary();
   }
 }
 

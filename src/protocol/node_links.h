@@ -25,6 +25,8 @@ class LinkObserver {
   virtual void handle_reply(NodeId node_id, Reply& reply) = 0;
   virtual void handle_blocking(NodeId /*node_id*/, const Blocking& /*message*/) {}
   virtual void handle_progress(NodeId /*node_id*/, const Progress& /*message*/) {}
+  // A primary that has other replicas is silent or unreachable, so a failure entry may follow.
+  virtual void handle_suspected_primary() {}
   // The link has a new connection, and NodeLink::accepts_queries has become true.
   virtual void handle_new_connection(NodeId node_id) = 0;
   // The link has become ready, or has answered a probe.

@@ -121,6 +121,42 @@ TEST_F(PeerConnectionsTest, VoteOfADeadClientIsResolvedRightAfterTheFailover) {
   EXPECT_EQ(get_replica(0, 1).get_status().lock_count, 0);
 }
 
+TEST_F(PeerConnectionsTest, FailureEntryGoesFirstToTheClientThatHasWaitedLongest) {
+  start_cluster(3);
+  std::deque<SimulatedProcess> processes;
+  std::deque<Coordinator> clients;
+  const auto start_update = [&](size_t index) {
+    clients[index].execute(clients[index].create_session({}), create_wide_update(), {},
+                           [](const TransactionResult&) {});
+    world_.run_for(20ms);
+  };
+  for (const char* host : {"second", "former", "first"}) {
+    SimulatedProcess& process = processes.emplace_back(world_, host);
+    clients.emplace_back(config_, process, process);
+    start_update(clients.size() - 1);
+  }
+  const std::string& primary = get_replica(0).address;
+  world_.get_network().partition_hosts("former", primary);
+  start_update(1);
+  world_.run_for(100ms);
+  world_.get_network().heal_partitions();
+  world_.run_for(5s);
+
+  std::vector<std::string> hosts;
+  world_.get_network().add_observer([&](const MessageEvent& event) {
+    if (!event.is_delivery && event.source_host == get_manager().address &&
+        get_message_type(event.data) == FailureEntries::kType &&
+        !event.destination_host.starts_with("node")) {
+      hosts.push_back(event.destination_host);
+    }
+  });
+  get_replica(0).lose_power();
+  start_update(2);
+  start_update(0);
+  world_.run_for(400ms);
+  EXPECT_EQ(hosts, (std::vector<std::string>{"first", "second", "client", "former"}));
+}
+
 class FailoverRoundTripTest : public PeerConnectionsTest {
  protected:
   void SetUp() override {

@@ -1,0 +1,46 @@
+#include "manager/subscriber_set.h"
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+// An older probe did not concern the failover that ends now.
+constexpr Duration kProbeLifetime = 2s;
+
+}  // namespace
+
+void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
+                                      const ClusterState& state) {
+  if (hello.failure_epoch <= state.failure_log.get_epoch() &&
+      hello.chain_hash != state.failure_log.get_chain_hash(hello.failure_epoch)) {
+    return send_refusal(
+        *connection, make_error(StatusCode::kCorruption, "failure logs diverge: failure_epoch={}",
+                                hello.failure_epoch));
+  }
+  send_failure_entries(*connection, state.failure_log, hello.failure_epoch);
+  send_message(*connection, state.membership);
+  const auto subscriber = subscribers_.emplace(subscribers_.begin());
+  const auto on_message = [this, subscriber](ByteView message) {
+    if (!decode_message<SubscriptionProbe>(message)) return false;
+    subscriber->channel->send(SubscriptionProbe{});
+    subscriber->probe_time = scheduler_.get_time();
+    subscribers_.splice(subscribers_.end(), subscribers_, subscriber);
+    return true;
+  };
+  const auto on_close = [this, subscriber] { subscribers_.erase(subscriber); };
+  subscriber->channel.emplace(on_message, on_close).adopt(std::move(connection));
+}
+
+void SubscriberSet::broadcast_message(ByteView message) {
+  const TimePoint min_probe_time = scheduler_.get_time() - kProbeLifetime;
+  for (const bool is_waiting : {true, false}) {
+    for (Subscriber& subscriber : subscribers_) {
+      if ((subscriber.probe_time >= min_probe_time) == is_waiting) {
+        subscriber.channel->send_encoded(message);
+      }
+    }
+  }
+}
+
+}  // namespace minitx

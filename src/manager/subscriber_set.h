@@ -1,0 +1,33 @@
+// The clients that get failure entries and membership changes from the leading manager.
+#pragma once
+
+#include <list>
+
+#include "control/message_channel.h"
+#include "env/scheduler.h"
+#include "manager/cluster_state.h"
+
+namespace minitx {
+
+class SubscriberSet {
+ public:
+  explicit SubscriberSet(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Sends the part of `state` that the subscriber lacks, or refuses it if its failure log diverges.
+  void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
+                         const ClusterState& state);
+  // A broadcast to 4,000 subscribers takes over 100 ms, so it starts with those that have waited
+  // longest for the current failover; see journal/peer-connections.md.
+  void broadcast_message(ByteView message);
+
+ private:
+  struct Subscriber {
+    std::optional<MessageChannel> channel;
+    TimePoint probe_time = TimePoint::min();
+  };
+
+  Scheduler& scheduler_;
+  std::list<Subscriber> subscribers_;  // Sorted by probe_time.
+};
+
+}  // namespace minitx
