@@ -85,14 +85,15 @@ void EventLoop::run_pass(Duration timeout) {
   read_clock();
   mean_pass_interval_.add_sample(time_ - std::exchange(last_pass_time_, time_));
 
-  is_in_pass_ = true;
-  for (int index = 0; index < event_count; ++index) {
-    dispatch_event(events[index].data.u64, events[index].events);
-  }
   const bool has_backlog = event_count == std::ssize(events);
-  if (has_backlog && priority_epoll_descriptor_.is_open()) dispatch_prioritized_events();
-  timers_.run_expired_timers(time_);
-  finish_pass();
+  std::span<const epoll_event> remaining_events(events.data(), std::max(event_count, 0));
+  do {
+    is_in_pass_ = true;
+    dispatch_events(remaining_events);
+    if (pacer_ && (has_backlog || !remaining_events.empty())) dispatch_prioritized_events();
+    timers_.run_expired_timers(time_);
+    finish_pass();
+  } while (!remaining_events.empty());
   if (pacer_ && !has_backlog && timers_.get_earliest_deadline() > time_ + kNextPassDelay) {
     pacer_->delay_next_pass(last_pass_time_);
   }
@@ -100,7 +101,17 @@ void EventLoop::run_pass(Duration timeout) {
 
 void EventLoop::enable_overload_handling(Duration max_pass_interval) {
   pacer_.emplace(max_pass_interval);
+  max_dispatch_time_ = 2 * max_pass_interval;
   priority_epoll_descriptor_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+}
+
+void EventLoop::dispatch_events(std::span<const epoll_event>& events) {
+  const TimePoint start_time = events.size() > 1 && pacer_ ? read_clock() : time_;
+  while (!events.empty()) {
+    dispatch_event(events.front().data.u64, events.front().events);
+    events = events.subspan(1);
+    if (pacer_ && !events.empty() && read_clock() - start_time >= max_dispatch_time_) return;
+  }
 }
 
 void EventLoop::dispatch_prioritized_events() {

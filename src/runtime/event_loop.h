@@ -64,7 +64,9 @@ class EventLoop final : public Scheduler {
   // Makes the current or next call of run return after its pass.
   void stop();
   // For the only thread that uses the loop, before it creates a disk or a network. Enables
-  // prioritize_descriptor, and delays passes while the CPUs are oversubscribed.
+  // prioritize_descriptor, and delays passes while the CPUs are oversubscribed. Events that take
+  // longer than twice `max_pass_interval` are split into several passes, because timers and output,
+  // and so heartbeats, wait for the end of a pass; see journal/failure-detection.md.
   void enable_overload_handling(Duration max_pass_interval = kMaxPassInterval);
 
   // `mutex` must outlive the loop.
@@ -109,6 +111,8 @@ class EventLoop final : public Scheduler {
   void arm_timer(TimePoint deadline);
   void update_timer(TimePoint deadline);
   int wait_for_events(std::span<epoll_event> events, TimePoint deadline);
+  // Removes the events that it has dispatched, which are at least one.
+  void dispatch_events(std::span<const epoll_event>& events);
   void dispatch_prioritized_events();
   void dispatch_event(uint64_t key, uint32_t events);
   void run_posted_tasks();
@@ -121,6 +125,7 @@ class EventLoop final : public Scheduler {
   std::vector<OutputQueue*> output_queues_;
   TimerQueue timers_;
   std::optional<PassPacer> pacer_;
+  Duration max_dispatch_time_{};
   TimePoint time_;
   TimePoint armed_deadline_ = TimePoint::max();
   TimePoint last_pass_time_;
