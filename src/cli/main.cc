@@ -1,6 +1,8 @@
 // The `minitx` program.
 #include <fmt/core.h>
 
+#include <array>
+
 #include "cli/commands.h"
 #include "cli/logging.h"
 
@@ -8,20 +10,21 @@ namespace minitx::cli {
 namespace {
 
 // In the order of --help.
-void register_commands(CLI::App& app) {
-  register_lifecycle_commands(app);
-  register_status_command(app);
-  register_transaction_commands(app);
-  register_load_command(app);
-  register_init_command(app);
-  register_server_commands(app);
-  register_fs_command(app);
-  register_bench_command(app);
-  register_config_command(app);
-  register_membership_commands(app);
-  register_replace_command(app);
-  register_monitoring_commands(app);
-  register_backup_commands(app);
+constexpr std::array kRegistrationFunctions = {
+    register_lifecycle_commands,  register_status_command,  register_transaction_commands,
+    register_load_command,        register_init_command,    register_server_commands,
+    register_fs_command,          register_bench_command,   register_config_command,
+    register_membership_commands, register_replace_command, register_monitoring_commands,
+    register_backup_commands};
+
+// Stops after the command `name`, since the options of all commands take longer to build than a
+// minitransaction takes to run; see journal/commands-and-mount.md.
+void register_commands(CLI::App& app, const std::string& name) {
+  for (const auto register_group : kRegistrationFunctions) {
+    register_group(app);
+    const auto has_name = [&](const CLI::App* command) { return command->get_name() == name; };
+    if (!app.get_subcommands(has_name).empty()) return;
+  }
 }
 
 int run_program(int argument_count, char** arguments) {
@@ -30,7 +33,7 @@ int run_program(int argument_count, char** arguments) {
   CLI::App app("A distributed memory store with minitransactions", "minitx");
   app.set_version_flag("--version", "minitx " MINITX_VERSION);
   app.require_subcommand(0, 1);
-  register_commands(app);
+  register_commands(app, argument_count > 1 ? arguments[1] : "");
   configure_options(app);
   try {
     app.parse(argument_count, arguments);
