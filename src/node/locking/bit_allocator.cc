@@ -1,6 +1,5 @@
 #include "node/locking/bit_allocator.h"
 
-#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -8,8 +7,6 @@
 
 namespace minitx {
 namespace {
-
-constexpr size_t kWindowGrowthFactor = 4;
 
 // Returns the first position in [position, end) whose byte has a clear bit, or `end`.
 size_t skip_full_bytes(const void* bytes, size_t position, size_t end) {
@@ -26,12 +23,8 @@ size_t skip_full_bytes(const void* bytes, size_t position, size_t end) {
 bool collect_bits(uint64_t offset, ByteView bitmap, size_t position, size_t end, size_t target_size,
                   BitAllocator::BitFilter filter, std::vector<uint64_t>& bit_indexes) {
   std::array<uint8_t, kBucketBytes> window;
-  // The filter's cost grows with the waiters in the window, and the first word usually suffices.
-  size_t max_size = sizeof(uint64_t);
   while ((position = skip_full_bytes(bitmap.data(), position, end)) < end) {
-    const size_t size =
-        std::min({max_size, end - position, kBucketBytes - (offset + position) % kBucketBytes});
-    max_size = std::min(kWindowGrowthFactor * max_size, kBucketBytes);
+    const size_t size = std::min(end - position, kBucketBytes - (offset + position) % kBucketBytes);
     std::memcpy(window.data(), bitmap.data() + position, size);
     filter(offset + position, std::span(window).first(size));
     for (size_t index = 0; (index = skip_full_bytes(window.data(), index, size)) < size;) {

@@ -6,22 +6,22 @@ namespace {
 constexpr Priority kOldestPriority{Duration::min(), {}};
 constexpr uint64_t kMaxShortBytes = sizeof(uint64_t);
 constexpr uint64_t kMixedGroup = 0;
-constexpr uint64_t kShareableFlag = 1 << 2;
+constexpr uint64_t kUnmaskedFlag = 1 << 2;
 
 // Returns the lowest group of the short accesses whose end is at least `relative_end`.
 uint64_t get_first_short_group(uint64_t relative_end) {
   return uint64_t{1} << 63 | relative_end << 32;
 }
 
-// The accesses of a shareable group are interchangeable inside `bucket`. An integer that is added
+// The accesses of an unmasked group are interchangeable inside `bucket`. An integer that is added
 // to or maximized is too short to be clipped.
 uint64_t get_group(const Access& access, uint64_t bucket) {
   const Access part = clip_to_bucket(access, bucket);
   const uint64_t relative_end = part.get_end() - bucket * kBucketBytes;
   const bool is_short = part.length <= kMaxShortBytes;
-  if (!is_shareable(part)) return is_short ? get_first_short_group(relative_end) : kMixedGroup;
+  if (part.mask != nullptr) return is_short ? get_first_short_group(relative_end) : kMixedGroup;
   return (is_short ? get_first_short_group(relative_end) : relative_end << 32) |
-         uint64_t{part.length} << 8 | kShareableFlag | static_cast<uint8_t>(part.mode);
+         uint64_t{part.length} << 8 | kUnmaskedFlag | static_cast<uint8_t>(part.mode);
 }
 
 std::pair<bool, Priority> get_ready_key(const LockOwner& owner) {
@@ -75,7 +75,7 @@ LockOwner* LockTable::find_waiter(uint64_t bucket, const Access& part, const Pri
       if (youngest != nullptr && entry->first.priority < youngest->priority) break;
       const bool is_accepted = predicate(entry->second->accesses[entry->first.access_index]);
       if (is_accepted) youngest = entry->second;
-      if (is_accepted || (group & kShareableFlag) != 0) break;
+      if (is_accepted || (group & kUnmaskedFlag) != 0) break;
     }
     first = find_group(group + 1);
   }

@@ -60,7 +60,7 @@ class LockTable {
   size_t get_holder_count() const { return holder_count_; }
 
  private:
-  // Groups keep a search short when thousands wait in one bucket. Equal shareable accesses form a
+  // Groups keep a search short when thousands wait in one bucket. Equal unmasked accesses form a
   // group, which is tested once. Accesses of up to a word are grouped and ordered by their end, so
   // that the other words are skipped. The remaining accesses share one group.
   struct WaiterKey {
