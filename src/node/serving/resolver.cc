@@ -13,6 +13,8 @@ constexpr Duration kMaxRoundTripTime = 5ms;
 constexpr Duration kMaxDecisionTime = 200ms;
 constexpr int kDecisionWeightDivisor = 16;
 constexpr Duration kMaxRoundInterval = 50ms;
+// For a vote that has blocked no request. Thousands of them may await one overloaded participant.
+constexpr Duration kMaxSweepRoundInterval = 1s;
 // The sweep resolves votes that are older than its interval plus this many decision times. Under
 // overload it would otherwise resolve nearly every vote, and add to the load.
 constexpr Duration kSweepInterval = 100ms;
@@ -129,8 +131,11 @@ void Resolver::start_sealing(Resolution& resolution) {
 void Resolver::run_round(Resolution& resolution) {
   Request& vote = resolution.vote;
   const ParticipantList& participants = vote.prepare.participants;
+  const bool is_from_sweep =
+      resolution.mode == QueryMode::kPoll && resolution.waiter_priority == kNoWaiterPriority;
   const Duration interval =
-      double_duration(2 * get_round_trip_time(), resolution.round_count++, kMaxRoundInterval);
+      double_duration(2 * get_round_trip_time(), resolution.round_count++,
+                      is_from_sweep ? kMaxSweepRoundInterval : kMaxRoundInterval);
   schedule_round(resolution, context_.scheduler.get_time() + interval);
   if (!vote.blocked_owners.empty()) notify_client(resolution);
 

@@ -38,6 +38,8 @@ class Resolver final : public VoteObserver {
   void handle_closed_vote(const Request& vote) override;
 
  private:
+  static constexpr Priority kNoWaiterPriority{Duration::max(), {}};
+
   struct Resolution {
     Resolution(Request& resolved_vote, Scheduler& scheduler)
         : vote(resolved_vote), timer(scheduler) {}
@@ -50,7 +52,7 @@ class Resolver final : public VoteObserver {
     uint32_t round_count = 0;
     std::optional<TimePoint> start_time;
     bool is_client_notified = false;
-    Priority waiter_priority{Duration::max(), {}};
+    Priority waiter_priority = kNoWaiterPriority;
     VoteTally tally;
   };
 
