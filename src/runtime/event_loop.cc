@@ -86,6 +86,7 @@ void EventLoop::run_pass(Duration timeout) {
   mean_pass_interval_.add_sample(time_ - std::exchange(last_pass_time_, time_));
 
   const bool has_backlog = event_count == std::ssize(events);
+  has_unread_input_ = has_backlog;
   std::span<const epoll_event> remaining_events(events.data(), std::max(event_count, 0));
   do {
     is_in_pass_ = true;
@@ -94,13 +95,13 @@ void EventLoop::run_pass(Duration timeout) {
     timers_.run_expired_timers(time_);
     finish_pass();
   } while (!remaining_events.empty());
-  if (pacer_ && !has_backlog && timers_.get_earliest_deadline() > time_ + kNextPassDelay) {
+  if (pacer_ && !has_unread_input_ && timers_.get_earliest_deadline() > time_ + kNextPassDelay) {
     pacer_->delay_next_pass(last_pass_time_);
   }
 }
 
-void EventLoop::enable_overload_handling(Duration max_pass_interval) {
-  pacer_.emplace(max_pass_interval);
+void EventLoop::enable_overload_handling(Duration max_pass_interval, const char* load_path) {
+  pacer_.emplace(max_pass_interval, load_path);
   max_dispatch_time_ = 2 * max_pass_interval;
   priority_epoll_descriptor_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
 }

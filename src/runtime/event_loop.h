@@ -67,7 +67,10 @@ class EventLoop final : public Scheduler {
   // prioritize_descriptor, and delays passes while the CPUs are oversubscribed. Events that take
   // longer than twice `max_pass_interval` are split into several passes, because timers and output,
   // and so heartbeats, wait for the end of a pass; see journal/failure-detection.md.
-  void enable_overload_handling(Duration max_pass_interval = kMaxPassInterval);
+  void enable_overload_handling(Duration max_pass_interval = kMaxPassInterval,
+                                const char* load_path = "/proc/loadavg");
+  // Declares that this pass has left input unread, so a delay would not lengthen the next batch.
+  void report_unread_input() { has_unread_input_ = true; }
 
   // `mutex` must outlive the loop.
   void set_mutex(std::mutex& mutex) { mutex_ = &mutex; }
@@ -135,6 +138,7 @@ class EventLoop final : public Scheduler {
   bool is_sleeping_ = false;
   bool is_polled_ = true;
   bool is_in_pass_ = false;
+  bool has_unread_input_ = false;
   bool is_stop_requested_ = false;
 
   std::mutex posted_tasks_mutex_;

@@ -29,9 +29,9 @@ Duration compute_pass_interval(double runnable_thread_count, size_t cpu_count,
   return std::clamp(interval, Duration::zero(), max_interval);
 }
 
-PassPacer::PassPacer(Duration max_interval)
+PassPacer::PassPacer(Duration max_interval, const char* load_path)
     : max_interval_(max_interval),
-      load_file_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)),
+      load_file_(open(load_path, O_RDONLY | O_CLOEXEC)),
       cpu_count_(sysconf(_SC_NPROCESSORS_ONLN)) {}
 
 void PassPacer::delay_next_pass(TimePoint pass_time) {

@@ -21,7 +21,8 @@ Duration compute_pass_interval(double runnable_thread_count, size_t cpu_count,
 
 class PassPacer {
  public:
-  explicit PassPacer(Duration max_interval);
+  // `load_path` has the format of /proc/loadavg.
+  PassPacer(Duration max_interval, const char* load_path);
   // Sleeps until the next pass may start. The previous one started at `pass_time`.
   void delay_next_pass(TimePoint pass_time);
 

@@ -124,6 +124,7 @@ void TcpConnection::read_socket(uint32_t events) {
   if (size == std::ssize(buffer) || (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
     rearm_socket();
   }
+  if (size == std::ssize(get_set().get_read_buffer())) get_set().get_loop().report_unread_input();
   get_set().get_loop().read_clock();
   if (consume_input({buffer.data(), static_cast<size_t>(size)})) get_set().enforce_memory_limit();
 }
