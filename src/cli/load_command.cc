@@ -36,9 +36,10 @@ class Loader {
   Status load_file(const FileDescriptor& input) {
     Bytes buffer(options_.chunk_bytes, '\0');
     while (error_.ok()) {
-      MINITX_ASSIGN_OR_RETURN(const size_t length, fill_buffer(input, buffer));
-      if (length == 0) break;
-      submit_chunk(ByteView(buffer).substr(0, length));
+      const StatusOr<size_t> length = fill_buffer(input, buffer);
+      if (!length.ok()) record_failure(offset_, length.status());
+      if (!length.ok() || *length == 0) break;
+      submit_chunk(ByteView(buffer).substr(0, *length));
       wait_for_chunks(options_.depth - 1);
     }
     wait_for_chunks(0);
@@ -68,16 +69,18 @@ class Loader {
     ++pending_count_;
     session_->execute_async(
         transaction_, {.timeout = options_.timeout},
-        [this, offset = offset_, length = chunk.size()](TransactionResult result) {
+        [this, offset = offset_, length = chunk.size()](const TransactionResult& result) {
           --pending_count_;
-          if (result.status.ok()) {
-            loaded_bytes_ += length;
-          } else if (offset < failed_offset_) {
-            failed_offset_ = offset;
-            error_ = std::move(result.status);
-          }
+          if (!result.status.ok()) return record_failure(offset, result.status);
+          loaded_bytes_ += length;
         });
     offset_ += chunk.size();
+  }
+
+  void record_failure(uint64_t offset, const Status& failure) {
+    if (offset >= failed_offset_) return;
+    failed_offset_ = offset;
+    error_ = failure;
   }
 
   void wait_for_chunks(uint32_t max_pending_count) {
@@ -126,10 +129,13 @@ Status run_load(const LoadOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const auto client,
                           Client::connect(options.cluster_file, {.use_background_thread = false}));
   MINITX_ASSIGN_OR_RETURN(const uint64_t node_bytes, client->get_node_size(options.node_id));
-  if (offset + attributes.st_size > node_bytes) {
+  // Standard input may be a file that is partly read.
+  const off_t position = S_ISREG(attributes.st_mode) ? lseek(input.get(), 0, SEEK_CUR) : 0;
+  const uint64_t length = std::max<off_t>(attributes.st_size - position, 0);
+  if (offset + length > node_bytes) {
     return make_error(StatusCode::kInvalidArgument,
                       "{} does not fit: node_id={} offset={} length={} address_space_bytes={}",
-                      options.input_path, options.node_id, offset, attributes.st_size, node_bytes);
+                      options.input_path, options.node_id, offset, length, node_bytes);
   }
   return Loader(options, *client, offset).load_file(input);
 }

@@ -103,6 +103,23 @@ def test_load_refuses_a_file_that_does_not_fit(start_cluster, tmp_path):
     assert read_bytes(cluster, 0, 0, 4096) == bytes(4096)
 
 
+def test_load_counts_only_the_unread_part_of_a_redirected_file(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="4KiB")
+    input_file = tmp_path / "input"
+    input_file.write_bytes(b"header" + b"x" * 4096)
+    with input_file.open("rb", buffering=0) as stdin:
+        stdin.seek(len(b"header"))
+        assert run_with_streams(cluster, "load", "0", "0", "-", stdin=stdin) == 0
+    assert read_bytes(cluster, 0, 0, 4096) == b"x" * 4096
+
+
+def test_load_reports_its_offset_if_the_input_cannot_be_read(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="1MiB")
+    result = cluster.run("load", 0, 7, tmp_path, check=False)
+    assert result.returncode != 0
+    assert "complete only below offset=7" in result.stderr and "Is a directory" in result.stderr
+
+
 def test_item_file_may_have_a_byte_order_mark_and_carriage_returns(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)
     cluster.run("exec", "--file", "-", input='\ufeffwrite 0 1.5K a\r\n  # 19" rack\r\n\r\n')
