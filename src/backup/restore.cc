@@ -28,10 +28,10 @@ class DirectoryRestorer final : private FailureOnlyStorageHandler {
       MINITX_RETURN_IF_ERROR(copy_file(entry.path()));
     }
     queue_.push_directory_sync();
-    MINITX_RETURN_IF_ERROR(wait_for([&](Task task) { queue_.push_task(std::move(task)); }));
+    MINITX_RETURN_IF_ERROR(drain_queue());
     MirroredFile metadata_file(context_, kMetadataName, {});
     metadata_file.store(encode(metadata));
-    return wait_for([&](Task task) { metadata_file.wait_until_durable(std::move(task)); });
+    return run_until_done([&](Task task) { metadata_file.wait_until_durable(std::move(task)); });
   }
 
  private:
@@ -50,15 +50,19 @@ class DirectoryRestorer final : private FailureOnlyStorageHandler {
       queue_.push([this, offset](DiskCallback callback) {
         file_->write(offset, buffer_.get_view(), std::move(callback));
       });
-      MINITX_RETURN_IF_ERROR(wait_for([&](Task task) { queue_.push_task(std::move(task)); }));
+      MINITX_RETURN_IF_ERROR(drain_queue());
       offset += data.size();
     }
     queue_.push_sync(file_);
     return {};
   }
 
+  Status drain_queue() {
+    return run_until_done([&](Task task) { queue_.push_task(std::move(task)); });
+  }
+
   // Runs the loop until the task that `start` receives has run, or an operation has failed.
-  Status wait_for(absl::FunctionRef<void(Task)> start) {
+  Status run_until_done(absl::FunctionRef<void(Task)> start) {
     is_done_ = false;
     start([this] { is_done_ = true; });
     loop_.run_until([&] { return is_done_ || !failure_.ok() || context_.blocked_queue_count > 0; });

@@ -232,8 +232,9 @@ void Follower::complete_catch_up() {
 void Follower::schedule_acknowledgment(Duration delay) {
   const TimePoint deadline =
       delay == Duration::zero() ? TimePoint::min() : scheduler_.get_time() + delay;
-  if (acknowledgment_timer_.is_pending() && acknowledgment_timer_.get_deadline() <= deadline)
+  if (acknowledgment_timer_.is_pending() && acknowledgment_timer_.get_deadline() <= deadline) {
     return;
+  }
   acknowledgment_timer_.start_at(deadline, [this] { send_acknowledgment(); });
 }
 

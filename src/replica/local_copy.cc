@@ -150,12 +150,12 @@ bool LocalCopy::is_loading_image() const {
 
 void LocalCopy::watch_background_io() {
   const StorageStatistics before = storage_.get_statistics();
-  if (!is_loading_image() && before.loading_chunk_count == 0 && !storage_.is_checkpoint_running())
+  if (!is_loading_image() && before.loading_chunk_count == 0 && !storage_.is_checkpoint_running()) {
     return;
+  }
   background_io_timer_.start_after(options_.disk_stall_timeout, [this, before] {
     const StorageStatistics after = storage_.get_statistics();
-    // A checkpoint also waits for the other replicas to sync the log, which is no fault of the
-    // disk.
+    // A wait for the other replicas to sync the log is no stall of this disk.
     const bool blocks_updates = storage_.is_checkpoint_running() &&
                                 !storage_.get_write_status().ok() &&
                                 persisted_lsn_ == get_log().get_last_lsn();
@@ -245,8 +245,9 @@ void LocalCopy::start_due_checkpoint() {
 
 void LocalCopy::handle_read_failure(const Status& failure) {
   const StatusCode code = failure.code();
-  if (code != StatusCode::kNotFound && code != StatusCode::kResourceExhausted)
+  if (code != StatusCode::kNotFound && code != StatusCode::kResourceExhausted) {
     handle_storage_failure(failure);
+  }
 }
 
 void LocalCopy::handle_storage_failure(const Status& failure) {

@@ -11,7 +11,7 @@ class DirectoryFormatter final : private FailureOnlyStorageHandler {
  public:
   DirectoryFormatter(Scheduler& scheduler, Disk& disk, DiskCallback callback)
       : scheduler_(scheduler),
-        storage_(options_, disk, scheduler, *this),
+        storage_({}, disk, scheduler, *this),
         callback_(std::move(callback)) {}
 
   static void run(std::unique_ptr<DirectoryFormatter> self, const ReplicaMetadata& metadata) {
@@ -34,7 +34,6 @@ class DirectoryFormatter final : private FailureOnlyStorageHandler {
   void handle_storage_failure(const Status& failure) override { finish(failure); }
 
   Scheduler& scheduler_;
-  const StorageOptions options_;
   Storage storage_;
   DiskCallback callback_;
   std::unique_ptr<DirectoryFormatter> self_;

@@ -102,8 +102,9 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
   if (hello.purpose == ConnectionPurpose::kReplication) {
     return accept_primary(std::move(connection), hello);
   }
-  if (hello.purpose == ConnectionPurpose::kAdministration)
+  if (hello.purpose == ConnectionPurpose::kAdministration) {
     return accept_tool(std::move(connection));
+  }
   if (participant_) return participant_->accept_connection(std::move(connection), hello);
   if (!merge_logged_failures()) return;
   send_failure_entries(*connection, failure_log_, hello.failure_epoch);

@@ -57,8 +57,8 @@ struct ReplicaOptions {
   // This many replicas, from the start of the node's list, keep the whole image in memory. The
   // others keep it on disk, except while they are the primary. The default is a majority, which
   // includes the successor of a failed primary. 1 saves another copy in memory, but requests then
-  // wait for the disk for seconds after a failover: use it where memory matters more than that. All
-  // replicas save the others' reads for compaction. See journal/followers-on-disk.md.
+  // wait for the disk for seconds after a failover: use it where memory matters more than that. The
+  // replica count avoids the disk reads of compaction. See journal/followers-on-disk.md.
   std::optional<uint32_t> in_memory_replica_count;
   // A former primary keeps its image in memory this long, since it may be elected again.
   Duration eviction_delay = 30s;

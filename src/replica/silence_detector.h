@@ -24,8 +24,9 @@ class SilenceDetector {
 
   // Starts or restarts the timeout.
   void record_progress() {
-    if (doubling_count_ > 0 && scheduler_.get_time() >= halving_time_)
+    if (doubling_count_ > 0 && scheduler_.get_time() >= halving_time_) {
       set_doubling_count(doubling_count_ - 1);
+    }
     const TimePoint deadline = scheduler_.get_time() + get_timeout() / 2;
     // Under load, most calls leave the timer alone.
     if (is_waiting() && step_count_ == 0 && deadline - timer_.get_deadline() < get_step() / 2) {

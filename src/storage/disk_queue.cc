@@ -90,8 +90,9 @@ void DiskQueue::set_blocked(bool is_blocked) {
   if (is_blocked == is_blocked_) return;
   is_blocked_ = is_blocked;
   context_.blocked_queue_count += is_blocked ? 1 : -1;
-  if (is_blocked)
+  if (is_blocked) {
     spdlog::warn("waiting for disk space or a descriptor: {}", context_.full_disk_status.message());
+  }
   context_.handler.handle_storage_progress();
 }
 

@@ -103,10 +103,11 @@ void ImageLoader::finish_read(Slot& slot, const Status& status) {
       [this, &slot, chunk_bytes = manifest_.chunk_bytes] {
         const ByteView contents = slot.buffer.get_view();
         Status result = verify_extents(context_.disk, slot.extents, contents, chunk_bytes);
-        if (result.ok())
+        if (result.ok()) {
           image_.fill_chunk(slot.chunk_index, slot.extents,
                             get_base_extents(slot.extents, context_.options.step_bytes).size(),
                             contents);
+        }
         return result;
       },
       [this, &slot](const Status& result) { finish_load(slot, result); });

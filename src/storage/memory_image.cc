@@ -207,8 +207,9 @@ void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
   if (length >= kMinSequentialWriteBytes) populate_ahead_of_run(offset, length);
   set_line_bits(get_changed_lines(), offset, length);
   const uint64_t last_index = (offset + length - 1) >> chunk_shift_;
-  for (uint64_t index = offset >> chunk_shift_; index <= last_index; ++index)
+  for (uint64_t index = offset >> chunk_shift_; index <= last_index; ++index) {
     mark_chunk_changed(index);
+  }
 }
 
 void MemoryImage::mark_chunk_changed(uint32_t chunk_index) {
