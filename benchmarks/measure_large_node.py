@@ -1,4 +1,4 @@
-"""Measures checkpoints, restarts and followers on one large, full node under `minitx bench kv`.
+"""Measures the load of one large node, and its checkpoints, restarts and followers under updates.
 
 Usage: PYTHONPATH=python python3 benchmarks/measure_large_node.py SCENARIO DIR
 The first run creates and fills clusters in DIR, and later ones reuse them. Prints one JSON
@@ -298,7 +298,66 @@ def measure_catch_up(arguments: argparse.Namespace) -> Iterator[Json]:
             yield {"stored_mib": stored_mib, "seconds": round(seconds, 2)}
 
 
+def time_direct_writes(source: Path, output_flags: list[str]) -> float:
+    """Returns the seconds until one `dd` per element of `output_flags` has copied `source`."""
+    outputs = [source.with_suffix(f".{index}") for index in range(len(output_flags))]
+    start_time = time.monotonic()
+    writers = [
+        subprocess.Popen([
+            "dd", f"if={source}", f"of={output}", "bs=4M", f"oflag={flags}", "conv=fsync",
+            "status=none",
+        ])
+        for output, flags in zip(outputs, output_flags)
+    ]
+    assert not any([writer.wait() for writer in writers]), "dd failed"
+    seconds = time.monotonic() - start_time
+    for output in outputs:
+        output.unlink()
+    return seconds
+
+
+def time_load(node: LargeNode, source: Path) -> float:
+    """Returns the seconds that a load of `source` into a new node takes, and verifies the node."""
+    try:
+        node.run_command("up", "--nodes", 1, "--replicas", 1, "--node-size", node.size_bytes)
+        start_time = time.monotonic()
+        node.run_command("load", 0, 0, source)
+        seconds = time.monotonic() - start_time
+        with minitx.connect(str(node.cluster_file)) as client, source.open("rb") as expected:
+            session = client.create_session()
+            for offset in range(0, node.size_bytes, SEGMENT_BYTES):
+                transaction = minitx.Minitransaction()
+                transaction.read(0, offset, SEGMENT_BYTES)
+                data = session.execute(transaction).reads[0]
+                assert data == expected.read(SEGMENT_BYTES), f"wrong bytes at offset={offset}"
+        return seconds
+    finally:
+        node.run_command("down", "--kill")
+        shutil.rmtree(node.directory)
+
+
+def measure_load(arguments: argparse.Namespace) -> Iterator[Json]:
+    """The floor is two `dd` at once, of which one syncs each write like the log."""
+    node = LargeNode(arguments.directory.resolve() / "load", arguments.size_gib)
+    source = arguments.directory / "input"
+    source.parent.mkdir(parents=True, exist_ok=True)
+    with source.open("wb") as file:
+        for _ in range(node.size_bytes // FILL_BLOCK_BYTES):
+            file.write(os.urandom(FILL_BLOCK_BYTES))
+        os.fsync(file.fileno())
+    for _ in range(arguments.rounds):
+        seconds = {
+            "dd": time_direct_writes(source, ["direct"]),
+            "two_dd": time_direct_writes(source, ["direct", "direct,dsync"]),
+            "load": time_load(node, source),
+        }
+        size_mib = node.size_bytes >> 20
+        yield {f"{name}_mib_s": round(size_mib / value) for name, value in seconds.items()}
+    source.unlink()
+
+
 SCENARIOS = {
+    "load": measure_load,
     "checkpoints": measure_checkpoints,
     "restarts": measure_restarts,
     "followers": measure_followers,

@@ -25,6 +25,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [storage-limits](storage-limits.md) | No free descriptor, a checkpoint that blocks updates, and the removal of segments. |
 | | [followers-on-disk](followers-on-disk.md) | One, two or three copies in memory, and scrubbing. |
 | | [disk-io](disk-io.md) | io_uring, compared with a worker thread, and when it blocks. |
+| | [heap-fragmentation](heap-fragmentation.md) | Why the resident memory of a replica rose in the soak. |
 | | [bulk-load](bulk-load.md) | The limits of `minitx load` and of catch-up. |
 | | [large-items](large-items.md) | Reusing buffers and removing copies, within the memory bound. |
 | | [commands-and-mount](commands-and-mount.md) | Updates of 200 nodes, backup, the mount's threads and process start. |

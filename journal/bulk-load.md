@@ -58,6 +58,37 @@ Debian's plain `XXH3_64bits_withSeed` runs at 4 GB/s on inputs of 4 KiB or more.
 Not built: copying and checksumming checkpoints on a worker, about a fifth of the loop's time. The image would then be read while it
 changes, and the client would be the limit at about 800 MiB/s.
 
+## A third attempt: the roofline
+
+A shared 32-core VM, four cores, 2 GiB into one replica. Each limit was measured by itself:
+
+| Limit | MiB/s | Probe |
+|---|---|---|
+| The disk, for two writes of each byte | 448-648, which is 0.51-0.62 of one `dd` | Two `dd` at once, until both have ended |
+| New pages, which fault in the host | 905-1,030 with four threads, 314 with one; 47,000 if the host still has them | Touching 2 GiB of huge pages |
+| The CPU time of the client (1.5 s) and of the event loop (1.2-1.6 s) | 1,120-1,240 | A repeated load, with the data directory on tmpfs |
+
+So about half of `dd` is the ceiling wherever `dd` saturates the disk. Other jobs shared the disk, so a preloaded library stood in for it in the
+comparisons below: one queue of 2,000 MiB/s, 30 us per write and 100 us per flush. Its floor is about 920 MiB/s, and loads into resident pages reach 834-859.
+The pipeline thus leaves under a tenth, although the log then runs into its limit of 512 MiB.
+
+Some runs took 6 to 18 s instead of 3, with no more CPU time. The first guess, that the populating threads wait for each other's locks, was wrong:
+their run and wait times were the same in slow runs. Samples of the loop's kernel stack showed it in `clock_nanosleep`. Other programs had filled the run queues,
+so the [pacer](one-machine-scale.md) kept passes apart, and a pass reads 256 KiB from a connection. That also held for a follower's stream.
+
+| Change | Before, MiB/s | After, MiB/s | Verdict |
+|---|---|---|---|
+| No delay after a pass that filled the read buffer. 256 MiB, real disk, 1,000 runnable threads reported | 26, 26, 26 | 251, 264, 277 | Kept |
+| The same, three replicas | 26, 26, 26 | 166, 194, 199 | |
+| `--depth 64` and `128`, modelled disk | 797 | 769, 667; 697, 705 | No gain |
+| The same, real disk | 408, 441, 543 | 514, 526, 515; 508, 423, 507 | No gain shown: the later runs of each round reused pages that the host still had. |
+| `memcpy` in `AlignedBuffer::append`, modelled disk | 793, 766, 766, 771 | 847, 814, and two paced runs | Removed. The samples only moved to `memcpy`. |
+
+With short run queues nothing changed. Five rounds on the real disk: 436, 520, 420, 548 and 497 MiB/s, or 0.67, 0.86, 0.94, 1.06 and 0.89 of the two `dd`.
+
+Not built: writing each byte once. A checkpoint would have to adopt log segments as extents, which changes the format, the recycling of segments, the
+scrubber and the copy to a follower, for a command that a node runs once.
+
 ## Catch-up
 
 The 130 to 270 MiB/s of an earlier run came from three busy cores and a shared disk. On the idle VM, an aged checkpoint of 2,459 MiB is copied

@@ -245,7 +245,7 @@ The same soak then passed, with a peak of 75 MiB, but by only 0.3 MiB on one rep
 
 What starts such a burst is unknown. It coincided with manifests of 4 to 6 MiB, and lasted as long as `client_expiry`, which suggested the large
 reads of a killed client in each checkpoint's state. Clients that exited after one to three reads of 2 MiB did not reproduce it. Soaks of 17 and 16 minutes with
-all nodes up, side by side, passed and peaked at 85 MiB on both a38d5d6 and b79cd85. In those, the mean still rose from 40 to about 65 and 55 MiB, which is not explained either.
+all nodes up, side by side, passed and peaked at 85 MiB on both a38d5d6 and b79cd85. In those, the mean still rose from 40 to about 65 and 55 MiB, which [heap-fragmentation](heap-fragmentation.md) explains.
 
 **Goodput under overload** missed its target in 8 of the first 12 runs of 7ed034e, after 0 of 12 on a38d5d6; other programs kept the VM busy during both. Runs side by side with one replica
 show no consistent difference between the commits. The misses stay open, and `docs/guarantees.md` counts all runs.
