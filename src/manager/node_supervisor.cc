@@ -120,12 +120,11 @@ void NodeSupervisor::advance() {
   const Ballot ballot = keeper_.get_state().ballots[node_id_].ballot;
   if (host_.is_adopting_state() || ballot != get_stored_ballot()) return;
   if (open_ballot_ != 0 && open_ballot_ == ballot) return finish_election();
-  if (has_lost_primary()) {
-    if (!promoted_index_) return start_election();
-  } else {
+  if (has_primary_with_majority()) {
     promoted_index_.reset();
     election_timer_.cancel();
   }
+  if (has_lost_primary() && !promoted_index_) return start_election();
   append_failure_entry();
   schedule_failback();
 }
@@ -134,6 +133,14 @@ void NodeSupervisor::advance() {
 bool NodeSupervisor::has_lost_primary() const {
   const size_t count = std::count_if(replicas_.begin(), replicas_.end(), [](const auto& replica) {
     return replica.report.status.role != ReplicaRole::kDown && !replica.report.status.has_primary;
+  });
+  return count >= get_majority_count(replicas_.size());
+}
+
+// The old primary may still claim its role, because its next report can be late.
+bool NodeSupervisor::has_primary_with_majority() const {
+  const size_t count = std::count_if(replicas_.begin(), replicas_.end(), [&](const auto& replica) {
+    return replica.report.status.has_primary && replica.report.status.ballot == get_stored_ballot();
   });
   return count >= get_majority_count(replicas_.size());
 }

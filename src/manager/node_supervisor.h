@@ -63,6 +63,8 @@ class NodeSupervisor {
   std::vector<ReplicaStatus> select_statuses(Predicate predicate) const;
   std::optional<size_t> find_primary() const;
   bool has_lost_primary() const;
+  // Returns whether the primary of the stored ballot is in contact with a majority.
+  bool has_primary_with_majority() const;
   // Returns why no election among `statuses` can succeed.
   std::optional<std::string> find_obstacle(std::span<const ReplicaStatus> statuses) const;
   std::string describe_missing_replicas(std::span<const ReplicaStatus> statuses) const;

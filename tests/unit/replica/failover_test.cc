@@ -106,6 +106,19 @@ TEST_F(FailoverTest, PrimaryWithoutQuorumAnswersNoReadAfterItsLease) {
   EXPECT_EQ(read_counter(), 1);
 }
 
+TEST_F(FailoverTest, LateReportOfTheOldPrimaryDoesNotRepeatTheElection) {
+  const Ballot ballot = get_node_status().ballot;
+  SimulatedNetwork& network = world_.get_network();
+  network.get_options().delay = {5ms, 5ms};
+  const std::string& old_address = get_replica(0).address;
+  for (const TestMachine& machine : machines_) network.block_link(old_address, machine.address);
+  wait_until([&] { return get_replica(1).get_status().role == ReplicaRole::kPrimary; });
+  world_.run_for(1ms);
+  network.heal_partitions();
+  increment_counter();
+  EXPECT_EQ(get_node_status().ballot, ballot + 1);
+}
+
 TEST_F(FailoverTest, LossOfOneFollowerOrOfTheManagerChangesNothing) {
   isolate_machine(get_replica(1));
   get_manager().kill();
