@@ -104,6 +104,9 @@ void EventLoop::enable_overload_handling(Duration max_pass_interval, const char*
   pacer_.emplace(max_pass_interval, load_path);
   max_dispatch_time_ = 2 * max_pass_interval;
   priority_epoll_descriptor_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  // A log write that a worker has finished would otherwise wait like a stalled one.
+  control_epoll(priority_epoll_descriptor_.get(), EPOLL_CTL_ADD, wake_descriptor_.get(),
+                EPOLLIN | EPOLLET, kWakeKey);
 }
 
 void EventLoop::dispatch_events(std::span<const epoll_event>& events) {

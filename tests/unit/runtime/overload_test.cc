@@ -40,6 +40,17 @@ TEST_F(OverloadTest, ServesAPrioritizedDescriptorBeforeTheBacklog) {
   EXPECT_TRUE(wait_until([&] { return backlog.back().event_count == 1; }));
 }
 
+TEST_F(OverloadTest, RunsTheResultOfAWorkerBeforeTheBacklog) {
+  loop_->enable_overload_handling();
+  std::deque<ReadyDescriptor> backlog;
+  while (backlog.size() < 600) backlog.emplace_back(*loop_);
+  bool has_run = false;
+  loop_->post_task([&] { has_run = true; });
+  loop_->run_pass(0s);
+  EXPECT_TRUE(has_run);
+  EXPECT_EQ(backlog.back().event_count, 0);
+}
+
 TEST_F(OverloadTest, SlowEventsDoNotDelayPrioritizedInputTimersOrDeferredTasks) {
   loop_->enable_overload_handling(1ms);
   std::vector<std::string> steps;
