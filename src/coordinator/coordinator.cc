@@ -46,9 +46,9 @@ void Coordinator::wait_until_connected(Duration timeout, StatusCallback callback
   connect_callback_ = std::move(callback);
   if (is_connected_) return finish_connecting({});
   connect_timer_.start_after(clamp_timeout(timeout), [this, timeout] {
-    finish_connecting(make_error(StatusCode::kUnavailable,
-                                 "no manager or node of the cluster answered: timeout_ms={}: {}",
-                                 timeout / 1ms, subscription_error_.message()));
+    finish_connecting(make_error(
+        StatusCode::kUnavailable, "no manager or node of the cluster answered: timeout_ms={}{}{}",
+        timeout / 1ms, subscription_error_.ok() ? "" : ": ", subscription_error_.message()));
   });
 }
 
