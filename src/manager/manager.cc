@@ -19,7 +19,7 @@ class Manager::Implementation final : public StateKeeper::Observer {
         scheduler_(scheduler),
         network_(network),
         keeper_(config_, options_, scheduler, store, *this),
-        acceptor_(config_.cluster_id, scheduler,
+        acceptor_(config_.cluster_id,
                   [this](std::unique_ptr<Connection> connection, const Hello& hello) {
                     accept_connection(std::move(connection), hello);
                   }),
