@@ -159,11 +159,10 @@ void ReplicaDirectory::admit_session(SessionId id) {
   if (found == sessions_.end() || found->second.replica_index) return;
   const Session& session = found->second;
   const Hello& hello = session.hello;
-  if (keeper_.get_stored_state().failure_log.get_chain_hash(hello.failure_epoch) !=
-      hello.chain_hash) {
-    report_divergence(make_error(StatusCode::kCorruption,
-                                 "failure logs diverge: failure_epoch={} replica_address={}",
-                                 hello.failure_epoch, session.registration->address));
+  if (const Status status = check_chain_hash(hello, keeper_.get_stored_state().failure_log);
+      !status.ok()) {
+    report_divergence(make_error(status.code(), "{} replica_address={}", status.message(),
+                                 session.registration->address));
     return close_session(id);
   }
   const bool was_adopting = is_adopting_state();
@@ -222,9 +221,7 @@ void ReplicaDirectory::close_session(SessionId id) {
     supervisors_[node_id].detach_replica(*replica_index);
   }
   if (ahead_sessions_.erase(id) != 0) advance_supervisors();
-  if (polled_sessions_.erase(id) != 0 && polled_sessions_.empty()) {
-    poll_timer_.defer([this] { finish_poll(); });
-  }
+  remove_from_poll(id);
 }
 
 void ReplicaDirectory::close_silent_sessions() {
@@ -287,10 +284,14 @@ bool ReplicaDirectory::handle_message(SessionId id, const PollReply& reply) {
     if (known.node_id >= supervisors_.size()) return false;
     supervisors_[known.node_id].raise_persisted_lsn(known.persisted_lsn);
   }
-  if (reply.poll_id == poll_id_ && polled_sessions_.erase(id) != 0 && polled_sessions_.empty()) {
+  if (reply.poll_id == poll_id_) remove_from_poll(id);
+  return true;
+}
+
+void ReplicaDirectory::remove_from_poll(SessionId id) {
+  if (polled_sessions_.erase(id) != 0 && polled_sessions_.empty()) {
     poll_timer_.defer([this] { finish_poll(); });
   }
-  return true;
 }
 
 void ReplicaDirectory::finish_poll() {

@@ -64,6 +64,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
 
   void poll_persisted_lsn(NodeId node_id, Task on_done) override;
   void start_poll();
+  void remove_from_poll(SessionId id);
   void finish_poll();
 
   const ManagerOptions& options_;

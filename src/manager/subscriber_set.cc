@@ -1,7 +1,5 @@
 #include "manager/subscriber_set.h"
 
-#include "base/errors.h"
-
 namespace minitx {
 namespace {
 
@@ -12,11 +10,8 @@ constexpr Duration kProbeLifetime = 2s;
 
 void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
                                       const ClusterState& state) {
-  if (hello.failure_epoch <= state.failure_log.get_epoch() &&
-      hello.chain_hash != state.failure_log.get_chain_hash(hello.failure_epoch)) {
-    return send_refusal(
-        *connection, make_error(StatusCode::kCorruption, "failure logs diverge: failure_epoch={}",
-                                hello.failure_epoch));
+  if (const Status status = check_chain_hash(hello, state.failure_log); !status.ok()) {
+    return send_refusal(*connection, status);
   }
   send_failure_entries(*connection, state.failure_log, hello.failure_epoch);
   send_message(*connection, state.membership);

@@ -5,6 +5,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "base/errors.h"
 #include "fs/status.h"
 #include "mount/request_loop.h"

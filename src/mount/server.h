@@ -1,5 +1,5 @@
 // The FUSE requests, as tasks. Each sends its reply if it succeeds; the caller replies to an error.
-// Only the client's background thread runs them.
+// Only the thread that polls the client runs them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -93,11 +93,8 @@ void Participant::roll_back_lost_work() {
 
 void Participant::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   const FailureLog& failure_log = context_.state.get_failure_log();
-  if (hello.failure_epoch <= failure_log.get_epoch() &&
-      hello.chain_hash != failure_log.get_chain_hash(hello.failure_epoch)) {
-    return send_refusal(
-        *connection, make_error(StatusCode::kCorruption, "failure logs diverge: failure_epoch={}",
-                                hello.failure_epoch));
+  if (const Status status = check_chain_hash(hello, failure_log); !status.ok()) {
+    return send_refusal(*connection, status);
   }
   if (is_deposed()) {
     send_failure_entries(*connection, failure_log, hello.failure_epoch);

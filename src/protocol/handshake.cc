@@ -38,6 +38,15 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
   return *hello;
 }
 
+Status check_chain_hash(const Hello& hello, const FailureLog& failure_log) {
+  if (hello.failure_epoch > failure_log.get_epoch() ||
+      hello.chain_hash == failure_log.get_chain_hash(hello.failure_epoch)) {
+    return {};
+  }
+  return make_error(StatusCode::kCorruption, "failure logs diverge: failure_epoch={}",
+                    hello.failure_epoch);
+}
+
 void send_failure_entries(Connection& connection, const FailureLog& failure_log,
                           FailureEpoch peer_epoch) {
   if (peer_epoch >= failure_log.get_epoch()) return;

@@ -98,6 +98,9 @@ std::optional<Message> decode_message(ByteView message) {
 // Decodes the first message of `connection` and checks its version, cluster and credential.
 StatusOr<Hello> check_hello(ByteView message, const Connection& connection, ClusterId cluster_id);
 
+// Fails with kCorruption if `hello` contradicts `failure_log`. A longer log cannot be checked yet.
+Status check_chain_hash(const Hello& hello, const FailureLog& failure_log);
+
 // Sends the entries after `peer_epoch`, if there are any.
 void send_failure_entries(Connection& connection, const FailureLog& failure_log,
                           FailureEpoch peer_epoch);
