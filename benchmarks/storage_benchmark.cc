@@ -58,11 +58,13 @@ class Benchmark final : public StorageHandler {
       loop_.run_pass(0ms);
       loop_.run_until([&] { return storage_->get_write_status().ok(); });
     }
+    sync_log();
+    // The remaining checkpoints pause, because the log has stopped growing.
+    const double seconds = to_seconds(loop_.read_clock() - start_time);
     loop_.run_until([&] { return !storage_->is_checkpoint_running(); });
     storage_->begin_checkpoint({});
     loop_.run_until([&] { return !storage_->is_checkpoint_running(); });
-    fmt::print("fill: {:.0f} MiB/s resident={:.0f} MiB\n",
-               options_.image_mib / to_seconds(loop_.read_clock() - start_time),
+    fmt::print("fill: {:.0f} MiB/s resident={:.0f} MiB\n", options_.image_mib / seconds,
                read_resident_mib());
   }
 
