@@ -47,9 +47,14 @@ Status check_cut(const Catalog& catalog, NodeId node_id, const NodeReport& repor
 StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, data_directory, OpenMode::kExisting));
-  MINITX_ASSIGN_OR_RETURN(const ReplicaMetadata metadata, read_metadata(*disk));
+  const StatusOr<ReplicaMetadata> metadata = read_metadata(*disk);
+  if (metadata.status().code() == StatusCode::kNotFound) {
+    return make_error(StatusCode::kNotFound, "{}: expected the data directory of a replica",
+                      metadata.status().message());
+  }
+  if (!metadata.ok()) return metadata.status();
   DiscardingImage image;
-  NodeState state(metadata.node_id, image);
+  NodeState state(metadata->node_id, image);
   const auto restore_snapshot = [&](ByteView snapshot) { return state.restore_snapshot(snapshot); };
   const auto apply_record = [&](Lsn lsn, ByteView payload) {
     return get_lsn_index(lsn) == 0 ? Status() : state.apply_record(lsn, payload);

@@ -247,6 +247,11 @@ def test_a_pause_of_the_rate_limit_may_exceed_the_timeout(start_cluster, backup_
     assert (backup_directory / "backup.json").exists()
 
 
+def test_inspect_names_the_expected_kind_of_directory(tmp_path):
+    result = run_minitx("inspect", tmp_path, check=False)
+    assert result.returncode != 0 and "expected the data directory of a replica" in result.stderr
+
+
 def test_inspect_reports_damage_with_file_and_offset(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)
     write_bulk_data(cluster)
