@@ -35,7 +35,7 @@ void LockTable::visit_waiter_keys(const LockOwner& owner, Visitor visitor) {
   for (uint32_t index = 0; index < owner.accesses.size(); ++index) {
     const Access& access = owner.accesses[index];
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
-      visitor(WaiterKey{bucket, get_group(access, bucket), owner.priority, index});
+      visitor(bucket, WaiterKey{get_group(access, bucket), owner.priority, index});
     }
   }
 }
@@ -56,21 +56,24 @@ bool LockTable::is_reserved(AccessList accesses) const {
 template <typename Predicate>
 LockOwner* LockTable::find_waiter(uint64_t bucket, const Access& part, const Priority& priority,
                                   Predicate predicate) const {
+  const auto found = waiters_.find(bucket);
+  if (found == waiters_.end()) return nullptr;
+  const auto& waiters = found->second;
   const uint64_t bucket_offset = bucket * kBucketBytes;
   const uint64_t begin = std::max(part.offset, bucket_offset) - bucket_offset;
   const uint64_t end = part.get_end() - bucket_offset;
   const auto find_group = [&](uint64_t group) {
-    return waiters_.lower_bound({bucket, group, kOldestPriority, 0});
+    return waiters.lower_bound({group, kOldestPriority, 0});
   };
   LockOwner* youngest = nullptr;
-  for (auto first = find_group(0); first != waiters_.end() && first->first.bucket == bucket;) {
+  for (auto first = waiters.begin(); first != waiters.end();) {
     const uint64_t group = first->first.group;
     if (group >= get_first_short_group(end + kMaxShortBytes)) break;
     if (group >= get_first_short_group(0) && group < get_first_short_group(begin + 1)) {
       first = find_group(get_first_short_group(begin + 1));
       continue;
     }
-    for (auto entry = waiters_.lower_bound({bucket, group, priority, 0}); entry != first;) {
+    for (auto entry = waiters.lower_bound({group, priority, 0}); entry != first;) {
       --entry;
       if (youngest != nullptr && entry->first.priority < youngest->priority) break;
       const bool is_accepted = predicate(entry->second->accesses[entry->first.access_index]);
@@ -116,7 +119,8 @@ void LockTable::acquire_locks(LockOwner& owner, TimePoint now) {
 }
 
 void LockTable::enqueue_waiter(LockOwner& owner, LockOwner& blocker) {
-  visit_waiter_keys(owner, [&](const WaiterKey& key) { waiters_.emplace(key, &owner); });
+  visit_waiter_keys(
+      owner, [&](uint64_t bucket, const WaiterKey& key) { waiters_[bucket].emplace(key, &owner); });
   owner.state = LockOwner::State::kWaiting;
   owner.blocker = &blocker;
   blocker.blocked_owners.push_back(&owner);
@@ -142,7 +146,11 @@ LockOwner* LockTable::pop_ready_waiter() {
 }
 
 void LockTable::dequeue_waiter(LockOwner& owner) {
-  visit_waiter_keys(owner, [&](const WaiterKey& key) { waiters_.erase(key); });
+  visit_waiter_keys(owner, [&](uint64_t bucket, const WaiterKey& key) {
+    const auto found = waiters_.find(bucket);
+    found->second.erase(key);
+    if (found->second.empty()) waiters_.erase(found);
+  });
   if (owner.blocker == nullptr) {
     ready_waiters_.erase(get_ready_key(owner));
   } else {

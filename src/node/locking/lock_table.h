@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <vector>
 
@@ -64,7 +65,6 @@ class LockTable {
   // group, which is tested once. Accesses of up to a word are grouped and ordered by their end, so
   // that the other words are skipped. The remaining accesses share one group.
   struct WaiterKey {
-    uint64_t bucket;
     uint64_t group;
     Priority priority;
     uint32_t access_index;
@@ -83,7 +83,8 @@ class LockTable {
   void wake_blocked_owners(LockOwner& owner);
 
   RangeIndex<LockOwner> holders_;
-  absl::btree_map<WaiterKey, LockOwner*> waiters_;
+  // By bucket. Most accesses of a waiter are in buckets that no other waiter has.
+  absl::flat_hash_map<uint64_t, absl::btree_map<WaiterKey, LockOwner*>> waiters_;
   absl::btree_map<std::pair<bool, Priority>, LockOwner*> ready_waiters_;
   size_t lock_count_ = 0;
   size_t holder_count_ = 0;
