@@ -116,6 +116,33 @@ Assigning threads by server only moves the 1,000 wake-ups from the hot node to o
 then use 1.6 cores instead of 2.9, and the clients' own CPU time is the largest part. On an idle 32-core VM, assignment by server gave 43,500/s (one run), and 8 threads, assigned by client, give
 61,800 to 73,200/s, which meets the target.
 
+## Thousands of waiters
+
+With 200 nodes and 96,000 updates in flight on one machine, the hottest node had 2,000 open votes and 20,000 queued requests, and made 19,000 commits/s on a full core. The lock table took
+47% of its time. The figures below are shares of that node's profile in smaller models beside other work; the rates of equal runs differed by up to a third.
+
+`measure_scale.py --nodes 25 --clients 400 --depth 96 --proxy 4 --zipf 1.0`:
+
+| Change, by itself | Function | Before, % | After, % | Kept |
+|---|---|---|---|---|
+| Search a bitmap in windows that grow from one word | `mark_awaited_bits` | 11.6, 13.1 | 14.8, 3.8 | No (commit da1c907) |
+| Equal unmasked writes form one group of waiters, as reads already did | `mark_awaited_bits` | 11.6, 13.1 | 1.5, 1.2 | Yes |
+| A vote that has blocked no request is polled up to 1 s apart, not 50 ms | `find_root_holder` | 10.4, 6.8, 9.7 | 1.5, 6.3, 0.9 | Yes |
+
+The first guess was that the waiters of other words made the search slow, and one profile seemed to confirm it. Run at the same time as the old code, the windows were 6 to 9% *slower* in four of four rounds.
+The waiters were allocate items that had found the bitmap full. Each awaits the whole bitmap, so every window met all of them.
+
+Each poll walks the queue to its holder, and the other nodes' sweeps polled for every queued request. Caching the holder was not built, since fewer polls save their messages too.
+
+`--nodes 16 --clients 200 --depth 128 --zipf 1.6 --proxy 2`, in three alternating runs:
+
+| Index of the waiters | `find_older_waiter`, % | Insertion and removal, % | The node's commits by the fifth second, thousands |
+|---|---|---|---|
+| One B-tree, with three keys per tree node | 12.7, 18.0, 9.4 | 12.2, 17.9, 8.0 | 194, 169, 153 |
+| A hash table of buckets, with a B-tree each (kept) | 9.0, 5.9, 7.0 | 11.3, 10.0, 11.4 | 208, 198, 201 |
+
+The lock table still takes a third of such a node's time, now spread over six functions.
+
 ## Large minitransactions and deadlocks
 
 | Scenario, 32 clients (4 for deadlocks) | 1 replica | 3 replicas |

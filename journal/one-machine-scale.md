@@ -108,7 +108,7 @@ The failed updates had been put down to overload. They were a defect of the file
 The 25 ms rows with 8 threads, without a proxy and with `--rate` have its fix.
 
 The finished version against commit b79cd85, in three alternating runs of 60 s with 24 in flight: 320,000 (305,000-355,000) against 253,000 (214,000-286,000) updates/s. Both timed out 40,000 to 100,000 updates,
-and the new one fell to 210,000-250,000/s around the 25th second. The probable cause is the queue of the hottest node, where a closed loop puts its surplus; 50 nodes with 45,000 slots did not reproduce it.
+and the new one fell to 210,000-250,000/s around the 25th second. A closed loop puts its surplus on the hottest node, whose lock table then took half of its time ([hot-ranges.md](hot-ranges.md#thousands-of-waiters)).
 With 16 in flight, on another VM, the new version made 346,000, 399,000 and 403,000/s with 99, 0 and 0 timeouts. Three replicas made 172,000/s, and still had 12 needless failovers at 10 ms.
 
 **A wrong measurement.** Two equal runs reported 19 and 49 µs of server CPU per update. The benchmark's parent had the CPU share of one client among thousands, and took its first sample
@@ -134,13 +134,7 @@ repeats to about 3%: 30 nodes and 150 clients at 5,000 updates/s, or 8 nodes and
 
 The misses that the profile charges to `malloc` move to the first use of the block. Only less code and data per operation would remove them.
 
-## Open: four saturated nodes are slower than in 0.1.0
+## Four saturated nodes were slower than in 0.1.0
 
-`measure_scale.py --nodes N --clients 320 --depth 4 --duration 2s` on an idle VM, in three alternating runs. Thousands of updates/s:
-
-| Nodes | 0.1.0 | b79cd85 | 7ed034e |
-|---|---|---|---|
-| 1 | 72-76 | 68-86 | 74-84 |
-| 4 | 72-84 | 55-69 | 59-65 |
-
-The loss of a quarter at four nodes precedes b79cd85. It has not been profiled. The backlog and the attempt window of [overload.md](overload.md) are the first suspects.
+`measure_scale.py --nodes 4 --clients 320 --depth 4` made 59,000 to 65,000 updates/s in 0.2.0, and 72,000 to 84,000 in 0.1.0. The cause was the order of the backlog;
+see [overload.md](overload.md#the-backlog-undid-batching).

@@ -45,7 +45,7 @@ too, so points looked old and the node looked dead. Every mechanism against fail
 | Read everything, and defer only the requests that hold no locks elsewhere | Chosen. The queue moves into memory, behind the work that frees locks. |
 
 The backlog applies only while the node has open votes. Without them nothing gains from priority, and a deferred request costs a copy
-and a table entry. Its order is that of arrival: the start time, which orders lock queues, would let a client's wall clock starve it.
+and a table entry. Its batches form in the order of arrival: the start time, which orders lock queues, would let a client's wall clock starve it.
 
 Four nodes with all servers on one core, `bench fs --clients 4 --files-per-client 4096`, in updates/s:
 
@@ -59,6 +59,38 @@ Four nodes with all servers on one core, `bench fs --clients 4 --files-per-clien
 | 3 | 200,000/s offered | 13,600, with a failover | 17,600 |
 
 An open loop seemed to stay a fifth below a closed one of the same depth. Six alternating runs showed no such difference.
+
+## The backlog undid batching
+
+Four saturated nodes ran a quarter slower than without a backlog. A server of 0.1.0 with the new client did not, and the new server synced two to three times as often.
+While a queue waits in the sockets, one read returns several requests of a client, and their replies share a write. A backlog in arrival order reads and answers each
+by itself, so overload no longer made the node more efficient.
+
+Alternating runs of `measure_scale.py` beside other work, in thousands of updates/s. "Shallow" is `--nodes 4 --clients 320 --depth 4`, and "deep" is
+`--nodes 16 --clients 300 --depth 64 --zipf 1.2 --timeout 3s`.
+
+| Backlog | Shallow, four runs | Shallow, three more | Its p99, ms | Deep | Its timeouts |
+|---|---|---|---|---|---|
+| None (0.1.0) | 69-76 | 73-82 | 39-46 | | |
+| In arrival order, 128 per pass (0.2.0) | 56-68 | | 75-91 | 71, 76 | 863, 1,142 |
+| In batches sorted by client | 65-75 | 66-86 | 82-92 | 117, 101 | 381, 532 |
+| And 512 per pass | | 76-83 | 35-40 | 105, 91 | 1,028, 464 |
+| Or 2,048 per pass | | 73-84 | 34-40 | 77, 71 | 1,428, 984 |
+
+A shallow queue is best without a backlog, and a deep one with short passes. So a backlog starts after 512 requests in one pass, and then runs 128 per pass.
+Running both versions at once on 16 cores had shown no difference, because the clients' CPU time was then the limit.
+
+## One decision took 120 ms
+
+A release ran every waiter that it unblocked, and the primary's heartbeats waited. Now 512 run, and the rest in later passes. Both variants at once on 16 cores, in four rounds of
+`--nodes 16 --replicas 3 --clients 200 --depth 128 --zipf 1.6 --proxy 2`:
+
+| | Thousands of updates/s | Needless failovers |
+|---|---|---|
+| All at once | 43, 36, 52, 51 | 0, 2, 0, 2 |
+| 512 per pass | 40, 58, 57, 78 | None |
+
+A limit in time would fit better, but the simulator's clock stands still within a pass, so it would never test one.
 
 ## Wide updates that conflict
 
