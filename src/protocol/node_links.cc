@@ -182,12 +182,11 @@ void NodeLink::handle_close(const Status& reason) {
   accepts_queries_ = false;
   channel_.reset();
   links_.opening_queue_.finish_opening(node_id_);
-  suspicion_timer_.cancel();
+  // A killed primary can accept connections for a while after it has closed this one.
+  if (!was_ready) suspicion_timer_.cancel();
   if (!was_ready && ++failure_count_ == 1 && !was_refused_) {
-    // Deferred, because follow_failure_entry also closes connections, and then resets the count.
-    suspicion_timer_.defer([this] {
-      if (failure_count_ > 0) open_standby_connection();
-    });
+    // Deferred, because follow_failure_entry also closes connections, and then cancels this.
+    suspicion_timer_.defer([this] { open_standby_connection(); });
   }
   const Duration delay =
       was_ready ? Duration::zero()
@@ -202,6 +201,7 @@ void NodeLink::follow_failure_entry(const FailureEntry& entry) {
     handle_close(
         make_error(StatusCode::kUnavailable, "the primary has changed: ballot={}", entry.ballot));
   }
+  suspicion_timer_.cancel();
   failure_count_ = 0;
   min_opening_time_ =
       links_.scheduler_.get_time() +

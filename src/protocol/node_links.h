@@ -121,7 +121,7 @@ class NodeLink final : private ConnectionHandler {
   TimePoint request_time_;
   SmoothedDuration response_time_;
   Lsn watched_lsn_ = 0;
-  Timer suspicion_timer_;  // Pending from expect_reply until any message arrives.
+  Timer suspicion_timer_;  // Pending from expect_reply until a message or a failure entry.
   std::unique_ptr<StandbyConnection> standby_;  // Null until it is first needed.
 };
 

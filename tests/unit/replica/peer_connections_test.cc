@@ -157,6 +157,20 @@ TEST_F(PeerConnectionsTest, FailureEntryGoesFirstToTheClientThatHasWaitedLongest
   EXPECT_EQ(hosts, (std::vector<std::string>{"first", "second", "client", "former"}));
 }
 
+// The kernel takes over 100 ms to close 4,000 sockets of a killed process, and its listener last.
+TEST_F(PeerConnectionsTest, ClientSuspectsAPrimaryThatClosesAndThenIgnoresItsConnections) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(1s);
+  record_deliveries();
+  get_replica(0).process->pause();
+  coordinator_->execute(session_id_, create_wide_update(), {}, [](const TransactionResult&) {});
+  world_.run_for(10ms);
+  world_.get_network().reset_connections("client");
+  world_.run_for(100ms);
+  EXPECT_EQ(std::ranges::count(deliveries_, SubscriptionProbe::kType, &Delivery::type), 2);
+}
+
 class FailoverRoundTripTest : public PeerConnectionsTest {
  protected:
   void SetUp() override {
