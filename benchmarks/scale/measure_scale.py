@@ -22,6 +22,8 @@ from typing import Any
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 from commands import MINITX, run_minitx  # noqa: E402
 
+# The first intervals include the peer connections that the load has requested.
+IDLE_INTERVAL_COUNT = 4
 EVENT_NAMES = ["log_sync", "lock_wait", "dependency_wait", "resolution", "revocation", "refusal"]
 
 
@@ -144,7 +146,7 @@ def main() -> None:
             with (contextlib.nullcontext() if arguments.proxy is None
                   else run_proxy(directory, arguments.proxy)) as proxy_pid:
                 measure_load(directory, [arguments.workload, *bench_arguments], proxy_pid)
-            if arguments.idle_seconds > 0:
+            for _ in range(IDLE_INTERVAL_COUNT if arguments.idle_seconds > 0 else 0):
                 measure_idle(directory, arguments.idle_seconds)
         finally:
             run_minitx("down", "--dir", directory, "--kill", check=False)
