@@ -103,5 +103,19 @@ it: a reclaim frees 32 MiB per minitransaction, and `ENOSPC` takes two passes ov
 | Without cpp-httplib and its four compression libraries | 7.8 |
 | Static Abseil, and without cpp-httplib, OpenSSL, FUSE and prometheus-cpp | 4.0 |
 
-None was adopted. Even the last needs a second program for TLS, the mount and the exporter, and Debian has no static
-spdlog, fmt, toml++, cpp-httplib or prometheus-cpp. Scripts that make many calls should use the Python package.
+The last needs a second program for TLS, the mount and the exporter, and Debian has no static
+spdlog, fmt, toml++, cpp-httplib or prometheus-cpp.
+
+Callgrind splits the 21 million instructions of a `minitx read` into 12.4 for the loader, 2.9 for the initialisation of OpenSSL that cpp-httplib runs when it is loaded, and over 4 for building and freeing the
+options of all commands. TLS adds 19 million, nearly all in OpenSSL's first use of each algorithm. Medians of 200 interleaved calls on a busy machine, in ms:
+
+| Change | Plain | TLS | Kept |
+|---|---|---|---|
+| None | 14.9 | 24.3 | |
+| Options only up to the requested command | 14.0 | 23.2 | Yes |
+| Also static Abseil | 12.2 | 21.2 | Yes, in the program; `libminitx.so` cannot link Debian's archives |
+| Then hidden symbols and `--gc-sections` | 12.1 | 21.1 | No |
+| Or `_exit` in place of the destructors | 11.9 | 20.5 | No: 3% is not worth losing the leak check |
+| Or parsing `client.pem` once instead of twice | 12.0 | 21.1 | No |
+
+Static OpenSSL would save more relocations, but would not get Debian's security updates. Scripts that make many calls should use the Python package.

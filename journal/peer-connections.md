@@ -100,6 +100,38 @@ pacing only after 250 ms of long queues was tried, in alternating runs:
 It gains 20 to 50 ms in one column and loses in the next, and only where clients share the server's machine. The first row is worse than the table above; the
 VM and the pacer's limit both differ, and were not separated. With the limit back at 10 ms for replicated nodes, direct clients waited 357, 365 and 442 ms after `STOP`, and 272 and 275 ms after `KILL`.
 
+### The order of the resumption
+
+The attempts above tried to make the burst cheaper. But the longest wait depends on its order: if the oldest request resumes first, it waits only for the election, and a later one
+has that much longer. In a profile the manager's broadcast took 33 µs per subscriber, in the order of subscription, so the oldest request could hear of the failover last.
+
+A client that suspects its primary now sends a `SubscriptionProbe`, and the manager broadcasts in the order of the recent probes. Every version answers that message. The other option, a notice from
+the successor on each standby connection, would have to reach connections that the network holds until their first message.
+
+Longest wait in ms, in alternating runs on a shared machine. "Quarter" is 1,000 clients on 5 cores with all servers on one; "half" is 2,000 clients on 4 cores, which they saturate, with the successor on one.
+"Full" is 4,000 clients on 16 cores. "All" adds the [split passes](failure-detection.md#a-saturated-primary) and the other changes of 0.2.1 up to then.
+
+| Scale, signal | 0.2.0 | Ordered broadcast | All |
+|---|---|---|---|
+| Quarter, `STOP` | 282, 302, 313, 325, 334 | 257, 260, 273, 275, 288 | 240, 254, 258, 261, 293 |
+| Half, `STOP`, beside other load | 416, 473, 523 | 485, 494, 616 | |
+| Half, `STOP` | 386, 404, 409, 447 | | 326, 332, 358, 358 |
+| Full, `STOP` | 420, 460, 475, 504, 508 | | 267, 276, 351, 384, 579; later 292, 293 |
+| Full, `KILL` | 402, 437 | | 441, 500; in the earlier series 472, 518 |
+| Quarter, `STOP`, proxy | 223, 234, 234 | | 236, 239, 242 |
+
+The second row shows no gain: clients that wait for a CPU lose their order. In a full run that missed, the slowest updates had started 300 ms after the freeze and waited 260 ms for the one handshake
+thread, so the result depends on the speed of that core. A second thread on the event loop's core was not tried. The run of 579 ms has no trace.
+
+**`KILL` got worse**, and the trace showed why. The kernel needs over 100 ms to close 4,000 sockets, and the listener lasts longer than they do. A client whose connection closed
+cancelled its suspicion and reconnected to the dead process. All such clients then opened their standby connections and probed the manager at once, out of order and during the election, which took 90 ms instead of 35 to 60.
+The suspicion now outlasts the close. This was not measured at the full scale.
+
+| `KILL` | 0.2.0 | Cancelled by a close | Kept |
+|---|---|---|---|
+| Half | 299, 350, 372, 418 | 378, 380, 448, 533 | 316, 323, 389, 389 |
+| Quarter | 235, 244, 282, 291, 293 | 210, 225, 229, 229, 244 | 189, 200, 227, 255, 259 |
+
 ## Not built
 
 - The manager sends a failure entry to all 600 replicas before any client. The 400 followers could come last.

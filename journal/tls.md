@@ -103,5 +103,5 @@ A third `KILL` run showed a failover but a longest wait of 7 ms, so its failover
 
 ## Open
 
-With direct connections the 300 ms target is still missed at this load, also after [further attempts](peer-connections.md); [a proxy](proxy.md) meets it. Clients whose first request comes late in the outage, and all clients if the other follower wins, still
+With direct connections the 300 ms target is still often missed at this load, also after [further attempts](peer-connections.md); [a proxy](proxy.md) meets it. Clients whose first request comes late in the outage, and all clients if the other follower wins, still
 shake hands after the election. Permanent connections to the followers would remove that, for three times the connections at 13 KB each.
