@@ -143,6 +143,9 @@ Each poll walks the queue to its holder, and the other nodes' sweeps polled for 
 
 The lock table still takes a third of such a node's time, now spread over six functions.
 
+What these changes cost elsewhere, against 0.2.0 at the same time on 16 cores, in three rounds: `compare` with 4,000 sessions ran at 0.96 to 1.00 of the rate, and at 0.93 to 1.00 on three nodes.
+`allocate`, `all-nodes` and `deadlock` stayed within 4%, and `long-range` gained 6 to 12%.
+
 ## Large minitransactions and deadlocks
 
 | Scenario, 32 clients (4 for deadlocks) | 1 replica | 3 replicas |
