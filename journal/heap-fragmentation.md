@@ -34,7 +34,12 @@ So the first fix alone saved no resident memory in ten minutes: the trims had be
 1 to 2 MiB/s, which came with manifests of 4 to 6 MiB, but no such burst occurred in these runs.
 
 What remains is not a trend. The data grows by up to 32 KiB per client process, and the cached buffers of the 2 MiB items come and go, between 0 and 19 MiB.
-With all nodes up, the largest growth that the check saw was 10.5 MiB, where 16 were allowed.
+Two soaks with three replicas and both fixes had no violation:
+
+| `soak --seconds` | Largest growth, all nodes up | With one node down | Smallest margin to the limit |
+|---|---|---|---|
+| 1260, at 9cede1b | 7.5 MiB | 4.9 MiB | 6.4 MiB |
+| 3000, the run of the table above | 10.5 MiB | 2.3 MiB | 5.5 MiB |
 
 | Not built | Reason |
 |---|---|
