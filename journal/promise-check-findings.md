@@ -281,3 +281,28 @@ A model that wrote none of these changes read every changed line of the existing
 | 92cb448, 6d69b6e: the pass interval's limit is a parameter | Yes | The product's limit changed on purpose, and the test now asserts equality with it. |
 | 7e0f3df: the descriptor shortage tests skip the sanitizers | Yes | They are new, and run in the plain build. UBSan needs a descriptor itself. |
 | 1cf5796, 32856c1, b71bbbf: reserved ports and renamed helpers | Yes | No assertion changed. |
+
+## Version 0.2.1
+
+A model that wrote none of the product changes since 0.2.0 read them, and found none that loses data or gives a wrong answer.
+
+### Does the check reach them?
+
+| Change | Coverage |
+|---|---|
+| Waiters that run over several passes; the sorted backlog | `max_requests_per_pass = 1`, in half of the clusters and 30% of the simulator's seeds. |
+| Growth of the image without a descriptor | No fault used `enlarge`, so `enlarge_nodes` is new. The kernel here moves several mappings at once; only `sparse_memory_test` has the behaviour before Linux 6.17. |
+| The truncation of the last log segment at a start | 19 times in 122 faults, nearly all of them crashes. Neither test disk undoes a truncation. |
+
+The truncation removes only bytes after the last valid frame, and is synced before the next segment starts. If a power loss
+undoes it, the directory is therefore as it was before that start. To test this, a scratch build truncated at every start,
+and its simulated disk undid 70% of the unsynced truncations of any file. 6,000 seeds passed, with 3,344 undone truncations, and so did those 122 faults.
+
+### Review of changed tests
+
+No limit, timeout or seed was loosened. The other edits of existing tests only add cases or helpers.
+
+| Change | As strict? | Reason |
+|---|---|---|
+| 825efb8: `UpdatesWaitForOneCheckpointAfterACutOfTheLimit` replaces `LogFromBeforeACutOfTheLimitBlocksNoUpdate` | Yes, for a changed contract | The old test asserted the exemption that let the log grow without bound. The new one asserts the wait, its end after one checkpoint, and the exact limit from both sides. The changelog names the wait. |
+| 61b828d: `VoterPassesTheBacklogOfSingleParticipantRequests` compares 8 bytes | Stricter | The limit rose to 512, whose low byte is 0, so one byte would also pass if no update had run. |

@@ -12,11 +12,11 @@ import time
 import tomllib
 from collections.abc import Callable
 
-from promises.campaign import Run
+from promises.campaign import Run, create_context
 from promises.checks.violation import Violation
 from promises.disk import flip_bits
 from promises.environment import PYTHON_PATH, wait_until
-from promises.faults import is_directory_intact
+from promises.faults import Fault, exhaust_descriptors, is_directory_intact
 from promises.probes import STALLED_READER
 from promises.recorder import TIMEOUTS_SECONDS
 from promises.records import read_records
@@ -26,6 +26,7 @@ STALLED_READER_COUNT = 4
 # The readers request 2 GiB, of which the proxy may hold 1 MiB per stream.
 MAX_PROXY_RESIDENT_BYTES = 64 << 20
 CHECKPOINT_LOAD_SECONDS = 3.0
+ENLARGED_NODE_MIBS = (13, 16, 21, 26, 32)
 
 
 def report_violation(run: Run, check: str, message: str) -> None:
@@ -147,6 +148,19 @@ def move_manager(run: Run) -> None:
     run.inject_faults()
 
 
+def enlarge_nodes(run: Run) -> None:
+    """Each `enlarge` moves the images while a replica has no free descriptor. Faults follow."""
+    for size_mib in ENLARGED_NODE_MIBS:
+        context = create_context(run.cluster, run.pool, run.generator)
+        with Fault(exhaust_descriptors).inject(context):
+            run.cluster.run_command("enlarge", "--size", f"{size_mib}MiB")
+        run.wait_for_recovery()
+        sizes = {node["size_bytes"] for node in run.cluster.get_status()["nodes"]}
+        if sizes != {size_mib << 20}:
+            report_violation(run, "progress", f"size_bytes={sizes} expected={size_mib << 20}")
+    run.inject_faults()
+
+
 def upgrade_servers(run: Run, share: float) -> None:
     """Restarts `share` of the servers with the current program, one at a time, in random order."""
     old_program = run.cluster.options.program
@@ -197,5 +211,7 @@ def index_scenarios(*functions: Callable[[Run], None]) -> dict[str, Callable[[Ru
     return {function.__name__: function for function in functions}
 
 
-SCENARIOS = index_scenarios(fail_proxies, stall_proxy_clients, damage_idle_replicas, move_manager)
+SCENARIOS = index_scenarios(
+    fail_proxies, stall_proxy_clients, damage_idle_replicas, move_manager, enlarge_nodes
+)
 RELEASE_SCENARIOS = index_scenarios(upgrade_cluster, fail_mixed_versions, fail_during_upgrade)
