@@ -98,3 +98,18 @@ peer connections. Neither was built; [peer-connections.md](peer-connections.md) 
 
 Restarts on 200 machines took 5 s to more than 10. The same restart had lowered `checkpoint_log_bytes` from 128 to 4 MiB, so each node found its log 30 times too long, and held updates until
 a checkpoint ended. With the setting unchanged, 20 nodes took 0.24 to 0.57 s. The run without checkpoints on those 200 machines was lost, because its clients missed their start time.
+
+## The same load per machine, on fewer machines
+
+The full load failed on 250 VMs, whose steal time rose with the load. To tell the store's limit from that of the physical hosts, 0.2.1 ran with the same mean load per machine on fewer of them.
+
+| Server and client VMs | Updates/s, with 4 reads each | Durable p99 / floor | Slowest update in a failover | Highest steal time seen |
+|---|---|---|---|---|
+| 8 and 2 (commit 0932fcc) | 12,000 | 1.1, 1.5 | 251 ms | 14% |
+| 20 and 5 | 30,000 | 1.3, 1.0, 1.2 | 308, 256, 263 ms | 24% |
+| The same | 45,000 | 1.2 | | |
+
+Client machines were 24 to 55% idle at the reference load, and still 18 to 34% at 1.5 times it. No failover was needless. So the cost per machine is not what failed at full size.
+These runs say nothing about the hottest node of 200, which gets four times the updates of the hottest of 20, or about connections to 200 servers.
+
+The read rates of the overloaded runs above included reads that finished after the measured time, so they were too high. The benchmark now counts reads as it does updates.

@@ -138,3 +138,30 @@ The misses that the profile charges to `malloc` move to the first use of the blo
 
 `measure_scale.py --nodes 4 --clients 320 --depth 4` made 59,000 to 65,000 updates/s in 0.2.0, and 72,000 to 84,000 in 0.1.0. The cause was the order of the backlog;
 see [overload.md](overload.md#the-backlog-undid-batching).
+
+## Latency against load, on 0.1.0
+
+```sh
+minitx bench fs --clients 64 --rate R --duration 6s     # 16 nodes of 256 MiB
+```
+
+The 16 or 48 servers and the 64 clients share one 8-core VM, so latency rises well below the closed-loop rate.
+
+| Replicas | Offered updates/s | Achieved | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 1 | 5,000 | 4,970 (4,940-5,040) | 0.8 (0.6-0.8) | 2.8 (1.5-5.7) |
+| 1 | 10,000 | 9,980 (9,940-10,000) | 0.8 (0.7-1.0) | 2.4 (2.0-5.4) |
+| 1 | 20,000 | 20,000 (19,900-20,100) | 2.1 (1.1-3.2) | 10.6 (5.2-20.2) |
+| 1 | 30,000 | 30,000 (29,900-30,100) | 8.0 (3.3-20.7) | 64 (25-158) |
+| 1 | 40,000 | 39,900 (39,700-40,000) | 18.0 (10.1-31.7) | 129 (86-170) |
+| 1 | 60,000 | 60,100 (59,400-60,400) | 43 (22-102) | 216 (137-483) |
+| 1 | 80,000 | 79,100 (73,700-80,700) | 94 (44-401) | 510 (287-2,030) |
+| 1 | Closed loop, `--depth 64` | 96,600 (76,400-125,000) | 33 (22-46) | 150 (130-176) |
+| 3 | 2,000 | 1,990 (1,990-2,010) | 1.2 (1.1-1.5) | 3.2 (3.2-6.0) |
+| 3 | 5,000 | 5,010 (4,980-5,030) | 2.0 (1.7-2.3) | 7.7 (6.0-12.2) |
+| 3 | 10,000 | 10,000 (10,000-10,100) | 5.4 (3.7-14.7) | 38 (22-106) |
+| 3 | 15,000 | 15,000 (15,000-15,100) | 17.7 (10.8-31.2) | 154 (76-283) |
+| 3 | 20,000 | 20,100 (19,900-20,300) | 29 (16-54) | 270 (145-324) |
+| 3 | 30,000 | 30,400 (30,300-30,500) | 61 (33-104) | 393 (141-557) |
+| 3 | 45,000 | 43,900 (41,700-45,100) | 233 (52-672) | 1,080 (236-2,460) |
+| 3 | Closed loop, `--depth 64` | 49,500 (46,800-69,200) | 64 (43-69) | 311 (266-324) |

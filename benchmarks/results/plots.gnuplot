@@ -8,26 +8,26 @@ set output "docs/plots/failure-timeline.svg"
 set xlabel "Scheduled start (s)"
 set ylabel "Update p99 per 100 ms (ms)"
 set logscale y
-set arrow 1 from 5, graph 0 to 5, graph 1 nohead dashtype 2
-set label 1 " machine lost, 10% of clients killed" at 5, graph 0.06
+set arrow 1 from 4, graph 0 to 4, graph 1 nohead dashtype 2
+set label 1 " machine lost, 10% of clients killed" at 4, graph 0.06
 data = "benchmarks/results/failure-timeline.csv"
-plot [0:10] [10:2000] data skip 1 using ($1 / 1e3):($2 / 1e3) with lines title "On the failed node", \
+plot [0:8] [10:1000] data skip 1 using ($1 / 1e3):($2 / 1e3) with lines title "On the failed node", \
   data skip 1 using ($1 / 1e3):($3 / 1e3) with lines title "Others"
 unset arrow
 unset label
 
 set output "docs/plots/latency-against-load.svg"
-set key bottom right
-set xlabel "Durable updates per second"
-set ylabel "Latency (ms)"
+unset logscale y
+set key bottom right horizontal
+set xlabel "Durable updates per second, with 4 reads each"
+set ylabel "Update latency (ms)"
 data = "benchmarks/results/latency-against-load.csv"
-plot [0:] for [replicas in "1 3"] for [field = 3:4] data skip 1 \
-  using ($1 == replicas + 0 ? $2 : NaN):(column(field) / 1e3) with linespoints \
-  title sprintf("%s, replicas = %s", field == 3 ? "p50" : "p99", replicas)
+array titles = ["p50", "p99", "Floor p50", "Floor p99"]
+plot [0:50000] [0:] for [field = 2:5] data skip 1 using 1:(column(field) / 1e3) with linespoints \
+  title titles[field - 1]
 
 set output "docs/plots/throughput-against-nodes.svg"
 set xlabel "Nodes"
 set ylabel "Durable updates per second"
-unset logscale y
 set logscale x
 plot [] [0:] "benchmarks/results/throughput-against-nodes.csv" skip 1 using 1:2 with linespoints notitle
