@@ -305,4 +305,12 @@ No limit, timeout or seed was loosened. The other edits of existing tests only a
 | Change | As strict? | Reason |
 |---|---|---|
 | 825efb8: `UpdatesWaitForOneCheckpointAfterACutOfTheLimit` replaces `LogFromBeforeACutOfTheLimitBlocksNoUpdate` | Yes, for a changed contract | The old test asserted the exemption that let the log grow without bound. The new one asserts the wait, its end after one checkpoint, and the exact limit from both sides. The changelog names the wait. |
-| 61b828d: `VoterPassesTheBacklogOfSingleParticipantRequests` compares 8 bytes | Stricter | The limit rose to 512, whose low byte is 0, so one byte would also pass if no update had run. |
+| da1c907: `VoterPassesTheBacklogOfSingleParticipantRequests` compares 8 bytes | Stricter | The limit rose to 512, whose low byte is 0, so one byte would also pass if no update had run. |
+
+### Runs
+
+No run broke P1 to P6: 305 faults on ab3f40a, which has the same product code, and 1,614 on c9c1c8d. One run failed.
+
+| Failure | Cause | Action |
+|---|---|---|
+| Seed 18020 of the campaign: `unexpected_exit`, a client ended by SIGHUP, after 42 faults | The campaign ran in the background, and its shell exited during the one second for which `pause_client` had stopped that client. Two `sleep` processes that were started in the same way reproduce it: the stopped one gets SIGHUP, and the running one survives. | None in the code. Servers were started on a copy of the kept disks, and the history of 27,455 operations passed `check`, with the teardown recorded as a crash. One replacement run of that seed passed. |
