@@ -106,7 +106,7 @@ The full load failed on 250 VMs, whose steal time rose with the load. To tell th
 | Server and client VMs | Updates/s, with 4 reads each | Durable p99 / floor | Slowest update in a failover | Highest steal time seen |
 |---|---|---|---|---|
 | 8 and 2 (commit 0932fcc) | 12,000 | 1.1, 1.5 | 251 ms | 14% |
-| 20 and 5 | 30,000 | 1.3, 1.0, 1.2 | 308, 256, 263 ms | 24% |
+| 20 and 5 | 30,000 | 1.3, 1.0, 1.2 | 308, 256, 263 ms | 37% |
 | The same | 45,000 | 1.2 | | |
 
 Client machines were 24 to 55% idle at the reference load, and still 18 to 34% at 1.5 times it. No failover was needless. So the cost per machine is not what failed at full size.
