@@ -80,6 +80,9 @@ Alternating runs of `measure_scale.py` beside other work, in thousands of update
 A shallow queue is best without a backlog, and a deep one with short passes. So a backlog starts after 512 requests in one pass, and then runs 128 per pass.
 Running both versions at once on 16 cores had shown no difference, because the clients' CPU time was then the limit.
 
+With both changes, three alternating runs of the shallow load made 84,000 to 92,000 updates/s at a p99 of 28 to 33 ms, against 69,000 to 79,000 at 73 to 76 ms for 0.2.0.
+The goodput check shows no difference. In four rounds side by side, `fs` kept 0.68 to 0.90 of its peak with one replica (0.2.0: 0.62 to 0.99), and 0.68 to 1.14 with three (0.80 to 1.07).
+
 ## One decision took 120 ms
 
 A release ran every waiter that it unblocked, and the primary's heartbeats waited. Now 512 run, and the rest in later passes. Both variants at once on 16 cores, in four rounds of
