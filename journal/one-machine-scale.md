@@ -134,9 +134,9 @@ repeats to about 3%: 30 nodes and 150 clients at 5,000 updates/s, or 8 nodes and
 
 The misses that the profile charges to `malloc` move to the first use of the block. Only less code and data per operation would remove them.
 
-## Four saturated nodes were slower than in 0.1.0
+## Four saturated nodes are slower than in 0.1.0
 
-`measure_scale.py --nodes 4 --clients 320 --depth 4` made 59,000 to 65,000 updates/s in 0.2.0, and 72,000 to 84,000 in 0.1.0. The cause was the order of the backlog;
+`measure_scale.py --nodes 4 --clients 320 --depth 4` made 59,000 to 65,000 updates/s in 0.2.0, and 72,000 to 84,000 in 0.1.0. The cause is the order of the backlog, and the fix caused timeouts at 200 nodes;
 see [overload.md](overload.md#the-backlog-undid-batching).
 
 ## Latency against load, on 0.1.0

@@ -77,7 +77,7 @@ Alternating runs of `measure_scale.py` beside other work, in thousands of update
 | And 512 per pass | | 76-83 | 35-40 | 105, 91 | 1,028, 464 |
 | Or 2,048 per pass | | 73-84 | 34-40 | 77, 71 | 1,428, 984 |
 
-A shallow queue is best without a backlog, and a deep one with short passes. So a backlog starts after 512 requests in one pass, and then runs 128 per pass.
+A shallow queue is best without a backlog, and a deep one with short passes. So commit c9c1c8d started a backlog after 512 requests in one pass, and then ran 128 per pass. **All of this was [reverted](#both-changes-caused-timeouts-at-full-scale).**
 Running both versions at once on 16 cores had shown no difference, because the clients' CPU time was then the limit.
 
 With both changes, three alternating runs of the shallow load made 84,000 to 92,000 updates/s at a p99 of 28 to 33 ms, against 69,000 to 79,000 at 73 to 76 ms for 0.2.0.
@@ -85,7 +85,7 @@ The goodput check shows no difference. In four rounds side by side, `fs` kept 0.
 
 ## One decision took 120 ms
 
-A release ran every waiter that it unblocked, and the primary's heartbeats waited. Now 512 run, and the rest in later passes. Both variants at once on 16 cores, in four rounds of
+A release ran every waiter that it unblocked, and the primary's heartbeats waited. Commit 46c912a ran 512, and the rest in later passes; it too was reverted. Both variants at once on 16 cores, in four rounds of
 `--nodes 16 --replicas 3 --clients 200 --depth 128 --zipf 1.6 --proxy 2`:
 
 | | Thousands of updates/s | Needless failovers |
@@ -94,6 +94,34 @@ A release ran every waiter that it unblocked, and the primary's heartbeats waite
 | 512 per pass | 40, 58, 57, 78 | None |
 
 A limit in time would fit better, but the simulator's clock stands still within a pass, so it would never test one.
+
+## Both changes caused timeouts at full scale
+
+The two sections above used models of at most 16 nodes. `measure_scale.py --clients 4000 --depth 16 --proxy` on an idle machine then showed timeouts, from the 15th to 30th second on.
+Those logged were mostly for node 0, and lock waits per commit rose fourfold. The mechanism was not found.
+
+| Order | Backlog starts at | Unblocked waiters per pass | Also | Seconds | Thousands of updates/s | Timeouts |
+|---|---|---|---|---|---|---|
+| Arrival (0.2.0) | 128 | All | | 40, 60 | 403, 455 | 0, 1 |
+| Sorted (c9c1c8d) | 512 | 512 | | 40; four of 60 | 413; 366-415 | 7; 10,000-21,000 |
+| Sorted | 512 | 512 | Polls every 50 ms | 55 | 346 | 12,381 |
+| Sorted | 128 | 512 | Polls every 50 ms | 55 | 377 | 3,946 |
+| Sorted | 512 | All | | 50 | 375 | 5,756 |
+| Arrival | 512 | 512 | | 55 | 415 | 3,271 |
+| Arrival (kept) | 128 | All | | 50 | 442 | 0 |
+
+Each variant ran once, so no single change is convicted or cleared. Timeouts at the reference size matter more than the rate of four saturated nodes, which is therefore again
+about a fifth below that of c9c1c8d. A long run of unblocked waiters can again delay heartbeats.
+
+What c9c1c8d gained at that size, against the rows of 0.2.0 from another VM:
+
+| Arguments | Thousands of updates/s | 0.2.0 | Timeouts |
+|---|---|---|---|
+| `--duration 60s --depth 24 --proxy` | 363-385 | 305-355 | 48,000-56,000 |
+| `--duration 10s --rate 300000 --proxy` | 282 | 266 | 0 |
+| `--duration 10s --depth 32` | 277 | 209 | 20 |
+| `--duration 10s` | 134 | 122 | 0 |
+| `--duration 10s --replicas 3 --depth 16 --proxy` | 161, 209, without a failover | 172, with 12 | 0 |
 
 ## Wide updates that conflict
 
