@@ -1,9 +1,13 @@
 #include "node/locking/lock_table.h"
 
+#include <functional>
+
 namespace minitx {
 namespace {
 
 constexpr Priority kOldestPriority{Duration::min(), {}};
+constexpr QueuePosition kFirstPosition{false, kOldestPriority};
+constexpr QueuePosition kFirstOrdinaryPosition{true, kOldestPriority};
 constexpr uint64_t kMaxShortBytes = sizeof(uint64_t);
 constexpr uint64_t kMixedGroup = 0;
 constexpr uint64_t kUnmaskedFlag = 1 << 2;
@@ -24,8 +28,8 @@ uint64_t get_group(const Access& access, uint64_t bucket) {
          uint64_t{part.length} << 8 | kUnmaskedFlag | static_cast<uint8_t>(part.mode);
 }
 
-std::pair<bool, Priority> get_ready_key(const LockOwner& owner) {
-  return {!owner.is_observer, owner.priority};
+std::pair<bool, QueuePosition> get_ready_key(const LockOwner& owner) {
+  return {!owner.is_observer, owner.get_position()};
 }
 
 }  // namespace
@@ -35,7 +39,7 @@ void LockTable::visit_waiter_keys(const LockOwner& owner, Visitor visitor) {
   for (uint32_t index = 0; index < owner.accesses.size(); ++index) {
     const Access& access = owner.accesses[index];
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
-      visitor(bucket, WaiterKey{get_group(access, bucket), owner.priority, index});
+      visitor(bucket, WaiterKey{get_group(access, bucket), owner.get_position(), index});
     }
   }
 }
@@ -49,13 +53,16 @@ LockOwner* LockTable::find_holder(std::span<const Access> accesses,
 
 bool LockTable::is_reserved(AccessList accesses) const {
   for (Access& access : accesses) access.mode = AccessMode::kWrite;
-  return holders_.find_conflict(
-             accesses, [](const LockOwner& holder) { return holder.is_reservation; }) != nullptr;
+  return holders_.find_conflict(accesses, std::mem_fn(&LockOwner::is_reservation)) != nullptr;
+}
+
+bool LockTable::has_stalled_holder(std::span<const Access> accesses) const {
+  return holders_.find_conflict(accesses, std::mem_fn(&LockOwner::is_stalled)) != nullptr;
 }
 
 template <typename Predicate>
-LockOwner* LockTable::find_waiter(uint64_t bucket, const Access& part, const Priority& priority,
-                                  Predicate predicate) const {
+LockOwner* LockTable::find_waiter(uint64_t bucket, const Access& part,
+                                  const QueuePosition& end_position, Predicate predicate) const {
   const auto found = waiters_.find(bucket);
   if (found == waiters_.end()) return nullptr;
   const auto& waiters = found->second;
@@ -63,9 +70,9 @@ LockOwner* LockTable::find_waiter(uint64_t bucket, const Access& part, const Pri
   const uint64_t begin = std::max(part.offset, bucket_offset) - bucket_offset;
   const uint64_t end = part.get_end() - bucket_offset;
   const auto find_group = [&](uint64_t group) {
-    return waiters.lower_bound({group, kOldestPriority, 0});
+    return waiters.lower_bound({group, kFirstPosition, 0});
   };
-  LockOwner* youngest = nullptr;
+  LockOwner* last_waiter = nullptr;
   for (auto first = waiters.begin(); first != waiters.end();) {
     const uint64_t group = first->first.group;
     if (group >= get_first_short_group(end + kMaxShortBytes)) break;
@@ -73,24 +80,34 @@ LockOwner* LockTable::find_waiter(uint64_t bucket, const Access& part, const Pri
       first = find_group(get_first_short_group(begin + 1));
       continue;
     }
-    for (auto entry = waiters.lower_bound({group, priority, 0}); entry != first;) {
+    for (auto entry = waiters.lower_bound({group, end_position, 0}); entry != first;) {
       --entry;
-      if (youngest != nullptr && entry->first.priority < youngest->priority) break;
+      if (last_waiter != nullptr && entry->first.position < last_waiter->get_position()) break;
       const bool is_accepted = predicate(entry->second->accesses[entry->first.access_index]);
-      if (is_accepted) youngest = entry->second;
+      if (is_accepted) last_waiter = entry->second;
       if (is_accepted || (group & kUnmaskedFlag) != 0) break;
     }
     first = find_group(group + 1);
   }
-  return youngest;
+  return last_waiter;
 }
 
-LockOwner* LockTable::find_older_waiter(const LockOwner& owner) const {
+LockOwner* LockTable::find_earlier_waiter(const LockOwner& owner) const {
   if (waiters_.empty()) return nullptr;
-  for (const Access& access : owner.accesses) {
+  return find_conflicting_waiter(owner.accesses, owner.get_position());
+}
+
+LockOwner* LockTable::find_urgent_waiter(const LockOwner& owner) const {
+  if (urgent_waiter_count_ == 0) return nullptr;
+  return find_conflicting_waiter(owner.accesses, kFirstOrdinaryPosition);
+}
+
+LockOwner* LockTable::find_conflicting_waiter(std::span<const Access> accesses,
+                                              const QueuePosition& end_position) const {
+  for (const Access& access : accesses) {
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
       const Access part = clip_to_bucket(access, bucket);
-      LockOwner* waiter = find_waiter(bucket, part, owner.priority, [&](const Access& other) {
+      LockOwner* waiter = find_waiter(bucket, part, end_position, [&](const Access& other) {
         return has_conflict(part, other);
       });
       if (waiter != nullptr) return waiter;
@@ -99,10 +116,10 @@ LockOwner* LockTable::find_older_waiter(const LockOwner& owner) const {
   return nullptr;
 }
 
-void LockTable::mark_awaited_bits(const Priority& older_than, uint64_t window_offset,
+void LockTable::mark_awaited_bits(const QueuePosition& end_position, uint64_t window_offset,
                                   std::span<uint8_t> window) const {
   const Access part{window_offset, static_cast<uint32_t>(window.size())};
-  find_waiter(window_offset / kBucketBytes, part, older_than, [&](const Access& access) {
+  find_waiter(window_offset / kBucketBytes, part, end_position, [&](const Access& access) {
     mark_accessed_bits(access, window_offset, window);
     return false;
   });
@@ -113,6 +130,7 @@ void LockTable::acquire_locks(LockOwner& owner, TimePoint now) {
   lock_count_ += owner.accesses.size();
   holder_count_ += owner.is_reservation ? 0 : 1;
   owner.state = LockOwner::State::kHolding;
+  owner.is_stalled = false;
   owner.hold_time = now;
   // An owner may lock less than it waited for: an allocate item keeps only the bits that it chose.
   wake_blocked_owners(owner);
@@ -121,6 +139,7 @@ void LockTable::acquire_locks(LockOwner& owner, TimePoint now) {
 void LockTable::enqueue_waiter(LockOwner& owner, LockOwner& blocker) {
   visit_waiter_keys(
       owner, [&](uint64_t bucket, const WaiterKey& key) { waiters_[bucket].emplace(key, &owner); });
+  urgent_waiter_count_ += owner.is_urgent ? 1 : 0;
   owner.state = LockOwner::State::kWaiting;
   owner.blocker = &blocker;
   blocker.blocked_owners.push_back(&owner);
@@ -145,12 +164,18 @@ LockOwner* LockTable::pop_ready_waiter() {
   return owner;
 }
 
+void LockTable::mark_stalled(LockOwner& holder) {
+  holder.is_stalled = true;
+  wake_blocked_owners(holder);
+}
+
 void LockTable::dequeue_waiter(LockOwner& owner) {
   visit_waiter_keys(owner, [&](uint64_t bucket, const WaiterKey& key) {
     const auto found = waiters_.find(bucket);
     found->second.erase(key);
     if (found->second.empty()) waiters_.erase(found);
   });
+  urgent_waiter_count_ -= owner.is_urgent ? 1 : 0;
   if (owner.blocker == nullptr) {
     ready_waiters_.erase(get_ready_key(owner));
   } else {

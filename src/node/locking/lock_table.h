@@ -11,9 +11,14 @@
 
 namespace minitx {
 
-// Holds all of its locks or none. `priority` and `accesses` may change only while it is kIdle.
+// The order of a lock queue: urgent waiters first, and then the oldest.
+using QueuePosition = std::pair<bool, Priority>;
+
+// Holds all of its locks or none. Its position and `accesses` may change only while it is kIdle.
 struct LockOwner {
   enum class State : uint8_t { kIdle, kWaiting, kHolding };
+
+  QueuePosition get_position() const { return {!is_urgent, priority}; }
 
   Priority priority;
   AccessList accesses;
@@ -21,30 +26,35 @@ struct LockOwner {
   bool is_reservation = false;
   // It changes nothing and keeps no lock, so it delays nobody when it runs ahead of older waiters.
   bool is_observer = false;
+  // It waits for an exhausted bitmap to stop changing; see Evaluator::evaluate_shortage.
+  bool is_urgent = false;
 
   // Maintained by the LockTable.
   State state = State::kIdle;
+  bool is_stalled = false;  // Of a holder: its decision is overdue.
   TimePoint hold_time;
   LockOwner* blocker = nullptr;  // Of a waiter, unless it is ready.
   std::vector<LockOwner*> blocked_owners;
 };
 
-// Each waiter is attached to one blocker: a holder, or an older waiter. It becomes ready when that
-// blocker takes or gives up its locks, so a release on a hot range wakes one waiter, not all.
+// Each waiter is attached to one blocker: a holder, or an earlier waiter. It becomes ready when
+// that blocker takes or gives up its locks, so a release on a hot range wakes one waiter, not all.
 class LockTable {
  public:
   // Returns a holder that conflicts with `accesses`, or nullptr.
   LockOwner* find_holder(std::span<const Access> accesses, bool include_reservations) const;
   // Returns whether a reservation overlaps `accesses`.
   bool is_reserved(AccessList accesses) const;
-  // Returns a waiter older than `owner` that conflicts with it, or nullptr.
-  LockOwner* find_older_waiter(const LockOwner& owner) const;
+  bool has_stalled_holder(std::span<const Access> accesses) const;
+  // These return a waiter that conflicts with `owner`, or nullptr.
+  LockOwner* find_earlier_waiter(const LockOwner& owner) const;
+  LockOwner* find_urgent_waiter(const LockOwner& owner) const;
 
   // These set the locked or awaited bits in `window`, which lies inside one bucket.
   void mark_held_bits(uint64_t window_offset, std::span<uint8_t> window) const {
     holders_.mark_bits(window_offset, window);
   }
-  void mark_awaited_bits(const Priority& older_than, uint64_t window_offset,
+  void mark_awaited_bits(const QueuePosition& end_position, uint64_t window_offset,
                          std::span<uint8_t> window) const;
 
   // Precondition of both: `owner` is kIdle.
@@ -52,9 +62,11 @@ class LockTable {
   void enqueue_waiter(LockOwner& owner, LockOwner& blocker);
   // Makes `owner` kIdle, whatever its state, and makes the waiters that it blocks ready.
   void release_locks(LockOwner& owner);
-  // Returns the oldest ready waiter, observers first, now kIdle, or nullptr. The caller must pass
+  // Returns the earliest ready waiter, observers first, now kIdle, or nullptr. The caller must pass
   // it to one of the three methods above.
   LockOwner* pop_ready_waiter();
+  // Also makes the waiters that `holder` blocks ready.
+  void mark_stalled(LockOwner& holder);
 
   size_t get_lock_count() const { return lock_count_; }
   // Excludes reservations.
@@ -66,7 +78,7 @@ class LockTable {
   // that the other words are skipped. The remaining accesses share one group.
   struct WaiterKey {
     uint64_t group;
-    Priority priority;
+    QueuePosition position;
     uint32_t access_index;
     // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
     auto operator<=>(const WaiterKey&) const = default;
@@ -74,20 +86,23 @@ class LockTable {
 
   template <typename Visitor>
   static void visit_waiter_keys(const LockOwner& owner, Visitor visitor);
-  // Returns the youngest waiter in `bucket` that is older than `priority` and has an access that
+  // Returns the last waiter in `bucket` that is before `end_position` and has an access that
   // `predicate` accepts. If it accepts none, it has seen each distinct one that overlaps `part`.
   template <typename Predicate>
-  LockOwner* find_waiter(uint64_t bucket, const Access& part, const Priority& priority,
+  LockOwner* find_waiter(uint64_t bucket, const Access& part, const QueuePosition& end_position,
                          Predicate predicate) const;
+  LockOwner* find_conflicting_waiter(std::span<const Access> accesses,
+                                     const QueuePosition& end_position) const;
   void dequeue_waiter(LockOwner& owner);
   void wake_blocked_owners(LockOwner& owner);
 
   RangeIndex<LockOwner> holders_;
   // By bucket. Most accesses of a waiter are in buckets that no other waiter has.
   absl::flat_hash_map<uint64_t, absl::btree_map<WaiterKey, LockOwner*>> waiters_;
-  absl::btree_map<std::pair<bool, Priority>, LockOwner*> ready_waiters_;
+  absl::btree_map<std::pair<bool, QueuePosition>, LockOwner*> ready_waiters_;
   size_t lock_count_ = 0;
   size_t holder_count_ = 0;
+  size_t urgent_waiter_count_ = 0;
 };
 
 // Returns the holder at the end of the chain of blockers of `waiter`, or nullptr.

@@ -1,11 +1,14 @@
 #include "node/serving/evaluator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace minitx {
 
 LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
-  // A request with one participant holds no lock, so it cannot starve the waiters that it passes.
+  // Whatever an urgent waiter now finds, the waiters behind it must not delay it.
+  has_turn = std::exchange(request.is_urgent, false) || has_turn;
+  // A request with one participant holds no lock, so it starves no ordinary waiter that it passes.
   const bool respects_waiters = request.is_distributed() && !has_turn;
   request.is_observer = !request.is_distributed() && !request.prepare.is_update &&
                         request.prepare.reservation_us == 0;
@@ -16,14 +19,14 @@ LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
     collect_failure_accesses(request);
     // A request that holds locks on other nodes takes a turn only if it need not wait for it.
     if (request.prepare.reservation_us != 0 && request.is_distributed() &&
-        (locks_.is_reserved(request.accesses) || locks_.find_older_waiter(request) != nullptr)) {
+        (locks_.is_reserved(request.accesses) || locks_.find_earlier_waiter(request) != nullptr)) {
       request.prepare.reservation_us = 0;
       collect_failure_accesses(request);
     }
     // A first failure waits only for undecided writes, never for its turn.
     if (request.prepare.reservation_us == 0) return locks_.find_holder(request.accesses, false);
   } else {
-    choose_allocations(request, respects_waiters);
+    if (!choose_allocations(request, respects_waiters)) return evaluate_shortage(request);
     collect_accesses(request);
     // Turns exclude each other.
     if (request.prepare.is_turn_request) {
@@ -33,8 +36,27 @@ LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
   LockOwner* holder = locks_.find_holder(request.accesses, true);
   // Behind older waiters, each read of a range that many updates share would cost them a round
   // trip.
-  if (has_turn || request.is_observer || (holder == nullptr && !respects_waiters)) return holder;
-  LockOwner* waiter = locks_.find_older_waiter(request);
+  if (has_turn || request.is_observer) return holder;
+  if (holder == nullptr && !respects_waiters) return locks_.find_urgent_waiter(request);
+  LockOwner* waiter = locks_.find_earlier_waiter(request);
+  return waiter != nullptr ? waiter : holder;
+}
+
+// An allocate item may fail only while nobody holds a lock in its range. On a busy bitmap that
+// never happens by itself, since each freed bit makes another waiter a holder. So these waiters are
+// urgent: they take the remaining bits and then fail together, while all other updates of the range
+// wait. Behind a stalled holder that would only spread the stall. See journal/exhausted-bitmaps.md.
+LockOwner* Evaluator::evaluate_shortage(Request& request) const {
+  request.accesses.clear();
+  for (const PrepareItem& item : request.prepare.items) {
+    if (item.kind == ItemKind::kCompare || item.kind == ItemKind::kAllocate) {
+      request.accesses.push_back(get_item_access(item));
+    }
+  }
+  LockOwner* holder = locks_.find_holder(request.accesses, true);
+  if (holder == nullptr) return nullptr;
+  request.is_urgent = !locks_.has_stalled_holder(request.accesses);
+  LockOwner* waiter = locks_.find_earlier_waiter(request);
   return waiter != nullptr ? waiter : holder;
 }
 
@@ -54,9 +76,8 @@ void Evaluator::collect_failure_accesses(Request& request) const {
   }
 }
 
-// If an item finds too few bits, the request gets no allocations and so locks the whole range of
-// each allocate item. The failure is final only if nothing blocks that.
-void Evaluator::choose_allocations(Request& request, bool respects_waiters) {
+// Returns false, with no allocations, if an item finds too few bits that are clear and unlocked.
+bool Evaluator::choose_allocations(Request& request, bool respects_waiters) {
   const Prepare& prepare = request.prepare;
   RangeIndex<const Request> chosen_bits;
   size_t indexed_count = 0;
@@ -73,22 +94,27 @@ void Evaluator::choose_allocations(Request& request, bool respects_waiters) {
     const auto mark_unavailable = [&](uint64_t offset, std::span<uint8_t> window) {
       chosen_bits.mark_bits(offset, window);
       locks_.mark_held_bits(offset, window);
-      if (respects_waiters) locks_.mark_awaited_bits(request.priority, offset, window);
+    };
+    const auto mark_contended = [&](uint64_t offset, std::span<uint8_t> window) {
+      mark_unavailable(offset, window);
+      if (respects_waiters) locks_.mark_awaited_bits(request.get_position(), offset, window);
     };
     const auto mark_undesirable = [&](uint64_t offset, std::span<uint8_t> window) {
-      mark_unavailable(offset, window);
+      mark_contended(offset, window);
       context_.state.get_speculative_commits().mark_written_bits(offset, window);
     };
     const ByteView bitmap = context_.state.get_image().read(item.offset, item.length);
     const auto choose_bits = [&](BitAllocator::BitFilter filter) {
       return allocator_.choose_bits(item.offset, bitmap, item.operand, filter, request.allocations);
     };
-    if (!choose_bits(mark_undesirable) && !choose_bits(mark_unavailable)) {
+    if (!choose_bits(mark_undesirable) && !choose_bits(mark_contended) &&
+        !choose_bits(mark_unavailable)) {
       failed_positions_.push_back(position);
       request.allocations.clear();
-      return;
+      return false;
     }
   }
+  return true;
 }
 
 }  // namespace minitx

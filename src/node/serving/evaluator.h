@@ -23,7 +23,8 @@ class Evaluator {
 
  private:
   void collect_failure_accesses(Request& request) const;
-  void choose_allocations(Request& request, bool respects_waiters);
+  LockOwner* evaluate_shortage(Request& request) const;
+  bool choose_allocations(Request& request, bool respects_waiters);
 
   PrimaryContext& context_;
   const LockTable& locks_;

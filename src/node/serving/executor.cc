@@ -143,7 +143,10 @@ void Executor::examine_request(Request& request, bool has_turn) {
     return locks_.release_locks(request);
   }
 
+  const bool was_urgent = request.is_urgent;
   if (LockOwner* blocker = evaluator_.evaluate_request(request, has_turn)) {
+    // At its new position it may be behind the waiters that it blocks.
+    if (request.is_urgent != was_urgent) locks_.release_locks(request);
     return await_locks(request, *blocker);
   }
   const bool has_failed = !evaluator_.get_failed_positions().empty();
@@ -366,6 +369,11 @@ void Executor::cancel_request(Request& request, bool is_revocation) {
 
 void Executor::abort_request(Request& request, bool is_revocation) {
   cancel_request(request, is_revocation);
+  run_ready_waiters();
+}
+
+void Executor::handle_stalled_vote(Request& vote) {
+  locks_.mark_stalled(vote);
   run_ready_waiters();
 }
 

@@ -36,6 +36,7 @@ class Executor {
   bool apply_decision(Request& vote, const Decision& decision);
   // Aborts a request at any stage, and tells its client if it has not voted.
   void abort_request(Request& request, bool is_revocation = false);
+  void handle_stalled_vote(Request& vote);
   // Aborts the connection's requests that have not voted, and returns those that have.
   std::vector<AttemptId> close_connection(ClientId client_id, Token token);
 

@@ -24,6 +24,7 @@ Request& RequestTable::start_request() {
   request.reads.clear();
   request.vote_lsn = 0;
   request.is_sealed = false;
+  request.is_urgent = false;
   return request;
 }
 

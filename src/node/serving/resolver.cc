@@ -118,7 +118,22 @@ void Resolver::notify_client(Resolution& resolution) {
 }
 
 void Resolver::schedule_round(Resolution& resolution, TimePoint deadline) {
-  resolution.timer.start_at(deadline, [this, &resolution] { run_round(resolution); });
+  resolution.timer.start_at(deadline, [this, &resolution] {
+    run_round(resolution);
+    check_for_stall(resolution.vote);
+  });
+}
+
+// Uses the decision time without the limit of get_round_trip_time, since overload is no stall.
+void Resolver::check_for_stall(Request& vote) {
+  if (!vote.is_stalled && has_stalled(vote.hold_time, decision_time_.get_value())) {
+    executor_.handle_stalled_vote(vote);
+  }
+}
+
+bool Resolver::has_stalled(TimePoint progress_time, Duration round_trip_time) const {
+  return context_.scheduler.get_time() - progress_time >=
+         kMinStallTime + kStallRoundTripCount * round_trip_time;
 }
 
 void Resolver::start_sealing(Resolution& resolution) {
@@ -294,8 +309,7 @@ bool Resolver::may_keep_waiting(const Request& request, const Query& query) cons
   }
   const LockOwner* holder = find_root_holder(request);
   const TimePoint progress_time = holder != nullptr ? holder->hold_time : request.stage_time;
-  return context_.scheduler.get_time() - progress_time <
-         kMinStallTime + kStallRoundTripCount * get_round_trip_time();
+  return !has_stalled(progress_time, get_round_trip_time());
 }
 
 void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {

@@ -60,6 +60,8 @@ class Resolver final : public VoteObserver {
   Resolution& get_resolution(Request& vote);
   void schedule_round(Resolution& resolution, TimePoint deadline);
   void run_round(Resolution& resolution);
+  void check_for_stall(Request& vote);
+  bool has_stalled(TimePoint progress_time, Duration round_trip_time) const;
   void start_sealing(Resolution& resolution);
   void send_query(const Resolution& resolution, size_t participant_index);
   void notify_client(Resolution& resolution);

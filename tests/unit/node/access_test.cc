@@ -65,7 +65,7 @@ TEST_F(AccessTest, RangeIndexFindsExactlyTheConflicts) {
   EXPECT_GT(conflict_count, kPairCount / 10);
 }
 
-TEST_F(AccessTest, LockTableFindsAnOlderWaiterIfAndOnlyIfOneConflicts) {
+TEST_F(AccessTest, LockTableFindsAnEarlierWaiterIfAndOnlyIfOneConflicts) {
   int conflict_count = 0;
   constexpr int kTableCount = 5000;
   for (int index = 0; index < kTableCount; ++index) {
@@ -73,7 +73,7 @@ TEST_F(AccessTest, LockTableFindsAnOlderWaiterIfAndOnlyIfOneConflicts) {
     LockOwner blocker;
     const LockOwner request{{1ns * random_.draw_index(8), {.client_id = 1}}, {draw_access()}};
     const auto must_precede = [&](const LockOwner& waiter) {
-      return waiter.priority < request.priority &&
+      return (waiter.is_urgent || waiter.priority < request.priority) &&
              has_conflict(waiter.accesses[0], request.accesses[0]);
     };
     std::deque<LockOwner> waiters;
@@ -81,9 +81,10 @@ TEST_F(AccessTest, LockTableFindsAnOlderWaiterIfAndOnlyIfOneConflicts) {
       const bool repeats = sequence > 0 && random_.draw_chance(0.5);
       waiters.push_back({{1ns * random_.draw_index(8), {.sequence = sequence}},
                          {repeats ? waiters.back().accesses[0] : draw_access()}});
+      waiters.back().is_urgent = random_.draw_chance(0.1);
       table.enqueue_waiter(waiters.back(), blocker);
     }
-    const LockOwner* found = table.find_older_waiter(request);
+    const LockOwner* found = table.find_earlier_waiter(request);
     ASSERT_EQ(found != nullptr, std::any_of(waiters.begin(), waiters.end(), must_precede));
     ASSERT_TRUE(found == nullptr || must_precede(*found));
     conflict_count += found != nullptr ? 1 : 0;

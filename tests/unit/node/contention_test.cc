@@ -24,9 +24,9 @@ class ContentionTest : public testing::Test {
     for (const NodeId node_id : {0, 1}) other_client_.deliver_commit(attempt, node_id);
   }
   // Returns an attempt of the other client that holds locks on node 0.
-  ScriptedClient::Attempt hold_locks(Minitransaction transaction) {
+  ScriptedClient::Attempt hold_locks(Minitransaction transaction, Duration arrival_timeout = 1s) {
     ScriptedClient::Attempt attempt = other_client_.create_attempt(transaction.add(1, 0, 1));
-    attempt.prepare.arrival_timeout_us = 1000000;
+    attempt.prepare.arrival_timeout_us = arrival_timeout / 1us;
     EXPECT_EQ(other_client_.deliver_prepare(attempt, 0), Verdict::kYes);
     return attempt;
   }
@@ -128,6 +128,52 @@ TEST_F(ContentionTest, AllocateWaitsForAFreeInsteadOfFailing) {
   finish_attempt(holder);
   EXPECT_THAT(client_.get_reply(first, 0).votes[0].allocations, ElementsAre(4));
   EXPECT_EQ(client_.get_verdict(second, 0), Verdict::kFailed);
+}
+
+TEST_F(ContentionTest, AllocatesOfAnExhaustedBitmapFailTogetherAheadOfFrees) {
+  start_attempt(Minitransaction().write(0, 0, "\xff"));
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().write(0, 0, Bytes(1, 0), "\x10"));
+  ScriptedClient::Attempt winner = start_attempt(Minitransaction().allocate(0, 0, 1).add(1, 0, 1));
+  const auto voting_free =
+      start_attempt(Minitransaction().write(0, 0, Bytes(1, 0), "\x01").add(1, 0, 1));
+  const auto first_loser = start_attempt(Minitransaction().allocate(0, 0, 1).add(1, 0, 1));
+  finish_attempt(holder);
+  ASSERT_EQ(client_.get_verdict(winner, 0), Verdict::kYes);
+  const auto local_free = start_attempt(Minitransaction().write(0, 0, Bytes(1, 0), "\x02"));
+  const auto second_loser = start_attempt(Minitransaction().allocate(0, 0, 1));
+  EXPECT_EQ(client_.get_verdict(voting_free, 0), std::nullopt);
+  EXPECT_EQ(client_.get_verdict(local_free, 0), std::nullopt);
+
+  client_.deliver_prepare(winner, 1);
+  client_.deliver_commit(winner, 0);
+  EXPECT_EQ(client_.get_verdict(first_loser, 0), Verdict::kFailed);
+  EXPECT_EQ(client_.get_verdict(second_loser, 0), Verdict::kFailed);
+  EXPECT_EQ(client_.get_verdict(voting_free, 0), Verdict::kYes);
+  EXPECT_EQ(client_.get_verdict(local_free, 0), Verdict::kCommitted);
+}
+
+TEST_F(ContentionTest, AllocateBehindAStalledHolderStopsDelayingFrees) {
+  start_attempt(Minitransaction().write(0, 0, "\xff"));
+  ScriptedClient::Attempt holder =
+      hold_locks(Minitransaction().write(0, 0, Bytes(1, 0), "\x10"), 10ms);
+  cluster_.pause_replication(1);
+  other_client_.deliver_prepare(holder, 1);
+  const auto allocate = start_attempt(Minitransaction().allocate(0, 0, 1, 2));
+  const auto free = start_attempt(Minitransaction().write(0, 0, Bytes(1, 0), "\x02"));
+  EXPECT_EQ(client_.get_verdict(free, 0), std::nullopt);
+  cluster_.run_for(100ms);
+  EXPECT_EQ(client_.get_verdict(free, 0), Verdict::kCommitted);
+  EXPECT_EQ(client_.get_verdict(allocate, 0), std::nullopt);
+}
+
+TEST_F(ContentionTest, AllocateWithEnoughBitsDoesNotPassAWaitingRead) {
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().write(0, 1, "a"));
+  const auto read = start_attempt(Minitransaction().read(0, 0, 2));
+  const auto allocate = start_attempt(Minitransaction().allocate(0, 0, 1).add(1, 0, 1));
+  EXPECT_EQ(client_.get_verdict(allocate, 0), std::nullopt);
+  finish_attempt(holder);
+  EXPECT_EQ(client_.get_reply(read, 0).data, Bytes("\0a", 2));
+  EXPECT_EQ(client_.get_verdict(allocate, 0), Verdict::kYes);
 }
 
 TEST_F(ContentionTest, AllocationResultIsStoredOnAnotherParticipant) {
