@@ -42,7 +42,7 @@ struct Settings {
   // A node refuses new requests while the waiting ones occupy this much memory.
   uint64_t max_queued_request_bytes = uint64_t{256} << 20;
   // While a primary has open votes, it defers the further single-participant requests of a pass.
-  uint64_t max_requests_per_pass = 128;
+  uint64_t max_requests_per_pass = 512;
 
   // These override the defaults of ReplicaOptions, StorageOptions and NetworkOptions.
   std::optional<Duration> primary_timeout;

@@ -332,10 +332,15 @@ void Executor::finish_request(Request& request) {
   requests_.remove_request(request);
 }
 
+// One decision can unblock thousands of waiters, and heartbeats must not wait for them all.
 void Executor::run_ready_waiters() {
-  while (LockOwner* waiter = locks_.pop_ready_waiter()) {
+  if (waiter_timer_.is_pending()) return;
+  for (uint64_t count = 0; count < context_.settings.max_requests_per_pass; ++count) {
+    LockOwner* waiter = locks_.pop_ready_waiter();
+    if (waiter == nullptr) return;
     examine_request(static_cast<Request&>(*waiter));
   }
+  waiter_timer_.start_after(kNextPassDelay, [this] { run_ready_waiters(); });
 }
 
 bool Executor::apply_decision(Request& vote, const Decision& decision) {

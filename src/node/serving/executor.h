@@ -23,7 +23,7 @@ class VoteObserver {
   virtual void handle_closed_vote(const Request& vote) = 0;
 };
 
-// Each public method runs the waiters that it unblocks before it returns, so it may invalidate any
+// Each public method may run the waiters that it unblocks before it returns, and so invalidate any
 // Request that has not voted.
 class Executor {
  public:
@@ -89,6 +89,7 @@ class Executor {
   RequestBacklog backlog_;
   PointWaiters<AttemptId> point_waiters_;
   absl::btree_set<Priority> resource_waiters_;
+  Timer waiter_timer_{context_.scheduler};  // Pending while ready waiters await the next pass.
 };
 
 }  // namespace minitx

@@ -308,6 +308,8 @@ bool Resolver::may_keep_waiting(const Request& request, const Query& query) cons
     return false;
   }
   const LockOwner* holder = find_root_holder(request);
+  // Its queue has no holder, and continues in the next pass.
+  if (holder == nullptr && request.stage == Request::Stage::kAwaitingLocks) return true;
   const TimePoint progress_time = holder != nullptr ? holder->hold_time : request.stage_time;
   return !has_stalled(progress_time, get_round_trip_time());
 }

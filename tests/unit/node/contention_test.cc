@@ -105,6 +105,20 @@ TEST_F(ContentionTest, VoterPassesTheBacklogOfSingleParticipantRequests) {
   EXPECT_EQ(cluster_.read_image(0, 0, 8), encode(kAdderCount));
 }
 
+TEST_F(ContentionTest, LongQueueOfWaitersRunsOverSeveralPasses) {
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().read(0, 0, 8));
+  constexpr uint64_t kPassLimit = Settings().max_requests_per_pass;
+  constexpr uint64_t kAdderCount = 2 * kPassLimit + 10;
+  for (size_t index = 0; index < kAdderCount; ++index)
+    start_attempt(Minitransaction().add(0, 0, 1));
+  ASSERT_EQ(other_client_.deliver_prepare(holder, 1), Verdict::kYes);
+  auto reader = other_client_.create_attempt(Minitransaction().read(0, 0, 8));
+  other_client_.send_commit(holder, 0);
+  ASSERT_EQ(other_client_.deliver_prepare(reader, 0), Verdict::kCommitted);
+  EXPECT_EQ(other_client_.get_reply(reader, 0).data, encode(kPassLimit));
+  EXPECT_EQ(cluster_.read_image(0, 0, 8), encode(kAdderCount));
+}
+
 TEST_F(ContentionTest, AllocateSkipsLockedBitsAcrossManyWords) {
   constexpr uint64_t kLockedBitCount = 8 * 200 + 3;
   hold_locks(Minitransaction().allocate(0, 5, 300, kLockedBitCount));

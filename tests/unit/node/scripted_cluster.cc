@@ -158,7 +158,7 @@ std::optional<Verdict> ScriptedClient::deliver_revocation(const Attempt& attempt
   return get_verdict(attempt, node_id);
 }
 
-void ScriptedClient::deliver_commit(const Attempt& attempt, NodeId node_id) {
+void ScriptedClient::send_commit(const Attempt& attempt, NodeId node_id) {
   const ParticipantList& participants = attempt.prepare.participants;
   VoteTally tally;
   tally.reset({client_id_, attempt.prepare.sequence}, participants.size());
@@ -166,7 +166,13 @@ void ScriptedClient::deliver_commit(const Attempt& attempt, NodeId node_id) {
     tally.add_reply(index, get_reply(attempt, participants[index].node_id), durability_);
   }
   MINITX_CHECK(tally.is_complete(), "a vote is missing: sequence={}", attempt.prepare.sequence);
-  deliver_message(node_id, tally.get_decision());
+  connect_node(node_id);
+  links_.get_link(node_id).send(tally.get_decision());
+}
+
+void ScriptedClient::deliver_commit(const Attempt& attempt, NodeId node_id) {
+  send_commit(attempt, node_id);
+  cluster_.deliver_messages();
 }
 
 std::optional<Verdict> ScriptedClient::execute_transaction(const Minitransaction& transaction) {

@@ -108,7 +108,8 @@ class ScriptedClient final : private LinkObserver {
   void send_prepare(Attempt& attempt, NodeId node_id);
   std::optional<Verdict> deliver_prepare(Attempt& attempt, NodeId node_id);
   std::optional<Verdict> deliver_revocation(const Attempt& attempt, NodeId node_id);
-  // Requires a yes vote from every participant.
+  // Both require a yes vote from every participant. The first only queues the message.
+  void send_commit(const Attempt& attempt, NodeId node_id);
   void deliver_commit(const Attempt& attempt, NodeId node_id);
   void deliver_durable_notice(const Attempt& attempt, NodeId node_id);
   std::optional<Verdict> get_verdict(const Attempt& attempt, NodeId node_id) const;
