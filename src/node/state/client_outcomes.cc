@@ -19,8 +19,8 @@ const ClientOutcomes::Entry* ClientOutcomes::find_entry(uint64_t sequence) const
 
 void ClientOutcomes::add_entry(Entry entry) {
   const size_t position = find_position(entry.sequence);
-  entries_.push_back(std::move(entry));
-  std::rotate(entries_.begin() + position, entries_.end() - 1, entries_.end());
+  if (position == entries_.size()) return entries_.push_back(std::move(entry));
+  entries_.insert(entries_.begin() + position, std::move(entry));
 }
 
 void ClientOutcomes::remove_entry(uint64_t sequence) {
