@@ -5,9 +5,15 @@
 namespace minitx::fs {
 namespace {
 
-// After this many lost claims, inodes and blocks come from a random node. A nearly full node always
-// shows a few units that were just freed, and every client then tries the same ones.
 constexpr uint32_t kMaxLostClaimCount = 3;
+constexpr uint32_t kMaxFailedAllocationCount = 2;
+
+// Inodes and blocks then come from a random node. A nearly full node always shows a few units that
+// were just freed, and every client then searches its bitmaps and tries the same ones.
+bool is_node_nearly_full(const AttemptHistory& history) {
+  return history.lost_claim_count >= kMaxLostClaimCount ||
+         history.failed_allocation_count >= kMaxFailedAllocationCount;
+}
 
 // Leaves the cache alone if it no longer has `cached`: a commit may be newer than the read.
 Task<> refresh_object(Volume& volume, Address object, Bytes cached) {
@@ -132,7 +138,7 @@ void Transaction::record_cache_update(CacheUpdate::Kind kind, Field field, ByteV
 }
 
 Task<Address> Transaction::claim(Table table, NodeId node_id, size_t count) {
-  if (history_.lost_claim_count >= kMaxLostClaimCount && table != Table::kCells) {
+  if (is_node_nearly_full(history_) && table != Table::kCells) {
     node_id = volume_.random() % volume_.channel.get_node_count();
   }
   const BitmapBits bits = co_await volume_.free_space.take(table, node_id, count, deadline_);
@@ -237,6 +243,7 @@ Task<> Transaction::handle_failure(const TransactionResult& result) {
                   [this](const FailedCompare& failure) {
                     return guards_[failure.index].kind == Guard::Kind::kClaim;
                   });
+  history_.failed_allocation_count += result.failed_allocations.size();
   Trace* trace = co_await TraceAwaiter();
   if (trace == nullptr) co_return make_restart();
   const Guard::Kind kind = result.failed_compares.empty()

@@ -35,6 +35,7 @@ ByteView get_zero_block();
 struct AttemptHistory {
   uint32_t attempt_count = 0;
   uint32_t lost_claim_count = 0;  // The attempts that claimed a unit in use.
+  uint32_t failed_allocation_count = 0;
 };
 
 class Transaction {

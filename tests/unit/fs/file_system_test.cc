@@ -235,6 +235,24 @@ TEST_F(FileSystemTest, AnUnreachableNodeGivesATimeout) {
   EXPECT_EQ(get_errno(client->create(root_, "file")), ETIMEDOUT);
 }
 
+TEST_F(FileSystemTest, AllocationLeavesANodeAfterTwoFullBitmaps) {
+  const TableLayout layout = Geometry()[Table::kBlocks];
+  for (uint64_t group = kGroupBytes; group < *cluster_.get_node_size(0); group += kGroupBytes) {
+    cluster_.execute_now(Minitransaction().write(0, group + layout.bitmap_offset,
+                                                 Bytes(layout.unit_count / 8, '\xff')));
+  }
+  std::vector<uint32_t> exchange_counts;
+  for (int index = 0; index < 32; ++index) {
+    fs_ = open_file_system();
+    const InodeId file = create_file(root_, std::to_string(index));
+    Trace trace;
+    run_task(fs_->allocate_blocks(file, 0, 1).record_trace(trace));
+    exchange_counts.push_back(trace.exchange_count);
+  }
+  // The third exchange goes to a random node, which may be the full one.
+  EXPECT_EQ(std::ranges::min(exchange_counts), 3);
+}
+
 class SmallClusterTest : public FileSystemFixture {
  protected:
   SmallClusterTest() : FileSystemFixture(2, 8 * kMebibyte) {}
