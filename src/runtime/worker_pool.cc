@@ -1,7 +1,10 @@
 #include "runtime/worker_pool.h"
 
 #include <csignal>
+#include <system_error>
 #include <utility>
+
+#include "base/errors.h"
 
 namespace minitx {
 
@@ -40,7 +43,13 @@ void WorkerPool::start_worker() {
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
-  worker.thread = std::thread([this, &worker] { run_worker(worker); });
+  try {
+    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+  } catch (const std::system_error& error) {
+    // The running workers take the task.
+    workers_.pop_back();
+    MINITX_CHECK(!workers_.empty(), "cannot start a worker thread: {}", error.what());
+  }
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 

@@ -1,6 +1,7 @@
 #include "storage/page_worker.h"
 
 #include <chrono>
+#include <system_error>
 
 namespace minitx {
 
@@ -11,7 +12,11 @@ void PageWorker::submit_task(PageTask task) {
   }
   condition_.notify_one();
   if (thread_.joinable()) return;
-  thread_ = std::jthread([this](const std::stop_token& token) { run_tasks(token); });
+  try {
+    thread_ = std::jthread([this](const std::stop_token& token) { run_tasks(token); });
+  } catch (const std::system_error&) {
+    tasks_.clear();
+  }
 }
 
 void PageWorker::cancel_tasks() {

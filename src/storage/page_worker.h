@@ -18,7 +18,8 @@ class PageWorker {
   // After each task the thread sleeps `pause_factor` times as long as the task took.
   explicit PageWorker(int pause_factor) : pause_factor_(pause_factor) {}
 
-  // Starts the thread if necessary. Drops `task` if kMaxTaskCount tasks are waiting.
+  // Starts the thread if necessary. Drops `task` if that fails, or if kMaxTaskCount tasks are
+  // waiting.
   void submit_task(PageTask task);
   // Drops the waiting tasks, and waits for the running one.
   void cancel_tasks();
