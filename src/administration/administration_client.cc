@@ -265,11 +265,12 @@ AdministrationClient::Exchanges AdministrationClient::start_manager_exchanges(
   return exchanges;
 }
 
-void AdministrationClient::wait_for_exchanges(const Exchanges& exchanges) {
+void AdministrationClient::wait_for_exchanges(const Exchanges& exchanges, bool stops_at_success) {
+  const auto has_succeeded = [](const auto& exchange) { return exchange->get_status().ok(); };
   loop_->run_until(
       [&] {
-        return std::all_of(exchanges.begin(), exchanges.end(),
-                           [](const auto& exchange) { return exchange->is_finished(); });
+        return std::ranges::all_of(exchanges, &Exchange::is_finished) ||
+               (stops_at_success && std::ranges::any_of(exchanges, has_succeeded));
       },
       kStatusTimeout);
 }
@@ -279,7 +280,7 @@ StatusOr<std::unique_ptr<AdministrationClient::Exchange>> AdministrationClient::
   const TimePoint deadline = loop_->read_clock() + timeout;
   while (true) {
     Exchanges exchanges = start_manager_exchanges(request, reply_type);
-    wait_for_exchanges(exchanges);
+    wait_for_exchanges(exchanges, /*stops_at_success=*/true);
     for (auto& exchange : exchanges) {
       if (exchange->get_status().ok()) return std::move(exchange);
     }

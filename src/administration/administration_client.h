@@ -86,7 +86,7 @@ class AdministrationClient {
   void adopt_membership(Membership& membership);
   // An empty `request` subscribes.
   Exchanges start_manager_exchanges(ByteView request, MessageType reply_type);
-  void wait_for_exchanges(const Exchanges& exchanges);
+  void wait_for_exchanges(const Exchanges& exchanges, bool stops_at_success = false);
   StatusOr<std::unique_ptr<Exchange>> call_leader(ByteView request, MessageType reply_type,
                                                   Duration timeout);
   StatusOr<ChangeReply> apply_encoded_change(ByteView request, Duration timeout);
