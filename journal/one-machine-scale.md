@@ -131,12 +131,14 @@ repeats to about 3%: 30 nodes and 150 clients at 5,000 updates/s, or 8 nodes and
 | `-O2` in place of `-O3` | -2 to +2% | -2 to 0% | No |
 | Then link-time optimisation, `-fno-plt` and a static libstdc++ | -2 to +1% | 0 to -6% | No: every link is slow |
 | A pool for coroutine frames, which are 17 of an operation's 27 allocations | | -2, -1, +5% | No |
+| A first chunk of 1 KiB per send queue, so that streams share pages. This row and the next: 64 nodes and 1,000 saturated clients behind a proxy | -4 to +4% | -5 to +3% | No |
+| Profile-guided and link-time optimisation, trained on 4 nodes | 0 to -8% | -3 to -12% | No: it takes two builds and a running cluster |
 
 The misses that the profile charges to `malloc` move to the first use of the block. Only less code and data per operation would remove them.
 
-## Four saturated nodes are slower than in 0.1.0
+## Four saturated nodes were slower than in 0.1.0
 
-`measure_scale.py --nodes 4 --clients 320 --depth 4` made 59,000 to 65,000 updates/s in 0.2.0, and 72,000 to 84,000 in 0.1.0. The cause is the order of the backlog, and the fix caused timeouts at 200 nodes;
+`measure_scale.py --nodes 4 --clients 320 --depth 4` made 59,000 to 65,000 updates/s in 0.2.0, and 72,000 to 84,000 in 0.1.0. The cause is the order of the backlog;
 see [overload.md](overload.md#the-backlog-undid-batching).
 
 ## Latency against load, on 0.1.0

@@ -77,7 +77,7 @@ Alternating runs of `measure_scale.py` beside other work, in thousands of update
 | And 512 per pass | | 76-83 | 35-40 | 105, 91 | 1,028, 464 |
 | Or 2,048 per pass | | 73-84 | 34-40 | 77, 71 | 1,428, 984 |
 
-A shallow queue is best without a backlog, and a deep one with short passes. So commit c9c1c8d started a backlog after 512 requests in one pass, and then ran 128 per pass. **All of this was [reverted](#both-changes-caused-timeouts-at-full-scale).**
+A shallow queue is best without a backlog, and a deep one with short passes. So a backlog starts after 512 requests in one pass, and then runs 128 per pass.
 Running both versions at once on 16 cores had shown no difference, because the clients' CPU time was then the limit.
 
 With both changes, three alternating runs of the shallow load made 84,000 to 92,000 updates/s at a p99 of 28 to 33 ms, against 69,000 to 79,000 at 73 to 76 ms for 0.2.0.
@@ -85,7 +85,7 @@ The goodput check shows no difference. In four rounds side by side, `fs` kept 0.
 
 ## One decision took 120 ms
 
-A release ran every waiter that it unblocked, and the primary's heartbeats waited. Commit 46c912a ran 512, and the rest in later passes; it too was reverted. Both variants at once on 16 cores, in four rounds of
+A release ran every waiter that it unblocked, and the primary's heartbeats waited. It now runs 512, and the rest in later passes. Both variants at once on 16 cores, in four rounds of
 `--nodes 16 --replicas 3 --clients 200 --depth 128 --zipf 1.6 --proxy 2`:
 
 | | Thousands of updates/s | Needless failovers |
@@ -95,10 +95,10 @@ A release ran every waiter that it unblocked, and the primary's heartbeats waite
 
 A limit in time would fit better, but the simulator's clock stands still within a pass, so it would never test one.
 
-## Both changes caused timeouts at full scale
+## Both changes exposed a convoy
 
 The two sections above used models of at most 16 nodes. `measure_scale.py --clients 4000 --depth 16 --proxy` on an idle machine then showed timeouts, from the 15th to 30th second on.
-Those logged were mostly for node 0, and lock waits per commit rose fourfold. The mechanism was not found.
+Those logged were mostly for node 0, and lock waits per commit rose fourfold.
 
 | Order | Backlog starts at | Unblocked waiters per pass | Also | Seconds | Thousands of updates/s | Timeouts |
 |---|---|---|---|---|---|---|
@@ -108,10 +108,10 @@ Those logged were mostly for node 0, and lock waits per commit rose fourfold. Th
 | Sorted | 128 | 512 | Polls every 50 ms | 55 | 377 | 3,946 |
 | Sorted | 512 | All | | 50 | 375 | 5,756 |
 | Arrival | 512 | 512 | | 55 | 415 | 3,271 |
-| Arrival (kept) | 128 | All | | 50 | 442 | 0 |
+| Arrival (94a1e30) | 128 | All | | 50 | 442 | 0 |
 
-Each variant ran once, so no single change is convicted or cleared. Timeouts at the reference size matter more than the rate of four saturated nodes, which is therefore again
-about a fifth below that of c9c1c8d. A long run of unblocked waiters can again delay heartbeats.
+Each variant ran once, and commit 94a1e30 reverted all of them without knowing the mechanism. That was the wrong method: one dump of the waiters showed
+[a convoy on full bitmaps](exhausted-bitmaps.md), which a deeper load also caused without these changes. They are back.
 
 What c9c1c8d gained at that size, against the rows of 0.2.0 from another VM:
 
@@ -162,3 +162,22 @@ against the window. That run was not repeated. A later cold start of 1,000 nodes
 run with 0.71 and 0.75, the `kv` peaks beside it were a quarter below those of the run before. The gains above are for deeper queues, slower machines and wide updates. They rest on single runs and their counters.
 
 With twelve servers on one core, one of eight further runs still had a needless failover.
+
+## Is the open loop slower?
+
+Three more checks of `fs` with one replica kept 0.63, 0.77 and 0.67 of their peak, which looked systematic. Three clusters at once then ran the check's three loads in rotated order, nine runs per load:
+
+| Load | Thousands of updates/s: median, range |
+|---|---|
+| Closed loop, depth 64 | 38, 30 to 59 |
+| Closed loop, depth 1,024 | 50, 35 to 65 |
+| 200,000/s offered | 47, 42 to 75 |
+
+The ratio of the medians is 0.92, and one load varies by a factor of up to two. The check divides one run by the better of two others, so noise lowers its result. It was left as it is.
+
+Two costs do grow with the depth. Shares of the servers' samples at depth 1,024, in two alternating runs:
+
+| Change, by itself | Before | After | Kept |
+|---|---|---|---|
+| A late outcome enters its sorted array by `insert`, not `std::rotate` | 4.2%, 3.9% | 1.9%, 1.7% | Yes |
+| A 64-bit signature of each lock's mask, so that `find_holder` need not load the mask | 6.2%, 5.6% | 4.9%, 4.9% | No: too little for a second form of the conflict rule |
