@@ -174,7 +174,7 @@ void NodeSupervisor::start_election() {
   if (find_obstacle(select_statuses([](const ReplicaView&) { return true; }))) return;
   if (get_stored_ballot() == kMaxBallot) return;
   suspect_index_ = find_primary();
-  grace_deadline_.reset();
+  grace_start_time_.reset();
   election_timer_.cancel();
   failback_timer_.cancel();
   open_ballot_ = ++keeper_.modify_state().ballots[node_id_].ballot;
@@ -202,9 +202,15 @@ void NodeSupervisor::finish_election() {
     is_answer_expected |=
         replica.channel != nullptr && index != suspect_index_ && !is_fenced(replica);
   }
-  if (!grace_deadline_) grace_deadline_ = scheduler_.get_time() + options_.election_grace_period;
-  if (is_answer_expected && scheduler_.get_time() < *grace_deadline_) {
-    return election_timer_.start_at(*grace_deadline_, [this] { advance(); });
+  if (!grace_start_time_) grace_start_time_ = scheduler_.get_time();
+  // A preferred replica that always answers late would otherwise cause failbacks without end.
+  const bool awaits_preferred_replica =
+      is_failback_repeated_ && open_ballot_ == failback_ballot_ && !is_fenced(replicas_[0]);
+  const TimePoint grace_deadline =
+      *grace_start_time_ +
+      (awaits_preferred_replica ? options_.election_timeout : options_.election_grace_period);
+  if (is_answer_expected && scheduler_.get_time() < grace_deadline) {
+    return election_timer_.start_at(grace_deadline, [this] { advance(); });
   }
 
   const size_t index = choose_primary(statuses, find_quorum(statuses, is_forced_), suspect_index_);
@@ -233,7 +239,10 @@ void NodeSupervisor::schedule_failback() {
   if (!can_fail_back()) return failback_timer_.cancel();
   if (failback_timer_.is_pending()) return;
   failback_timer_.start_after(options_.failback_delay, [this] {
-    if (can_fail_back()) replicas_[*find_primary()].channel->send(HandOver{get_stored_ballot()});
+    if (!can_fail_back()) return;
+    is_failback_repeated_ = failback_ballot_ == get_stored_ballot();
+    failback_ballot_ = get_stored_ballot() + 1;
+    replicas_[*find_primary()].channel->send(HandOver{get_stored_ballot()});
   });
 }
 

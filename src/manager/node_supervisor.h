@@ -90,11 +90,14 @@ class NodeSupervisor {
   bool is_polling_ = false;
   // The primary that the followers reported while it still claimed the role.
   std::optional<size_t> suspect_index_;
-  std::optional<TimePoint> grace_deadline_;
+  std::optional<TimePoint> grace_start_time_;
   // The promoted replica, until a majority has reported contact with it or the timer expires.
   std::optional<size_t> promoted_index_;
   // Elections since the last failure entry.
   uint32_t attempt_count_ = 0;
+  // The ballot of the election that the last failback caused, and whether it followed another.
+  Ballot failback_ballot_ = 0;
+  bool is_failback_repeated_ = false;
   Timer election_timer_;
   Timer failback_timer_;
 };

@@ -25,6 +25,21 @@ TEST_F(AdministrationTest, ManagerCrashAtAnyMomentOfAFailoverOnlyDelaysIt) {
   }
 }
 
+TEST_F(AdministrationTest, SecondFailbackWaitsForALatePreferredReplica) {
+  start_cluster(3);
+  stop_gracefully(get_replica(0));
+  increment_counter();
+  start_machine(get_replica(0));
+  for (const bool is_elected : {false, true}) {
+    wait_until([&] { return !get_replica(1).get_status().is_serving; });
+    get_replica(0).process->pause();
+    world_.run_for(3 * manager_options_.election_grace_period);
+    get_replica(0).process->resume();
+    world_.run_for(1s);
+    ASSERT_EQ(get_replica(0).get_status().is_serving, is_elected);
+  }
+}
+
 TEST_F(AdministrationTest, PeriodicReportDuringAPollKeepsTheStatistics) {
   manager_options_.poll_timeout = 2 * replica_options_.report_interval;
   start_cluster(3);
