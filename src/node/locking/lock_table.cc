@@ -5,12 +5,12 @@
 namespace minitx {
 namespace {
 
-constexpr Priority kOldestPriority{Duration::min(), {}};
-constexpr QueuePosition kFirstPosition{false, kOldestPriority};
-constexpr QueuePosition kFirstOrdinaryPosition{true, kOldestPriority};
+constexpr QueuePosition kFirstPosition{Duration::min(), {Duration::min(), {}}};
 constexpr uint64_t kMaxShortBytes = sizeof(uint64_t);
 constexpr uint64_t kMixedGroup = 0;
 constexpr uint64_t kUnmaskedFlag = 1 << 2;
+constexpr uint64_t kBatchedFlag = 1 << 3;
+constexpr uint64_t kBatchLeaderFlag = 1 << 4;
 
 // Returns the lowest group of the short accesses whose end is at least `relative_end`.
 uint64_t get_first_short_group(uint64_t relative_end) {
@@ -36,10 +36,12 @@ std::pair<bool, QueuePosition> get_ready_key(const LockOwner& owner) {
 
 template <typename Visitor>
 void LockTable::visit_waiter_keys(const LockOwner& owner, Visitor visitor) {
+  const uint64_t flags =
+      (owner.is_batched ? kBatchedFlag : 0) | (owner.is_batch_leader() ? kBatchLeaderFlag : 0);
   for (uint32_t index = 0; index < owner.accesses.size(); ++index) {
     const Access& access = owner.accesses[index];
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
-      visitor(bucket, WaiterKey{get_group(access, bucket), owner.get_position(), index});
+      visitor(bucket, WaiterKey{get_group(access, bucket) | flags, owner.get_position(), index});
     }
   }
 }
@@ -83,7 +85,8 @@ LockOwner* LockTable::find_waiter(uint64_t bucket, const Access& part,
     for (auto entry = waiters.lower_bound({group, end_position, 0}); entry != first;) {
       --entry;
       if (last_waiter != nullptr && entry->first.position < last_waiter->get_position()) break;
-      const bool is_accepted = predicate(entry->second->accesses[entry->first.access_index]);
+      const bool is_accepted =
+          predicate(*entry->second, entry->second->accesses[entry->first.access_index]);
       if (is_accepted) last_waiter = entry->second;
       if (is_accepted || (group & kUnmaskedFlag) != 0) break;
     }
@@ -92,37 +95,43 @@ LockOwner* LockTable::find_waiter(uint64_t bucket, const Access& part,
   return last_waiter;
 }
 
-LockOwner* LockTable::find_earlier_waiter(const LockOwner& owner) const {
-  if (waiters_.empty()) return nullptr;
-  return find_conflicting_waiter(owner.accesses, owner.get_position());
-}
-
-LockOwner* LockTable::find_urgent_waiter(const LockOwner& owner) const {
-  if (urgent_waiter_count_ == 0) return nullptr;
-  return find_conflicting_waiter(owner.accesses, kFirstOrdinaryPosition);
-}
-
-LockOwner* LockTable::find_conflicting_waiter(std::span<const Access> accesses,
-                                              const QueuePosition& end_position) const {
-  for (const Access& access : accesses) {
+template <typename Filter>
+LockOwner* LockTable::find_conflicting_waiter(const LockOwner& owner, Filter filter) const {
+  for (const Access& access : owner.accesses) {
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
       const Access part = clip_to_bucket(access, bucket);
-      LockOwner* waiter = find_waiter(bucket, part, end_position, [&](const Access& other) {
-        return has_conflict(part, other);
-      });
+      LockOwner* waiter = find_waiter(bucket, part, owner.get_position(),
+                                      [&](const LockOwner& other, const Access& other_access) {
+                                        return filter(other) && has_conflict(part, other_access);
+                                      });
       if (waiter != nullptr) return waiter;
     }
   }
   return nullptr;
 }
 
+LockOwner* LockTable::find_earlier_waiter(const LockOwner& owner) const {
+  if (waiters_.empty()) return nullptr;
+  return find_conflicting_waiter(owner, [](const LockOwner&) { return true; });
+}
+
+LockOwner* LockTable::find_batched_waiter(const LockOwner& owner) const {
+  if (batched_waiter_count_ == 0) return nullptr;
+  return find_conflicting_waiter(owner, std::mem_fn(&LockOwner::is_batched));
+}
+
+LockOwner* LockTable::find_batch_leader(const LockOwner& owner) const {
+  return find_conflicting_waiter(owner, std::mem_fn(&LockOwner::is_batch_leader));
+}
+
 void LockTable::mark_awaited_bits(const QueuePosition& end_position, uint64_t window_offset,
                                   std::span<uint8_t> window) const {
   const Access part{window_offset, static_cast<uint32_t>(window.size())};
-  find_waiter(window_offset / kBucketBytes, part, end_position, [&](const Access& access) {
-    mark_accessed_bits(access, window_offset, window);
-    return false;
-  });
+  find_waiter(window_offset / kBucketBytes, part, end_position,
+              [&](const LockOwner&, const Access& access) {
+                mark_accessed_bits(access, window_offset, window);
+                return false;
+              });
 }
 
 void LockTable::acquire_locks(LockOwner& owner, TimePoint now) {
@@ -139,7 +148,7 @@ void LockTable::acquire_locks(LockOwner& owner, TimePoint now) {
 void LockTable::enqueue_waiter(LockOwner& owner, LockOwner& blocker) {
   visit_waiter_keys(
       owner, [&](uint64_t bucket, const WaiterKey& key) { waiters_[bucket].emplace(key, &owner); });
-  urgent_waiter_count_ += owner.is_urgent ? 1 : 0;
+  batched_waiter_count_ += owner.is_batched ? 1 : 0;
   owner.state = LockOwner::State::kWaiting;
   owner.blocker = &blocker;
   blocker.blocked_owners.push_back(&owner);
@@ -175,7 +184,7 @@ void LockTable::dequeue_waiter(LockOwner& owner) {
     found->second.erase(key);
     if (found->second.empty()) waiters_.erase(found);
   });
-  urgent_waiter_count_ -= owner.is_urgent ? 1 : 0;
+  batched_waiter_count_ -= owner.is_batched ? 1 : 0;
   if (owner.blocker == nullptr) {
     ready_waiters_.erase(get_ready_key(owner));
   } else {

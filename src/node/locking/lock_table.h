@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <vector>
 
 #include "node/locking/range_index.h"
@@ -11,14 +12,17 @@
 
 namespace minitx {
 
-// The order of a lock queue: urgent waiters first, and then the oldest.
-using QueuePosition = std::pair<bool, Priority>;
+// The order of a lock queue: a start time, which may be that of a batch, and then the priority.
+using QueuePosition = std::pair<Duration, Priority>;
 
-// Holds all of its locks or none. Its position and `accesses` may change only while it is kIdle.
+// Holds all of its locks or none. The members before `state` may change only while it is kIdle.
 struct LockOwner {
   enum class State : uint8_t { kIdle, kWaiting, kHolding };
 
-  QueuePosition get_position() const { return {!is_urgent, priority}; }
+  QueuePosition get_position() const {
+    return {leader_start_time.value_or(priority.start_time), priority};
+  }
+  bool is_batch_leader() const { return is_batched && !leader_start_time; }
 
   Priority priority;
   AccessList accesses;
@@ -26,8 +30,9 @@ struct LockOwner {
   bool is_reservation = false;
   // It changes nothing and keeps no lock, so it delays nobody when it runs ahead of older waiters.
   bool is_observer = false;
-  // It waits for an exhausted bitmap to stop changing; see Evaluator::evaluate_shortage.
-  bool is_urgent = false;
+  // It is in a batch of waiters for an exhausted bitmap; see Evaluator::evaluate_shortage.
+  bool is_batched = false;
+  std::optional<Duration> leader_start_time;  // Set once it has joined the batch of another.
 
   // Maintained by the LockTable.
   State state = State::kIdle;
@@ -46,9 +51,10 @@ class LockTable {
   // Returns whether a reservation overlaps `accesses`.
   bool is_reserved(AccessList accesses) const;
   bool has_stalled_holder(std::span<const Access> accesses) const;
-  // These return a waiter that conflicts with `owner`, or nullptr.
+  // These return a waiter before `owner` that conflicts with it, or nullptr.
   LockOwner* find_earlier_waiter(const LockOwner& owner) const;
-  LockOwner* find_urgent_waiter(const LockOwner& owner) const;
+  LockOwner* find_batched_waiter(const LockOwner& owner) const;
+  LockOwner* find_batch_leader(const LockOwner& owner) const;
 
   // These set the locked or awaited bits in `window`, which lies inside one bucket.
   void mark_held_bits(uint64_t window_offset, std::span<uint8_t> window) const {
@@ -91,8 +97,9 @@ class LockTable {
   template <typename Predicate>
   LockOwner* find_waiter(uint64_t bucket, const Access& part, const QueuePosition& end_position,
                          Predicate predicate) const;
-  LockOwner* find_conflicting_waiter(std::span<const Access> accesses,
-                                     const QueuePosition& end_position) const;
+  // `filter` must not distinguish the waiters of one group.
+  template <typename Filter>
+  LockOwner* find_conflicting_waiter(const LockOwner& owner, Filter filter) const;
   void dequeue_waiter(LockOwner& owner);
   void wake_blocked_owners(LockOwner& owner);
 
@@ -102,7 +109,7 @@ class LockTable {
   absl::btree_map<std::pair<bool, QueuePosition>, LockOwner*> ready_waiters_;
   size_t lock_count_ = 0;
   size_t holder_count_ = 0;
-  size_t urgent_waiter_count_ = 0;
+  size_t batched_waiter_count_ = 0;
 };
 
 // Returns the holder at the end of the chain of blockers of `waiter`, or nullptr.

@@ -1,14 +1,12 @@
 #include "node/serving/evaluator.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace minitx {
 
 LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
-  // Whatever an urgent waiter now finds, the waiters behind it must not delay it.
-  has_turn = std::exchange(request.is_urgent, false) || has_turn;
-  // A request with one participant holds no lock, so it starves no ordinary waiter that it passes.
+  request.is_batched = false;
+  // A request with one participant holds no lock, so it cannot starve the waiters that it passes.
   const bool respects_waiters = request.is_distributed() && !has_turn;
   request.is_observer = !request.is_distributed() && !request.prepare.is_update &&
                         request.prepare.reservation_us == 0;
@@ -37,25 +35,36 @@ LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
   // Behind older waiters, each read of a range that many updates share would cost them a round
   // trip.
   if (has_turn || request.is_observer) return holder;
-  if (holder == nullptr && !respects_waiters) return locks_.find_urgent_waiter(request);
+  if (holder == nullptr && !respects_waiters) return locks_.find_batched_waiter(request);
   LockOwner* waiter = locks_.find_earlier_waiter(request);
   return waiter != nullptr ? waiter : holder;
 }
 
 // An allocate item may fail only while nobody holds a lock in its range. On a busy bitmap that
-// never happens by itself, since each freed bit makes another waiter a holder. So these waiters are
-// urgent: they take the remaining bits and then fail together, while all other updates of the range
-// wait. Behind a stalled holder that would only spread the stall. See journal/exhausted-bitmaps.md.
+// never happens by itself, since each freed bit makes another waiter a holder. So these waiters
+// form a batch at the position of its leader, which no later update of the range passes: they take
+// the remaining bits, and then fail together. A batch grows only while its leader waits, so it
+// starves nobody. See journal/exhausted-bitmaps.md.
 LockOwner* Evaluator::evaluate_shortage(Request& request) const {
-  request.accesses.clear();
-  for (const PrepareItem& item : request.prepare.items) {
-    if (item.kind == ItemKind::kCompare || item.kind == ItemKind::kAllocate) {
-      request.accesses.push_back(get_item_access(item));
+  const auto add_accesses = [&](ItemKind kind) {
+    for (const PrepareItem& item : request.prepare.items) {
+      if (item.kind == kind) request.accesses.push_back(get_item_access(item));
     }
-  }
+  };
+  request.accesses.clear();
+  add_accesses(ItemKind::kCompare);
+  const bool has_locked_compare = locks_.find_holder(request.accesses, true) != nullptr;
+  add_accesses(ItemKind::kAllocate);
   LockOwner* holder = locks_.find_holder(request.accesses, true);
   if (holder == nullptr) return nullptr;
-  request.is_urgent = !locks_.has_stalled_holder(request.accesses);
+
+  // A batch must not pass on a wait for another range, or for a failed node.
+  request.is_batched = !has_locked_compare && !locks_.has_stalled_holder(request.accesses);
+  if (request.is_batch_leader()) {
+    if (const LockOwner* leader = locks_.find_batch_leader(request)) {
+      request.leader_start_time = leader->priority.start_time;
+    }
+  }
   LockOwner* waiter = locks_.find_earlier_waiter(request);
   return waiter != nullptr ? waiter : holder;
 }

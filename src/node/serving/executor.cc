@@ -22,6 +22,13 @@ Reservations::Key get_session_key(const Request& request) {
   return {request.get_id().client_id, request.prepare.session_id};
 }
 
+// Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
+// member directly follows its leader's.
+Priority get_queue_priority(const Request& waiter) {
+  if (!waiter.leader_start_time) return waiter.priority;
+  return {*waiter.leader_start_time, {~ClientId{0}, ~uint64_t{0}}};
+}
+
 ReplyTiming get_reply_timing(const Request& request, ParticipantStatistics& statistics) {
   return {
       request.prepare.await_persistence ? &statistics.durable_latency : &statistics.early_latency,
@@ -143,10 +150,10 @@ void Executor::examine_request(Request& request, bool has_turn) {
     return locks_.release_locks(request);
   }
 
-  const bool was_urgent = request.is_urgent;
+  const bool was_batched = request.is_batched;
   if (LockOwner* blocker = evaluator_.evaluate_request(request, has_turn)) {
-    // At its new position it may be behind the waiters that it blocks.
-    if (request.is_urgent != was_urgent) locks_.release_locks(request);
+    // The waiters behind it can now join its batch, or pass it.
+    if (request.is_batched != was_batched) locks_.release_locks(request);
     return await_locks(request, *blocker);
   }
   const bool has_failed = !evaluator_.get_failed_positions().empty();
@@ -261,9 +268,9 @@ void Executor::reply_failure(Request& request) {
     reply->contention = Contention::kQueued;
   }
   // The other participants hold their locks until the client has this reply.
-  const bool is_urgent = reserves || request.is_distributed();
+  const bool is_batched = reserves || request.is_distributed();
   replies_.send_reply(request.token, std::move(reply),
-                      {.await_persistence = prepare.await_persistence && !is_urgent,
+                      {.await_persistence = prepare.await_persistence && !is_batched,
                        .await_lease = true,
                        .timing = get_reply_timing(request, context_.statistics)});
   ++context_.statistics.failed_compare_count;
@@ -305,7 +312,7 @@ void Executor::await_locks(Request& request, LockOwner& blocker) {
   enter_stage(request, Request::Stage::kAwaitingLocks);
   locks_.enqueue_waiter(request, blocker);
   if (blocker.state == LockOwner::State::kHolding && !blocker.is_reservation) {
-    observer_.handle_blocked_waiter(static_cast<Request&>(blocker), request.priority);
+    observer_.handle_blocked_waiter(static_cast<Request&>(blocker), get_queue_priority(request));
   }
 }
 

@@ -24,7 +24,8 @@ Request& RequestTable::start_request() {
   request.reads.clear();
   request.vote_lsn = 0;
   request.is_sealed = false;
-  request.is_urgent = false;
+  request.is_batched = false;
+  request.leader_start_time.reset();
   return request;
 }
 

@@ -73,7 +73,7 @@ TEST_F(AccessTest, LockTableFindsAnEarlierWaiterIfAndOnlyIfOneConflicts) {
     LockOwner blocker;
     const LockOwner request{{1ns * random_.draw_index(8), {.client_id = 1}}, {draw_access()}};
     const auto must_precede = [&](const LockOwner& waiter) {
-      return (waiter.is_urgent || waiter.priority < request.priority) &&
+      return waiter.get_position() < request.get_position() &&
              has_conflict(waiter.accesses[0], request.accesses[0]);
     };
     std::deque<LockOwner> waiters;
@@ -81,12 +81,17 @@ TEST_F(AccessTest, LockTableFindsAnEarlierWaiterIfAndOnlyIfOneConflicts) {
       const bool repeats = sequence > 0 && random_.draw_chance(0.5);
       waiters.push_back({{1ns * random_.draw_index(8), {.sequence = sequence}},
                          {repeats ? waiters.back().accesses[0] : draw_access()}});
-      waiters.back().is_urgent = random_.draw_chance(0.1);
+      waiters.back().is_batched = random_.draw_chance(0.3);
+      if (random_.draw_chance(0.3)) waiters.back().leader_start_time = 0ns;
       table.enqueue_waiter(waiters.back(), blocker);
     }
     const LockOwner* found = table.find_earlier_waiter(request);
     ASSERT_EQ(found != nullptr, std::any_of(waiters.begin(), waiters.end(), must_precede));
     ASSERT_TRUE(found == nullptr || must_precede(*found));
+    ASSERT_EQ(table.find_batch_leader(request) != nullptr,
+              std::ranges::any_of(waiters, [&](const LockOwner& waiter) {
+                return waiter.is_batch_leader() && must_precede(waiter);
+              }));
     conflict_count += found != nullptr ? 1 : 0;
   }
   EXPECT_GT(conflict_count, kTableCount / 10);

@@ -151,10 +151,11 @@ TEST_F(ContentionTest, AllocatesOfAnExhaustedBitmapFailTogetherAheadOfFrees) {
   const auto voting_free =
       start_attempt(Minitransaction().write(0, 0, Bytes(1, 0), "\x01").add(1, 0, 1));
   const auto first_loser = start_attempt(Minitransaction().allocate(0, 0, 1).add(1, 0, 1));
+  const auto second_loser = start_attempt(Minitransaction().allocate(0, 0, 1));
   finish_attempt(holder);
   ASSERT_EQ(client_.get_verdict(winner, 0), Verdict::kYes);
   const auto local_free = start_attempt(Minitransaction().write(0, 0, Bytes(1, 0), "\x02"));
-  const auto second_loser = start_attempt(Minitransaction().allocate(0, 0, 1));
+  const auto late_allocate = start_attempt(Minitransaction().allocate(0, 0, 1));
   EXPECT_EQ(client_.get_verdict(voting_free, 0), std::nullopt);
   EXPECT_EQ(client_.get_verdict(local_free, 0), std::nullopt);
 
@@ -164,6 +165,8 @@ TEST_F(ContentionTest, AllocatesOfAnExhaustedBitmapFailTogetherAheadOfFrees) {
   EXPECT_EQ(client_.get_verdict(second_loser, 0), Verdict::kFailed);
   EXPECT_EQ(client_.get_verdict(voting_free, 0), Verdict::kYes);
   EXPECT_EQ(client_.get_verdict(local_free, 0), Verdict::kCommitted);
+  // It arrived after the leader had left, so it follows the frees.
+  EXPECT_EQ(client_.get_verdict(late_allocate, 0), Verdict::kCommitted);
 }
 
 TEST_F(ContentionTest, AllocateBehindAStalledHolderStopsDelayingFrees) {
@@ -188,6 +191,56 @@ TEST_F(ContentionTest, AllocateWithEnoughBitsDoesNotPassAWaitingRead) {
   finish_attempt(holder);
   EXPECT_EQ(client_.get_reply(read, 0).data, Bytes("\0a", 2));
   EXPECT_EQ(client_.get_verdict(allocate, 0), Verdict::kYes);
+}
+
+TEST_F(ContentionTest, LaterAllocatesDoNotStarveAFreeInTwoBitmaps) {
+  start_attempt(Minitransaction().write(0, 0, "\xff\xff"));
+  const auto start_shortage = [&](uint64_t offset) {
+    auto holder = hold_locks(Minitransaction().write(0, offset, Bytes(1, 0), "\x10"));
+    start_attempt(Minitransaction().allocate(0, offset, 1, 3));
+    return holder;
+  };
+  std::deque<ScriptedClient::Attempt> holders;
+  holders.push_back(start_shortage(0));
+  const auto free = start_attempt(Minitransaction().write(0, 0, Bytes(2, 0), "\x01\x01"));
+  for (size_t index = 1; index <= 100; ++index) {
+    holders.push_back(start_shortage(index % 2));
+    finish_attempt(holders[index - 1]);
+  }
+  EXPECT_EQ(client_.get_verdict(free, 0), Verdict::kCommitted);
+}
+
+TEST_F(ContentionTest, AllocatesWithLockedComparesDoNotStarveAFree) {
+  start_attempt(Minitransaction().write(0, 0, "\xff"));
+  const auto start_shortage = [&](uint64_t compare_offset) {
+    auto holder = hold_locks(Minitransaction().write(0, compare_offset, encode(0)));
+    start_attempt(Minitransaction().compare(0, compare_offset, encode(0)).allocate(0, 0, 1));
+    return holder;
+  };
+  std::deque<ScriptedClient::Attempt> holders;
+  holders.push_back(start_shortage(8));
+  const auto free = start_attempt(Minitransaction().write(0, 0, Bytes(1, 0), "\x01"));
+  for (size_t index = 1; index <= 100; ++index) {
+    holders.push_back(start_shortage(8 + 8 * index));
+    finish_attempt(holders[index - 1]);
+  }
+  EXPECT_EQ(client_.get_verdict(free, 0), Verdict::kCommitted);
+}
+
+TEST_F(ContentionTest, DeadlockThroughABatchEndsBeforeTheStallLimit) {
+  start_attempt(Minitransaction().write(0, 0, "\xff"));
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().write(0, 0, Bytes(1, 0), "\x30"));
+  start_attempt(Minitransaction().allocate(0, 0, 1));
+  auto free = start_attempt(Minitransaction().write(0, 0, Bytes(1, 0), "\x01").write(1, 8, "f"));
+  auto winner = start_attempt(Minitransaction().allocate(0, 0, 1).write(1, 8, "w"));
+  start_attempt(Minitransaction().allocate(0, 0, 1));
+  finish_attempt(holder);
+  ASSERT_EQ(client_.get_verdict(winner, 0), Verdict::kYes);
+  client_.send_prepare(free, 1);
+  client_.send_prepare(winner, 1);
+  cluster_.run_for(5ms);
+  EXPECT_EQ(client_.get_verdict(winner, 1), Verdict::kAborted);
+  EXPECT_EQ(client_.get_verdict(free, 0), Verdict::kYes);
 }
 
 TEST_F(ContentionTest, AllocationResultIsStoredOnAnotherParticipant) {
