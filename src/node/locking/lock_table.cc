@@ -10,7 +10,6 @@ constexpr uint64_t kMaxShortBytes = sizeof(uint64_t);
 constexpr uint64_t kMixedGroup = 0;
 constexpr uint64_t kUnmaskedFlag = 1 << 2;
 constexpr uint64_t kBatchedFlag = 1 << 3;
-constexpr uint64_t kBatchLeaderFlag = 1 << 4;
 
 // Returns the lowest group of the short accesses whose end is at least `relative_end`.
 uint64_t get_first_short_group(uint64_t relative_end) {
@@ -36,12 +35,11 @@ std::pair<bool, QueuePosition> get_ready_key(const LockOwner& owner) {
 
 template <typename Visitor>
 void LockTable::visit_waiter_keys(const LockOwner& owner, Visitor visitor) {
-  const uint64_t flags =
-      (owner.is_batched ? kBatchedFlag : 0) | (owner.is_batch_leader() ? kBatchLeaderFlag : 0);
+  const uint64_t flag = owner.is_batched ? kBatchedFlag : 0;
   for (uint32_t index = 0; index < owner.accesses.size(); ++index) {
     const Access& access = owner.accesses[index];
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
-      visitor(bucket, WaiterKey{get_group(access, bucket) | flags, owner.get_position(), index});
+      visitor(bucket, WaiterKey{get_group(access, bucket) | flag, owner.get_position(), index});
     }
   }
 }
@@ -118,10 +116,6 @@ LockOwner* LockTable::find_earlier_waiter(const LockOwner& owner) const {
 LockOwner* LockTable::find_batched_waiter(const LockOwner& owner) const {
   if (batched_waiter_count_ == 0) return nullptr;
   return find_conflicting_waiter(owner, std::mem_fn(&LockOwner::is_batched));
-}
-
-LockOwner* LockTable::find_batch_leader(const LockOwner& owner) const {
-  return find_conflicting_waiter(owner, std::mem_fn(&LockOwner::is_batch_leader));
 }
 
 void LockTable::mark_awaited_bits(const QueuePosition& end_position, uint64_t window_offset,

@@ -22,7 +22,6 @@ struct LockOwner {
   QueuePosition get_position() const {
     return {leader_start_time.value_or(priority.start_time), priority};
   }
-  bool is_batch_leader() const { return is_batched && !leader_start_time; }
 
   Priority priority;
   AccessList accesses;
@@ -54,7 +53,6 @@ class LockTable {
   // These return a waiter before `owner` that conflicts with it, or nullptr.
   LockOwner* find_earlier_waiter(const LockOwner& owner) const;
   LockOwner* find_batched_waiter(const LockOwner& owner) const;
-  LockOwner* find_batch_leader(const LockOwner& owner) const;
 
   // These set the locked or awaited bits in `window`, which lies inside one bucket.
   void mark_held_bits(uint64_t window_offset, std::span<uint8_t> window) const {

@@ -3,6 +3,18 @@
 #include <algorithm>
 
 namespace minitx {
+namespace {
+
+// A batch ends when its bits are taken. This ends one whose members keep aborting instead.
+constexpr Duration kMaxBatchSpan = 2s;
+
+bool may_join_batch(const Request& request, Duration batch_start_time) {
+  // A client chooses its start time, so a signed difference could overflow.
+  const auto start_ticks = static_cast<uint64_t>(request.priority.start_time.count());
+  return start_ticks - batch_start_time.count() <= uint64_t{kMaxBatchSpan.count()};
+}
+
+}  // namespace
 
 LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
   request.is_batched = false;
@@ -42,9 +54,8 @@ LockOwner* Evaluator::evaluate_request(Request& request, bool has_turn) {
 
 // An allocate item may fail only while nobody holds a lock in its range. On a busy bitmap that
 // never happens by itself, since each freed bit makes another waiter a holder. So these waiters
-// form a batch at the position of its leader, which no later update of the range passes: they take
-// the remaining bits, and then fail together. A batch grows only while its leader waits, so it
-// starves nobody. See journal/exhausted-bitmaps.md.
+// form a batch at the position of the first, which no later update of the range passes: they take
+// the remaining bits, and then fail together. See journal/exhausted-bitmaps.md.
 LockOwner* Evaluator::evaluate_shortage(Request& request) const {
   const auto add_accesses = [&](ItemKind kind) {
     for (const PrepareItem& item : request.prepare.items) {
@@ -60,10 +71,9 @@ LockOwner* Evaluator::evaluate_shortage(Request& request) const {
 
   // A batch must not pass on a wait for another range, or for a failed node.
   request.is_batched = !has_locked_compare && !locks_.has_stalled_holder(request.accesses);
-  if (request.is_batch_leader()) {
-    if (const LockOwner* leader = locks_.find_batch_leader(request)) {
-      request.leader_start_time = leader->priority.start_time;
-    }
+  const LockOwner* member = request.is_batched ? locks_.find_batched_waiter(request) : nullptr;
+  if (member != nullptr && may_join_batch(request, member->get_position().first)) {
+    request.leader_start_time = member->get_position().first;
   }
   LockOwner* waiter = locks_.find_earlier_waiter(request);
   return waiter != nullptr ? waiter : holder;

@@ -88,9 +88,9 @@ TEST_F(AccessTest, LockTableFindsAnEarlierWaiterIfAndOnlyIfOneConflicts) {
     const LockOwner* found = table.find_earlier_waiter(request);
     ASSERT_EQ(found != nullptr, std::any_of(waiters.begin(), waiters.end(), must_precede));
     ASSERT_TRUE(found == nullptr || must_precede(*found));
-    ASSERT_EQ(table.find_batch_leader(request) != nullptr,
+    ASSERT_EQ(table.find_batched_waiter(request) != nullptr,
               std::ranges::any_of(waiters, [&](const LockOwner& waiter) {
-                return waiter.is_batch_leader() && must_precede(waiter);
+                return waiter.is_batched && must_precede(waiter);
               }));
     conflict_count += found != nullptr ? 1 : 0;
   }

@@ -165,8 +165,7 @@ TEST_F(ContentionTest, AllocatesOfAnExhaustedBitmapFailTogetherAheadOfFrees) {
   EXPECT_EQ(client_.get_verdict(second_loser, 0), Verdict::kFailed);
   EXPECT_EQ(client_.get_verdict(voting_free, 0), Verdict::kYes);
   EXPECT_EQ(client_.get_verdict(local_free, 0), Verdict::kCommitted);
-  // It arrived after the leader had left, so it follows the frees.
-  EXPECT_EQ(client_.get_verdict(late_allocate, 0), Verdict::kCommitted);
+  EXPECT_EQ(client_.get_verdict(late_allocate, 0), Verdict::kFailed);
 }
 
 TEST_F(ContentionTest, AllocateBehindAStalledHolderStopsDelayingFrees) {
@@ -223,6 +222,20 @@ TEST_F(ContentionTest, AllocatesWithLockedComparesDoNotStarveAFree) {
   for (size_t index = 1; index <= 100; ++index) {
     holders.push_back(start_shortage(8 + 8 * index));
     finish_attempt(holders[index - 1]);
+  }
+  EXPECT_EQ(client_.get_verdict(free, 0), Verdict::kCommitted);
+}
+
+TEST_F(ContentionTest, AllocatesThatKeepAbortingDoNotStarveAFree) {
+  start_attempt(Minitransaction().write(0, 0, "\x7f"));
+  const auto transaction = Minitransaction().allocate(0, 0, 1).add(1, 0, 1);
+  auto holder = start_attempt(transaction);
+  auto waiter = start_attempt(transaction);
+  const auto free = start_attempt(Minitransaction().write(0, 0, Bytes(1, 0), "\x01"));
+  for (Duration time = 0s; time < 3s && !client_.get_verdict(free, 0); time += 200us) {
+    auto next_waiter = start_attempt(transaction);
+    client_.deliver_revocation(holder, 0);
+    holder = std::exchange(waiter, std::move(next_waiter));
   }
   EXPECT_EQ(client_.get_verdict(free, 0), Verdict::kCommitted);
 }
