@@ -8,10 +8,14 @@ namespace {
 // A batch ends when its bits are taken. This ends one whose members keep aborting instead.
 constexpr Duration kMaxBatchSpan = 2s;
 
-bool may_join_batch(const Request& request, Duration batch_start_time) {
-  // A client chooses its start time, so a signed difference could overflow.
-  const auto start_ticks = static_cast<uint64_t>(request.priority.start_time.count());
-  return start_ticks - batch_start_time.count() <= uint64_t{kMaxBatchSpan.count()};
+// Does nothing if `member` is null or its batch is too old.
+void join_batch(Request& request, const LockOwner* member) {
+  if (member == nullptr) return;
+  const Duration start_time = member->get_position().first;
+  // Clients choose both times, so a signed difference could overflow.
+  const uint64_t span_ticks =
+      static_cast<uint64_t>(request.priority.start_time.count()) - start_time.count();
+  if (span_ticks <= uint64_t{kMaxBatchSpan.count()}) request.leader_start_time = start_time;
 }
 
 }  // namespace
@@ -69,13 +73,12 @@ LockOwner* Evaluator::evaluate_shortage(Request& request) const {
   LockOwner* holder = locks_.find_holder(request.accesses, true);
   if (holder == nullptr) return nullptr;
 
-  // A batch must not pass on a wait for another range, or for a failed node.
+  // A batch must not pass on a wait for another range, or for a failed node. For the same reason it
+  // does not queue behind an ordinary waiter.
   request.is_batched = !has_locked_compare && !locks_.has_stalled_holder(request.accesses);
-  const LockOwner* member = request.is_batched ? locks_.find_batched_waiter(request) : nullptr;
-  if (member != nullptr && may_join_batch(request, member->get_position().first)) {
-    request.leader_start_time = member->get_position().first;
-  }
-  LockOwner* waiter = locks_.find_earlier_waiter(request);
+  if (request.is_batched) join_batch(request, locks_.find_batched_waiter(request));
+  LockOwner* waiter = request.is_batched ? locks_.find_batched_waiter(request)
+                                         : locks_.find_earlier_waiter(request);
   return waiter != nullptr ? waiter : holder;
 }
 

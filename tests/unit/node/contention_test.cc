@@ -226,17 +226,29 @@ TEST_F(ContentionTest, AllocatesWithLockedComparesDoNotStarveAFree) {
   EXPECT_EQ(client_.get_verdict(free, 0), Verdict::kCommitted);
 }
 
-TEST_F(ContentionTest, AllocatesThatKeepAbortingDoNotStarveAFree) {
+TEST_F(ContentionTest, MuchYoungerAllocateDoesNotJoinABatch) {
   start_attempt(Minitransaction().write(0, 0, "\x7f"));
-  const auto transaction = Minitransaction().allocate(0, 0, 1).add(1, 0, 1);
-  auto holder = start_attempt(transaction);
-  auto waiter = start_attempt(transaction);
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().allocate(0, 0, 1));
+  const auto leader = start_attempt(Minitransaction().allocate(0, 0, 1));
+  start_attempt(Minitransaction().write(0, 0, Bytes(1, 0), "\x01"));
+  auto younger = client_.create_attempt(Minitransaction().allocate(0, 0, 1));
+  younger.prepare.start_time += 2s;
+  ASSERT_EQ(client_.deliver_prepare(younger, 0), std::nullopt);
+  finish_attempt(holder);
+  EXPECT_EQ(client_.get_verdict(leader, 0), Verdict::kFailed);
+  EXPECT_EQ(client_.get_verdict(younger, 0), Verdict::kCommitted);
+}
+
+TEST_F(ContentionTest, BatchDoesNotWaitForAReadThatAnotherRangeBlocks) {
+  start_attempt(Minitransaction().write(0, 0, "\x7f"));
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().allocate(0, 0, 1));
+  hold_locks(Minitransaction().write(0, 1, "a"));
+  const auto read = start_attempt(Minitransaction().read(0, 0, 2));
+  const auto allocate = start_attempt(Minitransaction().allocate(0, 0, 1));
   const auto free = start_attempt(Minitransaction().write(0, 0, Bytes(1, 0), "\x01"));
-  for (Duration time = 0s; time < 3s && !client_.get_verdict(free, 0); time += 200us) {
-    auto next_waiter = start_attempt(transaction);
-    client_.deliver_revocation(holder, 0);
-    holder = std::exchange(waiter, std::move(next_waiter));
-  }
+  finish_attempt(holder);
+  EXPECT_EQ(client_.get_verdict(read, 0), std::nullopt);
+  EXPECT_EQ(client_.get_verdict(allocate, 0), Verdict::kFailed);
   EXPECT_EQ(client_.get_verdict(free, 0), Verdict::kCommitted);
 }
 
