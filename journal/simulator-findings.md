@@ -100,3 +100,11 @@ all of them first, and its message names the condition that failed. The timeout 
 With that check repaired, seed 348737 failed: a follower kept one speculative commit that its primary had retired. A primary logs the persisted LSNs that it learns 20 ms
 later. This one stepped down in between and was elected again with its memory intact, so it never saw the LSN as new. No result was wrong, and the next watermark of that
 peer would have freed the commit. A new primary now logs all the LSNs that it knows. The defect was in 0.1.0 too; it needs a step-down within those 20 ms, a re-election, and no later traffic.
+
+## A failback without end
+
+At commit 00aed8c, seed 478254 of a million kept 32 outcomes after the run. Both nodes were handing over every 5 s. The preferred replica answered just after the election's grace period, 100 µs in that seed,
+so the old primary won again. Each hand-over also closed the peers' connection just before the request that would have freed the outcomes.
+
+With the default of 20 ms, that needs a preferred replica that is much farther from the manager than the others, and then it never ends. Waiting longer in every failback would lengthen the gap when
+that replica has just frozen. So only a failback that directly follows another waits, for up to 500 ms. With that change alone, the seed passes.
