@@ -314,3 +314,45 @@ No run broke P1 to P6: 305 faults on ab3f40a, which has the same product code, a
 | Failure | Cause | Action |
 |---|---|---|
 | Seed 18020 of the campaign: `unexpected_exit`, a client ended by SIGHUP, after 42 faults | The campaign ran in the background, and its shell exited during the one second for which `pause_client` had stopped that client. Two `sleep` processes that were started in the same way reproduce it: the stopped one gets SIGHUP, and the running one survives. | None in the code. Servers were started on a copy of the kept disks, and the history of 27,455 operations passed `check`, with the teardown recorded as a crash. One replacement run of that seed passed. |
+
+## Batches on exhausted bitmaps
+
+A model that wrote none of 43b3330..ffb8ba6 read it, and found no wrong answer, lost wake-up or wait cycle inside a node. A waiter is attached only to a
+holder or to a strictly earlier position, and a position only moves forward in the queue, while its request is attached to nothing.
+No test edit loosens a limit: `access_test` compares positions instead of priorities, and gains an assertion.
+
+No run of ffb8ba6 broke P1 to P6, in 1,464 faults. A scratch load of 36 sessions on a bitmap of 16 bits compared the bitmap with its owners' records throughout.
+Its 596,000 operations, with 231 kills and pauses, had no mismatch and no timeout of 3 s.
+
+### The delay of a single-node free
+
+One session updates one bit of an exhausted bitmap every 10 ms. Each cell covers one 10 s run per replica mode, on a shared 32-core VM.
+
+| Other load | Median, 43b3330 | Median, ffb8ba6 | Maximum, 43b3330 | Maximum, ffb8ba6 |
+|---|---|---|---|---|
+| The holders' other node is paused for 2 s, three times | 1-2 ms | 1-2 ms | 12 ms | 70 ms |
+| The same, with their coordinator paused too | 1-2 ms | 2 ms | 13 ms | 84 ms |
+| That node is killed instead | 1-2 ms | 2 ms | 85 ms | 57 ms |
+| 32 sessions allocate, and always fail a compare on another node | 1-3 ms | 7-8 ms | 16 ms | 90 ms |
+| 256 such sessions | 4 ms | 58-62 ms | 52 ms | 890 ms |
+
+A failed node therefore does not stop frees. Members that abort return their bits, so their batch need not end before its span of 2 s.
+
+`test_exhausted_bitmaps.py` keeps the case of a paused node. It fails on a scratch build that never marks a holder as stalled.
+
+### A repair that is not counted
+
+Seed 20305 of `damage_idle_replicas` failed `damage_report`: a follower passed `inspect` again with `damaged_chunk_count=0`. This is open; neither the
+product nor the scenario was changed, and that seed was not repeated.
+
+The scenario assumes that an idle replica starts no checkpoint. An idle node still logs up to six records after the bit flips, which can
+reach the check's `checkpoint_log_bytes` of 256 KiB. The counter belongs to the scrubber, so damage that a checkpoint meets first is not counted.
+
+| Runs | Failures of `damage_report` | The replica |
+|---|---|---|
+| Seed 20305 | 1 of 1 | Had its image in memory, and logged no damage. A checkpoint that replaces the extent from memory would explain it, but that was not observed. |
+| Seeds 20500-20535, with the counters printed | 1 of 36 | A follower on disk, 32 KiB below the limit. It logged the damage between two reads of the scrubber, and copied its node. |
+| Seeds 20600-20611, with the log padded to within 8 KiB of the limit | 1 of 12 | A follower on disk, 4 KiB below the limit. It logged the damage, and copied its node. |
+
+The padding overwrote operation markers, so all 12 of those runs also reported `unrequested_write`, correctly.
+For an operator, `damaged_chunks_total` can stay 0 on a disk that has damaged a checkpoint.
