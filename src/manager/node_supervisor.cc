@@ -14,6 +14,7 @@ namespace {
 
 // Repeated elections slow down by up to this factor, so that they cannot use up the ballots.
 constexpr int kMaxElectionTimeoutFactor = 16;
+constexpr int kMaxFailbackDelayFactor = 128;
 
 bool is_following(const ReplicaStatus& status) {
   return status.role == ReplicaRole::kFollower && status.has_primary;
@@ -205,7 +206,7 @@ void NodeSupervisor::finish_election() {
   if (!grace_start_time_) grace_start_time_ = scheduler_.get_time();
   // A preferred replica that always answers late would otherwise cause failbacks without end.
   const bool awaits_preferred_replica =
-      is_failback_repeated_ && open_ballot_ == failback_ballot_ && !is_fenced(replicas_[0]);
+      failback_count_ > 1 && open_ballot_ == failback_ballot_ && !is_fenced(replicas_[0]);
   const TimePoint grace_deadline =
       *grace_start_time_ +
       (awaits_preferred_replica ? options_.election_timeout : options_.election_grace_period);
@@ -238,9 +239,13 @@ bool NodeSupervisor::can_fail_back() const {
 void NodeSupervisor::schedule_failback() {
   if (!can_fail_back()) return failback_timer_.cancel();
   if (failback_timer_.is_pending()) return;
-  failback_timer_.start_after(options_.failback_delay, [this] {
+  if (failback_ballot_ != get_stored_ballot()) failback_count_ = 0;
+  // The second attempt waits for the preferred replica, and further ones back off.
+  const Duration delay = double_duration(options_.failback_delay, std::max(failback_count_, 1U) - 1,
+                                         options_.failback_delay * kMaxFailbackDelayFactor);
+  failback_timer_.start_after(delay, [this] {
     if (!can_fail_back()) return;
-    is_failback_repeated_ = failback_ballot_ == get_stored_ballot();
+    ++failback_count_;
     failback_ballot_ = get_stored_ballot() + 1;
     replicas_[*find_primary()].channel->send(HandOver{get_stored_ballot()});
   });

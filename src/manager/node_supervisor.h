@@ -95,9 +95,9 @@ class NodeSupervisor {
   std::optional<size_t> promoted_index_;
   // Elections since the last failure entry.
   uint32_t attempt_count_ = 0;
-  // The ballot of the election that the last failback caused, and whether it followed another.
+  // The ballot of the election that the last failback caused, and how many came in a row.
   Ballot failback_ballot_ = 0;
-  bool is_failback_repeated_ = false;
+  uint32_t failback_count_ = 0;
   Timer election_timer_;
   Timer failback_timer_;
 };

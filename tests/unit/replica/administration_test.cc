@@ -6,7 +6,23 @@
 namespace minitx {
 namespace {
 
-using AdministrationTest = TestCluster;
+class AdministrationTest : public TestCluster {
+ protected:
+  void start_with_second_replica_as_primary() {
+    start_cluster(3);
+    stop_gracefully(get_replica(0));
+    increment_counter();
+    start_machine(get_replica(0));
+  }
+  // Pauses the preferred replica for `delay` when the next failback starts.
+  void delay_failback(Duration delay) {
+    ASSERT_TRUE(world_.run_until([&] { return !get_replica(1).get_status().is_serving; }, 60s));
+    get_replica(0).process->pause();
+    world_.run_for(delay);
+    get_replica(0).process->resume();
+    world_.run_for(1s);
+  }
+};
 
 TEST_F(AdministrationTest, ManagerCrashAtAnyMomentOfAFailoverOnlyDelaysIt) {
   manager_options_.adoption_timeout = 100ms;
@@ -26,18 +42,21 @@ TEST_F(AdministrationTest, ManagerCrashAtAnyMomentOfAFailoverOnlyDelaysIt) {
 }
 
 TEST_F(AdministrationTest, SecondFailbackWaitsForALatePreferredReplica) {
-  start_cluster(3);
-  stop_gracefully(get_replica(0));
-  increment_counter();
-  start_machine(get_replica(0));
+  start_with_second_replica_as_primary();
   for (const bool is_elected : {false, true}) {
-    wait_until([&] { return !get_replica(1).get_status().is_serving; });
-    get_replica(0).process->pause();
-    world_.run_for(3 * manager_options_.election_grace_period);
-    get_replica(0).process->resume();
-    world_.run_for(1s);
+    delay_failback(3 * manager_options_.election_grace_period);
     ASSERT_EQ(get_replica(0).get_status().is_serving, is_elected);
   }
+}
+
+TEST_F(AdministrationTest, FailbacksThatKeepFailingBackOff) {
+  start_with_second_replica_as_primary();
+  std::vector<WorldTime> times;
+  for (int index = 0; index < 4; ++index) {
+    delay_failback(2 * manager_options_.election_timeout);
+    times.push_back(world_.get_time());
+  }
+  EXPECT_GE(times[3] - times[2], 4 * manager_options_.failback_delay);
 }
 
 TEST_F(AdministrationTest, PeriodicReportDuringAPollKeepsTheStatistics) {
