@@ -268,9 +268,9 @@ void Executor::reply_failure(Request& request) {
     reply->contention = Contention::kQueued;
   }
   // The other participants hold their locks until the client has this reply.
-  const bool is_batched = reserves || request.is_distributed();
+  const bool is_urgent = reserves || request.is_distributed();
   replies_.send_reply(request.token, std::move(reply),
-                      {.await_persistence = prepare.await_persistence && !is_batched,
+                      {.await_persistence = prepare.await_persistence && !is_urgent,
                        .await_lease = true,
                        .timing = get_reply_timing(request, context_.statistics)});
   ++context_.statistics.failed_compare_count;
