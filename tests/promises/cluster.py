@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import subprocess
+import time
 import tomllib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -140,6 +141,27 @@ class Cluster:
             return [node["lock_count"] for node in self.get_status()["nodes"]] == [0] * CLUSTER_SIZE
 
         wait_until(is_unlocked, "lock_count=0 on every node")
+
+    def wait_until_idle(self) -> None:
+        """Waits until no node keeps an outcome, and no replica has written for a second."""
+
+        def get_statistics(*names: str) -> list[int]:
+            return [
+                replica["statistics"].get(name, 0) for node in self.get_status()["nodes"]
+                for replica in node["replicas"] for name in names
+            ]
+
+        def is_idle() -> bool:
+            names = ("log_written_bytes", "checkpoint_written_bytes", "checkpoint_count")
+            old_values = get_statistics(*names)
+            time.sleep(1)
+            return get_statistics(*names) == old_values
+
+        wait_until(
+            lambda: not any(get_statistics("kept_outcome_count", "client_count")),
+            "kept_outcome_count=0 and client_count=0 on every node",
+        )
+        wait_until(is_idle, "a second without a write")
 
     def wait_until_healthy(self) -> list[Server]:
         """Waits until every replica serves, and returns the primary of each node."""

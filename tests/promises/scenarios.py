@@ -102,10 +102,13 @@ def damage_idle_replicas(run: Run) -> None:
     cluster = run.cluster
     time.sleep(CHECKPOINT_LOAD_SECONDS)
     run.pool.drain_clients()
-    time.sleep(1)
+    # A later record could start a checkpoint, which may replace a damaged extent unread.
+    cluster.wait_until_idle()
     count = cluster.options.replica_count
     servers = [cluster.get_replicas(node_id)[node_id % count] for node_id in range(3)]
     for server in servers:
+        if not is_directory_intact(server):
+            report_violation(run, "damage_report", f"server={server.name} is already damaged")
         # Most bytes of the file may be free space.
         while is_directory_intact(server):
             if not flip_bits(server.backing_directory, run.generator, 1, "extents"):
