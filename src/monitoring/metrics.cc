@@ -56,7 +56,7 @@ constexpr auto kDefinitions = std::to_array<MetricDefinition>({
     {"checkpoint_age_us", "checkpoint_age_seconds", "Time since the last checkpoint or the start"},
     {"checkpoint_stored_bytes", "checkpoint_bytes", "Size of the checkpoint"},
     {"unloaded_bytes", "unloaded_bytes", "Part of the checkpoint that is not in memory"},
-    {"damaged_chunk_count", "damaged_chunks_total", "Damaged chunks that the scrubber has found"},
+    {"damaged_chunk_count", "damaged_chunks_total", "Damaged chunks found in the checkpoint"},
     {"promotion_count", "promotions_total", "Times that this replica became the primary"},
 });
 // Shorter latencies share this bucket.

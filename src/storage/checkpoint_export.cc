@@ -53,6 +53,7 @@ void CheckpointExport::start_read() {
     read_status_ = !status.ok() ? status
                                 : verify_extents(context_.disk, extents, buffer_.get_view(),
                                                  store_.get_manifest().chunk_bytes);
+    if (!read_status_->ok()) ++context_.statistics.damaged_chunk_count;
     deliver_piece();
   });
 }

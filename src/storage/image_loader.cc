@@ -126,6 +126,7 @@ void ImageLoader::finish_load(Slot& slot, const Status& status) {
   if (status.ok()) {
     context_.handler.handle_image_progress();
   } else {
+    ++context_.statistics.damaged_chunk_count;
     context_.handler.handle_storage_failure(status);
   }
 }

@@ -20,7 +20,7 @@ struct StorageStatistics {
   uint64_t unloaded_bytes = 0;         // Of checkpoint_stored_bytes.
   uint64_t loading_chunk_count = 0;
   uint64_t scrubbed_bytes = 0;
-  uint64_t damaged_chunk_count = 0;  // Found by the scrubber.
+  uint64_t damaged_chunk_count = 0;  // Found by any read of the checkpoint.
   TimePoint checkpoint_time;         // Of the latest completion, or of open.
 };
 

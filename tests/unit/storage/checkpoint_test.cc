@@ -211,6 +211,7 @@ TEST_F(CheckpointTest, DamagedExtentIsReportedAndNeverServed) {
   ASSERT_THAT(replica_.start(), IsOk());
   world_.run_for(1s);
   EXPECT_THAT(replica_.failure, HasError(StatusCode::kCorruption, "/data/extents offset=0"));
+  EXPECT_EQ(get_storage().get_statistics().damaged_chunk_count, 1);
   EXPECT_FALSE(get_storage().get_image().load_range(0, 1));
 }
 
