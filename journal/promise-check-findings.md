@@ -342,11 +342,10 @@ A failed node therefore does not stop frees. Members that abort return their bit
 
 ### A repair that is not counted
 
-Seed 20305 of `damage_idle_replicas` failed `damage_report`: a follower passed `inspect` again with `damaged_chunk_count=0`. This is open; neither the
-product nor the scenario was changed, and that seed was not repeated.
+Seed 20305 of `damage_idle_replicas` failed `damage_report`: a follower passed `inspect` again with `damaged_chunk_count=0`.
 
-The scenario assumes that an idle replica starts no checkpoint. An idle node still logs up to six records after the bit flips, which can
-reach the check's `checkpoint_log_bytes` of 256 KiB. The counter belongs to the scrubber, so damage that a checkpoint meets first is not counted.
+The scenario assumed that an idle replica starts no checkpoint. An idle node still logs up to six records after the bit flips, which can
+reach the check's `checkpoint_log_bytes` of 256 KiB. The counter belonged to the scrubber, so damage that a checkpoint met first was not counted.
 
 | Runs | Failures of `damage_report` | The replica |
 |---|---|---|
@@ -355,4 +354,34 @@ reach the check's `checkpoint_log_bytes` of 256 KiB. The counter belongs to the 
 | Seeds 20600-20611, with the log padded to within 8 KiB of the limit | 1 of 12 | A follower on disk, 4 KiB below the limit. It logged the damage, and copied its node. |
 
 The padding overwrote operation markers, so all 12 of those runs also reported `unrequested_write`, correctly.
-For an operator, `damaged_chunks_total` can stay 0 on a disk that has damaged a checkpoint.
+For an operator, `damaged_chunks_total` could stay 0 on a disk that had damaged a checkpoint.
+
+### Outcome
+
+Both the product and the scenario were wrong. 04e0498 counts the damage that loads and exports find, and 0ca90da flips bits only once the cluster is idle.
+A model that wrote neither checked them with a scratch scenario on 04e0498. It checkpointed 16 KiB in an otherwise empty chunk, overwrote them,
+flipped a bit of their extent, and caused a checkpoint with writes to another chunk.
+
+| Image of the replica | Seeds | `inspect` after the flip, then after the checkpoint | `damaged_chunk_count` |
+|---|---|---|---|
+| In memory, the sole replica | 21600, 21601 | Fails, passes | 0, also 22 s later |
+| On disk, a follower | 21602, 21604-21606 | Fails, passes | 1 |
+| On disk, a follower; no live extent was hit | 21603, 21607 | Passes, passes | 0 |
+
+A checkpoint from memory thus replaces a damaged extent unread, and the old scenario could fail a correct replica. That fits seed 20305, but does not prove its cause.
+The new scenario is as strict: it keeps the flips, the timeout and both assertions, and also rejects a directory that is damaged before the flips.
+It no longer reaches a load that finds the damage first; `checkpoint_test` asserts the loader's count. No test asserts the export's.
+
+No run of 04e0498 had a violation, in 1,459 faults. `damage_idle_replicas` passed seeds 20304, 20305 and 21500-21523.
+That alone is weak evidence, because the old scenario failed only 1 of 36 further seeds.
+
+The review found one defect in 04e0498, which costs only time. `schedule_failback` resets `failback_count_` whenever `failback_ballot_` differs from the stored
+ballot, which also holds between a `HandOver` and its election. A report that arrives then restarts the backoff.
+`FailbacksThatKeepFailingBackOff`, with five failbacks, shows it:
+
+| `report_interval` | Seconds between failbacks |
+|---|---|
+| 1 s, the default | 7, 12, 22, 42 |
+| 10 ms | 6, 11, 21, 6 |
+| 1 ms | 6, 11, 21, 41 |
+| 300 us | 6, 6, 6, 6 |
