@@ -30,7 +30,7 @@ The independent check rejected the front of the queue, although the simulator an
 - A free that spans 16 exhausted bitmaps ran only when none had such a waiter, and timed out after 3 s.
 - A young waiter stood before older ones, so the resolver saw no waiter older than its holder, and deadlocks lasted until the stall limit. With two-node reads of the bitmap, throughput fell to a fifth or a tenth. A member now reports its batch's priority.
 
-The cost is that a single-node free of an exhausted bitmap can wait two hold times, where it used to pass. Behind a vote that awaits a failed node, that wait would have no end.
+The cost is that a single-node free of an exhausted bitmap can wait two hold times, or [longer if members keep aborting](promise-check-findings.md#the-delay-of-a-single-node-free), where it used to pass. Behind a vote that awaits a failed node, that wait would have no end.
 The resolver therefore marks a holder as stalled, and single-node updates then pass again. The limit follows the measured decision time, because a fixed one would trigger under overload.
 
 On a 16-bit bitmap with 36 Python sessions and short holds, three alternating runs of 5 s made 37,000 to 44,000 operations, against 40,000 to 46,000 before. More of them were failed allocations: single-node frees numbered about half,
@@ -51,6 +51,9 @@ An item whose bits are only awaited, and not locked, now waits for those bits. O
 | Instead of the front: batches that close with their leader | 60 | 279 | 2.5 s | 1,668 | 8,423 |
 | Or that close after 2 s | 60 | 311 | 1.5 s | 1 | 1,780 |
 | A batch queues behind no ordinary waiter, which could await a failed node | 60 | 308 | 1.9 s | 9 | Not counted |
+
+The final code made 385,000 updates/s with one timeout. With 16 in flight, three alternating runs of 60 s made 356,000, 438,000 and 404,000 without a timeout, and 0.2.0
+made 372,000, 383,000 and 387,000 with 0, 285 and 0: no gain in rate is established there. Four saturated nodes made 82,000 to 97,000, against 66,000 to 76,000.
 
 Leaving the node was meant to remove the reads of whole bitmaps, which now cause most waits. They remain, since `mkdir` also searches for blocks. It stays because lock waits per commit fell from
 0.035 to 0.029, and because of the timeouts below.

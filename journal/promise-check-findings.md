@@ -385,3 +385,5 @@ ballot, which also holds between a `HandOver` and its election. A report that ar
 | 10 ms | 6, 11, 21, 6 |
 | 1 ms | 6, 11, 21, 41 |
 | 300 us | 6, 6, 6, 6 |
+
+This is not fixed yet. Comparing with `<` in place of `!=` gave doubling intervals in all four rows, but no campaign has run with it.
