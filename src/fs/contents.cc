@@ -49,6 +49,12 @@ std::optional<Error> check_range(uint64_t offset, uint64_t length) {
   return std::nullopt;
 }
 
+// Adds commute, and a random delta does not repeat a version that a rollback has undone.
+void update_data_version(Transaction& transaction, InodeId id) {
+  transaction.add_uncached(MINITX_INODE_FIELD(id, data_version).get_address(),
+                           static_cast<int64_t>(transaction.get_volume().random() | 1));
+}
+
 void finish_write(Transaction& transaction, BlockMap& map, InodeId id, uint64_t end_offset) {
   map.write_block_count();
   transaction.maximize(MINITX_INODE_FIELD(id, size).get_address(), end_offset);
@@ -76,6 +82,7 @@ Task<bool> change_size(Transaction& transaction, InodeId id, uint64_t size) {
   map.write_block_count();
   transaction.write(MINITX_INODE_FIELD(id, size), view_bytes(size));
   update_write_time(transaction, id);
+  update_data_version(transaction, id);
   co_return !stop_index;
 }
 
@@ -162,9 +169,21 @@ Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, Byt
       padded.assign(get_zero_block()).replace(begin, piece.size(), piece);
     transaction.write_uncached(block, padded.empty() ? piece : ByteView(padded));
   }
-  if (!blocks.empty()) finish_write(transaction, map, id, offset);
+  if (!blocks.empty()) {
+    finish_write(transaction, map, id, offset);
+    update_data_version(transaction, id);
+  }
   co_await transaction.commit();
   co_return kDone;
+}
+
+Task<uint64_t> append_contents(Transaction& transaction, InodeId id, ByteView data) {
+  const Inode inode = co_await load_regular_file(transaction, id);
+  transaction.expect(MINITX_INODE_FIELD(id, size), view_bytes(inode.size));
+  // Unlike the maximize item of a write, this updates the cache for the next append.
+  transaction.add(MINITX_INODE_FIELD(id, size), static_cast<int64_t>(data.size()));
+  co_await write_contents(transaction, id, inode.size, data);
+  co_return inode.size;
 }
 
 Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uint64_t length,
@@ -236,6 +255,7 @@ Task<bool> punch_hole(Transaction& transaction, InodeId id, BlockRange range) {
       co_await map.free_range(first_index, first_index + std::min(range.count, 2 * kMaxBlockCount));
   map.write_block_count();
   update_write_time(transaction, id);
+  update_data_version(transaction, id);
   co_await transaction.commit();
   co_return !stop_index;
 }

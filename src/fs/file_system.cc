@@ -195,6 +195,12 @@ Task<> FileSystem::write(InodeId inode, uint64_t offset, Bytes data) {
   });
 }
 
+Task<uint64_t> FileSystem::append(InodeId inode, Bytes data) {
+  return run_transaction(*volume_, [=, data = std::move(data)](Transaction& transaction) {
+    return append_contents(transaction, inode, data);
+  });
+}
+
 Task<> FileSystem::allocate_blocks(InodeId inode, uint64_t first_block, uint64_t block_count,
                                    BlockPlacement placement) {
   // Out-of-range arguments stay out of range, without an overflow.

@@ -38,7 +38,8 @@ Attributes make_attributes(Address address, const Inode& inode) {
           .link_count = inode.link_count,
           .size = inode.size,
           .block_count = inode.block_count,
-          .parent_number = inode.parent / sizeof(Inode),
+          .parent_number = id.get_type() == S_IFDIR ? inode.parent / sizeof(Inode) : 0,
+          .data_version = id.get_type() == S_IFREG ? inode.data_version : 0,
           .access_time = inode.access_time,
           .modification_time =
               inode.write_time != 0 ? inode.write_time : inode.explicit_modification_time,

@@ -78,7 +78,10 @@ struct Inode {
   // its target here.
   std::array<uint64_t, kDirectPointerCount + kMaxPointerDepth> pointers = {};
   uint64_t size = 0;
-  Address parent = 0;
+  union {
+    Address parent = 0;     // Of a directory.
+    uint64_t data_version;  // Of a regular file.
+  };
   // Only maximize items raise these two, so concurrent updates commute. A nonzero `write_time` is
   // both the modification time and a lower bound of the change time.
   Timestamp write_time = 0;

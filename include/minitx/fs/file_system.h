@@ -64,6 +64,8 @@ class FileSystem {
   Task<> set_attributes(InodeId inode, AttributeChanges changes);
   Task<> truncate(InodeId inode, uint64_t size);
   Task<> write(InodeId inode, uint64_t offset, Bytes data);
+  // Writes at the end of the file, atomically among all processes. Returns the offset of `data`.
+  Task<uint64_t> append(InodeId inode, Bytes data);
   // These two back the holes in the range with zeroed blocks, and extend the file to its end.
   Task<> allocate_blocks(InodeId inode, uint64_t first_block, uint64_t block_count,
                          BlockPlacement placement = {});

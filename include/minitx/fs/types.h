@@ -49,6 +49,9 @@ struct Attributes {
   uint64_t block_count = 0;
   // Directories only. The root is its own parent.
   uint64_t parent_number = 0;
+  // Regular files only. Each write, append, truncation and free_blocks changes it to a random
+  // value, so compare it for equality only. It depends on no clock.
+  uint64_t data_version = 0;
   Timestamp access_time = 0;
   Timestamp modification_time = 0;
   Timestamp change_time = 0;

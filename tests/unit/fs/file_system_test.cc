@@ -181,6 +181,46 @@ TEST_F(FileSystemTest, ConcurrentRenamesCannotCreateACycle) {
   expect_consistent();
 }
 
+TEST_F(FileSystemTest, ConcurrentAppendsDoNotOverlap) {
+  constexpr size_t kRecordBytes = 1000;
+  const InodeId file = create_file(root_, "file");
+  const auto other = open_file_system();
+  std::map<uint64_t, char> values_by_offset;
+  for (char value = 1; value <= 100; ++value) {
+    start_task((value % 2 == 0 ? fs_ : other)->append(file, Bytes(kRecordBytes, value)),
+               [&, value](const Result<uint64_t>& offset) { values_by_offset[*offset] = value; });
+  }
+  cluster_.run_until_idle();
+  ASSERT_EQ(values_by_offset.size(), 100);
+  Bytes expected;
+  for (const auto& [offset, value] : values_by_offset) {
+    EXPECT_EQ(offset, expected.size());
+    expected.append(kRecordBytes, value);
+  }
+  EXPECT_TRUE(run_task(fs_->read(file, 0, kMebibyte)) == expected);
+  expect_consistent();
+}
+
+TEST_F(FileSystemTest, EachChangeOfContentsGivesANewDataVersion) {
+  const InodeId file = create_file(root_, "file");
+  const auto get_version = [&] { return run_task(fs_->get_attributes(file)).data_version; };
+  std::set<uint64_t> versions = {get_version()};
+  const auto expect_new_version = [&](auto task) {
+    run_task(std::move(task));
+    EXPECT_TRUE(versions.insert(get_version()).second);
+  };
+  cluster_.save_state();
+  expect_new_version(fs_->write(file, 0, "undone"));
+  cluster_.roll_back();
+  expect_new_version(fs_->write(file, 0, "data"));
+  expect_new_version(fs_->append(file, "more"));
+  expect_new_version(fs_->truncate(file, 2));
+  expect_new_version(fs_->free_blocks(file, 0, 1));
+  const uint64_t version = get_version();
+  run_task(fs_->set_attributes(file, {.permissions = 0}));
+  EXPECT_EQ(get_version(), version);
+}
+
 TEST_F(FileSystemTest, APinnedFileOutlivesItsName) {
   const InodeId file = create_file(root_, "file");
   run_task(fs_->pin(file));
