@@ -39,13 +39,15 @@ bool Channel::apply_envelope(ByteView input, DependencyVector* vector) {
   const TimePoint now = scheduler_.get_time();
   const Duration sample =
       clamp_duration(envelope.send_time.time_since_epoch()) - now.time_since_epoch();
-  clock_offset_ = std::max(sample, get_clock_offset(now));
+  // Two valid lower bounds in opposite directions sum to at most zero. A clock that has stopped or
+  // run slowly invalidates the old ones, which would then make every point appear too young.
+  const Duration peer_offset = std::min(clamp_duration(envelope.clock_offset), -sample);
+  clock_offset_ = std::min(std::max(sample, get_clock_offset(now)), -peer_offset);
   clock_offset_time_ = now;
 
   if (vector == nullptr) return true;
   for (Point& point : *vector) {
-    const TimePoint local_time{clamp_duration(point.origin_time.time_since_epoch()) +
-                               clamp_duration(envelope.clock_offset)};
+    const TimePoint local_time{clamp_duration(point.origin_time.time_since_epoch()) + peer_offset};
     point.origin_time = std::clamp(local_time, kUnknownOriginTime, now);
   }
   return durability_.is_well_formed(*vector);

@@ -1,4 +1,4 @@
-// Timing and size limits of a replica. No value affects safety.
+// Timing and size limits of a replica. No value affects safety, except lease_duration.
 #pragma once
 
 #include <cstdint>
@@ -15,13 +15,14 @@ inline constexpr Duration kMaxLeaseDuration = 60s;
 struct ReplicaOptions {
   // The primary sends each follower a message at least this often.
   Duration heartbeat_interval = 50ms;
-  // The read lease that each message asks for. It must exceed heartbeat_interval plus a round
-  // trip, and it delays a failover by up to its length.
+  // With zero, a majority confirms the reads of each pass, which assumes nothing about clocks.
   //
-  // Zero replaces leases by a confirmation of each pass's reads by a majority. That assumes nothing
-  // about clocks and replaces a killed primary sooner, but adds a round trip to every read, so it
-  // is off by default. Use it where clocks can stop. See journal/read-leases.md.
-  Duration lease_duration = 150ms;
+  // Otherwise each message asks for a read lease of this length, which saves each read that round
+  // trip. It must exceed heartbeat_interval plus a round trip, and delays a failover by up to its
+  // length. Leases are off by default, because a primary whose clock stops, as in a paused virtual
+  // machine, then answers with old bytes. Use them only where no clock stops or runs more than 6%
+  // slower than another. See journal/read-leases.md.
+  Duration lease_duration = 0ms;
   // A follower reports the primary after it has run this long without an exchange with it.
   Duration primary_timeout = 200ms;
   // The primary reconnects to a follower that has not answered for this long.
@@ -34,6 +35,10 @@ struct ReplicaOptions {
   Duration lazy_record_delay = 5ms;
   // Limits how long a resigning primary waits for its followers.
   Duration hand_over_timeout = 100ms;
+  // Limits how long a stopping replica waits until the others serve without it. Meanwhile it
+  // reports to the manager at stop_report_interval.
+  Duration stop_timeout = 10s;
+  Duration stop_report_interval = 10ms;
   // A replica reports to the manager at this interval, and tries the next manager after
   // manager_timeout without an answer.
   Duration report_interval = 1s;

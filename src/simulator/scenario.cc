@@ -67,6 +67,7 @@ StorageOptions generate_storage_options(Random& random) {
 
 ReplicaOptions generate_replica_options(Random& random) {
   ReplicaOptions options;
+  options.lease_duration = 150ms;
   // Short timeouts cause needless failovers, which must be just as safe.
   if (random.draw_chance(0.5)) {
     options.heartbeat_interval = 15ms;
@@ -75,7 +76,7 @@ ReplicaOptions generate_replica_options(Random& random) {
     options.follower_timeout = 300ms;
     options.reconnect_interval = 15ms;
   }
-  // Reads are then confirmed by a majority.
+  // Reads are then confirmed by a majority, as by default.
   if (random.draw_chance(0.15)) options.lease_duration = 0ms;
   options.acknowledgment_delay = random.draw_choice<Duration>({20us, 1ms});
   options.lazy_record_delay = random.draw_choice<Duration>({1ms, 5ms, 30ms});
