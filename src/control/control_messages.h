@@ -53,6 +53,12 @@ struct HandOver {
   MINITX_FIELDS(ballot)
 };
 
+// Answers the Report of a stopping replica that no longer affects whether its node serves.
+struct ExitPermission {
+  static constexpr MessageType kType = 143;
+  MINITX_FIELDS()
+};
+
 // Asks for the replica's statistics, and for the highest persisted LSNs of `node_ids` that it has
 // seen (S14).
 struct Poll {

@@ -51,6 +51,8 @@ struct ReplicaStatus {
   bool is_intact = false;
   // The replica is stopping, catching up or loading its image, or its disk is full or stalled.
   bool declines_promotion = false;
+  // The replica keeps its role until it receives ExitPermission.
+  bool is_stopping = false;
   Lsn last_lsn = 0;
   // Synced on this replica's disk.
   Lsn synced_lsn = 0;
@@ -69,9 +71,9 @@ struct ReplicaStatus {
   std::vector<HistogramStatistic> histograms;
   ContentionReport contention;
   MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact,
-                declines_promotion, last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn,
-                copied_bytes, copy_total_bytes, problem, lock_count, statistics, histograms,
-                contention)
+                declines_promotion, is_stopping, last_lsn, synced_lsn, persisted_lsn,
+                checkpoint_lsn, copied_bytes, copy_total_bytes, problem, lock_count, statistics,
+                histograms, contention)
 };
 
 // Returns whether the replica counts toward a quorum.

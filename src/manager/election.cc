@@ -52,7 +52,8 @@ size_t choose_primary(std::span<const ReplicaStatus> replicas, QuorumKind quorum
     const ReplicaStatus& replica = replicas[index];
     const Lsn log_rank = is_rule_enabled(SafetyRule::kBestLogElection) ? replica.last_lsn : 0;
     return std::tuple(has_copy(replica), has_best_log(replicas, quorum, replica),
-                      !replica.declines_promotion, index != suspect_index, log_rank);
+                      !replica.is_stopping, !replica.declines_promotion, index != suspect_index,
+                      log_rank);
   };
   size_t best_index = 0;
   for (size_t index = 1; index < replicas.size(); ++index) {

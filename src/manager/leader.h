@@ -17,6 +17,7 @@ class Leader {
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   void handle_stored_change(const StateChange& change);
   ClusterStatus get_cluster_status() const;
+  ReplicaDirectory& get_replicas() { return replicas_; }
 
  private:
   using ChannelId = uint64_t;

@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "control/hello_acceptor.h"
+#include "manager/graceful_stop.h"
 #include "manager/leader.h"
 
 namespace minitx {
@@ -23,7 +26,9 @@ class Manager::Implementation final : public StateKeeper::Observer {
                   [this](std::unique_ptr<Connection> connection, const Hello& hello) {
                     accept_connection(std::move(connection), hello);
                   }),
-        fatal_error_timer_(scheduler) {}
+        fatal_error_timer_(scheduler),
+        stop_timer_(scheduler),
+        stop_poll_timer_(scheduler) {}
 
   Status start(FatalErrorCallback on_fatal_error) {
     on_fatal_error_ = std::move(on_fatal_error);
@@ -32,10 +37,33 @@ class Manager::Implementation final : public StateKeeper::Observer {
     return {};
   }
 
+  void stop(Task on_stopped) {
+    on_stopped_ = std::move(on_stopped);
+    if (!leader_) return finish_stop();
+    leader_->get_replicas().prepare_stop();
+    stop_timer_.start_after(options_.stop_timeout, [this] { finish_stop(); });
+    schedule_stop_poll();
+  }
+
   const Leader* get_leader() const { return leader_.get(); }
   const ClusterState& get_stored_state() const { return keeper_.get_stored_state(); }
 
  private:
+  void schedule_stop_poll() {
+    stop_poll_timer_.start_after(options_.stop_poll_interval, [this] {
+      if (!leader_) return finish_stop();
+      leader_->get_replicas().poll_replicas([this] {
+        const bool is_needed =
+            std::ranges::any_of(leader_->get_replicas().get_node_statuses(), needs_manager);
+        is_needed ? schedule_stop_poll() : finish_stop();
+      });
+    });
+  }
+
+  void finish_stop() {
+    if (on_stopped_) stop_timer_.defer(std::exchange(on_stopped_, nullptr));
+  }
+
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
     if (leader_) return leader_->accept_connection(std::move(connection), hello);
     send_refusal(*connection, make_error(StatusCode::kUnavailable,
@@ -53,6 +81,7 @@ class Manager::Implementation final : public StateKeeper::Observer {
   void handle_leadership_loss() override {
     spdlog::warn("the manager no longer leads: address={}", address_);
     leader_.reset();
+    finish_stop();
   }
 
   void handle_stored_change(const StateChange& change) override {
@@ -79,6 +108,9 @@ class Manager::Implementation final : public StateKeeper::Observer {
   std::unique_ptr<Leader> leader_;
   HelloAcceptor acceptor_;
   Timer fatal_error_timer_;
+  Task on_stopped_;
+  Timer stop_timer_;
+  Timer stop_poll_timer_;
 };
 
 Manager::Manager(const ClusterConfig& config, std::string address, uint32_t pid,
@@ -92,6 +124,8 @@ Manager::~Manager() = default;
 Status Manager::start(FatalErrorCallback on_fatal_error) {
   return implementation_->start(std::move(on_fatal_error));
 }
+
+void Manager::stop(Task on_stopped) { implementation_->stop(std::move(on_stopped)); }
 
 bool Manager::is_leader() const { return implementation_->get_leader() != nullptr; }
 

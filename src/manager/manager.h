@@ -20,7 +20,7 @@ class Manager {
  public:
   using FatalErrorCallback = absl::AnyInvocable<void(Status)>;
 
-  // The references, except `config`, must outlive the manager. It needs no graceful stop: destroy
+  // The references, except `config`, must outlive the manager. Destroy
   // it outside its own callback, and then `store` before the next event.
   Manager(const ClusterConfig& config, std::string address, uint32_t pid, Scheduler& scheduler,
           Network& network, StateStore& store, const ManagerOptions& options = {});
@@ -30,6 +30,9 @@ class Manager {
   // state is corrupt, belongs to another cluster or diverges from a replica's copy; the manager
   // then does nothing more.
   Status start(FatalErrorCallback on_fatal_error);
+  // Runs `on_stopped` once no stopping replica and no election needs this manager, or after
+  // stop_timeout. The manager works on until it is destroyed.
+  void stop(Task on_stopped);
 
   bool is_leader() const;
   // Returns the stored failure log. Precondition: is_leader().

@@ -22,6 +22,10 @@ struct ManagerOptions {
   Duration replica_timeout = 5s;
   // The preferred replica becomes the primary again after it has followed for this long.
   Duration failback_delay = 5s;
+  // A stopping leader polls the replicas at this interval until no node needs it, for at most
+  // stop_timeout. The first interval lets replicas report a signal that was sent with its own.
+  Duration stop_poll_interval = 100ms;
+  Duration stop_timeout = 10s;
   // With several managers, the leader writes to the store at this interval, and a standby takes
   // over after it has seen no write for leader_timeout.
   Duration leader_renewal_interval = 250ms;

@@ -232,7 +232,7 @@ bool NodeSupervisor::can_fail_back() const {
     return view.report.status.declines_promotion &&
            view.report.status.role != ReplicaRole::kPrimary;
   });
-  return index && replicas_[*index].report.status.is_serving &&
+  return !host_.is_stopping() && index && replicas_[*index].report.status.is_serving &&
          is_following(replicas_[0].report.status) && !is_any_unready;
 }
 

@@ -20,6 +20,7 @@ class NodeSupervisor {
     virtual ~Host() = default;
     // Returns whether the replicas may still have a newer failure log or ballot than the manager.
     virtual bool is_adopting_state() const = 0;
+    virtual bool is_stopping() const = 0;
     // Asks all replicas for the persisted LSN of `node_id`, passes the answers to
     // raise_persisted_lsn and then runs `on_done`.
     virtual void poll_persisted_lsn(NodeId node_id, Task on_done) = 0;

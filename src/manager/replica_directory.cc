@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "manager/graceful_stop.h"
 
 namespace minitx {
 
@@ -92,6 +93,7 @@ bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
   if (!session.registration) return false;
   if (session.replica_index) {
     supervisors_[session.hello.node_id].handle_report(*session.replica_index, report);
+    if (report.status.is_stopping && !is_adopting_state()) answer_stopping_replica(session);
     return true;
   }
   if (std::exchange(session.report, report)) return true;
@@ -103,6 +105,13 @@ bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
     resume_admission(id);
   }
   return true;
+}
+
+void ReplicaDirectory::answer_stopping_replica(Session& session) {
+  const NodeStatus node = supervisors_[session.hello.node_id].get_status();
+  const StopAction action = choose_stop_action(node, *session.replica_index);
+  if (action == StopAction::kHandOver) session.channel.send(HandOver{node.ballot});
+  if (action == StopAction::kExit) session.channel.send(ExitPermission{});
 }
 
 bool ReplicaDirectory::handle_message(SessionId id, const FailureEntries& entries) {

@@ -24,8 +24,11 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void handle_stored_change(const StateChange& change, std::span<const Bytes> messages);
   // Runs `on_done` once every replica has sent a new report, or poll_timeout has expired.
   void poll_replicas(Task on_done);
+  // Starts no further failback, since the manager could exit before its election.
+  void prepare_stop() { is_stopping_ = true; }
 
   bool is_adopting_state() const override;
+  bool is_stopping() const override { return is_stopping_; }
   // Precondition: the node is in the stored membership.
   NodeSupervisor& get_supervisor(NodeId node_id) { return supervisors_[node_id]; }
   std::vector<NodeStatus> get_node_statuses() const;
@@ -50,6 +53,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool handle_message(SessionId id, const PollReply& reply);
   bool handle_message(SessionId id, const FailureEntries& entries);
   bool handle_message(SessionId id, const Membership& membership);
+  void answer_stopping_replica(Session& session);
   bool is_ahead(const Session& session, const ClusterState& state) const;
   void resume_admission(SessionId id);
   void admit_session(SessionId id);
@@ -73,6 +77,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   FatalErrorCallback on_fatal_error_;
   std::deque<NodeSupervisor> supervisors_;
   size_t replica_count_ = 0;
+  bool is_stopping_ = false;
 
   SessionId next_session_id_ = 0;
   std::map<SessionId, Session> sessions_;

@@ -19,7 +19,11 @@ ManagerLink::ManagerLink(std::vector<ManagerConfig> managers, const ReplicaOptio
       channel_(
           [this](ByteView message) {
             unanswered_report_count_ = 0;
-            if (get_message_type(message) == CurrentBallot::kType) retry_count_ = 0;
+            silent_manager_count_ = 0;
+            if (get_message_type(message) == CurrentBallot::kType) {
+              retry_count_ = 0;
+              is_registered_ = true;
+            }
             return observer_.handle_manager_message(message);
           },
           [this] { try_next_manager(); }),
@@ -49,6 +53,8 @@ void ManagerLink::connect() {
 
 void ManagerLink::try_next_manager() {
   channel_.close();
+  is_registered_ = false;
+  if (unanswered_report_count_ > 0) ++silent_manager_count_;
   manager_index_ = (manager_index_ + 1) % managers_.size();
   const Duration interval = options_.reconnect_interval;
   const Duration delay = draw_backoff(scheduler_, interval, retry_count_++ / managers_.size(),

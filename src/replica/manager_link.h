@@ -31,6 +31,13 @@ class ManagerLink {
   void schedule_report();
   MessageChannel& get_channel() { return channel_; }
 
+  // Returns whether the leading manager has admitted the replica on the current connection.
+  bool is_registered() const { return is_registered_; }
+  // Returns false once each manager in turn has failed to answer. A standby's refusal is an answer.
+  bool is_any_manager_reachable() const { return silent_manager_count_ < managers_.size(); }
+  // Makes every manager count as reachable until it has been tried again.
+  void reset_reachability() { silent_manager_count_ = 0; }
+
  private:
   void connect();
   void try_next_manager();
@@ -45,6 +52,8 @@ class ManagerLink {
   size_t manager_index_ = 0;
   uint32_t retry_count_ = 0;
   uint32_t unanswered_report_count_ = 0;
+  bool is_registered_ = false;
+  size_t silent_manager_count_ = 0;
   // Sends the next periodic report, or reconnects.
   Timer timer_;
   Timer report_timer_;

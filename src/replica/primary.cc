@@ -140,8 +140,14 @@ ReadTicket Primary::register_read() {
 }
 
 bool Primary::is_read_confirmed(ReadTicket ticket) {
-  return links_.empty() || ticket <= confirmed_read_round_ ||
-         scheduler_.read_clock() < lease_expiry_time_;
+  if (links_.empty()) return true;
+  return options_.lease_duration == Duration::zero() ? ticket <= confirmed_read_round_
+                                                     : scheduler_.read_clock() < lease_expiry_time_;
+}
+
+bool Primary::has_follower_majority() const {
+  const size_t connected_count = std::ranges::count_if(links_, &FollowerLink::is_connected);
+  return connected_count >= get_majority_count(links_.size() + 1);
 }
 
 Status Primary::get_write_status() const {

@@ -1,5 +1,5 @@
-// A replica's term as the primary of one ballot: group commit, the majority positions, the read
-// lease and the hand-over.
+// A replica's term as the primary of one ballot: group commit, the majority positions, the
+// confirmation of reads and the hand-over.
 #pragma once
 
 #include <deque>
@@ -43,6 +43,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   void send_resignation();
 
   bool is_handing_over() const { return is_handing_over_; }
+  // Returns whether the connected followers alone are a majority of the replicas.
+  bool has_follower_majority() const;
   // Returns whether the log is persisted under this ballot, which makes get_end_lsn final.
   bool is_established() const { return get_persisted_lsn() >= make_lsn(ballot_, 0); }
   // Returns FailureEntry::end_lsn for this ballot.

@@ -41,8 +41,8 @@ class Replica {
   // then does nothing more: a sync failed, the failure logs diverge, the replica is not a member,
   // or it is the node's only replica and its directory is empty, foreign or damaged.
   Status start(FatalErrorCallback on_fatal_error);
-  // Hands the primary role over and syncs the log. Then runs `on_stopped`, unless a fatal error
-  // comes first.
+  // Keeps its role until the other replicas serve without it, for at most stop_timeout, and not at
+  // all if they cannot. Then syncs the log and runs `on_stopped`, unless a fatal error comes first.
   void stop(Task on_stopped);
 
   // Includes the statistics.

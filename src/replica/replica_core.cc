@@ -52,13 +52,41 @@ Status ReplicaCore::start() {
 void ReplicaCore::stop(Task on_stopped) {
   is_stopping_ = true;
   on_stopped_ = std::move(on_stopped);
-  if (primary_) return start_hand_over("it is stopping");
-  follower_.disconnect();
-  continue_stop();
+  manager_.reset_reachability();
+  request_exit_permission(scheduler_.get_time() + options_.stop_timeout);
 }
 
-void ReplicaCore::continue_stop() {
-  if (!on_stopped_ || primary_) return;
+bool ReplicaCore::may_get_exit_permission() const {
+  if (!is_member(address_)) return false;
+  const size_t replica_count = find_node()->replicas.size();
+  if (replica_count == get_majority_count(replica_count)) return false;
+  // A primary also waits for a manager to become the leader, since its successor needs one.
+  return manager_.is_registered() ||
+         (primary_ && primary_->has_follower_majority() && manager_.is_any_manager_reachable());
+}
+
+void ReplicaCore::request_exit_permission(TimePoint deadline) {
+  if (!may_get_exit_permission()) return start_exit();
+  if (scheduler_.get_time() >= deadline) {
+    spdlog::warn("the other replicas do not serve yet: node_id={} stop_timeout_ms={}", node_id_,
+                 options_.stop_timeout / 1ms);
+    return start_exit();
+  }
+  manager_.schedule_report();
+  stop_timer_.start_after(options_.stop_report_interval,
+                          [this, deadline] { request_exit_permission(deadline); });
+}
+
+void ReplicaCore::start_exit() {
+  if (std::exchange(is_exiting_, true)) return;
+  stop_timer_.cancel();
+  if (primary_) return start_hand_over("it is exiting");
+  follower_.disconnect();
+  continue_exit();
+}
+
+void ReplicaCore::continue_exit() {
+  if (!is_exiting_ || !on_stopped_ || primary_) return;
   // A copy that is not loaded has nothing unsynced, unless it is being truncated.
   if (copy_.is_busy() && follower_.is_voter()) return;
   if (copy_.is_loaded()) {
@@ -118,7 +146,7 @@ void ReplicaCore::accept_primary(std::unique_ptr<Connection> connection, const H
   if (hello.sender_id < ballot_) return send_message(*connection, Depose{ballot_});
   const bool is_ballot_known =
       has_current_ballot_ || !is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum);
-  if (hello.sender_id > kMaxBallot || !is_ballot_known || is_stopping_) return;
+  if (hello.sender_id > kMaxBallot || !is_ballot_known || is_exiting_) return;
   raise_ballot(static_cast<Ballot>(hello.sender_id));
   if (primary_) return;
   // This ends an import whose connection is dead, so that a later attempt finds the copy idle.
@@ -166,7 +194,7 @@ void ReplicaCore::raise_ballot(Ballot ballot) {
 }
 
 bool ReplicaCore::handle_message(const Promote& promotion) {
-  if (promotion.ballot != ballot_ || primary_ || is_stopping_ || !follower_.is_fenced() ||
+  if (promotion.ballot != ballot_ || primary_ || is_exiting_ || !follower_.is_fenced() ||
       !copy_.is_intact() || copy_.get_log().get_last_lsn() != promotion.last_lsn ||
       get_lsn_ballot(promotion.last_lsn) >= ballot_ || !is_member(address_)) {
     return true;
@@ -244,7 +272,7 @@ void ReplicaCore::step_down() {
   primary_.reset();
   eviction_timer_.start_after(options_.eviction_delay, [this] { update_image_location(); });
   manager_.schedule_report();
-  continue_stop();
+  continue_exit();
 }
 
 // An election among equal logs chooses the first replica, so one on disk is the last choice.
@@ -265,7 +293,7 @@ void ReplicaCore::handle_copy_change() {
   check_missing_copy();
   manager_.start();
   manager_.schedule_report();
-  continue_stop();
+  continue_exit();
 }
 
 void ReplicaCore::check_missing_copy() {
@@ -288,7 +316,7 @@ void ReplicaCore::handle_sealed_batch(ByteView batch) {
 void ReplicaCore::handle_storage_progress() {
   if (primary_) return primary_->handle_storage_progress();
   follower_.handle_storage_progress();
-  continue_stop();
+  continue_exit();
 }
 
 void ReplicaCore::handle_image_progress() {

@@ -50,7 +50,10 @@ class ReplicaCore final : private LocalCopy::Observer,
   void step_down();
   void update_image_location();
   void check_missing_copy();
-  void continue_stop();
+  bool may_get_exit_permission() const;
+  void request_exit_permission(TimePoint deadline);
+  void start_exit();
+  void continue_exit();
   const NodeConfig* find_node() const;
   Hello create_hello(ConnectionPurpose purpose) const;
 
@@ -76,6 +79,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool handle_message(const CurrentBallot& current);
   bool handle_message(const Promote& promotion);
   bool handle_message(const HandOver& hand_over);
+  bool handle_message(const ExitPermission& permission);
   bool handle_message(const FailureEntries& entries);
   bool handle_message(const Membership& membership);
   bool handle_message(const Poll& poll);
@@ -104,7 +108,9 @@ class ReplicaCore final : private LocalCopy::Observer,
   Ballot ballot_ = 0;
   // ballot_ is at least what the manager had issued when this process started (S14).
   bool has_current_ballot_ = false;
+  // A stopping replica keeps its role until it is exiting.
   bool is_stopping_ = false;
+  bool is_exiting_ = false;
   Task on_stopped_;
   uint64_t promotion_count_ = 0;
 

@@ -14,7 +14,7 @@ void ReplicaCore::send_registration(MessageChannel& channel) {
 
 bool ReplicaCore::handle_manager_message(ByteView message) {
   return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, HandOver, Membership,
-                          GetNewerState, Refusal>(
+                          ExitPermission, GetNewerState, Refusal>(
       message, [this](const auto& decoded) { return handle_message(decoded); });
 }
 
@@ -26,7 +26,15 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
 }
 
 bool ReplicaCore::handle_message(const HandOver& hand_over) {
-  if (primary_ && hand_over.ballot == ballot_) start_hand_over("the preferred replica is back");
+  if (primary_ && hand_over.ballot == ballot_) {
+    start_hand_over(is_stopping_ ? "it is stopping" : "the preferred replica is back");
+  }
+  return true;
+}
+
+bool ReplicaCore::handle_message(const ExitPermission&) {
+  // A manager that has just become the leader may not know of the followers yet.
+  if (is_stopping_ && !(primary_ && primary_->has_follower_majority())) start_exit();
   return true;
 }
 
@@ -101,7 +109,7 @@ Report ReplicaCore::create_report() {
   Report report;
   ReplicaStatus& status = report.status;
   status.role = primary_               ? ReplicaRole::kPrimary
-                : is_stopping_         ? ReplicaRole::kDown
+                : is_exiting_          ? ReplicaRole::kDown
                 : follower_.is_voter() ? ReplicaRole::kFollower
                                        : ReplicaRole::kRecovering;
   status.pid = pid_;
@@ -113,6 +121,7 @@ Report ReplicaCore::create_report() {
   status.is_intact = copy_.is_intact() || follower_.is_replacing_intact_copy();
   // A load postpones the failback. In an election, a partial image is better than one on disk.
   const bool awaits_load = follower_.has_primary() && copy_.is_loading_image();
+  status.is_stopping = is_stopping_;
   status.declines_promotion =
       is_stopping_ || !copy_.is_disk_healthy() || follower_.is_catching_up() || awaits_load;
   status.persisted_lsn = copy_.get_persisted_lsn();

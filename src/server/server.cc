@@ -111,10 +111,10 @@ class Server {
 
   void handle_signal(int signal_number) {
     spdlog::info("stopping on signal {}", signal_number);
-    if (replica_ == nullptr) {
-      stop_loop({});
-    } else if (std::exchange(is_stopping_, true)) {
+    if (std::exchange(is_stopping_, true)) {
       stop_loop({StatusCode::kAborted, "a second signal interrupted the graceful stop"});
+    } else if (process_.is_manager()) {
+      manager_->stop([this] { stop_loop({}); });
     } else {
       replica_->stop([this] { stop_loop({}); });
     }

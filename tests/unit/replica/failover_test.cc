@@ -97,10 +97,9 @@ TEST_F(FailoverTest, PrimaryThatCannotReachItsFollowersIsReplaced) {
   expect_equal_images();
 }
 
-TEST_F(FailoverTest, PrimaryWithoutQuorumAnswersNoReadAfterItsLease) {
+TEST_F(FailoverTest, PrimaryWithoutQuorumAnswersNoRead) {
   get_replica(1).process->pause();
   get_replica(2).process->pause();
-  world_.run_for(replica_options_.lease_duration);
   EXPECT_FALSE(execute(Minitransaction().read(0, 8, 8), {.timeout = 1s}).status.ok());
   get_replica(1).process->resume();
   EXPECT_EQ(read_counter(), 1);
@@ -177,17 +176,6 @@ TEST_F(FailoverTest, PrimaryWithFailedSyncStops) {
   EXPECT_EQ(read_counter(), 2);
 }
 
-TEST_F(FailoverTest, RollingRestartWaitsForNoLease) {
-  for (const size_t index : {0, 1, 2}) {
-    stop_gracefully(get_replica(index));
-    EXPECT_LT(increment_counter(), replica_options_.hand_over_timeout);
-    start_machine(get_replica(index));
-    wait_until_healthy();
-  }
-  EXPECT_EQ(read_counter(), 4);
-  EXPECT_EQ(rollback_count_, 0);
-}
-
 TEST_F(FailoverTest, PrimaryMovesBackAfterRepair) {
   get_replica(0).kill();
   expect_failover_without_loss();
@@ -207,8 +195,7 @@ TEST_F(FailoverTest, IdleNodeExchangesOnlyHeartbeatsAndReports) {
 
 using ReadConfirmationTest = TestCluster;
 
-TEST_F(ReadConfirmationTest, WithoutLeasesEachReadNeedsAMajorityAndNoFailoverWaits) {
-  replica_options_.lease_duration = 0ms;
+TEST_F(ReadConfirmationTest, ByDefaultEachReadNeedsAMajorityAndNoFailoverWaits) {
   start_cluster(3);
   increment_counter();
   world_.run_for(1s);
@@ -219,6 +206,47 @@ TEST_F(ReadConfirmationTest, WithoutLeasesEachReadNeedsAMajorityAndNoFailoverWai
   for (const size_t index : {1, 2}) get_replica(index).process->resume();
   get_replica(0).kill();
   EXPECT_LT(increment_counter(), replica_options_.heartbeat_interval);
+}
+
+TEST_F(ReadConfirmationTest, PrimaryWithoutQuorumAnswersNoReadAfterItsLease) {
+  replica_options_.lease_duration = 150ms;
+  start_cluster(3);
+  increment_counter();
+  for (const size_t index : {1, 2}) get_replica(index).process->pause();
+  EXPECT_EQ(read_counter(), 1);
+  world_.run_for(replica_options_.lease_duration);
+  EXPECT_FALSE(execute(Minitransaction().read(0, 8, 8), {.timeout = 1s}).status.ok());
+  get_replica(1).process->resume();
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(ReadConfirmationTest, FollowersWithoutTheSettingHonorTheLeaseOfThePrimary) {
+  constexpr Duration kLeaseDuration = 2s;
+  replica_options_.lease_duration = kLeaseDuration;
+  start_cluster(3);
+  replica_options_.lease_duration = 0ms;
+  for (const size_t index : {1, 2}) {
+    stop_gracefully(get_replica(index));
+    start_machine(get_replica(index));
+    wait_until_healthy();
+  }
+  ASSERT_TRUE(get_replica(0).get_status().is_serving);
+  get_replica(0).kill();
+  EXPECT_GT(increment_counter(), kLeaseDuration - 2 * replica_options_.heartbeat_interval);
+}
+
+TEST_F(ReadConfirmationTest, RollingRestartWaitsForNoLease) {
+  replica_options_.lease_duration = 2s;
+  start_cluster(3);
+  increment_counter();
+  for (const size_t index : {0, 1, 2}) {
+    const Duration stop_duration = stop_gracefully(get_replica(index));
+    EXPECT_LT(stop_duration + increment_counter(), replica_options_.hand_over_timeout);
+    start_machine(get_replica(index));
+    wait_until_healthy();
+  }
+  EXPECT_EQ(read_counter(), 4);
+  EXPECT_EQ(rollback_count_, 0);
 }
 
 TEST_F(FailoverTest, ClientOfSilentManagerFindsNewPrimary) {

@@ -93,11 +93,18 @@ void TestCluster::start_machine(TestMachine& machine) {
   ASSERT_TRUE(status.ok()) << status.message();
 }
 
-void TestCluster::stop_gracefully(TestMachine& machine) {
-  bool is_stopped = false;
-  machine.replica->stop([&] { is_stopped = true; });
-  wait_until([&] { return is_stopped; });
-  machine.kill();
+Duration TestCluster::stop_gracefully(const std::vector<TestMachine*>& machines) {
+  const WorldTime start_time = world_.get_time();
+  for (TestMachine* machine : machines) {
+    const auto on_stopped = [this, machine] {
+      world_.schedule_task(0s, [machine] { machine->kill(); });
+    };
+    machine->replica ? machine->replica->stop(on_stopped) : machine->manager->stop(on_stopped);
+  }
+  wait_until([&] {
+    return std::ranges::all_of(machines, [](TestMachine* machine) { return !machine->process; });
+  });
+  return world_.get_time() - start_time;
 }
 
 void TestCluster::isolate_machine(const TestMachine& machine) {

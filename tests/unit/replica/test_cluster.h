@@ -49,7 +49,9 @@ class TestCluster : public testing::Test {
   TestMachine& add_machine(const std::string& address, std::optional<NodeId> node_id);
   void format_directory(TestMachine& machine, ClusterId cluster_id);
   void start_machine(TestMachine& machine);
-  void stop_gracefully(TestMachine& machine);
+  // Stops the machines at the same time, and returns the time until the last has exited.
+  Duration stop_gracefully(const std::vector<TestMachine*>& machines);
+  Duration stop_gracefully(TestMachine& machine) { return stop_gracefully({&machine}); }
   void isolate_machine(const TestMachine& machine);
 
   TestMachine& get_manager() { return machines_.front(); }

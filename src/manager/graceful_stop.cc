@@ -1,0 +1,35 @@
+#include "manager/graceful_stop.h"
+
+#include <algorithm>
+
+#include "control/quorum.h"
+
+namespace minitx {
+
+StopAction choose_stop_action(const NodeStatus& node, size_t replica_index) {
+  size_t staying_count = 0;
+  size_t ready_count = 0;
+  bool has_successor = false;
+  for (const ReplicaStatus& replica : node.replicas) {
+    if (replica.role == ReplicaRole::kDown || replica.is_stopping) continue;
+    ++staying_count;
+    if (!is_voter(replica) || !replica.has_primary || replica.ballot != node.ballot) continue;
+    ++ready_count;
+    has_successor |= replica.is_serving;
+  }
+  const size_t majority_count = get_majority_count(node.replicas.size());
+  if (staying_count < majority_count || node.needs_operator) return StopAction::kExit;
+  if (ready_count < majority_count) return StopAction::kWait;
+  if (has_successor) return StopAction::kExit;
+  return node.replicas[replica_index].is_serving ? StopAction::kHandOver : StopAction::kWait;
+}
+
+bool needs_manager(const NodeStatus& node) {
+  const auto awaits_permission = [](const ReplicaStatus& replica) {
+    return replica.is_stopping && replica.role != ReplicaRole::kDown;
+  };
+  return std::ranges::any_of(node.replicas, awaits_permission) ||
+         (std::ranges::none_of(node.replicas, &ReplicaStatus::is_serving) && !node.needs_operator);
+}
+
+}  // namespace minitx

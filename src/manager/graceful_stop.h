@@ -1,0 +1,23 @@
+// The rules that decide from the replicas' reports when a stopping replica or manager may exit.
+#pragma once
+
+#include "control/administration_messages.h"
+
+namespace minitx {
+
+enum class StopAction : uint8_t {
+  // The replica keeps its role, because an election or a catch-up will make it unnecessary.
+  kWait,
+  // The replica is the primary, and the replicas that stay can elect a successor.
+  kHandOver,
+  // The replicas that stay serve without it, or cannot serve however long it waits.
+  kExit,
+};
+
+// Precondition: node.replicas[replica_index].is_stopping.
+StopAction choose_stop_action(const NodeStatus& node, size_t replica_index);
+
+// Returns whether a replica of `node` is stopping, or an election is about to give it a primary.
+bool needs_manager(const NodeStatus& node);
+
+}  // namespace minitx

@@ -1,0 +1,122 @@
+// Graceful stops of replicas and the manager. All times are simulated.
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+// Above the manager's two polls, and far below stop_timeout.
+constexpr Duration kPromptStopDuration = 300ms;
+// Far below every protocol timeout.
+constexpr Duration kNormalLatency = 10ms;
+
+class GracefulStopTest : public TestCluster {
+ protected:
+  void SetUp() override {
+    start_cluster(3);
+    ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly}).committed);
+  }
+
+  void expect_service_without_loss() {
+    EXPECT_TRUE(std::ranges::any_of(
+        machines_, [](const TestMachine& machine) { return machine.get_status().is_serving; }));
+    EXPECT_LT(increment_counter(), kNormalLatency);
+    EXPECT_EQ(read_counter(), 2);
+    EXPECT_EQ(rollback_count_, 0);
+  }
+
+  // The replica registers with the manager, and stays a non-voter for about 2 s.
+  void restart_with_slow_catch_up(TestMachine& machine) {
+    stop_gracefully(machine);
+    ASSERT_TRUE(execute(Minitransaction().add(0, 8, 1)).committed);
+    world_.get_network().partition_hosts(get_replica(0).address, machine.address);
+    world_.schedule_task(2s, [this] { world_.get_network().heal_partitions(); });
+    start_machine(machine);
+    wait_until([&] { return get_node_status().replicas[2].role == ReplicaRole::kRecovering; });
+  }
+};
+
+TEST_F(GracefulStopTest, PrimaryExitsWhenItsSuccessorServes) {
+  EXPECT_LT(stop_gracefully(get_replica(0)), kPromptStopDuration);
+  get_manager().kill();
+  expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, ManagerThatStopsWithThePrimaryCompletesTheElection) {
+  get_manager().disk.stall_for(1s);
+  stop_gracefully({&get_manager(), &get_replica(0)});
+  expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, ManagerCompletesTheElectionAfterACrash) {
+  get_manager().disk.stall_for(1s);
+  get_replica(0).kill();
+  stop_gracefully(get_manager());
+  expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, ManagerStartsNoFailbackWhileItStops) {
+  stop_gracefully(get_replica(0));
+  start_machine(get_replica(0));
+  wait_until_healthy();
+  const Ballot ballot = get_node_status().ballot;
+  world_.run_for(manager_options_.failback_delay - manager_options_.stop_poll_interval / 2);
+  stop_gracefully(get_manager());
+  EXPECT_EQ(get_replica(1).get_status().ballot, ballot);
+  expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, PrimaryServesUntilARestartedFollowerHasCaughtUp) {
+  restart_with_slow_catch_up(get_replica(2));
+  world_.schedule_task(1s, [this] { EXPECT_TRUE(get_replica(0).get_status().is_serving); });
+  EXPECT_GT(stop_gracefully(get_replica(0)), 1s);
+  expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, FollowerVotesUntilARestartedFollowerHasCaughtUp) {
+  restart_with_slow_catch_up(get_replica(2));
+  EXPECT_GT(stop_gracefully(get_replica(1)), 1s);
+  expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, PrimaryWaitsForAManagerThatHasJustRestarted) {
+  stop_gracefully(get_manager());
+  world_.run_for(10s);
+  start_machine(get_manager());
+  stop_gracefully(get_replica(0));
+  get_manager().kill();
+  EXPECT_TRUE(get_replica(1).get_status().is_serving);
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(GracefulStopTest, WholeClusterStopsPromptlyAtOnce) {
+  EXPECT_LT(stop_gracefully({&get_manager(), &get_replica(0), &get_replica(1), &get_replica(2)}),
+            kPromptStopDuration);
+}
+
+TEST_F(GracefulStopTest, WholeClusterStopsPromptlyInEveryOrder) {
+  std::vector<size_t> indexes = {0, 1, 2, 3};
+  do {
+    for (const size_t index : indexes) {
+      EXPECT_LT(stop_gracefully(machines_[index]), kPromptStopDuration)
+          << "index=" << index << " order=" << testing::PrintToString(indexes);
+    }
+    for (TestMachine& machine : machines_) start_machine(machine);
+    wait_until_healthy();
+  } while (std::ranges::next_permutation(indexes).found);
+  expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, PausedManagerDelaysAStopByOneManagerTimeout) {
+  get_manager().process->pause();
+  EXPECT_LT(stop_gracefully(get_replica(0)),
+            replica_options_.manager_timeout + 2 * replica_options_.report_interval);
+}
+
+TEST_F(GracefulStopTest, StopsEndAfterTheirTimeoutsIfTheElectionDoesNot) {
+  get_manager().disk.stall_for(2 * kTimeout);
+  EXPECT_LT(stop_gracefully({&get_manager(), &get_replica(0)}),
+            manager_options_.stop_timeout + kPromptStopDuration);
+}
+
+}  // namespace
+}  // namespace minitx
