@@ -52,6 +52,9 @@ class GatedNetwork final : public Network {
 
     void set_handler(ConnectionHandler& handler) override { connection_->set_handler(handler); }
     size_t get_queued_bytes() const override { return connection_->get_queued_bytes(); }
+    bool check_send_capacity(size_t message_bytes, size_t max_queued_bytes) override {
+      return connection_->check_send_capacity(message_bytes, max_queued_bytes);
+    }
     Credential get_peer_credential() const override { return connection_->get_peer_credential(); }
 
     char* append_message(size_t size) override {

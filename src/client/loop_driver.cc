@@ -4,10 +4,10 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstring>
 
 #include "base/errors.h"
+#include "runtime/background_thread.h"
 
 namespace minitx {
 namespace {
@@ -24,7 +24,7 @@ StatusOr<std::shared_ptr<LoopDriver>> LoopDriver::create(bool use_background_thr
   if (!loop.ok()) return loop.status();
   std::shared_ptr<LoopDriver> driver(new LoopDriver(*std::move(loop)));
   driver->loop_->set_polled(use_background_thread);
-  if (use_background_thread) MINITX_RETURN_IF_ERROR(driver->start_background_thread(driver));
+  if (use_background_thread) MINITX_RETURN_IF_ERROR(driver->create_background_thread(driver));
   return driver;
 }
 
@@ -161,7 +161,7 @@ void LoopDriver::stop(Lock lock) {
   thread.join();
 }
 
-Status LoopDriver::start_background_thread(std::shared_ptr<LoopDriver> self) {
+Status LoopDriver::create_background_thread(std::shared_ptr<LoopDriver> self) {
   standby_epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
   standby_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   for (const int descriptor : {standby_event_.get(), loop_->get_epoll_descriptor()}) {
@@ -171,25 +171,15 @@ Status LoopDriver::start_background_thread(std::shared_ptr<LoopDriver> self) {
                         std::strerror(errno));
     }
   }
-  // The thread inherits the mask, so the application's signals go to its own threads.
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  Status status;
-  try {
-    background_thread_ = std::thread([self = std::move(self)] { self->run_background_thread(); });
-  } catch (const std::system_error& error) {
-    status = make_error(StatusCode::kResourceExhausted, "cannot start the background thread: {}",
-                        error.what());
-  }
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  return status;
+  MINITX_ASSIGN_OR_RETURN(background_thread_,
+                          start_background_thread("minitx-client", [self = std::move(self)] {
+                            self->run_background_thread();
+                          }));
+  return {};
 }
 
 void LoopDriver::run_background_thread() {
-  pthread_setname_np(pthread_self(), "minitx-client");
-  Lock lock(mutex_);
+  Lock lock = this->lock();
   while (!is_stopped_) {
     const int timeout_ms = callbacks_.empty() ? -1 : 0;
     is_background_thread_awake_ = timeout_ms == 0;

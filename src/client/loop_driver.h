@@ -15,11 +15,12 @@
 #include <thread>
 #include <vector>
 
+#include "client/fork_guard.h"
 #include "runtime/event_loop.h"
 
 namespace minitx {
 
-// Every method but lock requires the mutex.
+// Every method but lock and is_inherited requires the mutex.
 class LoopDriver {
  public:
   using Lock = std::unique_lock<std::mutex>;
@@ -29,7 +30,12 @@ class LoopDriver {
   // With `use_background_thread`, the driver lives at least until stop is called.
   static StatusOr<std::shared_ptr<LoopDriver>> create(bool use_background_thread);
 
-  Lock lock() { return Lock(mutex_); }
+  Lock lock() {
+    ForkGuard::guard_thread_exit();
+    return Lock(mutex_);
+  }
+  // True in the child of a fork, which must neither use nor destroy the driver.
+  bool is_inherited() const { return fork_guard_.is_inherited(); }
   EventLoop& get_loop() { return *loop_; }
   bool has_background_thread() const { return standby_epoll_.get() >= 0; }
   bool is_in_callback() const { return callback_thread_id_ == std::this_thread::get_id(); }
@@ -61,7 +67,7 @@ class LoopDriver {
   };
 
   explicit LoopDriver(std::unique_ptr<EventLoop> loop);
-  Status start_background_thread(std::shared_ptr<LoopDriver> self);
+  Status create_background_thread(std::shared_ptr<LoopDriver> self);
   void run_background_thread();
   void set_standby_enabled(bool is_enabled);
   void wake_background_thread();
@@ -74,6 +80,7 @@ class LoopDriver {
 
   std::mutex mutex_;
   std::unique_ptr<EventLoop> loop_;
+  ForkGuard fork_guard_{mutex_, *loop_};
 
   // The leader is the thread that runs passes; the followers sleep on their condition variables.
   std::thread::id leader_thread_id_;

@@ -1,9 +1,6 @@
 #include "client/shared_client.h"
 
-#include <pthread.h>
-
 #include <algorithm>
-#include <atomic>
 
 #include "base/errors.h"
 #include "client/client_session.h"
@@ -11,17 +8,6 @@
 #include "proxy/proxy_network.h"
 
 namespace minitx {
-namespace {
-
-// Returns the number of forks between the first call, in any ancestor, and this process.
-uint64_t get_fork_count() {
-  static std::atomic<uint64_t> fork_count = 0;
-  [[maybe_unused]] static const int kResult =
-      pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
-  return fork_count.load(std::memory_order_relaxed);
-}
-
-}  // namespace
 
 StatusOr<std::shared_ptr<SharedClient>> SharedClient::connect(const std::string& cluster_file,
                                                               const ClientOptions& options) {
@@ -29,8 +15,8 @@ StatusOr<std::shared_ptr<SharedClient>> SharedClient::connect(const std::string&
   if (!config.ok()) return config.status();
   auto driver = LoopDriver::create(options.use_background_thread);
   if (!driver.ok()) return driver.status();
-  // The child of a fork leaks an inherited client: its destructor would change the epoll instance
-  // and the connections that the parent still uses.
+  // The child of a fork leaks an inherited client: its destructor would use descriptors that
+  // the child has closed, and wait for threads that it lacks.
   std::shared_ptr<SharedClient> client(new SharedClient(*std::move(driver)), [](auto* pointer) {
     if (!pointer->is_inherited()) delete pointer;
   });
@@ -41,8 +27,7 @@ StatusOr<std::shared_ptr<SharedClient>> SharedClient::connect(const std::string&
   return client;
 }
 
-SharedClient::SharedClient(std::shared_ptr<LoopDriver> driver)
-    : fork_count_(get_fork_count()), driver_(std::move(driver)) {}
+SharedClient::SharedClient(std::shared_ptr<LoopDriver> driver) : driver_(std::move(driver)) {}
 
 Status SharedClient::start_coordinator(const ClusterConfig& config, Duration timeout) {
   LoopDriver::Lock lock = driver_->lock();
@@ -76,7 +61,7 @@ void SharedClient::close() {
   driver_->stop(std::move(lock));
 }
 
-bool SharedClient::is_inherited() const { return fork_count_ != get_fork_count(); }
+bool SharedClient::is_inherited() const { return driver_->is_inherited(); }
 
 StatusOr<LoopDriver::Lock> SharedClient::lock() {
   if (is_inherited()) {

@@ -24,7 +24,7 @@ class SharedClient {
   // Closes the sessions and the connections. Idempotent.
   void close();
 
-  // In the child of a fork the mutex may be locked forever, and the sockets are the parent's.
+  // True in the child of a fork.
   bool is_inherited() const;
   // Takes the mutex. Fails with kFailedPrecondition after close, and in the child of a fork.
   StatusOr<LoopDriver::Lock> lock();
@@ -46,7 +46,6 @@ class SharedClient {
   explicit SharedClient(std::shared_ptr<LoopDriver> driver);
   Status start_coordinator(const ClusterConfig& config, Duration timeout);
 
-  const uint64_t fork_count_;
   const std::shared_ptr<LoopDriver> driver_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Coordinator> coordinator_;  // Null once closed.

@@ -14,13 +14,16 @@ bool AttemptGate::admit_transaction(Transaction& transaction) {
   return false;
 }
 
-// No prepare is sent until every participant has issued a token (S1) and is responsive, so the
-// transaction waits for a failed node without holding locks.
+// No prepare is sent until every participant has issued a token (S1), is responsive and has taken
+// the earlier prepares, so the transaction waits for a failed or slow node without holding locks.
 bool AttemptGate::await_links(Transaction& transaction) {
   for (const TransactionPlan::Share& share : transaction.plan.get_shares()) {
     NodeLink& link = links_.get_link(share.node_id);
-    if (link.is_ready() && !link.is_unresponsive(kMinParticipantSilence)) continue;
-    link.probe_primary();
+    if (!link.is_ready() || link.is_unresponsive(kMinParticipantSilence)) {
+      link.probe_primary();
+    } else if (link.check_send_capacity(transaction.plan.get_total_bytes() - share.read_bytes)) {
+      continue;
+    }
     transaction.stage = Stage::kAwaitingLink;
     transaction.awaited_node_id = share.node_id;
   }

@@ -13,6 +13,10 @@ namespace minitx {
 
 // Fits the largest minitransaction with masks, and its log record with undo data.
 inline constexpr size_t kMaxMessageBytes = 4 * kMaxTransactionBytes;
+// From this size on, a message waits for memory; see Connection::check_send_capacity.
+inline constexpr size_t kLargeMessageBytes = size_t{64} << 10;
+// A sender that can wait adds nothing to a send queue of this size.
+inline constexpr size_t kSendBacklogBytes = size_t{4} << 20;
 
 // What the peer of a connection has proven. Without TLS, on loopback, every peer has kCluster.
 enum class Credential : uint8_t { kClient, kCluster };
@@ -25,6 +29,8 @@ class ConnectionHandler {
   // The last call: the connection failed to open, was closed by the peer, or its send queue
   // overflowed.
   virtual void handle_close(const Status& reason) = 0;
+  // Follows a call of Connection::check_send_capacity that returned false.
+  virtual void handle_drain() {}
 };
 
 // The destructor, which may run inside a handler, sends what it can without waiting, closes the
@@ -38,6 +44,11 @@ class Connection {
   // before the connection is open, and after it has failed.
   virtual char* append_message(size_t size) = 0;
   virtual size_t get_queued_bytes() const = 0;
+  // Returns false if the send queue has `max_queued_bytes` or more, or if the process lacks the
+  // memory for a large message of `message_bytes`. ConnectionHandler::handle_drain then follows
+  // once half of that queue has left, or once memory is free.
+  virtual bool check_send_capacity(size_t message_bytes,
+                                   size_t max_queued_bytes = kSendBacklogBytes) = 0;
   // Valid once a message has arrived.
   virtual Credential get_peer_credential() const = 0;
 };
@@ -60,6 +71,8 @@ class Network {
                                               ConnectionHandler& handler) = 0;
   virtual StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
                                                      AcceptCallback callback) = 0;
+  // Announces that a later connect may name `address`, so that it then needs no name lookup.
+  virtual void prepare_route(const std::string& /*address*/) {}
 };
 
 }  // namespace minitx

@@ -39,6 +39,9 @@ class Participant final : private InboundObserver, private LinkObserver {
  private:
   void handle_message(InboundConnection& connection, ByteView message) override;
   void handle_close(InboundConnection& connection) override;
+  void handle_drain(InboundConnection& connection) override {
+    executor_.handle_drain(connection.get_token());
+  }
   void handle_persisted_lsn(NodeId node_id, Lsn lsn) override;
   void handle_reply(NodeId node_id, Reply& reply) override;
   void handle_progress(NodeId node_id, const Progress& message) override;

@@ -32,6 +32,12 @@ bool is_permanent_failure(const Status& reason) {
          reason.code() == StatusCode::kPermissionDenied || reason.code() == StatusCode::kCorruption;
 }
 
+void prepare_routes(Network& network, const std::vector<NodeConfig>& nodes) {
+  for (const NodeConfig& node : nodes) {
+    for (const ReplicaConfig& replica : node.replicas) network.prepare_route(replica.address);
+  }
+}
+
 NodeLink::NodeLink(NodeLinks& links, NodeId node_id)
     : links_(links),
       node_id_(node_id),
@@ -195,6 +201,8 @@ void NodeLink::handle_close(const Status& reason) {
   links_.observer_.handle_link_down(node_id_, was_ready);
 }
 
+void NodeLink::handle_drain() { links_.observer_.handle_link_up(node_id_); }
+
 void NodeLink::follow_failure_entry(const FailureEntry& entry) {
   if (is_ready() && get_lsn_ballot(token_) >= entry.ballot) return;
   if (channel_ && (is_ready() || address_ != entry.primary_address)) {
@@ -306,13 +314,19 @@ NodeLinks::NodeLinks(const Hello& hello, std::vector<NodeConfig> nodes,
                      const DurabilityTable& durability, Scheduler& scheduler, Network& network,
                      LinkObserver& observer)
     : hello_(hello),
-      nodes_(std::move(nodes)),
       durability_(durability),
       scheduler_(scheduler),
       network_(network),
       observer_(observer),
       opening_queue_(scheduler,
-                     [this](NodeId node_id) { return links_[node_id]->run_queued_opening(); }) {}
+                     [this](NodeId node_id) { return links_[node_id]->run_queued_opening(); }) {
+  set_nodes(std::move(nodes));
+}
+
+void NodeLinks::set_nodes(std::vector<NodeConfig> nodes) {
+  nodes_ = std::move(nodes);
+  prepare_routes(network_, nodes_);
+}
 
 NodeLink& NodeLinks::get_link(NodeId node_id) {
   if (node_id >= links_.size()) links_.resize(node_id + 1);

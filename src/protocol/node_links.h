@@ -29,7 +29,7 @@ class LinkObserver {
   virtual void handle_suspected_primary() {}
   // The link has a new connection, and NodeLink::accepts_queries has become true.
   virtual void handle_new_connection(NodeId node_id) = 0;
-  // The link has become ready, or has answered a probe.
+  // The link has become ready, has answered a probe, or has drained.
   virtual void handle_link_up(NodeId node_id) = 0;
   // An open connection closed, or an attempt to connect failed; see NodeLink::get_last_error.
   virtual void handle_link_down(NodeId node_id, bool was_ready) = 0;
@@ -50,6 +50,11 @@ class NodeLink final : private ConnectionHandler {
   template <typename Message>
   void send(const Message& message) {
     channel_->send(message);
+  }
+
+  // After false, LinkObserver::handle_link_up follows. Precondition: is_ready().
+  bool check_send_capacity(size_t message_bytes) {
+    return channel_->get_connection().check_send_capacity(message_bytes);
   }
 
   // Announces that a reply is due. If the primary stays silent, the link prepares for a failover.
@@ -82,6 +87,7 @@ class NodeLink final : private ConnectionHandler {
 
   void handle_message(ByteView message) override;
   void handle_close(const Status& reason) override;
+  void handle_drain() override;
   Status dispatch_message(ByteView message);
   template <typename Message, typename Handler>
   Status receive_message(ByteView input, Message& message, Handler handler);
@@ -144,7 +150,7 @@ class NodeLinks {
   }
 
   const std::vector<NodeConfig>& get_nodes() const { return nodes_; }
-  void set_nodes(std::vector<NodeConfig> nodes) { nodes_ = std::move(nodes); }
+  void set_nodes(std::vector<NodeConfig> nodes);
   // Leaves the primaries that `entries`, already in the failure log, have replaced.
   void follow_failure_entries(std::span<const FailureEntry> entries);
 
@@ -161,6 +167,9 @@ class NodeLinks {
   LinkOpeningQueue opening_queue_;
   Reply reply_;  // Reused for its capacity.
 };
+
+// Calls Network::prepare_route for every replica.
+void prepare_routes(Network& network, const std::vector<NodeConfig>& nodes);
 
 // Returns whether a connection that failed with `reason` will fail again until an operator acts.
 bool is_permanent_failure(const Status& reason);

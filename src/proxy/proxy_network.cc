@@ -52,6 +52,8 @@ class ProxyNetwork final : public Network {
     return network_->listen(address, std::move(callback));
   }
 
+  void prepare_route(const std::string& address) override { network_->prepare_route(address); }
+
  private:
   class ProxyLink final : public StreamLink {
    public:
@@ -178,6 +180,7 @@ StatusOr<std::unique_ptr<Network>> create_client_network(EventLoop& loop,
   MINITX_ASSIGN_OR_RETURN(
       auto network,
       create_tcp_network(loop, {.credentials_directory = config.credentials_directory}));
+  for (const ManagerConfig& manager : config.managers) network->prepare_route(manager.address);
   if (!config.settings.use_proxy) return std::unique_ptr<Network>(std::move(network));
   MINITX_ASSIGN_OR_RETURN(Bytes token, load_proxy_token(config));
   return std::unique_ptr<Network>(

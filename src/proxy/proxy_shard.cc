@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "config/cluster_process.h"
 #include "proxy/proxy_socket.h"
 #include "runtime/credentials.h"
 #include "runtime/tcp_connection.h"
@@ -122,6 +123,8 @@ StatusOr<std::unique_ptr<ProxyShard>> ProxyShard::create(EventLoop& loop,
   NetworkOptions options{.credentials_directory = config.credentials_directory};
   options.max_buffer_bytes = config.settings.max_buffer_bytes.value_or(options.max_buffer_bytes);
   MINITX_ASSIGN_OR_RETURN(auto network, create_tcp_network(loop, options));
+  for (const ClusterProcess& process : list_processes(config))
+    network->prepare_route(process.address);
   MINITX_ASSIGN_OR_RETURN(Bytes token, load_proxy_token(config));
   return std::unique_ptr<ProxyShard>(new ProxyShard(std::move(network), std::move(token)));
 }

@@ -29,6 +29,13 @@ StatusOr<SocketAddress> look_up_address(const HostAndPort& address, int flags) {
 
 }  // namespace
 
+SocketAddress SocketAddress::copy_with_port(uint16_t port) const {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  SocketAddress copy = *this;
+  reinterpret_cast<sockaddr_in&>(copy.storage).sin_port = htons(port);
+  return copy;
+}
+
 bool is_loopback_address(std::string_view address) {
   const auto parsed_address = split_address(address);
   return parsed_address.ok() && is_loopback_host(parsed_address->host);

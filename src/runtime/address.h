@@ -22,6 +22,8 @@ struct SocketAddress {
   socklen_t size = 0;
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  // Precondition: the family is AF_INET or AF_INET6.
+  SocketAddress copy_with_port(uint16_t port) const;
 };
 
 // Never blocks. Returns std::nullopt unless the host is numeric or "localhost".

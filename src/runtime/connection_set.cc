@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxUnidentifiedCount = 8192;
 // A cached buffer is freed after one or two of these intervals without a use.
 constexpr Duration kCacheExpiryInterval = 1s;
+// A connection is stalled after one or two of these intervals without progress.
+constexpr Duration kStallCheckInterval = 1s;
 
 }  // namespace
 
@@ -70,6 +72,71 @@ void ConnectionSet::flush_output() {
     flush_list.clear();
   }
   schedule_cache_expiry();
+  if ((!input_waiter_ids_.empty() && has_input_memory()) ||
+      (!output_waiter_ids_.empty() && has_output_memory())) {
+    schedule_resumption();
+  }
+}
+
+bool ConnectionSet::check_output_memory(ConnectionId connection_id) {
+  if (has_output_memory()) return true;
+  if (std::ranges::find(output_waiter_ids_, connection_id) == output_waiter_ids_.end()) {
+    output_waiter_ids_.push_back(connection_id);
+  }
+  watch_for_stalls();
+  return false;
+}
+
+bool ConnectionSet::check_input_memory(ConnectionId connection_id) {
+  if (has_input_memory() && input_waiter_ids_.empty()) return true;
+  input_waiter_ids_.push_back(connection_id);
+  watch_for_stalls();
+  return false;
+}
+
+void ConnectionSet::schedule_drain_call(ConnectionId connection_id) {
+  drained_ids_.push_back(connection_id);
+  schedule_resumption();
+}
+
+// In the next pass, so that a fast peer cannot keep this one from ending.
+void ConnectionSet::schedule_resumption() {
+  if (resumption_timer_.is_pending()) return;
+  resumption_timer_.start_after(kNextPassDelay, [this] { resume_connections(); });
+}
+
+void ConnectionSet::resume_connections() {
+  for (; !input_waiter_ids_.empty() && has_input_memory(); input_waiter_ids_.pop_front()) {
+    if (auto* connection = find_connection(input_waiter_ids_.front())) connection->admit_input();
+  }
+  while (!output_waiter_ids_.empty() && has_output_memory()) {
+    const ConnectionId connection_id = output_waiter_ids_.front();
+    output_waiter_ids_.pop_front();
+    call_drain_handler(connection_id);
+  }
+  for (const ConnectionId connection_id : std::exchange(drained_ids_, {})) {
+    call_drain_handler(connection_id);
+  }
+}
+
+void ConnectionSet::call_drain_handler(ConnectionId connection_id) const {
+  FramedConnection* connection = find_connection(connection_id);
+  if (connection != nullptr && !connection->is_closed()) connection->get_handler().handle_drain();
+}
+
+void ConnectionSet::watch_for_stalls() {
+  if (stall_timer_.is_pending()) return;
+  stall_timer_.start_after(kStallCheckInterval, [this] {
+    if (input_waiter_ids_.empty() && output_waiter_ids_.empty()) return;
+    for (const auto& [connection_id, connection] : connections_) {
+      if (!connection->check_for_stall()) continue;
+      connection->fail(make_error(StatusCode::kResourceExhausted,
+                                  "the peer is stalled while others wait for memory: "
+                                  "connection_bytes={} max_buffer_bytes={}",
+                                  connection->get_buffer_bytes(), options_.max_buffer_bytes));
+    }
+    watch_for_stalls();
+  });
 }
 
 void ConnectionSet::schedule_cache_expiry() {

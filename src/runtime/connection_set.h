@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <span>
 #include <vector>
@@ -54,6 +55,20 @@ class ConnectionSet final : private EventLoop::OutputQueue {
   // Records a change in the memory of partially received frames.
   void update_frame_bytes(size_t old_size, size_t new_size) { frame_bytes_ += new_size - old_size; }
   size_t get_buffer_bytes() const { return chunk_pool_.get_allocated_bytes() + frame_bytes_; }
+  // Backpressure on large messages: output may use half of max_buffer_bytes, and incoming messages
+  // a quarter. While connections wait for that memory, those that hold it without progress are
+  // closed.
+  // After false, the connection's handler gets handle_drain.
+  bool check_output_memory(ConnectionId connection_id);
+  // After false, the connection gets admit_input.
+  bool check_input_memory(ConnectionId connection_id);
+  // Records a change in the announced lengths of the admitted incoming messages.
+  void update_reserved_bytes(size_t old_size, size_t new_size) {
+    reserved_bytes_ += new_size - old_size;
+  }
+  // Calls the handler's handle_drain at the end of the pass.
+  void schedule_drain_call(ConnectionId connection_id);
+
   // Closes connections, largest buffers first, until the total is within max_buffer_bytes.
   void enforce_memory_limit() {
     if (get_buffer_bytes() > options_.max_buffer_bytes) [[unlikely]]
@@ -67,6 +82,14 @@ class ConnectionSet final : private EventLoop::OutputQueue {
   void flush_output() override;
   void close_largest_connections();
   void schedule_cache_expiry();
+  bool has_output_memory() const {
+    return chunk_pool_.get_allocated_bytes() <= options_.max_buffer_bytes / 2;
+  }
+  bool has_input_memory() const { return reserved_bytes_ <= options_.max_buffer_bytes / 4; }
+  void schedule_resumption();
+  void resume_connections();
+  void call_drain_handler(ConnectionId connection_id) const;
+  void watch_for_stalls();
 
   EventLoop& loop_;
   const NetworkOptions options_;
@@ -74,6 +97,12 @@ class ConnectionSet final : private EventLoop::OutputQueue {
   Timer cache_timer_{loop_};
   std::unique_ptr<char[]> read_buffer_;
   size_t frame_bytes_ = 0;
+  size_t reserved_bytes_ = 0;
+  std::deque<ConnectionId> input_waiter_ids_;
+  std::deque<ConnectionId> output_waiter_ids_;
+  std::vector<ConnectionId> drained_ids_;
+  Timer resumption_timer_{loop_};
+  Timer stall_timer_{loop_};
   std::array<std::vector<FramedConnection*>, 3> flush_lists_;  // Indexed by FlushPhase.
   absl::btree_map<ConnectionId, FramedConnection*> connections_;
   absl::btree_set<ConnectionId> unidentified_ids_;

@@ -204,6 +204,15 @@ void EventLoop::unwatch_descriptor(int descriptor) {
   }
 }
 
+void EventLoop::close_inherited_descriptors() {
+  for (size_t descriptor = 0; descriptor < registrations_.size(); ++descriptor) {
+    if (registrations_[descriptor].watcher != nullptr) close(static_cast<int>(descriptor));
+  }
+  epoll_descriptor_ = {};
+  timer_descriptor_ = {};
+  wake_descriptor_ = {};
+}
+
 void EventLoop::finish_pass() {
   is_in_pass_ = true;
   do {

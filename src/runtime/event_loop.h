@@ -98,6 +98,9 @@ class EventLoop final : public Scheduler {
   // ready before it. Its watcher may then get an EPOLLIN event although it has read everything.
   void prioritize_descriptor(int descriptor);
   void unwatch_descriptor(int descriptor);
+  // For the child of a fork: closes the watched descriptors and the loop's own, without a change to
+  // the parent's epoll instance. The loop and its users must never be used or destroyed afterwards.
+  void close_inherited_descriptors();
 
   void add_output_queue(OutputQueue& queue) { output_queues_.push_back(&queue); }
   void remove_output_queue(OutputQueue& queue) { std::erase(output_queues_, &queue); }

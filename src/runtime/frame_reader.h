@@ -47,6 +47,10 @@ class FrameReader {
   }
 
   size_t get_allocated_bytes() const { return buffer_.capacity; }
+  // Returns the length of the incomplete frame; 0 if there is none, or if its header is incomplete.
+  size_t get_announced_length() const {
+    return size_ < kFrameHeaderBytes ? 0 : load_message_length(buffer_.data.get());
+  }
 
  private:
   Frame assemble_frame(ByteView& input, size_t max_length, BufferCache* cache);

@@ -39,6 +39,50 @@ char* FramedConnection::append_message(size_t size) {
   return append_without_limits(size);
 }
 
+bool FramedConnection::check_send_capacity(size_t message_bytes, size_t max_queued_bytes) {
+  if (get_queued_bytes() >= max_queued_bytes) {
+    drain_bytes_ = max_queued_bytes / 2 + 1;
+    return false;
+  }
+  return message_bytes < kLargeMessageBytes || set_.check_output_memory(id_);
+}
+
+void FramedConnection::record_output_progress() {
+  has_output_progress_ = true;
+  if (drain_bytes_ == 0 || get_queued_bytes() >= drain_bytes_) return;
+  drain_bytes_ = 0;
+  set_.schedule_drain_call(id_);
+}
+
+void FramedConnection::reserve_input_memory() {
+  const size_t length = frame_reader_.get_announced_length();
+  if (length < kLargeMessageBytes || reserved_input_bytes_ != 0 || is_input_paused_) return;
+  is_input_paused_ = !set_.check_input_memory(id_);
+  if (is_input_paused_) return;
+  reserved_input_bytes_ = length;
+  set_.update_reserved_bytes(0, length);
+}
+
+void FramedConnection::release_input_memory() {
+  set_.update_reserved_bytes(std::exchange(reserved_input_bytes_, 0), 0);
+}
+
+void FramedConnection::admit_input() {
+  if (!std::exchange(is_input_paused_, false) || is_closed_) return;
+  has_input_progress_ = true;
+  reserved_input_bytes_ = frame_reader_.get_announced_length();
+  set_.update_reserved_bytes(0, reserved_input_bytes_);
+  resume_input();
+}
+
+bool FramedConnection::check_for_stall() {
+  const bool awaits_input = reserved_input_bytes_ != 0 && !has_output_backlog();
+  const bool awaits_output = is_accepted_ && get_queued_bytes() >= kLargeMessageBytes;
+  const bool had_input_progress = std::exchange(has_input_progress_, !awaits_input);
+  const bool had_output_progress = std::exchange(has_output_progress_, !awaits_output);
+  return (awaits_input && !had_input_progress) || (awaits_output && !had_output_progress);
+}
+
 char* FramedConnection::append_without_limits(size_t size) {
   if (is_closed_) send_queue_.clear();
   schedule_flush();
@@ -70,6 +114,7 @@ void FramedConnection::release_buffers() {
   send_queue_.clear();
   set_.update_frame_bytes(frame_reader_.get_allocated_bytes(), 0);
   frame_reader_ = {};
+  release_input_memory();
 }
 
 void FramedConnection::start_handshake_timer() {
@@ -90,13 +135,18 @@ void FramedConnection::schedule_flush() {
 }
 
 bool FramedConnection::deliver_messages(ByteView input) {
+  has_input_progress_ = true;
   while (!input.empty()) {
     const size_t max_length = is_unidentified_ ? kMaxFirstMessageBytes : kMaxMessageBytes;
     const size_t old_frame_bytes = frame_reader_.get_allocated_bytes();
     BufferCache& cache = set_.get_chunk_pool().get_buffer_cache();
     FrameReader::Frame frame = frame_reader_.read_frame(input, max_length, &cache);
     set_.update_frame_bytes(old_frame_bytes, frame_reader_.get_allocated_bytes());
-    if (frame.outcome == FrameReader::Outcome::kIncomplete) break;
+    if (frame.outcome == FrameReader::Outcome::kIncomplete) {
+      reserve_input_memory();
+      break;
+    }
+    if (reserved_input_bytes_ != 0) release_input_memory();
     if (frame.outcome == FrameReader::Outcome::kTooLarge) {
       fail(make_error(StatusCode::kInvalidArgument, "message too large: size={} limit={}",
                       frame.length, max_length));

@@ -17,6 +17,7 @@ class FramedConnection : public Connection {
   void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
   char* append_message(size_t size) override;
   size_t get_queued_bytes() const override { return send_queue_.get_size(); }
+  bool check_send_capacity(size_t message_bytes, size_t max_queued_bytes) final;
 
   // Like append_message, but closes no connection. The caller bounds the queue, and only
   // max_buffer_bytes applies to it, after the next read.
@@ -25,6 +26,12 @@ class FramedConnection : public Connection {
   void fail(const Status& reason);
   // Only ConnectionSet calls this. It calls no handler.
   void flush_output();
+  // These two are also for ConnectionSet.
+  // Reserves the memory for the message that paused the input, and continues to read.
+  void admit_input();
+  // Returns whether the connection holds memory for a large message, and its peer has moved no byte
+  // of that message since the previous call.
+  bool check_for_stall();
   // Passes on as much of the send queue as the transport takes. Precondition: !is_closed().
   virtual void write_output() = 0;
 
@@ -40,28 +47,38 @@ class FramedConnection : public Connection {
   virtual std::string get_peer_name() const = 0;
 
  protected:
-  // While an accepted connection has this much output queued, it takes further input only as that
-  // drains. An outgoing connection always does, so two peers cannot block each other.
-  static constexpr size_t kBackpressureBytes = size_t{4} << 20;
-
   // An accepted connection is unidentified, and has a handshake timer, until its first message.
   FramedConnection(ConnectionSet& set, bool is_accepted, FlushPhase flush_phase);
 
   // Called once, by close_connection.
   virtual void close_transport() = 0;
   virtual void release_buffers();
+  // Called when is_input_paused() has become false.
+  virtual void resume_input() = 0;
 
   ConnectionSet& get_set() { return set_; }
   ByteQueue& get_send_queue() { return send_queue_; }
   void start_handshake_timer();
   void finish_handshake();
   void schedule_flush();
+  // While an accepted connection has a long send queue, it takes further input only as that drains.
+  // An outgoing connection always does, so two peers cannot block each other.
+  bool has_output_backlog() const {
+    return is_accepted_ && get_queued_bytes() >= kSendBacklogBytes;
+  }
+  // True while a large incoming message waits for memory. The transport must then limit its input.
+  bool is_input_paused() const { return is_input_paused_; }
+  // Call this after the transport has taken output.
+  void record_output_progress();
   // Returns false if the connection was closed or destroyed meanwhile.
   bool deliver_messages(ByteView input);
   // Calls no handler, now or later. The destructor of a subclass must call this.
   void close_connection();
 
  private:
+  void reserve_input_memory();
+  void release_input_memory();
+
   // The members that every message touches come first.
   ConnectionSet& set_;
   ConnectionHandler* handler_ = nullptr;
@@ -71,6 +88,11 @@ class FramedConnection : public Connection {
   bool is_unidentified_;
   bool is_closed_ = false;
   bool is_flush_scheduled_ = false;
+  bool is_input_paused_ = false;
+  bool has_input_progress_ = true;
+  bool has_output_progress_ = true;
+  uint32_t drain_bytes_ = 0;  // If not 0, handle_drain is due once the send queue is shorter.
+  uint32_t reserved_input_bytes_ = 0;
   FrameReader frame_reader_;
   ByteQueue send_queue_;
 

@@ -68,14 +68,16 @@ class StreamLink::Stream final : public FramedConnection {
       send_link_message(connection, LinkFrame{LinkFrameType::kData, stream_id_, 0, payload});
       credit_bytes_ -= payload.size();
       queue.remove_prefix(payload.size());
+      record_output_progress();
       link_->handle_output();
     }
-    const bool has_backlog = is_accepted() && queue.get_size() >= kBackpressureBytes;
-    if (uncredited_bytes_ >= kMinCreditBytes && !has_backlog) {
+    if (uncredited_bytes_ >= kMinCreditBytes && !has_output_backlog() && !is_input_paused()) {
       send_link_message(connection, LinkFrame{LinkFrameType::kCredit, stream_id_,
                                               std::exchange(uncredited_bytes_, 0)});
     }
   }
+
+  void resume_input() override { schedule_flush(); }
 
   void close_transport() override {
     if (link_ == nullptr) return;

@@ -113,7 +113,7 @@ void TcpConnection::rearm_socket() {
 void TcpConnection::read_socket(uint32_t events) {
   std::span<char> buffer = get_set().get_read_buffer();
   buffer = buffer.first(std::min(buffer.size(), get_max_read_bytes()));
-  if (buffer.empty()) return;
+  if (buffer.empty() || is_input_paused()) return;
   const ssize_t size = recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
   if (size == 0) return fail({StatusCode::kUnavailable, "connection closed by the peer"});
   if (size < 0) {
@@ -139,6 +139,7 @@ void TcpConnection::write_socket() {
     const ssize_t size = send_vectors(descriptor_.get(), vectors);
     if (size >= 0) {
       queue.remove_prefix(size);
+      record_output_progress();
       is_write_blocked_ = static_cast<size_t>(size) < get_total_size(vectors);
     } else if (errno == EAGAIN) {
       is_write_blocked_ = true;
@@ -153,8 +154,7 @@ void TcpConnection::write_socket() {
 void TcpConnection::update_events() {
   if (!is_open_) return;
   uint32_t events = 0;
-  const bool has_backlog = is_write_blocked_ && get_queued_bytes() >= kBackpressureBytes;
-  if (!is_accepted() || !has_backlog) events |= kReadEvents;
+  if (!is_write_blocked_ || !has_output_backlog()) events |= kReadEvents;
   if (is_write_blocked_) events |= kWriteEvents;
   if (events == std::exchange(watched_events_, events)) return;
   get_set().get_loop().change_events(descriptor_.get(), events);

@@ -43,6 +43,7 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
  private:
   void write_output() final;
   void close_transport() final;
+  void resume_input() final { rearm_socket(); }
   void handle_events(uint32_t events) override;
   void watch_socket(FileDescriptor descriptor, uint32_t events);
   void read_socket(uint32_t events);

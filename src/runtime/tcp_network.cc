@@ -1,6 +1,5 @@
 #include "runtime/tcp_network.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
@@ -10,26 +9,23 @@
 
 #include "base/errors.h"
 #include "runtime/connection_set.h"
+#include "runtime/host_resolver.h"
 #include "runtime/socket.h"
 #include "runtime/stream_acceptor.h"
 #include "runtime/tcp_connection.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tls_connection.h"
-#include "runtime/worker_pool.h"
 
 namespace minitx {
 namespace {
 
-constexpr size_t kMaxResolverThreadCount = 4;
 constexpr int kPreallocatedDescriptorCount = 16384;
 
 class LinuxTcpNetwork final : public TcpNetwork {
  public:
   LinuxTcpNetwork(EventLoop& loop, const NetworkOptions& options,
                   std::unique_ptr<TlsContext> tls_context)
-      : tls_context_(std::move(tls_context)),
-        connections_(loop, options),
-        lookups_(loop, resolver_pool_) {}
+      : tls_context_(std::move(tls_context)), connections_(loop, options), resolver_(loop) {}
 
   std::unique_ptr<Connection> connect(const std::string& address,
                                       ConnectionHandler& handler) override {
@@ -45,12 +41,18 @@ class LinuxTcpNetwork final : public TcpNetwork {
     const auto parsed_address = check_address(address);
     if (!parsed_address.ok()) {
       connection->fail(parsed_address.status());
-    } else if (const auto socket_address = convert_numeric_address(*parsed_address)) {
-      connection->start_connect(*socket_address);
-    } else {
-      connect_after_lookup(address, *parsed_address, connection->get_id());
+      return connection;
     }
+    resolver_.resolve_address(*parsed_address, [this, connection_id = connection->get_id()](
+                                                   const StatusOr<SocketAddress>& socket_address) {
+      finish_lookup(connection_id, socket_address);
+    });
     return connection;
+  }
+
+  void prepare_route(const std::string& address) override {
+    const auto parsed_address = check_address(address);
+    if (parsed_address.ok()) resolver_.prefetch_host(parsed_address->host);
   }
 
   StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
@@ -104,43 +106,21 @@ class LinuxTcpNetwork final : public TcpNetwork {
     return create_listening_socket(socket_address);
   }
 
-  // Connections to one address share a lookup, so retries cannot pile up behind a slow resolver.
-  void connect_after_lookup(const std::string& address, const HostAndPort& parsed_address,
-                            ConnectionId connection_id) {
-    auto [entry, is_new] = waiting_ids_.try_emplace(address);
-    entry->second.push_back(connection_id);
-    if (!is_new) return;
-    auto result = std::make_shared<SocketAddress>();
-    lookups_.start_operation(
-        [parsed_address, result] {
-          const auto socket_address = resolve_address(parsed_address);
-          if (socket_address.ok()) *result = *socket_address;
-          return socket_address.status();
-        },
-        [this, address, result](const Status& status) { finish_lookup(address, status, *result); });
-  }
-
-  void finish_lookup(const std::string& address, const Status& status,
-                     const SocketAddress& socket_address) {
-    const auto entry = waiting_ids_.extract(address);
-    for (const ConnectionId connection_id : entry.mapped()) {
-      // Only open_connection adds waiting ids, and ids are never reused.
-      auto* connection = static_cast<TcpConnection*>(connections_.find_connection(connection_id));
-      if (connection == nullptr) continue;
-      if (status.ok()) {
-        connection->start_connect(socket_address);
-      } else {
-        connection->fail(status);
-      }
+  void finish_lookup(ConnectionId connection_id, const StatusOr<SocketAddress>& socket_address) {
+    // Ids are never reused, so this is the connection that open_connection created.
+    auto* connection = static_cast<TcpConnection*>(connections_.find_connection(connection_id));
+    if (connection == nullptr) return;
+    if (socket_address.ok()) {
+      connection->start_connect(*socket_address);
+    } else {
+      connection->fail(socket_address.status());
     }
   }
 
   std::unique_ptr<TlsContext> tls_context_;  // Null without TLS.
   ConnectionSet connections_;
   StreamAcceptor stream_acceptor_{connections_};
-  absl::flat_hash_map<std::string, std::vector<ConnectionId>> waiting_ids_;  // By address.
-  WorkerPool resolver_pool_{kMaxResolverThreadCount};
-  OperationGroup lookups_;
+  HostResolver resolver_;
 };
 
 }  // namespace

@@ -28,7 +28,7 @@ struct NetworkOptions {
   size_t max_buffer_bytes = 16 * kMaxMessageBytes;
   // Bounds connecting, and the wait for the first message of an accepted connection.
   Duration handshake_timeout = 10s;
-  // Whether a server issues and accepts session tickets; docs/security.md has the trade-off.
+  // Whether a server issues and accepts session tickets.
   bool tls_resumption = true;
   // Whether listeners also accept the streams of proxies; see runtime/stream_acceptor.h.
   bool accepts_streams = false;

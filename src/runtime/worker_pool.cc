@@ -1,10 +1,9 @@
 #include "runtime/worker_pool.h"
 
-#include <csignal>
-#include <system_error>
 #include <utility>
 
 #include "base/errors.h"
+#include "runtime/background_thread.h"
 
 namespace minitx {
 
@@ -38,23 +37,18 @@ void WorkerPool::submit_task(Task task, TaskPriority priority) {
 }
 
 void WorkerPool::start_worker() {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
-  try {
-    worker.thread = std::thread([this, &worker] { run_worker(worker); });
-  } catch (const std::system_error& error) {
-    // The running workers take the task.
-    workers_.pop_back();
-    MINITX_CHECK(!workers_.empty(), "cannot start a worker thread: {}", error.what());
+  auto thread = start_background_thread("minitx-worker", [this, &worker] { run_worker(worker); });
+  if (thread.ok()) {
+    worker.thread = *std::move(thread);
+    return;
   }
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  // The running workers take the task.
+  workers_.pop_back();
+  MINITX_CHECK(!workers_.empty(), "{}", thread.status().message());
 }
 
 void WorkerPool::run_worker(Worker& worker) {
-  pthread_setname_np(pthread_self(), "minitx-worker");
   std::unique_lock lock(mutex_);
   while (!tasks_.empty() || !is_stopping_) {
     if (tasks_.empty()) {

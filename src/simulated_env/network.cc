@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 
 #include "base/errors.h"
 #include "simulated_env/process.h"
@@ -27,6 +28,8 @@ struct SimulatedNetwork::Socket {
   bool has_lost_peer = false;
   std::vector<Bytes> unsent_messages;
   size_t unsent_bytes = 0;
+  // If set, the handler awaits handle_drain, which is due at this many queued bytes.
+  std::optional<size_t> drain_bytes;
 
   std::deque<Message> inbound_messages;
   size_t inbound_bytes = 0;
@@ -61,11 +64,12 @@ class SimulatedNetwork::SocketConnection final : public Connection {
     return socket_->unsent_messages.emplace_back(size, '\0').data();
   }
 
-  size_t get_queued_bytes() const override {
-    const SocketPointer peer = socket_->peer.lock();
-    const size_t in_flight = peer ? peer->inbound_bytes : 0;
-    return socket_->unsent_bytes + in_flight -
-           std::min(in_flight, network_.options_.socket_buffer_bytes);
+  size_t get_queued_bytes() const override { return network_.get_queued_bytes(*socket_); }
+
+  bool check_send_capacity(size_t /*message_bytes*/, size_t max_queued_bytes) override {
+    if (get_queued_bytes() < max_queued_bytes) return true;
+    socket_->drain_bytes = max_queued_bytes / 2;
+    return false;
   }
 
   Credential get_peer_credential() const override {
@@ -260,6 +264,24 @@ void SimulatedNetwork::send_messages(Socket& socket) {
   }
   socket.unsent_messages.clear();
   socket.unsent_bytes = 0;
+  report_drain(socket);
+}
+
+size_t SimulatedNetwork::get_queued_bytes(const Socket& socket) const {
+  const SocketPointer peer = socket.peer.lock();
+  const size_t in_flight = peer ? peer->inbound_bytes : 0;
+  return socket.unsent_bytes + in_flight - std::min(in_flight, options_.socket_buffer_bytes);
+}
+
+void SimulatedNetwork::report_drain(Socket& socket) {
+  if (!socket.drain_bytes || socket.process == nullptr ||
+      get_queued_bytes(socket) > *socket.drain_bytes) {
+    return;
+  }
+  socket.drain_bytes.reset();
+  socket.process->post_event(world_.get_time(), [pointer = sockets_.at(socket.id)] {
+    if (pointer->process != nullptr) pointer->handler->handle_drain();
+  });
 }
 
 void SimulatedNetwork::close_socket(Socket& socket) {
@@ -314,6 +336,7 @@ void SimulatedNetwork::deliver_messages(const SocketPointer& receiver, WorldTime
     const Bytes data = std::move(messages.front().data);
     messages.pop_front();
     receiver->inbound_bytes -= data.size();
+    if (const SocketPointer sender = receiver->peer.lock()) report_drain(*sender);
     ++delivered_message_count_;
     world_.add_to_digest(data);
     notify_observers(*receiver, data, true);

@@ -109,6 +109,8 @@ class SimulatedNetwork {
   void open_connection(const SocketPointer& client, const std::string& address);
   void accept_connection(const SocketPointer& client, const Port& port);
   void send_messages(Socket& socket);
+  size_t get_queued_bytes(const Socket& socket) const;
+  void report_drain(Socket& socket);
   void close_socket(Socket& socket);
   void send_close(const SocketPointer& receiver, const char* reason);
   void reset_socket(const SocketPointer& socket, const char* reason);

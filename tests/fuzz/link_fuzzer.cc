@@ -38,6 +38,7 @@ class MemoryConnection final : public FramedConnection {
 
  private:
   void close_transport() override {}
+  void resume_input() override {}
 };
 
 class ClientLink final : public StreamLink {

@@ -47,7 +47,10 @@ Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replie
       reservations_(locks_, context.scheduler, [this] { run_ready_waiters(); }),
       evaluator_(context, locks_),
       backlog_(context.scheduler, context.settings.max_requests_per_pass,
-               [this](const AttemptId& id) { examine_deferred_request(id); }) {}
+               [this](const AttemptId& id) { resume_request(id, Request::Stage::kInBacklog); }),
+      output_gate_(context, replies, [this](const AttemptId& id) {
+        resume_request(id, Request::Stage::kAwaitingOutput);
+      }) {}
 
 bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
   Request& request = requests_.start_request();
@@ -126,9 +129,9 @@ Status Executor::check_peers(const Request& request) {
   return {};
 }
 
-void Executor::examine_deferred_request(const AttemptId& attempt_id) {
+void Executor::resume_request(const AttemptId& attempt_id, Request::Stage stage) {
   Request* request = requests_.find_request(attempt_id);
-  if (request == nullptr || request->stage != Request::Stage::kInBacklog) return;
+  if (request == nullptr || request->stage != stage) return;
   examine_request(*request);
   run_ready_waiters();
 }
@@ -147,6 +150,10 @@ void Executor::examine_request(Request& request, bool has_turn) {
   if (!load_items(prepare, context_.state.get_image()) || !status.ok()) {
     enter_stage(request, Request::Stage::kAwaitingResource);
     resource_waiters_.insert(request.priority);
+    return locks_.release_locks(request);
+  }
+  if (!output_gate_.admit_request(request)) {
+    enter_stage(request, Request::Stage::kAwaitingOutput);
     return locks_.release_locks(request);
   }
 
@@ -400,6 +407,7 @@ std::vector<AttemptId> Executor::close_connection(ClientId client_id, Token toke
       finish_request(request);
     }
   }
+  output_gate_.remove_connection(token);
   reservations_.release_client_reservations(client_id);
   run_ready_waiters();
   return vote_ids;
@@ -443,6 +451,7 @@ void Executor::handle_persisted_lsn(NodeId node_id) {
 }
 
 void Executor::handle_resource_progress() {
+  output_gate_.resume_all_connections();
   if (resource_waiters_.empty()) return;
   for (const Priority& priority : std::exchange(resource_waiters_, {})) {
     examine_request(*requests_.find_request(priority.attempt_id));

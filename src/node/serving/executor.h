@@ -6,6 +6,7 @@
 #include "node/locking/reservations.h"
 #include "node/serving/contention_monitor.h"
 #include "node/serving/evaluator.h"
+#include "node/serving/output_gate.h"
 #include "node/serving/reply_queue.h"
 #include "node/serving/request_backlog.h"
 #include "node/serving/request_table.h"
@@ -45,8 +46,9 @@ class Executor {
   // Aborts the votes that have a lost point, and wakes the requests that await one.
   void handle_failure_entries();
   void handle_persisted_lsn(NodeId node_id);
-  // Wakes the requests that await image pages or space in the log.
+  // Wakes the requests that await image pages, space in the log, or the departure of held replies.
   void handle_resource_progress();
+  void handle_drain(Token token) { output_gate_.resume_connection(token); }
 
   const RequestTable& get_requests() const { return requests_; }
   bool has_reservation(const Request& request) const;
@@ -60,7 +62,7 @@ class Executor {
  private:
   Status check_admission(const Request& request) const;
   Status check_peers(const Request& request);
-  void examine_deferred_request(const AttemptId& attempt_id);
+  void resume_request(const AttemptId& attempt_id, Request::Stage stage);
   void examine_request(Request& request, bool has_turn = false);
   bool collect_dependencies(Request& request, bool has_new_record);
   void execute_request(Request& request);
@@ -87,6 +89,7 @@ class Executor {
   std::vector<ByteView> read_parts_;  // Views of the image, in execute_request.
   RequestTable requests_;
   RequestBacklog backlog_;
+  OutputGate output_gate_;
   PointWaiters<AttemptId> point_waiters_;
   absl::btree_set<Priority> resource_waiters_;
   Timer waiter_timer_{context_.scheduler};  // Pending while ready waiters await the next pass.

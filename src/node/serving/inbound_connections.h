@@ -15,9 +15,10 @@ class InboundConnection;
 class InboundObserver {
  public:
   virtual ~InboundObserver() = default;
-  // Both may destroy `connection`.
+  // Each may destroy `connection`.
   virtual void handle_message(InboundConnection& connection, ByteView message) = 0;
   virtual void handle_close(InboundConnection& connection) = 0;
+  virtual void handle_drain(InboundConnection& connection) = 0;
 };
 
 class InboundConnection final : private ConnectionHandler {
@@ -61,12 +62,15 @@ class InboundConnection final : private ConnectionHandler {
 
   // The highest persisted LSN that a message on this connection has carried.
   Lsn reported_lsn = 0;
+  // The data of its replies in the ReplyQueue, except those within kMaxUncountedReplyBytes.
+  size_t held_reply_bytes = 0;
 
  private:
   static constexpr size_t kMaxForbiddenSequenceCount = 4096;
 
   void handle_message(ByteView message) override { observer_.handle_message(*this, message); }
   void handle_close(const Status& /*reason*/) override { observer_.handle_close(*this); }
+  void handle_drain() override { observer_.handle_drain(*this); }
 
   Channel channel_;
   InboundObserver& observer_;

@@ -4,9 +4,13 @@
 
 namespace minitx {
 
-size_t ReplyQueue::get_memory_bytes(const HeldReply& held_reply) {
-  return sizeof(held_reply) +
-         (held_reply.reply ? sizeof(Reply) + held_reply.reply->data.size() : 0);
+void ReplyQueue::count_held_bytes(const HeldReply& held_reply, int sign) {
+  const size_t data_bytes = held_reply.reply ? held_reply.reply->data.size() : 0;
+  held_bytes_ += sign * (sizeof(held_reply) + (held_reply.reply ? sizeof(Reply) : 0) + data_bytes);
+  if (data_bytes <= kMaxUncountedReplyBytes) return;
+  if (InboundConnection* connection = find_connection(connections_, held_reply.token)) {
+    connection->held_reply_bytes += sign * data_bytes;
+  }
 }
 
 std::unique_ptr<Reply> ReplyQueue::create_reply(const AttemptId& attempt_id, Verdict verdict) {
@@ -62,7 +66,7 @@ ReplyQueue::Queue::iterator ReplyQueue::find_position(Queue& queue, Lsn lsn) {
 
 void ReplyQueue::hold_reply(Queue& queue, HeldReply&& held_reply, DataParts data_parts) {
   for (const ByteView part : data_parts) held_reply.reply->data += part;
-  held_bytes_ += get_memory_bytes(held_reply);
+  count_held_bytes(held_reply, 1);
   if (queue.empty() || queue.back().lsn <= held_reply.lsn) {
     queue.push_back(std::move(held_reply));
   } else {
@@ -111,7 +115,7 @@ void ReplyQueue::expedite_vote(const AttemptId& attempt_id, Lsn lsn) {
       continue;
     HeldReply held_reply = std::move(*entry);
     queue.erase(entry);
-    held_bytes_ -= get_memory_bytes(held_reply);
+    count_held_bytes(held_reply, -1);
     send_when_replicated(std::move(held_reply));
     return;
   }
@@ -132,7 +136,7 @@ void ReplyQueue::send_watermark(InboundConnection& connection) {
 
 void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {
   while (!queue.empty() && queue.front().lsn <= end_lsn) {
-    held_bytes_ -= get_memory_bytes(queue.front());
+    count_held_bytes(queue.front(), -1);
     send_when_replicated(std::move(queue.front()));
     queue.pop_front();
   }

@@ -13,6 +13,9 @@
 
 namespace minitx {
 
+// A reply of this size needs no more memory than its waiting request would.
+inline constexpr size_t kMaxUncountedReplyBytes = 1024;
+
 // Where to record the time from `arrival_time` until the reply leaves, if anywhere.
 struct ReplyTiming {
   LatencyHistogram* histogram = nullptr;
@@ -50,6 +53,7 @@ class ReplyQueue {
   void handle_log_progress();
 
   bool is_awaiting_replication() const { return !awaiting_replication_.empty(); }
+  const InboundConnections& get_connections() const { return connections_; }
   size_t get_held_bytes() const { return held_bytes_; }
 
  private:
@@ -66,7 +70,8 @@ class ReplyQueue {
   // By `lsn`. Nearly every insertion is at the end.
   using Queue = std::deque<HeldReply>;
 
-  static size_t get_memory_bytes(const HeldReply& held_reply);
+  // `sign` is 1 when the reply enters a queue, and -1 when it leaves.
+  void count_held_bytes(const HeldReply& held_reply, int sign);
   static Queue::iterator find_position(Queue& queue, Lsn lsn);
   void hold_reply(Queue& queue, HeldReply&& held_reply, DataParts data_parts);
   void release_replies(Queue& queue, Lsn end_lsn);

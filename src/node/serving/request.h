@@ -15,6 +15,7 @@ struct Request : LockOwner {
     kAwaitingLocks,
     kAwaitingPoints,    // It would inherit points that are too old or too many.
     kAwaitingResource,  // Image pages, or space in the log.
+    kAwaitingOutput,    // In the OutputGate.
     kVoted,
   };
 

@@ -1,0 +1,120 @@
+#include "runtime/host_resolver.h"
+
+#include <algorithm>
+#include <deque>
+#include <mutex>
+#include <utility>
+
+#include "runtime/background_thread.h"
+
+namespace minitx {
+namespace {
+
+constexpr size_t kMaxThreadCount = 4;
+// A connection starts a lookup only if the last one of its host ended this long ago.
+constexpr Duration kRefreshInterval = 1s;
+// For the hosts that have no address yet.
+constexpr Duration kRetryInterval = 5s;
+
+}  // namespace
+
+struct HostResolver::LookupQueue {
+  // Requires the mutex.
+  static void post_result(const std::shared_ptr<LookupQueue>& queue, std::string host,
+                          StatusOr<SocketAddress> address) {
+    if (queue->resolver == nullptr) return;
+    queue->resolver->loop_.post_task([queue, host = std::move(host), address = std::move(address)] {
+      // Only a thread that runs the loop changes `resolver`.
+      if (queue->resolver != nullptr) queue->resolver->finish_lookup(host, address);
+    });
+  }
+
+  std::mutex mutex;
+  HostResolver* resolver = nullptr;  // Null once destroyed.
+  std::deque<std::string> hosts;
+  size_t thread_count = 0;
+};
+
+HostResolver::HostResolver(EventLoop& loop) : loop_(loop), queue_(std::make_shared<LookupQueue>()) {
+  queue_->resolver = this;
+}
+
+HostResolver::~HostResolver() {
+  const std::lock_guard lock(queue_->mutex);
+  queue_->resolver = nullptr;
+  queue_->hosts.clear();
+}
+
+void HostResolver::resolve_address(const HostAndPort& address, Callback callback) {
+  Entry& entry = get_entry(address.host);
+  if (!entry.address) entry.waiters.emplace_back(address.port, std::exchange(callback, nullptr));
+  if (entry.refresh_time <= loop_.get_time() ||
+      (!entry.address && entry.refresh_time != TimePoint::max())) {
+    start_lookup(address.host, entry);
+  }
+  if (entry.address) return callback(entry.address->copy_with_port(address.port));
+  // A connection waits for this lookup, so it precedes the prefetches.
+  const std::lock_guard lock(queue_->mutex);
+  std::ranges::stable_partition(queue_->hosts,
+                                [&](const std::string& host) { return host == address.host; });
+}
+
+void HostResolver::prefetch_host(const std::string& host) {
+  Entry& entry = get_entry(host);
+  if (!entry.address && entry.refresh_time <= loop_.get_time()) start_lookup(host, entry);
+}
+
+HostResolver::Entry& HostResolver::get_entry(const std::string& host) {
+  const auto [position, is_new] = entries_.try_emplace(host);
+  Entry& entry = position->second;
+  if (is_new) {
+    entry.address = convert_numeric_address({host, 0});
+    entry.refresh_time = entry.address ? TimePoint::max() : TimePoint::min();
+  }
+  return entry;
+}
+
+void HostResolver::start_lookup(const std::string& host, Entry& entry) {
+  entry.refresh_time = TimePoint::max();
+  const std::lock_guard lock(queue_->mutex);
+  if (queue_->thread_count < kMaxThreadCount) {
+    auto thread =
+        start_background_thread("minitx-resolver", [queue = queue_] { run_lookups(queue); });
+    if (thread.ok()) {
+      thread->detach();
+      ++queue_->thread_count;
+    } else if (queue_->thread_count == 0) {
+      return LookupQueue::post_result(queue_, host, thread.status());
+    }
+  }
+  queue_->hosts.push_back(host);
+}
+
+void HostResolver::run_lookups(const std::shared_ptr<LookupQueue>& queue) {
+  std::unique_lock lock(queue->mutex);
+  while (!queue->hosts.empty()) {
+    std::string host = std::move(queue->hosts.front());
+    queue->hosts.pop_front();
+    lock.unlock();
+    StatusOr<SocketAddress> address = minitx::resolve_address({host, 0});
+    lock.lock();
+    LookupQueue::post_result(queue, std::move(host), std::move(address));
+  }
+  --queue->thread_count;
+}
+
+void HostResolver::finish_lookup(const std::string& host, const StatusOr<SocketAddress>& address) {
+  Entry& entry = entries_.at(host);
+  entry.refresh_time = loop_.get_time() + kRefreshInterval;
+  if (address.ok()) entry.address = *address;
+  if (!entry.address && !retry_timer_.is_pending()) {
+    retry_timer_.start_after(kRetryInterval, [this] {
+      for (const auto& [known_host, known_entry] : entries_) prefetch_host(known_host);
+    });
+  }
+  for (auto& [port, callback] : std::exchange(entry.waiters, {})) {
+    callback(address.ok() ? address->copy_with_port(port) : address);
+  }
+}
+
+}  // namespace minitx
