@@ -21,19 +21,13 @@ int verify_pinned_certificate(X509_STORE_CTX* store_context, void* pinned_certif
   return 0;
 }
 
-SSL_TICKET_RETURN handle_decrypted_ticket(SSL* ssl, SSL_SESSION* session,
+// A client keeps one ticket for all servers, so a resumed connection needs no new one.
+SSL_TICKET_RETURN handle_decrypted_ticket(SSL* /*ssl*/, SSL_SESSION* /*session*/,
                                           const unsigned char* /*key_name*/,
                                           size_t /*key_name_size*/, SSL_TICKET_STATUS status,
                                           void* /*argument*/) {
-  if (status != SSL_TICKET_SUCCESS && status != SSL_TICKET_SUCCESS_RENEW) {
-    return SSL_TICKET_RETURN_IGNORE_RENEW;
-  }
-  // OpenSSL rejects an expired ticket after this callback, and then needs the key exchange.
-  const long age_seconds = time(nullptr) - SSL_SESSION_get_time(session);
-  if (age_seconds >= SSL_SESSION_get_timeout(session) - 60) return SSL_TICKET_RETURN_IGNORE_RENEW;
-  // OpenSSL 3.0 skips the key exchange only if the two sides share no group.
-  if (SSL_set1_groups_list(ssl, "X448") != 1) return SSL_TICKET_RETURN_ABORT;
-  return SSL_TICKET_RETURN_USE;
+  const bool is_valid = status == SSL_TICKET_SUCCESS || status == SSL_TICKET_SUCCESS_RENEW;
+  return is_valid ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_IGNORE_RENEW;
 }
 
 void enable_tickets(SSL_CTX* context, ByteView cluster_token) {
@@ -65,7 +59,8 @@ OpenSslPointer<SSL_CTX> create_ssl_context(const Credentials& credentials,
   SSL_CTX_clear_options(raw, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_session_cache_mode(raw, SSL_SESS_CACHE_CLIENT | SSL_SESS_CACHE_NO_INTERNAL);
   SSL_CTX_set_cert_verify_callback(raw, verify_pinned_certificate, credentials.certificate.get());
-  if (is_resumption_enabled) SSL_CTX_set_options(raw, SSL_OP_ALLOW_NO_DHE_KEX);
+  // Forward secrecy for resumed connections too, whatever the system's openssl.cnf allows.
+  SSL_CTX_clear_options(raw, SSL_OP_ALLOW_NO_DHE_KEX);
   if (credentials.private_key != nullptr) {
     MINITX_CHECK_OPENSSL(SSL_CTX_use_certificate(raw, credentials.certificate.get()) &&
                          SSL_CTX_use_PrivateKey(raw, credentials.private_key.get()));

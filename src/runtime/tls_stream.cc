@@ -37,6 +37,13 @@ Status TlsStream::advance_handshake(ByteView input) {
   return describe_failure("handshake");
 }
 
+bool TlsStream::has_forward_secrecy() const {
+  EVP_PKEY* key = nullptr;
+  const bool has_key = SSL_get_peer_tmp_key(ssl_.get(), &key) == 1;
+  EVP_PKEY_free(key);
+  return has_key;
+}
+
 StatusOr<size_t> TlsStream::encrypt_record(ByteView plaintext, ByteQueue& output,
                                            uint32_t max_records_per_key) {
   if (record_count_ >= max_records_per_key) [[unlikely]] {

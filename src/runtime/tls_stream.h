@@ -32,6 +32,8 @@ class TlsStream {
 
   // The remaining functions require is_handshake_finished().
   bool is_resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
+  // Returns whether the handshake had an ephemeral key exchange.
+  bool has_forward_secrecy() const;
   // Returns the received bytes that follow the handshake.
   Bytes take_remaining_input() { return std::exchange(remaining_input_, {}); }
   // Appends one record with a prefix of `plaintext` to `output`, and returns the prefix's size.

@@ -198,6 +198,14 @@ TEST_F(TlsStreamTest, EveryServerOfTheClusterResumesOneTicket) {
   }
 }
 
+TEST_F(TlsStreamTest, AResumedConnectionHasAKeyExchangeEvenIfTheClientOffersToSkipIt) {
+  SSL_CTX_set_options(client_context_.get(), SSL_OP_ALLOW_NO_DHE_KEX);
+  connect_streams(credentials_);
+  connect_streams(credentials_);
+  ASSERT_TRUE(client_->is_resumed());
+  EXPECT_TRUE(client_->has_forward_secrecy());
+}
+
 TEST_F(TlsStreamTest, ARejectedTicketLeadsToAFullHandshake) {
   connect_streams(credentials_);
   connect_streams(credentials_, /*is_resumption_enabled=*/false);
