@@ -95,6 +95,12 @@ class LocalCluster:
     def stop(self, *arguments):
         run_minitx("down", "--dir", self.directory, *arguments)
 
+    def add_settings(self, *lines):
+        """Affects the processes and clients that start later."""
+        text = self.cluster_file.read_text()
+        assert "[settings]" in text
+        self.cluster_file.write_text(text.replace("[settings]", "\n".join(["[settings]", *lines])))
+
     def run(self, *arguments, **options):
         """Runs a command with --cluster; takes the options of run_minitx."""
         return run_minitx(*arguments, "--cluster", self.cluster_file, **options)
