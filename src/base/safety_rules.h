@@ -22,6 +22,7 @@ enum class SafetyRule : uint8_t {
   kFailureLogFirst,             // S9
   kLossCheckBeforeMerge,        // S10
   kSpeculationLimit,            // S11
+  kDurableFailures,             // S11
   kReplicateBeforeReply,        // S12
   kReadLease,                   // S13
   kLeaseExpiryBeforeFailover,   // S13

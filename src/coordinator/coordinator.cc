@@ -250,10 +250,10 @@ void Coordinator::handle_outcome(Transaction& transaction) {
 }
 
 bool Coordinator::may_acknowledge_early(const Transaction& transaction) const {
-  // A session that has its turn at a contended range must retry before the turn ends.
-  const bool has_turn = !transaction.result.failed_compares.empty() &&
-                        transaction.contention == Contention::kReserved;
-  if ((transaction.ack != Acknowledgment::kEarly && !has_turn) || transaction.is_overdue ||
+  const bool is_early_allowed =
+      transaction.ack == Acknowledgment::kEarly ||
+      (!transaction.result.committed && !is_rule_enabled(SafetyRule::kDurableFailures));
+  if (!is_early_allowed || transaction.is_overdue ||
       transaction.vector.size() > kMaxEarlyPointCount) {
     return false;
   }

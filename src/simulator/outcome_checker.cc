@@ -145,7 +145,6 @@ bool has_committed_shape(const Operation& operation) {
   const TransactionResult& result = *operation.result;
   const auto allocates = find_accesses(operation, AccessKind::kAllocate);
   return result.failed_compares.empty() && result.failed_allocations.empty() &&
-         (result.durable || operation.options.ack == Acknowledgment::kEarly) &&
          result.reads.size() == find_accesses(operation, AccessKind::kRead).size() &&
          std::equal(allocates.begin(), allocates.end(), result.allocations.begin(),
                     result.allocations.end(), [](const Access* access, const auto& bits) {
@@ -170,6 +169,10 @@ bool has_failed_shape(const Operation& operation) {
 Status check_result_shape(const Layout& layout, const Operation& operation) {
   if (!(operation.is_committed() ? has_committed_shape(operation) : has_failed_shape(operation))) {
     return report_operation("malformed_result", operation);
+  }
+  // check_outcomes then verifies that no durable result is undone or enters a rollback notice.
+  if (operation.options.ack == Acknowledgment::kDurable && !operation.result->durable) {
+    return report_operation("unrequested_early_result", operation);
   }
   for (const auto& [access, data] : get_shown_bytes(operation)) {
     if (data.size() != layout.get_length(access->range)) {

@@ -23,6 +23,7 @@ inline const std::map<std::string, SafetyRule> kSafetyRulesByName = {
     {"failure_log_first", SafetyRule::kFailureLogFirst},
     {"loss_check_before_merge", SafetyRule::kLossCheckBeforeMerge},
     {"speculation_limit", SafetyRule::kSpeculationLimit},
+    {"durable_failures", SafetyRule::kDurableFailures},
     {"replicate_before_reply", SafetyRule::kReplicateBeforeReply},
     {"read_lease", SafetyRule::kReadLease},
     {"lease_expiry_before_failover", SafetyRule::kLeaseExpiryBeforeFailover},

@@ -47,6 +47,8 @@ class Operation:
     sequence: int
     items: list[Item]
     request_time: float
+    # The request had ack="early".
+    allows_early_result: bool = False
     # committed, failed (a compare or an allocation), aborted, rollback or unknown.
     status: str = "unknown"
     result_time: float = math.inf
@@ -187,9 +189,11 @@ class SessionParser:
             match record["event"]:
                 case "request":
                     items = [Item(*item) for item in record["items"]]
-                    session.operations.append(
-                        Operation(session.session_id, record["sequence"], items, record["time"])
+                    operation = Operation(
+                        session.session_id, record["sequence"], items, record["time"],
+                        record["early"],
                     )
+                    session.operations.append(operation)
                 case "result" | "outcome":
                     self._add_result(record)
                 case "durable":

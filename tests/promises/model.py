@@ -59,13 +59,13 @@ class Model:
 
     def execute_items(
         self, session_id: int, *items: Item, applied_nodes: list[int] | None = None,
-        **result_overrides: object,
+        early: bool = True, **result_overrides: object,
     ) -> Record:
         """Returns the result record, whose transaction_id is the operation's tag."""
         sequence = self._request_counts[session_id]
         self._request_counts[session_id] += 1
         tag = layout.get_tag(session_id, sequence)
-        self.append_record(session_id, "request", sequence=sequence, items=items)
+        self.append_record(session_id, "request", sequence=sequence, early=early, items=items)
         result = self._evaluate_items(items)
         if result["status"] == "committed":
             for node_id in get_modified_nodes(items) if applied_nodes is None else applied_nodes:

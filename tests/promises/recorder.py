@@ -16,7 +16,11 @@ from promises.history import Item
 from promises.records import RecordWriter
 from promises.workload import Workload
 
-SESSIONS_PER_CLIENT = 4
+# Per session of a client, the share of operations that ask for an early result.
+MIXED_EARLY_RATIOS = (0.3, 0.9, 0.9, 1.0)
+# One more session asks only for durable results, and retries each failed compare at once.
+EARLY_RATIOS = (*MIXED_EARLY_RATIOS, 0.0)
+SESSIONS_PER_CLIENT = len(EARLY_RATIOS)
 # Short timeouts produce unknown outcomes; long ones keep requests in flight across a fault.
 TIMEOUTS_SECONDS = (0.003, 0.05, 0.05, 0.2, 0.2, 0.2, 1.0, 3.0)
 DRAIN_TIMEOUT_SECONDS = 60.0
@@ -29,7 +33,7 @@ class RecordingSession:
         self._writer = RecordWriter(path, clock)
         self._random = random.Random()
         self._workload = Workload(client.get_node_count(), self._random)
-        self._early_ratio = (0.3, 0.9, 0.9, 1.0)[session_id % SESSIONS_PER_CLIENT]
+        self._early_ratio = EARLY_RATIOS[session_id % SESSIONS_PER_CLIENT]
         self._sequence = 0
         self._tags: dict[int, int] = {}  # By transaction_id.
         self._unknown: dict[int, tuple[int, list[Item]]] = {}  # By transaction_id.
@@ -47,6 +51,10 @@ class RecordingSession:
             while not stop.wait(self._random.expovariate(rate)) and self._has_capacity():
                 # Bursts leave several early acknowledgments undurable at once.
                 for _ in range(self._random.choice([1, 1, 1, 5])):
+                    self._run_step()
+                while self._early_ratio == 0 and self._has_capacity() and not stop.is_set():
+                    if not self._workload.schedule_compare_retry():
+                        break
                     self._run_step()
             self._drain_session()
         except Exception:
@@ -109,8 +117,6 @@ class RecordingSession:
             self._writer.append_record("result", sequence=sequence, status="rollback")
             raise
         else:
-            if result.committed and not is_early and not result.durable:
-                raise ValueError(f"ack=durable returned an undurable commit: sequence={sequence}")
             self._record_result("result", sequence, items, result)
 
     def _resolve_outcome(self, timeout: float) -> None:
@@ -163,7 +169,10 @@ def get_session_files(directory: Path, client_id: int) -> dict[int, Path]:
 def run_client(
     cluster_file: Path, directory: Path, client_id: int, rate: float, clock: str
 ) -> None:
-    """Returns after SIGTERM, or once a session has filled its slot. `rate` is per second."""
+    """Returns after SIGTERM, or once a session has filled its slot.
+
+    `rate` is the operations per second of the sessions that ask for early results.
+    """
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     try:
@@ -171,7 +180,7 @@ def run_client(
     except minitx.UnavailableError:
         return
     with client:
-        burst_rate = rate / SESSIONS_PER_CLIENT / 2
+        burst_rate = rate / len(MIXED_EARLY_RATIOS) / 2
         threads = [
             threading.Thread(
                 target=RecordingSession(client, session_id, path, clock).run_workload,

@@ -65,6 +65,14 @@ def plant_false_compare_failure(model):
     model.execute_items(0, Item("compare", *register), status="failed", registers=[register])
 
 
+def plant_unrequested_early_failure(model):
+    model.execute_items(0, Item("compare", 0, 1, -1), early=False, durable=False)
+
+
+def plant_early_outcome(model):
+    model.execute_items(0, WRITE_X, durable=False)["event"] = "outcome"
+
+
 def plant_lost_durable_write(model):
     model.execute_items(0, WRITE_X, applied_nodes=[])
     model.record_crash()
@@ -185,6 +193,8 @@ PLANTED_VIOLATIONS = {
     plant_unrequested_write: "unrequested_write",
     plant_applied_abort: "aborted_applied",
     plant_false_compare_failure: "failed_compare",
+    plant_unrequested_early_failure: "unrequested_early_result",
+    plant_early_outcome: "unrequested_early_result",
     plant_lost_durable_write: "durable_survival",
     plant_silent_loss: "silent_loss",
     plant_notice_of_survivor: "exact_notice",

@@ -28,9 +28,20 @@ class Workload:
         self._cache: dict[tuple[int, int], tuple[int, int]] = {}
         self._last_addresses: list[tuple[int, int]] = []
         self._free_items: list[Item] = []
+        self._has_failed_compare = False
+        self._is_retry_scheduled = False
         self.allocation_count = 0
 
+    def schedule_compare_retry(self) -> bool:
+        """If the last operation failed a compare, makes the next one retry it and returns True."""
+        self._is_retry_scheduled = self._has_failed_compare
+        return self._is_retry_scheduled
+
     def generate_items(self) -> list[Item]:
+        is_retry = self._is_retry_scheduled
+        self._has_failed_compare = self._is_retry_scheduled = False
+        if is_retry:
+            return self._compare_last_addresses()
         generate = self._random.choices(
             [self._generate_read, self._generate_compare_and_replace, self._generate_swap,
              self._generate_blind_write, self._generate_transfer, self._generate_audit,
@@ -42,6 +53,8 @@ class Workload:
     def observe_result(
         self, tag: int, items: list[Item], registers: Sequence[Sequence[int]], bits: Sequence[int]
     ) -> None:
+        # An operation with compare items has no read items, so its registers are failed compares.
+        self._has_failed_compare = bool(registers) and items[0].kind == "compare"
         for node_id, key, version, writer_tag in registers:
             self._cache[node_id, key] = (version, max(writer_tag, 0))
         for item in items:
@@ -69,9 +82,12 @@ class Workload:
         return [Item("read", *address) for address in self._last_addresses]
 
     def _generate_compare_and_replace(self) -> list[Item]:
-        """Leaves some compared registers unwritten, which exposes write skew."""
         if not self._last_addresses or self._random.random() < 0.3:
             return self._generate_read()
+        return self._compare_last_addresses()
+
+    def _compare_last_addresses(self) -> list[Item]:
+        """Leaves some compared registers unwritten, which exposes write skew."""
         items = []
         for address in self._last_addresses:
             version, tag = self._cache.get(address, (0, 0))

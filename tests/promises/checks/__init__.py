@@ -14,6 +14,7 @@ CHECK_FUNCTIONS = (
     outcomes.check_markers,
     outcomes.check_rejected_operations,
     outcomes.check_failed_compares,
+    outcomes.check_early_results,
     outcomes.check_survival,
     rollback.check_notices,
     rollback.check_rollback_causes,

@@ -53,6 +53,17 @@ def check_failed_compares(history: History) -> Iterator[Violation]:
             yield Violation("failed_compare", "the result names no failed item", [operation])
 
 
+def check_early_results(history: History) -> Iterator[Violation]:
+    """Only execute with ack="early" may return a result that is not durable; get_outcome never.
+
+    The other checks then reject a durable result that shows undone bytes or enters a notice.
+    """
+    for operation in history.iterate_operations():
+        was_early = operation.is_acknowledged and operation.durable_time > operation.result_time
+        if was_early and (operation.is_late or not operation.allows_early_result):
+            yield Violation("unrequested_early_result", "the result was not durable", [operation])
+
+
 def check_survival(history: History) -> Iterator[Violation]:
     """An early acknowledgment counts as durable once its session is told so without a notice."""
     for operation in history.iterate_operations():

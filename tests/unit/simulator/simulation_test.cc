@@ -70,6 +70,7 @@ const std::map<std::string, std::string> kProfilesByRule = {
     {"failure_log_first", "rollback"},
     {"loss_check_before_merge", "rollback"},
     {"speculation_limit", "rollback"},
+    {"durable_failures", "rollback"},
     {"replicate_before_reply", "deposed_primary"},
     {"read_lease", "deposed_primary"},
     {"lease_expiry_before_failover", "deposed_primary"},
