@@ -25,3 +25,29 @@ node. The price is the log that the early nodes write while the late ones are co
 
 The copy ends before the marker's record, not after it. That record can also hold later entries, and an entry names an
 end LSN that the other node's copy may not reach.
+
+## Votes that are open at the cut
+
+The cut is a state that the cluster could have crashed in, and the first design stopped there. That is not enough: the real
+cluster went on, and a client could revoke an update after the cut although all its votes precede it. The restored nodes
+sealed the votes and committed. With 16 writers whose timeouts abort two of three updates, 14 of 24 backups of 0.2.1 held
+1 to 7 updates that had been reported as aborted. Neither the simulator nor the promise check ran backups.
+
+| Option | Verdict |
+|---|---|
+| Abort every update that no participant has committed at the cut | Wrong for new backups. The client acknowledges before its decision arrives, so the backup can lose a durable update, or hold a session's later update without it. |
+| Seal every open vote when a node logs the marker | Not built. It changes the commit path, and a backup would keep clients from revoking while a participant is frozen. |
+| Take cuts until one has no open vote | Not built. A loaded cluster has none. |
+| Read each persisted log past the cut until every open vote has an outcome record | Chosen. The servers are unchanged. |
+
+With the chosen design, 0 of 24 backups held an aborted update, and none lacked a durable one. The median backup of two
+nodes took 68 and 77 ms with one and three replicas, against 72 and 78 ms before, in one run on a busy machine.
+
+The restore, not the backup, appends the abort records, so that backups of 0.2.1 take the same path. Appending has a trap.
+If a copy ends with the record that starts a ballot, any further record moves the `end_lsn` of the node's next failure
+entry past the points that the failover lost, and their dependents would survive. Such a node gets no abort record. It needs
+none, because its new primary had sealed the votes, so the revocation was accepted by another participant.
+
+A backup of 0.2.1 cannot decide an update whose votes are all open. Committing can invent an update. Aborting keeps the
+state serializable, because the update still holds every lock, so the restore aborts unless another record names one of the
+votes. The same 24 backups of 0.2.1 then held no aborted update, and lacked no update that was durable at their start.

@@ -7,12 +7,15 @@
 
 namespace minitx {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogNode, size_bytes, last_lsn)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptId, client_id, sequence)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogVote, attempt_id, is_committed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogNode, size_bytes, last_lsn, open_votes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Catalog, cluster_id, failure_epoch, time, nodes)
 
 namespace {
 
-constexpr int kCatalogVersion = 1;
+constexpr int kCatalogVersion = 2;
+constexpr int kVersionWithoutOutcomes = 1;
 
 std::string get_catalog_path(const std::string& backup_directory) {
   return backup_directory + "/backup.json";
@@ -38,11 +41,14 @@ StatusOr<Catalog> load_catalog(const std::string& backup_directory) {
                       text.status().message());
   }
   try {
-    const nlohmann::json json = nlohmann::json::parse(*text);
-    if (json.at("version") != kCatalogVersion) {
+    nlohmann::json json = nlohmann::json::parse(*text);
+    const bool has_vote_outcomes = json.at("version") == kCatalogVersion;
+    if (json.at("version") == kVersionWithoutOutcomes) {
+      for (nlohmann::json& node : json.at("nodes")) node["open_votes"] = nlohmann::json::array();
+    } else if (!has_vote_outcomes) {
       return make_error(StatusCode::kFailedPrecondition,
-                        "unsupported backup format: path={} version={} supported_version={}", path,
-                        json.at("version").dump(), kCatalogVersion);
+                        "unsupported backup format: path={} version={} max_supported_version={}",
+                        path, json.at("version").dump(), kCatalogVersion);
     }
     // The library would convert these to unsigned fields silently.
     for (const nlohmann::json& value : json.flatten()) {
@@ -52,6 +58,7 @@ StatusOr<Catalog> load_catalog(const std::string& backup_directory) {
       }
     }
     auto catalog = json.get<Catalog>();
+    catalog.has_vote_outcomes = has_vote_outcomes;
     if (!catalog.nodes.empty()) return catalog;
     return make_error(StatusCode::kCorruption, "{} lists no node", path);
   } catch (const nlohmann::json::exception& error) {

@@ -7,12 +7,21 @@
 #include "base/lsn.h"
 #include "config/cluster_config.h"
 #include "minitx/status.h"
+#include "protocol/transaction_messages.h"
 
 namespace minitx {
+
+// A vote that is open at the cut, with the outcome that its node logged after the cut.
+struct CatalogVote {
+  AttemptId attempt_id;
+  bool is_committed = false;
+};
 
 struct CatalogNode {
   uint64_t size_bytes = 0;
   Lsn last_lsn = 0;
+  // In the order of their attempt ids.
+  std::vector<CatalogVote> open_votes;
 };
 
 struct Catalog {
@@ -22,6 +31,8 @@ struct Catalog {
   // When the cut was taken, in RFC 3339 form.
   std::string time;
   std::vector<CatalogNode> nodes;
+  // False for version 1, written by releases up to 0.2.1, whose nodes list no open_votes.
+  bool has_vote_outcomes = true;
 };
 
 // Returns the data directory that holds the copy of `node_id`.

@@ -1,13 +1,16 @@
 #include "backup/node_copier.h"
 
 #include "base/errors.h"
+#include "config/units.h"
 #include "node/state/records.h"
+#include "storage/manifest.h"
 
 namespace minitx {
 namespace {
 
 constexpr size_t kMaxUnwrittenPieceCount = 4;
-constexpr uint64_t kMaxUnsyncedLogBytes = uint64_t{8} << 20;
+// A copy restarts when its primary has lost the checkpoint or the log that the copy continues.
+constexpr int kMaxRestartCount = 20;
 // Intervals between requests at the end of the log, without and with a cut.
 constexpr Duration kFollowInterval = 200ms;
 constexpr Duration kCutPollInterval = 5ms;
@@ -33,7 +36,7 @@ NodeCopier::NodeCopier(CopyContext& context, NodeId node_id, NodeConfig node,
       node_id_(node_id),
       node_(std::move(node)),
       disk_(std::move(disk)),
-      storage_({.max_unsynced_bytes = kMaxUnsyncedLogBytes}, *disk_, context.scheduler, *this),
+      storage_(context.options.storage, *disk_, context.scheduler, *this),
       channel_([this](ByteView message) { return handle_message(message); },
                [this] {
                  retry_request({StatusCode::kUnavailable, "the connection failed"});
@@ -48,10 +51,14 @@ void NodeCopier::restart_copy() {
   checkpoint_bytes_ = received_checkpoint_bytes_ = unwritten_piece_count_ = 0;
   // A newer checkpoint may lie after the cut.
   cut_epoch_ = 0;
+  has_reached_cut_ = is_cut_usable_ = false;
+  wait_start_time_.reset();
+  votes_ = {};
   storage_.format({context_.cluster_id, node_id_}, [this](const Status& format_status) {
     if (!format_status.ok()) return handle_storage_failure(format_status);
     storage_.begin_import([this](const Status& import_status) {
-      if (!import_status.ok()) return handle_storage_failure(import_status);
+      const Status status = import_status.ok() ? finish_import() : import_status;
+      if (!status.ok()) return handle_storage_failure(status);
       if (phase_ == Phase::kCopyingCheckpoint) phase_ = Phase::kCatchingUp;
       schedule_request();
     });
@@ -60,12 +67,24 @@ void NodeCopier::restart_copy() {
   });
 }
 
+Status NodeCopier::finish_import() {
+  received_lsn_ = get_last_lsn();
+  if (storage_.get_checkpoint_lsn() == 0) return {};
+  MirroredValue stored;
+  MINITX_ASSIGN_OR_RETURN(const Manifest manifest, read_manifest(*disk_, stored));
+  return votes_.restore_snapshot(node_id_, manifest.snapshot);
+}
+
 void NodeCopier::set_cut(FailureEpoch epoch, NodeConfig node) {
+  if (phase_ == Phase::kFailed) return;
   node_ = std::move(node);
   cut_epoch_ = epoch;
   has_reached_cut_ = is_cut_usable_ = false;
+  received_lsn_ = get_last_lsn();
+  request_time_.reset();
+  wait_start_time_.reset();
   phase_ = Phase::kCatchingUp;
-  if (!has_request_) timer_.cancel();
+  timer_.cancel();
   schedule_request();
 }
 
@@ -79,11 +98,18 @@ void NodeCopier::schedule_request(Duration delay) {
                   [this] { send_request(); });
 }
 
+bool NodeCopier::needs_log() const {
+  return !has_reached_cut_ || (is_cut_usable_ && votes_.get_undecided_vote_count() > 0);
+}
+
 void NodeCopier::send_request() {
+  if (phase_ == Phase::kFollowing && context_.is_following_paused) {
+    return schedule_request(kFollowInterval);
+  }
   const bool needs_piece = is_importing_ && get_copied_fraction() < 1 &&
                            unwritten_piece_count_ < kMaxUnwrittenPieceCount;
-  const bool needs_log = !has_reached_cut_ && storage_.get_write_status().ok();
-  if (phase_ == Phase::kFailed || !(is_log_open() ? needs_log : needs_piece)) return;
+  const bool accepts_log = needs_log() && storage_.get_write_status().ok();
+  if (phase_ == Phase::kFailed || !(is_log_open() ? accepts_log : needs_piece)) return;
   if (!channel_.is_open()) {
     replica_index_ %= node_.replicas.size();
     channel_.connect(context_.network, node_.replicas[replica_index_].address);
@@ -92,7 +118,7 @@ void NodeCopier::send_request() {
                         .node_id = node_id_});
   }
   if (is_log_open()) {
-    channel_.send(ReadPersistedLog{get_last_lsn()});
+    channel_.send(ReadPersistedLog{received_lsn_});
   } else {
     channel_.send(ReadCheckpointPiece{received_checkpoint_bytes_});
   }
@@ -111,7 +137,12 @@ void NodeCopier::retry_request(const Status& reason) {
   error_ =
       make_error(reason.code(), "address={}: {}",
                  node_.replicas[replica_index_ % node_.replicas.size()].address, reason.message());
-  if (reason.code() == StatusCode::kNotFound) return restart_copy();
+  if (reason.code() == StatusCode::kNotFound) {
+    if (restart_count_++ < kMaxRestartCount) return restart_copy();
+    return handle_storage_failure(make_error(StatusCode::kUnavailable,
+                                             "the copy has restarted restart_count={} times: {}",
+                                             kMaxRestartCount, error_.message()));
+  }
   ++replica_index_;
   schedule_request(kRetryDelay);
 }
@@ -122,9 +153,10 @@ bool NodeCopier::handle_message(ByteView message) {
   const TimePoint now = context_.scheduler.get_time();
   if (get_message_type(message) != Refusal::kType) request_time_.reset();
   context_.received_bytes += message.size();
-  if (context_.max_bytes_per_second > 0) {
-    context_.next_request_time = std::max(context_.next_request_time, now) +
-                                 Duration(1s) * message.size() / context_.max_bytes_per_second;
+  if (context_.options.max_bytes_per_second > 0) {
+    context_.next_request_time =
+        std::max(context_.next_request_time, now) +
+        Duration(1s) * message.size() / context_.options.max_bytes_per_second;
   }
   const auto handler = [this](const auto& reply) { handle_reply(reply); };
   return is_log_open() ? dispatch_message<PersistedLogReply, Refusal>(message, handler)
@@ -150,29 +182,59 @@ void NodeCopier::handle_reply(const PersistedLogReply& reply) {
   for (const ByteView batch : reply.batches) {
     const Status status = append_until_cut(batch);
     if (!status.ok()) return handle_storage_failure(status);
-    if (has_reached_cut_) break;
   }
   storage_.get_log().flush();
-  if (has_reached_cut_) return handle_storage_progress();
+  if (!needs_log()) return handle_storage_progress();
   // A cut must not precede the changes that the fuzzy checkpoint already contains.
   const Lsn required_lsn = std::max(reply.persisted_lsn, storage_.get_consistent_lsn());
-  const bool is_at_end = get_last_lsn() >= required_lsn;
+  const bool is_at_end = received_lsn_ >= required_lsn;
   if (is_at_end && cut_epoch_ == 0) phase_ = Phase::kFollowing;
   if (!is_at_end && !reply.batches.empty()) return schedule_request();
-  schedule_request(phase_ == Phase::kFollowing ? kFollowInterval : kCutPollInterval);
+  if (phase_ == Phase::kFollowing) return schedule_request(kFollowInterval);
+  if (const Status status = check_wait_timeout(); !status.ok()) {
+    return handle_storage_failure(status);
+  }
+  schedule_request(kCutPollInterval);
+}
+
+Status NodeCopier::check_wait_timeout() {
+  const TimePoint now = context_.scheduler.get_time();
+  if (!wait_start_time_) wait_start_time_ = now;
+  if (now - *wait_start_time_ < context_.options.timeout) return {};
+  const std::string timeout = format_duration(context_.options.timeout);
+  if (has_reached_cut_) {
+    return make_error(StatusCode::kTimeout,
+                      "open_vote_count={} votes have no persisted outcome after timeout={}; "
+                      "another participant may be unreachable, or a disk full or stalled",
+                      votes_.get_undecided_vote_count(), timeout);
+  }
+  return make_error(StatusCode::kTimeout,
+                    "its persisted log ends before the cut after timeout={}: persisted_lsn={:#x}; "
+                    "its disks may be full or stalled, or it cannot reach the manager",
+                    timeout, received_lsn_);
 }
 
 Status NodeCopier::append_until_cut(ByteView batch) {
   MINITX_ASSIGN_OR_RETURN(const BatchHeader header, verify_batch(batch));
+  if (header.previous_lsn != received_lsn_) {
+    return make_error(StatusCode::kCorruption, "a batch has previous_lsn={:#x}, expected {:#x}",
+                      header.previous_lsn, received_lsn_);
+  }
+  received_lsn_ = header.get_last_lsn();
   Lsn last_lsn = header.previous_lsn;
   std::ignore = visit_records(batch, [&](Lsn lsn, ByteView record) {
     const auto failures = cut_epoch_ == 0 ? std::nullopt : decode_failure_entries(record);
-    if (!has_reached_cut_ && failures &&
-        failures->start_epoch + failures->entries.size() >= cut_epoch_) {
+    if (has_reached_cut_) {
+      votes_.add_record_after_cut(record);
+    } else if (failures && failures->start_epoch + failures->entries.size() >= cut_epoch_) {
       has_reached_cut_ = true;
       is_cut_usable_ = failures->start_epoch + 1 == cut_epoch_;
+      wait_start_time_.reset();
+      votes_.start_cut();
+    } else {
+      last_lsn = lsn;
+      votes_.add_copied_record(record);
     }
-    if (!has_reached_cut_) last_lsn = lsn;
     return Status();
   });
   const Bytes slice = slice_batch(batch, header.previous_lsn, last_lsn);
@@ -183,7 +245,7 @@ void NodeCopier::handle_storage_progress() {
   const Status status = storage_.get_write_status();
   if (status.code() == StatusCode::kResourceExhausted) return handle_storage_failure(status);
   if (!is_log_open() || phase_ == Phase::kFailed) return;
-  if (!has_reached_cut_) return schedule_request();
+  if (needs_log()) return schedule_request();
   if (storage_.get_log().get_synced_lsn() == get_last_lsn()) phase_ = Phase::kAtCut;
 }
 

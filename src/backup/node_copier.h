@@ -1,22 +1,36 @@
 // Copies one node from its primary into a data directory: the checkpoint, then the persisted log.
-// It follows failovers by trying the node's replicas in turn.
+// After the cut it reads on, without copying, until the votes that are open at the cut have an
+// outcome. It follows failovers by trying the node's replicas in turn.
 #pragma once
 
 #include <optional>
 
+#include "backup/vote_tracker.h"
 #include "control/backup_messages.h"
 #include "control/message_channel.h"
 #include "storage/storage.h"
 
 namespace minitx {
 
+struct CopyOptions {
+  // The number of checkpoints that are copied at a time.
+  size_t parallel_node_count = 8;
+  // 0 for no limit.
+  uint64_t max_bytes_per_second = 0;
+  // The backup fails when a node has no serving primary, or does not persist the marker or the
+  // outcomes of its open votes, for this long.
+  Duration timeout = std::chrono::seconds(60);
+  StorageOptions storage{.max_unsynced_bytes = uint64_t{8} << 20};
+};
+
 // What the copiers of one backup share.
 struct CopyContext {
   ClusterId cluster_id = 0;
+  CopyOptions options;
   Scheduler& scheduler;
   Network& network;
-  // 0 for no limit.
-  uint64_t max_bytes_per_second = 0;
+  // While true, a copier in phase kFollowing sends no request until set_cut.
+  bool is_following_paused = false;
   uint64_t received_bytes = 0;
   // No request is sent earlier, which enforces max_bytes_per_second.
   TimePoint next_request_time;
@@ -29,7 +43,8 @@ class NodeCopier final : private FailureOnlyStorageHandler {
     kCatchingUp,
     // The copy has reached the end of the log, and keeps following it.
     kFollowing,
-    // The copy ends just before the record with the cut's failure entry, and is durable.
+    // The copy ends just before the record with the cut's failure entry, and is durable. If the
+    // cut is usable, the outcome of each open vote is known.
     kAtCut,
     kFailed,
   };
@@ -38,13 +53,15 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   NodeCopier(CopyContext& context, NodeId node_id, NodeConfig node, std::unique_ptr<Disk> disk);
 
   // Makes the copy stop before failure entry number `epoch`, which must be newer than every record
-  // received so far. Precondition: the phase is kFollowing or kAtCut.
+  // received so far. Precondition: the phase is kFollowing, kAtCut or kFailed, and
+  // !has_request().
   void set_cut(FailureEpoch epoch, NodeConfig node);
   // Whether the copy ends at the cut with exactly the entries before it. If not, a new cut is
   // needed once the phase is kFollowing or kAtCut.
   bool is_cut_usable() const { return is_cut_usable_; }
 
   Phase get_phase() const { return phase_; }
+  bool has_request() const { return has_request_; }
   // The failure of kFailed, or else the latest reason for a retry.
   const Status& get_error() const { return error_; }
   // When the first request since the last answer of a primary was sent, if there was one.
@@ -53,12 +70,15 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   double get_copied_fraction() const;
   // Precondition: the phase is kAtCut.
   Lsn get_last_lsn() { return storage_.get_log().get_last_lsn(); }
+  // Precondition: the phase is kAtCut, and the cut is usable.
+  std::vector<CatalogVote> list_open_votes() const { return votes_.list_cut_votes(); }
 
  private:
   void handle_storage_progress() override;
   void handle_storage_failure(const Status& failure) override;
 
   void restart_copy();
+  Status finish_import();
   // Sends the next request after `delay`, unless one is in flight or the disk lags.
   void schedule_request(Duration delay = 0ms);
   void send_request();
@@ -68,6 +88,9 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   void handle_reply(const PersistedLogReply& reply);
   void handle_reply(const Refusal& refusal);
   Status append_until_cut(ByteView batch);
+  // Called at the end of the persisted log, if it lacks a record that the backup needs.
+  Status check_wait_timeout();
+  bool needs_log() const;
   bool is_log_open() const { return phase_ != Phase::kCopyingCheckpoint; }
 
   CopyContext& context_;
@@ -77,6 +100,9 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   Phase phase_ = Phase::kCopyingCheckpoint;
   Status error_;
   std::optional<TimePoint> request_time_;
+  // When the wait for the marker, or for the outcomes after it, began.
+  std::optional<TimePoint> wait_start_time_;
+  int restart_count_ = 0;
 
   bool is_importing_ = false;
   uint64_t checkpoint_bytes_ = 0;
@@ -87,6 +113,9 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   FailureEpoch cut_epoch_ = 0;
   bool has_reached_cut_ = false;
   bool is_cut_usable_ = false;
+  // The last record received. It exceeds the last LSN of the copy only after the cut.
+  Lsn received_lsn_ = 0;
+  VoteTracker votes_;
 
   std::unique_ptr<Disk> disk_;
   Storage storage_;

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "backup/parallel_jobs.h"
+#include "backup/replica_initializer.h"
 #include "base/errors.h"
 #include "config/files.h"
 #include "runtime/linux_disk.h"
@@ -16,22 +17,24 @@ namespace {
 
 constexpr uint64_t kCopyBytes = uint64_t{4} << 20;
 
-// Copies the storage files of one directory, and gives the copy new metadata.
-class DirectoryRestorer final : private FailureOnlyStorageHandler {
+// Copies the files of one directory.
+class DirectoryCopier final : private FailureOnlyStorageHandler {
  public:
-  DirectoryRestorer(EventLoop& loop, Disk& disk)
+  DirectoryCopier(EventLoop& loop, Disk& disk)
       : loop_(loop), context_{{}, disk, loop, *this}, queue_(context_) {}
 
-  Status restore_directory(const std::string& source_directory, const ReplicaMetadata& metadata) {
-    for (const auto& entry : std::filesystem::directory_iterator(source_directory)) {
-      if (entry.path().filename().native().starts_with(kMetadataName)) continue;
-      MINITX_RETURN_IF_ERROR(copy_file(entry.path()));
+  // The metadata is copied last, so no cluster accepts an interrupted copy.
+  Status copy_directory(const std::string& source_directory) {
+    for (const bool copies_metadata : {false, true}) {
+      for (const auto& entry : std::filesystem::directory_iterator(source_directory)) {
+        if (entry.path().filename().native().starts_with(kMetadataName) == copies_metadata) {
+          MINITX_RETURN_IF_ERROR(copy_file(entry.path()));
+        }
+      }
+      queue_.push_directory_sync();
+      MINITX_RETURN_IF_ERROR(drain_queue());
     }
-    queue_.push_directory_sync();
-    MINITX_RETURN_IF_ERROR(drain_queue());
-    MirroredFile metadata_file(context_, kMetadataName, {});
-    metadata_file.store(encode(metadata));
-    return run_until_done([&](Task task) { metadata_file.wait_until_durable(std::move(task)); });
+    return {};
   }
 
  private:
@@ -57,14 +60,10 @@ class DirectoryRestorer final : private FailureOnlyStorageHandler {
     return {};
   }
 
+  // Runs the loop until the queue is empty, or an operation has failed.
   Status drain_queue() {
-    return run_until_done([&](Task task) { queue_.push_task(std::move(task)); });
-  }
-
-  // Runs the loop until the task that `start` receives has run, or an operation has failed.
-  Status run_until_done(absl::FunctionRef<void(Task)> start) {
     is_done_ = false;
-    start([this] { is_done_ = true; });
+    queue_.push_task([this] { is_done_ = true; });
     loop_.run_until([&] { return is_done_ || !failure_.ok() || context_.blocked_queue_count > 0; });
     if (is_done_) return {};
     return failure_.ok() ? context_.full_disk_status : failure_;
@@ -79,18 +78,24 @@ class DirectoryRestorer final : private FailureOnlyStorageHandler {
   DiskQueue queue_;
 };
 
-Status restore_replica(const std::string& backup_directory, ClusterId cluster_id,
-                       const ClusterProcess& replica) {
+Status restore_replica(const std::string& backup_directory, const RestorePlan& plan,
+                       ClusterId cluster_id, const ClusterProcess& replica) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   MINITX_ASSIGN_OR_RETURN(const auto disk,
                           open_disk(*loop, replica.data_directory, OpenMode::kCreateIfMissing));
   try {
-    return DirectoryRestorer(*loop, *disk)
-        .restore_directory(get_node_directory(backup_directory, *replica.node_id),
-                           {cluster_id, *replica.node_id});
+    MINITX_RETURN_IF_ERROR(
+        DirectoryCopier(*loop, *disk)
+            .copy_directory(get_node_directory(backup_directory, *replica.node_id)));
   } catch (const std::filesystem::filesystem_error& error) {
     return {StatusCode::kIoError, error.what()};
   }
+  std::optional<Status> result;
+  const ReplicaInitializer initializer(*loop, *disk, {cluster_id, *replica.node_id},
+                                       plan.aborted_attempts[*replica.node_id],
+                                       [&](const Status& status) { result = status; });
+  loop->run_until([&] { return result.has_value(); });
+  return *result;
 }
 
 bool has_regular_file(const std::string& directory) {
@@ -139,12 +144,12 @@ Status check_restore_target(const Catalog& catalog, const ClusterConfig& config,
   return {};
 }
 
-Status restore_replicas(const std::string& backup_directory, ClusterId cluster_id,
-                        std::span<const ClusterProcess> replicas,
+Status restore_replicas(const std::string& backup_directory, const RestorePlan& plan,
+                        ClusterId cluster_id, std::span<const ClusterProcess> replicas,
                         const std::function<void()>& on_restored) {
   std::mutex mutex;
   return run_parallel_jobs(replicas.size(), [&](size_t index) -> Status {
-    MINITX_RETURN_IF_ERROR(restore_replica(backup_directory, cluster_id, replicas[index]));
+    MINITX_RETURN_IF_ERROR(restore_replica(backup_directory, plan, cluster_id, replicas[index]));
     const std::scoped_lock lock(mutex);
     on_restored();
     return {};

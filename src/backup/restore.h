@@ -4,7 +4,7 @@
 #include <functional>
 #include <span>
 
-#include "backup/catalog.h"
+#include "backup/restore_plan.h"
 #include "config/cluster_process.h"
 
 namespace minitx {
@@ -14,10 +14,11 @@ namespace minitx {
 Status check_restore_target(const Catalog& catalog, const ClusterConfig& config,
                             std::span<const ClusterProcess> processes);
 
-// Durably fills the directory of each of `replicas`. An interrupted one has no metadata, so its
-// replica treats it as lost. Calls `on_restored`, one call at a time, after each.
-Status restore_replicas(const std::string& backup_directory, ClusterId cluster_id,
-                        std::span<const ClusterProcess> replicas,
+// Durably fills the directory of each of `replicas`. An interrupted one lacks the metadata of
+// `cluster_id`, so its replica treats it as lost. Calls `on_restored`, one call at a time, after
+// each.
+Status restore_replicas(const std::string& backup_directory, const RestorePlan& plan,
+                        ClusterId cluster_id, std::span<const ClusterProcess> replicas,
                         const std::function<void()>& on_restored);
 
 }  // namespace minitx

@@ -1,28 +1,50 @@
 #include "backup/verification.h"
 
+#include <algorithm>
 #include <mutex>
 
+#include "backup/discarding_image.h"
 #include "backup/parallel_jobs.h"
 #include "base/errors.h"
 #include "node/node_state.h"
+#include "node/serving/request.h"
 #include "runtime/linux_disk.h"
 
 namespace minitx {
 namespace {
 
-// Keeps only its size. That suffices for replay, which never reads the image.
-class DiscardingImage final : public Image {
- public:
-  uint64_t get_size() const override { return size_; }
-  void grow(uint64_t size) override { size_ = std::max(size_, size); }
-  bool load_range(uint64_t, uint64_t) override { return false; }
-  ByteView read(uint64_t, uint64_t) override { return {}; }
-  char* modify(uint64_t, uint64_t) override { return nullptr; }
-  void write(uint64_t, ByteView) override {}
+void report_votes(const NodeState& state, NodeId node_id, NodeReport& report) {
+  for (const NodeState::OpenVote* open_vote : state.list_open_votes()) {
+    Request vote;
+    restore_vote(*open_vote, node_id, vote);
+    report.open_votes.push_back({vote.get_id(), open_vote->lsn, vote.prepare.participants.size()});
+    std::ranges::copy_if(vote.vector, std::back_inserter(report.committed_points),
+                         [&](const Point& point) { return point.node_id != node_id; });
+  }
+  for (const auto* commit : state.get_speculative_commits().get_commits()) {
+    std::ranges::copy(commit->remote_points, std::back_inserter(report.committed_points));
+  }
+  for (const std::vector<PendingVote>& votes : state.get_outcomes().get_pending_votes()) {
+    for (const PendingVote& vote : votes) {
+      report.committed_points.push_back({vote.node_id, vote.lsn});
+    }
+  }
+}
 
- private:
-  uint64_t size_ = 0;
-};
+Status check_open_votes(const Catalog& catalog, NodeId node_id, const NodeReport& report) {
+  const std::vector<CatalogVote>& expected = catalog.nodes[node_id].open_votes;
+  if (!catalog.has_vote_outcomes ||
+      std::ranges::equal(report.open_votes, expected, {}, &VoteReport::attempt_id,
+                         &CatalogVote::attempt_id)) {
+    return {};
+  }
+  return make_error(StatusCode::kCorruption,
+                    "the copy of node {} does not match backup.json: its open votes differ: "
+                    "open_vote_count={} (expected {})",
+                    node_id, report.open_votes.size(), expected.size());
+}
+
+}  // namespace
 
 Status check_cut(const Catalog& catalog, NodeId node_id, const NodeReport& report) {
   const DirectoryReport& storage = report.storage;
@@ -30,7 +52,7 @@ Status check_cut(const Catalog& catalog, NodeId node_id, const NodeReport& repor
   if (storage.metadata.cluster_id == catalog.cluster_id && storage.metadata.node_id == node_id &&
       storage.last_lsn == expected.last_lsn && storage.last_lsn >= storage.consistent_lsn &&
       report.failure_epoch == catalog.failure_epoch && report.image_bytes <= expected.size_bytes) {
-    return {};
+    return check_open_votes(catalog, node_id, report);
   }
   return make_error(
       StatusCode::kCorruption,
@@ -42,12 +64,8 @@ Status check_cut(const Catalog& catalog, NodeId node_id, const NodeReport& repor
       report.image_bytes, expected.size_bytes);
 }
 
-}  // namespace
-
-StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory) {
-  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
-  MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, data_directory, OpenMode::kExisting));
-  const StatusOr<ReplicaMetadata> metadata = read_metadata(*disk);
+StatusOr<NodeReport> inspect_node_disk(Disk& disk) {
+  const StatusOr<ReplicaMetadata> metadata = read_metadata(disk);
   if (metadata.status().code() == StatusCode::kNotFound) {
     return make_error(StatusCode::kNotFound, "{}: expected the data directory of a replica",
                       metadata.status().message());
@@ -60,9 +78,19 @@ StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory) {
     return get_lsn_index(lsn) == 0 ? Status() : state.apply_record(lsn, payload);
   };
   MINITX_ASSIGN_OR_RETURN(DirectoryReport storage,
-                          inspect_directory(*disk, {restore_snapshot, apply_record}));
-  return NodeReport{std::move(storage), image.get_size(), state.get_failure_log().get_epoch(),
-                    state.get_open_votes().size()};
+                          inspect_directory(disk, {restore_snapshot, apply_record}));
+  NodeReport report{std::move(storage), image.get_size(), state.get_failure_log().get_epoch()};
+  report_votes(state, metadata->node_id, report);
+  const FailureEntry* entry = state.get_failure_log().find_latest_entry(metadata->node_id);
+  report.ends_in_failover =
+      entry == nullptr || entry->ballot < get_lsn_ballot(report.storage.last_lsn);
+  return report;
+}
+
+StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory) {
+  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, data_directory, OpenMode::kExisting));
+  return inspect_node_disk(*disk);
 }
 
 Status verify_backup(const std::string& backup_directory, const Catalog& catalog,

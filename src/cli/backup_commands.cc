@@ -58,16 +58,28 @@ class ProgressPrinter {
   absl::Time print_time_ = absl::Now();
 };
 
-// Returns the size of the verified checkpoints and log records.
-StatusOr<uint64_t> verify_nodes(const std::string& directory, const Catalog& catalog,
-                                const std::vector<NodeId>& node_ids) {
+// Verifies those of `node_ids` that are not in `reports`, and adds them.
+Status verify_nodes(const std::string& directory, const Catalog& catalog,
+                    std::vector<NodeId> node_ids, NodeReports& reports) {
+  std::erase_if(node_ids, [&](NodeId node_id) { return reports.contains(node_id); });
   ProgressPrinter progress("verified", node_ids.size(), "node");
+  return verify_backup(directory, catalog, node_ids, [&](NodeId node_id, const NodeReport& report) {
+    reports.emplace(node_id, report);
+    progress.count_item();
+  });
+}
+
+Status verify_all_nodes(const std::string& directory, const Catalog& catalog,
+                        NodeReports& reports) {
+  return verify_nodes(directory, catalog, list_node_ids(catalog.nodes.size()), reports);
+}
+
+// Returns the size of the checkpoints and log records.
+uint64_t sum_verified_bytes(const NodeReports& reports) {
   uint64_t total_bytes = 0;
-  MINITX_RETURN_IF_ERROR(
-      verify_backup(directory, catalog, node_ids, [&](NodeId, const NodeReport& report) {
-        total_bytes += report.storage.extent_bytes + report.storage.record_bytes;
-        progress.count_item();
-      }));
+  for (const auto& [node_id, report] : reports) {
+    total_bytes += report.storage.extent_bytes + report.storage.record_bytes;
+  }
   return total_bytes;
 }
 
@@ -85,12 +97,13 @@ Status run_backup(BackupCommandOptions options) {
   const std::string& directory = options.backup.output_directory;
   MINITX_ASSIGN_OR_RETURN(const Catalog catalog, copy_cluster(config, options.backup));
   const double copy_seconds = get_seconds();
-  MINITX_ASSIGN_OR_RETURN(const uint64_t total_bytes,
-                          verify_nodes(directory, catalog, list_node_ids(catalog.nodes.size())));
+  NodeReports reports;
+  MINITX_RETURN_IF_ERROR(verify_all_nodes(directory, catalog, reports));
   MINITX_RETURN_IF_ERROR(save_catalog(catalog, directory));
   fmt::print("backed up {} as of {} to {}: {} copied in {:.2f} s and verified in {:.2f} s\n",
              format_count(catalog.nodes.size(), "node"), catalog.time, directory,
-             format_approximate_size(total_bytes), copy_seconds, get_seconds() - copy_seconds);
+             format_approximate_size(sum_verified_bytes(reports)), copy_seconds,
+             get_seconds() - copy_seconds);
   return {};
 }
 
@@ -106,6 +119,24 @@ StatusOr<ClusterConfig> plan_restored_cluster(const Catalog& catalog, uint32_t r
     config.nodes[node_id].size_bytes = catalog.nodes[node_id].size_bytes;
   }
   return config;
+}
+
+StatusOr<RestorePlan> verify_and_plan_restore(const std::string& directory, const Catalog& catalog,
+                                              std::span<const ClusterProcess> replicas) {
+  std::set<NodeId> node_ids;
+  for (const ClusterProcess& replica : replicas) node_ids.insert(*replica.node_id);
+  NodeReports reports;
+  MINITX_RETURN_IF_ERROR(
+      verify_nodes(directory, catalog, {node_ids.begin(), node_ids.end()}, reports));
+  if (requires_all_reports(catalog, reports)) {
+    if (const Status status = verify_all_nodes(directory, catalog, reports); !status.ok()) {
+      return make_error(status.code(),
+                        "a backup of release 0.2.1 or earlier with open votes needs the "
+                        "directories of all its nodes: {}",
+                        status.message());
+    }
+  }
+  return plan_restore(catalog, reports);
 }
 
 Status run_restore(const CLI::App& command, const RestoreOptions& options) {
@@ -128,13 +159,17 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
   MINITX_ASSIGN_OR_RETURN(auto replicas, select_local_processes(config, options.filter));
   MINITX_RETURN_IF_ERROR(check_restore_target(catalog, config, replicas));
   std::erase_if(replicas, [](const ClusterProcess& process) { return process.is_manager(); });
-  std::set<NodeId> node_ids;
-  for (const ClusterProcess& replica : replicas) node_ids.insert(*replica.node_id);
-  MINITX_RETURN_IF_ERROR(
-      verify_nodes(options.backup_directory, catalog, {node_ids.begin(), node_ids.end()}).status());
+  MINITX_ASSIGN_OR_RETURN(const RestorePlan plan,
+                          verify_and_plan_restore(options.backup_directory, catalog, replicas));
+  if (plan.undecided_update_count > 0) {
+    fmt::print(stderr,
+               "warning: the restore omits {} in progress at the cut, because a backup of release "
+               "0.2.1 or earlier does not record whether such an update committed\n",
+               format_count(plan.undecided_update_count, "update"));
+  }
   ProgressPrinter progress("restored", replicas.size(), "replica");
-  MINITX_RETURN_IF_ERROR(restore_replicas(options.backup_directory, config.cluster_id, replicas,
-                                          [&] { progress.count_item(); }));
+  MINITX_RETURN_IF_ERROR(restore_replicas(options.backup_directory, plan, config.cluster_id,
+                                          replicas, [&] { progress.count_item(); }));
   if (creates_cluster) MINITX_RETURN_IF_ERROR(save_cluster_config(config, path));
   fmt::print("restored {} as of {}\nnext: minitx up --cluster {}\n",
              format_count(replicas.size(), "replica"), catalog.time, path.native());
@@ -143,14 +178,16 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
 
 StatusOr<nlohmann::ordered_json> inspect_backup(const std::string& directory) {
   MINITX_ASSIGN_OR_RETURN(const Catalog catalog, load_catalog(directory));
-  MINITX_ASSIGN_OR_RETURN(const uint64_t total_bytes,
-                          verify_nodes(directory, catalog, list_node_ids(catalog.nodes.size())));
-  return nlohmann::ordered_json{{"kind", "backup"},
-                                {"cluster_id", fmt::format("{:016x}", catalog.cluster_id)},
-                                {"time", catalog.time},
-                                {"failure_epoch", catalog.failure_epoch},
-                                {"node_count", catalog.nodes.size()},
-                                {"verified_bytes", total_bytes}};
+  NodeReports reports;
+  MINITX_RETURN_IF_ERROR(verify_all_nodes(directory, catalog, reports));
+  return nlohmann::ordered_json{
+      {"kind", "backup"},
+      {"cluster_id", fmt::format("{:016x}", catalog.cluster_id)},
+      {"time", catalog.time},
+      {"failure_epoch", catalog.failure_epoch},
+      {"node_count", catalog.nodes.size()},
+      {"undecided_update_count", plan_restore(catalog, reports).undecided_update_count},
+      {"verified_bytes", sum_verified_bytes(reports)}};
 }
 
 StatusOr<nlohmann::ordered_json> inspect_replica(const std::string& directory) {
@@ -164,7 +201,7 @@ StatusOr<nlohmann::ordered_json> inspect_replica(const std::string& directory) {
                                 {"promised_ballot", storage.metadata.promised_ballot},
                                 {"failure_epoch", report.failure_epoch},
                                 {"image_bytes", report.image_bytes},
-                                {"open_vote_count", report.open_vote_count},
+                                {"open_vote_count", report.open_votes.size()},
                                 {"checkpoint_lsn", format_lsn(storage.checkpoint_lsn)},
                                 {"snapshot_bytes", storage.snapshot_bytes},
                                 {"extent_count", storage.extent_count},
@@ -200,11 +237,13 @@ void register_backup_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("backup", "Copy a consistent cut of a running cluster");
   add_cluster_option(command, options->cluster_file);
   command.add_option("--output", backup.output_directory, "An empty or new directory")->required();
-  command.add_option("--parallel", backup.parallel_node_count, "Checkpoints copied at a time")
+  command.add_option("--parallel", backup.copy.parallel_node_count, "Checkpoints copied at a time")
       ->check(CLI::Range(1U, kMaxNodeCount))
       ->capture_default_str();
-  add_size_option(command, "--max-rate", backup.max_bytes_per_second, "Bytes per second, in total");
-  add_duration_option(command, "--timeout", backup.timeout, "Wait for a node without a primary");
+  add_size_option(command, "--max-rate", backup.copy.max_bytes_per_second,
+                  "Bytes per second, in total");
+  add_duration_option(command, "--timeout", backup.copy.timeout,
+                      "Wait for a node that makes no progress");
   set_action(command, [options] { return run_backup(*options); });
 }
 

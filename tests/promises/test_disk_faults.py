@@ -36,6 +36,19 @@ def test_full_disk_is_reported_and_service_resumes(start_cluster, replica_count)
         check_service(session)
 
 
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_backup_times_out_while_a_disk_is_full(start_cluster, replica_count, tmp_path):
+    cluster = start_cluster(replica_count, use_fault_disks=True)
+    for server in cluster.get_replicas(0):
+        server.send_disk_command("full")
+    with pytest.raises(ChildProcessError, match="node 0.* after timeout=1s"):
+        cluster.run_command("backup", "--output", tmp_path / "failed", "--timeout", "1s")
+    assert not (tmp_path / "failed" / "backup.json").exists()
+    for server in cluster.get_replicas(0):
+        server.send_disk_command("heal")
+    cluster.run_command("backup", "--output", tmp_path / "complete")
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_only_replica_never_serves_a_damaged_or_empty_disk(start_cluster, seed):
     cluster = start_cluster()

@@ -1,0 +1,70 @@
+#include "backup/vote_tracker.h"
+
+#include "backup/discarding_image.h"
+#include "base/errors.h"
+#include "node/node_state.h"
+
+namespace minitx {
+namespace {
+
+struct AttemptRecord {
+  RecordType type{};
+  AttemptId attempt_id;
+  MINITX_FIELDS(type, attempt_id)
+};
+
+// Returns the fields with which a VoteRecord, a CommitRecord and an AbortRecord start.
+std::optional<AttemptRecord> decode_attempt_record(ByteView payload) {
+  AttemptRecord record;
+  if (!Decoder(payload).read(record) ||
+      (record.type != RecordType::kVote && record.type != RecordType::kCommit &&
+       record.type != RecordType::kAbort)) {
+    return std::nullopt;
+  }
+  return record;
+}
+
+}  // namespace
+
+Status VoteTracker::restore_snapshot(NodeId node_id, ByteView snapshot) {
+  DiscardingImage image;
+  NodeState state(node_id, image);
+  MINITX_RETURN_IF_ERROR(state.restore_snapshot(snapshot));
+  for (const auto& [attempt_id, vote] : state.get_open_votes()) open_votes_.insert(attempt_id);
+  return {};
+}
+
+void VoteTracker::add_copied_record(ByteView record) {
+  const std::optional<AttemptRecord> decoded = decode_attempt_record(record);
+  if (!decoded) return;
+  if (decoded->type == RecordType::kVote) {
+    open_votes_.insert(decoded->attempt_id);
+  } else {
+    open_votes_.erase(decoded->attempt_id);
+  }
+}
+
+void VoteTracker::start_cut() {
+  cut_votes_.clear();
+  for (const AttemptId& attempt_id : open_votes_) cut_votes_.emplace(attempt_id, std::nullopt);
+  undecided_vote_count_ = cut_votes_.size();
+}
+
+void VoteTracker::add_record_after_cut(ByteView record) {
+  const std::optional<AttemptRecord> decoded = decode_attempt_record(record);
+  if (!decoded || decoded->type == RecordType::kVote) return;
+  const auto vote = cut_votes_.find(decoded->attempt_id);
+  if (vote == cut_votes_.end() || vote->second.has_value()) return;
+  vote->second = decoded->type == RecordType::kCommit;
+  --undecided_vote_count_;
+}
+
+std::vector<CatalogVote> VoteTracker::list_cut_votes() const {
+  std::vector<CatalogVote> votes;
+  for (const auto& [attempt_id, is_committed] : cut_votes_) {
+    votes.push_back({attempt_id, is_committed.value()});
+  }
+  return votes;
+}
+
+}  // namespace minitx
