@@ -24,6 +24,7 @@ enum class StatusCode : uint8_t {
   kIoError = 10,
   kCorruption = 11,
   kFailedPrecondition = 12,
+  kDataLoss = 13,  // A node has lost durable updates, because it restarted on an old disk.
 };
 
 // Returns the name of `code` in snake case, such as "invalid_argument".

@@ -3,6 +3,7 @@
 from minitx.client import Client, Session, connect
 from minitx.errors import (
     AbortedError,
+    DataLossError,
     Error,
     FailedPreconditionError,
     InvalidArgumentError,
@@ -21,6 +22,7 @@ __all__ = [
     "AbortedError",
     "AllocationReference",
     "Client",
+    "DataLossError",
     "Error",
     "FailedCompare",
     "FailedPreconditionError",

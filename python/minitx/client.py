@@ -163,7 +163,8 @@ class Session:
     ) -> Result:
         """Executes `transaction`. After KeyboardInterrupt it may still commit.
 
-        Raises InvalidArgumentError, AbortedError, OutcomeUnknownError or RollbackError.
+        Raises InvalidArgumentError, AbortedError, OutcomeUnknownError, RollbackError or
+        DataLossError.
         """
         if not isinstance(transaction, Minitransaction):
             raise create_argument_error("transaction", transaction, "a Minitransaction")

@@ -59,6 +59,10 @@ class FailedPreconditionError(Error):
     """The call is not allowed now: after close or fork, or inside a callback."""
 
 
+class DataLossError(Error):
+    """A node has lost durable updates, because it restarted on an old disk. Nothing was applied."""
+
+
 # Keyed by minitx_code_t.
 _ERROR_TYPES: dict[int, type[Error]] = {
     1: InvalidArgumentError,
@@ -70,6 +74,7 @@ _ERROR_TYPES: dict[int, type[Error]] = {
     7: NotFoundError,
     8: PermissionDeniedError,
     12: FailedPreconditionError,
+    13: DataLossError,
 }
 
 

@@ -65,6 +65,15 @@ Problem describe_unavailable_node(NodeId node_id, const NodeStatus& node) {
   return {fmt::format("node {}", node_id), "unavailable: " + node.wait_reason, next_step};
 }
 
+Problem describe_claimed_loss(NodeId node_id, const NodeStatus& node) {
+  return {fmt::format("node {}", node_id),
+          fmt::format("a client reports data loss that no server confirms: persisted_lsn={:#x}",
+                      node.claimed_lost_lsn),
+          fmt::format("check whether the node restarted on an old disk; `minitx force-recovery "
+                      "--node {}` accepts the loss and ends the client's errors",
+                      node_id)};
+}
+
 std::optional<Problem> find_replica_problem(const ClusterProcess& process,
                                             const ReplicaStatus& replica, size_t replica_count) {
   const std::string detail = replica.problem.empty() ? "" : ": " + replica.problem;
@@ -120,6 +129,9 @@ ClusterHealth assess_health(const ClusterReport& report) {
     const NodeStatus& node = report.status.nodes[node_id];
     health.available_node_count += node.is_available;
     if (!node.is_available) health.problems.push_back(describe_unavailable_node(node_id, node));
+    if (node.is_available && node.claimed_lost_lsn != 0) {
+      health.problems.push_back(describe_claimed_loss(node_id, node));
+    }
     for (size_t index = 0; index < node.replicas.size(); ++index) {
       const ReplicaConfig& config = node.config.replicas[index];
       const ReplicaRole role = node.replicas[index].role;

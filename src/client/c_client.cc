@@ -12,8 +12,7 @@ using minitx::StatusOr;
 
 namespace {
 
-static_assert(MINITX_FAILED_PRECONDITION ==
-              static_cast<int>(minitx::StatusCode::kFailedPrecondition));
+static_assert(MINITX_DATA_LOSS == static_cast<int>(minitx::StatusCode::kDataLoss));
 
 minitx_code_t report_status(const Status& status, char** error) {
   if (!status.ok() && error != nullptr) {

@@ -47,9 +47,13 @@ struct NodeStatus {
   std::string wait_reason;
   // The node stays unavailable until a missing replica or disk returns, or until ForceRecovery.
   bool needs_operator = false;
+  // A client has seen this LSN as persisted, and a failure entry has lost it; otherwise 0. The
+  // node serves the other clients unless a server confirms the loss.
+  Lsn claimed_lost_lsn = 0;
   // Parallel to config.replicas.
   std::vector<ReplicaStatus> replicas;
-  MINITX_FIELDS(config, ballot, is_available, wait_reason, needs_operator, replicas)
+  MINITX_FIELDS(config, ballot, is_available, wait_reason, needs_operator, claimed_lost_lsn,
+                replicas)
 };
 
 struct ClusterStatus {
@@ -98,7 +102,9 @@ struct EnlargeNode {
 };
 
 // Elects the best log among the running replicas, which must be a majority, although S14 cannot
-// show that it is current. Durable updates may be lost. Refused unless NodeStatus::needs_operator.
+// show that it is current. Durable updates may be lost, and no process reports that as an error
+// afterwards. Refused unless NodeStatus has needs_operator or claimed_lost_lsn; with only the
+// latter, it accepts that loss without an election.
 struct ForceRecovery {
   static constexpr MessageType kType = 200;
   NodeId node_id = 0;

@@ -27,6 +27,7 @@ struct Report {
   // The primary's log is persisted up to the record that starts its ballot, so the manager may
   // append the failure entry with `end_lsn`.
   bool awaits_failure_entry = false;
+  // The last record of the replica's log that does not start a ballot, or 0.
   Lsn end_lsn = 0;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn)
 };
@@ -59,13 +60,14 @@ struct ExitPermission {
   MINITX_FIELDS()
 };
 
-// Asks for the replica's statistics, and for the highest persisted LSNs of `node_ids` that it has
-// seen (S14).
+// Asks for a Report, and for the highest persisted LSNs of `node_ids` that the replica has seen
+// (S14).
 struct Poll {
   static constexpr MessageType kType = 133;
   uint64_t poll_id = 0;
   std::vector<NodeId> node_ids;
-  MINITX_FIELDS(poll_id, node_ids)
+  bool requests_statistics = false;
+  MINITX_FIELDS(poll_id, node_ids, requests_statistics)
 };
 
 struct KnownLsn {
@@ -74,12 +76,20 @@ struct KnownLsn {
   MINITX_FIELDS(node_id, persisted_lsn)
 };
 
-// Follows a Report with statistics. Omits the nodes of which the replica has seen nothing.
+// Follows the requested Report. Omits the nodes of which the replica has seen nothing.
 struct PollReply {
   static constexpr MessageType kType = 134;
   uint64_t poll_id = 0;
   std::vector<KnownLsn> known_lsns;
   MINITX_FIELDS(poll_id, known_lsns)
+};
+
+// The replica has seen these LSNs as persisted, and is_data_loss holds for them. It repeats this
+// after each CurrentBallot until an operator accepts the losses.
+struct DataLossReport {
+  static constexpr MessageType kType = 150;
+  std::vector<KnownLsn> known_lsns;
+  MINITX_FIELDS(known_lsns)
 };
 
 // From a manager whose state is older than the replica's copy. The replica answers with the

@@ -25,6 +25,22 @@ Status make_malformed_reply_error(const Transaction& transaction, StatusCode cod
   return make_error(code, "a reply does not match the items: transaction_id={}", transaction.id);
 }
 
+// A failure entry precedes the Welcome of its primary, so no prepare reaches an old disk that this
+// client can expose (S14).
+Status check_data_loss(const Transaction& transaction, const DurabilityTable& durability) {
+  for (const auto& [node_id, lsn] : durability.get_data_losses()) {
+    const auto shares = transaction.plan.get_shares();
+    if (std::ranges::find(shares, node_id, &TransactionPlan::Share::node_id) != shares.end()) {
+      return make_error(StatusCode::kDataLoss,
+                        "data loss: node {0} restarted on an old data directory, without durable "
+                        "updates that this client has seen; `minitx force-recovery --node {0}` "
+                        "accepts the loss: persisted_lsn={1:#x}",
+                        node_id, lsn);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durability,
@@ -41,6 +57,9 @@ AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durabili
 
 void AttemptRunner::start_attempt(Transaction& transaction) {
   transaction.stage = Stage::kIdle;
+  if (Status status = check_data_loss(transaction, durability_); !status.ok()) {
+    return fail_transaction(transaction, std::move(status));
+  }
   if (durability_.is_lost(transaction.session_vector)) {
     return fail_transaction(
         transaction, make_error(StatusCode::kRollback,

@@ -18,7 +18,7 @@ Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
       pid_(pid),
       keeper_(keeper),
       replicas_(options, scheduler, keeper, may_be_old, std::move(on_fatal_error)),
-      subscribers_(scheduler) {}
+      subscribers_(scheduler, replicas_.get_old_disk_detector()) {}
 
 void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   switch (hello.purpose) {

@@ -18,6 +18,11 @@ struct ManagerOptions {
   Duration election_grace_period = 20ms;
   // Limits the wait for all replicas' answers to a Poll.
   Duration poll_timeout = 300ms;
+  // Before a restarted node serves, the manager waits this long for other nodes that stopped with
+  // it or later, since only they may know that its disks are old.
+  Duration absent_peer_timeout = 2s;
+  // The persisted LSNs that the replicas report are stored together after this delay.
+  Duration persisted_lsn_store_interval = 500ms;
   // A replica that has sent nothing for this long is disconnected.
   Duration replica_timeout = 5s;
   // The preferred replica becomes the primary again after it has followed for this long.

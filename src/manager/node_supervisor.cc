@@ -30,15 +30,15 @@ void move_statistics(ReplicaStatus& source, ReplicaStatus& destination) {
 }  // namespace
 
 NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Scheduler& scheduler,
-                               StateKeeper& keeper, Host& host)
+                               StateKeeper& keeper, OldDiskDetector& detector, Host& host)
     : node_id_(node_id),
       options_(options),
       scheduler_(scheduler),
       keeper_(keeper),
+      detector_(detector),
       host_(host),
       replicas_(get_config().replicas.size()),
       announced_ballot_(get_stored_ballot()),
-      persisted_lsn_(keeper.get_stored_state().ballots[node_id].persisted_lsn),
       election_timer_(scheduler),
       failback_timer_(scheduler) {}
 
@@ -83,14 +83,15 @@ std::optional<size_t> NodeSupervisor::find_primary() const {
 
 void NodeSupervisor::attach_replica(size_t index, MessageChannel& channel) {
   replicas_[index] = {&channel};
+  last_attach_time_ = scheduler_.get_time();
+  reset_consultation();
 }
 
 void NodeSupervisor::detach_replica(size_t index) {
   replicas_[index] = {};
   if (promoted_index_ == index) promoted_index_.reset();
-  if (persisted_lsn_ > keeper_.get_state().ballots[node_id_].persisted_lsn) {
-    keeper_.modify_state().ballots[node_id_].persisted_lsn = persisted_lsn_;
-  }
+  detector_.store_persisted_lsn(node_id_);
+  detector_.record_presence(node_id_, has_reporting_quorum());
   advance();
 }
 
@@ -101,7 +102,9 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   if (report.status.statistics.empty()) move_statistics(old_status, replica.report.status);
   replica.is_unresponsive = false;
   replica.channel->send(CurrentBallot{get_stored_ballot()});
-  raise_persisted_lsn(report.status.persisted_lsn);
+  detector_.raise_persisted_lsn(node_id_, report.status.persisted_lsn);
+  detector_.record_presence(node_id_, has_reporting_quorum());
+  if (report.status.is_serving) detector_.record_primary_report(node_id_);
   if (report.status.ballot > keeper_.get_state().ballots[node_id_].ballot) {
     keeper_.modify_state().ballots[node_id_].ballot = std::min(report.status.ballot, kMaxBallot);
   }
@@ -125,9 +128,30 @@ void NodeSupervisor::advance() {
     promoted_index_.reset();
     election_timer_.cancel();
   }
-  if (has_lost_primary() && !promoted_index_) return start_election();
+  // The new ballot fences that primary, and the election then waits for an operator.
+  if (has_old_primary()) return start_election();
+  if (has_lost_primary() && !promoted_index_) {
+    // An election that cannot succeed would only fence a primary that may still be alive.
+    if (find_attached_quorum() != QuorumKind::kNone) start_election();
+    return;
+  }
   append_failure_entry();
   schedule_failback();
+}
+
+QuorumKind NodeSupervisor::find_attached_quorum() const {
+  return find_quorum(select_statuses([](const ReplicaView&) { return true; }), is_forced_);
+}
+
+// A peer's answer can arrive after the promotion, and even after the failure entry.
+bool NodeSupervisor::has_old_primary() const {
+  if (is_forced_) return false;
+  const std::optional<size_t> index = find_primary();
+  if (index && replicas_[*index].report.awaits_failure_entry &&
+      get_entry_ballot() < get_stored_ballot()) {
+    return detector_.find_missing_updates(node_id_, replicas_[*index].report.end_lsn).has_value();
+  }
+  return detector_.has_confirmed_loss(node_id_);
 }
 
 // The followers detect a silent primary: the manager's own view of it plays no part.
@@ -164,6 +188,10 @@ void NodeSupervisor::append_failure_entry() {
   const std::string& address = get_config().replicas[*index].address;
   spdlog::info("new primary: node_id={} ballot={} address={} end_lsn={:#x}", node_id_,
                get_stored_ballot(), address, report.end_lsn);
+  if (is_forced_) {
+    keeper_.modify_state().failure_log.append_entry(
+        make_loss_acceptance(node_id_, get_stored_ballot()));
+  }
   keeper_.modify_state().failure_log.append_entry(
       {node_id_, get_stored_ballot(), report.end_lsn, address});
   is_forced_ = false;
@@ -171,8 +199,6 @@ void NodeSupervisor::append_failure_entry() {
 }
 
 void NodeSupervisor::start_election() {
-  // An election that cannot succeed would only fence a primary that may still be alive.
-  if (find_obstacle(select_statuses([](const ReplicaView&) { return true; }))) return;
   if (get_stored_ballot() == kMaxBallot) return;
   suspect_index_ = find_primary();
   grace_start_time_.reset();
@@ -180,22 +206,41 @@ void NodeSupervisor::start_election() {
   failback_timer_.cancel();
   open_ballot_ = ++keeper_.modify_state().ballots[node_id_].ballot;
   spdlog::info("election starts: node_id={} ballot={}", node_id_, open_ballot_);
-  // No sibling can expose a single replica's old disk, but the other nodes may (S14).
-  if (replicas_.size() == 1 && get_entry_ballot() != 0 && !is_polling_) {
-    is_polling_ = true;
-    host_.poll_persisted_lsn(node_id_, [this] {
-      is_polling_ = false;
-      advance();
-    });
+  detector_.store_persisted_lsn(node_id_);
+  reset_consultation();
+  if (find_attached_quorum() == QuorumKind::kAllPresent) consult_peers();
+}
+
+void NodeSupervisor::reset_consultation() {
+  consultation_state_ = ConsultationState::kNotStarted;
+  ++consultation_id_;
+}
+
+bool NodeSupervisor::consult_peers() {
+  if (get_entry_ballot() == 0) return true;
+  if (consultation_state_ == ConsultationState::kNotStarted) {
+    consultation_state_ = ConsultationState::kRunning;
+    detector_.consult_peers(node_id_, last_attach_time_ + options_.absent_peer_timeout,
+                            [this, id = consultation_id_] {
+                              if (id != consultation_id_) return;
+                              consultation_state_ = ConsultationState::kFinished;
+                              advance();
+                            });
   }
+  return consultation_state_ == ConsultationState::kFinished;
+}
+
+bool NodeSupervisor::is_fenced(const ReplicaView& replica) const {
+  return replica.report.status.is_fenced && replica.report.status.ballot == open_ballot_;
 }
 
 void NodeSupervisor::finish_election() {
-  const auto is_fenced = [this](const ReplicaView& replica) {
-    return replica.report.status.is_fenced && replica.report.status.ballot == open_ballot_;
-  };
-  const std::vector<ReplicaStatus> statuses = select_statuses(is_fenced);
-  if (is_polling_ || find_obstacle(statuses)) return;
+  const std::vector<ReplicaStatus> statuses =
+      select_statuses([this](const ReplicaView& replica) { return is_fenced(replica); });
+  const QuorumKind quorum = find_quorum(statuses, is_forced_);
+  if (quorum == QuorumKind::kNone || find_missing_updates()) return;
+  // Voters have run since they caught up, so an ordinary failover needs no other node (S14).
+  if (quorum == QuorumKind::kAllPresent && !consult_peers()) return;
 
   bool is_answer_expected = false;
   for (size_t index = 0; index < replicas_.size(); ++index) {
@@ -214,7 +259,7 @@ void NodeSupervisor::finish_election() {
     return election_timer_.start_at(grace_deadline, [this] { advance(); });
   }
 
-  const size_t index = choose_primary(statuses, find_quorum(statuses, is_forced_), suspect_index_);
+  const size_t index = choose_primary(statuses, quorum, suspect_index_);
   replicas_[index].channel->send(Promote{std::exchange(open_ballot_, 0), statuses[index].last_lsn});
   promoted_index_ = index;
   const Duration timeout = double_duration(options_.election_timeout, attempt_count_++,
@@ -239,7 +284,8 @@ bool NodeSupervisor::can_fail_back() const {
 void NodeSupervisor::schedule_failback() {
   if (!can_fail_back()) return failback_timer_.cancel();
   if (failback_timer_.is_pending()) return;
-  if (failback_ballot_ != get_stored_ballot()) failback_count_ = 0;
+  // failback_ballot_ is above the stored ballot if a report has crossed the HandOver.
+  if (failback_ballot_ < get_stored_ballot()) failback_count_ = 0;
   // The second attempt waits for the preferred replica, and further ones back off.
   const Duration delay = double_duration(options_.failback_delay, std::max(failback_count_, 1U) - 1,
                                          options_.failback_delay * kMaxFailbackDelayFactor);
@@ -251,18 +297,20 @@ void NodeSupervisor::schedule_failback() {
   });
 }
 
-std::optional<std::string> NodeSupervisor::find_obstacle(
-    std::span<const ReplicaStatus> statuses) const {
-  const QuorumKind quorum = find_quorum(statuses, is_forced_);
-  if (quorum == QuorumKind::kNone) {
-    return "no quorum: " + describe_missing_replicas(statuses);
+std::optional<std::string> NodeSupervisor::find_missing_updates() const {
+  if (is_forced_ || open_ballot_ == 0) return std::nullopt;
+  const std::vector<ReplicaStatus> statuses =
+      select_statuses([this](const ReplicaView& replica) { return is_fenced(replica); });
+  const QuorumKind quorum = find_quorum(statuses, false);
+  if (quorum == QuorumKind::kNone) return std::nullopt;
+  const Report& best = replicas_[choose_primary(statuses, quorum, std::nullopt)].report;
+  if (auto reason = detector_.find_missing_updates(node_id_, best.status.last_lsn)) return reason;
+  const Lsn ballot_start_lsn = make_lsn(get_entry_ballot(), 0);
+  if (quorum == QuorumKind::kVoters || best.status.last_lsn >= ballot_start_lsn) {
+    return std::nullopt;
   }
-  if (quorum != QuorumKind::kAllPresent) return std::nullopt;
-  const Lsn last_lsn = statuses[choose_primary(statuses, quorum, std::nullopt)].last_lsn;
-  const Lsn required_lsn = std::max(persisted_lsn_, make_lsn(get_entry_ballot(), 0));
-  if (last_lsn >= required_lsn) return std::nullopt;
-  return fmt::format("the data directory is old: last_lsn={:#x} persisted_lsn={:#x}", last_lsn,
-                     required_lsn);
+  return fmt::format("the data directory is old: last_lsn={:#x} persisted_lsn={:#x}",
+                     best.status.last_lsn, ballot_start_lsn);
 }
 
 std::string NodeSupervisor::describe_missing_replicas(
@@ -282,6 +330,12 @@ std::string NodeSupervisor::describe_missing_replicas(
 
 Status NodeSupervisor::force_recovery() {
   const NodeStatus status = get_status();
+  if (!status.needs_operator && status.claimed_lost_lsn != 0) {
+    spdlog::warn("a data loss is accepted: node_id={}", node_id_);
+    keeper_.modify_state().failure_log.append_entry(
+        make_loss_acceptance(node_id_, get_entry_ballot()));
+    return {};
+  }
   if (!status.needs_operator) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the node does not need a forced recovery: node_id={}", node_id_);
@@ -305,6 +359,7 @@ Status NodeSupervisor::force_recovery() {
 
 NodeStatus NodeSupervisor::get_status() const {
   NodeStatus status{.config = get_config(), .ballot = get_stored_ballot()};
+  status.claimed_lost_lsn = detector_.get_claimed_lsn(node_id_);
   status.replicas = select_statuses([](const ReplicaView& view) { return !view.is_unresponsive; });
   for (size_t index = 0; index < replicas_.size(); ++index) {
     if (!replicas_[index].is_unresponsive) continue;
@@ -322,8 +377,11 @@ NodeStatus NodeSupervisor::get_status() const {
     status.wait_reason = "the primary has no quorum: " + describe_missing_replicas(status.replicas);
   } else if (primary_index && status.replicas[*primary_index].has_primary && !has_lost_primary()) {
     status.wait_reason = "a new primary is waiting for a majority to have its log";
-  } else if (std::optional<std::string> obstacle = find_obstacle(status.replicas)) {
-    status.wait_reason = *std::move(obstacle);
+  } else if (find_quorum(status.replicas, is_forced_) == QuorumKind::kNone) {
+    status.wait_reason = "no quorum: " + describe_missing_replicas(status.replicas);
+    status.needs_operator = true;
+  } else if (std::optional<std::string> reason = find_missing_updates()) {
+    status.wait_reason = *std::move(reason);
     status.needs_operator = true;
   } else if (host_.is_adopting_state()) {
     status.wait_reason = "the manager is collecting the replicas' state";
@@ -331,6 +389,8 @@ NodeStatus NodeSupervisor::get_status() const {
     status.wait_reason = fmt::format(
         "the node has used all its ballots; restore a backup into a new cluster: ballot={}",
         status.ballot);
+  } else if (open_ballot_ != 0 && consultation_state_ == ConsultationState::kRunning) {
+    status.wait_reason = "the manager is asking the other nodes whether the data directory is old";
   } else {
     status.wait_reason = "an election is in progress";
   }

@@ -9,6 +9,7 @@
 #include "control/control_messages.h"
 #include "control/message_channel.h"
 #include "manager/election.h"
+#include "manager/old_disk_detector.h"
 #include "manager/state_keeper.h"
 
 namespace minitx {
@@ -21,14 +22,11 @@ class NodeSupervisor {
     // Returns whether the replicas may still have a newer failure log or ballot than the manager.
     virtual bool is_adopting_state() const = 0;
     virtual bool is_stopping() const = 0;
-    // Asks all replicas for the persisted LSN of `node_id`, passes the answers to
-    // raise_persisted_lsn and then runs `on_done`.
-    virtual void poll_persisted_lsn(NodeId node_id, Task on_done) = 0;
   };
 
   // The node must be in the keeper's stored membership. The references must outlive the supervisor.
   NodeSupervisor(NodeId node_id, const ManagerOptions& options, Scheduler& scheduler,
-                 StateKeeper& keeper, Host& host);
+                 StateKeeper& keeper, OldDiskDetector& detector, Host& host);
 
   // Returns the index of the replica at `address` in the stored membership.
   std::optional<size_t> find_replica(const std::string& address) const;
@@ -38,7 +36,6 @@ class NodeSupervisor {
   void handle_report(size_t index, const Report& report);
   // The replica counts as down in get_status until its next report.
   void mark_unresponsive(size_t index) { replicas_[index].is_unresponsive = true; }
-  void raise_persisted_lsn(Lsn lsn) { persisted_lsn_ = std::max(persisted_lsn_, lsn); }
   // Sends a newly stored ballot to the replicas.
   void handle_stored_ballot();
   // Takes the next step, if there is one.
@@ -57,22 +54,33 @@ class NodeSupervisor {
     bool is_unresponsive = false;
   };
 
+  enum class ConsultationState : uint8_t { kNotStarted, kRunning, kFinished };
+
   const NodeConfig& get_config() const;
   Ballot get_stored_ballot() const;
   Ballot get_entry_ballot() const;
   template <typename Predicate>
   std::vector<ReplicaStatus> select_statuses(Predicate predicate) const;
   std::optional<size_t> find_primary() const;
+  QuorumKind find_attached_quorum() const;
   bool has_lost_primary() const;
   // Returns whether the primary of the stored ballot is in contact with a majority.
   bool has_primary_with_majority() const;
-  // Returns why no election among `statuses` can succeed.
-  std::optional<std::string> find_obstacle(std::span<const ReplicaStatus> statuses) const;
+  // Returns whether the node may have a primary that lacks durable updates.
+  bool has_old_primary() const;
+  // Returns whether the replica's log is final for the ballots below the open one.
+  bool is_fenced(const ReplicaView& replica) const;
+  // Returns why the best log of a quorum of fenced replicas must not serve (S14).
+  std::optional<std::string> find_missing_updates() const;
   std::string describe_missing_replicas(std::span<const ReplicaStatus> statuses) const;
 
   void append_failure_entry();
   void start_election();
   void finish_election();
+  // Starts to ask the other nodes for this node's persisted LSN, unless that has begun. Returns
+  // whether they have answered.
+  bool consult_peers();
+  void reset_consultation();
   void schedule_failback();
   bool can_fail_back() const;
 
@@ -80,15 +88,17 @@ class NodeSupervisor {
   const ManagerOptions& options_;
   Scheduler& scheduler_;
   StateKeeper& keeper_;
+  OldDiskDetector& detector_;
   Host& host_;
   std::vector<ReplicaView> replicas_;
   Ballot announced_ballot_ = 0;
-  Lsn persisted_lsn_ = 0;
+  TimePoint last_attach_time_;
   bool is_forced_ = false;
 
   // The ballot that this manager issued and has given to no replica yet, or 0.
   Ballot open_ballot_ = 0;
-  bool is_polling_ = false;
+  ConsultationState consultation_state_ = ConsultationState::kNotStarted;
+  uint64_t consultation_id_ = 0;
   // The primary that the followers reported while it still claimed the role.
   std::optional<size_t> suspect_index_;
   std::optional<TimePoint> grace_start_time_;

@@ -13,9 +13,10 @@ ReplicaDirectory::Session::Session(ReplicaDirectory& directory, SessionId id)
     : channel(
           [&directory, id](ByteView message) {
             directory.sessions_.at(id).last_message_time = directory.scheduler_.get_time();
-            return dispatch_message<Report, PollReply, Registration, FailureEntries, Membership>(
-                message,
-                [&](const auto& decoded) { return directory.handle_message(id, decoded); });
+            return dispatch_message<Report, PollReply, DataLossReport, Registration, FailureEntries,
+                                    Membership>(message, [&](const auto& decoded) {
+              return directory.handle_message(id, decoded);
+            });
           },
           [&directory, id] { directory.close_session(id); }),
       last_message_time(directory.scheduler_.get_time()) {}
@@ -27,6 +28,10 @@ ReplicaDirectory::ReplicaDirectory(const ManagerOptions& options, Scheduler& sch
       scheduler_(scheduler),
       keeper_(keeper),
       on_fatal_error_(std::move(on_fatal_error)),
+      detector_(options, scheduler, keeper,
+                [this](NodeId node_id, Task on_done) {
+                  poll_persisted_lsn(node_id, std::move(on_done));
+                }),
       adoption_timer_(scheduler),
       min_adoption_timer_(scheduler),
       sweep_timer_(scheduler),
@@ -64,7 +69,9 @@ std::vector<NodeStatus> ReplicaDirectory::get_node_statuses() const {
 void ReplicaDirectory::add_supervisors() {
   const std::vector<NodeConfig>& nodes = keeper_.get_stored_state().membership.nodes;
   for (NodeId node_id = supervisors_.size(); node_id < nodes.size(); ++node_id) {
-    supervisors_.emplace_back(node_id, options_, scheduler_, keeper_, static_cast<Host&>(*this));
+    detector_.add_node(node_id);
+    supervisors_.emplace_back(node_id, options_, scheduler_, keeper_, detector_,
+                              static_cast<Host&>(*this));
     replica_count_ += nodes[node_id].replicas.size();
   }
 }
@@ -267,19 +274,24 @@ void ReplicaDirectory::handle_stored_change(const StateChange& change,
 }
 
 void ReplicaDirectory::poll_persisted_lsn(NodeId node_id, Task on_done) {
-  next_poll_node_ids_.push_back(node_id);
-  poll_replicas(std::move(on_done));
+  next_poll_.node_ids.push_back(node_id);
+  schedule_poll(std::move(on_done));
 }
 
 void ReplicaDirectory::poll_replicas(Task on_done) {
+  next_poll_.requests_statistics = true;
+  schedule_poll(std::move(on_done));
+}
+
+void ReplicaDirectory::schedule_poll(Task on_done) {
   next_poll_tasks_.push_back(std::move(on_done));
   if (!poll_timer_.is_pending()) poll_timer_.defer([this] { start_poll(); });
 }
 
 void ReplicaDirectory::start_poll() {
   poll_tasks_ = std::exchange(next_poll_tasks_, {});
-  const Bytes message =
-      encode(Poll::kType, Poll{++poll_id_, std::exchange(next_poll_node_ids_, {})});
+  next_poll_.poll_id = ++poll_id_;
+  const Bytes message = encode(Poll::kType, std::exchange(next_poll_, {}));
   for (const auto& [key, id] : attached_sessions_) {
     sessions_.at(id).channel.send_encoded(message);
     polled_sessions_.insert(id);
@@ -288,11 +300,21 @@ void ReplicaDirectory::start_poll() {
                           [this] { finish_poll(); });
 }
 
-bool ReplicaDirectory::handle_message(SessionId id, const PollReply& reply) {
-  for (const KnownLsn& known : reply.known_lsns) {
+bool ReplicaDirectory::raise_persisted_lsns(std::span<const KnownLsn> known_lsns) {
+  for (const KnownLsn& known : known_lsns) {
     if (known.node_id >= supervisors_.size()) return false;
-    supervisors_[known.node_id].raise_persisted_lsn(known.persisted_lsn);
+    detector_.raise_persisted_lsn(known.node_id, known.persisted_lsn);
+    if (detector_.has_confirmed_loss(known.node_id)) supervisors_[known.node_id].advance();
   }
+  return true;
+}
+
+bool ReplicaDirectory::handle_message(SessionId /*id*/, const DataLossReport& report) {
+  return raise_persisted_lsns(report.known_lsns);
+}
+
+bool ReplicaDirectory::handle_message(SessionId id, const PollReply& reply) {
+  if (!raise_persisted_lsns(reply.known_lsns)) return false;
   if (reply.poll_id == poll_id_) remove_from_poll(id);
   return true;
 }

@@ -32,6 +32,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // Precondition: the node is in the stored membership.
   NodeSupervisor& get_supervisor(NodeId node_id) { return supervisors_[node_id]; }
   std::vector<NodeStatus> get_node_statuses() const;
+  OldDiskDetector& get_old_disk_detector() { return detector_; }
 
  private:
   using SessionId = uint64_t;
@@ -51,6 +52,9 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool handle_message(SessionId id, const Registration& registration);
   bool handle_message(SessionId id, const Report& report);
   bool handle_message(SessionId id, const PollReply& reply);
+  bool handle_message(SessionId id, const DataLossReport& report);
+  // Returns false if a node id is invalid.
+  bool raise_persisted_lsns(std::span<const KnownLsn> known_lsns);
   bool handle_message(SessionId id, const FailureEntries& entries);
   bool handle_message(SessionId id, const Membership& membership);
   void answer_stopping_replica(Session& session);
@@ -66,7 +70,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void add_supervisors();
   void advance_supervisors();
 
-  void poll_persisted_lsn(NodeId node_id, Task on_done) override;
+  void poll_persisted_lsn(NodeId node_id, Task on_done);
+  void schedule_poll(Task on_done);
   void start_poll();
   void remove_from_poll(SessionId id);
   void finish_poll();
@@ -75,6 +80,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   Scheduler& scheduler_;
   StateKeeper& keeper_;
   FatalErrorCallback on_fatal_error_;
+  OldDiskDetector detector_;
   std::deque<NodeSupervisor> supervisors_;
   size_t replica_count_ = 0;
   bool is_stopping_ = false;
@@ -90,7 +96,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   Timer sweep_timer_;
 
   // The next poll, which starts when the current one ends.
-  std::vector<NodeId> next_poll_node_ids_;
+  Poll next_poll_;
   std::vector<Task> next_poll_tasks_;
   uint64_t poll_id_ = 0;
   std::set<SessionId> polled_sessions_;

@@ -17,6 +17,9 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
   send_message(*connection, state.membership);
   const auto subscriber = subscribers_.emplace(subscribers_.begin());
   const auto on_message = [this, subscriber](ByteView message) {
+    if (const auto claim = decode_message<DataLossClaim>(message)) {
+      return detector_.verify_claim(*claim);
+    }
     if (!decode_message<SubscriptionProbe>(message)) return false;
     subscriber->channel->send(SubscriptionProbe{});
     subscriber->probe_time = scheduler_.get_time();

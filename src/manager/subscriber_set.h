@@ -6,12 +6,15 @@
 #include "control/message_channel.h"
 #include "env/scheduler.h"
 #include "manager/cluster_state.h"
+#include "manager/old_disk_detector.h"
 
 namespace minitx {
 
 class SubscriberSet {
  public:
-  explicit SubscriberSet(Scheduler& scheduler) : scheduler_(scheduler) {}
+  // The references must outlive the set.
+  SubscriberSet(Scheduler& scheduler, OldDiskDetector& detector)
+      : scheduler_(scheduler), detector_(detector) {}
 
   // Sends the part of `state` that the subscriber lacks, or refuses it if its failure log diverges.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
@@ -27,6 +30,7 @@ class SubscriberSet {
   };
 
   Scheduler& scheduler_;
+  OldDiskDetector& detector_;
   std::list<Subscriber> subscribers_;  // Sorted by probe_time.
 };
 

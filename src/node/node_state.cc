@@ -188,6 +188,10 @@ Bytes NodeState::serialize_snapshot() const {
                     .failures = {0, {entries.begin(), entries.end()}},
                     .persisted_lsns = durability_.get_persisted_lsns(),
                     .outcomes = outcomes_.make_snapshot()};
+  // The proof of a data loss outlives the log. A lower persisted LSN is always safe.
+  for (const auto& [node_id, lsn] : durability_.get_data_losses()) {
+    snapshot.persisted_lsns[node_id] = lsn;
+  }
   for (const OpenVote* vote : list_open_votes()) snapshot.open_votes.push_back(*vote);
   for (const SpeculativeCommits::Commit* commit : speculative_commits_.get_commits()) {
     snapshot.speculative_commits.push_back(*commit);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "protocol/data_loss.h"
 
 namespace minitx {
 
@@ -27,13 +28,26 @@ void DurabilityTable::append_failure_entries(std::span<const FailureEntry> entri
   for (const FailureEntry& entry : entries) {
     failure_log_.append_entry(entry);
     if (entry.node_id != kMarkerNodeId) {
+      check_for_data_loss(entry.node_id, get_persisted_lsn(entry.node_id));
       advance_persisted_lsn(entry.node_id, make_lsn(entry.ballot, 0));
     }
   }
+  std::erase_if(data_losses_, [this](const auto& loss) {
+    return !is_data_loss(failure_log_, loss.first, loss.second);
+  });
+}
+
+void DurabilityTable::check_for_data_loss(NodeId node_id, Lsn persisted_lsn) {
+  if (!is_data_loss(failure_log_, node_id, persisted_lsn)) return;
+  Lsn& lost_lsn = data_losses_[node_id];
+  lost_lsn = std::max(lost_lsn, persisted_lsn);
 }
 
 bool DurabilityTable::advance_persisted_lsn(NodeId node_id, Lsn lsn) {
-  if (lsn <= get_persisted_lsn(node_id)) return false;
+  if (const Lsn known_lsn = get_persisted_lsn(node_id); lsn <= known_lsn) {
+    if (get_lsn_ballot(lsn) != get_lsn_ballot(known_lsn)) check_for_data_loss(node_id, lsn);
+    return false;
+  }
   if (node_id >= persisted_lsns_.size()) persisted_lsns_.resize(node_id + 1);
   persisted_lsns_[node_id] = lsn;
   return true;

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <vector>
 
 #include "base/codec.h"
@@ -56,6 +57,8 @@ class DurabilityTable {
   const std::vector<Lsn>& get_persisted_lsns() const { return persisted_lsns_; }
   // Returns whether `lsn` is higher than the known one. Precondition: node_id < kMaxNodeCount.
   bool advance_persisted_lsn(NodeId node_id, Lsn lsn);
+  // By node id: the highest LSN seen as persisted for which is_data_loss holds. Normally empty.
+  const std::map<NodeId, Lsn>& get_data_losses() const { return data_losses_; }
 
   // Returns whether the failure log has the ballot of `lsn`, as it must for any LSN or token in a
   // well-formed message (S9).
@@ -74,9 +77,11 @@ class DurabilityTable {
  private:
   // Returns whether `point` is lost although its node has the later `newer_lsn`.
   bool is_loss_hidden_by(const Point& point, Lsn newer_lsn) const;
+  void check_for_data_loss(NodeId node_id, Lsn persisted_lsn);
 
   FailureLog failure_log_;
   std::vector<Lsn> persisted_lsns_;
+  std::map<NodeId, Lsn> data_losses_;
 };
 
 }  // namespace minitx

@@ -11,6 +11,7 @@
 
 #include "control/control_messages.h"
 #include "protocol/channel.h"
+#include "protocol/data_loss.h"
 #include "replica/replication_messages.h"
 
 namespace minitx::simulator {
@@ -82,11 +83,12 @@ std::string format_message_of(ByteView data) {
 }
 
 std::string format_message(ByteView data) {
-  return format_message_of<
-      Hello, Refusal, FailureEntries, Membership, SubscriptionProbe, Confirmation, Welcome, Prepare,
-      Reply, Decision, Query, Watch, Watermark, Blocking, Hurry, DurableNotice, ProgressRequest,
-      Progress, Disconnect, Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
-      GetNewerState, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose>(data);
+  return format_message_of<Hello, Refusal, FailureEntries, Membership, SubscriptionProbe,
+                           Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch, Watermark,
+                           Blocking, Hurry, DurableNotice, ProgressRequest, Progress, Disconnect,
+                           Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
+                           DataLossReport, DataLossClaim, GetNewerState, Lead, Follow, BeginCopy,
+                           BeginLog, Append, AppendReply, Resign, Depose>(data);
 }
 
 }  // namespace

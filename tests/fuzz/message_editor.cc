@@ -6,6 +6,7 @@
 #include "control/backup_messages.h"
 #include "control/control_messages.h"
 #include "protocol/channel.h"
+#include "protocol/data_loss.h"
 #include "replica/replication_messages.h"
 
 namespace minitx {
@@ -49,9 +50,9 @@ const MessageFormats& get_formats() {
         create_formats<PlainMessage, Hello, SubscriptionProbe, Refusal, FailureEntries, Membership,
                        Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose,
                        Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
-                       GetNewerState, GetReplicaStatus, GetClusterStatus, ReplaceReplica, AddNodes,
-                       EnlargeNode, ForceRecovery, AppendMarker, SetManagers, ReadCheckpointPiece,
-                       ReadPersistedLog>();
+                       DataLossReport, DataLossClaim, GetNewerState, GetReplicaStatus,
+                       GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode, ForceRecovery,
+                       AppendMarker, SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
     result.merge(create_formats<TransactionMessage, Confirmation, Welcome, Prepare, Reply, Decision,
                                 Query, Watch, Watermark, Blocking, Hurry, ProgressRequest, Progress,
                                 Disconnect, DurableNotice>());

@@ -1,0 +1,127 @@
+#include "manager/old_disk_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace minitx {
+namespace {
+
+constexpr Duration kPresenceCheckInterval = 10ms;
+
+}  // namespace
+
+OldDiskDetector::OldDiskDetector(const ManagerOptions& options, Scheduler& scheduler,
+                                 StateKeeper& keeper, PollFunction poll_replicas)
+    : options_(options),
+      scheduler_(scheduler),
+      keeper_(keeper),
+      poll_replicas_(std::move(poll_replicas)),
+      consultation_timer_(scheduler),
+      store_timer_(scheduler) {}
+
+void OldDiskDetector::add_node(NodeId node_id) {
+  nodes_.push_back({.absence_start_time = scheduler_.get_time()});
+  raise_persisted_lsn(node_id, keeper_.get_stored_state().ballots[node_id].persisted_lsn);
+}
+
+void OldDiskDetector::raise_persisted_lsn(NodeId node_id, Lsn lsn) {
+  Lsn& known_lsn = nodes_[node_id].persisted_lsn;
+  if (get_lsn_index(lsn) == 0 || lsn == known_lsn || has_confirmed_loss(node_id)) return;
+  if (is_data_loss(get_failure_log(), node_id, lsn)) {
+    spdlog::error("durable updates are lost: node_id={} persisted_lsn={:#x}", node_id, lsn);
+  } else if (get_failure_log().is_lost(node_id, lsn) ||
+             (lsn < known_lsn && !get_failure_log().is_lost(node_id, known_lsn))) {
+    return;
+  }
+  known_lsn = lsn;
+  if (store_timer_.is_pending()) return;
+  store_timer_.start_after(options_.persisted_lsn_store_interval, [this] {
+    for (NodeId index = 0; index < nodes_.size(); ++index) store_persisted_lsn(index);
+  });
+}
+
+void OldDiskDetector::store_persisted_lsn(NodeId node_id) {
+  const Lsn lsn = nodes_[node_id].persisted_lsn;
+  if (lsn != 0 && lsn != keeper_.get_state().ballots[node_id].persisted_lsn) {
+    keeper_.modify_state().ballots[node_id].persisted_lsn = lsn;
+  }
+}
+
+bool OldDiskDetector::has_confirmed_loss(NodeId node_id) const {
+  return is_data_loss(get_failure_log(), node_id, nodes_[node_id].persisted_lsn);
+}
+
+std::optional<std::string> OldDiskDetector::find_missing_updates(NodeId node_id,
+                                                                 Lsn end_lsn) const {
+  const Lsn persisted_lsn = nodes_[node_id].persisted_lsn;
+  if (has_confirmed_loss(node_id)) {
+    return fmt::format(
+        "durable updates are lost, because the node restarted on an old data directory while the "
+        "server that knew of them was unreachable: persisted_lsn={:#x}",
+        persisted_lsn);
+  }
+  if (end_lsn >= persisted_lsn || get_failure_log().is_lost(node_id, persisted_lsn)) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the data directory is old and lacks durable updates: end_lsn={:#x} persisted_lsn={:#x}",
+      end_lsn, persisted_lsn);
+}
+
+void OldDiskDetector::record_primary_report(NodeId node_id) {
+  nodes_[node_id].primary_report_time = scheduler_.get_time();
+}
+
+void OldDiskDetector::record_presence(NodeId node_id, bool is_present) {
+  std::optional<TimePoint>& start_time = nodes_[node_id].absence_start_time;
+  if (is_present) {
+    start_time.reset();
+  } else if (!start_time) {
+    start_time = scheduler_.get_time();
+  }
+}
+
+void OldDiskDetector::consult_peers(NodeId node_id, TimePoint deadline, Task on_done) {
+  consultations_.push_back({node_id, deadline, std::move(on_done)});
+  consultation_timer_.defer([this] { start_due_consultations(); });
+}
+
+void OldDiskDetector::start_due_consultations() {
+  std::optional<TimePoint> last_absence_time;
+  for (const NodeEvidence& node : nodes_) {
+    last_absence_time = std::max(last_absence_time, node.absence_start_time);
+  }
+  for (Consultation& consultation : std::exchange(consultations_, {})) {
+    // A node that left before the primary's last report has seen no more than the manager.
+    if (last_absence_time >= nodes_[consultation.node_id].primary_report_time &&
+        scheduler_.get_time() < consultation.deadline) {
+      consultations_.push_back(std::move(consultation));
+    } else {
+      poll_replicas_(consultation.node_id, std::move(consultation.on_done));
+    }
+  }
+  if (consultations_.empty()) return;
+  consultation_timer_.start_after(kPresenceCheckInterval, [this] { start_due_consultations(); });
+}
+
+bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {
+  if (claim.node_id >= nodes_.size()) return false;
+  if (get_lsn_ballot(claim.persisted_lsn) <= get_lsn_ballot(get_claimed_lsn(claim.node_id)) ||
+      !is_data_loss(get_failure_log(), claim.node_id, claim.persisted_lsn)) {
+    return true;
+  }
+  spdlog::warn("a client claims that durable updates are lost: node_id={} persisted_lsn={:#x}",
+               claim.node_id, claim.persisted_lsn);
+  nodes_[claim.node_id].claimed_lsn = claim.persisted_lsn;
+  poll_replicas_(claim.node_id, [] {});
+  return true;
+}
+
+Lsn OldDiskDetector::get_claimed_lsn(NodeId node_id) const {
+  const Lsn lsn = nodes_[node_id].claimed_lsn;
+  return is_data_loss(get_failure_log(), node_id, lsn) ? lsn : 0;
+}
+
+}  // namespace minitx

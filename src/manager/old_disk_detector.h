@@ -1,0 +1,80 @@
+// The leading manager's evidence against old disks (S14): the highest persisted LSN of each node
+// that it or any replica has seen. A log that ends below that LSN lacks durable updates.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "manager/state_keeper.h"
+#include "protocol/data_loss.h"
+
+namespace minitx {
+
+// Precondition of all methods but verify_claim: `node_id` was passed to add_node.
+class OldDiskDetector {
+ public:
+  // Asks the attached replicas for the node's persisted LSN, passes their answers to
+  // raise_persisted_lsn, and then runs the task.
+  using PollFunction = absl::AnyInvocable<void(NodeId, Task)>;
+
+  // The references must outlive the detector.
+  OldDiskDetector(const ManagerOptions& options, Scheduler& scheduler, StateKeeper& keeper,
+                  PollFunction poll_replicas);
+
+  // Precondition: `node_id` is the number of earlier calls, and is in the stored membership.
+  void add_node(NodeId node_id);
+
+  // `lsn` comes from a server. It reaches the state store within persisted_lsn_store_interval.
+  void raise_persisted_lsn(NodeId node_id, Lsn lsn);
+  // Stores the node's persisted LSN without that delay.
+  void store_persisted_lsn(NodeId node_id);
+  // Returns whether a failure entry has lost a persisted record, without an operator's acceptance.
+  bool has_confirmed_loss(NodeId node_id) const;
+  // Returns why a log whose last data record is `end_lsn` must not serve.
+  std::optional<std::string> find_missing_updates(NodeId node_id, Lsn end_lsn) const;
+
+  // Call when the node's serving primary reports, after which no peer knows a higher persisted LSN.
+  void record_primary_report(NodeId node_id);
+  // Call when the node's attached replicas change. `is_present`: they have its replicated records.
+  void record_presence(NodeId node_id, bool is_present);
+  // Polls the other nodes, and then runs `on_done`. If a node that may know more than the manager
+  // is absent, first waits for it until `deadline`, since it may be restarting too.
+  void consult_peers(NodeId node_id, TimePoint deadline, Task on_done);
+
+  // Polls the replicas, once per node and ballot. Returns false if the node id is invalid.
+  bool verify_claim(const DataLossClaim& claim);
+  // Returns the LSN of a client's claim that no operator has accepted, or 0.
+  Lsn get_claimed_lsn(NodeId node_id) const;
+
+ private:
+  struct NodeEvidence {
+    // Never starts a ballot. A lost LSN stays until its loss is accepted.
+    Lsn persisted_lsn = 0;
+    Lsn claimed_lsn = 0;
+    TimePoint primary_report_time = TimePoint::min();
+    // When the node became absent, or this manager the leader. Unset while the node is present.
+    std::optional<TimePoint> absence_start_time;
+  };
+  struct Consultation {
+    NodeId node_id = 0;
+    TimePoint deadline;
+    Task on_done;
+  };
+
+  const FailureLog& get_failure_log() const { return keeper_.get_state().failure_log; }
+  void start_due_consultations();
+
+  const ManagerOptions& options_;
+  Scheduler& scheduler_;
+  StateKeeper& keeper_;
+  PollFunction poll_replicas_;
+  std::vector<NodeEvidence> nodes_;
+  // Those that wait for an absent node.
+  std::vector<Consultation> consultations_;
+  Timer consultation_timer_;
+  // Pending while a persisted LSN is not stored.
+  Timer store_timer_;
+};
+
+}  // namespace minitx

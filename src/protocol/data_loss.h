@@ -1,0 +1,28 @@
+// Detection of lost durable updates (S14).
+//
+// A failure entry keeps every persisted record of its node, unless the new primary started on an
+// old disk. A process that has seen a persisted LSN above an entry's end_lsn has proof of that.
+#pragma once
+
+#include "protocol/handshake.h"
+
+namespace minitx {
+
+// Subscriber to manager: the client has seen `persisted_lsn`, and a failure entry has lost it. Not
+// answered. The manager asks the replicas, and stops the node only if one of them confirms a loss.
+struct DataLossClaim {
+  static constexpr MessageType kType = 15;
+  NodeId node_id = 0;
+  Lsn persisted_lsn = 0;
+  MINITX_FIELDS(node_id, persisted_lsn)
+};
+
+// Returns the marker entry by which an operator accepts the loss of any records that `node_id`
+// wrote before `ballot`. Its end_lsn holds the node id.
+FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot);
+
+// Returns whether `failure_log` has lost the record at `persisted_lsn`, and no operator has
+// accepted that. A record that starts a ballot holds no data, and is never reported.
+bool is_data_loss(const FailureLog& failure_log, NodeId node_id, Lsn persisted_lsn);
+
+}  // namespace minitx
