@@ -18,6 +18,21 @@ constexpr Duration kStallCheckInterval = 500ms;
 constexpr Duration kMaxRevocationLead = 100ms;
 // A result that depends on more points is acknowledged only when durable.
 constexpr size_t kMaxEarlyPointCount = 64;
+// If no server answers for this long, an item outside the known nodes counts as invalid.
+constexpr Duration kMaxMembershipWait = 3s;
+
+// Returns whether an item is outside `nodes`, and could be inside added or enlarged nodes.
+bool needs_newer_membership(const Minitransaction& minitransaction,
+                            std::span<const NodeConfig> nodes) {
+  return std::ranges::any_of(minitransaction.get_items(), [&](const Minitransaction::Item& item) {
+    if (item.node_id >= kMaxNodeCount || item.offset > kMaxNodeBytes ||
+        item.length > kMaxNodeBytes - item.offset) {
+      return false;
+    }
+    return item.node_id >= nodes.size() ||
+           item.offset + item.length > nodes[item.node_id].size_bytes;
+  });
+}
 
 bool has_large_data(const Minitransaction& minitransaction) {
   if (minitransaction.get_items().empty()) return false;
@@ -39,7 +54,8 @@ Coordinator::Coordinator(const ClusterConfig& config, Scheduler& scheduler, Netw
       callbacks_(scheduler,
                  [this](SessionId id) { return id == kNoSession || sessions_.contains(id); }),
       session_context_{durability_, scheduler, callbacks_, {}},
-      subscription_(config, durability_.get_failure_log(), scheduler, network, *this),
+      subscription_(config, links_.get_membership(), durability_.get_failure_log(), scheduler,
+                    network, *this),
       connect_timer_(scheduler) {}
 
 void Coordinator::wait_until_connected(Duration timeout, StatusCallback callback) {
@@ -59,30 +75,27 @@ void Coordinator::finish_connecting(const Status& status) {
   callbacks_.post_call(kNoSession, std::exchange(connect_callback_, nullptr), status);
 }
 
-void Coordinator::handle_membership(Membership membership) {
-  if (membership.version >= membership_version_ && membership.nodes.size() >= get_nodes().size()) {
-    membership_version_ = membership.version;
-    links_.set_nodes(std::move(membership.nodes));
+Status Coordinator::merge_membership(Membership&& membership) {
+  if (std::ranges::any_of(membership.nodes,
+                          [](const auto& node) { return node.replicas.empty(); })) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the membership has a node without replicas: version={}", membership.version);
   }
+  if (membership.version >= links_.get_membership().version &&
+      membership.nodes.size() >= get_nodes().size()) {
+    links_.set_membership(std::move(membership));
+  }
+  return {};
+}
+
+void Coordinator::handle_current_membership() {
   finish_connecting({});
+  while (!membership_waiters_.empty()) end_membership_wait(membership_waiters_.begin()->first);
 }
 
 void Coordinator::handle_subscription_failure(const Status& reason) {
   subscription_error_ = reason;
-  if (is_connected_ || get_nodes().empty()) return;
-  if (is_permanent_failure(reason)) return finish_connecting(reason);
-  links_.get_link(scheduler_.generate_random() % get_nodes().size()).probe_primary();
-}
-
-void Coordinator::handle_link_up(NodeId node_id) {
-  finish_connecting({});
-  runner_.handle_link_up(node_id);
-}
-
-void Coordinator::handle_link_down(NodeId node_id, bool was_ready) {
-  const Status& reason = links_.get_link(node_id).get_last_error();
   if (!is_connected_ && is_permanent_failure(reason)) finish_connecting(reason);
-  runner_.handle_link_down(node_id, was_ready);
 }
 
 void Coordinator::handle_blocking(NodeId /*node_id*/, const Blocking& message) {
@@ -174,31 +187,63 @@ TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& 
     status = make_error(StatusCode::kInvalidArgument, "timeout must be positive: timeout_ns={}",
                         options.timeout.count());
   }
-  if (status.ok()) status = transaction.plan.assign_transaction(minitransaction, get_nodes());
   if (!status.ok()) {
     transaction.result = {.status = std::move(status)};
     finish_transaction(transaction);
     return id;
+  }
+  transaction.session_vector = session.get_vector();
+  const TimePoint deadline = scheduler_.get_time() + clamp_timeout(options.timeout);
+  if (needs_newer_membership(minitransaction, get_nodes())) {
+    await_membership(transaction, minitransaction, deadline);
+  } else {
+    start_transaction(transaction, minitransaction, deadline);
+  }
+  return id;
+}
+
+void Coordinator::await_membership(Transaction& transaction, const Minitransaction& minitransaction,
+                                   TimePoint deadline) {
+  membership_waiters_.emplace(transaction.id, MembershipWaiter{minitransaction, deadline});
+  transaction.deadline_timer.start_at(
+      std::min(deadline, scheduler_.get_time() + kMaxMembershipWait),
+      [this, id = transaction.id] { end_membership_wait(id); });
+  subscription_.refresh_membership();
+}
+
+void Coordinator::end_membership_wait(TransactionId transaction_id) {
+  const MembershipWaiter waiter = std::move(membership_waiters_.extract(transaction_id).mapped());
+  start_transaction(*transactions_.at(transaction_id), waiter.minitransaction, waiter.deadline);
+}
+
+void Coordinator::start_transaction(Transaction& transaction,
+                                    const Minitransaction& minitransaction, TimePoint deadline) {
+  if (Status status = transaction.plan.assign_transaction(minitransaction, get_nodes());
+      !status.ok()) {
+    transaction.result = {.status = std::move(status)};
+    return finish_transaction(transaction);
   }
   // Such an update waits for most of its syncs anyway. If it were acknowledged before the rest, a
   // conflicting successor would make every participant watch every other.
   if (transaction.plan.is_update() && transaction.plan.get_shares().size() > kMaxEarlyPointCount) {
     transaction.ack = Acknowledgment::kDurable;
   }
-  transaction.session_vector = session.get_vector();
-  transaction.retry = session.get_compare_streak().classify_transaction(
-      transaction.plan, scheduler_.get_time(), scheduler_.get_wall_time());
-  start_deadline_timer(transaction, clamp_timeout(options.timeout));
+  // The session may have closed during a wait for the membership.
+  SessionState* session = find_session(transaction.session_id);
+  const CompareStreak no_streak;
+  const CompareStreak& streak = session != nullptr ? session->get_compare_streak() : no_streak;
+  transaction.retry = streak.classify_transaction(transaction.plan, scheduler_.get_time(),
+                                                  scheduler_.get_wall_time());
+  start_deadline_timer(transaction, deadline);
   if (transaction.retry.needs_turn_request) {
-    transaction.deferred_plan = std::make_unique<TransactionPlan>(std::exchange(
-        transaction.plan, session.get_compare_streak().create_turn_request(transaction.plan)));
+    transaction.deferred_plan = std::make_unique<TransactionPlan>(
+        std::exchange(transaction.plan, streak.create_turn_request(transaction.plan)));
   }
   runner_.start_attempt(transaction);
-  return id;
 }
 
-void Coordinator::start_deadline_timer(Transaction& transaction, Duration timeout) {
-  const TimePoint deadline = scheduler_.get_time() + timeout;
+void Coordinator::start_deadline_timer(Transaction& transaction, TimePoint deadline) {
+  const Duration timeout = std::max(deadline - scheduler_.get_time(), Duration::zero());
   const Duration lead =
       transaction.plan.is_update() ? std::min(timeout / 8, kMaxRevocationLead) : Duration::zero();
   transaction.deadline_timer.start_at(deadline - lead, [this, &transaction, deadline] {
@@ -250,9 +295,10 @@ void Coordinator::handle_outcome(Transaction& transaction) {
 }
 
 bool Coordinator::may_acknowledge_early(const Transaction& transaction) const {
-  const bool is_early_allowed =
-      transaction.ack == Acknowledgment::kEarly ||
-      (!transaction.result.committed && !is_rule_enabled(SafetyRule::kDurableFailures));
+  const bool is_early_allowed = transaction.ack == Acknowledgment::kEarly ||
+                                (!transaction.result.failed_compares.empty() &&
+                                 transaction.contention == Contention::kReserved &&
+                                 !is_rule_enabled(SafetyRule::kDurableFailures));
   if (!is_early_allowed || transaction.is_overdue ||
       transaction.vector.size() > kMaxEarlyPointCount) {
     return false;

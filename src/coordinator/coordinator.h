@@ -1,6 +1,7 @@
 // The protocol logic of a client: sessions, timeouts and acknowledgments over an AttemptRunner.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
@@ -21,7 +22,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
  public:
   Coordinator(const ClusterConfig& config, Scheduler& scheduler, Network& network);
 
-  // Succeeds once a manager or a node of the cluster has answered. One call at a time.
+  // Succeeds once a manager or a replica of the cluster has answered. One call at a time.
   void wait_until_connected(Duration timeout, StatusCallback callback);
   // Lets the nodes drop this client's outcomes. Call it once, before destruction.
   void announce_disconnect() { links_.broadcast_message(Disconnect{}); }
@@ -50,9 +51,12 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void handle_blocking(NodeId node_id, const Blocking& message) override;
   void handle_new_connection(NodeId node_id) override { runner_.handle_new_connection(node_id); }
   void handle_suspected_primary() override { subscription_.announce_wait(); }
-  void handle_link_up(NodeId node_id) override;
-  void handle_link_down(NodeId node_id, bool was_ready) override;
-  void handle_membership(Membership membership) override;
+  void handle_link_up(NodeId node_id) override { runner_.handle_link_up(node_id); }
+  void handle_link_down(NodeId node_id, bool was_ready) override {
+    runner_.handle_link_down(node_id, was_ready);
+  }
+  Status merge_membership(Membership&& membership) override;
+  void handle_current_membership() override;
   void handle_subscription_failure(const Status& reason) override;
   void finish_connecting(const Status& status);
 
@@ -62,7 +66,13 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void schedule_stall_check();
   // Returns whether a transaction up to `last_id` is running, or acknowledged and not yet durable.
   bool has_unsettled_transaction(TransactionId last_id) const;
-  void start_deadline_timer(Transaction& transaction, Duration timeout);
+  // Validates and sends `minitransaction`.
+  void start_transaction(Transaction& transaction, const Minitransaction& minitransaction,
+                         TimePoint deadline);
+  void await_membership(Transaction& transaction, const Minitransaction& minitransaction,
+                        TimePoint deadline);
+  void end_membership_wait(TransactionId transaction_id);
+  void start_deadline_timer(Transaction& transaction, TimePoint deadline);
   void handle_deadline(Transaction& transaction);
   void handle_outcome(Transaction& transaction);
   bool may_acknowledge_early(const Transaction& transaction) const;
@@ -88,7 +98,12 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   PointWaiters<TransactionId> durability_waiters_;
 
   ManagerSubscription subscription_;
-  uint64_t membership_version_ = 0;
+  struct MembershipWaiter {
+    Minitransaction minitransaction;
+    TimePoint deadline;
+  };
+  // The transactions with an item outside the known nodes, until a server confirms the membership.
+  absl::btree_map<TransactionId, MembershipWaiter> membership_waiters_;
   bool is_connected_ = false;
   Status subscription_error_;
   StatusCallback connect_callback_;

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "protocol/backoff.h"
+#include "protocol/node_links.h"
 
 namespace minitx {
 namespace {
@@ -14,28 +15,28 @@ constexpr Duration kInitialAnswerTimeout = 1s;
 constexpr Duration kMaxAnswerTimeout = 8s;
 // Bounds the manager's load while an overloaded cluster makes every client suspect its primaries.
 constexpr Duration kMinAnnouncementInterval = 1s;
-
-bool is_valid_membership(const Membership& membership) {
-  return std::none_of(membership.nodes.begin(), membership.nodes.end(),
-                      [](const NodeConfig& node) { return node.replicas.empty(); });
-}
+// Bounds the replicas' load while no manager answers.
+constexpr Duration kMinInquiryInterval = 4s;
 
 }  // namespace
 
-ManagerSubscription::ManagerSubscription(const ClusterConfig& config, const FailureLog& failure_log,
-                                         Scheduler& scheduler, Network& network, Observer& observer)
+ManagerSubscription::ManagerSubscription(const ClusterConfig& config, const Membership& membership,
+                                         const FailureLog& failure_log, Scheduler& scheduler,
+                                         Network& network, Observer& observer)
     : cluster_id_(config.cluster_id),
-      managers_(config.managers),
+      configured_managers_(config.managers),
       failure_log_(failure_log),
       scheduler_(scheduler),
       network_(network),
       observer_(observer),
-      timer_(scheduler) {
-  if (!managers_.empty()) open_connection();
+      timer_(scheduler),
+      inquiry_(config.cluster_id, membership, failure_log, scheduler, network, *this) {
+  for (const ManagerConfig& manager : configured_managers_) addresses_.push_back(manager.address);
+  if (!addresses_.empty()) open_connection();
 }
 
 void ManagerSubscription::open_connection() {
-  connection_ = network_.connect(managers_[manager_index_].address, *this);
+  connection_ = network_.connect(addresses_[manager_index_], *this);
   send_message(*connection_,
                Hello{.cluster_id = cluster_id_,
                      .purpose = ConnectionPurpose::kSubscriber,
@@ -50,15 +51,22 @@ void ManagerSubscription::probe_manager() {
   start_answer_timer();
 }
 
+void ManagerSubscription::refresh_membership() {
+  min_inquiry_time_ = TimePoint::min();
+  if (is_subscription_intact()) return probe_manager();
+  inquiry_.start_inquiry();
+}
+
 void ManagerSubscription::announce_wait() {
-  if (!connection_ || scheduler_.get_time() < min_announcement_time_) return;
+  if (scheduler_.get_time() < min_announcement_time_) return;
   min_announcement_time_ = scheduler_.get_time() + kMinAnnouncementInterval;
+  if (!is_subscription_intact()) return inquiry_.start_inquiry();
   if (!timer_.is_pending()) send_message(*connection_, SubscriptionProbe{});
 }
 
 void ManagerSubscription::start_answer_timer() {
   const Duration timeout =
-      double_duration(kInitialAnswerTimeout, timeout_count_ / managers_.size(), kMaxAnswerTimeout);
+      double_duration(kInitialAnswerTimeout, timeout_count_ / addresses_.size(), kMaxAnswerTimeout);
   timer_.start_after(timeout, [this, timeout] {
     ++timeout_count_;
     handle_close(make_error(StatusCode::kUnavailable, "no answer: timeout_ms={}", timeout / 1ms));
@@ -70,13 +78,17 @@ void ManagerSubscription::handle_message(ByteView message) {
     if (const Status status = observer_.merge_failure_entries(*entries); !status.ok()) {
       handle_close(status);
     }
-  } else if (auto membership = decode_message<Membership>(message);
-             membership && is_valid_membership(*membership)) {
+  } else if (auto membership = decode_message<Membership>(message)) {
+    if (const Status status = merge_membership(*std::move(membership)); !status.ok()) {
+      return handle_close(status);
+    }
     timer_.cancel();
+    inquiry_.cancel_inquiry();
     failure_count_ = timeout_count_ = 0;
-    observer_.handle_membership(*std::move(membership));
+    observer_.handle_current_membership();
   } else if (decode_message<SubscriptionProbe>(message)) {
     timer_.cancel();
+    observer_.handle_current_membership();
   } else if (const auto refusal = decode_message<Refusal>(message)) {
     handle_close({refusal->code, refusal->message});
   } else {
@@ -87,13 +99,33 @@ void ManagerSubscription::handle_message(ByteView message) {
 
 void ManagerSubscription::handle_close(const Status& reason) {
   const Status error = make_error(reason.code(), "manager address={}: {}",
-                                  managers_[manager_index_].address, reason.message());
+                                  addresses_[manager_index_], reason.message());
   connection_.reset();
-  manager_index_ = (manager_index_ + 1) % managers_.size();
+  manager_index_ = (manager_index_ + 1) % addresses_.size();
   timer_.start_after(
-      draw_backoff(scheduler_, kInitialBackoff, failure_count_++ / managers_.size(), kMaxBackoff),
+      draw_backoff(scheduler_, kInitialBackoff, failure_count_++ / addresses_.size(), kMaxBackoff),
       [this] { open_connection(); });
+  if (scheduler_.get_time() >= min_inquiry_time_) inquiry_.start_inquiry();
   observer_.handle_subscription_failure(error);
+}
+
+void ManagerSubscription::handle_manager_addresses(std::vector<std::string> addresses) {
+  min_inquiry_time_ = scheduler_.get_time() + kMinInquiryInterval;
+  for (const ManagerConfig& manager : configured_managers_) {
+    if (std::ranges::count(addresses, manager.address) == 0) addresses.push_back(manager.address);
+  }
+  if (addresses != addresses_ && !addresses.empty()) {
+    addresses_ = std::move(addresses);
+    manager_index_ = 0;
+    timeout_count_ = 0;
+    open_connection();
+  }
+  observer_.handle_current_membership();
+}
+
+// Otherwise the managers' error is the more useful one.
+void ManagerSubscription::handle_inquiry_failure(const Status& reason) {
+  if (is_permanent_failure(reason)) observer_.handle_subscription_failure(reason);
 }
 
 }  // namespace minitx

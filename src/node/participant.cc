@@ -43,7 +43,7 @@ Participant::Participant(NodeId node_id, const ClusterConfig& config, const Fail
   MINITX_CHECK(status.ok(), "{}", status.message());
   writer_.record_persisted_lsn(node_id, log.get_persisted_lsn());
   writer_.log_known_watermarks();
-  update_membership(config.nodes);
+  update_membership({.nodes = config.nodes});
   handle_image_progress();
 }
 
@@ -104,7 +104,11 @@ void Participant::accept_connection(std::unique_ptr<Connection> connection, cons
   auto& inbound = connections_[token] = std::make_unique<InboundConnection>(
       std::move(connection), hello, token, context_.get_durability(), context_.scheduler,
       static_cast<InboundObserver&>(*this));
-  if (inbound->is_client()) collector_.handle_client_connect(inbound->get_client_id(), token);
+  if (inbound->is_client()) {
+    // A reply may show the address of a new node, so the client needs the membership first.
+    inbound->get_channel().share_membership(links_.get_membership());
+    collector_.handle_client_connect(inbound->get_client_id(), token);
+  }
   if (is_serving_) send_welcome(*inbound);
 }
 
@@ -131,8 +135,9 @@ Status Participant::merge_failure_entries(const FailureEntries& message) {
   return {};
 }
 
-void Participant::update_membership(const std::vector<NodeConfig>& nodes) {
-  links_.set_nodes(nodes);
+void Participant::update_membership(const Membership& membership) {
+  links_.set_membership(membership);
+  const std::vector<NodeConfig>& nodes = membership.nodes;
   if (context_.node_id < nodes.size() &&
       nodes[context_.node_id].size_bytes > context_.state.get_image().get_size()) {
     context_.apply_record(ResizeRecord{nodes[context_.node_id].size_bytes}, Urgency::kLazy);

@@ -25,7 +25,7 @@ class Participant final : private InboundObserver, private LinkObserver {
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   // Fails with kCorruption if the entries diverge from the local failure log.
   Status merge_failure_entries(const FailureEntries& message) override;
-  void update_membership(const std::vector<NodeConfig>& nodes);
+  void update_membership(const Membership& membership);
   void handle_log_progress();
   void handle_image_progress();
 

@@ -32,9 +32,20 @@ void Channel::send_missing_entries() {
   peer_epoch_ = failure_log.get_epoch();
 }
 
+void Channel::send_newer_membership() {
+  if (shared_membership_ == nullptr || !peer_membership_version_ ||
+      *peer_membership_version_ >= shared_membership_->version) {
+    return;
+  }
+  send_message(*connection_, *shared_membership_);
+  peer_membership_version_ = shared_membership_->version;
+}
+
 bool Channel::apply_envelope(ByteView input, DependencyVector* vector) {
   Envelope envelope;
   if (!Decoder(input.substr(sizeof(MessageType))).read(envelope)) return false;
+  peer_membership_version_ =
+      std::max(peer_membership_version_.value_or(0), envelope.membership_version);
 
   const TimePoint now = scheduler_.get_time();
   const Duration sample =

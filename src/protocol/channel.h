@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/safety_rules.h"
@@ -17,7 +18,9 @@ struct Envelope {
   // A lower bound on the receiver's clock minus the sender's. Adding it to an origin time therefore
   // overestimates the age, whatever the message's time in transit (S11).
   Duration clock_offset{};
-  MINITX_FIELDS(send_time, clock_offset)
+  // Of the sender's membership, on a connection that the sender opened.
+  uint64_t membership_version = 0;
+  MINITX_FIELDS(send_time, clock_offset, membership_version)
 };
 
 // Precedes each message by the failure entries that the peer lacks (S9), and translates origin
@@ -31,6 +34,12 @@ class Channel {
   Connection& get_connection() { return *connection_; }
   // Records that the peer has at least `epoch` failure entries.
   void raise_peer_epoch(FailureEpoch epoch) { peer_epoch_ = std::max(peer_epoch_, epoch); }
+  // These make each message carry the version of `membership`, or follow a copy of `membership` if
+  // the peer's last message carried an older version. `membership` must outlive the channel.
+  void report_membership_version(const Membership& membership) {
+    reported_membership_ = &membership;
+  }
+  void share_membership(const Membership& membership) { shared_membership_ = &membership; }
 
   template <typename Message>
   void send(const Message& message) {
@@ -60,8 +69,10 @@ class Channel {
     if (is_rule_enabled(SafetyRule::kFailureLogFirst) || Message::kType == Welcome::kType) {
       send_missing_entries();
     }
+    send_newer_membership();
     const TimePoint now = scheduler_.get_time();
-    const Envelope envelope{now, get_clock_offset(now)};
+    const Envelope envelope{now, get_clock_offset(now),
+                            reported_membership_ != nullptr ? reported_membership_->version : 0};
     const size_t size = get_encoded_size(Message::kType, envelope, message);
     char* output = connection_->append_message(size + extra_bytes);
     encode_to(output, Message::kType, envelope, message);
@@ -69,6 +80,7 @@ class Channel {
   }
 
   void send_missing_entries();
+  void send_newer_membership();
   bool apply_envelope(ByteView input, DependencyVector* vector);
   Duration get_clock_offset(TimePoint now) const;
 
@@ -76,6 +88,10 @@ class Channel {
   const DurabilityTable& durability_;
   Scheduler& scheduler_;
   FailureEpoch peer_epoch_ = 0;
+  const Membership* reported_membership_ = nullptr;
+  const Membership* shared_membership_ = nullptr;
+  // The highest version that the peer has reported or has been sent. Unset until its first message.
+  std::optional<uint64_t> peer_membership_version_;
   // The tightest bound so far on the peer's clock minus the local one, and when it held.
   Duration clock_offset_ = 2 * kUnknownOriginTime.time_since_epoch();
   TimePoint clock_offset_time_ = scheduler_.get_time();

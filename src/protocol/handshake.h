@@ -39,7 +39,8 @@ struct Hello {
   ConnectionPurpose purpose = ConnectionPurpose::kClient;
   // The node that the connection concerns.
   NodeId node_id = 0;
-  // The client id for kClient, the sender's node id for kPeer.
+  // The client id for kClient, the sender's node id for kPeer, and the version of the sender's
+  // membership for kSubscriber to a replica.
   uint64_t sender_id = 0;
   // Describe the sender's copy of the failure log.
   FailureEpoch failure_epoch = 0;
@@ -75,6 +76,14 @@ struct Membership {
 struct SubscriptionProbe {
   static constexpr MessageType kType = 5;
   MINITX_FIELDS()
+};
+
+// A replica answers a kSubscriber connection once: with the FailureEntries and the Membership that
+// the subscriber lacks, and then with this message.
+struct ManagerAddresses {
+  static constexpr MessageType kType = 9;
+  std::vector<std::string> addresses;
+  MINITX_FIELDS(addresses)
 };
 
 template <typename Message>

@@ -56,9 +56,9 @@ void NodeLink::expect_reply() {
 
 void NodeLink::open_standby_connection() {
   const FailureEntry* entry = links_.durability_.get_failure_log().find_latest_entry(node_id_);
-  if (entry == nullptr || node_id_ >= links_.nodes_.size()) return;
+  if (entry == nullptr || node_id_ >= links_.get_nodes().size()) return;
   // Among equal logs, an election prefers the first replica.
-  for (const ReplicaConfig& replica : links_.nodes_[node_id_].replicas) {
+  for (const ReplicaConfig& replica : links_.get_nodes()[node_id_].replicas) {
     if (replica.address == entry->primary_address) continue;
     if (!standby_) standby_ = std::make_unique<StandbyConnection>(links_.scheduler_);
     standby_->open(links_.network_, replica.address);
@@ -128,9 +128,9 @@ void NodeLink::ensure_connection() {
 
 std::string NodeLink::choose_address() const {
   const FailureEntry* entry = links_.durability_.get_failure_log().find_latest_entry(node_id_);
-  if (node_id_ >= links_.nodes_.size()) return entry == nullptr ? "" : entry->primary_address;
+  if (node_id_ >= links_.get_nodes().size()) return entry == nullptr ? "" : entry->primary_address;
   // Any replica answers with the failure entries that name the current primary.
-  const std::vector<ReplicaConfig>& replicas = links_.nodes_[node_id_].replicas;
+  const std::vector<ReplicaConfig>& replicas = links_.get_nodes()[node_id_].replicas;
   if (entry == nullptr) return replicas[failure_count_ % replicas.size()].address;
   // A new primary refuses until it has its own failure entry, and another replica may be the silent
   // machine that it replaces.
@@ -148,6 +148,7 @@ void NodeLink::open_connection() {
   channel_.emplace(standby_ ? standby_->connect(links_.network_, address_, *this)
                             : links_.network_.connect(address_, *this),
                    links_.durability_, links_.scheduler_);
+  channel_->report_membership_version(links_.membership_);
   Hello hello = links_.hello_;
   hello.node_id = node_id_;
   hello.failure_epoch = failure_log.get_epoch();
@@ -282,6 +283,9 @@ Status NodeLink::dispatch_message(ByteView message) {
     channel_->raise_peer_epoch(entries->start_epoch + entries->entries.size());
     return observer.merge_failure_entries(*entries);
   }
+  if (auto membership = decode_message<Membership>(message)) {
+    return observer.merge_membership(*std::move(membership));
+  }
   if (const auto refusal = decode_message<Refusal>(message);
       refusal && refusal->code != StatusCode::kOk) {
     was_refused_ = true;
@@ -320,12 +324,12 @@ NodeLinks::NodeLinks(const Hello& hello, std::vector<NodeConfig> nodes,
       observer_(observer),
       opening_queue_(scheduler,
                      [this](NodeId node_id) { return links_[node_id]->run_queued_opening(); }) {
-  set_nodes(std::move(nodes));
+  set_membership({.nodes = std::move(nodes)});
 }
 
-void NodeLinks::set_nodes(std::vector<NodeConfig> nodes) {
-  nodes_ = std::move(nodes);
-  prepare_routes(network_, nodes_);
+void NodeLinks::set_membership(Membership membership) {
+  membership_ = std::move(membership);
+  prepare_routes(network_, membership_.nodes);
 }
 
 NodeLink& NodeLinks::get_link(NodeId node_id) {

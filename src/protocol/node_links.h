@@ -21,6 +21,8 @@ class LinkObserver {
   virtual ~LinkObserver() = default;
   // Must pass the new entries to NodeLinks::follow_failure_entries.
   virtual Status merge_failure_entries(const FailureEntries& message) = 0;
+  // Only clients get a membership from a primary. Fails if it is malformed.
+  virtual Status merge_membership(Membership&& /*membership*/) { return {}; }
   virtual void handle_persisted_lsn(NodeId node_id, Lsn lsn) = 0;
   virtual void handle_reply(NodeId node_id, Reply& reply) = 0;
   virtual void handle_blocking(NodeId /*node_id*/, const Blocking& /*message*/) {}
@@ -149,8 +151,10 @@ class NodeLinks {
     }
   }
 
-  const std::vector<NodeConfig>& get_nodes() const { return nodes_; }
-  void set_nodes(std::vector<NodeConfig> nodes);
+  const std::vector<NodeConfig>& get_nodes() const { return membership_.nodes; }
+  // Its version is 0 until the first set_membership.
+  const Membership& get_membership() const { return membership_; }
+  void set_membership(Membership membership);
   // Leaves the primaries that `entries`, already in the failure log, have replaced.
   void follow_failure_entries(std::span<const FailureEntry> entries);
 
@@ -158,7 +162,7 @@ class NodeLinks {
   friend class NodeLink;
 
   const Hello hello_;
-  std::vector<NodeConfig> nodes_;
+  Membership membership_;
   const DurabilityTable& durability_;
   Scheduler& scheduler_;
   Network& network_;

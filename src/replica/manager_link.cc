@@ -44,6 +44,13 @@ bool ManagerLink::set_addresses(const std::vector<std::string>& addresses) {
   return true;
 }
 
+std::vector<std::string> ManagerLink::get_addresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(managers_.size());
+  for (const ManagerConfig& manager : managers_) addresses.push_back(manager.address);
+  return addresses;
+}
+
 void ManagerLink::connect() {
   channel_.connect(network_, managers_[manager_index_].address);
   unanswered_report_count_ = 0;

@@ -27,6 +27,7 @@ class ManagerLink {
   void start();
   // Returns false, and changes nothing, unless there is one address per manager.
   bool set_addresses(const std::vector<std::string>& addresses);
+  std::vector<std::string> get_addresses() const;
   // Sends a report at the end of this pass.
   void schedule_report();
   MessageChannel& get_channel() { return channel_; }

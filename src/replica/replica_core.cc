@@ -118,8 +118,14 @@ Hello ReplicaCore::create_hello(ConnectionPurpose purpose) const {
 }
 
 void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
-  if (hello.node_id != node_id_ || hello.purpose == ConnectionPurpose::kSubscriber ||
-      hello.purpose == ConnectionPurpose::kControl) {
+  if (hello.purpose == ConnectionPurpose::kSubscriber) {
+    send_failure_entries(*connection, failure_log_, hello.failure_epoch);
+    if (hello.sender_id < membership_version_) {
+      send_message(*connection, Membership{membership_version_, config_.nodes});
+    }
+    return send_message(*connection, ManagerAddresses{manager_.get_addresses()});
+  }
+  if (hello.node_id != node_id_ || hello.purpose == ConnectionPurpose::kControl) {
     return send_refusal(
         *connection,
         make_error(StatusCode::kFailedPrecondition,
@@ -246,6 +252,7 @@ void ReplicaCore::start_serving() {
                failure_log_.get_epoch());
   participant_ = std::make_unique<Participant>(node_id_, config_, failure_log_, copy_.get_state(),
                                                *primary_, scheduler_, network_);
+  participant_->update_membership({membership_version_, config_.nodes});
   manager_.schedule_report();
 }
 

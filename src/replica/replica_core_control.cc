@@ -68,7 +68,7 @@ bool ReplicaCore::handle_message(const Membership& membership) {
   config_.nodes = membership.nodes;
   if (!is_member(address_)) step_down();
   if (primary_) primary_->update_followers(*find_node());
-  if (participant_) participant_->update_membership(config_.nodes);
+  if (participant_) participant_->update_membership(membership);
   follower_.check_membership();
   update_image_location();
   check_missing_copy();

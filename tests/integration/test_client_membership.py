@@ -1,0 +1,90 @@
+"""Clients and mounts that started before the only manager moved follow later changes."""
+
+import contextlib
+import os
+import shutil
+import signal
+
+import minitx
+import pytest
+from local_cluster import kill_process
+from mounts import mount_file_system, requires_fuse
+
+MIB = 1 << 20
+TIMEOUT_SECONDS = 60.0
+
+
+@pytest.fixture(params=["exited", "paused"])
+def move_manager(request):
+    """Returns a function that moves the manager. A paused one keeps its connections open."""
+    with contextlib.ExitStack() as stack:
+
+        def move(cluster):
+            if request.param == "exited":
+                cluster.stop("--manager", 0)
+            else:
+                pid = cluster.get_status()["managers"][0]["pid"]
+                os.kill(pid, signal.SIGSTOP)
+                stack.callback(kill_process, pid)
+            cluster.run("replace", "--manager", 0, "--with", "127.0.0.2")
+            cluster.wait_until_healthy()
+
+        yield move
+
+
+def write_and_read(session, node_id, offset):
+    session.execute(minitx.Minitransaction().write(node_id, offset, b"x"), timeout=TIMEOUT_SECONDS)
+    transaction = minitx.Minitransaction().read(node_id, offset, 1)
+    return session.execute(transaction, timeout=TIMEOUT_SECONDS).reads
+
+
+@requires_fuse
+def test_mount_lists_directories_on_added_nodes(start_cluster, move_manager, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    first_mount, second_mount = tmp_path / "first", tmp_path / "second"
+    names = [f"directory-{index}" for index in range(40)]
+    with mount_file_system(cluster, first_mount):
+        inodes_per_node = os.statvfs(first_mount).f_files
+        move_manager(cluster)
+        cluster.run("add-nodes", "--nodes", 2)
+        cluster.wait_until_healthy()
+        with mount_file_system(cluster, second_mount):
+            # Each directory goes to a random node.
+            for name in names:
+                (second_mount / name).mkdir()
+                (second_mount / name / "file").write_text(name)
+        assert [(first_mount / name / "file").read_text() for name in names] == names
+        assert sorted(os.listdir(first_mount)) == sorted(names)
+        assert os.statvfs(first_mount).f_files == 3 * inodes_per_node
+
+
+def test_idle_clients_use_added_and_enlarged_nodes_at_once(start_cluster, move_manager):
+    cluster = start_cluster(node_count=1)
+    with minitx.connect(cluster.cluster_file) as first_client:
+        with minitx.connect(cluster.cluster_file) as second_client:
+            move_manager(cluster)
+            cluster.run("add-nodes", "--nodes", 1)
+            cluster.run("enlarge", "--node", 0, "--size", "128MiB")
+            assert write_and_read(first_client.create_session(), 1, 0) == [b"x"]
+            assert write_and_read(second_client.create_session(), 0, 100 * MIB) == [b"x"]
+            with pytest.raises(minitx.InvalidArgumentError, match="node_id=2 node_count=2"):
+                write_and_read(first_client.create_session(), 2, 0)
+
+
+def test_client_finds_a_node_whose_replicas_have_all_moved(start_cluster, move_manager):
+    cluster = start_cluster(node_count=2)
+    with minitx.connect(cluster.cluster_file) as client:
+        move_manager(cluster)
+        for index in range(3):
+            cluster.run("replace", "--node", 0, "--replica", index, "--with", "127.0.0.2")
+            cluster.wait_until_healthy()
+        assert write_and_read(client.create_session(), 0, 0) == [b"x"]
+
+
+def test_client_with_an_outdated_cluster_file_connects(start_cluster, move_manager):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    move_manager(cluster)
+    cluster.run("add-nodes", "--nodes", 1)
+    with minitx.connect(old_file, timeout=TIMEOUT_SECONDS) as client:
+        assert client.get_node_count() == 2
