@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/safety_rules.h"
+
 namespace minitx {
 namespace {
 
@@ -57,6 +59,7 @@ bool requires_all_reports(const Catalog& catalog, const NodeReports& reports) {
 RestorePlan plan_restore(const Catalog& catalog, const NodeReports& reports) {
   RestorePlan plan;
   plan.aborted_attempts.resize(catalog.nodes.size());
+  if (!is_rule_enabled(SafetyRule::kRestoredAborts)) return plan;
   if (catalog.has_vote_outcomes) {
     add_recorded_aborts(catalog, reports, plan);
   } else {

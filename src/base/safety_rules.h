@@ -29,6 +29,7 @@ enum class SafetyRule : uint8_t {
   kBestLogElection,             // S13
   kCatchUpBeforeQuorum,         // S14
   kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.
+  kRestoredAborts,              // A restore aborts the votes that were aborted after the cut.
 };
 
 inline SafetyRule disabled_safety_rule = SafetyRule::kNone;

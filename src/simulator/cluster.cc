@@ -35,7 +35,8 @@ const char* find_difference(Replica& replica, Replica& primary, uint64_t size) {
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(SimulationState& state)
+SimulatedCluster::SimulatedCluster(SimulationState& state,
+                                   DirectoryInitializer initialize_directory)
     : state_(state), nodes_(state.scenario.node_count) {
   state.config.cluster_id = state.random.draw_bits();
   state.config.settings = state.scenario.settings;
@@ -46,7 +47,9 @@ SimulatedCluster::SimulatedCluster(SimulationState& state)
     hosts_.push_back(host.get());
   }
   if (managers_.size() > 1) state.config.etcd_endpoints = {"store:1"};
-  for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) add_node(node_id);
+  for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
+    add_node(node_id, initialize_directory);
+  }
   for (Host* host : hosts_) host->start();
   poll_impairments();
 }
@@ -135,7 +138,7 @@ Status SimulatedCluster::check_replicas_identical() const {
   return {};
 }
 
-void SimulatedCluster::add_node(NodeId node_id) {
+void SimulatedCluster::add_node(NodeId node_id, DirectoryInitializer initialize_directory) {
   NodeConfig& config = state_.config.nodes.emplace_back(NodeConfig{state_.layout.get_node_bytes()});
   for (size_t index = 0; index < state_.scenario.replica_count; ++index) {
     const auto& host = nodes_[node_id].replicas.emplace_back(std::make_unique<ReplicaHost>(
@@ -143,7 +146,7 @@ void SimulatedCluster::add_node(NodeId node_id) {
         [this, node_id, index] { record_crash(node_id, index); }));
     config.replicas.push_back({host->get_address()});
     hosts_.push_back(host.get());
-    host->format_directory();
+    initialize_directory(*host);
   }
 }
 

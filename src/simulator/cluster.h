@@ -15,8 +15,14 @@ class SimulatedCluster {
   using ReplicaHosts = std::vector<std::unique_ptr<ReplicaHost>>;
   using ManagerHosts = std::vector<std::unique_ptr<ManagerHost>>;
 
-  // Sets state.config, formats the replicas and starts every server.
-  explicit SimulatedCluster(SimulationState& state);
+  using DirectoryInitializer = absl::FunctionRef<void(ReplicaHost&)>;
+
+  // Sets state.config, formats or otherwise fills each replica's directory, and starts every
+  // server.
+  explicit SimulatedCluster(
+      SimulationState& state, DirectoryInitializer initialize_directory = [](ReplicaHost& host) {
+        host.format_directory();
+      });
   ~SimulatedCluster();
 
   ReplicaHosts& get_replicas(NodeId node_id) { return nodes_[node_id].replicas; }
@@ -46,7 +52,7 @@ class SimulatedCluster {
     std::set<size_t> crashed_replica_indexes;
   };
 
-  void add_node(NodeId node_id);
+  void add_node(NodeId node_id, DirectoryInitializer initialize_directory);
   bool is_node_healthy(NodeId node_id) const;
   void update_impairment(NodeId node_id);
   void record_crash(NodeId node_id, size_t replica_index);

@@ -1,5 +1,6 @@
 #include "simulator/profiles.h"
 
+#include "control/administration_messages.h"
 #include "protocol/transaction_messages.h"
 
 namespace minitx::simulator {
@@ -109,6 +110,22 @@ void stress_checkpoints(Scenario& scenario, Random& random) {
                           kCrashNode,    kFailSync,     kFillDisk,  kFlipBit};
 }
 
+// Cuts fall between votes and their revocations, and among failovers and rollbacks.
+void stress_backup(Scenario& scenario, Random& random) {
+  concentrate_workload(scenario, random);
+  scenario.register_count = random.draw_choice({2, 32, 32});
+  scenario.mix.read_only_probability = 0.05;
+  scenario.mix.short_timeout_probability = 0.5;
+  scenario.background_interval = {1ms, 30ms};
+  scenario.backup_interval = {1ms, 30ms};
+  scenario.disk.sync_latency = random.draw_choice<DurationRange>({{100us, 2ms}, {3ms, 10ms}});
+  scenario.fault_count = 8;
+  scenario.max_fault_duration = random.draw_choice<Duration>({30ms, 30ms, 300ms});
+  scenario.fault_kinds = {kCrashReplica, kCrashNode,   kLoseLogTail, kLoseLogTail,     kCutLink,
+                          kCutManagers,  kPauseClient, kCrashClient, kResetConnections};
+  scenario.trigger_message_types = {AppendMarker::kType, AppendMarker::kType, Query::kType};
+}
+
 // Dependency vectors exceed the limit of 64 points.
 void stress_many_nodes(Scenario& scenario, Random& /*random*/) {
   scenario.node_count = 72;
@@ -132,7 +149,7 @@ const std::map<std::string, Profile>& get_profiles() {
       {"checkpoints", stress_checkpoints}, {"deposed_primary", stress_deposed_primary},
       {"elections", stress_elections},     {"read_locks", stress_read_locks},
       {"resolution", stress_resolution},   {"rollback", stress_rollback},
-      {"many_nodes", stress_many_nodes},
+      {"many_nodes", stress_many_nodes},   {"backup", stress_backup},
   };
   return profiles;
 }

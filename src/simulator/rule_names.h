@@ -30,6 +30,7 @@ inline const std::map<std::string, SafetyRule> kSafetyRulesByName = {
     {"best_log_election", SafetyRule::kBestLogElection},
     {"catch_up_before_quorum", SafetyRule::kCatchUpBeforeQuorum},
     {"persist_log_before_checkpoint", SafetyRule::kPersistLogBeforeCheckpoint},
+    {"restored_aborts", SafetyRule::kRestoredAborts},
 };
 
 }  // namespace minitx::simulator

@@ -2,6 +2,7 @@
 // faults, which reaches more states than enabling all of them in every run.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "config/cluster_config.h"
@@ -70,6 +71,8 @@ struct Scenario {
   // After the others, one that the cluster must tolerate stays until a burst has finished.
   bool has_lasting_fault = false;
   bool has_final_power_loss = false;
+  // From the end of one backup to the start of the next. Without it, the run has no backups.
+  std::optional<DurationRange> backup_interval;
 
   NetworkOptions network;
   DiskOptions disk;

@@ -5,6 +5,8 @@
 #include <array>
 
 #include "base/errors.h"
+#include "simulator/backup_checker.h"
+#include "simulator/backup_restore.h"
 #include "simulator/fault_injector.h"
 #include "simulator/order_checker.h"
 #include "simulator/trace.h"
@@ -23,7 +25,13 @@ constexpr std::array kClientStatistics = {"kept_outcome_count", "client_count"};
 class Simulation {
  public:
   explicit Simulation(SimulationState& state)
-      : state_(state), cluster_(state), clients_(state), faults_(state, cluster_, clients_) {}
+      : state_(state),
+        cluster_(state),
+        clients_(state),
+        faults_(state, cluster_, clients_),
+        backup_tool_(state) {}
+
+  uint64_t get_restore_count() const { return restore_count_; }
 
   Status run() {
     faults_.run_faults();
@@ -40,7 +48,8 @@ class Simulation {
     const auto outcomes = check_outcomes(state_.layout, state_.history);
     if (!outcomes.ok()) return outcomes.status();
     MINITX_RETURN_IF_ERROR(check_serial_order(state_.layout, state_.history, *outcomes));
-    return wait_for_success([&] { return cluster_.check_replicas_identical(); });
+    MINITX_RETURN_IF_ERROR(wait_for_success([&] { return cluster_.check_replicas_identical(); }));
+    return check_backups(*outcomes);
   }
 
  private:
@@ -84,6 +93,19 @@ class Simulation {
     });
   }
 
+  Status check_backups(const std::vector<Outcome>& outcomes) {
+    for (Backup backup : backup_tool_.get_backups()) {
+      // Otherwise it is restored like a backup of release 0.2.1.
+      backup.catalog.has_vote_outcomes = state_.random.draw_chance(0.75);
+      MINITX_ASSIGN_OR_RETURN(const TransactionResult restored_read,
+                              read_restored_cluster(state_, backup));
+      MINITX_RETURN_IF_ERROR(
+          check_restored_state(state_.layout, state_.history, outcomes, backup, restored_read));
+      ++restore_count_;
+    }
+    return {};
+  }
+
   Status finish_workload() {
     // A write that found the disk full is repeated only after this delay.
     state_.world.run_for(state_.scenario.replica.storage.full_disk_retry_delay);
@@ -92,6 +114,10 @@ class Simulation {
     clients_.declare_healed();
     MINITX_RETURN_IF_ERROR(wait_until_settled());
     clients_.start_burst(kHealedOperationCount);
+    if (state_.scenario.backup_interval) {
+      backup_tool_.request_final_backup();
+      MINITX_RETURN_IF_ERROR(wait_for_success([&] { return backup_tool_.check_finished(); }));
+    }
     if (state_.scenario.has_lasting_fault) {
       faults_.begin_lasting_fault();
       clients_.start_burst(kHealedOperationCount);
@@ -106,6 +132,8 @@ class Simulation {
   SimulatedCluster cluster_;
   SimulatedClients clients_;
   FaultInjector faults_;
+  BackupTool backup_tool_;
+  uint64_t restore_count_ = 0;
 };
 
 SimulationCounters count_events(SimulationState& state) {
@@ -132,8 +160,10 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   SimulationState state(scenario_random.draw_bits(), std::move(scenario));
   state.world.get_network().get_options() = state.scenario.network;
   const TraceScope trace(state, options.is_tracing);
-  Status status = Simulation(state).run();
-  return {std::move(status), state.world.get_digest(), count_events(state)};
+  Simulation simulation(state);
+  SimulationResult result{simulation.run(), state.world.get_digest(), count_events(state)};
+  result.counters.restore_count = simulation.get_restore_count();
+  return result;
 }
 
 }  // namespace minitx::simulator

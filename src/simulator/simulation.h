@@ -18,6 +18,7 @@ struct SimulationCounters {
   uint64_t rollback_count = 0;
   uint64_t crash_count = 0;
   uint64_t message_count = 0;
+  uint64_t restore_count = 0;
 
   void operator+=(const SimulationCounters& other) {
     operation_count += other.operation_count;
@@ -25,6 +26,7 @@ struct SimulationCounters {
     rollback_count += other.rollback_count;
     crash_count += other.crash_count;
     message_count += other.message_count;
+    restore_count += other.restore_count;
   }
 };
 

@@ -13,6 +13,10 @@ struct SimulationState {
   SimulationState(uint64_t seed, Scenario run_scenario)
       : world(seed), scenario(std::move(run_scenario)), layout(scenario.register_count, random) {}
 
+  // For a cluster that is restored from a backup of `original`.
+  SimulationState(uint64_t seed, const SimulationState& original)
+      : world(seed), scenario(original.scenario), layout(original.layout) {}
+
   // Keeps the first error.
   void report_violation(Status status) {
     if (violation.ok()) violation = std::move(status);

@@ -27,6 +27,7 @@ TEST(SimulationTest, QuickSeedsPassAndReachRollbacks) {
   EXPECT_EQ(result.run_count, kQuickSeedCount);
   EXPECT_GT(result.counters.commit_count, result.counters.operation_count / 2);
   EXPECT_GT(result.counters.rollback_count, kQuickSeedCount);
+  EXPECT_GT(result.counters.restore_count, kQuickSeedCount / 10);
 }
 
 TEST(SimulationTest, SeedReproducesRun) {
@@ -77,6 +78,7 @@ const std::map<std::string, std::string> kProfilesByRule = {
     {"best_log_election", "elections"},
     {"catch_up_before_quorum", "elections"},
     {"persist_log_before_checkpoint", "checkpoints"},
+    {"restored_aborts", "backup"},
 };
 
 // A stuck cluster or a broken invariant does not show that the checkers see a wrong answer.
