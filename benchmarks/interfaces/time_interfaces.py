@@ -1,6 +1,6 @@
 """Prints the median latency of one blocking call in each interface, by item size and node count.
 
-It overwrites the first 16 MiB of node 0, and the first 128 bytes of the other nodes.
+It uses the first 16 MiB of node 0 and the first 128 bytes of the other nodes, which must be zero.
 
 Usage: PYTHONPATH=python python3 benchmarks/interfaces/time_interfaces.py CLUSTER_FILE
 """
@@ -22,6 +22,7 @@ from commands import BUILD_DIRECTORY  # noqa: E402
 
 PROGRAM = BUILD_DIRECTORY / "benchmarks" / "time_interfaces"
 ITEM_SIZES = [8, 4 << 10, 64 << 10, 1 << 20, 16 << 20]
+WIDE_ITEM_BYTES = 128
 NODE_COUNTS = [2, 3, 16, 200]
 ROUND_COUNT = 3
 
@@ -81,11 +82,19 @@ def print_table(cluster_file: str) -> None:
     print("| Item bytes | Nodes | C++ | C | Python |\n|---|---|---|---|---|")
     with minitx.connect(cluster_file) as client:
         session = client.create_session()
-        for item_bytes in ITEM_SIZES:
-            print_row(cluster_file, session, item_bytes, 1)
-        for node_count in NODE_COUNTS:
-            if node_count <= client.get_node_count():
-                print_row(cluster_file, session, 128, node_count)
+        node_counts = [count for count in NODE_COUNTS if count <= client.get_node_count()]
+        lengths = [max(ITEM_SIZES)] + [WIDE_ITEM_BYTES] * (max(node_counts, default=1) - 1)
+        for node_id, length in enumerate(lengths):
+            if any(session.execute(minitx.Minitransaction().read(node_id, 0, length)).reads[0]):
+                sys.exit(f"node_id={node_id} has data below offset={length}; use a new cluster")
+        try:
+            for item_bytes in ITEM_SIZES:
+                print_row(cluster_file, session, item_bytes, 1)
+            for node_count in node_counts:
+                print_row(cluster_file, session, WIDE_ITEM_BYTES, node_count)
+        finally:
+            for node_id, length in enumerate(lengths):
+                session.execute(minitx.Minitransaction().write(node_id, 0, bytes(length)))
 
 
 if __name__ == "__main__":

@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-minitx_add_module(bench DEPENDS minitx_client nlohmann_json::nlohmann_json)
+minitx_add_module(bench DEPENDS minitx_client minitx_fs nlohmann_json::nlohmann_json)

@@ -1,16 +1,16 @@
 // Node 0 holds the bitmap. An allocation stores its bit index in the slot's record on a second
 // node, and counts itself on a third. The slot's next minitransaction compares that record.
 #include <bit>
+#include <cmath>
 #include <deque>
 
 #include "bench/hot_workloads.h"
+#include "bench/stored_bitmap.h"
 
 namespace minitx::bench {
 namespace {
 
 constexpr uint32_t kParticipantCount = 3;
-constexpr uint64_t kMaxBitmapBytes = kScratchBytes;
-constexpr uint64_t kCounterOffset = 0;
 constexpr uint64_t kFirstRecordOffset = kWordBytes;
 // With frees, a slot holds this many bits, so that a freed bit has no recent writer.
 constexpr size_t kHeldBitCount = 4;
@@ -50,20 +50,20 @@ class AllocateSlot final : public Slot {
     if (record_) transaction_.compare(record_node_id_, record_offset_, encode_word(*record_));
     kind_index_ = held_bits_.size() >= kHeldBitCount ? kFree : kAllocate;
     if (kind_index_ == kAllocate) {
-      const AllocationReference reference;
-      transaction_.allocate(0, 0, state_.options.bitmap_bytes)
+      const AllocationReference reference = {.scale = kWordFactor};
+      transaction_.allocate(0, kBitmapOffset, state_.options.bitmap_bytes)
           .write(record_node_id_, record_offset_, encode_word(0), {}, {&reference, 1})
-          .add(counter_node_id_, kCounterOffset, 1);
+          .add(counter_node_id_, kAllocationCounterOffset, encode_delta(1));
     } else {
       const uint64_t bit_index = held_bits_.front();
       held_bits_.pop_front();
       // Another client may be given the bit before this one has its reply.
       state_.clear_expected_bit(bit_index);
       const Bytes mask(1, static_cast<char>(1 << bit_index % 8));
-      transaction_.compare(0, bit_index / 8, mask, mask)
-          .write(0, bit_index / 8, Bytes(1, '\0'), mask)
+      transaction_.compare(0, kBitmapOffset + bit_index / 8, mask, mask)
+          .write(0, kBitmapOffset + bit_index / 8, Bytes(1, '\0'), mask)
           .write(record_node_id_, record_offset_, encode_word(0))
-          .add(counter_node_id_, kCounterOffset, -1);
+          .add(counter_node_id_, kAllocationCounterOffset, encode_delta(-1));
     }
     execute();
   }
@@ -122,28 +122,38 @@ class AllocateWorkload final : public Workload {
     const uint64_t bitmap_bytes = state_.options.bitmap_bytes;
     const uint64_t record_bytes = kWordBytes * options.total_client_count * options.depth;
     if (bitmap_bytes == 0 || bitmap_bytes % kWordBytes != 0 || bitmap_bytes > kMaxBitmapBytes ||
-        kFirstRecordOffset + record_bytes > kScratchBytes) {
+        record_bytes > kMaxBitmapBytes) {
       return make_error(StatusCode::kInvalidArgument,
                         "the bitmap must be a multiple of 8 bytes, and it and the records must "
                         "each fit the limit: bitmap_bytes={} record_bytes={} limit={}",
-                        bitmap_bytes, record_bytes, kScratchBytes);
+                        bitmap_bytes, record_bytes, kMaxBitmapBytes);
     }
     state_.node_count = std::max(client.get_node_count(), kParticipantCount);
     state_.outcomes.begin_run(client, options);
-    MINITX_RETURN_IF_ERROR(clear_nodes(client, options, state_.node_count, kWordBytes));
-    // The same on every host.
-    RandomEngine random(bitmap_bytes);
-    std::bernoulli_distribution is_set(state_.options.fill_fraction);
-    for (uint64_t index = 0; state_.options.fill_fraction > 0 && index < 8 * bitmap_bytes;
-         ++index) {
-      if (!is_set(random)) continue;
-      state_.set_expected_bit(index);
-      ++state_.initial_bit_count;
+    const bool is_first_host = options.first_client_index == 0;
+    MINITX_RETURN_IF_ERROR(
+        claim_footprints(client, options,
+                         {{0, 1, 0, kBitmapOffset + bitmap_bytes},
+                          {1, state_.node_count, 0, kFirstRecordOffset + record_bytes}},
+                         /*keeps_bitmap=*/!is_first_host));
+    const BitmapHeader header = {.bitmap_bytes = bitmap_bytes,
+                                 .fill_numerator = static_cast<uint64_t>(
+                                     std::llround(state_.options.fill_fraction * kFillDenominator)),
+                                 .node_count = state_.node_count,
+                                 .run_id = std::random_device()()};
+    header_bytes_ = encode_bitmap_header(header);
+    const Bytes bitmap = generate_initial_bitmap(header);
+    state_.initial_bit_count = count_set_bits(bitmap);
+    for (size_t index = 0; index < bitmap_bytes / kWordBytes; ++index) {
+      state_.expected_words[index] = load_integer(bitmap, index);
     }
-    if (options.first_client_index != 0) return {};
-    const ByteView bitmap(reinterpret_cast<const char*>(state_.expected_words.data()),
-                          bitmap_bytes);
-    return client.create_session()->execute(Minitransaction().write(0, 0, bitmap)).status;
+    if (!is_first_host) return {};
+    Minitransaction transaction;
+    transaction.write(0, 0, header_bytes_ + bitmap);
+    for (NodeId node_id = 1; node_id < state_.node_count; ++node_id) {
+      transaction.write(node_id, kAllocationCounterOffset, encode_word(0));
+    }
+    return client.create_session()->execute(transaction).status;
   }
 
   StatusOr<std::unique_ptr<Worker>> create_worker(ClientContext& context) override {
@@ -152,12 +162,15 @@ class AllocateWorkload final : public Workload {
 
   Status verify(Client& client, uint32_t killed_client_count, Counters&) override {
     Minitransaction transaction;
-    transaction.read(0, 0, state_.options.bitmap_bytes);
+    // Only the first host knows the header's run id.
+    transaction.compare(0, 0, header_bytes_.substr(0, kWordBytes + offsetof(BitmapHeader, run_id)))
+        .read(0, kBitmapOffset, state_.options.bitmap_bytes);
     for (NodeId node_id = 1; node_id < state_.node_count; ++node_id) {
-      transaction.read(node_id, kCounterOffset, kWordBytes);
+      transaction.read(node_id, kAllocationCounterOffset, kWordBytes);
     }
     const TransactionResult result = client.create_session()->execute(transaction);
     MINITX_RETURN_IF_ERROR(result.status);
+    if (!result.committed) return {StatusCode::kCorruption, "the bitmap's header has changed"};
     uint64_t counted_bit_count = state_.initial_bit_count;
     for (const Bytes& counter : std::span(result.reads).subspan(1)) {
       counted_bit_count += decode_word(counter);
@@ -166,7 +179,7 @@ class AllocateWorkload final : public Workload {
     uint64_t missing_bit_count = 0;
     uint64_t extra_bit_count = 0;
     for (size_t index = 0; index < state_.options.bitmap_bytes / kWordBytes; ++index) {
-      const uint64_t word = decode_word(result.reads[0], index);
+      const uint64_t word = load_integer(result.reads[0], index);
       set_bit_count += std::popcount(word);
       missing_bit_count += std::popcount(state_.expected_words[index] & ~word);
       extra_bit_count += std::popcount(~state_.expected_words[index] & word);
@@ -186,6 +199,7 @@ class AllocateWorkload final : public Workload {
 
  private:
   AllocateState state_;
+  Bytes header_bytes_;
 };
 
 }  // namespace

@@ -39,7 +39,7 @@ class CompareSlot final : public Slot {
       if (state_.options.conflicts_everywhere) {
         transaction_.write(node_id, 0, encode_word(value_ + 1));
       } else {
-        transaction_.add(node_id, 0, 1);
+        transaction_.add(node_id, 0, encode_delta(1));
       }
     }
     execute();

@@ -75,7 +75,7 @@ class Victim {
   void start_addition(int64_t delta, const ExecuteOptions& options) {
     Minitransaction transaction;
     for (NodeId node_id = 0; node_id < kParticipantCount; ++node_id) {
-      transaction.add(node_id, 0, delta);
+      transaction.add(node_id, 0, encode_delta(delta));
     }
     result_.reset();
     coordinator_.execute(session_id_, transaction, options, create_callback());

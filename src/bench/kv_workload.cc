@@ -104,11 +104,13 @@ class KeySpace {
 
   // The version, then words that differ for every run, key and version. Valid until the next call.
   ByteView generate_value(uint32_t key, uint64_t version) {
-    value_words_[0] = version;
+    value_words_[0] = version * kWordFactor;
     const std::array<uint64_t, 3> identity = {get_node_id(key), get_offset(key), version};
     const uint64_t hash =
         XXH3_64bits_withSeed(identity.data(), sizeof(identity), context_.get_options().seed);
-    for (size_t index = 1; index < value_words_.size(); ++index) value_words_[index] = hash * index;
+    for (size_t index = 1; index < value_words_.size(); ++index) {
+      value_words_[index] = make_random_value(hash * index) * kWordFactor;
+    }
     return {reinterpret_cast<const char*>(value_words_.data()), kValueBytes};
   }
 
@@ -238,8 +240,7 @@ class KvWorkload final : public Workload {
       layout_.key_stride_bytes = options.region_bytes / kValueBytes / node_key_count * kValueBytes;
     }
     layout_.outcomes.begin_run(client, bench_options);
-    return check_cluster_size(client, options.node_count,
-                              layout_.key_stride_bytes * node_key_count);
+    return claim_footprints(client, bench_options, {get_footprint(bench_options)});
   }
 
   StatusOr<std::unique_ptr<Worker>> create_worker(ClientContext& context) override {
@@ -252,6 +253,17 @@ class KvWorkload final : public Workload {
   Status verify(Client&, uint32_t, Counters&) override { return {}; }
 
  private:
+  Footprint get_footprint(const BenchOptions& options) const {
+    const uint64_t stride_bytes = layout_.key_stride_bytes;
+    const uint64_t key_count = uint64_t{layout_.keys_per_node} * options.client_count;
+    const bool is_packed = stride_bytes == kValueBytes;
+    return {.node_count = layout_.options.node_count,
+            .offset = stride_bytes * layout_.keys_per_node * options.first_client_index,
+            .range_bytes = is_packed ? key_count * kValueBytes : kValueBytes,
+            .range_count = is_packed ? 1 : key_count,
+            .stride_bytes = stride_bytes};
+  }
+
   Layout layout_;
 };
 

@@ -72,8 +72,8 @@ class LargeSlot final : public RangeSlot<check_zero_sum> {
     const NodeId source_id = random() % ranges_.node_count;
     const NodeId target_id =
         (source_id + 1 + random() % (ranges_.node_count - 1)) % ranges_.node_count;
-    transaction_.add(source_id, random() % word_count * kWordBytes, -amount);
-    transaction_.add(target_id, random() % word_count * kWordBytes, amount);
+    transaction_.add(source_id, random() % word_count * kWordBytes, encode_delta(-amount));
+    transaction_.add(target_id, random() % word_count * kWordBytes, encode_delta(amount));
     execute();
   }
 };
@@ -84,7 +84,9 @@ class DeadlockSlot final : public RangeSlot<check_equal_ranges> {
   static std::vector<OperationKind> get_operation_kinds() { return {{"exchange"}}; }
 
  private:
-  void begin_operation() override { exchange_ranges(encode_word(context_.get_random()())); }
+  void begin_operation() override {
+    exchange_ranges(encode_word(make_random_value(context_.get_random()())));
+  }
 };
 
 template <typename SlotType>

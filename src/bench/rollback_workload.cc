@@ -70,8 +70,9 @@ class RollbackSlot final : public Slot {
       const uint64_t word_index = 1 + range_distribution_.generate_rank(random);
       update_.word_ids.push_back(make_word_id(node_id, word_index));
       const uint64_t offset = word_index * kWordBytes;
-      transaction_.read(node_id, offset, kWordBytes).write(node_id, offset, encode_word(random()));
-      transaction_.add(node_id, kCounterOffset, 1);
+      transaction_.read(node_id, offset, kWordBytes)
+          .write(node_id, offset, encode_word(make_random_value(random())));
+      transaction_.add(node_id, kCounterOffset, encode_delta(1));
     }
     execute();
   }
@@ -147,8 +148,9 @@ class RollbackWorkload final : public Workload {
     options_ = &options;
     state_.node_count = std::max(client.get_node_count(), state_.options.nodes_per_update);
     state_.outcomes.begin_run(client, options);
-    MINITX_RETURN_IF_ERROR(check_cluster_size(client, state_.node_count,
-                                              (1 + state_.options.range_count) * kWordBytes));
+    const Footprint footprint = {.node_count = state_.node_count,
+                                 .range_bytes = (1 + state_.options.range_count) * kWordBytes};
+    MINITX_RETURN_IF_ERROR(claim_footprints(client, options, {footprint}));
     return clear_nodes(client, options, state_.node_count, kWordBytes);
   }
 

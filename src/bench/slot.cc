@@ -11,25 +11,10 @@ constexpr Duration kAbortDelay = std::chrono::milliseconds(5);
 
 }  // namespace
 
-Status check_cluster_size(Client& client, uint32_t node_count, uint64_t size_bytes) {
-  if (client.get_node_count() < node_count) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "the cluster has too few nodes: node_count={} required_node_count={}",
-                      client.get_node_count(), node_count);
-  }
-  for (NodeId node_id = 0; node_id < node_count; ++node_id) {
-    if (const uint64_t node_bytes = *client.get_node_size(node_id); node_bytes < size_bytes) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "node too small: node_id={} size_bytes={} required_bytes={}", node_id,
-                        node_bytes, size_bytes);
-    }
-  }
-  return {};
-}
-
 Status clear_nodes(Client& client, const BenchOptions& options, uint32_t node_count,
                    uint64_t size_bytes) {
-  MINITX_RETURN_IF_ERROR(check_cluster_size(client, node_count, size_bytes));
+  MINITX_RETURN_IF_ERROR(
+      claim_footprints(client, options, {{.node_count = node_count, .range_bytes = size_bytes}}));
   if (options.first_client_index != 0) return {};
   const std::unique_ptr<Session> session = client.create_session();
   const Bytes zeros(size_bytes, '\0');

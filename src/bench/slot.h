@@ -1,33 +1,22 @@
 // What the kv and hot workloads share: one session per operation in flight, with error handling.
 #pragma once
 
-#include <cstring>
 #include <functional>
 #include <memory>
 #include <vector>
 
-#include "base/codec.h"
 #include "bench/client_channel.h"
+#include "bench/footprint.h"
+#include "bench/words.h"
 #include "bench/workload.h"
 
 namespace minitx::bench {
 
 // These workloads overwrite only the start of each node, which the file system leaves unused.
 inline constexpr uint64_t kScratchBytes = uint64_t{4} << 20;
-inline constexpr uint64_t kWordBytes = sizeof(uint64_t);
 
-inline Bytes encode_word(uint64_t value) { return encode(value); }
-
-// Precondition: `bytes` has a word at `word_index`.
-inline uint64_t decode_word(ByteView bytes, size_t word_index = 0) {
-  uint64_t value = 0;
-  std::memcpy(&value, bytes.data() + word_index * kWordBytes, kWordBytes);
-  return value;
-}
-
-// Fails unless the cluster has `node_count` nodes, the first of which have `size_bytes` each.
-Status check_cluster_size(Client& client, uint32_t node_count, uint64_t size_bytes);
-// Zeroes the first `size_bytes` of the first `node_count` nodes, unless another host does it.
+// Claims and zeroes the first `size_bytes` of the first `node_count` nodes. See claim_footprints.
+// Only the host with the first client writes.
 Status clear_nodes(Client& client, const BenchOptions& options, uint32_t node_count,
                    uint64_t size_bytes);
 // Reads the same range of the first `node_count` nodes in one minitransaction.

@@ -86,7 +86,7 @@ void add_host_options(CLI::App& command, bench::BenchOptions& options) {
 void register_kv_benchmark(CLI::App& bench) {
   auto options = std::make_shared<bench::KvOptions>();
   CLI::App& command = *add_bench_subcommand(
-      bench, "kv", "Compare two values of 128 bytes and write two; overwrites the nodes' start",
+      bench, "kv", "Compare two values of 128 bytes and write two, at the nodes' start",
       [options] { return bench::create_kv_workload(*options); });
   command.add_option("--nodes", options->node_count, "Use only the first nodes; default: all");
   command.add_option("--nodes-per-update", options->nodes_per_update, "Participants of an update")
@@ -97,7 +97,7 @@ void register_kv_benchmark(CLI::App& bench) {
       ->check(create_range_validator(0, 10))
       ->capture_default_str();
   add_size_option(command, "--region-size", options->region_bytes,
-                  "Bytes of each node that may be overwritten");
+                  "Bytes of each node that may be used");
   command.add_flag("--spread", options->spreads_keys, "Space the keys evenly over the region");
 }
 
@@ -120,6 +120,8 @@ CLI::App* add_bench_subcommand(CLI::App& bench, const std::string& name,
   add_cluster_option(command, options->cluster_file);
   add_load_options(command, *options);
   add_host_options(command, *options);
+  command.add_flag("--overwrite", options->overwrites_data,
+                   "Also overwrite data that no benchmark wrote");
   const CLI::Option* json_flag = command.add_flag("--json")->description("Print JSON");
   set_action(command, [options, json_flag, run_benchmark = std::move(run_benchmark)] {
     raise_descriptor_limit();

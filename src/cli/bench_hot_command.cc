@@ -133,7 +133,7 @@ void add_fault_options(CLI::App& command, HotOptions& hot) {
 void register_hot_benchmark(CLI::App& bench) {
   auto hot = std::make_shared<HotOptions>();
   CLI::App& command = *add_bench_subcommand(
-      bench, "hot", "Contention and failure scenarios; overwrites the first 4 MiB of the nodes",
+      bench, "hot", "Contention and failure scenarios, in the first 4 MiB of the nodes",
       [hot](const BenchOptions& options) { return run_scenario(*hot, options); });
   command.option_defaults()->group("Scenarios");
   command

@@ -22,7 +22,8 @@ struct CheckOptions {
 };
 
 // Connects, and calls `action` with the file system.
-Status use_file_system(const std::string& cluster_file, std::optional<fs::FormatOptions> format,
+Status use_file_system(const std::string& cluster_file,
+                       const std::optional<fs::FormatOptions>& format,
                        const std::function<Status(fs::FileSystem&)>& action) {
   MINITX_ASSIGN_OR_RETURN(const auto client,
                           Client::connect(cluster_file, {.use_background_thread = false}));
@@ -142,16 +143,22 @@ Status check_geometry(fs::FileSystem& file_system, const fs::FormatOptions& opti
 void register_format_command(CLI::App& parent) {
   auto cluster_file = std::make_shared<std::string>();
   auto options = std::make_shared<fs::FormatOptions>();
-  CLI::App& command = *parent.add_subcommand("format", "Create the file system, unless it exists");
+  CLI::App& command =
+      *parent.add_subcommand("format", "Create the file system, or extend it over new space");
   add_cluster_option(command, *cluster_file);
   const CLI::Option* inode_option =
       command
           .add_option("--inodes-per-group", options->inodes_per_group,
                       "Inodes in each 4 MiB; a multiple of 64 up to 8192")
           ->capture_default_str();
+  command.add_flag_callback(
+      "--overwrite", [options] { options->may_overwrite = [](ByteView) { return true; }; },
+      "Erase other data above the first 4 MiB of each node; never erases a file system");
   set_action(command, [=] {
     return use_file_system(*cluster_file, *options, [&](fs::FileSystem& file_system) {
       if (inode_option->count() > 0) MINITX_RETURN_IF_ERROR(check_geometry(file_system, *options));
+      MINITX_RETURN_IF_ERROR(make_status(
+          file_system.wait(file_system.get_volume().groups.adopt_all_groups(*options)).error()));
       return print_usage(file_system);
     });
   });

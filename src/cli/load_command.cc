@@ -1,13 +1,16 @@
 // minitx load: copies a file into a node with pipelined minitransactions.
+#include <absl/functional/function_ref.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "base/data_map.h"
 #include "base/durations.h"
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/item_parser.h"
 #include "config/files.h"
 #include "config/units.h"
+#include "fs/group_table.h"
 #include "minitx/client.h"
 #include "runtime/file_descriptor.h"
 
@@ -26,6 +29,57 @@ struct LoadOptions {
   uint64_t chunk_bytes = uint64_t{256} << 10;
   uint32_t depth = 32;
   Duration timeout = std::chrono::seconds(60);
+  bool overwrites_data = false;
+};
+
+// Refuses input that would change a nonzero byte of the node, or that lies in the file system. An
+// interrupted load can be repeated, because equal bytes are no conflict.
+class OverwriteGuard {
+ public:
+  OverwriteGuard(const LoadOptions& options, Client& client)
+      : options_(options), session_(client.create_session()), file_system_(client) {}
+
+  Status read_data_map(uint64_t node_bytes) {
+    node_bytes_ = node_bytes;
+    MINITX_ASSIGN_OR_RETURN(data_map_,
+                            execute_read(make_data_map_read(options_.node_id, node_bytes)));
+    return {};
+  }
+
+  // Checks the node's range [offset, offset + length). `get_input` returns the input for a part.
+  Status check_range(uint64_t offset, uint64_t length,
+                     absl::FunctionRef<StatusOr<Bytes>(const DataRange&)> get_input) {
+    const uint64_t end = std::min(offset + length, node_bytes_);
+    if (offset >= end) return {};
+    MINITX_RETURN_IF_ERROR(file_system_.check_no_overlap(options_.node_id, offset, end));
+    for (const DataRange& range : list_data_ranges(data_map_, offset, end)) {
+      MINITX_ASSIGN_OR_RETURN(const Bytes input, get_input(range));
+      MINITX_ASSIGN_OR_RETURN(
+          const Bytes current,
+          execute_read(Minitransaction().read(options_.node_id, range.offset, range.length)));
+      for (size_t index = 0; index < input.size(); ++index) {
+        if (current[index] == '\0' || current[index] == input[index]) continue;
+        return make_error(StatusCode::kFailedPrecondition,
+                          "the load would overwrite other data: node_id={} offset={}; pass "
+                          "--overwrite to replace it",
+                          options_.node_id, range.offset + index);
+      }
+    }
+    return {};
+  }
+
+ private:
+  StatusOr<Bytes> execute_read(const Minitransaction& transaction) {
+    TransactionResult result = session_->execute(transaction, {.timeout = options_.timeout});
+    MINITX_RETURN_IF_ERROR(result.status);
+    return std::move(result.reads[0]);
+  }
+
+  const LoadOptions& options_;
+  const std::unique_ptr<Session> session_;
+  fs::FileSystemExtent file_system_;
+  uint64_t node_bytes_ = 0;
+  Bytes data_map_;
 };
 
 class Loader {
@@ -33,12 +87,21 @@ class Loader {
   Loader(const LoadOptions& options, Client& client, uint64_t offset)
       : options_(options), client_(client), session_(client.create_session()), offset_(offset) {}
 
-  Status load_file(const FileDescriptor& input) {
+  // Checks each chunk with `guard`, unless that is null.
+  Status load_file(const FileDescriptor& input, OverwriteGuard* guard) {
     Bytes buffer(options_.chunk_bytes, '\0');
     while (error_.ok()) {
       const StatusOr<size_t> length = fill_buffer(input, buffer);
       if (!length.ok()) record_failure(offset_, length.status());
       if (!length.ok() || *length == 0) break;
+      const auto get_input = [&](const DataRange& range) -> StatusOr<Bytes> {
+        return buffer.substr(range.offset - offset_, range.length);
+      };
+      const Status conflict = guard ? guard->check_range(offset_, *length, get_input) : Status();
+      if (!conflict.ok()) {
+        record_failure(offset_, conflict);
+        break;
+      }
       submit_chunk(ByteView(buffer).substr(0, *length));
       wait_for_chunks(options_.depth - 1);
     }
@@ -137,7 +200,21 @@ Status run_load(const LoadOptions& options) {
                       "{} does not fit: node_id={} offset={} length={} address_space_bytes={}",
                       options.input_path, options.node_id, offset, length, node_bytes);
   }
-  return Loader(options, *client, offset).load_file(input);
+  Loader loader(options, *client, offset);
+  if (options.overwrites_data) return loader.load_file(input, nullptr);
+  OverwriteGuard guard(options, *client);
+  MINITX_RETURN_IF_ERROR(guard.read_data_map(node_bytes));
+  // A file is checked before the first write. A pipe can only be checked as it arrives.
+  if (length == 0) return loader.load_file(input, &guard);
+  const auto get_input = [&](const DataRange& range) -> StatusOr<Bytes> {
+    Bytes bytes(range.length, '\0');
+    if (pread(input.get(), bytes.data(), bytes.size(), position + (range.offset - offset)) < 0) {
+      return make_system_error("read", options.input_path);
+    }
+    return bytes;
+  };
+  MINITX_RETURN_IF_ERROR(guard.check_range(offset, length, get_input));
+  return loader.load_file(input, nullptr);
 }
 
 }  // namespace
@@ -155,6 +232,8 @@ void register_load_command(CLI::App& app) {
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
   add_duration_option(command, "--timeout", options->timeout, "Limit on each minitransaction");
+  command.add_flag("--overwrite", options->overwrites_data,
+                   "Also replace nonzero bytes, and write inside a file system");
   set_action(command, [options] { return run_load(*options); });
 }
 

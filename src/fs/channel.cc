@@ -59,11 +59,13 @@ void Channel::close() {
   background_tasks_.clear();
 }
 
-Task<TransactionResult> Channel::execute(const Minitransaction& items, Deadline deadline) {
+Task<TransactionResult> Channel::execute(const Minitransaction& items, Deadline deadline,
+                                         std::optional<Acknowledgment> ack) {
   Trace* trace = co_await TraceAwaiter();
   std::string reason = "compare items kept failing";
   for (Duration delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
-    const ExecuteOptions options = {options_.ack, deadline - std::chrono::steady_clock::now()};
+    const ExecuteOptions options = {ack.value_or(options_.ack),
+                                    deadline - std::chrono::steady_clock::now()};
     if (options.timeout <= Duration::zero()) {
       co_return make_errno(ETIMEDOUT, "operation timed out: timeout_ms={}: {}",
                            options_.timeout / std::chrono::milliseconds(1), reason);
@@ -169,17 +171,6 @@ bool Channel::contains(Address address) {
   if (is_known()) return true;
   refresh_membership();
   return is_known();
-}
-
-std::vector<Address> Channel::list_groups() {
-  refresh_membership();
-  std::vector<Address> groups;
-  for (NodeId node_id = 0; node_id < get_node_count(); ++node_id) {
-    for (uint64_t index = 0; index < get_group_count(node_id); ++index) {
-      groups.push_back(get_group_address(node_id, index));
-    }
-  }
-  return groups;
 }
 
 }  // namespace minitx::fs

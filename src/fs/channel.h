@@ -6,6 +6,7 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "fs/layout.h"
@@ -37,8 +38,9 @@ class Channel {
 
   Deadline make_deadline() const { return std::chrono::steady_clock::now() + options_.timeout; }
   // Returns a result with an ok status. Resolves an unknown outcome, and resends a minitransaction
-  // that certainly had no effect until `deadline`.
-  Task<TransactionResult> execute(const Minitransaction& items, Deadline deadline);
+  // that certainly had no effect until `deadline`. `ack` overrides that of the options.
+  Task<TransactionResult> execute(const Minitransaction& items, Deadline deadline,
+                                  std::optional<Acknowledgment> ack = std::nullopt);
   Task<Bytes> read(Address address, size_t length, Deadline deadline);
   Task<> sync();
   Task<> sleep_for(Duration delay);
@@ -51,11 +53,10 @@ class Channel {
   // Reloads the number of nodes and their sizes from the client.
   void refresh_membership();
   uint32_t get_node_count() const { return group_counts_.size(); }
+  // Includes the groups that the file system does not own; see GroupTable.
   uint64_t get_group_count(NodeId node_id) const { return group_counts_[node_id]; }
   // Returns whether `address` is in a group of an existing node.
   bool contains(Address address);
-  // Returns the address of every group, in ascending order.
-  std::vector<Address> list_groups();
 
   Client& get_client() { return client_; }
 

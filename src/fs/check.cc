@@ -159,7 +159,9 @@ std::string_view get_problem_name(ProblemKind kind) {
 
 Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallback on_progress) {
   Volume& volume = file_system.get_volume();
-  const std::vector<Address> groups = volume.channel.list_groups();
+  volume.channel.refresh_membership();
+  co_await volume.groups.load();
+  const std::vector<Address> groups = volume.groups.list_groups();
   Scan scan;
   uint64_t started_group_count = 0;
   const std::function<Task<>(std::span<const Address>)> scan_slice = [&](auto slice) {

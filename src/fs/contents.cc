@@ -204,13 +204,16 @@ Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uin
     if (mapped.pointer == 0) holes.push_back(mapped.field);
   }
 
+  if (volume.groups.has_new_groups(node_id)) {
+    co_await volume.groups.adopt_groups(node_id, transaction.get_deadline());
+  }
+  const uint64_t group_count = volume.groups.get_group_count(node_id);
   const uint32_t attempt_index = transaction.get_attempt_index();
   if (!holes.empty() && holes.size() <= kMaxAllocateItemBlockCount && !transaction.has_claims() &&
-      attempt_index < kMaxAllocateItemAttemptCount) {
+      attempt_index < kMaxAllocateItemAttemptCount && group_count > 0) {
     const uint64_t bitmap_index =
         placement.bitmap_index && attempt_index == 0 ? *placement.bitmap_index : volume.random();
-    transaction.allocate_blocks(
-        get_group_address(node_id, bitmap_index % volume.channel.get_group_count(node_id)), holes);
+    transaction.allocate_blocks(get_group_address(node_id, bitmap_index % group_count), holes);
     map.count_added_blocks(holes.size());
   } else {
     for (const Field& hole : holes) co_await map.add_block(hole, node_id, kUnwrittenFlag);

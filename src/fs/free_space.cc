@@ -29,7 +29,10 @@ uint64_t make_pool_key(Table table, NodeId node_id) {
 Task<BitmapBits> FreeSpace::take(Table table, NodeId node_id, size_t count, Deadline deadline) {
   // The second pass also reads the nodes that were full earlier, and those that are new.
   for (const bool is_last_pass : {false, true}) {
-    if (is_last_pass) channel_.refresh_membership();
+    if (is_last_pass) {
+      channel_.refresh_membership();
+      co_await groups_.load();
+    }
     const uint32_t node_count = channel_.get_node_count();
     for (uint32_t index = 0; index < (table == Table::kCells ? 1 : node_count); ++index) {
       const NodeId candidate_id = (node_id + index) % node_count;
@@ -46,7 +49,8 @@ Task<std::optional<BitmapBits>> FreeSpace::take_on_node(Table table, NodeId node
                                                         Deadline deadline) {
   Pool& pool = get_pool(table, node_id);
   const TableLayout& layout = geometry_[table];
-  const uint64_t group_count = channel_.get_group_count(node_id);
+  if (groups_.has_new_groups(node_id)) co_await groups_.adopt_groups(node_id, deadline);
+  const uint64_t group_count = groups_.get_group_count(node_id);
   while (true) {
     if (const std::optional<BitmapBits> bits = take_candidate(pool, count)) {
       if (pool.candidates.empty() && !pool.allows_blind_guess) start_refill(table, node_id);
@@ -116,7 +120,7 @@ void FreeSpace::start_refill(Table table, NodeId node_id) {
 
 Task<> FreeSpace::refill_pool(Table table, NodeId node_id, size_t count, Deadline deadline) {
   const TableLayout& layout = geometry_[table];
-  const uint64_t group_count = channel_.get_group_count(node_id);
+  const uint64_t group_count = groups_.get_group_count(node_id);
   const uint64_t first_index = random_() % group_count;
   bool has_found =
       co_await sample_bitmap(table, get_group_address(node_id, first_index), count, deadline);

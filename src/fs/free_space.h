@@ -13,14 +13,15 @@
 #include <vector>
 
 #include "fs/channel.h"
+#include "fs/group_table.h"
 #include "fs/layout.h"
 
 namespace minitx::fs {
 
 class FreeSpace {
  public:
-  FreeSpace(Channel& channel, const Geometry& geometry, std::mt19937_64& random)
-      : channel_(channel), geometry_(geometry), random_(random) {}
+  FreeSpace(Channel& channel, GroupTable& groups, const Geometry& geometry, std::mt19937_64& random)
+      : channel_(channel), groups_(groups), geometry_(geometry), random_(random) {}
 
   // Returns `count` adjacent bits that are probably clear, on `node_id` unless it is full. Cells
   // are always on `node_id`. They are not returned again before end_claim. Fails with ENOSPC.
@@ -53,6 +54,7 @@ class FreeSpace {
   void start_refill(Table table, NodeId node_id);
 
   Channel& channel_;
+  GroupTable& groups_;
   const Geometry& geometry_;
   std::mt19937_64& random_;
   absl::node_hash_map<uint64_t, Pool> pools_;

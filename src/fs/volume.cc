@@ -11,21 +11,7 @@
 namespace minitx::fs {
 namespace {
 
-constexpr size_t kHeadersPerRead = 2048;
 constexpr size_t kMaxSampledGroupCount = 256;
-
-Task<bool> are_headers_zero(Channel& channel) {
-  const std::vector<Address> groups = channel.list_groups();
-  for (size_t first = 0; first < groups.size(); first += kHeadersPerRead) {
-    const std::vector<Bytes> headers = co_await read_group_headers(
-        channel,
-        std::span(groups).subspan(first, std::min(kHeadersPerRead, groups.size() - first)));
-    for (const Bytes& header : headers) {
-      if (header.find_first_not_of('\0') != Bytes::npos) co_return false;
-    }
-  }
-  co_return true;
-}
 
 // Has no effect if another client formats first.
 Task<> format_volume(Volume& volume, FormatOptions options) {
@@ -33,6 +19,7 @@ Task<> format_volume(Volume& volume, FormatOptions options) {
     co_return make_errno(EINVAL, "inodes_per_group={} is not a multiple of 64 from 64 to 8192",
                          options.inodes_per_group);
   }
+  const Bytes group_table = co_await volume.groups.prepare_format(options);
   // The root is the first inode of the group, and its directory block is the first block.
   const Geometry geometry(options.inodes_per_group);
   const Address root_address = kSuperblockAddress + geometry[Table::kInodes].table_offset;
@@ -48,6 +35,7 @@ Task<> format_volume(Volume& volume, FormatOptions options) {
   Minitransaction items;
   items.compare(0, kSuperblockAddress, view_bytes(blank))
       .write(0, kSuperblockAddress, view_bytes(superblock))
+      .write(0, kGroupTableAddress, group_table)
       .write(0, root_bits.word_address, view_bytes(root_bits.mask))
       .write(0, block_bits.word_address, view_bytes(block_bits.mask))
       .write(0, root.pointers[0], get_zero_block())
@@ -79,13 +67,10 @@ Task<> load_superblock(Volume& volume) {
   }
   Superblock superblock = co_await read_superblock(volume.channel);
   if (superblock.magic != kMagic && volume.options.format) {
-    const bool is_empty = co_await are_headers_zero(volume.channel);
-    if (is_empty) co_await format_volume(volume, *volume.options.format);
+    const Result<> formatted = co_await format_volume(volume, *volume.options.format).capture();
+    // The data that the format found may be the file system of a client that formatted first.
     superblock = co_await read_superblock(volume.channel);
-    if (superblock.magic != kMagic) {
-      co_return make_errno(ENODEV, "cannot format: the cluster has other data above offset={}",
-                           kGroupBytes);
-    }
+    if (superblock.magic != kMagic && !formatted.ok()) co_return formatted.error();
   }
   if (superblock.magic != kMagic) {
     co_return make_errno(ENODEV,
@@ -102,11 +87,12 @@ Task<> load_superblock(Volume& volume) {
   volume.geometry = Geometry(superblock.inodes_per_group);
   volume.root = make_inode_id(kSuperblockAddress + volume.geometry[Table::kInodes].table_offset,
                               superblock.root_generation);
-  co_return kDone;
+  co_return co_await volume.groups.load();
 }
 
 Task<Usage> read_usage(Volume& volume) {
-  const std::vector<Address> groups = volume.channel.list_groups();
+  co_await volume.groups.adopt_new_groups();
+  const std::vector<Address> groups = volume.groups.list_groups();
   std::vector<Address> sample;
   std::sample(groups.begin(), groups.end(), std::back_inserter(sample), kMaxSampledGroupCount,
               volume.random);

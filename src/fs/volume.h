@@ -9,6 +9,7 @@
 #include "fs/cache.h"
 #include "fs/channel.h"
 #include "fs/free_space.h"
+#include "fs/group_table.h"
 #include "fs/layout.h"
 
 namespace minitx::fs {
@@ -23,7 +24,8 @@ struct Volume {
       : options(std::move(file_system_options)),
         cache(options.cache_bytes),
         channel(client, options, [this] { cache.clear(); }),
-        free_space(channel, geometry, random) {
+        groups(channel),
+        free_space(channel, groups, geometry, random) {
     std::random_device device;
     std::seed_seq seed = {device(), device(), device(), device()};
     random.seed(seed);
@@ -35,6 +37,7 @@ struct Volume {
   std::mt19937_64 random;
   Cache cache;
   Channel channel;
+  GroupTable groups;
   FreeSpace free_space;
   // By generation.
   absl::flat_hash_map<uint64_t, Pin> pins;

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <charconv>
+#include <cstdio>
 #include <tuple>
 
 namespace minitx::fs_bench {
@@ -17,6 +19,20 @@ std::string make_run_prefix(uint32_t run_id) { return fmt::format(FMT_COMPILE("{
 std::string make_name(FileKey key, const Location& location) {
   return fmt::format(FMT_COMPILE("{}shot{}.{}.exr"), make_run_prefix(key.run_id), key.file_index,
                      location.sequence);
+}
+
+bool is_run_prefix(std::string_view name) {
+  uint32_t run_id = 0;
+  std::from_chars(name.begin(), name.end(), run_id, 16);
+  return name == make_run_prefix(run_id);
+}
+
+bool is_run_name(const std::string& name) {
+  FileKey key{};
+  Location location;
+  return std::sscanf(name.c_str(), "%8x-shot%9u.%9u", &key.run_id, &key.file_index,
+                     &location.sequence) == 3 &&
+         name == make_name(key, location);
 }
 
 std::string make_link_target(FileKey key) { return fmt::format("../shot{}", key.file_index); }

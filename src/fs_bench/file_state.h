@@ -44,6 +44,10 @@ struct FileState {
 // Every name of a run starts with this.
 std::string make_run_prefix(uint32_t run_id);
 std::string make_name(FileKey key, const Location& location);
+inline constexpr size_t kRunPrefixLength = 9;
+// These return whether make_run_prefix, or make_name, can have returned `name`.
+bool is_run_prefix(std::string_view name);
+bool is_run_name(const std::string& name);
 std::string make_link_target(FileKey key);
 
 // Returns how `found` differs from `expected`, or an empty string.

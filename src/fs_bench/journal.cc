@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <filesystem>
+
 #include "base/errors.h"
 #include "config/files.h"
 #include "fs/status.h"
@@ -81,6 +83,15 @@ StatusOr<std::unique_ptr<Journal>> Journal::open(const std::string& path) {
     return make_error(StatusCode::kInvalidArgument, "not a journal of `bench fs`: path={}", path);
   }
   return map_file(file.get(), size_bytes, path);
+}
+
+Status Journal::check_replaceable(const std::string& path) {
+  std::error_code error;
+  const uintmax_t size_bytes = std::filesystem::file_size(path, error);
+  if (error || size_bytes == 0 || open(path).ok()) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "--journal {} exists and is not a journal; pass --overwrite to replace it",
+                    path);
 }
 
 Journal::~Journal() { munmap(header_, size_bytes_); }

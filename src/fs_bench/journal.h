@@ -47,6 +47,8 @@ class Journal {
   static StatusOr<std::unique_ptr<Journal>> open(const std::string& path);
   Journal(const Journal&) = delete;
   Journal& operator=(const Journal&) = delete;
+  // Fails if `path` holds anything but a journal, which create would overwrite.
+  static Status check_replaceable(const std::string& path);
   ~Journal();
 
   std::span<FileRecord> get_records() const;

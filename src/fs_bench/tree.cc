@@ -15,6 +15,8 @@ constexpr size_t kMaxRunningDirectoryCount = 32;
 constexpr size_t kMaxRunningRemovalCount = 32;
 
 using Entries = std::vector<fs::DirectoryEntry>;
+// By run prefix.
+using EndTimes = std::map<std::string, fs::Timestamp>;
 
 Task<InodeId> open_directory(fs::FileSystem& file_system, InodeId parent, std::string name,
                              NodeId node_id = 0) {
@@ -52,26 +54,35 @@ Task<Entries> list_directory(fs::FileSystem& file_system, InodeId directory) {
   }
 }
 
-// Another host may remove the entry first.
+// Another host may remove the entry first, and a user may have put files into a directory.
 Task<> remove_entry(fs::FileSystem& file_system, InodeId directory,
                     const fs::DirectoryEntry& entry) {
   const auto remove = entry.inode.get_type() == S_IFDIR ? &fs::FileSystem::remove_directory
                                                         : &fs::FileSystem::unlink;
   const fs::Result<> removed = co_await (file_system.*remove)(directory, entry.name).capture();
-  if (!removed.ok() && removed.error().number != ENOENT) co_return removed.error();
+  const int number = removed.error().number;
+  if (!removed.ok() && number != ENOENT && number != ENOTEMPTY) co_return removed.error();
   co_return fs::kDone;
 }
 
-// Removes the entries of `directory` whose name starts with that of a marker.
-Task<> remove_marked_entries(fs::FileSystem& file_system, InodeId directory,
-                             const Entries& markers) {
+// Keeps a file that was written after its run ended.
+Task<> remove_unchanged_entry(fs::FileSystem& file_system, InodeId directory,
+                              const fs::DirectoryEntry& entry, fs::Timestamp end_time) {
+  const auto found = co_await file_system.lookup(directory, entry.name).capture();
+  if (!found.ok() && found.error().number != ENOENT) co_return found.error();
+  if (!found.ok() || found->modification_time > end_time) co_return fs::kDone;
+  co_return co_await remove_entry(file_system, directory, entry);
+}
+
+Task<> remove_run_entries(fs::FileSystem& file_system, InodeId directory,
+                          const EndTimes& end_times) {
   Entries entries = co_await list_directory(file_system, directory);
   std::erase_if(entries, [&](const fs::DirectoryEntry& entry) {
-    return std::none_of(markers.begin(), markers.end(),
-                        [&](const auto& marker) { return entry.name.starts_with(marker.name); });
+    return !is_run_name(entry.name) || !end_times.contains(entry.name.substr(0, kRunPrefixLength));
   });
   const std::function<Task<>(size_t)> make_task = [&](size_t index) {
-    return remove_entry(file_system, directory, entries[index]);
+    return remove_unchanged_entry(file_system, directory, entries[index],
+                                  end_times.at(entries[index].name.substr(0, kRunPrefixLength)));
   };
   co_return co_await fs::run_in_parallel(entries.size(), kMaxRunningRemovalCount, make_task);
 }
@@ -105,17 +116,28 @@ Task<> mark_run_finished(fs::FileSystem& file_system, uint32_t run_id) {
 Task<> remove_finished_runs(fs::FileSystem& file_system) {
   const InodeId marker_directory = co_await open_marker_directory(file_system);
   const Entries markers = co_await list_directory(file_system, marker_directory);
-  if (markers.empty()) co_return fs::kDone;
+  EndTimes end_times;
+  for (const fs::DirectoryEntry& marker : markers) {
+    if (!is_run_prefix(marker.name) || marker.inode.get_type() != S_IFREG) continue;
+    const auto found = co_await file_system.lookup(marker_directory, marker.name).capture();
+    if (!found.ok() && found.error().number != ENOENT) co_return found.error();
+    if (found.ok() && found->size == 0) end_times[marker.name] = found->modification_time;
+  }
+  if (end_times.empty()) co_return fs::kDone;
   const InodeId top = co_await open_top_directory(file_system);
   Entries directories = co_await list_directory(file_system, top);
   std::erase_if(directories, [&](const fs::DirectoryEntry& entry) {
     return entry.inode == marker_directory || entry.inode.get_type() != S_IFDIR;
   });
   const std::function<Task<>(size_t)> make_task = [&](size_t index) {
-    return remove_marked_entries(file_system, directories[index].inode, markers);
+    return remove_run_entries(file_system, directories[index].inode, end_times);
   };
   co_await fs::run_in_parallel(directories.size(), kMaxRunningDirectoryCount, make_task);
-  co_return co_await remove_marked_entries(file_system, marker_directory, markers);
+  for (const fs::DirectoryEntry& marker : markers) {
+    if (end_times.contains(marker.name))
+      co_await remove_entry(file_system, marker_directory, marker);
+  }
+  co_return fs::kDone;
 }
 
 }  // namespace minitx::fs_bench

@@ -1,7 +1,7 @@
 // The directories of the benchmark, under /bench. Any number of runs may use them at once.
 //
 // A run leaves its files, so that `fs check` has something to check, and records in /bench/finished
-// that the next run may remove them.
+// that the next run may remove them. That run leaves every other name, and files written since.
 #pragma once
 
 #include <optional>

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/errors.h"
+#include "bench/words.h"
 #include "fs/status.h"
 #include "fs_bench/operations.h"
 #include "fs_bench/tree.h"
@@ -55,6 +56,9 @@ class FsWorkload : public bench::Workload {
       return {StatusCode::kInvalidArgument, "--node-mix needs a positive weight"};
     }
     bench_options_ = &options;
+    if (!options.overwrites_data) {
+      MINITX_RETURN_IF_ERROR(Journal::check_replaceable(options_.journal_path));
+    }
     MINITX_ASSIGN_OR_RETURN(const auto file_system, open_file_system(client));
     MINITX_RETURN_IF_ERROR(
         make_status(file_system->wait(remove_finished_runs(*file_system)).error()));
@@ -89,9 +93,12 @@ class FsWorkload : public bench::Workload {
 
  private:
   // Set-up and verification wait out a failure for longer than a measured operation does.
-  static StatusOr<std::unique_ptr<fs::FileSystem>> open_file_system(Client& client) {
-    return make_status_or(fs::FileSystem::open(
-        client, {.use_background_thread = false, .format = fs::FormatOptions()}));
+  StatusOr<std::unique_ptr<fs::FileSystem>> open_file_system(Client& client) const {
+    const fs::FormatOptions format = {.may_overwrite = [this](ByteView data) {
+      return bench_options_->overwrites_data || bench::find_other_data(data) == ByteView::npos;
+    }};
+    return make_status_or(
+        fs::FileSystem::open(client, {.use_background_thread = false, .format = format}));
   }
 
   // For kMixed, in the order of their Zipf ranks.

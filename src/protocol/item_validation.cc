@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/data_map.h"
 #include "base/errors.h"
 
 namespace minitx {
@@ -29,7 +30,8 @@ Status ItemValidator::validate_item(const Minitransaction::Item& item, uint64_t 
     return reject("exceeds the item limit", fmt::format("max_item_count={}", kMaxItemCount));
   }
   if (item.length == 0) return reject("is empty", "min_length=1");
-  if (item.offset > node_bytes || item.length > node_bytes - item.offset) {
+  if ((item.offset > node_bytes || item.length > node_bytes - item.offset) &&
+      !is_data_map_read(item)) {
     return reject("out of range", fmt::format("address_space_bytes={}", node_bytes));
   }
   if (item.mask_length != 0 && item.mask_length != item.length) {

@@ -94,7 +94,9 @@ void MemoryImage::reset(const Manifest& manifest) {
   sequential_run_ = {};
   grow(manifest.image_bytes);
   unloaded_count_ = manifest.chunks.size();
-  for (const ChunkRecord& chunk : manifest.chunks) chunks_[chunk.chunk_index].is_unloaded = true;
+  for (const ChunkRecord& chunk : manifest.chunks) {
+    chunks_[chunk.chunk_index] = {.is_unloaded = true, .was_ever_written = true};
+  }
 }
 
 void MemoryImage::advise_huge_pages(const Manifest& manifest) {
@@ -152,6 +154,13 @@ void MemoryImage::prefetch_range(uint64_t offset, uint64_t length) {
     __builtin_prefetch(bytes_.get_data() + line * kLineBytes);
   }
   __builtin_prefetch(get_changed_lines() + offset / kPageBytes);
+}
+
+bool MemoryImage::may_have_data(uint64_t offset, uint64_t length) const {
+  for (uint64_t index = offset >> chunk_shift_; index << chunk_shift_ < offset + length; ++index) {
+    if (chunks_[index].was_ever_written) return true;
+  }
+  return false;
 }
 
 ByteView MemoryImage::read(uint64_t offset, uint64_t length) {
@@ -215,6 +224,7 @@ void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
 void MemoryImage::mark_chunk_changed(uint32_t chunk_index) {
   if (chunks_[chunk_index].is_changed) return;
   chunks_[chunk_index].is_changed = true;
+  chunks_[chunk_index].was_ever_written = true;
   changed_chunks_.push_back(chunk_index);
 }
 

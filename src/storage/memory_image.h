@@ -42,6 +42,7 @@ class MemoryImage final : public Image {
   void grow(uint64_t size) override;
   bool load_range(uint64_t offset, uint64_t length) override;
   void prefetch_range(uint64_t offset, uint64_t length) override;
+  bool may_have_data(uint64_t offset, uint64_t length) const override;
   ByteView read(uint64_t offset, uint64_t length) override;
   char* modify(uint64_t offset, uint64_t length) override;
   void write(uint64_t offset, ByteView data) override;
@@ -96,6 +97,7 @@ class MemoryImage final : public Image {
     bool is_requested : 1 = false;
     bool is_huge_page : 1 = false;
     bool is_damaged : 1 = false;
+    bool was_ever_written : 1 = false;
     // At the latest eviction; 0 if there was none.
     uint16_t resident_page_count = 0;
   };

@@ -154,13 +154,16 @@ def test_clients_end_with_the_benchmark(start_cluster):
     wait_until(lambda: not any(map(is_process_running, pids)), "the exit of the clients", timeout=5)
 
 
-@pytest.mark.parametrize("arguments", [["kv"], ["hot", "--scenario", "compare"], ["hot"]])
-def test_foreign_write_is_detected(start_cluster, arguments):
+@pytest.mark.parametrize(
+    "arguments, offset",
+    [(["kv"], 0), (["hot", "--scenario", "compare"], 0), (["hot"], 0), (["hot"], 64)],
+)
+def test_foreign_write_is_detected(start_cluster, arguments, offset):
     cluster = start_cluster(replica_count=1)
     with start_bench(cluster, *arguments, "--rate", "200", "--duration", "1s") as process:
         assert process.stderr.readline().startswith("warm-up")
         with minitx.connect(cluster.cluster_file) as client:
-            client.create_session().execute(minitx.Minitransaction().add(0, 0, 1 << 40))
+            client.create_session().execute(minitx.Minitransaction().add(0, offset, 1 << 40))
         assert json.loads(process.communicate(timeout=60)[0])["verified"] is False
     assert process.returncode == 1
 

@@ -104,6 +104,9 @@ struct Usage {
 struct FormatOptions {
   // Inodes in each 4 MiB of address space: a multiple of 64, from 64 to 8,192.
   uint32_t inodes_per_group = 4096;
+  // Is shown each part of the file system's space that holds data. The format erases the data if
+  // this returns true for every part. Otherwise, or if this is empty, it fails with ENODEV.
+  std::function<bool(ByteView data)> may_overwrite;
 };
 
 struct FileSystemOptions {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "node/serving/data_map_builder.h"
 #include "node/state/prepare_validation.h"
 
 namespace minitx {
@@ -220,9 +221,14 @@ bool Executor::collect_dependencies(Request& request, bool has_new_record) {
 void Executor::execute_request(Request& request) {
   const Prepare& prepare = request.prepare;
   read_parts_.clear();
+  Bytes data_map;
   for (const PrepareItem& item : prepare.items) {
     if (item.kind != ItemKind::kRead) continue;
-    const ByteView data = context_.state.get_image().read(item.offset, item.length);
+    Image& image = context_.state.get_image();
+    const bool reads_map = is_data_map_read(item);
+    if (reads_map && data_map.empty()) data_map = build_data_map(image, requests_);
+    const ByteView data = reads_map ? ByteView(data_map).substr(0, item.length)
+                                    : image.read(item.offset, item.length);
     // An update changes the image before it replies, and a vote keeps its reads.
     if (prepare.is_update || request.is_distributed()) {
       request.reads.append(data);

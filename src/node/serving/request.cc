@@ -4,6 +4,7 @@
 #include <cstring>
 #include <functional>
 
+#include "base/data_map.h"
 #include "base/errors.h"
 #include "protocol/item_validation.h"
 #include "protocol/vote_tally.h"
@@ -115,6 +116,7 @@ void fill_vote_reply(const Request& vote, NodeId node_id, bool include_reads, Re
 bool load_items(const Prepare& prepare, Image& image) {
   bool is_loaded = true;
   for (const PrepareItem& item : prepare.items) {
+    if (is_data_map_read(item)) continue;
     is_loaded = image.load_range(item.offset, item.length) && is_loaded;
   }
   return is_loaded;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/data_map.h"
 #include "base/errors.h"
 #include "fs/layout.h"
 
@@ -148,9 +149,10 @@ TransactionResult MemoryCluster::execute_now(const Minitransaction& transaction)
   uint32_t compare_count = 0;
   uint64_t total_bytes = 0;
   for (const Minitransaction::Item& item : items) {
-    MINITX_CHECK(item.node_id < nodes_.size() && item.length > 0 &&
-                     item.offset + item.length <= nodes_[item.node_id].size,
-                 "node_id={} offset={} length={}", item.node_id, item.offset, item.length);
+    MINITX_CHECK(
+        item.node_id < nodes_.size() && item.length > 0 &&
+            (item.offset + item.length <= nodes_[item.node_id].size || is_data_map_read(item)),
+        "node_id={} offset={} length={}", item.node_id, item.offset, item.length);
     total_bytes += item.length;
     evaluate_item(transaction, item, compare_count, result);
   }
@@ -170,7 +172,14 @@ void MemoryCluster::evaluate_item(const Minitransaction& transaction,
                                   const Minitransaction::Item& item, uint32_t& compare_count,
                                   TransactionResult& result) {
   const Bytes current = read_bytes(item.node_id, item.offset, item.length);
-  if (item.kind == ItemKind::kRead) {
+  if (is_data_map_read(item)) {
+    Bytes& map = result.reads.emplace_back(kDataMapBytes, '\0');
+    for (const auto& [page_index, page] : nodes_[item.node_id].pages) {
+      const uint64_t index = page_index * kPageBytes / kDataMapUnitBytes;
+      map[index / 8] = static_cast<char>(map[index / 8] | 1 << index % 8);
+    }
+    map.resize(item.length);
+  } else if (item.kind == ItemKind::kRead) {
     result.reads.push_back(current);
   } else if (item.kind == ItemKind::kCompare) {
     const ByteView mask = transaction.get_mask(item);

@@ -1,0 +1,183 @@
+"""No command overwrites data that it did not write, unless --overwrite says so."""
+
+import random
+
+import pytest
+from local_cluster import MINITX, run_in_background, wait_until
+from mounts import mount_file_system, requires_fuse
+
+MIB = 1 << 20
+SHORT_RUN = ["--clients", 2, "--duration", "100ms", "--warm-up", "0s"]
+BENCHMARKS = [
+    "kv", "hot --fill 0.5 --free", "hot --scenario compare --nodes-per-update 3", "hot",
+    "hot --scenario all-nodes", "hot --scenario long-range", "hot --scenario deadlock",
+    "hot --scenario killed-coordinator", "kv --spread",
+]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(replica_count=1, node_size="8MiB")
+
+
+def run_benchmark(cluster, arguments, check=True):
+    return cluster.run("bench", *arguments.split(), *SHORT_RUN, check=check)
+
+
+def read_bytes(cluster, node_id, offset, length):
+    return cluster.run("read", node_id, offset, length, "--raw", text=False).stdout
+
+
+def load_random_bytes(cluster, node_id, offset, length):
+    data = random.Random(offset).randbytes(length)
+    cluster.run("load", node_id, offset, "-", input=data, text=False)
+    return data
+
+
+def assert_refused(result, *words):
+    assert result.returncode == 1, result.stderr
+    assert all(word in result.stderr for word in ["--overwrite", *words]), result.stderr
+
+
+@pytest.mark.parametrize("node_id", [0, 2])
+def test_format_refuses_data_between_the_bitmaps(cluster, tmp_path, node_id):
+    data = load_random_bytes(cluster, node_id, 5 * MIB, 3 * MIB)
+    # After a restart the data is only in the log or the checkpoint.
+    cluster.stop()
+    cluster.start()
+    for command in [["fs", "format"], ["fs", "mount", tmp_path], ["bench", "fs", *SHORT_RUN]]:
+        assert_refused(cluster.run(*command, check=False), f"node_id={node_id} offset={5 * MIB}")
+    assert read_bytes(cluster, node_id, 5 * MIB, 3 * MIB) == data
+
+    cluster.run("write", node_id, 4 * MIB - 4, "kept")
+    cluster.run("fs", "format", "--overwrite")
+    run_benchmark(cluster, "fs")
+    assert cluster.run_json("fs", "check")["consistent"]
+    assert read_bytes(cluster, node_id, 4 * MIB - 4, 4) == b"kept"
+
+
+def test_format_finds_one_byte_in_a_terabyte(start_cluster):
+    cluster = start_cluster(node_count=2, replica_count=1, node_size="1TiB")
+    offset = (1 << 40) - 12345
+    cluster.run("exec", f"write 1 {offset} x", "write 0 0 x")
+    assert_refused(cluster.run("fs", "format", check=False), f"node_id=1 offset={offset}")
+    cluster.run("write", 1, offset, "zeros:1")
+    cluster.run("fs", "format")
+
+
+def test_file_system_leaves_data_in_added_and_enlarged_space(cluster):
+    def count_blocks(*options):
+        return int(cluster.run("fs", "format", *options).stdout.split()[-4])
+
+    blocks_per_group = count_blocks() // 3
+    cluster.run("add-nodes", "--nodes", 2)
+    cluster.run("enlarge", "--node", 0, "--size", "16MiB")
+    ranges = [(3, 4 * MIB + 4096, 4 * MIB - 4096), (0, 13 * MIB, 3 * MIB)]
+    contents = [load_random_bytes(cluster, *data_range) for data_range in ranges]
+    run_benchmark(cluster, "fs")
+    assert cluster.run_json("fs", "check")["consistent"]
+    assert_refused(cluster.run("fs", "format", check=False))
+    assert [read_bytes(cluster, *data_range) for data_range in ranges] == contents
+    # The empty node, and the empty group before the data, have joined the file system.
+    for node_id, offset in [(4, 4 * MIB), (0, 12 * MIB - 1)]:
+        result = cluster.run("load", node_id, offset, "-", input="x", check=False)
+        assert_refused(result, "file system")
+
+    assert count_blocks("--overwrite") == 7 * blocks_per_group
+    run_benchmark(cluster, "fs")
+    assert cluster.run_json("fs", "check")["consistent"]
+
+
+def test_load_refuses_to_change_nonzero_bytes(cluster, tmp_path):
+    data = random.Random(0).randbytes(3 * MIB)
+    path = tmp_path / "input"
+    path.write_bytes(data)
+    cluster.run("write", 1, 3 * MIB, "mine")
+    assert_refused(cluster.run("load", 1, 100, path, check=False), f"offset={3 * MIB}")
+    assert read_bytes(cluster, 1, 0, 3 * MIB) == bytes(3 * MIB)
+    assert cluster.run("load", 1, 100, "-", input=data, text=False, check=False).returncode == 1
+    assert read_bytes(cluster, 1, 3 * MIB, 4) == b"mine"
+
+    # The pipe's first part is loaded. Repeating an interrupted load needs no option.
+    cluster.run("write", 1, 3 * MIB, "zeros:4")
+    cluster.run("load", 1, 100, path)
+    assert read_bytes(cluster, 1, 100, 3 * MIB) == data
+    cluster.run("load", 1, 0, path, "--overwrite")
+    assert read_bytes(cluster, 1, 0, 3 * MIB) == data
+
+
+def test_benchmarks_overwrite_each_other_and_leave_adjacent_data(cluster):
+    cluster.run("write", 0, 4 * MIB - 8, "adjacent")
+    for arguments in BENCHMARKS + BENCHMARKS[::-1]:
+        run_benchmark(cluster, arguments)
+    run_benchmark(cluster, "kv --spread --region-size 8MiB --nodes 2")
+    run_benchmark(cluster, "fs")
+    run_benchmark(cluster, "kv")
+    assert read_bytes(cluster, 0, 4 * MIB - 8, 8) == b"adjacent"
+    assert cluster.run_json("fs", "check")["consistent"]
+
+
+@pytest.mark.parametrize("arguments", BENCHMARKS + ["hot --scenario rollback --downtime 10ms"])
+def test_benchmark_refuses_one_changed_byte_in_its_own_data(cluster, arguments):
+    run_benchmark(cluster, arguments)
+    data = bytes([read_bytes(cluster, 0, 0, 1)[0] ^ 1])
+    cluster.run("write", 0, 0, f"hex:{data.hex()}")
+    contents = read_bytes(cluster, 0, 0, 4 * MIB)
+    assert_refused(run_benchmark(cluster, arguments, check=False), "node_id=0 offset=0")
+    assert read_bytes(cluster, 0, 0, 4 * MIB) == contents
+    run_benchmark(cluster, f"{arguments} --overwrite")
+
+
+@pytest.mark.parametrize("arguments", ["kv", "hot --free", "hot --fill 0.5 --free"])
+def test_data_of_a_killed_benchmark_is_told_from_later_data(cluster, arguments):
+    def run_and_kill():
+        def get_commit_count():
+            return cluster.get_primary(0)["statistics"]["commit_count"]
+
+        first_count = get_commit_count()
+        with run_in_background(MINITX, "bench", *arguments.split(), "--clients", 2, "--duration",
+                               "60s", "--cluster", cluster.cluster_file) as process:
+            wait_until(lambda: get_commit_count() > first_count + 100 or process.poll(), "commits")
+            assert process.poll() is None
+        wait_until(lambda: cluster.get_primary(0)["statistics"]["connection_count"] <= 2,
+                   "the clients' exit")
+
+    run_and_kill()
+    run_and_kill()
+    cluster.run("write", 0, 4096, "user data")
+    for other_arguments in ["kv", "hot"]:
+        assert_refused(run_benchmark(cluster, other_arguments, check=False), "node_id=0")
+    assert read_bytes(cluster, 0, 4096, 9) == b"user data"
+
+
+def test_kv_benchmark_refuses_the_free_space_of_a_file_system(cluster):
+    cluster.run("fs", "format")
+    result = run_benchmark(cluster, "kv --spread --region-size 7MiB", check=False)
+    assert_refused(result, "file system")
+    assert cluster.run_json("fs", "check")["consistent"]
+
+
+def test_fs_benchmark_refuses_a_journal_path_with_other_contents(cluster, tmp_path):
+    path = tmp_path / "notes"
+    path.write_text("notes")
+    assert_refused(run_benchmark(cluster, f"fs --journal {path}", check=False), str(path))
+    assert path.read_text() == "notes"
+    run_benchmark(cluster, f"fs --journal {path} --overwrite")
+    run_benchmark(cluster, f"fs --journal {path}")
+
+
+@requires_fuse
+def test_fs_benchmark_removes_only_its_own_files(cluster, tmp_path):
+    arguments = "fs --scenario shared-directory"
+    run_benchmark(cluster, arguments)
+    with mount_file_system(cluster, tmp_path / "mount"):
+        top = tmp_path / "mount/bench"
+        rewritten, *untouched = sorted((top / "shared").iterdir())
+        (top / "mine").mkdir()
+        paths = [rewritten, rewritten.with_suffix(".exr.copy"), top / "finished/a", top / "mine/ab"]
+        for path in paths:
+            path.write_text("mine")
+    run_benchmark(cluster, arguments)
+    with mount_file_system(cluster, tmp_path / "mount"):
+        assert [path.read_text() for path in paths] == ["mine"] * len(paths)
+        assert untouched and not any(path.exists() for path in untouched)
