@@ -10,6 +10,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [held-votes](held-votes.md) | A durable vote waits for its sync unless it blocks a waiter. |
 | | [hot-ranges](hot-ranges.md) | Lock queues and turns, compared with backoff. |
 | | [overload](overload.md) | A backlog at the node, and a window at the client. |
+| | [backpressure](backpressure.md) | Large requests and replies wait for their connection. |
 | | [exhausted-bitmaps](exhausted-bitmaps.md) | Allocations that find too few bits wait and fail as a batch. |
 | Rollback | [dependency-granularity](dependency-granularity.md) | Dependencies per range with an age limit, compared with dependencies per node. |
 | | [rollback-depth](rollback-depth.md) | How many updates a crash undoes in the real code. |

@@ -105,3 +105,16 @@ A third `KILL` run showed a failover but a longest wait of 7 ms, so its failover
 
 With direct connections the 300 ms target is still often missed at this load, also after [further attempts](peer-connections.md); [a proxy](proxy.md) meets it. Clients whose first request comes late in the outage, and all clients if the other follower wins, still
 shake hands after the election. Permanent connections to the followers would remove that, for three times the connections at 13 KB each.
+
+## Forward secrecy for resumed connections
+
+Skipping the key exchange (change 1 above) was the wrong default: the ticket key is derived from `cluster.pem`, so a later leak of that
+file exposed nearly all recorded traffic. Resumption now always includes X25519, and saves only the certificate. The burst that
+motivated the shortcut belongs to direct connections; links between hosts are opened once.
+
+## fork
+
+A thread that forked while another was inside OpenSSL left the child a locked OpenSSL lock. Every OpenSSL call of a client runs under that
+client's mutex, so a `pthread_atfork` handler takes all those mutexes. A reader-writer lock around the calls would have done the same, but the
+mutexes also give the child a consistent list of descriptors to close. OpenSSL's handler for thread exit takes a global lock outside any
+mutex of ours, so a thread-local object runs it early, under the fork lock.

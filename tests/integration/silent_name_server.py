@@ -1,0 +1,73 @@
+"""A failover while the name server drops every query. Runs in its own mount and network namespaces.
+
+Usage: unshare --mount --net python3 silent_name_server.py DIRECTORY
+"""
+
+import socket
+import sys
+import time
+from pathlib import Path
+
+import minitx
+from local_cluster import LocalCluster, kill_process, list_replicas, run_program
+from loopback_hosts import start_on_hosts
+
+HOSTS = {f"server{index}.test": f"127.0.1.{index}" for index in (1, 2, 3)}
+# Far longer than any wait below, so a step that needs a lookup fails.
+RESOLVER_CONFIGURATION = "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n"
+
+
+def replace_system_file(name, directory, text):
+    path = directory / name
+    path.write_text(text)
+    run_program("mount", "--bind", path, f"/etc/{name}")
+    return path
+
+
+def check_failover(cluster, hosts_file):
+    update = minitx.Minitransaction().add(0, 0, 1).add(1, 0, 1)
+    replicas = list_replicas(cluster.get_status())
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+        assert session.execute(update, timeout=20).committed
+        hosts_file.write_text("")
+        # The second host has the primary of node 1.
+        for replica in replicas:
+            if replica["address"].startswith("server2."):
+                kill_process(replica["pid"])
+        for _ in range(3):
+            assert session.execute(update, timeout=20).committed
+
+
+def check_connect_timeout(cluster):
+    start_time = time.monotonic()
+    try:
+        minitx.connect(cluster.cluster_file, timeout=0.2)
+    except minitx.Error as error:
+        assert "timeout_ms=200" in str(error)
+    else:
+        raise AssertionError("connected without an address")
+    assert time.monotonic() - start_time < 20
+
+
+def main():
+    directory = Path(sys.argv[1])
+    run_program("ip", "link", "set", "lo", "up")
+    hosts_text = "".join(f"{address} {name}\n" for name, address in HOSTS.items())
+    hosts_file = replace_system_file("hosts", directory, hosts_text)
+    replace_system_file("resolv.conf", directory, RESOLVER_CONFIGURATION)
+    cluster = LocalCluster(directory / "cluster")
+    with socket.socket(type=socket.SOCK_DGRAM) as name_server:
+        name_server.bind(("127.0.0.1", 53))
+        try:
+            start_on_hosts(cluster, list(HOSTS))
+            cluster.wait_until_healthy()
+            check_failover(cluster, hosts_file)
+            check_connect_timeout(cluster)
+        finally:
+            hosts_file.write_text(hosts_text)
+            cluster.stop("--kill")
+
+
+if __name__ == "__main__":
+    main()
