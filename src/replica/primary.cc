@@ -145,9 +145,12 @@ bool Primary::is_read_confirmed(ReadTicket ticket) {
                                                      : scheduler_.read_clock() < lease_expiry_time_;
 }
 
+size_t Primary::get_connected_count() const {
+  return std::ranges::count_if(links_, &FollowerLink::is_connected);
+}
+
 bool Primary::has_follower_majority() const {
-  const size_t connected_count = std::ranges::count_if(links_, &FollowerLink::is_connected);
-  return connected_count >= get_majority_count(links_.size() + 1);
+  return get_connected_count() >= get_majority_count(links_.size() + 1);
 }
 
 Status Primary::get_write_status() const {

@@ -43,6 +43,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   void send_resignation();
 
   bool is_handing_over() const { return is_handing_over_; }
+  // Returns the number of connected followers.
+  size_t get_connected_count() const;
   // Returns whether the connected followers alone are a majority of the replicas.
   bool has_follower_majority() const;
   // Returns whether the log is persisted under this ballot, which makes get_end_lsn final.

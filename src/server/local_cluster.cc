@@ -45,7 +45,11 @@ class StartMonitor {
     for (const ClusterProcess& member : list_processes(client_.get_config())) {
       member_count += local_addresses_.contains(member.address);
     }
-    return member_count < processes.size() ? Readiness::kStarting : readiness;
+    if (member_count < processes.size()) return Readiness::kStarting;
+    const bool has_manager = std::ranges::any_of(processes, &ClusterProcess::is_manager);
+    return readiness == Readiness::kReady && has_manager && has_unregistered_replica()
+               ? Readiness::kCatchingUp
+               : readiness;
   }
 
   std::string describe_cluster() {
@@ -64,6 +68,22 @@ class StartMonitor {
       if (is_starting) return Readiness::kStarting;
     }
     return Readiness::kReady;
+  }
+
+  // Returns whether an unavailable node has a running replica that the manager has not heard of, as
+  // happens briefly after the manager's restart.
+  bool has_unregistered_replica() {
+    std::vector<std::pair<NodeId, std::string>> targets;
+    for (NodeId node_id = 0; node_id < report_.status.nodes.size(); ++node_id) {
+      const NodeStatus& node = report_.status.nodes[node_id];
+      for (size_t index = 0; index < node.replicas.size() && !node.is_available; ++index) {
+        if (node.replicas[index].role != ReplicaRole::kDown) continue;
+        targets.emplace_back(node_id, node.config.replicas[index].address);
+      }
+    }
+    return std::ranges::any_of(client_.poll_replicas(targets), [](const ReplicaStatus& replica) {
+      return replica.role != ReplicaRole::kDown;
+    });
   }
 
   Readiness poll_replica_readiness(std::span<const ClusterProcess> processes) {
