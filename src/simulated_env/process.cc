@@ -67,7 +67,16 @@ void SimulatedProcess::pause() {
   update_wake_time();
 }
 
+void SimulatedProcess::freeze() {
+  freeze_start_time_ = std::min(freeze_start_time_, world_.get_time());
+  pause();
+}
+
 void SimulatedProcess::resume() {
+  if (freeze_start_time_ != kEndOfTime) {
+    freeze_end_time_ = world_.get_time();
+    frozen_duration_ += freeze_end_time_ - std::exchange(freeze_start_time_, kEndOfTime);
+  }
   is_paused_ = false;
   update_wake_time();
 }
@@ -82,14 +91,18 @@ void SimulatedProcess::post_send(Task task) {
   request_wake(world_.get_time());
 }
 
+WorldTime SimulatedProcess::get_running_time(WorldTime time) const {
+  return std::clamp(time, freeze_end_time_, freeze_start_time_) - frozen_duration_;
+}
+
 TimePoint SimulatedProcess::convert_to_local_time(WorldTime time) const {
-  return clock_origin_ + std::chrono::duration_cast<Duration>(time * clock_rate_);
+  return clock_origin_ + std::chrono::duration_cast<Duration>(get_running_time(time) * clock_rate_);
 }
 
 WorldTime SimulatedProcess::convert_to_world_time(TimePoint time) const {
   const Duration elapsed = std::min(time - clock_origin_, kMaxTimerDelay);
   // Rounds up, so that the local clock has reached `time` by then.
-  return std::chrono::duration_cast<Duration>(elapsed / clock_rate_) + 3ns;
+  return std::chrono::duration_cast<Duration>(elapsed / clock_rate_) + 3ns + frozen_duration_;
 }
 
 void SimulatedProcess::terminate(SimulatedNetwork::Termination termination) {

@@ -28,7 +28,9 @@ class SimulatedProcess final : public Scheduler, public Network {
 
   TimePoint get_time() override;
   TimePoint read_clock() override { return convert_to_local_time(world_.get_time()); }
-  Duration get_wall_time() override { return wall_clock_origin_ + world_.get_time(); }
+  Duration get_wall_time() override {
+    return wall_clock_origin_ + get_running_time(world_.get_time());
+  }
   uint64_t generate_random() override { return world_.get_random().draw_bits(); }
   TimerId start_timer(TimePoint deadline, Task task) override;
   void cancel_timer(TimerId timer_id) override { timer_tasks_.erase(timer_id); }
@@ -41,6 +43,8 @@ class SimulatedProcess final : public Scheduler, public Network {
   // SIGSTOP and SIGCONT. The clock runs on.
   void pause();
   void resume();
+  // Like pause, but all its clocks stand still until resume, as in a paused virtual machine.
+  void freeze();
   // SIGKILL: no callback runs again, and the peers see the connections close.
   void kill() { terminate(SimulatedNetwork::Termination::kKill); }
   // Like kill, but the peers see nothing until the machine is back or their keepalive expires.
@@ -63,6 +67,9 @@ class SimulatedProcess final : public Scheduler, public Network {
   friend class SimulatedWorld;
   using TimerKey = std::pair<TimePoint, TimerId>;
 
+  // Returns `time` less the periods in which the clocks stood still. A time before the end of the
+  // latest such period counts as that end.
+  WorldTime get_running_time(WorldTime time) const;
   TimePoint convert_to_local_time(WorldTime time) const;
   WorldTime convert_to_world_time(TimePoint time) const;
   bool is_in_pass() const { return world_.get_running_process() == this; }
@@ -83,6 +90,10 @@ class SimulatedProcess final : public Scheduler, public Network {
   DurationRange pass_duration_{1us, 10us};
   bool is_alive_ = true;
   bool is_paused_ = false;
+  // kEndOfTime while the clocks run.
+  WorldTime freeze_start_time_ = kEndOfTime;
+  WorldTime freeze_end_time_{0};
+  Duration frozen_duration_{0};
 
   WorldTime wake_time_ = kEndOfTime;
   WorldTime busy_until_{0};

@@ -116,6 +116,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kRestartReplica:
       draw_replica().restart_gracefully(draw_fault_duration());
       return cluster_.update_impairments();
+    case FaultKind::kRestartMachine:
+      return restart_machine();
     case FaultKind::kPauseReplica:
       return pause_host(draw_replica());
     case FaultKind::kCrashClient:
@@ -138,6 +140,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return split_network();
     case FaultKind::kIsolatePrimary:
       return isolate_primary();
+    case FaultKind::kFreezePrimary:
+      return freeze_primary();
     case FaultKind::kCutManagers:
       return cut_managers();
     case FaultKind::kResetConnections:

@@ -48,6 +48,12 @@ class FaultInjector {
 
   void crash_hosts(const std::vector<Host*>& hosts, CrashKind kind);
   void pause_host(Host& host);
+  void freeze_host(Host& host, Duration duration);
+  void freeze_primary();
+  // In fault_injector_stops.cc.
+  void restart_machine();
+  bool is_undisturbed();
+  void stop_servers(const std::vector<ServerHost*>& hosts);
   void restore_old_manager_state();
   void interrupt_shared_store();
   void block_links(const std::vector<Host*>& side, const std::vector<Host*>& other_side,

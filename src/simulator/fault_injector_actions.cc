@@ -22,8 +22,28 @@ void FaultInjector::crash_hosts(const std::vector<Host*>& hosts, CrashKind kind)
 }
 
 void FaultInjector::pause_host(Host& host) {
+  if (state_.scenario.may_stop_clocks && random_.draw_chance(0.3)) {
+    return freeze_host(host, draw_fault_duration());
+  }
   host.pause();
   begin_fault({&host}, draw_fault_duration(), [&host] { host.resume(); });
+}
+
+void FaultInjector::freeze_host(Host& host, Duration duration) {
+  host.freeze();
+  begin_fault({&host}, duration, [&host] { host.resume(); });
+}
+
+// Lasts long enough for a failover and for updates on the successor.
+void FaultInjector::freeze_primary() {
+  ReplicaHost* primary = cluster_.find_primary(target_node_id_);
+  if (primary == nullptr || !state_.scenario.may_stop_clocks) return;
+  const Duration timeout = state_.scenario.replica.primary_timeout;
+  const Duration duration = random_.draw_duration({2 * timeout, 5 * timeout});
+  const std::vector<Host*> hosts = {primary, &draw_host(clients_.get_hosts())};
+  for (Host* host : hosts) freeze_host(*host, duration);
+  isolate_hosts(hosts, duration + draw_fault_duration());
+  state_.world.run_for(duration);
 }
 
 // The first such fault only saves the state that a later one restores.

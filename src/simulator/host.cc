@@ -38,6 +38,11 @@ void Host::pause() {
   if (is_running()) process_->pause();
 }
 
+void Host::freeze() {
+  spdlog::debug("freeze {}", name_);
+  if (is_running()) process_->freeze();
+}
+
 void Host::resume() {
   spdlog::debug("resume {}", name_);
   last_resume_time_ = state_.world.get_time();

@@ -22,6 +22,8 @@ class Host {
   // Stops the program, if it is running. A power loss also affects the disk if it is not.
   virtual void crash(CrashKind kind);
   void pause();
+  // Like pause, and stops the clocks.
+  void freeze();
   void resume();
 
   bool is_running() const { return process_ != nullptr; }

@@ -74,6 +74,24 @@ void stress_deposed_primary(Scenario& scenario, Random& random) {
   scenario.fault_count = 4;
   scenario.max_fault_duration = 1200ms;
   scenario.fault_kinds = {kIsolatePrimary, kIsolatePrimary, kIsolatePrimary, kPauseReplica};
+  if (random.draw_chance(0.6)) configure_lease(scenario, random);
+}
+
+// S13 with the default settings: the clock of a deposed primary has not advanced.
+void stress_stopped_clocks(Scenario& scenario, Random& random) {
+  stress_deposed_primary(scenario, random);
+  scenario.replica.lease_duration = ReplicaOptions().lease_duration;
+  scenario.may_stop_clocks = true;
+  scenario.fault_kinds = {kFreezePrimary, kFreezePrimary, kFreezePrimary, kPauseReplica};
+}
+
+// Machines stop gracefully, one after another, while the last one may still catch up.
+void stress_rolling_restart(Scenario& scenario, Random& random) {
+  scenario.node_count = random.draw_choice({1, 2, 3});
+  scenario.replica_count = random.draw_choice({3, 3, 3, 5});
+  scenario.fault_count = 6;
+  scenario.max_fault_duration = 400ms;
+  scenario.fault_kinds = {kRestartMachine, kRestartMachine, kRestartMachine, kRestartReplica};
 }
 
 // S13 and S14: elections overlap with each other, with restarts and with lost disks.
@@ -146,10 +164,16 @@ void stress_many_nodes(Scenario& scenario, Random& /*random*/) {
 
 const std::map<std::string, Profile>& get_profiles() {
   static const std::map<std::string, Profile> profiles = {
-      {"checkpoints", stress_checkpoints}, {"deposed_primary", stress_deposed_primary},
-      {"elections", stress_elections},     {"read_locks", stress_read_locks},
-      {"resolution", stress_resolution},   {"rollback", stress_rollback},
-      {"many_nodes", stress_many_nodes},   {"backup", stress_backup},
+      {"checkpoints", stress_checkpoints},
+      {"deposed_primary", stress_deposed_primary},
+      {"elections", stress_elections},
+      {"read_locks", stress_read_locks},
+      {"resolution", stress_resolution},
+      {"rollback", stress_rollback},
+      {"many_nodes", stress_many_nodes},
+      {"stopped_clocks", stress_stopped_clocks},
+      {"rolling_restart", stress_rolling_restart},
+      {"backup", stress_backup},
   };
   return profiles;
 }

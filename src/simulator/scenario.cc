@@ -67,17 +67,13 @@ StorageOptions generate_storage_options(Random& random) {
 
 ReplicaOptions generate_replica_options(Random& random) {
   ReplicaOptions options;
-  options.lease_duration = 150ms;
   // Short timeouts cause needless failovers, which must be just as safe.
   if (random.draw_chance(0.5)) {
     options.heartbeat_interval = 15ms;
-    options.lease_duration = random.draw_choice<Duration>({45ms, 300ms});
     options.primary_timeout = 50ms;
     options.follower_timeout = 300ms;
     options.reconnect_interval = 15ms;
   }
-  // Reads are then confirmed by a majority, as by default.
-  if (random.draw_chance(0.15)) options.lease_duration = 0ms;
   options.acknowledgment_delay = random.draw_choice<Duration>({20us, 1ms});
   options.lazy_record_delay = random.draw_choice<Duration>({1ms, 5ms, 30ms});
   options.in_memory_replica_count = random.draw_choice<uint32_t>({0, 1, 2, 3});
@@ -107,6 +103,12 @@ ManagerOptions generate_manager_options(Random& random) {
 }
 
 }  // namespace
+
+void configure_lease(Scenario& scenario, Random& random) {
+  scenario.replica.lease_duration =
+      scenario.replica.heartbeat_interval * random.draw_choice({3, 6});
+  scenario.may_stop_clocks = false;
+}
 
 Scenario generate_scenario(Random& random) {
   Scenario scenario;
@@ -140,6 +142,7 @@ Scenario generate_scenario(Random& random) {
   if (random.draw_chance(0.1)) scenario.settings.max_queued_request_bytes = 4 << 10;
   if (random.draw_chance(0.3)) scenario.settings.max_requests_per_pass = 1;
   scenario.replica = generate_replica_options(random);
+  if (random.draw_chance(0.3)) configure_lease(scenario, random);
   scenario.manager = generate_manager_options(random);
   if (random.draw_chance(0.05)) scenario.backup_interval = {1ms, 300ms};
   return scenario;

@@ -18,6 +18,7 @@ enum class FaultKind : uint8_t {
   kCrashNode,       // Of most or all of its replicas at once.
   kCrashCluster,    // Of every server at once.
   kRestartReplica,  // Gracefully.
+  kRestartMachine,  // Gracefully: one replica of every node and a manager, or every server.
   kPauseReplica,
   kCrashClient,
   kPauseClient,
@@ -29,6 +30,7 @@ enum class FaultKind : uint8_t {
   kCutLink,      // Likewise.
   kSplitNetwork,
   kIsolatePrimary,  // With one client.
+  kFreezePrimary,   // With one client. Their clocks stop, and they resume isolated.
   kCutManagers,     // Off some hosts, which then get failure entries only from their peers.
   kResetConnections,
   kStallDisk,
@@ -71,6 +73,8 @@ struct Scenario {
   // After the others, one that the cluster must tolerate stays until a burst has finished.
   bool has_lasting_fault = false;
   bool has_final_power_loss = false;
+  // Holds unless the scenario configures a read lease, which assumes that clocks run.
+  bool may_stop_clocks = true;
   // From the end of one backup to the start of the next. Without it, the run has no backups.
   std::optional<DurationRange> backup_interval;
 
@@ -82,5 +86,7 @@ struct Scenario {
 };
 
 Scenario generate_scenario(Random& random);
+// Replaces the default confirmation of reads by a lease.
+void configure_lease(Scenario& scenario, Random& random);
 
 }  // namespace minitx::simulator

@@ -6,6 +6,23 @@
 
 namespace minitx::simulator {
 
+void ServerHost::stop_gracefully(Task on_exit) {
+  if (!is_running() || get_process().is_paused() || is_stopping()) return;
+  spdlog::debug("stop {}", get_name());
+  stopping_start_count_ = get_start_count();
+  stop_program([this, on_exit = std::move(on_exit)]() mutable {
+    schedule_after_pass([this, on_exit = std::move(on_exit)]() mutable {
+      // Not a crash for the checkers: a graceful stop may roll nothing back.
+      Host::crash(CrashKind::kKill);
+      on_exit();
+    });
+  });
+}
+
+void ServerHost::restart_gracefully(Duration downtime) {
+  stop_gracefully([this, downtime] { state_.world.schedule_task(downtime, [this] { start(); }); });
+}
+
 void ReplicaHost::format_directory() {
   SimulatedProcess process(state_.world, get_name());
   const std::unique_ptr<Disk> mount = get_disk().mount(process);
@@ -21,20 +38,8 @@ void ReplicaHost::crash(CrashKind kind) {
   on_crash_();
 }
 
-void ReplicaHost::restart_gracefully(Duration downtime) {
-  if (!is_running() || get_process().is_paused() || std::exchange(is_stopping_, true)) return;
-  spdlog::debug("stop {}", get_name());
-  replica_->stop([this, downtime] {
-    schedule_after_pass([this, downtime] {
-      // Not a crash for the checkers: a graceful stop may roll nothing back.
-      Host::crash(CrashKind::kKill);
-      state_.world.schedule_task(downtime, [this] { start(); });
-    });
-  });
-}
-
 bool ReplicaHost::is_healthy() const {
-  if (!replica_ || is_stopping_ || active_fault_count > 0) return false;
+  if (!replica_ || is_stopping() || active_fault_count > 0) return false;
   const ReplicaStatus status = replica_->get_status();
   return status.problem.empty() && (status.is_serving || status.role == ReplicaRole::kFollower);
 }
@@ -47,10 +52,7 @@ void ReplicaHost::start_program() {
   if (!status.ok()) handle_fatal_error(status);
 }
 
-void ReplicaHost::destroy_program() {
-  replica_.reset();
-  is_stopping_ = false;
-}
+void ReplicaHost::destroy_program() { replica_.reset(); }
 
 void ManagerHost::start_program() {
   store_ = state_.scenario.manager_count > 1

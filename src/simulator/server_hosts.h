@@ -11,17 +11,32 @@
 
 namespace minitx::simulator {
 
-class ReplicaHost final : public Host {
+class ServerHost : public Host {
+ public:
+  using Host::Host;
+
+  // Starts a graceful stop, unless the program is down, paused or stopping. `on_exit` runs after
+  // the exit, but not after a crash.
+  void stop_gracefully(Task on_exit);
+  // The program starts again `downtime` after its exit.
+  void restart_gracefully(Duration downtime);
+  bool is_stopping() const { return is_running() && stopping_start_count_ == get_start_count(); }
+
+ private:
+  virtual void stop_program(Task on_stopped) = 0;
+
+  uint32_t stopping_start_count_ = 0;
+};
+
+class ReplicaHost final : public ServerHost {
  public:
   // `on_crash` runs after each crash.
   ReplicaHost(SimulationState& state, std::string name, NodeId node_id, Task on_crash)
-      : Host(state, std::move(name)), node_id_(node_id), on_crash_(std::move(on_crash)) {}
+      : ServerHost(state, std::move(name)), node_id_(node_id), on_crash_(std::move(on_crash)) {}
 
   // Runs the world until the directory is formatted. Precondition: !is_running().
   void format_directory();
   void crash(CrashKind kind) override;
-  // Starts a graceful stop; the program starts again `downtime` after its end.
-  void restart_gracefully(Duration downtime);
 
   NodeId get_node_id() const { return node_id_; }
   // Returns nullptr unless is_running().
@@ -38,18 +53,18 @@ class ReplicaHost final : public Host {
  private:
   void start_program() override;
   void destroy_program() override;
+  void stop_program(Task on_stopped) override { replica_->stop(std::move(on_stopped)); }
 
   const NodeId node_id_;
   Task on_crash_;
   std::unique_ptr<Replica> replica_;
-  bool is_stopping_ = false;
 };
 
-class ManagerHost final : public Host {
+class ManagerHost final : public ServerHost {
  public:
   // Uses `shared_store` if the cluster has several managers, and otherwise its disk.
   ManagerHost(SimulationState& state, std::string name, SharedStore& shared_store)
-      : Host(state, std::move(name)), shared_store_(shared_store) {}
+      : ServerHost(state, std::move(name)), shared_store_(shared_store) {}
 
   // Returns nullptr unless the manager runs and leads.
   const Manager* get_leader() const {
@@ -61,6 +76,7 @@ class ManagerHost final : public Host {
  private:
   void start_program() override;
   void destroy_program() override;
+  void stop_program(Task on_stopped) override { manager_->stop(std::move(on_stopped)); }
 
   SharedStore& shared_store_;
   std::unique_ptr<StateStore> store_;

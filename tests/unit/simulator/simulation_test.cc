@@ -102,6 +102,29 @@ std::optional<SeedFailure> find_wrong_answer(SearchOptions options) {
   return std::nullopt;
 }
 
+TEST(SimulationTest, StoppedClockExposesAReadLease) {
+  const Profile profile = [](Scenario& scenario, Random& random) {
+    get_profiles().at("stopped_clocks")(scenario, random);
+    scenario.replica.lease_duration = 150ms;
+  };
+  EXPECT_TRUE(find_wrong_answer({.seed_count = kMaxRuleSeedCount,
+                                 .job_count = get_job_count(),
+                                 .simulation = {.profile = profile}}));
+}
+
+TEST(SimulationTest, MachineStopExposesServersThatExitAtOnce) {
+  const Profile profile = [](Scenario& scenario, Random& random) {
+    get_profiles().at("rolling_restart")(scenario, random);
+    scenario.replica.stop_timeout = scenario.manager.stop_timeout = 0s;
+  };
+  const std::optional<SeedFailure> failure =
+      find_wrong_answer({.seed_count = kMaxRuleSeedCount,
+                         .job_count = get_job_count(),
+                         .simulation = {.profile = profile}});
+  ASSERT_TRUE(failure.has_value());
+  EXPECT_THAT(failure->message, testing::StartsWith("stop_without_successor"));
+}
+
 class SafetyRuleTest : public testing::TestWithParam<std::pair<const std::string, SafetyRule>> {};
 
 TEST_P(SafetyRuleTest, ChecksFailWithoutRule) {
