@@ -1,8 +1,12 @@
 """Restarts and membership changes while clients commit."""
 
+import os
+import signal
+
 import minitx
+import pytest
 from counter_load import CounterLoad
-from local_cluster import kill_process, run_minitx, wait_until
+from local_cluster import is_process_running, kill_process, list_replicas, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 
 
@@ -21,6 +25,46 @@ def test_rolling_restart_causes_no_client_error(cluster, replica_count):
             cluster.start(*selection)
             cluster.wait_until_healthy()
         load.wait_for_commits()
+
+
+def test_rolling_restart_of_hosts_causes_no_client_error(allocate_cluster):
+    hosts = reserve_hosts()
+    cluster = start_on_hosts(allocate_cluster(), hosts, "--manager-hosts", hosts[0])
+    with CounterLoad(cluster, node_count=2) as load:
+        for host in hosts:
+            load.wait_for_commits()
+            cluster.stop("--host", host)
+            load.wait_for_commits()
+            # A new client finds the successors too.
+            cluster.run("exec", "add 0 0 1", "add 1 0 1", "--timeout", "30s")
+            cluster.start("--host", host)
+
+
+def test_nodes_serve_after_a_signal_to_all_processes_of_a_host(allocate_cluster):
+    hosts = reserve_hosts()
+    cluster = start_on_hosts(allocate_cluster(), hosts, "--manager-hosts", hosts[0])
+    with CounterLoad(cluster, node_count=2) as load:
+        load.wait_for_commits()
+        status = cluster.get_status()
+        pids = [
+            process["pid"] for process in list_replicas(status) + status["managers"]
+            if process["address"].startswith(f"{hosts[0]}:")
+        ]
+        for pid in pids:
+            os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not any(map(is_process_running, pids)), f"the exit of pids={pids}")
+        load.wait_for_commits()
+
+
+@pytest.mark.parametrize("step", [1, -1], ids=["manager-first", "manager-last"])
+def test_cluster_stops_host_by_host_without_a_timeout(allocate_cluster, step):
+    hosts = reserve_hosts()
+    cluster = start_on_hosts(allocate_cluster(), hosts)
+    for host in hosts[::step]:
+        cluster.stop("--host", host)
+    logs = [path.read_text() for path in cluster.directory.glob("data/**/*.log")]
+    assert sum("stopped" in log for log in logs) >= 7
+    assert not any("stop_timeout" in log for log in logs)
 
 
 def test_primary_moves_back_after_a_repair(start_cluster):

@@ -17,7 +17,7 @@ from promises.cluster import Cluster, ClusterOptions
 from promises.environment import MINITX, get_release_program
 from promises.faults import (
     FAULTS, Fault, FaultContext, cut_power, force_promotion, get_last_follower,
-    remove_latent_damage, start_servers, wait_for_failover,
+    remove_latent_damage, start_servers, wait_for_successor,
 )
 from promises.history import load_history
 from promises.records import RecordWriter
@@ -174,7 +174,7 @@ def promote_last_followers(context: FaultContext) -> None:
     for primary, follower in pairs:
         force_promotion(context, primary, follower)
     for primary, follower in pairs:
-        wait_for_failover(context, primary)
+        wait_for_successor(context.cluster, primary)
         role = context.cluster.get_replica_status(follower).get("role")
         context.coverage["compared_follower_images"] += role == "primary"
 

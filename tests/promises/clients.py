@@ -7,6 +7,7 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+from promises.clock import FaultClock
 from promises.environment import PYTHON_PATH, wait_until
 from promises.network import Host
 from promises.recorder import DRAIN_TIMEOUT_SECONDS, get_session_files
@@ -18,13 +19,15 @@ class ClientProcess:
     client_id: int
     host: Host
     process: "subprocess.Popen[bytes]"
+    clock: FaultClock | None
 
 
 def start_command(
-    host: Host, *arguments: object, release_directory: Path | None = None
+    host: Host, *arguments: object, release_directory: Path | None = None,
+    clock: FaultClock | None = None,
 ) -> "subprocess.Popen[bytes]":
     """Starts a subcommand of this package on `host`, optionally with a release's library."""
-    environment = os.environ | {"PYTHONPATH": PYTHON_PATH}
+    environment = os.environ | {"PYTHONPATH": PYTHON_PATH} | (clock.environment if clock else {})
     if release_directory:
         environment["PYTHONPATH"] = f"{release_directory / 'python'}:{PYTHON_PATH}"
         environment["MINITX_LIBRARY"] = str(release_directory / "build" / "lib" / "libminitx.so")
@@ -112,11 +115,14 @@ class ClientPool:
     def _start_client(self, host: Host) -> ClientProcess:
         client_id = self._next_client_id
         self._next_client_id += 1
+        # Only faults that also drop packets stop a client's clock.
+        clock_file = self._directory.parent / f"client-{client_id}.clock"
+        clock = FaultClock(clock_file) if host.namespace else None
         process = start_command(
-            host, *self._arguments, "--client-id", client_id,
+            host, *self._arguments, "--client-id", client_id, clock=clock,
             release_directory=self._release_directory if client_id % 2 else None,
         )
-        return ClientProcess(client_id, host, process)
+        return ClientProcess(client_id, host, process, clock)
 
     @staticmethod
     def _check_exit_code(client: ClientProcess) -> None:

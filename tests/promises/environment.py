@@ -18,9 +18,11 @@ def get_release_program(release_directory: Path) -> str:
     return str(release_directory / "build" / "bin" / "minitx")
 
 
-def wait_until(is_done: Callable[[], object], description: str, timeout: float = 60.0) -> None:
+def wait_until(
+    is_done: Callable[[], object], description: str, timeout: float = 60.0, interval: float = 0.1
+) -> None:
     deadline = time.monotonic() + timeout
     while not is_done():
         if time.monotonic() > deadline:
             raise TimeoutError(f"timeout={timeout}s expired waiting for {description}")
-        time.sleep(0.1)
+        time.sleep(interval)

@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 
 from promises import layout
 from promises.clients import ClientPool
-from promises.cluster import Cluster
+from promises.cluster import CLUSTER_SIZE, Cluster
 from promises.disk import NORMAL_SYNC_LATENCY_US, flip_bits
 from promises.environment import MINITX, wait_until
 from promises.network import Host
@@ -156,10 +156,36 @@ def crash_during_recovery(context: FaultContext) -> Steps:
 
 def restart_gracefully(context: FaultContext) -> Steps:
     server = context.choose_replica()
-    server.request_stop()
-    server.wait_for_exit()
+    stop_servers([server])
     yield server.name
     server.start_process()
+
+
+def stop_servers(servers: list[Server]) -> None:
+    for server in servers:
+        server.request_stop()
+    for server in servers:
+        server.wait_for_exit()
+
+
+def restart_host_gracefully(context: FaultContext) -> Steps:
+    """The managers stop too, as if they ran on that host. Replicated nodes must keep serving."""
+    cluster = context.cluster
+    host = context.primaries[context.focus_node_id].host
+    replicas = [server for server in cluster.replicas if server.host == host]
+    managers = [server for server in cluster.managers if server.port]
+    # `minitx down` and systemd stop the manager last; a container runtime signals all at once.
+    is_simultaneous = context.generator.random() < 0.5 and len(managers) == 1
+    for group in [replicas + managers] if is_simultaneous else [replicas, managers]:
+        stop_servers(group)
+    if cluster.options.replica_count > 1:
+        items = [f"add {node_id} {layout.UNUSED_OFFSET} 1" for node_id in range(CLUSTER_SIZE)]
+        try:
+            cluster.run_command("exec", "--timeout", "20s", *items)
+        except ChildProcessError as error:
+            raise TimeoutError(f"no commit after a graceful stop: host={host} {error}") from error
+    yield f"{get_names(replicas)} is_simultaneous={is_simultaneous}"
+    start_servers(context, replicas + managers)
 
 
 def pause_server(context: FaultContext, server: Server) -> Steps:
@@ -208,6 +234,11 @@ def get_links(host: Host, peers: list[Host]) -> list[tuple[Host, Host]]:
     return [link for peer in peers if peer != host for link in ((host, peer), (peer, host))]
 
 
+def get_partition_links(side: list[Host], hosts: list[Host]) -> list[tuple[Host, Host]]:
+    other_side = [host for host in hosts if host not in side]
+    return [link for host in side for link in get_links(host, other_side)]
+
+
 def drop_packets(
     context: FaultContext, links: list[tuple[Host, Host]], percent: int = 100
 ) -> Steps:
@@ -234,8 +265,27 @@ def isolate_primary_with_client(context: FaultContext) -> Steps:
         context.primaries[context.focus_node_id].host,
         context.generator.choice(context.pool.clients).host,
     ]
-    majority = [host for host in context.cluster.hosts if host not in minority]
-    return drop_packets(context, [link for host in minority for link in get_links(host, majority)])
+    return drop_packets(context, get_partition_links(minority, context.cluster.hosts))
+
+
+def freeze_primary_with_client(context: FaultContext) -> Steps:
+    """Both resume, still isolated, with clocks that have not advanced during the failover."""
+    cluster = context.cluster
+    primary = context.primaries[context.focus_node_id]
+    proxy_hosts = [proxy.host for proxy in cluster.proxies]
+    client = next(each for each in context.pool.clients if each.host not in proxy_hosts)
+    assert client.clock
+    context.record_failure()
+    links = get_partition_links([primary.host, client.host], cluster.hosts)
+    with contextlib.ExitStack() as isolation:
+        with client.clock.freeze_process(client.process), primary.freeze_process():
+            isolation.enter_context(cluster.get_network().drop_packets(links))
+            if cluster.options.replica_count > 1:
+                wait_for_successor(cluster, primary)
+            # The other clients overwrite what the frozen primary has.
+            time.sleep(0.5)
+        time.sleep(0.2)
+        yield f"{primary.name} client-{client.client_id}"
 
 
 def isolate_client(context: FaultContext) -> Steps:
@@ -248,8 +298,7 @@ def isolate_client(context: FaultContext) -> Steps:
 def partition_hosts(context: FaultContext) -> Steps:
     hosts = context.generator.sample(context.cluster.hosts, len(context.cluster.hosts))
     count = context.generator.randint(2, len(hosts) // 2)
-    links = [link for host in hosts[:count] for link in get_links(host, hosts[count:])]
-    return drop_packets(context, links)
+    return drop_packets(context, get_partition_links(hosts[:count], hosts))
 
 
 def partition_one_way(context: FaultContext) -> Steps:
@@ -386,12 +435,12 @@ def get_last_follower(context: FaultContext, node_id: int) -> Server:
     return [server for server in replicas if server not in context.primaries][-1]
 
 
-def wait_for_failover(context: FaultContext, primary: Server) -> None:
+def wait_for_successor(cluster: Cluster, primary: Server) -> None:
     def is_available() -> bool:
         return any(
             node["available"] and replica["role"] == "primary"
             and replica["address"] != f"{primary.host.address}:{primary.port}"
-            for node in context.cluster.get_status()["nodes"] if node["node_id"] == primary.node_id
+            for node in cluster.get_status()["nodes"] if node["node_id"] == primary.node_id
             for replica in node["replicas"]
         )
 
@@ -403,7 +452,7 @@ def promote_follower_on_disk(context: FaultContext) -> Steps:
     follower = get_last_follower(context, context.focus_node_id)
     statistics = context.cluster.get_replica_status(follower).get("statistics", {})
     force_promotion(context, primary, follower)
-    wait_for_failover(context, primary)
+    wait_for_successor(context.cluster, primary)
     is_promoted = context.cluster.get_replica_status(follower).get("role") == "primary"
     is_on_disk = statistics.get("unloaded_bytes", 0) > 0
     context.coverage["promotions_from_disk"] += is_promoted and is_on_disk
@@ -482,7 +531,7 @@ def step_wall_clock(context: FaultContext) -> Steps:
     """The offset stays until a later step replaces it."""
     server = context.generator.choice(context.cluster.get_servers())
     seconds = context.generator.choice([-1, 1]) * context.generator.choice([1, 30, 3600, 10**6])
-    server.set_clock_offset(seconds)
+    server.clock.set_wall_offset(seconds)
     yield f"{server.name} seconds={seconds}"
 
 
@@ -539,4 +588,6 @@ FAULTS = [
     Fault(promote_damaged_follower, ("replicas", "network", "disk"), must_be_first=True),
     Fault(load_image_slowly, ("disk",)),
     Fault(exhaust_descriptors, must_be_first=True),
+    Fault(restart_host_gracefully, must_be_first=True),
+    Fault(freeze_primary_with_client, ("network",), must_be_first=True),
 ]

@@ -1,15 +1,16 @@
-"""One manager, replica, proxy or etcd process, with its host, disk and wall clock."""
+"""One manager, replica, proxy or etcd process, with its host, disk and clocks."""
 
+import contextlib
 import os
 import signal
 import socket
-import struct
 import subprocess
 import time
 from pathlib import Path
 
+from promises.clock import FaultClock
 from promises.disk import FaultDisk
-from promises.environment import FAULT_CLOCK, MINITX
+from promises.environment import MINITX
 from promises.network import Host
 
 STOP_TIMEOUT_SECONDS = 60.0
@@ -28,9 +29,8 @@ class Server:
         # Whether a fault explains an exit of the current process.
         self.is_exit_expected = False
         self.command = command
-        self._clock_file = directory / f"{name}.clock"
+        self.clock = FaultClock(directory / f"{name}.clock")
         self._process: subprocess.Popen[bytes] | None = None
-        self._clock_file.write_bytes(bytes(8))
 
     def get_pid(self) -> int | None:
         return self._process.pid if self._process and self._process.poll() is None else None
@@ -44,9 +44,7 @@ class Server:
         self.kill_process()
         self.wait_for_exit()
         self.is_exit_expected = False
-        environment = os.environ | {
-            "LD_PRELOAD": FAULT_CLOCK, "FAULT_CLOCK_FILE": str(self._clock_file),
-        }
+        environment = os.environ | self.clock.environment
         with self.log_file.open("a") as log:
             print(f"--- start: monotonic_time={time.monotonic():.4f}", file=log, flush=True)
             self._process = subprocess.Popen(
@@ -94,9 +92,9 @@ class Server:
         if self.disk:
             self.disk.send_command(command)
 
-    def set_clock_offset(self, seconds: int) -> None:
-        with self._clock_file.open("r+b") as file:
-            file.write(struct.pack("q", seconds))
+    def freeze_process(self) -> contextlib.AbstractContextManager[None]:
+        assert self._process, f"the server has never started: name={self.name}"
+        return self.clock.freeze_process(self._process)
 
     def close(self) -> None:
         self.send_signal(signal.SIGKILL)

@@ -92,7 +92,7 @@ def test_dropped_link_is_silent_until_healed():
 def test_clock_offset_leaves_the_monotonic_clock_alone(tmp_path):
     command = [sys.executable, "-c", "import time; print(time.time(), time.monotonic())"]
     server = Server("clock", Host("127.0.0.1"), command, tmp_path)
-    server.set_clock_offset(-10**6)
+    server.clock.set_wall_offset(-10**6)
     server.start_process()
     server.wait_for_exit()
     wall_time, monotonic_time = map(float, server.log_file.read_text().split()[-2:])
