@@ -45,7 +45,8 @@ Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replie
       replies_(replies),
       writer_(writer),
       observer_(observer),
-      reservations_(locks_, context.scheduler, [this] { run_ready_waiters(); }),
+      reservations_(locks_, context.get_durability(), context.scheduler,
+                    [this] { run_ready_waiters(); }),
       evaluator_(context, locks_),
       backlog_(context.scheduler, context.settings.max_requests_per_pass,
                [this](const AttemptId& id) { resume_request(id, Request::Stage::kInBacklog); }),
@@ -275,13 +276,14 @@ void Executor::reply_failure(Request& request) {
   }
   const bool reserves = prepare.reservation_us != 0 && !reply->data.empty();
   if (reserves) {
-    reserve_compares(request, 1us * prepare.reservation_us);
+    reserve_compares(request, 1us * prepare.reservation_us, request.vector);
+    links_.watch_points(request.vector, context_.node_id);
     reply->contention = Contention::kReserved;
   } else if (request.is_distributed() && locks_.is_reserved(request.accesses)) {
     reply->contention = Contention::kQueued;
   }
   // The other participants hold their locks until the client has this reply.
-  const bool is_urgent = reserves || request.is_distributed();
+  const bool is_urgent = request.is_distributed();
   replies_.send_reply(request.token, std::move(reply),
                       {.await_persistence = prepare.await_persistence && !is_urgent,
                        .await_lease = true,
@@ -294,12 +296,13 @@ bool Executor::has_reservation(const Request& request) const {
   return reservations_.has_reservation(get_session_key(request));
 }
 
-void Executor::reserve_compares(const Request& request, Duration duration) {
+void Executor::reserve_compares(const Request& request, Duration duration,
+                                const DependencyVector& vector) {
   AccessList accesses;
   for (const PrepareItem& item : request.prepare.items) {
     if (item.kind == ItemKind::kCompare) accesses.push_back(get_item_access(item));
   }
-  reservations_.reserve_ranges(get_session_key(request), accesses, duration);
+  reservations_.reserve_ranges(get_session_key(request), accesses, duration, vector);
 }
 
 void Executor::reply_abort(Request& request, const Status& refusal) {
@@ -450,6 +453,7 @@ void Executor::handle_failure_entries() {
 }
 
 void Executor::handle_persisted_lsn(NodeId node_id) {
+  reservations_.handle_persisted_lsn(node_id);
   const Lsn persisted_lsn = context_.get_durability().get_persisted_lsn(node_id);
   while (const auto attempt_id = point_waiters_.pop_waiter(node_id, persisted_lsn)) {
     await_next_point(*requests_.find_request(*attempt_id));

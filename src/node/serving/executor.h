@@ -67,7 +67,8 @@ class Executor {
   bool collect_dependencies(Request& request, bool has_new_record);
   void execute_request(Request& request);
   void reply_failure(Request& request);
-  void reserve_compares(const Request& request, Duration duration);
+  void reserve_compares(const Request& request, Duration duration,
+                        const DependencyVector& vector = {});
   void reply_abort(Request& request, const Status& refusal = {});
 
   void enter_stage(Request& request, Request::Stage stage);

@@ -320,6 +320,28 @@ TEST_F(ContentionTest, AbandonedReservationExpires) {
   EXPECT_EQ(cluster_.get_statistics(0).lock_count, 0);
 }
 
+TEST_F(ContentionTest, ReservationTimeStartsWhenTheShownBytesAreDurable) {
+  ASSERT_EQ(client_.execute_transaction(Minitransaction().write(0, 0, "a")), Verdict::kCommitted);
+  reserve_first_byte();
+  const auto writer = start_attempt(Minitransaction().write(0, 0, "w"));
+  cluster_.run_for(20ms);
+  cluster_.persist_log(0);
+  cluster_.run_for(4ms);
+  EXPECT_EQ(client_.get_verdict(writer, 0), std::nullopt);
+  cluster_.run_for(2ms);
+  EXPECT_EQ(client_.get_verdict(writer, 0), Verdict::kCommitted);
+}
+
+TEST_F(ContentionTest, ReservationExpiresIfTheShownBytesNeverBecomeDurable) {
+  ASSERT_EQ(client_.execute_transaction(Minitransaction().write(0, 0, "a")), Verdict::kCommitted);
+  reserve_first_byte();
+  const auto writer = start_attempt(Minitransaction().write(0, 0, "w"));
+  cluster_.run_for(101ms);
+  EXPECT_EQ(client_.get_verdict(writer, 0), Verdict::kCommitted);
+  cluster_.persist_log(0);
+  EXPECT_EQ(cluster_.get_statistics(0).lock_count, 0);
+}
+
 TEST_F(ContentionTest, WaiterReleasesAVoteThatAwaitsPersistence) {
   ScriptedClient::Attempt holder =
       other_client_.create_attempt(Minitransaction().write(0, 0, "a").write(1, 0, "a"));

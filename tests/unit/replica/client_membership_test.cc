@@ -1,0 +1,87 @@
+// A client that cannot reach a manager learns the membership from the replicas.
+#include <gmock/gmock.h>
+
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class ClientMembershipTest : public TestCluster {
+ protected:
+  // The client stays subscribed to a manager that it no longer hears, as after a power loss.
+  void SetUp() override {
+    start_cluster(3);
+    world_.run_for(1s);
+    increment_counter();
+    world_.get_network().partition_hosts(get_manager().address, client_process_.get_host_name());
+  }
+
+  // The client's host cannot send it.
+  template <typename Request>
+  void submit_change(const Request& request) {
+    SimulatedProcess process(world_, "operator");
+    std::optional<bool> is_confirmed;
+    MessageChannel channel(
+        [&](ByteView message) {
+          is_confirmed = get_message_type(message) == ChangeReply::kType;
+          return true;
+        },
+        [] {});
+    channel.connect(process, get_manager().address);
+    channel.send(
+        Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+    channel.send(request);
+    wait_until([&] { return is_confirmed.has_value(); });
+    ASSERT_TRUE(*is_confirmed);
+    world_.run_for(1ms);
+  }
+};
+
+TEST_F(ClientMembershipTest, MembershipPrecedesTheNextReplyAndIsSentOnce) {
+  size_t membership_count = 0;
+  world_.get_network().add_observer([&](const MessageEvent& event) {
+    membership_count += event.is_delivery && get_message_type(event.data) == Membership::kType &&
+                        event.destination_host == client_process_.get_host_name();
+  });
+  submit_change(EnlargeNode{0, 2 * kNodeBytes});
+  ASSERT_EQ(coordinator_->get_nodes()[0].size_bytes, kNodeBytes);
+  EXPECT_EQ(read_counter(), 1);
+  EXPECT_EQ(coordinator_->get_nodes()[0].size_bytes, 2 * kNodeBytes);
+  increment_counter();
+  EXPECT_EQ(membership_count, 1);
+}
+
+TEST_F(ClientMembershipTest, FirstRequestReachesAnAddedNodeWhileAReplicaIsSilent) {
+  TestMachine& added = add_machine("added:1", 1);
+  format_directory(added, config_.cluster_id);
+  submit_change(AddNodes{1, {{kNodeBytes, {{added.address}}}}});
+  start_machine(added);
+  wait_until_healthy();
+  isolate_machine(get_replica(2));
+  ASSERT_EQ(coordinator_->get_nodes().size(), 1);
+  increment_counter(1);
+  EXPECT_EQ(read_counter(1), 1);
+}
+
+TEST_F(ClientMembershipTest, ItemOutsideTheMembershipIsInvalidEvenIfNoServerAnswers) {
+  const Minitransaction transaction = Minitransaction().read(1, 0, 1);
+  EXPECT_THAT(execute(transaction).status.message(), testing::HasSubstr("node_id=1 node_count=1"));
+  for (size_t index = 0; index < 3; ++index) isolate_machine(get_replica(index));
+  const WorldTime start_time = world_.get_time();
+  EXPECT_EQ(execute(transaction, {.timeout = 100ms}).status.code(), StatusCode::kInvalidArgument);
+  EXPECT_LT(world_.get_time() - start_time, 110ms);
+  EXPECT_EQ(coordinator_->get_transaction_count(), 0);
+}
+
+TEST_F(ClientMembershipTest, UpdateThatAwaitsTheMembershipOutlivesItsSession) {
+  submit_change(EnlargeNode{0, 2 * kNodeBytes});
+  const SessionId session_id = coordinator_->create_session({});
+  coordinator_->execute(session_id, Minitransaction().add(0, kNodeBytes, 1).add(0, 0, 1), {},
+                        [](const TransactionResult&) { ADD_FAILURE() << "the session is closed"; });
+  coordinator_->close_session(session_id);
+  wait_until([&] { return coordinator_->get_transaction_count() == 0; });
+  EXPECT_EQ(read_counter(), 2);
+}
+
+}  // namespace
+}  // namespace minitx
