@@ -10,6 +10,7 @@
 #include "fs_bench/journal.h"
 #include "minitx/fs/check.h"
 #include "mount/mount.h"
+#include "mount/mount_point.h"
 
 namespace minitx::cli {
 namespace {
@@ -170,9 +171,7 @@ void register_mount_command(CLI::App& parent) {
   CLI::App& command =
       *parent.add_subcommand("mount", "Mount the file system with FUSE, in the foreground");
   add_cluster_option(command, *cluster_file);
-  command.add_option("mount-point", options->mount_point, "An existing directory")
-      ->required()
-      ->check(CLI::ExistingDirectory);
+  command.add_option("mount-point", options->mount_point, "An existing directory")->required();
   command.add_flag_callback(
       "--sync", [options] { options->ack = Acknowledgment::kDurable; },
       "Make every change durable before it returns, not only at fsync");
@@ -182,7 +181,10 @@ void register_mount_command(CLI::App& parent) {
   add_duration_option(command, "--timeout", options->timeout,
                       "Wait for an unavailable node, before EIO");
   command.add_flag("--allow-other", options->allows_other_users, "Give other users access");
+  command.add_flag("--page-cache", options->uses_page_cache,
+                   "Read through the kernel's page cache, revalidated before each read call");
   set_action(command, [=]() -> Status {
+    MINITX_RETURN_IF_ERROR(mount::prepare_mount_point(options->mount_point));
     MINITX_ASSIGN_OR_RETURN(const auto client,
                             Client::connect(*cluster_file, {.use_background_thread = false}));
     return mount::run_mount(*client, *options);

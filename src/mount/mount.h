@@ -17,6 +17,10 @@ struct MountOptions {
   // A system call that waits this long for a node fails with EIO.
   Duration timeout = std::chrono::seconds(60);
   bool allows_other_users = false;
+  // Reads through the kernel's page cache, which is revalidated before each read call. That saves
+  // the transfer when an open file is read again. It is off because first reads are slower
+  // (journal/mount-coherence.md). Kernels before 6.6 always use it.
+  bool uses_page_cache = false;
 };
 
 // Formats the cluster if it is empty, and serves until the file system is unmounted or the process

@@ -1,5 +1,5 @@
-// Tracks the unpins of a mount. The last unpin of an unlinked inode frees its space, and runs after
-// the reply to the unlink, so later requests may have to wait for it.
+// Tracks the unpins and closes of a mount. The last one of an unlinked inode frees its space, and
+// runs after the reply to the unlink, so later requests may have to wait for it.
 #pragma once
 
 #include <coroutine>
@@ -19,11 +19,11 @@ class ReclaimTracker {
 
   size_t get_running_count() const { return running_ids_.size(); }
 
-  // Succeeds even if `unpin` fails; check_file_system then lists the inode as unlinked.
-  fs::Task<> run_unpin(fs::Task<> unpin) {
+  // Succeeds even if `reclaim`, an unpin or a close, fails.
+  fs::Task<> run_reclaim(fs::Task<> reclaim) {
     const uint64_t id = next_id_++;
     running_ids_.insert(id);
-    (void)co_await unpin.capture();
+    (void)co_await reclaim.capture();
     running_ids_.erase(id);
     while (!waiters_.empty() && has_finished_before(waiters_.front().first)) {
       const std::coroutine_handle<> waiter = waiters_.front().second;

@@ -19,12 +19,14 @@ class RequestLoop final : private EventLoop::Watcher {
       : client_(client), driver_(get_shared_client(client).get_driver()), session_(session) {}
   ~RequestLoop() override { std::free(buffer_.mem); }
 
-  Status run() {
+  Status run(const std::function<bool()>& is_finished) {
     const int descriptor = fuse_session_fd(&session_);
     // The kernel withdraws a queued request if its process is killed.
     fcntl(descriptor, F_SETFL, O_NONBLOCK);
     MINITX_RETURN_IF_ERROR(driver_.get_loop().watch_descriptor(descriptor, EPOLLIN, *this));
-    while (status_.ok() && fuse_session_exited(&session_) == 0) client_.poll(kExitCheckInterval);
+    while (status_.ok() && fuse_session_exited(&session_) == 0 && !is_finished()) {
+      client_.poll(kExitCheckInterval);
+    }
     driver_.get_loop().unwatch_descriptor(descriptor);
     LoopDriver::Lock lock = driver_.lock();
     std::ignore = driver_.cancel_callbacks(lock, this);
@@ -56,8 +58,9 @@ class RequestLoop final : private EventLoop::Watcher {
 
 }  // namespace
 
-Status run_request_loop(Client& client, fuse_session& session) {
-  return RequestLoop(client, session).run();
+Status run_request_loop(Client& client, fuse_session& session,
+                        const std::function<bool()>& is_finished) {
+  return RequestLoop(client, session).run(is_finished);
 }
 
 }  // namespace minitx::mount

@@ -1,97 +1,166 @@
-// The FUSE requests, as tasks. Each sends its reply if it succeeds; the caller replies to an error.
-// Only the thread that polls the client runs them.
+// The FUSE requests, as tasks. Each sends its reply if it succeeds; RequestTable replies to an
+// error. Only the thread that polls the client runs them.
+//
+// A path-based system call is a lookup and then further requests, and another mount can free the
+// inode in between. Those requests then answer as if they had run just before the removal, or on
+// the removed inode. Only an open needs the inode itself; see OpenRetry.
+//
+// server.cc has the requests about inodes, server_names.cc those about directories, and
+// server_files.cc those about open files.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 #include <fuse_lowlevel.h>
 
+#include <chrono>
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "minitx/fs/file_system.h"
+#include "mount/kernel_cache.h"
+#include "mount/mount.h"
+#include "mount/node_table.h"
 #include "mount/reclaim_tracker.h"
+#include "mount/requests.h"
+#include "mount/update_tracker.h"
 
 namespace minitx::mount {
 
-using fs::Task;
-
-struct Name {
-  fuse_ino_t parent = 0;
-  std::string name;
-};
-
 class Server {
  public:
-  explicit Server(Duration cache_timeout);
-  // Call before the first request.
-  void attach(fs::FileSystem& file_system);
+  // The arguments must outlive the server.
+  Server(Client& client, fs::FileSystem& file_system, const MountOptions& options);
 
-  Task<> look_up(fuse_req_t request, Name name);
-  Task<> forget(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count);
-  Task<> get_attributes(fuse_req_t request, fuse_ino_t node);
-  Task<> set_attributes(fuse_req_t request, fuse_ino_t node, struct stat values, int field_mask);
-  Task<> read_link(fuse_req_t request, fuse_ino_t node);
+  RequestTable& get_requests() { return requests_; }
+  KernelCache& get_kernel_cache() { return kernel_cache_; }
+
+  Task<> forget(Request& request, fuse_ino_t node_id, uint64_t lookup_count);
+  // `has_handle` is true before a read from the page cache.
+  Task<> get_attributes(Request& request, fuse_ino_t node_id, bool has_handle);
+  Task<> set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes);
+  Task<> read_link(Request& request, fuse_ino_t node_id);
+  Task<> get_usage(Request& request);
+
+  Task<> look_up(Request& request, Name name);
   // `mode` has the type. `link_target` is empty unless it is S_IFLNK.
-  Task<> make_node(fuse_req_t request, Name name, mode_t mode, dev_t device,
-                   std::string link_target);
-  Task<> create(fuse_req_t request, Name name, mode_t mode, fuse_file_info file);
-  Task<> link(fuse_req_t request, fuse_ino_t node, Name name);
-  Task<> unlink(fuse_req_t request, Name name);
-  Task<> remove_directory(fuse_req_t request, Name name);
-  Task<> rename(fuse_req_t request, Name old_name, Name new_name, unsigned flags);
-  // These three serve files and directories.
-  Task<> open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
-  Task<> release(fuse_req_t request, uint64_t handle);
-  Task<> sync(fuse_req_t request, uint64_t handle);
-  Task<> read(fuse_req_t request, fuse_ino_t node, size_t length, off_t offset);
-  Task<> write(fuse_req_t request, fuse_ino_t node, Bytes data, off_t offset);
-  Task<> allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length);
-  Task<> read_directory(fuse_req_t request, fuse_ino_t node, uint64_t handle, size_t max_bytes,
-                        off_t offset);
-  Task<> get_usage(fuse_req_t request);
+  Task<> make_node(Request& request, Name name, mode_t mode, dev_t device, std::string link_target);
+  Task<> create(Request& request, Name name, mode_t mode, fuse_file_info file);
+  Task<> link(Request& request, fuse_ino_t node_id, Name name);
+  Task<> unlink(Request& request, Name name);
+  Task<> remove_directory(Request& request, Name name);
+  Task<> rename(Request& request, Name old_name, Name new_name, unsigned flags);
+  Task<> read_directory(Request& request, uint64_t handle_id, size_t max_bytes, off_t offset);
 
-  // Makes the next fsync of every open handle fail.
+  // These three serve files and directories.
+  Task<> open(Request& request, fuse_ino_t node_id, fuse_file_info file);
+  Task<> release(Request& request, uint64_t handle_id);
+  Task<> sync(Request& request, uint64_t handle_id);
+  Task<> read(Request& request, fuse_file_info file, size_t length, off_t offset);
+  Task<> write(Request& request, fuse_file_info file, Bytes data, off_t offset);
+  Task<> allocate(Request& request, fuse_ino_t node_id, int mode, off_t offset, off_t length);
+
+  // Call about every 100 ms.
+  void run_periodic_tasks();
   void handle_rollback();
-  // Unpins the inodes that the kernel did not forget, and waits for durability.
+  // Unpins the inodes that the kernel did not forget, and waits for durability. Fails if no fsync
+  // has reported the last rollback.
   Task<> shut_down();
 
  private:
-  // An inode that the kernel knows. Its FUSE node id is its generation, or 1 for the root.
-  // It is pinned: the kernel may open it after its last name is removed, until it forgets it.
-  struct Node {
-    fs::Attributes attributes;  // As last sent to the kernel.
-    uint64_t lookup_count = 0;
-    // It has no name, but a working directory or an O_PATH descriptor seems to refer to it.
-    bool is_held = false;
-  };
+  using Clock = std::chrono::steady_clock;
+
   struct Handle {
-    fs::InodeId inode;
-    bool has_unreported_rollback = false;
+    NodePointer node;
+    bool bypasses_page_cache = false;
+    // UpdateTracker::get_rollback_count() at the open or the last fsync.
+    uint64_t rollback_count = 0;
     // For a directory: the last page of entries, and the cursor at which it starts.
     std::vector<fs::DirectoryEntry> entries;
     uint64_t first_cursor = 0;
   };
+  // After ESTALE, the kernel repeats an open once, from the first lookup. The lookups of that
+  // thread then open the file that they find, so that no mount can free it again.
+  struct OpenRetry {
+    std::optional<fs::InodeId> opened_inode;
+    Clock::time_point expiry_time;
+  };
 
-  fs::InodeId get_inode(fuse_ino_t node) const { return nodes_.at(node).attributes.inode; }
-  // Counts one lookup.
-  Task<fuse_entry_param> make_entry(fs::Attributes attributes);
-  Task<> drop_lookups(fuse_ino_t node, uint64_t lookup_count);
-  Task<> reply_entry(fuse_req_t request, Task<fs::Attributes> task);
-  Task<fs::Attributes> create_inode(fuse_req_t request, Name name, mode_t mode, dev_t device,
-                                    std::string link_target);
-  Task<> reply_removal(fuse_req_t request, Task<> removal);
-  uint64_t open_handle(fs::InodeId inode);
+  // Runs `update`, which changes `node` and `other_node`, if that is not null.
+  template <typename T>
+  Task<T> run_update(Request& request, Task<T> update, NodePointer node,
+                     NodePointer other_node = nullptr);
+  // Returns whether `error` says that the inode of a request is freed, and the request has to
+  // answer nevertheless. With a cache timeout, the kernel needs ESTALE to drop a cached name.
+  bool is_removal_race(const fs::Error& error) const;
+  // Gives ENOENT if another mount has freed a directory of `task`.
+  template <typename T>
+  Task<T> run_in_directory(Task<T> task);
+
+  Task<> refresh_attributes(NodePointer node);
+  void reply_attributes(Request& request, const Node& node) const;
+  Task<> drop_lookups(NodePointer node, uint64_t lookup_count);
   // Waits until the files that are unlinked and closed now have been freed. Their forget requests
   // are asynchronous, so later requests can pass them.
   Task<> wait_for_freed_space();
+  Task<> make_updates_durable();
+  Task<> sync_in_background();
+  Task<> revalidate_mappings();
 
-  fs::FileSystem* file_system_ = nullptr;
-  double cache_timeout_seconds_;
-  absl::flat_hash_map<fuse_ino_t, Node> nodes_;
-  absl::node_hash_map<uint64_t, Handle> handles_;
-  uint64_t last_handle_ = 0;
+  // Counts one lookup.
+  Task<NodePointer> add_node(Name name, fs::Attributes attributes, std::string link_target);
+  fuse_entry_param make_entry(const Node& node) const;
+  Task<> reply_entry(Request& request, Name name, fs::Attributes attributes,
+                     std::string link_target);
+  Task<fs::Attributes> create_inode(Request& request, NodePointer parent, std::string name,
+                                    fs::CreateOptions options, std::string link_target);
+  // For a create without O_EXCL. Returns std::nullopt if the name is gone again.
+  Task<std::optional<fs::Attributes>> open_existing_file(Request& request, NodePointer parent,
+                                                         std::string name, int flags);
+  Task<> run_removal(Request& request, Task<> removal, NodePointer parent,
+                     NodePointer new_parent = nullptr);
+
+  // Starts or extends the OpenRetry of the caller.
+  OpenRetry& start_open_retry(const Request& request);
+  void end_open_retry(pid_t thread_id);
+  void close_in_background(fs::InodeId inode);
+  // Takes over one open_inode if the node is a regular file, and fills `file` for the reply.
+  void open_handle(const Request& request, const NodePointer& node, fuse_file_info& file);
+  Task<> close_handle(uint64_t handle_id);
+  Task<> sync_handle(Request& request, std::shared_ptr<Handle> handle);
+  Task<> clear_set_id_bits(Request& request, NodePointer node);
+
+  fs::FileSystem& file_system_;
+  const MountOptions& options_;
+  RequestTable requests_;
+  NodeTable nodes_;
+  KernelCache kernel_cache_;
+  UpdateTracker updates_;
+  // UpdateTracker::get_rollback_count() at the last fsync that failed.
+  uint64_t reported_rollback_count_ = 0;
   ReclaimTracker reclaims_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
+  uint64_t last_handle_id_ = 0;
+  // By thread id.
+  absl::flat_hash_map<pid_t, OpenRetry> open_retries_;
+  bool is_background_sync_running_ = false;
+  // Clock::time_point::max() while revalidate_mappings runs.
+  Clock::time_point next_revalidation_time_;
 };
+
+template <typename T>
+Task<T> Server::run_update(Request& request, Task<T> update, NodePointer node,
+                           NodePointer other_node) {
+  NodeIds node_ids(1, node->id);
+  if (other_node) node_ids.push_back(other_node->id);
+  co_await requests_.begin_update(request, std::move(node_ids));
+  const uint64_t rollback_count = updates_.get_rollback_count();
+  T result = co_await update;
+  const pid_t thread_id = request.get_caller().pid;
+  updates_.record_update(node->get_inode(), thread_id, rollback_count);
+  if (other_node) updates_.record_update(other_node->get_inode(), thread_id, rollback_count);
+  co_return result;
+}
 
 }  // namespace minitx::mount

@@ -1,0 +1,93 @@
+#include "mount/attributes.h"
+
+#include <fuse_lowlevel.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "fs/transaction.h"
+
+namespace minitx::mount {
+namespace {
+
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+
+timespec make_timespec(fs::Timestamp time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time));
+  return {seconds.count(), (Duration(time) - seconds).count()};
+}
+
+// Clamps to the years 1678 to 2262.
+fs::Timestamp make_timestamp(timespec time) {
+  constexpr int64_t kMaxSeconds = std::numeric_limits<int64_t>::max() / kNanosecondsPerSecond - 1;
+  return std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond +
+         time.tv_nsec;
+}
+
+}  // namespace
+
+struct stat make_stat(const fs::Attributes& attributes) {
+  struct stat values = {};
+  values.st_ino = attributes.inode.number;
+  values.st_mode = attributes.mode;
+  values.st_nlink = attributes.link_count;
+  values.st_uid = attributes.user_id;
+  values.st_gid = attributes.group_id;
+  values.st_rdev = attributes.device;
+  values.st_size = attributes.size;
+  values.st_blocks = attributes.block_count * (fs::kBlockBytes / S_BLKSIZE);
+  // Programs size their buffers by this, and each write is an exchange.
+  values.st_blksize = 128 << 10;
+  values.st_atim = make_timespec(attributes.access_time);
+  values.st_mtim = make_timespec(attributes.modification_time);
+  values.st_ctim = make_timespec(attributes.change_time);
+  return values;
+}
+
+fs::AttributeChanges make_changes(const struct stat& values, int field_mask) {
+  const auto has_field = [&](int field) { return (field_mask & field) != 0; };
+  fs::AttributeChanges changes;
+  if (has_field(FUSE_SET_ATTR_MODE)) changes.permissions = values.st_mode;
+  if (has_field(FUSE_SET_ATTR_UID)) changes.user_id = values.st_uid;
+  if (has_field(FUSE_SET_ATTR_GID)) changes.group_id = values.st_gid;
+  if (has_field(FUSE_SET_ATTR_SIZE)) changes.size = values.st_size;
+  if (has_field(FUSE_SET_ATTR_ATIME)) changes.access_time = make_timestamp(values.st_atim);
+  if (has_field(FUSE_SET_ATTR_MTIME)) changes.modification_time = make_timestamp(values.st_mtim);
+  // The kernel's clock is coarser than the library's, so its "now" can precede an earlier write.
+  if (has_field(FUSE_SET_ATTR_ATIME_NOW)) changes.access_time = fs::get_current_time();
+  if (has_field(FUSE_SET_ATTR_MTIME_NOW)) changes.modification_time = fs::get_current_time();
+  return changes;
+}
+
+void apply_changes(const fs::AttributeChanges& changes, fs::Attributes& attributes) {
+  const uint32_t permissions = changes.permissions.value_or(attributes.mode) & ALLPERMS;
+  attributes.mode = (attributes.mode & S_IFMT) | permissions;
+  attributes.user_id = changes.user_id.value_or(attributes.user_id);
+  attributes.group_id = changes.group_id.value_or(attributes.group_id);
+  attributes.size = changes.size.value_or(attributes.size);
+  attributes.access_time = changes.access_time.value_or(attributes.access_time);
+  attributes.modification_time = changes.modification_time.value_or(attributes.modification_time);
+}
+
+bool has_same_permissions(const fs::Attributes& left, const fs::Attributes& right) {
+  return left.mode == right.mode && left.user_id == right.user_id &&
+         left.group_id == right.group_id;
+}
+
+uint32_t get_set_id_bits(uint32_t mode) {
+  return mode & ((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID);
+}
+
+bool is_access_certain(const fs::Attributes& attributes, uid_t user_id, gid_t group_id,
+                       int open_flags) {
+  const int access_mode = open_flags & O_ACCMODE;
+  const bool writes = access_mode != O_RDONLY || (open_flags & O_TRUNC) != 0;
+  const uint32_t needed_bits = (access_mode != O_WRONLY ? S_IROTH : 0) | (writes ? S_IWOTH : 0);
+  const auto has_needed_bits = [&](int shift) {
+    return (attributes.mode >> shift & needed_bits) == needed_bits;
+  };
+  if (user_id == attributes.user_id) return has_needed_bits(6);
+  return has_needed_bits(3) && (group_id == attributes.group_id || has_needed_bits(0));
+}
+
+}  // namespace minitx::mount

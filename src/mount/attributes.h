@@ -1,0 +1,23 @@
+// Conversions between the library's attributes and the kernel's, and rules about permission bits.
+#pragma once
+
+#include <sys/stat.h>
+
+#include "minitx/fs/types.h"
+
+namespace minitx::mount {
+
+struct stat make_stat(const fs::Attributes& attributes);
+// `field_mask` has the FUSE_SET_ATTR bits of the fields of `values` that change.
+fs::AttributeChanges make_changes(const struct stat& values, int field_mask);
+void apply_changes(const fs::AttributeChanges& changes, fs::Attributes& attributes);
+
+bool has_same_permissions(const fs::Attributes& left, const fs::Attributes& right);
+// Returns the bits of `mode` that a write by an unprivileged user clears.
+uint32_t get_set_id_bits(uint32_t mode);
+// Returns whether the permission bits let the user open the file with `open_flags`, whatever
+// supplementary groups and capabilities the process has.
+bool is_access_certain(const fs::Attributes& attributes, uid_t user_id, gid_t group_id,
+                       int open_flags);
+
+}  // namespace minitx::mount

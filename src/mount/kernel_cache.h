@@ -1,0 +1,53 @@
+// Invalidates what the kernel caches: pages, attributes and names.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <fuse_lowlevel.h>
+
+#include <functional>
+#include <vector>
+
+#include "minitx/client.h"
+#include "minitx/fs/task.h"
+#include "mount/node_table.h"
+
+namespace minitx::mount {
+
+class KernelCache {
+ public:
+  explicit KernelCache(Client& client) : client_(client) {}
+
+  // Call before the first request.
+  void attach(fuse_session& session) { session_ = &session; }
+  // Makes further invalidations fail. Requests must be served until !is_busy().
+  void stop() { session_ = nullptr; }
+  bool is_busy() const { return thread_count_ > 0; }
+
+  // Call when a request starts that adds pages of the node to the page cache.
+  void record_page_fill(const NodePointer& node);
+  // Call when the last descriptor of the node is closed. The next open drops its pages.
+  void forget_pages(Node& node);
+  // Returns the open nodes that may have cached pages.
+  std::vector<NodePointer> list_cached_nodes() const;
+
+  // Writes back the dirty pages of the node, and then drops all its pages. Must not be awaited
+  // before the reply to a read, write, setattr or fsync, during which the kernel holds locks that
+  // this needs. The kernel discards the attributes from the requests that are in flight.
+  fs::Task<> invalidate_pages(NodePointer node);
+  // Calls invalidate_pages unless the pages have `data_version`, which was just read.
+  fs::Task<> revalidate_pages(NodePointer node, uint64_t data_version);
+  void invalidate_attributes(const Node& node);
+  // Makes the kernel look each name up again at its next use.
+  fs::Task<> expire_names(std::vector<Name> names);
+
+ private:
+  // A notification can block until the mount has served other requests.
+  fs::Task<> run_on_new_thread(std::function<void()> notify);
+
+  Client& client_;
+  fuse_session* session_ = nullptr;  // Null before attach and after stop.
+  absl::flat_hash_map<fuse_ino_t, NodePointer> cached_nodes_;
+  uint32_t thread_count_ = 0;
+};
+
+}  // namespace minitx::mount

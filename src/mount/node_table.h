@@ -1,0 +1,83 @@
+// The inodes that the kernel knows, by FUSE node id.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <fuse_lowlevel.h>
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "minitx/fs/types.h"
+
+namespace minitx::mount {
+
+struct Name {
+  fuse_ino_t parent_id = 0;
+  std::string name;
+
+  bool operator==(const Name&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const Name& value) {
+    return State::combine(std::move(state), value.parent_id, value.name);
+  }
+};
+
+// Its inode is pinned: the kernel may open it after this mount removes its last name.
+struct Node {
+  fs::InodeId get_inode() const { return attributes.inode; }
+  bool is_regular_file() const { return S_ISREG(attributes.mode); }
+
+  fuse_ino_t id = 0;
+  fs::Attributes attributes;  // As the kernel last learned them.
+  Name name;                  // Of the last lookup or rename.
+  std::string link_target;
+  uint64_t lookup_count = 0;
+  uint64_t open_count = 0;
+  // It has no name, but a working directory or an O_PATH descriptor seems to refer to it.
+  bool is_held = false;
+
+  // The requests that added pages to the kernel's page cache, and how many of them an invalidation
+  // has followed. No cached page is older than `page_data_version`.
+  uint64_t page_fill_count = 0;
+  uint64_t invalidated_fill_count = 0;
+  uint64_t page_data_version = 0;
+};
+
+// A task holds one, since the kernel may forget the node of an abandoned request.
+using NodePointer = std::shared_ptr<Node>;
+
+// A directory has one node for each parent in which a lookup found it. With a single node, the
+// kernel would have to move its dentry after another mount has moved the directory. That needs the
+// rename lock, so it fails with ESTALE during any rename between directories, its own included.
+class NodeTable {
+ public:
+  explicit NodeTable(fs::InodeId root);
+
+  const NodePointer& get_node(fuse_ino_t id) const { return nodes_.at(id); }
+  const absl::flat_hash_map<fuse_ino_t, NodePointer>& get_nodes() const { return nodes_; }
+  // Returns null if a lookup of `inode` in `parent_id` would create a node.
+  NodePointer find_node(fuse_ino_t parent_id, fs::InodeId inode) const;
+
+  // Counts one lookup. A new node has lookup_count == 1.
+  NodePointer add_lookup(const Name& name, const fs::Attributes& attributes);
+  // Returns whether that removed the node.
+  bool drop_lookups(Node& node, uint64_t lookup_count);
+  // Follows the kernel, which has moved its dentry.
+  void move_name(const Name& old_name, const Name& new_name);
+
+ private:
+  // The generation, and for a directory the node id of its parent.
+  using Key = std::pair<uint64_t, fuse_ino_t>;
+
+  static Key make_key(fuse_ino_t parent_id, fs::InodeId inode);
+  void set_name(Node& node, const Name& name);
+  void remove_from_indexes(const Node& node);
+
+  absl::flat_hash_map<fuse_ino_t, NodePointer> nodes_;
+  absl::flat_hash_map<Key, fuse_ino_t> ids_by_key_;
+  absl::flat_hash_map<Name, fuse_ino_t> ids_by_name_;
+  fuse_ino_t last_id_ = FUSE_ROOT_ID;
+};
+
+}  // namespace minitx::mount

@@ -1,0 +1,63 @@
+#include "mount/requests.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include "fs/errors.h"
+#include "mount/thread_status.h"
+
+namespace minitx::mount {
+
+void RequestTable::finish_request(std::list<Request>::iterator request, const fs::Error& error) {
+  const bool is_cluster_error =
+      error.number == ETIMEDOUT || error.number == EINPROGRESS || error.number == EIO;
+  if (is_cluster_error) spdlog::error("{}", error.message);
+  if (error.number != 0) request->send_reply(fuse_reply_err, is_cluster_error ? EIO : error.number);
+  const bool was_abandoned_update = std::erase(abandoned_updates_, &*request) > 0;
+  requests_.erase(request);
+  if (!was_abandoned_update) return;
+  for (const std::coroutine_handle<> waiter : std::exchange(waiters_, {})) waiter.resume();
+}
+
+void RequestTable::abandon_requests_of_killed_processes() {
+  // FUSE_INTERRUPT is not enough: the kernel sends it only for the first signal during a request,
+  // and not for the close of a descriptor by a process that is already exiting.
+  for (Request& request : requests_) {
+    if (request.handle_ == nullptr || !std::exchange(request.has_waited_, true) ||
+        !has_fatal_signal(request.caller_.pid)) {
+      continue;
+    }
+    request.send_reply(fuse_reply_err, EINTR);
+    request.is_abandoned_ = true;
+    if (!request.updated_node_ids_.empty()) abandoned_updates_.push_back(&request);
+  }
+}
+
+auto RequestTable::wait_for_next_abandoned_update() {
+  struct Awaiter : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> waiter) { table.waiters_.push_back(waiter); }
+    RequestTable& table;
+  };
+  return Awaiter{{}, *this};
+}
+
+Task<> RequestTable::begin_update(Request& request, NodeIds node_ids) {
+  const auto shares_node = [&node_ids](const Request* other) {
+    return absl::c_find_first_of(node_ids, other->updated_node_ids_) != node_ids.end();
+  };
+  while (!request.is_abandoned_ && absl::c_any_of(abandoned_updates_, shares_node)) {
+    co_await wait_for_next_abandoned_update();
+  }
+  if (request.is_abandoned_) {
+    co_return fs::make_errno(EINTR, "the caller was killed: thread_id={}", request.caller_.pid);
+  }
+  request.updated_node_ids_ = std::move(node_ids);
+  co_return fs::kDone;
+}
+
+Task<> RequestTable::wait_for_abandoned_updates() {
+  while (!abandoned_updates_.empty()) co_await wait_for_next_abandoned_update();
+  co_return fs::kDone;
+}
+
+}  // namespace minitx::mount

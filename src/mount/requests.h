@@ -1,0 +1,89 @@
+// The FUSE requests and background tasks that are running. Only the thread that polls the client
+// uses them.
+//
+// The kernel cannot end a process before each of its requests has a reply. So the request of a
+// killed process is abandoned: it gets EINTR, and its task continues until the outcome is known.
+// A signal that the process survives ends only the wait for a lock, as on a local file system.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <fuse_lowlevel.h>
+
+#include <coroutine>
+#include <list>
+#include <utility>
+#include <vector>
+
+#include "minitx/fs/task.h"
+
+namespace minitx::mount {
+
+using fs::Task;
+using NodeIds = absl::InlinedVector<fuse_ino_t, 2>;
+
+class Request {
+ public:
+  // `handle` is null for a background task.
+  explicit Request(fuse_req_t handle)
+      : handle_(handle), caller_(handle != nullptr ? *fuse_req_ctx(handle) : fuse_ctx{}) {}
+
+  // Its `pid` is a thread id.
+  const fuse_ctx& get_caller() const { return caller_; }
+  // Returns whether the caller got a signal.
+  bool is_interrupted() const { return handle_ == nullptr || fuse_req_interrupted(handle_) != 0; }
+
+  // Calls one of the fuse_reply functions, unless the request has a reply already. Returns whether
+  // the kernel got this reply.
+  template <typename Function, typename... Arguments>
+  bool send_reply(Function function, Arguments... arguments) {
+    return handle_ != nullptr && function(std::exchange(handle_, nullptr), arguments...) == 0;
+  }
+  bool send_success() { return send_reply(fuse_reply_err, 0); }
+
+ private:
+  friend class RequestTable;
+
+  fuse_req_t handle_;
+  fuse_ctx caller_;
+  NodeIds updated_node_ids_;
+  bool has_waited_ = false;
+  bool is_abandoned_ = false;
+};
+
+class RequestTable {
+ public:
+  // Runs the task `make_task(request)`, and replies to its error. The request outlives the task.
+  template <typename MakeTask>
+  void start_request(fuse_req_t handle, MakeTask make_task) {
+    const auto request = requests_.emplace(requests_.end(), handle);
+    fs::start_task(make_task(*request), [this, request](const fs::Result<>& result) {
+      finish_request(request, result.error());
+    });
+  }
+  void start_background_task(Task<> task) {
+    start_request(nullptr, [&](Request&) { return std::move(task); });
+  }
+  bool is_empty() const { return requests_.empty(); }
+
+  // Call periodically.
+  void abandon_requests_of_killed_processes();
+
+  // Waits until no abandoned request updates one of `node_ids`, so that its update cannot overwrite
+  // a later one, and records that `request` updates them. Fails if `request` is abandoned
+  // meanwhile.
+  Task<> begin_update(Request& request, NodeIds node_ids);
+  // Waits until no abandoned request updates anything.
+  Task<> wait_for_abandoned_updates();
+
+ private:
+  void finish_request(std::list<Request>::iterator request, const fs::Error& error);
+  auto wait_for_next_abandoned_update();
+
+  // The kernel bounds their number by the number of blocked threads plus max_background.
+  std::list<Request> requests_;
+  // The abandoned requests that have begun an update.
+  std::vector<const Request*> abandoned_updates_;
+  std::vector<std::coroutine_handle<>> waiters_;
+};
+
+}  // namespace minitx::mount

@@ -1,0 +1,159 @@
+// The requests of Server about open files.
+#include <algorithm>
+#include <utility>
+
+#include "fs/errors.h"
+#include "mount/attributes.h"
+#include "mount/direct_io.h"
+#include "mount/server.h"
+
+namespace minitx::mount {
+namespace {
+
+using fs::kDone;
+
+// Ends an OpenRetry whose open never arrives, as after a failed permission check.
+constexpr Duration kOpenRetryTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+Server::OpenRetry& Server::start_open_retry(const Request& request) {
+  end_open_retry(request.get_caller().pid);
+  OpenRetry& retry = open_retries_[request.get_caller().pid];
+  retry.expiry_time = Clock::now() + kOpenRetryTimeout;
+  return retry;
+}
+
+void Server::end_open_retry(pid_t thread_id) {
+  const auto retry = open_retries_.extract(thread_id);
+  if (retry && retry.mapped().opened_inode) close_in_background(*retry.mapped().opened_inode);
+}
+
+void Server::close_in_background(fs::InodeId inode) {
+  requests_.start_background_task(reclaims_.run_reclaim(file_system_.unpin(inode)));
+}
+
+void Server::open_handle(const Request& request, const NodePointer& node, fuse_file_info& file) {
+  end_open_retry(request.get_caller().pid);
+  // Through the page cache, the kernel would split an append at a page boundary.
+  const bool appends = (file.flags & O_APPEND) != 0 && (file.flags & O_ACCMODE) != O_RDONLY;
+  const bool uses_page_cache = options_.uses_page_cache || !are_direct_io_mappings_enabled();
+  const bool bypasses_page_cache = node->is_regular_file() && (appends || !uses_page_cache);
+  file.direct_io = bypasses_page_cache ? 1 : 0;
+  file.fh = ++last_handle_id_;
+  if (node->open_count++ == 0) node->page_data_version = node->attributes.data_version;
+  handles_[file.fh] =
+      std::make_shared<Handle>(Handle{.node = node,
+                                      .bypasses_page_cache = bypasses_page_cache,
+                                      .rollback_count = updates_.get_rollback_count()});
+}
+
+Task<> Server::close_handle(uint64_t handle_id) {
+  const NodePointer node = handles_.extract(handle_id).mapped()->node;
+  if (--node->open_count == 0) kernel_cache_.forget_pages(*node);
+  if (node->is_regular_file()) close_in_background(node->get_inode());
+  co_return kDone;
+}
+
+Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  const NodePointer node = nodes_.get_node(node_id);
+  if (node->is_regular_file()) {
+    const fs::Result<> opened = co_await file_system_.pin(node->get_inode()).capture();
+    if (opened.error().number == ESTALE) start_open_retry(request);
+    if (!opened.ok()) co_return opened.error();
+  }
+  open_handle(request, node, file);
+  if (!request.send_reply(fuse_reply_open, &file)) co_await close_handle(file.fh);
+  co_return kDone;
+}
+
+Task<> Server::release(Request& request, uint64_t handle_id) {
+  request.send_success();
+  return close_handle(handle_id);
+}
+
+Task<> Server::sync_handle(Request& request, std::shared_ptr<Handle> handle) {
+  const fs::InodeId inode = handle->node->get_inode();
+  // The read makes the sync include the updates of other mounts to this inode.
+  const auto attributes = co_await file_system_.get_attributes(inode).capture();
+  if (!attributes.ok() && attributes.error().number != ESTALE) co_return attributes.error();
+  co_await make_updates_durable();
+  const uint64_t rollback_count = updates_.get_rollback_count();
+  const bool was_open_at_rollback =
+      std::exchange(handle->rollback_count, rollback_count) != rollback_count;
+  if (updates_.report_loss(inode, request.get_caller().pid) || was_open_at_rollback) {
+    reported_rollback_count_ = rollback_count;
+    co_return fs::make_errno(EIO, "fsync fails after a rollback: inode_number={}", inode.number);
+  }
+  if (!attributes.ok() && handle->node->is_regular_file()) {
+    co_return fs::make_errno(EIO, "fsync fails: {}", attributes.error().message);
+  }
+  co_return kDone;
+}
+
+Task<> Server::sync(Request& request, uint64_t handle_id) {
+  co_await sync_handle(request, handles_.at(handle_id));
+  request.send_success();
+  co_return kDone;
+}
+
+Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t offset) {
+  const std::shared_ptr<Handle> handle = handles_.at(file.fh);
+  // Only a read that bypasses the page cache has a lock owner.
+  if (file.lock_owner == 0) kernel_cache_.record_page_fill(handle->node);
+  const Bytes data = co_await file_system_.read(handle->node->get_inode(), offset, length);
+  request.send_reply(fuse_reply_buf, data.data(), data.size());
+  co_return kDone;
+}
+
+Task<> Server::clear_set_id_bits(Request& request, NodePointer node) {
+  co_await refresh_attributes(node);
+  fs::AttributeChanges changes;
+  changes.permissions = node->attributes.mode & ~get_set_id_bits(node->attributes.mode);
+  co_await run_update(request, file_system_.set_attributes(node->get_inode(), changes), node);
+  apply_changes(changes, node->attributes);
+  kernel_cache_.invalidate_attributes(*node);
+  co_return kDone;
+}
+
+Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t offset) {
+  const std::shared_ptr<Handle> handle = handles_.at(file.fh);
+  const NodePointer& node = handle->node;
+  const size_t length = data.size();
+  const bool is_writeback = file.writepage != 0;
+  // The kernel then leaves the set-id bits and O_DSYNC to the file system.
+  const bool is_direct = handle->bypasses_page_cache && !is_writeback;
+  if (!is_direct && !is_writeback) kernel_cache_.record_page_fill(node);
+  if (is_direct && request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {
+    co_await clear_set_id_bits(request, node);
+  }
+  if ((file.flags & O_APPEND) != 0 && !is_writeback) {
+    // `offset` is the size that the kernel last saw.
+    co_await run_update(request, file_system_.append(node->get_inode(), std::move(data)), node);
+  } else {
+    auto update = file_system_.write(node->get_inode(), offset, std::move(data));
+    co_await run_update(request, std::move(update), node);
+  }
+  node->attributes.size = std::max<uint64_t>(node->attributes.size, offset + length);
+  if (is_direct && (file.flags & O_DSYNC) != 0) co_await sync_handle(request, handle);
+  request.send_reply(fuse_reply_write, length);
+  co_return kDone;
+}
+
+Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t offset,
+                        off_t length) {
+  if (mode != 0) co_return fs::make_errno(EOPNOTSUPP, "unsupported fallocate mode={}", mode);
+  const NodePointer node = nodes_.get_node(node_id);
+  const uint64_t end_offset = offset + length;
+  constexpr off_t kStepBytes = fs::kMaxTransferBytes;
+  for (; length > 0; offset += kStepBytes, length -= kStepBytes) {
+    const off_t step_bytes = std::min(length, kStepBytes);
+    auto update = file_system_.allocate_bytes(node->get_inode(), offset, step_bytes);
+    co_await run_update(request, std::move(update), node);
+  }
+  node->attributes.size = std::max(node->attributes.size, end_offset);
+  request.send_success();
+  co_return kDone;
+}
+
+}  // namespace minitx::mount

@@ -1,0 +1,270 @@
+// The requests of Server about names and directories.
+#include <algorithm>
+#include <cstdio>
+#include <utility>
+
+#include "base/durations.h"
+#include "fs/errors.h"
+#include "mount/attributes.h"
+#include "mount/server.h"
+
+namespace minitx::mount {
+namespace {
+
+using fs::kDone;
+
+// The offsets 1 and 2 follow "." and "..". Each further one is a cursor of the library plus 2.
+constexpr off_t kDotEntryCount = 2;
+
+class DirectoryBuffer {
+ public:
+  explicit DirectoryBuffer(size_t max_bytes) : bytes_(max_bytes, '\0') {}
+
+  // Returns false if the entry does not fit.
+  bool add_entry(const char* name, uint64_t inode_number, uint32_t type, off_t next_offset) {
+    struct stat values = {};
+    values.st_ino = inode_number;
+    values.st_mode = type;
+    const size_t free_bytes = bytes_.size() - used_bytes_;
+    // libfuse does not use the request, which may be abandoned.
+    const size_t entry_bytes =
+        fuse_add_direntry(nullptr, &bytes_[used_bytes_], free_bytes, name, &values, next_offset);
+    if (entry_bytes <= free_bytes) used_bytes_ += entry_bytes;
+    return entry_bytes <= free_bytes;
+  }
+  void send_reply(Request& request) const {
+    request.send_reply(fuse_reply_buf, bytes_.data(), used_bytes_);
+  }
+
+ private:
+  Bytes bytes_;
+  size_t used_bytes_ = 0;
+};
+
+// The kernel has just read the attributes of `parent`, for its permission check.
+fs::CreateOptions make_create_options(const fuse_ctx& caller, const fs::Attributes& parent,
+                                      mode_t mode, dev_t device) {
+  const bool inherits_group = (parent.mode & S_ISGID) != 0;
+  return {.permissions = mode | (inherits_group && S_ISDIR(mode) ? S_ISGID : 0),
+          .user_id = caller.uid,
+          .group_id = inherits_group ? parent.group_id : caller.gid,
+          .type = mode & S_IFMT,
+          .device = device};
+}
+
+Task<fs::Attributes> start_creation(fs::FileSystem& file_system, fs::InodeId directory,
+                                    std::string name, const fs::CreateOptions& options,
+                                    std::string link_target) {
+  if (options.type == S_IFDIR)
+    return file_system.make_directory(directory, std::move(name), options);
+  if (options.type != S_IFLNK) return file_system.create(directory, std::move(name), options);
+  return file_system.make_symlink(directory, std::move(name), std::move(link_target), options);
+}
+
+}  // namespace
+
+template <typename T>
+Task<T> Server::run_in_directory(Task<T> task) {
+  fs::Result<T> result = co_await task.capture();
+  if (result.ok()) co_return *std::move(result);
+  if (!is_removal_race(result.error())) co_return result.error();
+  co_return fs::make_errno(ENOENT, "{}", result.error().message);
+}
+
+Task<NodePointer> Server::add_node(Name name, fs::Attributes attributes, std::string link_target) {
+  NodePointer node = nodes_.add_lookup(name, attributes);
+  if (node->lookup_count > 1) co_return node;
+  node->link_target = std::move(link_target);
+  co_await file_system_.pin(attributes.inode);
+  co_return node;
+}
+
+fuse_entry_param Server::make_entry(const Node& node) const {
+  return {.ino = node.id,
+          .attr = make_stat(node.attributes),
+          .attr_timeout = to_seconds(options_.cache_timeout),
+          .entry_timeout = to_seconds(options_.cache_timeout)};
+}
+
+Task<> Server::reply_entry(Request& request, Name name, fs::Attributes attributes,
+                           std::string link_target) {
+  const NodePointer node = co_await add_node(std::move(name), attributes, std::move(link_target));
+  const fuse_entry_param entry = make_entry(*node);
+  if (!request.send_reply(fuse_reply_entry, &entry)) co_await drop_lookups(node, 1);
+  co_return kDone;
+}
+
+Task<> Server::look_up(Request& request, Name name) {
+  const fs::InodeId directory = nodes_.get_node(name.parent_id)->get_inode();
+  // Repeats if another mount frees the inode between the two operations.
+  while (true) {
+    const auto found = co_await file_system_.lookup(directory, name.name).capture();
+    // ENOENT is right only if it is the directory that does not exist.
+    if (found.error().number == ESTALE) {
+      co_await run_in_directory(file_system_.get_attributes(directory));
+    }
+    if (!found.ok()) co_return found.error();
+    fs::Error error;
+    std::string link_target;
+    if (S_ISLNK(found->mode) && !nodes_.find_node(name.parent_id, found->inode)) {
+      auto target = co_await file_system_.read_link(found->inode).capture();
+      error = target.error();
+      if (target.ok()) link_target = *std::move(target);
+    } else if (S_ISREG(found->mode) && open_retries_.contains(request.get_caller().pid)) {
+      const fs::Result<> opened = co_await file_system_.pin(found->inode).capture();
+      error = opened.error();
+      if (opened.ok()) start_open_retry(request).opened_inode = found->inode;
+    }
+    if (error.number == ESTALE) continue;
+    if (error.number != 0) co_return error;
+    co_return co_await reply_entry(request, std::move(name), *found, std::move(link_target));
+  }
+}
+
+Task<fs::Attributes> Server::create_inode(Request& request, NodePointer parent, std::string name,
+                                          fs::CreateOptions options, std::string link_target) {
+  const uint64_t rollback_count = updates_.get_rollback_count();
+  auto creation = start_creation(file_system_, parent->get_inode(), std::move(name), options,
+                                 std::move(link_target));
+  const fs::Attributes attributes =
+      co_await run_update(request, run_in_directory(std::move(creation)), parent);
+  updates_.record_update(attributes.inode, request.get_caller().pid, rollback_count);
+  co_return attributes;
+}
+
+Task<> Server::make_node(Request& request, Name name, mode_t mode, dev_t device,
+                         std::string link_target) {
+  const NodePointer parent = nodes_.get_node(name.parent_id);
+  const fs::CreateOptions options =
+      make_create_options(request.get_caller(), parent->attributes, mode, device);
+  const fs::Attributes attributes =
+      co_await create_inode(request, parent, name.name, options, link_target);
+  co_return co_await reply_entry(request, std::move(name), attributes, std::move(link_target));
+}
+
+Task<std::optional<fs::Attributes>> Server::open_existing_file(Request& request, NodePointer parent,
+                                                               std::string name, int flags) {
+  auto found = co_await file_system_.lookup(parent->get_inode(), name).capture();
+  if (found.error().number == ENOENT || found.error().number == ESTALE) co_return std::nullopt;
+  if (!found.ok()) co_return found.error();
+  const fuse_ctx& caller = request.get_caller();
+  // The kernel checks no permission after a create. It does after ESTALE and a new lookup.
+  if (!S_ISREG(found->mode) || get_set_id_bits(found->mode) != 0 ||
+      !is_access_certain(*found, caller.uid, caller.gid, flags)) {
+    start_open_retry(request);
+    co_return fs::make_errno(ESTALE, "another mount has created name=\"{}\"", name);
+  }
+  const fs::Result<> opened = co_await file_system_.pin(found->inode).capture();
+  if (opened.error().number == ESTALE) co_return std::nullopt;
+  if (!opened.ok()) co_return opened.error();
+  if ((flags & O_TRUNC) == 0) co_return *found;
+  const uint64_t rollback_count = updates_.get_rollback_count();
+  const fs::Result<> truncated = co_await file_system_.truncate(found->inode, 0).capture();
+  if (!truncated.ok()) {
+    close_in_background(found->inode);
+    co_return truncated.error();
+  }
+  updates_.record_update(found->inode, caller.pid, rollback_count);
+  found->size = found->block_count = 0;
+  co_return *found;
+}
+
+Task<> Server::create(Request& request, Name name, mode_t mode, fuse_file_info file) {
+  const NodePointer parent = nodes_.get_node(name.parent_id);
+  fs::CreateOptions options =
+      make_create_options(request.get_caller(), parent->attributes, mode, 0);
+  const std::string no_target;
+  std::optional<fs::Attributes> attributes;
+  while (!attributes) {
+    const auto created =
+        co_await create_inode(request, parent, name.name, options, no_target).capture();
+    if (created.ok()) {
+      attributes = *created;
+      co_await file_system_.pin(created->inode);
+    } else if (created.error().number == EEXIST && (file.flags & O_EXCL) == 0) {
+      attributes = co_await open_existing_file(request, parent, name.name, file.flags);
+    } else {
+      co_return created.error();
+    }
+  }
+  const NodePointer node = co_await add_node(std::move(name), *attributes, no_target);
+  const fuse_entry_param entry = make_entry(*node);
+  open_handle(request, node, file);
+  if (!request.send_reply(fuse_reply_create, &entry, &file)) {
+    co_await close_handle(file.fh);
+    co_await drop_lookups(node, 1);
+  }
+  co_return kDone;
+}
+
+Task<> Server::link(Request& request, fuse_ino_t node_id, Name name) {
+  const NodePointer node = nodes_.get_node(node_id);
+  const NodePointer parent = nodes_.get_node(name.parent_id);
+  auto update = file_system_.link(node->get_inode(), parent->get_inode(), name.name);
+  co_await run_update(request, run_in_directory(std::move(update)), parent, node);
+  co_await refresh_attributes(node);
+  co_return co_await reply_entry(request, std::move(name), node->attributes, node->link_target);
+}
+
+Task<> Server::run_removal(Request& request, Task<> removal, NodePointer parent,
+                           NodePointer new_parent) {
+  if (reclaims_.get_running_count() >= ReclaimTracker::kMaxRunningCount) {
+    co_await reclaims_.wait_for_running_reclaims();
+  }
+  co_return co_await run_update(request, run_in_directory(std::move(removal)), parent, new_parent);
+}
+
+Task<> Server::unlink(Request& request, Name name) {
+  const NodePointer parent = nodes_.get_node(name.parent_id);
+  co_await run_removal(request, file_system_.unlink(parent->get_inode(), name.name), parent);
+  request.send_success();
+  co_return kDone;
+}
+
+Task<> Server::remove_directory(Request& request, Name name) {
+  const NodePointer parent = nodes_.get_node(name.parent_id);
+  co_await run_removal(request, file_system_.remove_directory(parent->get_inode(), name.name),
+                       parent);
+  request.send_success();
+  co_return kDone;
+}
+
+Task<> Server::rename(Request& request, Name old_name, Name new_name, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0)
+    co_return fs::make_errno(EINVAL, "unsupported flags={}", flags);
+  const auto mode = flags == 0 ? fs::RenameMode::kReplace : fs::RenameMode::kNoReplace;
+  const NodePointer old_parent = nodes_.get_node(old_name.parent_id);
+  const NodePointer new_parent = nodes_.get_node(new_name.parent_id);
+  auto update = file_system_.rename(old_parent->get_inode(), old_name.name, new_parent->get_inode(),
+                                    new_name.name, mode);
+  co_await run_removal(request, std::move(update), old_parent, new_parent);
+  if (request.send_success()) nodes_.move_name(old_name, new_name);
+  co_return kDone;
+}
+
+Task<> Server::read_directory(Request& request, uint64_t handle_id, size_t max_bytes,
+                              off_t offset) {
+  const std::shared_ptr<Handle> listing = handles_.at(handle_id);
+  const Node& node = *listing->node;
+  const uint64_t cursor = std::max(offset, kDotEntryCount) - kDotEntryCount;
+  if (offset == 0 || listing->entries.empty() || cursor < listing->first_cursor ||
+      cursor >= listing->entries.back().next_cursor) {
+    listing->entries =
+        co_await run_in_directory(file_system_.read_directory(node.get_inode(), cursor));
+    listing->first_cursor = cursor;
+  }
+  DirectoryBuffer buffer(max_bytes);
+  if (offset < 1) buffer.add_entry(".", node.get_inode().number, S_IFDIR, 1);
+  if (offset < 2) buffer.add_entry("..", node.attributes.parent_number, S_IFDIR, 2);
+  for (const fs::DirectoryEntry& entry : listing->entries) {
+    if (entry.next_cursor > cursor &&
+        !buffer.add_entry(entry.name.c_str(), entry.inode.number, entry.inode.get_type(),
+                          entry.next_cursor + kDotEntryCount)) {
+      break;
+    }
+  }
+  buffer.send_reply(request);
+  co_return kDone;
+}
+
+}  // namespace minitx::mount
