@@ -28,6 +28,8 @@ enum class SafetyRule : uint8_t {
   kLeaseExpiryBeforeFailover,   // S13
   kBestLogElection,             // S13
   kCatchUpBeforeQuorum,         // S14
+  kPeerConsultation,            // S14
+  kStoredPersistedLsn,          // S14
   kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.
   kRestoredAborts,              // A restore aborts the votes that were aborted after the cut.
 };

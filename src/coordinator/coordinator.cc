@@ -91,6 +91,13 @@ Status Coordinator::merge_membership(Membership&& membership) {
 void Coordinator::handle_current_membership() {
   finish_connecting({});
   while (!membership_waiters_.empty()) end_membership_wait(membership_waiters_.begin()->first);
+  claim_data_losses();
+}
+
+void Coordinator::claim_data_losses() {
+  for (const auto& [node_id, lsn] : durability_.get_data_losses()) {
+    subscription_.send_claim({node_id, lsn});
+  }
 }
 
 void Coordinator::handle_subscription_failure(const Status& reason) {
@@ -380,6 +387,7 @@ Status Coordinator::merge_failure_entries(const FailureEntries& message) {
   // First, so that no retry goes to a replaced primary.
   links_.follow_failure_entries(*entries);
   announcer_.handle_failure_entries();
+  claim_data_losses();
   for (const TransactionId transaction_id : get_sorted_keys(transactions_)) {
     Transaction& transaction = *transactions_.at(transaction_id);
     if (transaction.stage == Stage::kAwaitingDurability) {

@@ -59,6 +59,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void handle_current_membership() override;
   void handle_subscription_failure(const Status& reason) override;
   void finish_connecting(const Status& status);
+  void claim_data_losses();
 
   SessionState* find_session(SessionId session_id) const;
   Transaction& create_transaction(const Minitransaction& minitransaction);

@@ -6,6 +6,7 @@
 
 #include "coordinator/replica_inquiry.h"
 #include "env/scheduler.h"
+#include "protocol/data_loss.h"
 #include "protocol/handshake.h"
 
 namespace minitx {
@@ -38,6 +39,10 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   // Asks to get the next failure entry before the subscribers that start to wait later. Without a
   // manager, asks a replica for it.
   void announce_wait();
+  // Does nothing between two connections, so repeat it after Observer::handle_current_membership.
+  void send_claim(const DataLossClaim& claim) {
+    if (connection_) send_message(*connection_, claim);
+  }
 
  private:
   // Returns false from a failure until a manager answers.

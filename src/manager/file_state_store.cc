@@ -1,5 +1,7 @@
 #include "manager/file_state_store.h"
 
+#include <xxhash.h>
+
 #include <utility>
 #include <vector>
 
@@ -10,14 +12,47 @@
 namespace minitx {
 namespace {
 
-constexpr char kFileName[] = "manager-state";
+// The payload of the base file is a sequence of StoredValue. That of the changes file is a Changes.
+// The version is the sum of their generations.
+constexpr char kBaseFileName[] = "manager-state";
+constexpr char kChangesFileName[] = "manager-changes";
+// The base file is rewritten once each write of the changes file repeats more than this.
+constexpr size_t kMaxRepeatedBytes = 32 << 10;
 
-// The file's payload is a sequence of these, and its generation is the version.
 struct StoredValue {
   ByteView key;
   ByteView value;
   MINITX_FIELDS(key, value)
 };
+
+// The values that were set since the base file was written. They apply to no other base file.
+struct Changes {
+  uint64_t base_hash = 0;
+  std::vector<StoredValue> values;
+  MINITX_FIELDS(base_hash, values)
+};
+
+std::vector<StoredValue> list_values(const StateValues& values) {
+  std::vector<StoredValue> list;
+  list.reserve(values.size());
+  for (const auto& [key, value] : values) list.push_back({key, value});
+  return list;
+}
+
+size_t count_bytes(const StateValues& values) { return get_encoded_size(list_values(values)); }
+
+void set_values(const StateValues& changes, StateValues& values) {
+  for (const auto& [key, value] : changes) values[key] = value;
+}
+
+StatusOr<MirroredValue> read_optional_value(Disk& disk, const std::string& name) {
+  StatusOr<MirroredValue> stored = read_mirrored_value(disk, name);
+  return stored.status().code() == StatusCode::kNotFound ? MirroredValue{} : stored;
+}
+
+uint64_t compute_base_hash(uint64_t generation, ByteView payload) {
+  return XXH3_64bits_withSeed(payload.data(), payload.size(), generation);
+}
 
 class FileStateStore final : public StateStore, private FailureOnlyStorageHandler {
  public:
@@ -32,53 +67,76 @@ class FileStateStore final : public StateStore, private FailureOnlyStorageHandle
 
   void load_version(VersionCallback callback) override {
     callback_ = std::move(callback);
-    const Status status = open_file();
+    const Status status = open_files();
     status.ok() ? finish_when_durable() : finish_operation(status);
   }
 
   void compare_and_swap(uint64_t expected_version, StateValues changes,
                         VersionCallback callback) override {
     callback_ = std::move(callback);
-    if (const Status status = open_file(); !status.ok()) return finish_operation(status);
+    if (const Status status = open_files(); !status.ok()) return finish_operation(status);
     if (expected_version != state_.version) {
       return finish_operation(
           make_error(StatusCode::kFailedPrecondition,
                      "manager state has changed: version={} expected_version={}", state_.version,
                      expected_version));
     }
-    changes.merge(state_.values);
-    state_ = {expected_version + 1, std::move(changes)};
-    std::vector<StoredValue> values;
-    values.reserve(state_.values.size());
-    for (const auto& [key, value] : state_.values) values.push_back({key, value});
-    file_->store(encode(values));
+    ++state_.version;
+    set_values(changes, state_.values);
+    set_values(changes, recent_values_);
+    const size_t recent_bytes = count_bytes(recent_values_);
+    if (2 * recent_bytes < count_bytes(state_.values) &&
+        recent_bytes <= count_bytes(changes) + kMaxRepeatedBytes) {
+      changes_file_->store(encode(Changes{base_hash_, list_values(recent_values_)}));
+    } else {
+      Bytes payload = encode(list_values(state_.values));
+      base_hash_ = compute_base_hash(++base_generation_, payload);
+      recent_values_.clear();
+      base_file_->store(std::move(payload));
+    }
     finish_when_durable();
   }
 
  private:
-  Status open_file() {
-    if (file_) return {};
-    StatusOr<MirroredValue> stored = read_mirrored_value(context_.disk, kFileName);
-    if (stored.status().code() == StatusCode::kNotFound) stored = MirroredValue{};
-    if (!stored.ok()) return stored.status();
+  Status open_files() {
+    if (base_file_) return {};
+    MINITX_ASSIGN_OR_RETURN(const auto base, read_optional_value(context_.disk, kBaseFileName));
+    MINITX_ASSIGN_OR_RETURN(const auto later, read_optional_value(context_.disk, kChangesFileName));
     std::vector<StoredValue> values;
-    if (stored->generation != 0 && !decode_into(stored->payload, values)) {
-      return make_damage_error(context_.disk, kFileName, 0, "malformed manager state");
+    if (base.generation != 0 && !decode_into(base.payload, values)) {
+      return make_damage_error(context_.disk, kBaseFileName, 0, "malformed manager state");
     }
-    state_ = {stored->generation};
+    Changes changes;
+    if (later.generation != 0 && !decode_into(later.payload, changes)) {
+      return make_damage_error(context_.disk, kChangesFileName, 0, "malformed manager state");
+    }
+    base_generation_ = base.generation;
+    base_hash_ = compute_base_hash(base.generation, base.payload);
+    state_ = {base.generation + later.generation};
     for (const StoredValue& value : values) state_.values.emplace(value.key, value.value);
-    file_ = std::make_unique<MirroredFile>(context_, kFileName, *stored);
+    recent_values_.clear();
+    if (changes.base_hash == base_hash_) {
+      for (const StoredValue& value : changes.values) recent_values_.emplace(value.key, value.value);
+    }
+    set_values(recent_values_, state_.values);
+    base_file_ = std::make_unique<MirroredFile>(context_, kBaseFileName, base);
+    changes_file_ = std::make_unique<MirroredFile>(context_, kChangesFileName, later);
     return {};
   }
 
   void finish_when_durable() {
-    file_->wait_until_durable([this] { finish_operation(state_.version); });
+    base_file_->wait_until_durable([this] {
+      changes_file_->wait_until_durable([this] { finish_operation(state_.version); });
+    });
   }
 
   void finish_operation(StatusOr<uint64_t> result) {
     timer_.defer([this, result = std::move(result)] {
       // The next operation reads whatever a failed write has left.
-      if (!result.ok()) file_.reset();
+      if (!result.ok()) {
+        base_file_.reset();
+        changes_file_.reset();
+      }
       std::exchange(callback_, nullptr)(result);
     });
   }
@@ -87,7 +145,12 @@ class FileStateStore final : public StateStore, private FailureOnlyStorageHandle
 
   StorageContext context_;
   StoredState state_;
-  std::unique_ptr<MirroredFile> file_;
+  // The values in the changes file.
+  StateValues recent_values_;
+  uint64_t base_generation_ = 0;
+  uint64_t base_hash_ = 0;
+  std::unique_ptr<MirroredFile> base_file_;
+  std::unique_ptr<MirroredFile> changes_file_;
   VersionCallback callback_;
   Timer timer_;
 };

@@ -1,4 +1,5 @@
-// The state store of a cluster with one manager: a synced file in its data directory.
+// The state store of a cluster with one manager: synced files in its data directory. A small change
+// to a large state goes to a second file, so that frequent changes stay cheap.
 #pragma once
 
 #include <memory>

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/safety_rules.h"
+
 namespace minitx {
 namespace {
 
@@ -23,6 +25,7 @@ OldDiskDetector::OldDiskDetector(const ManagerOptions& options, Scheduler& sched
 
 void OldDiskDetector::add_node(NodeId node_id) {
   nodes_.push_back({.absence_start_time = scheduler_.get_time()});
+  if (!is_rule_enabled(SafetyRule::kStoredPersistedLsn)) return;
   raise_persisted_lsn(node_id, keeper_.get_stored_state().ballots[node_id].persisted_lsn);
 }
 
@@ -98,6 +101,8 @@ void OldDiskDetector::start_due_consultations() {
     if (last_absence_time >= nodes_[consultation.node_id].primary_report_time &&
         scheduler_.get_time() < consultation.deadline) {
       consultations_.push_back(std::move(consultation));
+    } else if (!is_rule_enabled(SafetyRule::kPeerConsultation)) {
+      consultation.on_done();
     } else {
       poll_replicas_(consultation.node_id, std::move(consultation.on_done));
     }

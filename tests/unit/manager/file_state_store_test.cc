@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "simulated_env/disk.h"
+#include "storage/mirrored_file.h"
 
 namespace minitx {
 namespace {
@@ -66,6 +67,43 @@ TEST_F(FileStateStoreTest, InterruptedChangeIsAtomic) {
     EXPECT_GE(state.version, version);
     EXPECT_TRUE(state.values.at("value") == Bytes(20'000, state.version));
   }
+}
+
+TEST_F(FileStateStoreTest, SmallChangeLeavesLargeValuesUnwritten) {
+  const Bytes large_value(200'000, 1);
+  ASSERT_EQ(compare_and_swap(0, {{"large", large_value}, {"small", "1"}}), StatusCode::kOk);
+  ASSERT_EQ(compare_and_swap(1, {{"small", "2"}}), StatusCode::kOk);
+  ASSERT_EQ(compare_and_swap(2, {{"new", "3"}}), StatusCode::kOk);
+  EXPECT_EQ(read_mirrored_value(*mount_, "manager-state")->generation, 1);
+  EXPECT_LT(read_mirrored_value(*mount_, "manager-changes")->payload.size(), 100);
+  restart_store();
+  EXPECT_EQ(load_state().version, 3);
+  EXPECT_TRUE(load_state().values ==
+              (StateValues{{"large", large_value}, {"new", "3"}, {"small", "2"}}));
+}
+
+TEST_F(FileStateStoreTest, InterruptedSmallAndLargeChangesAreAtomic) {
+  StoredState expected{1, {{"constant", Bytes(100'000, 1)}}};
+  ASSERT_EQ(compare_and_swap(0, expected.values), StatusCode::kOk);
+  Random& random = world_.get_random();
+  for (int index = 0; index < 200; ++index) {
+    const std::string key = std::to_string(random.draw_index(4));
+    const Bytes value(random.draw_choice({10, 10, 50'000}), static_cast<char>(index));
+    bool is_confirmed = false;
+    store_->compare_and_swap(expected.version, {{key, value}},
+                             [&](const auto& version) { is_confirmed = version.ok(); });
+    world_.run_for(random.draw_duration({0us, 2ms}));
+    restart_store();
+    const StoredState state = load_state();
+    if (is_confirmed || state.version != expected.version) {
+      ++expected.version;
+      expected.values[key] = value;
+    }
+    ASSERT_EQ(state.version, expected.version);
+    ASSERT_TRUE(state.values == expected.values) << "index=" << index;
+  }
+  EXPECT_GT(read_mirrored_value(*mount_, "manager-state")->generation, 5);
+  EXPECT_GT(read_mirrored_value(*mount_, "manager-changes")->generation, 5);
 }
 
 TEST_F(FileStateStoreTest, FailedSyncIsReported) {
