@@ -116,7 +116,8 @@ class FileStateStore final : public StateStore, private FailureOnlyStorageHandle
     for (const StoredValue& value : values) state_.values.emplace(value.key, value.value);
     recent_values_.clear();
     if (changes.base_hash == base_hash_) {
-      for (const StoredValue& value : changes.values) recent_values_.emplace(value.key, value.value);
+      for (const StoredValue& value : changes.values)
+        recent_values_.emplace(value.key, value.value);
     }
     set_values(recent_values_, state_.values);
     base_file_ = std::make_unique<MirroredFile>(context_, kBaseFileName, base);

@@ -40,9 +40,20 @@ void OldDiskDetector::raise_persisted_lsn(NodeId node_id, Lsn lsn) {
   }
   known_lsn = lsn;
   if (store_timer_.is_pending()) return;
-  store_timer_.start_after(options_.persisted_lsn_store_interval, [this] {
-    for (NodeId index = 0; index < nodes_.size(); ++index) store_persisted_lsn(index);
-  });
+  store_timer_.start_after(options_.persisted_lsn_store_interval,
+                           [this] { store_persisted_lsns(); });
+}
+
+void OldDiskDetector::store_persisted_lsns() {
+  for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) store_persisted_lsn(node_id);
+}
+
+void OldDiskDetector::raise_durable_vote_lsn(NodeId node_id, Lsn lsn) {
+  if (get_failure_log().is_lost(node_id, lsn)) {
+    verify_claim({node_id, lsn});
+  } else if (get_lsn_ballot(lsn) != 0 && get_lsn_ballot(lsn) == nodes_[node_id].consulted_ballot) {
+    raise_persisted_lsn(node_id, lsn);
+  }
 }
 
 void OldDiskDetector::store_persisted_lsn(NodeId node_id) {
@@ -87,6 +98,7 @@ void OldDiskDetector::record_presence(NodeId node_id, bool is_present) {
 }
 
 void OldDiskDetector::consult_peers(NodeId node_id, TimePoint deadline, Task on_done) {
+  nodes_[node_id].consulted_ballot = get_failure_log().find_latest_entry(node_id)->ballot;
   consultations_.push_back({node_id, deadline, std::move(on_done)});
   consultation_timer_.defer([this] { start_due_consultations(); });
 }

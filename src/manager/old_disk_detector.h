@@ -27,8 +27,13 @@ class OldDiskDetector {
 
   // `lsn` comes from a server. It reaches the state store within persisted_lsn_store_interval.
   void raise_persisted_lsn(NodeId node_id, Lsn lsn);
-  // Stores the node's persisted LSN without that delay.
+  // `lsn` is a vote in another node's durable commit, and so rests on a client's Decision. It
+  // counts as a persisted LSN only against the restart that consult_peers checks; if it is already
+  // lost, it is a claim.
+  void raise_durable_vote_lsn(NodeId node_id, Lsn lsn);
+  // These skip the delay of persisted_lsn_store_interval.
   void store_persisted_lsn(NodeId node_id);
+  void store_persisted_lsns();
   // Returns whether a failure entry has lost a persisted record, without an operator's acceptance.
   bool has_confirmed_loss(NodeId node_id) const;
   // Returns why a log whose last data record is `end_lsn` must not serve.
@@ -40,6 +45,7 @@ class OldDiskDetector {
   void record_presence(NodeId node_id, bool is_present);
   // Polls the other nodes, and then runs `on_done`. If a node that may know more than the manager
   // is absent, first waits for it until `deadline`, since it may be restarting too.
+  // Precondition: the node has a failure entry.
   void consult_peers(NodeId node_id, TimePoint deadline, Task on_done);
 
   // Polls the replicas, once per node and ballot. Returns false if the node id is invalid.
@@ -52,6 +58,8 @@ class OldDiskDetector {
     // Never starts a ballot. A lost LSN stays until its loss is accepted.
     Lsn persisted_lsn = 0;
     Lsn claimed_lsn = 0;
+    // The ballot of the latest failure entry at the last consult_peers.
+    Ballot consulted_ballot = 0;
     TimePoint primary_report_time = TimePoint::min();
     // When the node became absent, or this manager the leader. Unset while the node is present.
     std::optional<TimePoint> absence_start_time;

@@ -100,6 +100,16 @@ Lsn NodeState::get_known_persisted_lsn(NodeId node_id) const {
   return entry != nullptr && get_lsn_index(lsn) == 0 ? entry->end_lsn : lsn;
 }
 
+Lsn NodeState::find_durable_vote_lsn(NodeId node_id) const {
+  if (node_id >= outcomes_.get_pending_votes().size()) return 0;
+  const std::vector<PendingVote>& votes = outcomes_.get_pending_votes()[node_id];
+  const auto found = std::find_if(votes.rbegin(), votes.rend(), [this](const PendingVote& vote) {
+    const Lsn commit_lsn = outcomes_.find_peer_commit_lsn(vote.attempt_id);
+    return speculative_commits_.find_commit(commit_lsn) == nullptr;
+  });
+  return found == votes.rend() ? 0 : found->lsn;
+}
+
 std::vector<const NodeState::OpenVote*> NodeState::list_open_votes() const {
   std::vector<const OpenVote*> votes;
   for (const AttemptId& id : get_sorted_keys(open_votes_)) votes.push_back(&open_votes_.at(id));
