@@ -187,10 +187,11 @@ void AttemptRunner::conclude_if_decided(Transaction& transaction) {
   if (!has_result) {
     close_attempt(transaction, nullptr);
     return fail_transaction(
-        transaction, make_error(StatusCode::kOutcomeUnknown,
-                                "the client was disconnected for longer than client_expiry, and "
-                                "the outcome was dropped: transaction_id={}",
-                                transaction.id));
+        transaction,
+        make_error(StatusCode::kOutcomeUnknown,
+                   "the outcome was dropped, because the client was disconnected for longer than "
+                   "client_expiry, or lost in a forced recovery: transaction_id={}",
+                   transaction.id));
   }
   if (!transaction.plan.is_update() && has_failed_participant(transaction)) {
     abort_attempt(transaction);

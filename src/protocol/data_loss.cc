@@ -8,14 +8,16 @@ FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot) {
   return {.node_id = kMarkerNodeId, .ballot = ballot, .end_lsn = node_id};
 }
 
-bool is_data_loss(const FailureLog& failure_log, NodeId node_id, Lsn persisted_lsn) {
-  if (get_lsn_index(persisted_lsn) == 0 || !failure_log.is_lost(node_id, persisted_lsn)) {
-    return false;
-  }
-  return std::ranges::none_of(failure_log.get_entries_after(0), [&](const FailureEntry& entry) {
+bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn) {
+  return std::ranges::any_of(failure_log.get_entries_after(0), [&](const FailureEntry& entry) {
     return entry.node_id == kMarkerNodeId && entry.end_lsn == node_id &&
-           entry.ballot > get_lsn_ballot(persisted_lsn);
+           entry.ballot > get_lsn_ballot(lsn);
   });
+}
+
+bool is_data_loss(const FailureLog& failure_log, NodeId node_id, Lsn persisted_lsn) {
+  return get_lsn_index(persisted_lsn) != 0 && failure_log.is_lost(node_id, persisted_lsn) &&
+         !is_loss_accepted(failure_log, node_id, persisted_lsn);
 }
 
 }  // namespace minitx

@@ -17,8 +17,8 @@ class VoteTally {
  public:
   void reset(AttemptId attempt_id, size_t participant_count);
 
-  // Precondition: the verdict is kYes, kSealed or kCommitted. Returns false, and ignores the
-  // reply, if it is malformed.
+  // Precondition: the verdict is kCommitted, or the reply has a vote. Returns false, and ignores
+  // the reply, if it is malformed.
   bool add_reply(size_t participant_index, const Reply& reply, const DurabilityTable& durability);
 
   bool has_vote(size_t participant_index) const { return has_vote_[participant_index]; }

@@ -1,13 +1,15 @@
-"""A restored backup holds only committed updates, although clients revoke votes during the cut."""
+"""A log that ends between votes and their revocation commits no aborted update."""
 
 import itertools
 import json
 import random
 import shutil
 import threading
+from pathlib import Path
+from typing import NamedTuple
 
 import pytest
-from local_cluster import run_minitx, wait_until
+from local_cluster import LocalCluster, run_minitx, wait_until
 
 import minitx
 
@@ -64,6 +66,17 @@ class RevokingWorkload:
             return False
 
 
+class RevokedBackup(NamedTuple):
+    """A backup that holds all the votes of an update that was aborted after the cut."""
+
+    directory: Path
+    # Stopped.
+    cluster: LocalCluster
+    # The updates that were durable before the backup started.
+    durable_indexes: set[int]
+    aborted_indexes: set[int]
+
+
 def load_catalog(backup_directory):
     return json.loads((backup_directory / "backup.json").read_text())
 
@@ -85,7 +98,7 @@ def remove_vote_outcomes(backup_directory):
 
 @pytest.fixture
 def revoked_backup(start_cluster, replica_count, tmp_path):
-    """Yields a backup with a revoked update, the updates durable before it, and the aborted."""
+    """Yields a RevokedBackup."""
     cluster = start_cluster(node_count=len(NODE_IDS), replica_count=replica_count)
     directory = tmp_path / "backup"
     durable_indexes = []
@@ -100,7 +113,7 @@ def revoked_backup(start_cluster, replica_count, tmp_path):
         wait_until(lambda: workload.durable_indexes, "a durable update")
         wait_until(take_backup, "a backup whose cut precedes a revocation", timeout=120)
     cluster.stop()
-    yield directory, set(durable_indexes), set(workload.aborted_indexes)
+    yield RevokedBackup(directory, cluster, set(durable_indexes), set(workload.aborted_indexes))
     shutil.rmtree(directory)
 
 
@@ -118,7 +131,7 @@ def read_applied_indexes(cluster):
 def test_restore_omits_the_updates_that_were_aborted_after_the_cut(
     revoked_backup, allocate_cluster, replica_count
 ):
-    directory, durable_indexes, aborted_indexes = revoked_backup
+    directory, _, durable_indexes, aborted_indexes = revoked_backup
     cluster = allocate_cluster()
     result = run_minitx(
         "restore", "--from", directory, "--dir", cluster.directory, "--replicas", replica_count
@@ -138,7 +151,7 @@ def test_restore_omits_the_updates_that_were_aborted_after_the_cut(
 def test_backup_without_outcomes_omits_and_reports_its_undecided_updates(
     revoked_backup, allocate_cluster, tmp_path
 ):
-    directory, _, aborted_indexes = revoked_backup
+    directory, _, _, aborted_indexes = revoked_backup
     remove_vote_outcomes(directory)
     undecided_count = json.loads(run_minitx("inspect", directory, "--json").stdout)[
         "undecided_update_count"
@@ -156,3 +169,23 @@ def test_backup_without_outcomes_omits_and_reports_its_undecided_updates(
     (directory / "node-1").rename(tmp_path / "node-1")
     error = run_minitx(*restore, "--node", 0, check=False).stderr
     assert "needs the directories of all its nodes" in error
+
+
+def test_forced_recovery_from_old_disks_commits_no_aborted_update(revoked_backup):
+    directory, cluster, _, aborted_indexes = revoked_backup
+    # The new ballots prove to the manager that the disks below are old.
+    cluster.start()
+    cluster.stop()
+    # A node's copy in the backup is what its disks held at the cut.
+    for node_id in NODE_IDS:
+        for data_directory in filter(Path.is_dir, cluster.directory.glob(f"node-{node_id}-*")):
+            shutil.rmtree(data_directory)
+            shutil.copytree(directory / f"node-{node_id}", data_directory)
+    run_minitx("up", "--dir", cluster.directory, "--timeout", "1s", check=False)
+    for node_id in NODE_IDS:
+        wait_until(
+            lambda: cluster.get_status()["nodes"][node_id]["needs_operator"],
+            f"node_id={node_id} to wait for an operator",
+        )
+        cluster.run("force-recovery", "--node", node_id, "--accept-data-loss")
+    assert read_applied_indexes(cluster) & aborted_indexes == set()

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "protocol/backoff.h"
+#include "protocol/data_loss.h"
 
 namespace minitx {
 namespace {
@@ -224,12 +225,15 @@ void Resolver::handle_reply(NodeId node_id, const Reply& reply) {
   }
   const bool is_polling = resolution.mode == QueryMode::kPoll;
   const bool is_final = reply.verdict == Verdict::kCommitted;
+  const bool must_abort = !is_final && may_have_lost_revocation(resolution.vote);
   const bool counts = is_final || reply.verdict == Verdict::kSealed ||
+                      (reply.verdict == Verdict::kUnknown && must_abort) ||
                       (reply.verdict == Verdict::kYes && is_polling);
   if (!index || !counts || !resolution.tally.add_reply(*index, reply, context_.get_durability()) ||
       !resolution.tally.is_complete()) {
     return;
   }
+  if (must_abort) return finish_resolution(resolution, Decision{.attempt_id = reply.attempt_id});
   if (is_polling && !is_final && resolution.vote.prepare.is_update) {
     return start_sealing(resolution);
   }
@@ -300,6 +304,11 @@ bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
   return true;
 }
 
+bool Resolver::may_have_lost_revocation(const Request& vote) const {
+  return vote.prepare.is_update && get_lsn_ballot(vote.vote_lsn) < context_.log.get_ballot() &&
+         is_loss_accepted(context_.state.get_failure_log(), context_.node_id, vote.vote_lsn);
+}
+
 bool Resolver::may_keep_waiting(const Request& request, const Query& query) const {
   if (query.mode != QueryMode::kPoll || request.priority > query.waiter_priority) return false;
   // The client can wait for the points instead, without the locks that block the waiter. This
@@ -316,8 +325,8 @@ bool Resolver::may_keep_waiting(const Request& request, const Query& query) cons
 
 void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {
   if (mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) vote.is_sealed = true;
-  const Verdict verdict =
-      vote.is_sealed || mode == QueryMode::kSeal ? Verdict::kSealed : Verdict::kYes;
+  Verdict verdict = vote.is_sealed || mode == QueryMode::kSeal ? Verdict::kSealed : Verdict::kYes;
+  if (may_have_lost_revocation(vote)) verdict = Verdict::kUnknown;
   auto reply = replies_.create_reply(vote.get_id(), verdict);
   fill_vote_reply(vote, context_.node_id, mode == QueryMode::kRevoke, *reply);
   replies_.send_reply(token, std::move(reply));

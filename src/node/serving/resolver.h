@@ -15,6 +15,9 @@ namespace minitx {
 // closes, after about two round trips when a vote blocks a waiter, and otherwise from a sweep.
 // While that connection is open, the resolver polls first and seals only if all voted yes, so that
 // the coordinator can still revoke when one participant is frozen.
+//
+// A forced recovery may have lost the revocation of a vote that it recovered. Such a vote counts
+// for no other resolver, and its own aborts the attempt unless a participant reports the commit.
 class Resolver final : public VoteObserver {
  public:
   // `executor` is not used before the constructor returns.
@@ -70,6 +73,7 @@ class Resolver final : public VoteObserver {
 
   void answer_for_vote(Token token, Request& vote, QueryMode mode);
   void answer_for_outcome(InboundConnection& connection, const Query& query);
+  bool may_have_lost_revocation(const Request& vote) const;
   bool may_keep_waiting(const Request& request, const Query& query) const;
 
   PrimaryContext& context_;

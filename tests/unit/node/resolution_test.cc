@@ -61,6 +61,25 @@ TEST_F(ResolutionTest, OrphanLearnsTheCommitFromAKeptOutcome) {
   expect_outcome(true);
 }
 
+TEST_F(ResolutionTest, ForcedRecoveryAbortsAVoteWhoseRevocationItLost) {
+  deliver_both_prepares();
+  cluster_.persist_log(0);
+  cluster_.persist_log(1);
+  // The record that is not persisted stands for one that only the lost replicas held.
+  client_->deliver_revocation(attempt_, 0);
+  cluster_.force_recovery(0);
+  crash_coordinator();
+  expect_outcome(false);
+}
+
+TEST_F(ResolutionTest, ForcedRecoveryKeepsAVoteThatAParticipantHasCommitted) {
+  deliver_both_prepares();
+  cluster_.persist_log(0);
+  client_->deliver_commit(attempt_, 1);
+  cluster_.force_recovery(0);
+  expect_outcome(true);
+}
+
 TEST_F(ResolutionTest, LatePrepareAfterForcedAbortIsRejected) {
   ASSERT_EQ(client_->deliver_prepare(attempt_, 0), Verdict::kYes);
   ScriptedClient::Attempt waiter = other_client_.create_attempt(Minitransaction().read(0, 0, 1));

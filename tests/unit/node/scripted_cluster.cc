@@ -1,6 +1,7 @@
 #include "unit/node/scripted_cluster.h"
 
 #include "base/errors.h"
+#include "protocol/data_loss.h"
 
 namespace minitx {
 
@@ -62,6 +63,11 @@ void ScriptedCluster::persist_log(NodeId node_id) {
   nodes_[node_id]->log.persist_records();
   nodes_[node_id]->participant->handle_log_progress();
   deliver_messages();
+}
+
+void ScriptedCluster::force_recovery(NodeId node_id) {
+  failure_log_.append_entry(make_loss_acceptance(node_id, get_log(node_id).get_ballot() + 1));
+  crash_node(node_id);
 }
 
 void ScriptedCluster::crash_node(NodeId node_id) {
