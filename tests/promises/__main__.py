@@ -51,13 +51,14 @@ def run_campaign(arguments: argparse.Namespace) -> int:
             directory / f"seed-{seed}", replica_count,
             min(arguments.faults_per_run, arguments.faults - first_fault), seed,
             tuple(arguments.only), arguments.max_overlap, arguments.rate, arguments.etcd,
-            arguments.keep,
+            arguments.keep, restore_count=arguments.restores,
         )
         for first_fault, seed, replica_count in zip(
             first_faults, itertools.count(arguments.seed), itertools.cycle(arguments.replicas)
         )
     ]
-    return execute_runs([(options, Run.inject_faults) for options in runs], arguments.jobs)
+    scenario = Run.inject_faults_during_backups
+    return execute_runs([(options, scenario) for options in runs], arguments.jobs)
 
 
 def run_scenarios(arguments: argparse.Namespace) -> int:
@@ -166,6 +167,7 @@ def add_local_commands(commands: "argparse._SubParsersAction[argparse.ArgumentPa
     run.add_argument("--faults-per-run", type=int, default=50, help="faults per cluster")
     run.add_argument("--only", nargs="+", default=[], choices=[fault.name for fault in FAULTS],
                      metavar="FAULT", help="inject only these faults")
+    run.add_argument("--restores", type=int, default=5, help="backups to check per cluster")
     run.add_argument("--max-overlap", type=int, choices=[1, 2, 3], default=3)
 
     scenarios = commands.add_parser("scenarios", help="run scripted events under recorded load")

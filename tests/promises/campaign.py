@@ -1,6 +1,7 @@
 """One run: a new cluster, recording clients, a sequence of fault episodes, and the checks."""
 
 import contextlib
+import itertools
 import random
 import shutil
 import subprocess
@@ -10,7 +11,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from promises.checks import check_history
+from promises.backups import BackupSeries, read_restored_state
+from promises.checks import MAX_VIOLATIONS_PER_FUNCTION, check_history
+from promises.checks.backup import check_backup
 from promises.checks.violation import Violation
 from promises.clients import ClientPool, start_command
 from promises.cluster import Cluster, ClusterOptions
@@ -19,7 +22,7 @@ from promises.faults import (
     FAULTS, Fault, FaultContext, cut_power, force_promotion, get_last_follower,
     remove_latent_damage, start_servers, wait_for_successor,
 )
-from promises.history import load_history
+from promises.history import History, load_history
 from promises.records import RecordWriter
 from promises.summary import summarize_history
 
@@ -48,6 +51,8 @@ class RunOptions:
     keep_files: bool = False
     # A built checkout of an earlier release, on which the servers and half of the clients start.
     release_directory: Path | None = None
+    # How many of the backups that accompany the faults are restored and checked.
+    restore_count: int = 1
 
 
 @dataclass
@@ -68,6 +73,7 @@ class Run:
         self._options = report.options
         self.generator = random.Random(self._options.seed)
         self._writer = RecordWriter(self._options.directory / "faults.jsonl", "monotonic")
+        self._backup_series = BackupSeries(cluster, self._options.restore_count, report.totals)
         self._faults = []
         for fault in FAULTS:
             missing = set(fault.requirements) - cluster.get_capabilities()
@@ -83,6 +89,17 @@ class Run:
         """Continues until the run has had `share` of its faults."""
         while self._faults and self.report.fault_counts.total() < share * self._options.fault_count:
             self._run_episode(self._choose_faults())
+
+    def inject_faults_during_backups(self) -> None:
+        with self._backup_series.run_in_background():
+            self.inject_faults()
+
+    def check_backups(self, history: History) -> None:
+        for backup in self._backup_series.backups:
+            nodes = read_restored_state(backup)
+            violations = check_backup(history, nodes, backup.start_time)
+            self.report.violations += itertools.islice(violations, MAX_VIOLATIONS_PER_FUNCTION)
+            self.report.totals["restores"] += 1
 
     def close(self) -> None:
         self._writer.close()
@@ -179,7 +196,7 @@ def promote_last_followers(context: FaultContext) -> None:
         context.coverage["compared_follower_images"] += role == "primary"
 
 
-def check_final_state(cluster: Cluster, pool: ClientPool, report: RunReport) -> None:
+def check_final_state(cluster: Cluster, pool: ClientPool, report: RunReport) -> History:
     """Checks the history, then that the followers and the disks hold what the primaries served."""
     directory = report.options.directory
     state = read_state(cluster, directory / "final-state.json")
@@ -196,6 +213,7 @@ def check_final_state(cluster: Cluster, pool: ClientPool, report: RunReport) -> 
     start_servers(context, cluster.get_servers())
     cluster.wait_until_healthy()
     compare_state(cluster, "restarted-state.json", state, report)
+    return history
 
 
 def choose_cluster_options(options: RunOptions) -> ClusterOptions:
@@ -210,7 +228,7 @@ def choose_cluster_options(options: RunOptions) -> ClusterOptions:
 
 
 def execute_run(
-    options: RunOptions, scenario: Callable[[Run], None] = Run.inject_faults
+    options: RunOptions, scenario: Callable[[Run], None] = Run.inject_faults_during_backups
 ) -> RunReport:
     """Deletes the directory unless it is evidence of a violation."""
     report = RunReport(options)
@@ -226,7 +244,7 @@ def execute_run(
             run.wait_for_recovery()
             scenario(run)
             pool.drain_clients()
-            check_final_state(cluster, pool, report)
+            run.check_backups(check_final_state(cluster, pool, report))
     except (TimeoutError, subprocess.TimeoutExpired) as error:
         report.violations.append(Violation("progress", str(error)))
     except ChildProcessError as error:

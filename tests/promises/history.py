@@ -245,6 +245,10 @@ class SessionParser:
                 notice.operations.append(operation)
 
 
+def load_node_states(path: Path) -> list[NodeState]:
+    return [NodeState(**node) for node in json.loads(path.read_text())["nodes"]]
+
+
 def load_history(directory: Path, clock_uncertainty: float = 0.0) -> History:
     """Loads the history files anywhere under `directory`, such as one subdirectory per host."""
     sessions = [
@@ -262,5 +266,4 @@ def load_history(directory: Path, clock_uncertainty: float = 0.0) -> History:
         raise ValueError(
             f"expected one final-state.json: directory={directory} count={len(state_paths)}"
         )
-    nodes = [NodeState(**node) for node in json.loads(state_paths[0].read_text())["nodes"]]
-    return History(sessions, episodes, nodes, clock_uncertainty)
+    return History(sessions, episodes, load_node_states(state_paths[0]), clock_uncertainty)

@@ -19,6 +19,7 @@ def test_promises_hold_under_faults(tmp_path, replica_count, group_index):
     report = execute_run(options)
     assert not report.violations, "\n".join(map(str, report.violations))
     assert report.totals["committed"] > 0
+    assert report.totals["restores"] == 1
     assert report.totals["proxied_client_episodes"] > 0
     if report.skipped_faults:
         pytest.skip(f"the other faults passed; no privileges for {report.skipped_faults}")
