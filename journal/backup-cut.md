@@ -51,3 +51,25 @@ none, because its new primary had sealed the votes, so the revocation was accept
 A backup of 0.2.1 cannot decide an update whose votes are all open. Committing can invent an update. Aborting keeps the
 state serializable, because the update still holds every lock, so the restore aborts unless another record names one of the
 votes. The same 24 backups of 0.2.1 then held no aborted update, and lacked no update that was durable at their start.
+
+## The other readers of votes
+
+| Path | Verdict |
+|---|---|
+| Restart, failover, catch-up | Correct. A revocation is reported only once it is persisted (S3), and these keep the persisted log. |
+| `inspect`, verification | They decide nothing. Verification now checks that `backup.json` lists exactly the open votes. |
+| Forced recovery | Had the same fault, since it cuts the log at an arbitrary record. |
+
+A forced recovery cannot tell a lost revocation from a lost commit record. The operator has accepted the loss of updates,
+not their invention, so the recovered node now aborts such a vote unless another participant reports the commit. The price
+is a durable update whose decision no participant had logged, even if the surviving replica had the whole log.
+
+Letting every resolver abort on such a vote was rejected on paper: a resolver may hold an answer from before another
+participant committed, and a client that resolves would need the rule too. The recovered node therefore decides alone, with
+fresh answers, and answers "unknown" until then.
+
+## The checks
+
+With the restore's aborts switched off, 130 of 1,000 seeds of the simulator's `backup` profile fail. On 0.2.1 the promise
+check found 4 aborted updates in 79 restored backups under 60 faults. That rate is too low for a short run, so the check
+restores first the backups whose `backup.json` lists an aborted update with several open votes.
