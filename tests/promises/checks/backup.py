@@ -1,6 +1,7 @@
 """Checks the state of a restored backup against the history of the cluster that was backed up."""
 
 import copy
+import dataclasses
 import math
 from collections.abc import Iterator
 
@@ -21,7 +22,7 @@ STATE_CHECK_FUNCTIONS = (
 def create_restored_history(history: History, nodes: list[NodeState]) -> History:
     """Returns a history that ends in `nodes`, with results only for the updates that they hold."""
     sessions = [
-        Session(session.session_id, list(map(copy.copy, session.operations)))
+        Session(session.session_id, [copy.copy(operation) for operation in session.operations])
         for session in history.sessions
     ]
     restored = History(sessions, [], nodes, history.clock_uncertainty)
@@ -57,4 +58,4 @@ def check_backup(
         yield from check_restored_updates(session, restored_session, start_time)
     for check in STATE_CHECK_FUNCTIONS:
         for violation in check(restored):
-            yield Violation(f"backup_{violation.check}", violation.message, violation.counterexample)
+            yield dataclasses.replace(violation, check=f"backup_{violation.check}")
