@@ -75,7 +75,7 @@ Status run_proxy(const ClusterConfig& config, size_t thread_count) {
   std::vector<ShardThread> threads(thread_count);
   for (ShardThread& thread : threads) MINITX_RETURN_IF_ERROR(thread.start_thread(config));
   MINITX_ASSIGN_OR_RETURN(FileDescriptor socket, create_proxy_listener(config.cluster_id));
-  ConnectionSet no_connections(*loop, {});
+  SocketSet no_connections(*loop, {});
   MINITX_ASSIGN_OR_RETURN(
       const auto listener,
       TcpListener::create(no_connections, std::move(socket), [&](FileDescriptor descriptor) {

@@ -27,7 +27,7 @@ class ProxyNetwork final : public Network {
   ProxyNetwork(std::unique_ptr<TcpNetwork> network, const ClusterConfig& config, Bytes token,
                const ProxyClientOptions& options)
       : network_(std::move(network)),
-        set_(network_->get_connection_set()),
+        set_(network_->get_socket_set()),
         config_{.cluster_id = config.cluster_id,
                 .credentials_directory = config.credentials_directory},
         token_(std::move(token)),
@@ -155,7 +155,7 @@ class ProxyNetwork final : public Network {
   }
 
   const std::unique_ptr<TcpNetwork> network_;
-  ConnectionSet& set_;
+  SocketSet& set_;
   const ClusterConfig config_;  // Only the fields that locate the proxy.
   const Bytes token_;
   const ProxyClientOptions options_;

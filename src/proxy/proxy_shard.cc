@@ -121,7 +121,8 @@ class ProxyShard::ClientLink final : public RelayLink {
 StatusOr<std::unique_ptr<ProxyShard>> ProxyShard::create(EventLoop& loop,
                                                          const ClusterConfig& config) {
   NetworkOptions options{.credentials_directory = config.credentials_directory};
-  options.max_buffer_bytes = config.settings.max_buffer_bytes.value_or(options.max_buffer_bytes);
+  options.limits.max_buffer_bytes =
+      config.settings.max_buffer_bytes.value_or(options.limits.max_buffer_bytes);
   MINITX_ASSIGN_OR_RETURN(auto network, create_tcp_network(loop, options));
   for (const ClusterProcess& process : list_processes(config))
     network->prepare_route(process.address);
@@ -130,9 +131,7 @@ StatusOr<std::unique_ptr<ProxyShard>> ProxyShard::create(EventLoop& loop,
 }
 
 ProxyShard::ProxyShard(std::unique_ptr<TcpNetwork> network, Bytes token)
-    : network_(std::move(network)),
-      set_(network_->get_connection_set()),
-      token_(std::move(token)) {}
+    : network_(std::move(network)), set_(network_->get_socket_set()), token_(std::move(token)) {}
 
 ProxyShard::~ProxyShard() = default;
 

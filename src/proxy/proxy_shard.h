@@ -44,7 +44,7 @@ class ProxyShard {
   ServerLink* select_server_link(const std::string& address);
 
   const std::unique_ptr<TcpNetwork> network_;
-  ConnectionSet& set_;
+  SocketSet& set_;
   const Bytes token_;
   absl::flat_hash_map<ClientLink*, std::unique_ptr<ClientLink>> client_links_;
   absl::flat_hash_map<ServerLink*, std::unique_ptr<ServerLink>> server_links_;

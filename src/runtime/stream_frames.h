@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/codec.h"
-#include "runtime/framed_connection.h"
+#include "transport/framed_connection.h"
 
 namespace minitx {
 

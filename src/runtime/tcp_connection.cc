@@ -33,14 +33,14 @@ ssize_t send_vectors(int descriptor, std::span<iovec> vectors) {
 
 }  // namespace
 
-TcpConnection::TcpConnection(ConnectionSet& set, std::string address)
+TcpConnection::TcpConnection(SocketSet& set, std::string address)
     : FramedConnection(set, false, FlushPhase::kOutgoing),
       is_open_(false),
       address_(std::move(address)) {
   start_handshake_timer();
 }
 
-TcpConnection::TcpConnection(ConnectionSet& set, FileDescriptor descriptor)
+TcpConnection::TcpConnection(SocketSet& set, FileDescriptor descriptor)
     : FramedConnection(set, true, FlushPhase::kAccepted), is_open_(true) {
   watch_socket(std::move(descriptor), kReadEvents);
 }

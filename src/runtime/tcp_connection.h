@@ -4,16 +4,17 @@
 #include <string>
 
 #include "runtime/address.h"
-#include "runtime/framed_connection.h"
+#include "runtime/socket_set.h"
+#include "transport/framed_connection.h"
 
 namespace minitx {
 
 class TcpConnection : public FramedConnection, private EventLoop::Watcher {
  public:
   // An outgoing connection. Call start_connect, adopt_socket or fail next.
-  TcpConnection(ConnectionSet& set, std::string address);
+  TcpConnection(SocketSet& set, std::string address);
   // An accepted connection.
-  TcpConnection(ConnectionSet& set, FileDescriptor descriptor);
+  TcpConnection(SocketSet& set, FileDescriptor descriptor);
   ~TcpConnection() override;
 
   Credential get_peer_credential() const override { return Credential::kCluster; }
@@ -34,6 +35,7 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
   // Returns the queue whose bytes are next on the wire. May call fail.
   virtual ByteQueue& prepare_output() { return get_send_queue(); }
 
+  SocketSet& get_set() { return static_cast<SocketSet&>(FramedConnection::get_set()); }
   // Causes another event if the socket is ready.
   void rearm_socket();
   // The destructor of a subclass must call this, or the base class would write the send queue

@@ -24,8 +24,7 @@ int get_first_reserved_descriptor() {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Listener>> TcpListener::create(ConnectionSet& set,
-                                                        FileDescriptor descriptor,
+StatusOr<std::unique_ptr<Listener>> TcpListener::create(SocketSet& set, FileDescriptor descriptor,
                                                         SocketCallback callback) {
   std::unique_ptr<TcpListener> listener(
       new TcpListener(set, std::move(descriptor), std::move(callback)));
@@ -34,7 +33,7 @@ StatusOr<std::unique_ptr<Listener>> TcpListener::create(ConnectionSet& set,
   return std::unique_ptr<Listener>(std::move(listener));
 }
 
-TcpListener::TcpListener(ConnectionSet& set, FileDescriptor descriptor, SocketCallback callback)
+TcpListener::TcpListener(SocketSet& set, FileDescriptor descriptor, SocketCallback callback)
     : set_(set),
       descriptor_(std::move(descriptor)),
       callback_(std::move(callback)),

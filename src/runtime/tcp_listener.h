@@ -2,7 +2,7 @@
 #pragma once
 
 #include "env/network.h"
-#include "runtime/connection_set.h"
+#include "runtime/socket_set.h"
 
 namespace minitx {
 
@@ -10,12 +10,12 @@ class TcpListener final : public Listener, private EventLoop::Watcher {
  public:
   using SocketCallback = absl::AnyInvocable<void(FileDescriptor)>;
 
-  static StatusOr<std::unique_ptr<Listener>> create(ConnectionSet& set, FileDescriptor descriptor,
+  static StatusOr<std::unique_ptr<Listener>> create(SocketSet& set, FileDescriptor descriptor,
                                                     SocketCallback callback);
   ~TcpListener() override;
 
  private:
-  TcpListener(ConnectionSet& set, FileDescriptor descriptor, SocketCallback callback);
+  TcpListener(SocketSet& set, FileDescriptor descriptor, SocketCallback callback);
   void handle_events(uint32_t events) override;
   // Returns false if no further connection can be accepted now.
   bool accept_connection();
@@ -23,7 +23,7 @@ class TcpListener final : public Listener, private EventLoop::Watcher {
   // Returns a descriptor below the reserved ones for the same socket, or a closed one.
   FileDescriptor move_below_reserve(FileDescriptor descriptor);
 
-  ConnectionSet& set_;
+  SocketSet& set_;
   FileDescriptor descriptor_;
   SocketCallback callback_;
   const int first_reserved_descriptor_;

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "runtime/connection_set.h"
 #include "runtime/host_resolver.h"
 #include "runtime/socket.h"
 #include "runtime/stream_acceptor.h"
@@ -25,14 +24,17 @@ class LinuxTcpNetwork final : public TcpNetwork {
  public:
   LinuxTcpNetwork(EventLoop& loop, const NetworkOptions& options,
                   std::unique_ptr<TlsContext> tls_context)
-      : tls_context_(std::move(tls_context)), connections_(loop, options), resolver_(loop) {}
+      : tls_context_(std::move(tls_context)),
+        options_(options),
+        connections_(loop, options.limits),
+        resolver_(loop) {}
 
   std::unique_ptr<Connection> connect(const std::string& address,
                                       ConnectionHandler& handler) override {
     return open_connection(address, handler);
   }
 
-  ConnectionSet& get_connection_set() override { return connections_; }
+  SocketSet& get_socket_set() override { return connections_; }
 
   std::unique_ptr<FramedConnection> open_connection(const std::string& address,
                                                     ConnectionHandler& handler) override {
@@ -62,7 +64,7 @@ class LinuxTcpNetwork final : public TcpNetwork {
       return make_error(descriptor.status().code(), "{}: address={}", descriptor.status().message(),
                         address);
     }
-    if (connections_.get_options().accepts_streams) {
+    if (options_.accepts_streams) {
       return TcpListener::create(
           connections_, *std::move(descriptor),
           [this, shared_callback = std::make_shared<AcceptCallback>(std::move(callback))](
@@ -98,7 +100,7 @@ class LinuxTcpNetwork final : public TcpNetwork {
   }
 
   StatusOr<FileDescriptor> bind_address(const std::string& address) const {
-    if (tls_context_ != nullptr && connections_.get_options().credential != Credential::kCluster) {
+    if (tls_context_ != nullptr && options_.credential != Credential::kCluster) {
       return Status(StatusCode::kPermissionDenied, "listening requires the cluster credential");
     }
     MINITX_ASSIGN_OR_RETURN(const auto parsed_address, check_address(address));
@@ -118,7 +120,8 @@ class LinuxTcpNetwork final : public TcpNetwork {
   }
 
   std::unique_ptr<TlsContext> tls_context_;  // Null without TLS.
-  ConnectionSet connections_;
+  const NetworkOptions options_;
+  SocketSet connections_;
   StreamAcceptor stream_acceptor_{connections_};
   HostResolver resolver_;
 };

@@ -6,12 +6,9 @@
 
 #include "env/network.h"
 #include "env/scheduler.h"
-#include "runtime/event_loop.h"
+#include "runtime/socket_set.h"
 
 namespace minitx {
-
-// The limit of the first message that an accepted connection receives.
-inline constexpr size_t kMaxFirstMessageBytes = size_t{64} << 10;
 
 struct NetworkOptions {
   // ClusterConfig::credentials_directory. If set, every connection uses TLS. If empty, the network
@@ -21,26 +18,17 @@ struct NetworkOptions {
   // commands. Listening with TLS requires kCluster.
   Credential credential = Credential::kClient;
 
-  // A connection whose send queue exceeds this is closed.
-  size_t max_send_queue_bytes = 4 * kMaxMessageBytes;
-  // Bounds all send queues and partially received messages together. Above it, the connections
-  // that hold the most memory are closed.
-  size_t max_buffer_bytes = 16 * kMaxMessageBytes;
-  // Bounds connecting, and the wait for the first message of an accepted connection.
-  Duration handshake_timeout = 10s;
+  ConnectionLimits limits;
   // Whether a server issues and accepts session tickets.
   bool tls_resumption = true;
   // Whether listeners also accept the streams of proxies; see runtime/stream_acceptor.h.
   bool accepts_streams = false;
 };
 
-class ConnectionSet;
-class FramedConnection;
-
 // Adds what the two ends of a proxy need.
 class TcpNetwork : public Network {
  public:
-  virtual ConnectionSet& get_connection_set() = 0;
+  virtual SocketSet& get_socket_set() = 0;
   // Like connect.
   virtual std::unique_ptr<FramedConnection> open_connection(const std::string& address,
                                                             ConnectionHandler& handler) = 0;

@@ -15,7 +15,7 @@ class TlsConnection final : public TcpConnection {
  public:
   // `origin` is an address or an accepted descriptor.
   template <typename Origin>
-  TlsConnection(TlsContext& context, ConnectionSet& set, Origin origin)
+  TlsConnection(TlsContext& context, SocketSet& set, Origin origin)
       : TcpConnection(set, std::move(origin)),
         wire_queue_(set.get_chunk_pool()),
         context_(context) {}

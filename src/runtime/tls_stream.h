@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "minitx/status.h"
-#include "runtime/byte_queue.h"
 #include "runtime/openssl_support.h"
+#include "transport/byte_queue.h"
 
 namespace minitx {
 

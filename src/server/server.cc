@@ -26,7 +26,8 @@ NetworkOptions get_network_options(const ClusterConfig& config) {
   NetworkOptions options{.credentials_directory = config.credentials_directory,
                          .credential = Credential::kCluster,
                          .accepts_streams = true};
-  options.max_buffer_bytes = config.settings.max_buffer_bytes.value_or(options.max_buffer_bytes);
+  options.limits.max_buffer_bytes =
+      config.settings.max_buffer_bytes.value_or(options.limits.max_buffer_bytes);
   options.tls_resumption = config.settings.tls_resumption.value_or(options.tls_resumption);
   return options;
 }
@@ -77,6 +78,8 @@ class Server {
     MINITX_ASSIGN_OR_RETURN(disk_,
                             open_disk(*loop_, process_.data_directory, OpenMode::kCreateIfMissing));
     MINITX_ASSIGN_OR_RETURN(network_, create_tcp_network(*loop_, get_network_options(config_)));
+    for (const ClusterProcess& peer : list_processes(config_))
+      network_->prepare_route(peer.address);
     MINITX_RETURN_IF_ERROR(process_.is_manager() ? start_manager() : start_replica());
     spdlog::info("started {}: pid={} cluster_id={:016x} data_directory={}", process_.get_name(),
                  getpid(), config_.cluster_id, process_.data_directory);

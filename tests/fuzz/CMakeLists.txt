@@ -3,7 +3,7 @@
 # Edge coverage of the fuzzed modules. Unlike -fsanitize=fuzzer-no-link it traces no comparisons, so
 # the unit tests can share the build tree without running slower.
 set(coverage_option -fsanitize-coverage=inline-8bit-counters,pc-table)
-foreach(module backup control coordinator manager node protocol proxy replica runtime storage)
+foreach(module backup control coordinator manager node protocol proxy replica runtime storage transport)
   target_compile_options(minitx_${module} PRIVATE ${coverage_option})
 endforeach()
 

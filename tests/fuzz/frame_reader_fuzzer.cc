@@ -3,7 +3,7 @@
 
 #include "base/codec.h"
 #include "base/errors.h"
-#include "runtime/frame_reader.h"
+#include "transport/frame_reader.h"
 
 namespace minitx {
 namespace {

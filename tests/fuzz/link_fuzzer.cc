@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "proxy/relay_link.h"
+#include "runtime/event_loop.h"
 #include "runtime/stream_acceptor.h"
 #include "runtime/stream_link.h"
 

@@ -37,7 +37,8 @@ def run_concurrently(clients, transaction, count, check_result):
 
 def write_random_data(client, length):
     data = random.Random(length).randbytes(length)
-    assert client.create_session().execute(Minitransaction().write(0, 0, data), timeout=60).committed
+    update = Minitransaction().write(0, 0, data)
+    assert client.create_session().execute(update, timeout=60).committed
     return data
 
 

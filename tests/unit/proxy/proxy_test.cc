@@ -92,7 +92,7 @@ class ProxyTest : public EchoTest {
   }
 
   ClusterConfig config_;
-  ConnectionSet no_connections_{*loop_, {}};
+  SocketSet no_connections_{*loop_, {}};
   std::unique_ptr<ProxyShard> shard_;
   std::unique_ptr<Listener> proxy_listener_;
 };
@@ -176,7 +176,7 @@ TEST_F(ProxyTest, StoppedClientHoldsOneWindowAndDelaysNoOther) {
 }
 
 TEST_F(ProxyTest, FullSendQueueClosesOnlyItsStream) {
-  start_server_and_proxy({.max_send_queue_bytes = 1000, .accepts_streams = true});
+  start_server_and_proxy({.limits = {.max_send_queue_bytes = 1000}, .accepts_streams = true});
   Endpoint& first_client = open_stream();
   Endpoint& second_client = open_stream();
   first_client.send_message(Bytes(2000, 'x'));

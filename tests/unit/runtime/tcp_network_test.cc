@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "runtime/credentials.h"
-#include "runtime/frame_reader.h"
+#include "transport/frame_reader.h"
 #include "unit/runtime/runtime_fixture.h"
 
 namespace minitx {
@@ -114,7 +114,7 @@ TEST_P(TransportTest, LimitsTheFirstMessage) {
 }
 
 TEST_P(TransportTest, ClosesOnlySilentConnectionsAtTheHandshakeTimeout) {
-  options_.handshake_timeout = 500ms;
+  options_.limits.handshake_timeout = 500ms;
   start_server(options_);
   Endpoint& client = connect_client(options_, address_);
   ASSERT_TRUE(is_echoed(client));
@@ -125,7 +125,7 @@ TEST_P(TransportTest, ClosesOnlySilentConnectionsAtTheHandshakeTimeout) {
 }
 
 TEST_P(TransportTest, ClosesAConnectionWhoseSendQueueOverflows) {
-  options_.max_send_queue_bytes = kMebibyte;
+  options_.limits.max_send_queue_bytes = kMebibyte;
   start_server(options_);
   Endpoint& client = connect_client(options_, address_);
   ASSERT_TRUE(is_echoed(client));
@@ -137,7 +137,7 @@ TEST_P(TransportTest, ClosesAConnectionWhoseSendQueueOverflows) {
 
 TEST_P(TransportTest, ClosesTheLargestConnectionAtTheMemoryLimit) {
   NetworkOptions server_options = options_;
-  server_options.max_buffer_bytes = kMebibyte;
+  server_options.limits.max_buffer_bytes = kMebibyte;
   start_server(server_options);
   Endpoint& small_client = connect_client(options_, address_);
   ASSERT_TRUE(is_echoed(small_client));

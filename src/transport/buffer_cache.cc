@@ -1,4 +1,4 @@
-#include "runtime/buffer_cache.h"
+#include "transport/buffer_cache.h"
 
 #include <algorithm>
 

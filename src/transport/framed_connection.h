@@ -1,12 +1,12 @@
-// What every connection of a real process shares, whatever carries its bytes: length-prefixed
+// What every connection shares, whatever carries its bytes: length-prefixed
 // messages, the send queue, the limits of the ConnectionSet, and the report of a failure.
 #pragma once
 
 #include <string>
 
 #include "env/network.h"
-#include "runtime/connection_set.h"
-#include "runtime/frame_reader.h"
+#include "transport/connection_set.h"
+#include "transport/frame_reader.h"
 
 namespace minitx {
 

@@ -6,13 +6,11 @@
 
 #include <array>
 #include <deque>
-#include <memory>
-#include <span>
 #include <vector>
 
-#include "runtime/byte_queue.h"
-#include "runtime/event_loop.h"
-#include "runtime/tcp_network.h"
+#include "env/network.h"
+#include "env/scheduler.h"
+#include "transport/byte_queue.h"
 
 namespace minitx {
 
@@ -24,16 +22,28 @@ using ConnectionId = uint64_t;  // Ascends with the time of creation.
 // connections precede accepted ones, so a primary's followers work while it answers its clients.
 enum class FlushPhase : uint8_t { kStream, kOutgoing, kAccepted };
 
-class ConnectionSet final : private EventLoop::OutputQueue {
- public:
-  ConnectionSet(EventLoop& loop, NetworkOptions options);
-  ~ConnectionSet() override;
+// The limit of the first message that an accepted connection receives.
+inline constexpr size_t kMaxFirstMessageBytes = size_t{64} << 10;
 
-  EventLoop& get_loop() { return loop_; }
-  const NetworkOptions& get_options() const { return options_; }
+struct ConnectionLimits {
+  // A connection whose send queue exceeds this is closed.
+  size_t max_send_queue_bytes = 4 * kMaxMessageBytes;
+  // Bounds all send queues and partially received messages together. Above it, the connections
+  // that hold the most memory are closed.
+  size_t max_buffer_bytes = 16 * kMaxMessageBytes;
+  // Bounds connecting, and the wait for the first message of an accepted connection.
+  Duration handshake_timeout = 10s;
+};
+
+class ConnectionSet {
+ public:
+  ConnectionSet(Scheduler& scheduler, const ConnectionLimits& limits)
+      : scheduler_(scheduler), limits_(limits) {}
+  virtual ~ConnectionSet();
+
+  Scheduler& get_scheduler() { return scheduler_; }
+  const ConnectionLimits& get_limits() const { return limits_; }
   ChunkPool& get_chunk_pool() { return chunk_pool_; }
-  // Its contents last until the next connection reads.
-  std::span<char> get_read_buffer() { return {read_buffer_.get(), kReadBufferBytes}; }
 
   ConnectionId add_connection(FramedConnection& connection);
   void remove_connection(ConnectionId connection_id);
@@ -65,44 +75,46 @@ class ConnectionSet final : private EventLoop::OutputQueue {
   // Records a change in the announced lengths of the admitted incoming messages.
   void update_reserved_bytes(size_t old_size, size_t new_size) {
     reserved_bytes_ += new_size - old_size;
+    if (!input_waiter_ids_.empty()) request_flush();
   }
   // Calls the handler's handle_drain at the end of the pass.
   void schedule_drain_call(ConnectionId connection_id);
 
   // Closes connections, largest buffers first, until the total is within max_buffer_bytes.
   void enforce_memory_limit() {
-    if (get_buffer_bytes() > options_.max_buffer_bytes) [[unlikely]]
+    if (get_buffer_bytes() > limits_.max_buffer_bytes) [[unlikely]]
       close_largest_connections();
   }
 
- private:
-  // Only the pages that a read has touched are resident.
-  static constexpr size_t kReadBufferBytes = size_t{256} << 10;
+ protected:
+  // Arranges a call of flush_connections before the pass's messages are sent.
+  virtual void request_flush();
+  void flush_connections();
 
-  void flush_output() override;
+ private:
   void close_largest_connections();
   void schedule_cache_expiry();
   bool has_output_memory() const {
-    return chunk_pool_.get_allocated_bytes() <= options_.max_buffer_bytes / 2;
+    return chunk_pool_.get_allocated_bytes() <= limits_.max_buffer_bytes / 2;
   }
-  bool has_input_memory() const { return reserved_bytes_ <= options_.max_buffer_bytes / 4; }
+  bool has_input_memory() const { return reserved_bytes_ <= limits_.max_buffer_bytes / 4; }
   void schedule_resumption();
   void resume_connections();
   void call_drain_handler(ConnectionId connection_id) const;
   void watch_for_stalls();
 
-  EventLoop& loop_;
-  const NetworkOptions options_;
+  Scheduler& scheduler_;
+  const ConnectionLimits limits_;
+  Timer flush_timer_{scheduler_};
   ChunkPool chunk_pool_;
-  Timer cache_timer_{loop_};
-  std::unique_ptr<char[]> read_buffer_;
+  Timer cache_timer_{scheduler_};
   size_t frame_bytes_ = 0;
   size_t reserved_bytes_ = 0;
   std::deque<ConnectionId> input_waiter_ids_;
   std::deque<ConnectionId> output_waiter_ids_;
   std::vector<ConnectionId> drained_ids_;
-  Timer resumption_timer_{loop_};
-  Timer stall_timer_{loop_};
+  Timer resumption_timer_{scheduler_};
+  Timer stall_timer_{scheduler_};
   std::array<std::vector<FramedConnection*>, 3> flush_lists_;  // Indexed by FlushPhase.
   absl::btree_map<ConnectionId, FramedConnection*> connections_;
   absl::btree_set<ConnectionId> unidentified_ids_;

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "minitx/types.h"
-#include "runtime/buffer_cache.h"
+#include "transport/buffer_cache.h"
 
 namespace minitx {
 

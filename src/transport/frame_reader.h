@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "minitx/types.h"
-#include "runtime/buffer_cache.h"
+#include "transport/buffer_cache.h"
 
 namespace minitx {
 

@@ -1,4 +1,4 @@
-#include "runtime/byte_queue.h"
+#include "transport/byte_queue.h"
 
 #include <algorithm>
 #include <new>

@@ -1,10 +1,10 @@
-#include "runtime/connection_set.h"
+#include "transport/connection_set.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
-#include "runtime/framed_connection.h"
+#include "transport/framed_connection.h"
 
 namespace minitx {
 namespace {
@@ -18,15 +18,9 @@ constexpr Duration kStallCheckInterval = 1s;
 
 }  // namespace
 
-ConnectionSet::ConnectionSet(EventLoop& loop, NetworkOptions options)
-    : loop_(loop), options_(std::move(options)), read_buffer_(new char[kReadBufferBytes]) {
-  loop_.add_output_queue(*this);
-}
-
 ConnectionSet::~ConnectionSet() {
   MINITX_CHECK(connections_.empty(), "a network must outlive its connections: connection_count={}",
                connections_.size());
-  loop_.remove_output_queue(*this);
 }
 
 ConnectionId ConnectionSet::add_connection(FramedConnection& connection) {
@@ -36,6 +30,7 @@ ConnectionId ConnectionSet::add_connection(FramedConnection& connection) {
 
 void ConnectionSet::remove_connection(ConnectionId connection_id) {
   connections_.erase(connection_id);
+  if (!output_waiter_ids_.empty()) request_flush();
 }
 
 FramedConnection* ConnectionSet::find_connection(ConnectionId connection_id) const {
@@ -59,13 +54,18 @@ bool ConnectionSet::close_oldest_unidentified() {
 
 void ConnectionSet::schedule_flush(FramedConnection& connection) {
   flush_lists_[static_cast<size_t>(connection.get_flush_phase())].push_back(&connection);
+  request_flush();
 }
 
 void ConnectionSet::cancel_flush(FramedConnection& connection) {
   std::erase(flush_lists_[static_cast<size_t>(connection.get_flush_phase())], &connection);
 }
 
-void ConnectionSet::flush_output() {
+void ConnectionSet::request_flush() {
+  if (!flush_timer_.is_pending()) flush_timer_.defer([this] { flush_connections(); });
+}
+
+void ConnectionSet::flush_connections() {
   // Flushing calls no handler, and adds only to the lists of later phases.
   for (std::vector<FramedConnection*>& flush_list : flush_lists_) {
     for (FramedConnection* connection : flush_list) connection->flush_output();
@@ -133,7 +133,7 @@ void ConnectionSet::watch_for_stalls() {
       connection->fail(make_error(StatusCode::kResourceExhausted,
                                   "the peer is stalled while others wait for memory: "
                                   "connection_bytes={} max_buffer_bytes={}",
-                                  connection->get_buffer_bytes(), options_.max_buffer_bytes));
+                                  connection->get_buffer_bytes(), limits_.max_buffer_bytes));
     }
     watch_for_stalls();
   });
@@ -154,11 +154,11 @@ void ConnectionSet::close_largest_connections() {
   }
   std::sort(sizes.begin(), sizes.end(), std::greater());
   for (const auto& [size, connection_id] : sizes) {
-    if (get_buffer_bytes() <= options_.max_buffer_bytes) break;
+    if (get_buffer_bytes() <= limits_.max_buffer_bytes) break;
     find_connection(connection_id)
         ->fail(make_error(StatusCode::kResourceExhausted,
                           "network buffers are full: connection_bytes={} max_buffer_bytes={}", size,
-                          options_.max_buffer_bytes));
+                          limits_.max_buffer_bytes));
   }
 }
 

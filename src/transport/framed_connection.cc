@@ -1,4 +1,4 @@
-#include "runtime/framed_connection.h"
+#include "transport/framed_connection.h"
 
 #include <utility>
 
@@ -29,7 +29,7 @@ FramedConnection::~FramedConnection() {
 char* FramedConnection::append_message(size_t size) {
   MINITX_CHECK(size <= kMaxMessageBytes, "message too large: size={} limit={}", size,
                kMaxMessageBytes);
-  if (const size_t limit = set_.get_options().max_send_queue_bytes;
+  if (const size_t limit = set_.get_limits().max_send_queue_bytes;
       get_queued_bytes() + size > limit) [[unlikely]] {
     fail(make_error(StatusCode::kResourceExhausted,
                     "send queue is full: queued_bytes={} message_bytes={} limit={}",
@@ -97,7 +97,7 @@ void FramedConnection::fail(const Status& reason) {
   Status status = make_error(reason.code(), "{}: address={}", reason.message(), get_peer_name());
   close_connection();
   release_buffers();
-  timer_id_ = set_.get_loop().start_timer(
+  timer_id_ = set_.get_scheduler().start_timer(
       TimePoint::min(), [this, status = std::move(status)] { handler_->handle_close(status); });
 }
 
@@ -118,15 +118,15 @@ void FramedConnection::release_buffers() {
 }
 
 void FramedConnection::start_handshake_timer() {
-  EventLoop& loop = set_.get_loop();
-  const Duration timeout = set_.get_options().handshake_timeout;
-  timer_id_ = loop.start_timer(loop.read_clock() + timeout, [this, timeout] {
+  Scheduler& scheduler = set_.get_scheduler();
+  const Duration timeout = set_.get_limits().handshake_timeout;
+  timer_id_ = scheduler.start_timer(scheduler.read_clock() + timeout, [this, timeout] {
     fail(make_error(StatusCode::kUnavailable, "handshake timed out: timeout_ms={}", timeout / 1ms));
   });
 }
 
 void FramedConnection::finish_handshake() {
-  set_.get_loop().cancel_timer(std::exchange(timer_id_, 0));
+  set_.get_scheduler().cancel_timer(std::exchange(timer_id_, 0));
   if (std::exchange(is_unidentified_, false)) set_.remove_unidentified(id_);
 }
 

@@ -1,10 +1,10 @@
-#include "runtime/buffer_cache.h"
+#include "transport/buffer_cache.h"
 
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "runtime/byte_queue.h"
-#include "runtime/frame_reader.h"
+#include "transport/byte_queue.h"
+#include "transport/frame_reader.h"
 
 namespace minitx {
 namespace {

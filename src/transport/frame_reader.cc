@@ -1,4 +1,4 @@
-#include "runtime/frame_reader.h"
+#include "transport/frame_reader.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,0 +1,1 @@
+minitx_add_module(transport DEPENDS minitx_env)
