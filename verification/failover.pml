@@ -6,7 +6,9 @@
  * step is ever required, which covers pauses and partitions, one-way ones included.
  *
  * Checked: a persisted record is in the log of every later primary, and no primary answers a read
- * once a later one serves. Each NO_* macro removes one rule, and must make an assertion fail.
+ * that began after a later one served. Each NO_* macro removes one rule, and must make an assertion
+ * fail. A majority confirms each read, unless LEASES is defined. STOPPED_CLOCK lets a lease outlast
+ * its grant, and must make an assertion fail with LEASES.
  */
 
 #ifndef MAX_BALLOT
@@ -38,6 +40,7 @@ typedef Replica {
   bool is_intact;
   bool has_current_ballot;
   bool has_granted_lease;
+  bool has_stale_read; /* Of a primary: an unanswered read began after a later primary served. */
 }
 
 /* A fenced replica's answer for the manager's open ballot. */
@@ -85,7 +88,14 @@ hidden byte i;
 #define IS_FENCED (!self.has_granted_lease)
 #endif
 
-#ifdef NO_READ_LEASE
+#ifdef LEASES
+#define USES_LEASES true
+#else
+#define USES_LEASES false
+#endif
+
+/* Whether a read is answered without a further message. */
+#ifdef NO_READ_CONFIRMATION
 #define MAY_READ true
 #else
 #define MAY_READ (self.holds_lease[FIRST_PEER] || self.holds_lease[SECOND_PEER])
@@ -112,6 +122,7 @@ inline adopt_ballot(new_ballot) {
   self.is_primary = false;
   self.is_serving = false;
   self.is_following = false;
+  self.has_stale_read = false;
   self.rejoin_length = 0;
   for (i : 0 .. 2) { self.acknowledged_length[i] = 0; self.holds_lease[i] = false }
   skip
@@ -172,13 +183,13 @@ inline follow(primary_id) {
        self.rejoin_length = (self.is_voter -> 0 : primary.length);
        primary.acknowledged_length[id] = 0;
 #ifndef NO_LEASE_BEFORE_REJOIN
-       self.has_granted_lease = true
+       self.has_granted_lease = USES_LEASES
 #endif
      }
   :: d_step { /* A batch. */
        FOLLOWS(primary_id) && self.length < primary.length ->
        append_record(primary.log[self.length]);
-       self.has_granted_lease = true
+       self.has_granted_lease = USES_LEASES
      }
   :: d_step { /* A copy of the checkpoint begins, and a voter stays one. */
        FOLLOWS(primary_id) && self.length < persisted_length && self.length < primary.length ->
@@ -186,8 +197,10 @@ inline follow(primary_id) {
      }
   :: d_step { /* A heartbeat and its acknowledgment. */
        FOLLOWS(primary_id) && self.is_voter ->
-       self.has_granted_lease = true;
-       primary.holds_lease[id] = true;
+       self.has_granted_lease = USES_LEASES;
+       primary.holds_lease[id] = USES_LEASES;
+       /* It confirms the reads that began before it. */
+       assert(!primary.has_stale_read);
        primary.acknowledged_length[id] = self.synced_length
      }
   fi
@@ -207,7 +220,9 @@ end:
      }
   :: d_step { /* A lease ends for its holder no later than for its grantor. */
        self.has_granted_lease ->
+#ifndef STOPPED_CLOCK
        for (i : 0 .. 2) { replicas[i].holds_lease[id] = false }
+#endif
        self.has_granted_lease = false
      }
   :: d_step { /* CurrentBallot. */
@@ -252,7 +267,11 @@ end:
        write_count++;
        append_record(self.ballot)
      }
-  :: d_step { self.is_serving && MAY_READ -> assert(self.ballot == serving_ballot) }
+  :: d_step { /* A read that must not be answered. */
+       self.is_serving && self.ballot != serving_ballot ->
+       assert(!MAY_READ);
+       self.has_stale_read = !USES_LEASES
+     }
   :: d_step { restart_count < MAX_RESTARTS -> restart() }
   :: d_step { /* A restart with an old disk. */
        restart_count < MAX_RESTARTS && disk_loss_count < MAX_DISK_LOSSES && self.synced_length > 0 ->

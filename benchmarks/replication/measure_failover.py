@@ -114,7 +114,7 @@ def main() -> None:
     parser.add_argument("--trials", type=int, default=3)
     parser.add_argument("--rate", type=int, default=5000, help="updates per second")
     parser.add_argument("--workload", choices=["fs", "kv"], default="fs")
-    parser.add_argument("--lease-duration", default="150ms")
+    parser.add_argument("--lease-duration", default="0s")
     arguments = parser.parse_args()
     if unknown_faults := set(arguments.faults) - set(FAULTS + DISK_FAULTS):
         parser.error(f"unknown faults: {sorted(unknown_faults)}")

@@ -95,7 +95,7 @@ def measure_reads(cluster_file: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--lease-duration", default="150ms")
+    parser.add_argument("--lease-duration", default="0s")
     lease_duration = parser.parse_args().lease_duration
     with tempfile.TemporaryDirectory() as directory:
         cluster_file = Path(directory, "cluster.toml")
