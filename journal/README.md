@@ -16,7 +16,8 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [rollback-depth](rollback-depth.md) | How many updates a crash undoes in the real code. |
 | Replication | [failure-detection](failure-detection.md) | Followers time the last proof that the primary hears them. |
 | | [peer-connections](peer-connections.md) | Pacing the handshakes between nodes, and the round trips of a failover. |
-| | [read-leases](read-leases.md) | Leases, compared with a majority confirmation of each read. |
+| | [read-leases](read-leases.md) | Majority confirmation of each read, compared with leases, and what else a stopped clock affects. |
+| | [graceful-stop](graceful-stop.md) | A replica keeps its role until the manager lets it exit. |
 | | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
 | | [manager-restart](manager-restart.md) | How long a starting manager waits, and how a manager moves. |
