@@ -3,7 +3,11 @@
 //
 // The replica sends Hello, Registration and a Report. The manager answers with the FailureEntries
 // and the Membership that the replica lacks, then CurrentBallot, and pushes all three on change.
+// The manager's own state may be old, so it first sends GetReplicaState if the replica has anything
+// that it lacks, and each later Report follows the FailureEntries that it may lack.
 #pragma once
+
+#include <xxhash.h>
 
 #include <string>
 #include <vector>
@@ -13,11 +17,19 @@
 
 namespace minitx {
 
+inline uint64_t compute_membership_digest(const Membership& membership) {
+  const Bytes encoded = encode(membership);
+  return XXH3_64bits(encoded.data(), encoded.size());
+}
+
 struct Registration {
   static constexpr MessageType kType = 128;
   std::string address;
-  uint64_t membership_version = 0;
-  MINITX_FIELDS(address, membership_version)
+  // 0 if no manager has ever sent the membership.
+  uint64_t membership_digest = 0;
+  // A lower bound of the node's size.
+  uint64_t image_bytes = 0;
+  MINITX_FIELDS(address, membership_digest, image_bytes)
 };
 
 // Sent periodically, after each change that affects an election, and in answer to Poll.
@@ -36,7 +48,9 @@ struct Report {
 struct CurrentBallot {
   static constexpr MessageType kType = 130;
   Ballot ballot = 0;
-  MINITX_FIELDS(ballot)
+  // No primary has had a higher ballot, even if the manager started from an old state.
+  bool is_confirmed = false;
+  MINITX_FIELDS(ballot, is_confirmed)
 };
 
 // Makes the receiver the primary of `ballot`, if its log still ends at `last_lsn`.
@@ -92,13 +106,20 @@ struct DataLossReport {
   MINITX_FIELDS(known_lsns)
 };
 
-// From a manager whose state is older than the replica's copy. The replica answers with the
-// FailureEntries after `failure_epoch` and, if its own is newer, its Membership.
-struct GetNewerState {
+// From a manager that may lack part of the replica's failure log or membership. Answered by
+// ReplicaState.
+struct GetReplicaState {
   static constexpr MessageType kType = 135;
-  FailureEpoch failure_epoch = 0;
-  uint64_t membership_version = 0;
-  MINITX_FIELDS(failure_epoch, membership_version)
+  FailureLogSummary failure_log;
+  MINITX_FIELDS(failure_log)
+};
+
+struct ReplicaState {
+  static constexpr MessageType kType = 160;
+  FailureEntries failure_entries;
+  // Version 0 has the nodes of the replica's cluster.toml.
+  Membership membership;
+  MINITX_FIELDS(failure_entries, membership)
 };
 
 }  // namespace minitx

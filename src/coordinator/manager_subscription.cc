@@ -37,11 +37,9 @@ ManagerSubscription::ManagerSubscription(const ClusterConfig& config, const Memb
 
 void ManagerSubscription::open_connection() {
   connection_ = network_.connect(addresses_[manager_index_], *this);
-  send_message(*connection_,
-               Hello{.cluster_id = cluster_id_,
-                     .purpose = ConnectionPurpose::kSubscriber,
-                     .failure_epoch = failure_log_.get_epoch(),
-                     .chain_hash = failure_log_.get_chain_hash(failure_log_.get_epoch())});
+  send_message(*connection_, Hello{.cluster_id = cluster_id_,
+                                   .purpose = ConnectionPurpose::kSubscriber,
+                                   .failure_log = failure_log_.create_summary()});
   start_answer_timer();
 }
 

@@ -47,7 +47,7 @@ void ReplicaInquiry::open_connection() {
                                    .purpose = ConnectionPurpose::kSubscriber,
                                    .node_id = node_id,
                                    .sender_id = membership_.version,
-                                   .failure_epoch = failure_log_.get_epoch()});
+                                   .failure_log = failure_log_.create_summary()});
   const Duration timeout =
       double_duration(kInitialAnswerTimeout, timeout_count_, kMaxAnswerTimeout);
   timer_.start_after(timeout, [this, timeout] {

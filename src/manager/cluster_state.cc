@@ -1,5 +1,7 @@
 #include "manager/cluster_state.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <span>
 
@@ -11,6 +13,7 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr char kHeaderKey[] = "header";
 constexpr char kBallotsKey[] = "ballots";
+constexpr char kReplacementsKey[] = "replacements";
 
 struct Header {
   uint32_t format_version = kFormatVersion;
@@ -72,6 +75,21 @@ Status decode_chunks(const ChunkedSequence& sequence, const StateValues& values,
   return {};
 }
 
+// Versions up to 0.2.1 stored a hash chain in place of the digests.
+Status load_failure_log(std::span<const FailureEntry> entries, FailureLog& failure_log) {
+  uint64_t chain_hash = 0;
+  for (const FailureEntry& entry : entries) {
+    const Bytes encoded = encode(entry.node_id, entry.ballot, entry.end_lsn, entry.primary_address);
+    chain_hash = XXH3_64bits_withSeed(encoded.data(), encoded.size(), chain_hash);
+    MINITX_RETURN_IF_ERROR(failure_log.merge_entries(0, {&entry, 1}));
+    const FailureEpoch epoch = failure_log.get_epoch();
+    if (entry.digest == failure_log.get_digest(epoch) || entry.digest == chain_hash) continue;
+    return make_error(StatusCode::kCorruption,
+                      "manager state has a damaged failure entry: failure_epoch={}", epoch);
+  }
+  return {};
+}
+
 }  // namespace
 
 StateChange compute_change(const ClusterState& old_state, const ClusterState& new_state) {
@@ -80,9 +98,8 @@ StateChange compute_change(const ClusterState& old_state, const ClusterState& ne
     change.membership = new_state.membership;
   }
   if (old_state.ballots != new_state.ballots) change.ballots = new_state.ballots;
-  const FailureEpoch old_epoch = old_state.failure_log.get_epoch();
-  const std::span<const FailureEntry> entries = new_state.failure_log.get_entries_after(old_epoch);
-  change.failure_entries = {old_epoch, {entries.begin(), entries.end()}};
+  change.failure_entries =
+      copy_entries_after(new_state.failure_log, old_state.failure_log.get_epoch());
   return change;
 }
 
@@ -106,6 +123,9 @@ std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState&
     encode_chunks(kNodes, std::span(new_state.membership.nodes), 0, new_chunks);
     std::set_difference(new_chunks.begin(), new_chunks.end(), old_chunks.begin(), old_chunks.end(),
                         std::back_inserter(values));
+    if (encode(old_state.membership.replacements) != encode(new_state.membership.replacements)) {
+      values.emplace_back(kReplacementsKey, encode(new_state.membership.replacements));
+    }
   }
   if (old_state.ballots != new_state.ballots) {
     values.emplace_back(kBallotsKey, encode(new_state.ballots));
@@ -145,11 +165,14 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
   }
   state.membership.version = header.membership_version;
   MINITX_RETURN_IF_ERROR(decode_chunks(kNodes, values, header.node_count, state.membership.nodes));
+  if (values.contains(kReplacementsKey)) {
+    MINITX_RETURN_IF_ERROR(decode_value(values, kReplacementsKey, state.membership.replacements));
+  }
   MINITX_RETURN_IF_ERROR(decode_value(values, kBallotsKey, state.ballots));
   state.ballots.resize(header.node_count);
   std::vector<FailureEntry> entries;
   MINITX_RETURN_IF_ERROR(decode_chunks(kFailures, values, header.failure_epoch, entries));
-  MINITX_RETURN_IF_ERROR(state.failure_log.merge_entries(0, entries));
+  MINITX_RETURN_IF_ERROR(load_failure_log(entries, state.failure_log));
   return state;
 }
 

@@ -3,6 +3,7 @@
 //   header        format version, cluster id, membership version, node count, failure epoch
 //   ballots       a BallotRecord per node
 //   nodes/<n>     the NodeConfig of 64 nodes
+//   replacements  Membership::replacements, once there are any
 //   failures/<n>  256 failure entries
 //
 // A change rewrites only the values that it affects. The header is written last, and whatever lies

@@ -12,12 +12,11 @@ Leader::Tool::Tool(Leader& leader, ChannelId id)
               [&leader, id] { leader.tools_.erase(ChannelId{id}); }) {}
 
 Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
-               Scheduler& scheduler, StateKeeper& keeper, bool may_be_old,
-               ReplicaDirectory::FatalErrorCallback on_fatal_error)
+               Scheduler& scheduler, StateKeeper& keeper)
     : address_(std::move(address)),
       pid_(pid),
       keeper_(keeper),
-      replicas_(options, scheduler, keeper, may_be_old, std::move(on_fatal_error)),
+      replicas_(options, scheduler, keeper),
       subscribers_(scheduler, replicas_.get_old_disk_detector()) {}
 
 void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
@@ -76,6 +75,15 @@ Status Leader::check_adoption() const {
                     "the manager is collecting the replicas' state: address={}", address_);
 }
 
+Status Leader::check_confirmation() const {
+  const std::optional<NodeId> node_id = replicas_.find_unconfirmed_node();
+  if (!node_id) return {};
+  return make_error(StatusCode::kUnavailable,
+                    "the manager has not heard from a quorum of a node since it started, so its "
+                    "state may be old; start the node's replicas: node_id={}",
+                    *node_id);
+}
+
 Status Leader::handle_request(ChannelId id, const GetClusterStatus&) {
   replicas_.poll_replicas([this, id] { send_reply(id, get_cluster_status()); });
   return {};
@@ -90,7 +98,8 @@ Status Leader::handle_request(ChannelId id, const ForceRecovery& request) {
 }
 
 Status Leader::handle_request(ChannelId id, const AppendMarker&) {
-  MINITX_RETURN_IF_ERROR(check_adoption());
+  // No node may have reached the marker's epoch before.
+  MINITX_RETURN_IF_ERROR(check_confirmation());
   keeper_.modify_state().failure_log.append_entry({.node_id = kMarkerNodeId});
   reply_when_stored(id);
   return {};
@@ -99,6 +108,8 @@ Status Leader::handle_request(ChannelId id, const AppendMarker&) {
 template <typename MembershipRequest>
 Status Leader::handle_request(ChannelId id, const MembershipRequest& request) {
   MINITX_RETURN_IF_ERROR(check_adoption());
+  // Other changes merge with those that the manager has not heard of, but a reused node id cannot.
+  if (std::is_same_v<MembershipRequest, AddNodes>) MINITX_RETURN_IF_ERROR(check_confirmation());
   Membership membership = keeper_.get_state().membership;
   MINITX_RETURN_IF_ERROR(change_membership(request, membership));
   if (encode(membership) != encode(keeper_.get_state().membership)) {

@@ -10,9 +10,9 @@ namespace minitx {
 
 class Leader {
  public:
-  // See ReplicaDirectory for the parameters that it shares.
+  // The references must outlive the leader.
   Leader(std::string address, uint32_t pid, const ManagerOptions& options, Scheduler& scheduler,
-         StateKeeper& keeper, bool may_be_old, ReplicaDirectory::FatalErrorCallback on_fatal_error);
+         StateKeeper& keeper);
 
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   void handle_stored_change(const StateChange& change);
@@ -35,6 +35,7 @@ class Leader {
   template <typename MembershipRequest>
   Status handle_request(ChannelId id, const MembershipRequest& request);
   Status check_adoption() const;
+  Status check_confirmation() const;
   void reply_when_stored(ChannelId id);
   template <typename Reply>
   void send_reply(ChannelId id, const Reply& reply);

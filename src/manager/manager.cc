@@ -70,12 +70,10 @@ class Manager::Implementation final : public StateKeeper::Observer {
                                          "the manager is not the leader: address={}", address_));
   }
 
-  void handle_leadership_gain(bool may_be_old) override {
+  void handle_leadership_gain() override {
     spdlog::info("the manager leads: address={} failure_epoch={}", address_,
                  get_stored_state().failure_log.get_epoch());
-    leader_ =
-        std::make_unique<Leader>(address_, pid_, options_, scheduler_, keeper_, may_be_old,
-                                 [this](Status error) { handle_fatal_error(std::move(error)); });
+    leader_ = std::make_unique<Leader>(address_, pid_, options_, scheduler_, keeper_);
   }
 
   void handle_leadership_loss() override {

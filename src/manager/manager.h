@@ -27,8 +27,7 @@ class Manager {
   ~Manager();
 
   // Listens on the address and starts loading the state. `on_fatal_error` runs at most once, if the
-  // state is corrupt, belongs to another cluster or diverges from a replica's copy; the manager
-  // then does nothing more.
+  // state is corrupt or belongs to another cluster; the manager then does nothing more.
   Status start(FatalErrorCallback on_fatal_error);
   // Runs `on_stopped` once no stopping replica and no election needs this manager, or after
   // stop_timeout. The manager works on until it is destroyed.

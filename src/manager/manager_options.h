@@ -6,8 +6,8 @@
 namespace minitx {
 
 struct ManagerOptions {
-  // A starting manager waits this long for every replica's copy of the failure log and ballot
-  // before it elects a primary. That protects against an old state file.
+  // A new leader waits this long for every replica before it elects the primary of a node without a
+  // majority of voters, so that running replicas can expose an old disk.
   Duration adoption_timeout = 2s;
   // After this part of that wait, a majority of voters of every node suffices. It exceeds the
   // longest pause between two connection attempts of a replica.

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/errors.h"
 
@@ -49,7 +50,62 @@ Status check_membership(const Membership& membership) {
   return {};
 }
 
+// By node id and replica index.
+using ReplacementVersions = std::map<std::pair<NodeId, uint32_t>, uint64_t>;
+
+ReplacementVersions get_replacement_versions(const Membership& membership) {
+  ReplacementVersions versions;
+  for (const Replacement& replacement : membership.replacements) {
+    versions[{replacement.node_id, replacement.replica_index}] = replacement.version;
+  }
+  return versions;
+}
+
+void set_replacement_versions(const ReplacementVersions& versions, Membership& membership) {
+  membership.replacements.clear();
+  for (const auto& [key, version] : versions) {
+    if (version != 0) membership.replacements.push_back({key.first, key.second, version});
+  }
+}
+
+bool have_same_nodes(const Membership& first, const Membership& second) {
+  return encode(first.nodes, first.replacements) == encode(second.nodes, second.replacements);
+}
+
 }  // namespace
+
+StatusOr<Membership> merge_memberships(const Membership& own, const Membership& other) {
+  MINITX_RETURN_IF_ERROR(check_membership(other));
+  Membership merged = own;
+  ReplacementVersions versions = get_replacement_versions(own);
+  ReplacementVersions other_versions = get_replacement_versions(other);
+  for (NodeId node_id = 0; node_id < other.nodes.size(); ++node_id) {
+    const NodeConfig& other_node = other.nodes[node_id];
+    if (node_id == merged.nodes.size()) merged.nodes.push_back(other_node);
+    NodeConfig& node = merged.nodes[node_id];
+    if (node.replicas.size() != other_node.replicas.size()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "the replica count of a node cannot change: node_id={} replica_count={} "
+                        "expected_count={}",
+                        node_id, other_node.replicas.size(), node.replicas.size());
+    }
+    node.size_bytes = std::max(node.size_bytes, other_node.size_bytes);
+    for (uint32_t index = 0; index < node.replicas.size(); ++index) {
+      uint64_t& version = versions[{node_id, index}];
+      const uint64_t other_version = other_versions[{node_id, index}];
+      if (std::pair(other_version, other.version) <= std::pair(version, own.version)) continue;
+      node.replicas[index] = other_node.replicas[index];
+      version = other_version;
+    }
+  }
+  set_replacement_versions(versions, merged);
+  MINITX_RETURN_IF_ERROR(check_membership(merged));
+  const auto get_min_version = [&](const Membership& source) {
+    return source.version + (have_same_nodes(source, merged) ? 0 : 1);
+  };
+  merged.version = std::max(get_min_version(own), get_min_version(other));
+  return merged;
+}
 
 Status check_node_id(NodeId node_id, const Membership& membership) {
   if (node_id < membership.nodes.size()) return {};
@@ -62,7 +118,11 @@ Status change_membership(const ReplaceReplica& request, Membership& membership) 
   std::vector<ReplicaConfig>& replicas = membership.nodes[request.node_id].replicas;
   for (ReplicaConfig& replica : replicas) {
     if (replica.address != request.old_address) continue;
+    if (encode(replica) == encode(request.new_replica)) return {};
     replica = request.new_replica;
+    ReplacementVersions versions = get_replacement_versions(membership);
+    versions[{request.node_id, &replica - replicas.data()}] = membership.version + 1;
+    set_replacement_versions(versions, membership);
     return check_membership(membership);
   }
   const bool is_repeated = std::any_of(replicas.begin(), replicas.end(), [&](const auto& replica) {

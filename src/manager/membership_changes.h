@@ -10,6 +10,10 @@ Status change_membership(const ReplaceReplica& request, Membership& membership);
 Status change_membership(const AddNodes& request, Membership& membership);
 Status change_membership(const EnlargeNode& request, Membership& membership);
 
+// Returns a membership with the changes of both: every node, the larger sizes, and the later
+// address of each replica. Its version exceeds that of an argument from which it differs.
+StatusOr<Membership> merge_memberships(const Membership& own, const Membership& other);
+
 Status check_node_id(NodeId node_id, const Membership& membership);
 
 }  // namespace minitx

@@ -30,7 +30,8 @@ void move_statistics(ReplicaStatus& source, ReplicaStatus& destination) {
 }  // namespace
 
 NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Scheduler& scheduler,
-                               StateKeeper& keeper, OldDiskDetector& detector, Host& host)
+                               StateKeeper& keeper, OldDiskDetector& detector, Host& host,
+                               bool may_be_old)
     : node_id_(node_id),
       options_(options),
       scheduler_(scheduler),
@@ -39,6 +40,7 @@ NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Sc
       host_(host),
       replicas_(get_config().replicas.size()),
       announced_ballot_(get_stored_ballot()),
+      is_state_confirmed_(!may_be_old),
       election_timer_(scheduler),
       failback_timer_(scheduler) {}
 
@@ -101,28 +103,46 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   // Only the answer to a Poll has statistics, and other reports may follow it before the poll ends.
   if (report.status.statistics.empty()) move_statistics(old_status, replica.report.status);
   replica.is_unresponsive = false;
-  replica.channel->send(CurrentBallot{get_stored_ballot()});
+  replica.channel->send(CurrentBallot{get_stored_ballot(), is_state_confirmed_});
   detector_.raise_persisted_lsn(node_id_, report.status.persisted_lsn);
   detector_.record_presence(node_id_, has_reporting_quorum());
   if (report.status.is_serving) detector_.record_primary_report(node_id_);
   if (report.status.ballot > keeper_.get_state().ballots[node_id_].ballot) {
     keeper_.modify_state().ballots[node_id_].ballot = std::min(report.status.ballot, kMaxBallot);
   }
+  if (has_reporting_quorum()) confirm_state();
   advance();
+}
+
+// Until then a restarted replica follows nobody. With an old ballot from this manager, it could
+// give a deposed primary a majority (S14).
+void NodeSupervisor::confirm_state() {
+  if (is_state_confirmed_ || std::exchange(is_confirming_state_, true)) return;
+  keeper_.run_when_stored([this] {
+    is_state_confirmed_ = true;
+    announce_ballot();
+  });
+}
+
+void NodeSupervisor::announce_ballot() {
+  announced_ballot_ = get_stored_ballot();
+  for (ReplicaView& replica : replicas_) {
+    if (replica.channel == nullptr) continue;
+    replica.channel->send(CurrentBallot{announced_ballot_, is_state_confirmed_});
+  }
 }
 
 void NodeSupervisor::handle_stored_ballot() {
   if (announced_ballot_ == get_stored_ballot()) return;
-  announced_ballot_ = get_stored_ballot();
-  for (ReplicaView& replica : replicas_) {
-    if (replica.channel != nullptr) replica.channel->send(CurrentBallot{announced_ballot_});
-  }
+  announce_ballot();
   advance();
 }
 
 void NodeSupervisor::advance() {
   const Ballot ballot = keeper_.get_state().ballots[node_id_].ballot;
-  if (host_.is_adopting_state() || ballot != get_stored_ballot()) return;
+  if (ballot != get_stored_ballot()) return;
+  // A majority of voters has all that concerns this node, so it need not wait for other nodes.
+  if (host_.is_adopting_state() && find_attached_quorum() != QuorumKind::kVoters) return;
   if (open_ballot_ != 0 && open_ballot_ == ballot) return finish_election();
   if (has_primary_with_majority()) {
     promoted_index_.reset();
@@ -353,6 +373,7 @@ Status NodeSupervisor::force_recovery() {
   }
   spdlog::warn("recovery is forced: node_id={}", node_id_);
   is_forced_ = true;
+  confirm_state();
   advance();
   return {};
 }
@@ -375,6 +396,10 @@ NodeStatus NodeSupervisor::get_status() const {
 
   if (is_serving) {
     status.wait_reason = "the primary has no quorum: " + describe_missing_replicas(status.replicas);
+    if (!is_state_confirmed_) {
+      status.wait_reason +=
+          "; since the manager has restarted too, the missing replica must return or be replaced";
+    }
   } else if (primary_index && status.replicas[*primary_index].has_primary && !has_lost_primary()) {
     status.wait_reason = "a new primary is waiting for a majority to have its log";
   } else if (find_quorum(status.replicas, is_forced_) == QuorumKind::kNone) {

@@ -19,14 +19,15 @@ class NodeSupervisor {
   class Host {
    public:
     virtual ~Host() = default;
-    // Returns whether the replicas may still have a newer failure log or ballot than the manager.
+    // Returns whether the replicas may still be connecting to a manager that has just started.
     virtual bool is_adopting_state() const = 0;
     virtual bool is_stopping() const = 0;
   };
 
   // The node must be in the keeper's stored membership. The references must outlive the supervisor.
+  // `may_be_old`: the node may have had a higher ballot than the stored one.
   NodeSupervisor(NodeId node_id, const ManagerOptions& options, Scheduler& scheduler,
-                 StateKeeper& keeper, OldDiskDetector& detector, Host& host);
+                 StateKeeper& keeper, OldDiskDetector& detector, Host& host, bool may_be_old);
 
   // Returns the index of the replica at `address` in the stored membership.
   std::optional<size_t> find_replica(const std::string& address) const;
@@ -44,6 +45,8 @@ class NodeSupervisor {
   // Returns whether the attached replicas include a holder of every replicated record and of every
   // ballot that had a primary: they are all replicas, or a majority of voters.
   bool has_reporting_quorum() const;
+  // Returns whether the stored state certainly has the node's highest ballot and all its entries.
+  bool is_state_confirmed() const { return is_state_confirmed_; }
   Status force_recovery();
   NodeStatus get_status() const;
 
@@ -74,6 +77,8 @@ class NodeSupervisor {
   std::optional<std::string> find_missing_updates() const;
   std::string describe_missing_replicas(std::span<const ReplicaStatus> statuses) const;
 
+  void confirm_state();
+  void announce_ballot();
   void append_failure_entry();
   void start_election();
   void finish_election();
@@ -92,6 +97,8 @@ class NodeSupervisor {
   Host& host_;
   std::vector<ReplicaView> replicas_;
   Ballot announced_ballot_ = 0;
+  bool is_state_confirmed_;
+  bool is_confirming_state_ = false;
   TimePoint last_attach_time_;
   bool is_forced_ = false;
 

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "manager/graceful_stop.h"
+#include "manager/state_adoption.h"
 
 namespace minitx {
 
@@ -14,7 +15,7 @@ ReplicaDirectory::Session::Session(ReplicaDirectory& directory, SessionId id)
           [&directory, id](ByteView message) {
             directory.sessions_.at(id).last_message_time = directory.scheduler_.get_time();
             return dispatch_message<Report, PollReply, DataLossReport, Registration, FailureEntries,
-                                    Membership>(message, [&](const auto& decoded) {
+                                    ReplicaState>(message, [&](const auto& decoded) {
               return directory.handle_message(id, decoded);
             });
           },
@@ -22,12 +23,11 @@ ReplicaDirectory::Session::Session(ReplicaDirectory& directory, SessionId id)
       last_message_time(directory.scheduler_.get_time()) {}
 
 ReplicaDirectory::ReplicaDirectory(const ManagerOptions& options, Scheduler& scheduler,
-                                   StateKeeper& keeper, bool may_be_old,
-                                   FatalErrorCallback on_fatal_error)
+                                   StateKeeper& keeper)
     : options_(options),
       scheduler_(scheduler),
       keeper_(keeper),
-      on_fatal_error_(std::move(on_fatal_error)),
+      inherited_node_count_(keeper.get_state().membership.nodes.size()),
       detector_(options, scheduler, keeper,
                 [this](NodeId node_id, Task on_done) {
                   poll_persisted_lsn(node_id, std::move(on_done));
@@ -37,19 +37,21 @@ ReplicaDirectory::ReplicaDirectory(const ManagerOptions& options, Scheduler& sch
       sweep_timer_(scheduler),
       poll_timer_(scheduler) {
   add_supervisors();
-  if (may_be_old) {
-    adoption_timer_.start_after(options.adoption_timeout, [this] { advance_supervisors(); });
-    min_adoption_timer_.start_after(options.min_adoption_time, [this] {
-      if (!adoption_timer_.is_pending() || !has_enough_reports()) return;
-      adoption_timer_.cancel();
-      advance_supervisors();
-    });
-  }
+  adoption_timer_.start_after(options.adoption_timeout, [this] { advance_supervisors(); });
+  min_adoption_timer_.start_after(options.min_adoption_time, [this] {
+    if (!adoption_timer_.is_pending() || !has_enough_reports()) return;
+    adoption_timer_.cancel();
+    advance_supervisors();
+  });
   close_silent_sessions();
 }
 
-bool ReplicaDirectory::is_adopting_state() const {
-  return adoption_timer_.is_pending() || !ahead_sessions_.empty();
+std::optional<NodeId> ReplicaDirectory::find_unconfirmed_node() const {
+  const auto found = std::ranges::find_if_not(supervisors_, &NodeSupervisor::is_state_confirmed);
+  if (found == supervisors_.end() && supervisors_.size() >= inherited_node_count_) {
+    return std::nullopt;
+  }
+  return found - supervisors_.begin();
 }
 
 bool ReplicaDirectory::has_enough_reports() const {
@@ -71,7 +73,7 @@ void ReplicaDirectory::add_supervisors() {
   for (NodeId node_id = supervisors_.size(); node_id < nodes.size(); ++node_id) {
     detector_.add_node(node_id);
     supervisors_.emplace_back(node_id, options_, scheduler_, keeper_, detector_,
-                              static_cast<Host&>(*this));
+                              static_cast<Host&>(*this), node_id < inherited_node_count_);
     replica_count_ += nodes[node_id].replicas.size();
   }
 }
@@ -92,7 +94,27 @@ bool ReplicaDirectory::handle_message(SessionId id, const Registration& registra
   Session& session = sessions_.at(id);
   if (session.registration) return false;
   session.registration = registration;
+  const ClusterState& state = keeper_.get_state();
+  const Hello& hello = session.hello;
+  session.awaits_replica_state =
+      state.failure_log.find_common_epoch(hello.failure_log) < hello.failure_log.epoch ||
+      hello.node_id >= state.membership.nodes.size() ||
+      registration.image_bytes > state.membership.nodes[hello.node_id].size_bytes ||
+      (registration.membership_digest != 0 &&
+       registration.membership_digest != get_membership_digest());
+  if (session.awaits_replica_state) {
+    session.channel.send(GetReplicaState{state.failure_log.create_summary()});
+  }
   return true;
+}
+
+// Cached, because thousands of replicas register at once.
+uint64_t ReplicaDirectory::get_membership_digest() {
+  const Membership& membership = keeper_.get_stored_state().membership;
+  if (std::exchange(digest_version_, membership.version) != membership.version) {
+    membership_digest_ = compute_membership_digest(membership);
+  }
+  return membership_digest_;
 }
 
 bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
@@ -103,14 +125,7 @@ bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
     if (report.status.is_stopping && !is_adopting_state()) answer_stopping_replica(session);
     return true;
   }
-  if (std::exchange(session.report, report)) return true;
-  const ClusterState& state = keeper_.get_state();
-  if (is_ahead(session, state)) {
-    ahead_sessions_.insert(id);
-    session.channel.send(GetNewerState{state.failure_log.get_epoch(), state.membership.version});
-  } else {
-    resume_admission(id);
-  }
+  if (!std::exchange(session.report, report)) schedule_admission(id);
   return true;
 }
 
@@ -122,50 +137,47 @@ void ReplicaDirectory::answer_stopping_replica(Session& session) {
 }
 
 bool ReplicaDirectory::handle_message(SessionId id, const FailureEntries& entries) {
-  if (!ahead_sessions_.contains(id)) return true;
-  ClusterState& state = keeper_.modify_state();
-  const Status status = state.failure_log.merge_entries(entries.start_epoch, entries.entries);
-  if (status.code() == StatusCode::kCorruption) report_divergence(status);
-  if (!status.ok()) return false;
-  resume_admission(id);
+  const Session& session = sessions_.at(id);
+  if (!session.registration) return false;
+  // The ReplicaState will have these entries, and the earlier ones too.
+  return session.awaits_replica_state || check_adoption(id, adopt_entries(entries));
+}
+
+bool ReplicaDirectory::handle_message(SessionId id, const ReplicaState& replica_state) {
+  Session& session = sessions_.at(id);
+  if (!std::exchange(session.awaits_replica_state, false)) return false;
+  const size_t old_node_count = keeper_.get_state().membership.nodes.size();
+  Status status = adopt_entries(replica_state.failure_entries);
+  if (status.ok()) status = adopt_membership(replica_state.membership, keeper_);
+  if (status.ok()) {
+    status = adopt_image_size(session.hello.node_id, session.registration->image_bytes, keeper_);
+  }
+  const size_t node_count = keeper_.get_state().membership.nodes.size();
+  if (node_count > old_node_count) inherited_node_count_ = node_count;
+  if (!check_adoption(id, status)) return false;
+  schedule_admission(id);
   return true;
 }
 
-bool ReplicaDirectory::handle_message(SessionId id, const Membership& membership) {
-  if (!ahead_sessions_.contains(id)) return true;
-  ClusterState& state = keeper_.modify_state();
-  if (membership.version > state.membership.version) {
-    // Nodes are never removed, and keep their replica count.
-    const std::vector<NodeConfig>& nodes = state.membership.nodes;
-    const auto has_same_count = [](const NodeConfig& first, const NodeConfig& second) {
-      return first.replicas.size() == second.replicas.size();
-    };
-    if (membership.nodes.size() < nodes.size() ||
-        !std::equal(nodes.begin(), nodes.end(), membership.nodes.begin(), has_same_count)) {
-      return false;
-    }
-    state.membership = membership;
-    state.ballots.resize(membership.nodes.size());
+// Entries that contradict each other prove that a node has served from an old disk.
+Status ReplicaDirectory::adopt_entries(const FailureEntries& message) {
+  MINITX_RETURN_IF_ERROR(adopt_failure_entries(message, keeper_));
+  std::vector<KnownLsn> end_lsns;
+  for (const FailureEntry& entry : message.entries) {
+    if (entry.node_id < supervisors_.size()) end_lsns.push_back({entry.node_id, entry.end_lsn});
   }
-  resume_admission(id);
-  return true;
+  raise_persisted_lsns(end_lsns);
+  return {};
 }
 
-bool ReplicaDirectory::is_ahead(const Session& session, const ClusterState& state) const {
-  return session.hello.failure_epoch > state.failure_log.get_epoch() ||
-         session.registration->membership_version > state.membership.version;
+bool ReplicaDirectory::check_adoption(SessionId id, const Status& status) {
+  if (!status.ok()) send_refusal(sessions_.at(id).channel.get_connection(), status);
+  return status.ok();
 }
 
-void ReplicaDirectory::resume_admission(SessionId id) {
-  if (is_ahead(sessions_.at(id), keeper_.get_state())) return;
-  if (ahead_sessions_.contains(id)) {
-    ClusterState& state = keeper_.modify_state();
-    for (NodeId node_id = 0; node_id < state.ballots.size(); ++node_id) {
-      const FailureEntry* entry = state.failure_log.find_latest_entry(node_id);
-      Ballot& ballot = state.ballots[node_id].ballot;
-      if (entry != nullptr) ballot = std::max(ballot, entry->ballot);
-    }
-  }
+void ReplicaDirectory::schedule_admission(SessionId id) {
+  const Session& session = sessions_.at(id);
+  if (session.awaits_replica_state || !session.report) return;
   // A deposed leader must not give a restarted replica an old ballot (S14).
   keeper_.run_when_stored([this, id] { admit_session(id); });
 }
@@ -175,12 +187,6 @@ void ReplicaDirectory::admit_session(SessionId id) {
   if (found == sessions_.end() || found->second.replica_index) return;
   const Session& session = found->second;
   const Hello& hello = session.hello;
-  if (const Status status = check_chain_hash(hello, keeper_.get_stored_state().failure_log);
-      !status.ok()) {
-    report_divergence(make_error(status.code(), "{} replica_address={}", status.message(),
-                                 session.registration->address));
-    return close_session(id);
-  }
   const bool was_adopting = is_adopting_state();
   const std::optional<size_t> replica_index =
       hello.node_id < supervisors_.size()
@@ -191,7 +197,6 @@ void ReplicaDirectory::admit_session(SessionId id) {
   } else {
     refuse_session(id);
   }
-  ahead_sessions_.erase(id);
   if (adoption_timer_.is_pending() && has_enough_reports()) adoption_timer_.cancel();
   if (was_adopting && !is_adopting_state()) advance_supervisors();
 }
@@ -209,8 +214,8 @@ void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
 
   const ClusterState& state = keeper_.get_stored_state();
   send_failure_entries(session.channel.get_connection(), state.failure_log,
-                       session.hello.failure_epoch);
-  if (session.registration->membership_version < state.membership.version) {
+                       session.hello.failure_log);
+  if (session.registration->membership_digest != get_membership_digest()) {
     session.channel.send(state.membership);
   }
   NodeSupervisor& supervisor = supervisors_[session.hello.node_id];
@@ -221,7 +226,8 @@ void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
 void ReplicaDirectory::refuse_session(SessionId id) {
   Session& session = sessions_.at(id);
   // The replica may belong to a membership that this manager is yet to adopt.
-  const StatusCode code = is_adopting_state() ? StatusCode::kUnavailable : StatusCode::kNotFound;
+  const StatusCode code =
+      find_unconfirmed_node() ? StatusCode::kUnavailable : StatusCode::kNotFound;
   send_refusal(session.channel.get_connection(),
                make_error(code, "the replica is not a member of the cluster: node_id={} address={}",
                           session.hello.node_id, session.registration->address));
@@ -236,7 +242,6 @@ void ReplicaDirectory::close_session(SessionId id) {
     attached_sessions_.erase({node_id, *replica_index});
     supervisors_[node_id].detach_replica(*replica_index);
   }
-  if (ahead_sessions_.erase(id) != 0) advance_supervisors();
   remove_from_poll(id);
 }
 
@@ -249,11 +254,6 @@ void ReplicaDirectory::close_silent_sessions() {
   }
   for (const SessionId id : silent_ids) close_session(id);
   sweep_timer_.start_after(options_.replica_timeout / 2, [this] { close_silent_sessions(); });
-}
-
-// A deposed leader's unstored entries diverge too; only the real leader stops.
-void ReplicaDirectory::report_divergence(const Status& error) {
-  keeper_.run_when_stored([this, error] { on_fatal_error_(error); });
 }
 
 void ReplicaDirectory::handle_stored_change(const StateChange& change,

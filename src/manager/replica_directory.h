@@ -12,12 +12,8 @@ namespace minitx {
 
 class ReplicaDirectory final : private NodeSupervisor::Host {
  public:
-  using FatalErrorCallback = absl::AnyInvocable<void(Status)>;
-
-  // `may_be_old`: elect no primary until the replicas have reported, as ManagerOptions describes.
   // The references must outlive the directory.
-  ReplicaDirectory(const ManagerOptions& options, Scheduler& scheduler, StateKeeper& keeper,
-                   bool may_be_old, FatalErrorCallback on_fatal_error);
+  ReplicaDirectory(const ManagerOptions& options, Scheduler& scheduler, StateKeeper& keeper);
 
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   // `messages` describe `change`, and go to every replica.
@@ -27,7 +23,10 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // Starts no further failback, since the manager could exit before its election.
   void prepare_stop() { is_stopping_ = true; }
 
-  bool is_adopting_state() const override;
+  bool is_adopting_state() const override { return adoption_timer_.is_pending(); }
+  // Returns a node whose replicas may have failure entries or membership changes that this manager
+  // has not heard of.
+  std::optional<NodeId> find_unconfirmed_node() const;
   bool is_stopping() const override { return is_stopping_; }
   // Precondition: the node is in the stored membership.
   NodeSupervisor& get_supervisor(NodeId node_id) { return supervisors_[node_id]; }
@@ -42,6 +41,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
     MessageChannel channel;
     Hello hello;
     std::optional<Registration> registration;
+    bool awaits_replica_state = false;
     // The latest report, while the session is not attached.
     std::optional<Report> report;
     // Set once the session is attached to its node's supervisor.
@@ -56,16 +56,18 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // Returns false if a node id is invalid.
   bool raise_persisted_lsns(std::span<const KnownLsn> known_lsns);
   bool handle_message(SessionId id, const FailureEntries& entries);
-  bool handle_message(SessionId id, const Membership& membership);
+  bool handle_message(SessionId id, const ReplicaState& replica_state);
+  Status adopt_entries(const FailureEntries& message);
   void answer_stopping_replica(Session& session);
-  bool is_ahead(const Session& session, const ClusterState& state) const;
-  void resume_admission(SessionId id);
+  // Refuses the replica, and returns false, unless `status` is ok.
+  bool check_adoption(SessionId id, const Status& status);
+  uint64_t get_membership_digest();
+  void schedule_admission(SessionId id);
   void admit_session(SessionId id);
   void attach_session(SessionId id, size_t replica_index);
   void refuse_session(SessionId id);
   void close_session(SessionId id);
   void close_silent_sessions();
-  void report_divergence(const Status& error);
   bool has_enough_reports() const;
   void add_supervisors();
   void advance_supervisors();
@@ -79,7 +81,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   const ManagerOptions& options_;
   Scheduler& scheduler_;
   StateKeeper& keeper_;
-  FatalErrorCallback on_fatal_error_;
+  // Nodes with a lower id were not added by this manager, and may have a newer state.
+  size_t inherited_node_count_;
   OldDiskDetector detector_;
   std::deque<NodeSupervisor> supervisors_;
   size_t replica_count_ = 0;
@@ -89,8 +92,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   std::map<SessionId, Session> sessions_;
   // By node id and replica index.
   std::map<std::pair<NodeId, size_t>, SessionId> attached_sessions_;
-  // Sessions whose newer failure log or membership is not stored yet.
-  std::set<SessionId> ahead_sessions_;
+  uint64_t digest_version_ = 0;
+  uint64_t membership_digest_ = 0;
   Timer adoption_timer_;
   Timer min_adoption_timer_;
   Timer sweep_timer_;

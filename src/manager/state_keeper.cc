@@ -36,7 +36,6 @@ void StateKeeper::watch_leader() {
   store_.load_version([this](StatusOr<uint64_t> version) {
     if (!version.ok()) return retry_after_error(version.status());
     if (*version != version_) {
-      has_seen_leader_ = version_ != 0 && *version > version_;
       version_ = *version;
       version_time_ = scheduler_.get_time();
     }
@@ -110,7 +109,7 @@ void StateKeeper::run_next_operation() {
 void StateKeeper::finish_write() {
   apply_change(change_, stored_state_);
   if (!std::exchange(is_leader_, true)) {
-    observer_.handle_leadership_gain(!has_seen_leader_);
+    observer_.handle_leadership_gain();
   } else if (!change_.is_empty()) {
     observer_.handle_stored_change(change_);
   }

@@ -17,8 +17,8 @@ class StateKeeper {
   class Observer {
    public:
     virtual ~Observer() = default;
-    // `may_be_old`: the store was not seen in use, so it may have been restored from a backup.
-    virtual void handle_leadership_gain(bool may_be_old) = 0;
+    // The state may be old or empty: no store can prove that it was not reverted.
+    virtual void handle_leadership_gain() = 0;
     // Unstored changes and the tasks that wait for them are dropped.
     virtual void handle_leadership_loss() = 0;
     virtual void handle_stored_change(const StateChange& change) = 0;
@@ -63,7 +63,6 @@ class StateKeeper {
 
   bool is_stopped_ = false;
   bool is_leader_ = false;
-  bool has_seen_leader_ = false;
   uint64_t version_ = 0;
   // When version_ was first seen.
   TimePoint version_time_;

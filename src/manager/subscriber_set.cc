@@ -10,10 +10,7 @@ constexpr Duration kProbeLifetime = 2s;
 
 void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
                                       const ClusterState& state) {
-  if (const Status status = check_chain_hash(hello, state.failure_log); !status.ok()) {
-    return send_refusal(*connection, status);
-  }
-  send_failure_entries(*connection, state.failure_log, hello.failure_epoch);
+  send_failure_entries(*connection, state.failure_log, hello.failure_log);
   send_message(*connection, state.membership);
   const auto subscriber = subscribers_.emplace(subscribers_.begin());
   const auto on_message = [this, subscriber](ByteView message) {

@@ -16,7 +16,7 @@ class SubscriberSet {
   SubscriberSet(Scheduler& scheduler, OldDiskDetector& detector)
       : scheduler_(scheduler), detector_(detector) {}
 
-  // Sends the part of `state` that the subscriber lacks, or refuses it if its failure log diverges.
+  // Sends the part of `state` that the subscriber lacks.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
                          const ClusterState& state);
   // A broadcast to 4,000 subscribers takes over 100 ms, so it starts with those that have waited

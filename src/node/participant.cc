@@ -36,10 +36,8 @@ Participant::Participant(NodeId node_id, const ClusterConfig& config, const Fail
       executor_(context_, links_, replies_, writer_, resolver_),
       collector_(context_, links_),
       last_token_(make_lsn(log.get_ballot(), 0)) {
-  const FailureEpoch known_epoch =
-      std::min(state.get_failure_log().get_epoch(), failure_log.get_epoch());
-  const std::span<const FailureEntry> entries = failure_log.get_entries_after(known_epoch);
-  const Status status = merge_failure_entries({known_epoch, {entries.begin(), entries.end()}});
+  const Status status = merge_failure_entries(copy_entries_after(
+      failure_log, failure_log.find_common_epoch(state.get_failure_log().create_summary())));
   MINITX_CHECK(status.ok(), "{}", status.message());
   writer_.record_persisted_lsn(node_id, log.get_persisted_lsn());
   writer_.log_known_watermarks();
@@ -92,12 +90,8 @@ void Participant::roll_back_lost_work() {
 }
 
 void Participant::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
-  const FailureLog& failure_log = context_.state.get_failure_log();
-  if (const Status status = check_chain_hash(hello, failure_log); !status.ok()) {
-    return send_refusal(*connection, status);
-  }
   if (is_deposed()) {
-    send_failure_entries(*connection, failure_log, hello.failure_epoch);
+    send_failure_entries(*connection, context_.state.get_failure_log(), hello.failure_log);
     return send_refusal(*connection, {StatusCode::kUnavailable, "the replica is not the primary"});
   }
   const Token token = ++last_token_;
@@ -115,7 +109,7 @@ void Participant::accept_connection(std::unique_ptr<Connection> connection, cons
 void Participant::send_welcome(InboundConnection& connection) {
   connection.reported_lsn = context_.get_persisted_lsn();
   connection.get_channel().send(Welcome{connection.get_token(),
-                                        context_.state.get_failure_log().get_epoch(),
+                                        context_.state.get_failure_log().create_summary(),
                                         connection.reported_lsn});
 }
 
@@ -123,9 +117,7 @@ Status Participant::merge_failure_entries(const FailureEntries& message) {
   const FailureLog& failure_log = context_.state.get_failure_log();
   const auto entries = failure_log.find_missing_entries(message.start_epoch, message.entries);
   if (!entries.ok() || entries->empty()) return entries.status();
-  context_.apply_record(
-      FailuresRecord{{failure_log.get_epoch(), {entries->begin(), entries->end()}}},
-      Urgency::kLazy);
+  context_.apply_record(FailuresRecord{{failure_log.get_epoch(), *entries}}, Urgency::kLazy);
   if (is_deposed()) close_connections();
   if (is_serving_) roll_back_lost_work();
   links_.follow_failure_entries(*entries);
@@ -187,8 +179,11 @@ void Participant::handle_message(InboundConnection& connection, ByteView message
       (!is_serving_ && get_message_type(message) == Query::kType)) {
     status = postpone_message(token, message, entries);
   } else if (entries) {
-    connection.get_channel().raise_peer_epoch(entries->start_epoch + entries->entries.size());
     status = merge_failure_entries(*entries);
+    // The entries may have deposed this primary, which closes its connections.
+    if (InboundConnection* sender = find_connection(connections_, token)) {
+      sender->get_channel().record_peer_entries(*entries);
+    }
   } else if (!is_serving_ || !dispatch_message(connection, message)) {
     status = make_error(StatusCode::kInvalidArgument, "malformed message: type={} message_bytes={}",
                         get_message_type(message), message.size());
@@ -206,10 +201,13 @@ void Participant::refuse_connection(Token token, const Status& reason) {
 bool Participant::must_postpone(InboundConnection& connection,
                                 const std::optional<FailureEntries>& entries) {
   if (postponed_.has_messages(connection.get_token())) return true;
-  return entries &&
-         connection.get_channel().get_connection().get_peer_credential() == Credential::kClient &&
-         entries->start_epoch + entries->entries.size() >
-             context_.state.get_failure_log().get_epoch();
+  if (!entries ||
+      connection.get_channel().get_connection().get_peer_credential() != Credential::kClient) {
+    return false;
+  }
+  const auto missing_entries =
+      context_.state.get_failure_log().find_missing_entries(entries->start_epoch, entries->entries);
+  return !missing_entries.ok() || !missing_entries->empty();
 }
 
 Status Participant::postpone_message(Token token, ByteView message,

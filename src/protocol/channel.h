@@ -32,8 +32,16 @@ class Channel {
       : connection_(std::move(connection)), durability_(durability), scheduler_(scheduler) {}
 
   Connection& get_connection() { return *connection_; }
-  // Records that the peer has at least `epoch` failure entries.
-  void raise_peer_epoch(FailureEpoch epoch) { peer_epoch_ = std::max(peer_epoch_, epoch); }
+  // These tell which failure entries the peer has: those that `summary` describes, those that it
+  // has sent, which must be merged by now, or presumably the first `epoch` ones.
+  void set_peer_log(const FailureLogSummary& summary) {
+    peer_epoch_ = durability_.get_failure_log().find_common_epoch(summary);
+  }
+  void record_peer_entries(const FailureEntries& message) {
+    peer_epoch_ = std::max(peer_epoch_, durability_.get_failure_log().find_common_epoch(
+                                            message.start_epoch, message.entries));
+  }
+  void assume_peer_epoch(FailureEpoch epoch) { peer_epoch_ = epoch; }
   // These make each message carry the version of `membership`, or follow a copy of `membership` if
   // the peer's last message carried an older version. `membership` must outlive the channel.
   void report_membership_version(const Membership& membership) {

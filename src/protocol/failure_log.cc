@@ -3,18 +3,46 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/errors.h"
 
 namespace minitx {
 namespace {
 
-uint64_t compute_chain_hash(const FailureEntry& entry, uint64_t previous_hash) {
+uint64_t compute_entry_hash(const FailureEntry& entry) {
   const Bytes encoded = encode(entry.node_id, entry.ballot, entry.end_lsn, entry.primary_address);
-  return XXH3_64bits_withSeed(encoded.data(), encoded.size(), previous_hash);
+  return XXH3_64bits(encoded.data(), encoded.size());
 }
 
 }  // namespace
+
+FailureLogSummary FailureLog::create_summary() const {
+  FailureLogSummary summary{get_epoch()};
+  for (uint64_t distance = 0; distance < get_epoch(); distance = 2 * distance + 1) {
+    summary.digests.push_back(get_digest(get_epoch() - distance));
+  }
+  return summary;
+}
+
+FailureEpoch FailureLog::find_common_epoch(const FailureLogSummary& summary) const {
+  uint64_t distance = 0;
+  for (const uint64_t digest : summary.digests) {
+    if (distance >= summary.epoch) break;
+    const FailureEpoch epoch = summary.epoch - distance;
+    if (epoch <= get_epoch() && get_digest(epoch) == digest) return epoch;
+    distance = 2 * distance + 1;
+  }
+  return 0;
+}
+
+FailureEpoch FailureLog::find_common_epoch(FailureEpoch start_epoch,
+                                           std::span<const FailureEntry> entries) const {
+  const uint64_t epoch = uint64_t{start_epoch} + entries.size();
+  const bool is_common =
+      !entries.empty() && epoch <= get_epoch() && get_digest(epoch) == entries.back().digest;
+  return is_common ? epoch : 0;
+}
 
 const FailureEntry* FailureLog::find_latest_entry(NodeId node_id) const {
   if (node_id >= entry_indexes_.size() || entry_indexes_[node_id].empty()) return nullptr;
@@ -32,34 +60,42 @@ bool FailureLog::is_lost(NodeId node_id, Lsn lsn) const {
 }
 
 void FailureLog::append_entry(FailureEntry entry) {
-  entry.chain_hash = compute_chain_hash(entry, get_chain_hash(get_epoch()));
+  // A new marker, or one that version 0.2.1 stored, needs contents that no other entry has.
+  if (entry.node_id == kMarkerNodeId && entry.ballot == 0 && entry.end_lsn == 0) {
+    entry.end_lsn = get_epoch() + 1;
+  }
+  const uint64_t entry_hash = compute_entry_hash(entry);
+  entry_hashes_.insert(entry_hash);
+  entry.digest = get_digest(get_epoch()) + entry_hash;
   if (entry.node_id != kMarkerNodeId) {
     if (entry.node_id >= entry_indexes_.size()) entry_indexes_.resize(entry.node_id + 1);
-    entry_indexes_[entry.node_id].push_back(get_epoch());
+    std::vector<uint32_t>& indexes = entry_indexes_[entry.node_id];
+    const auto position = std::partition_point(indexes.begin(), indexes.end(), [&](uint32_t index) {
+      const FailureEntry& other = entries_[index];
+      return std::tie(other.ballot, other.end_lsn) <= std::tie(entry.ballot, entry.end_lsn);
+    });
+    indexes.insert(position, get_epoch());
   }
   entries_.push_back(std::move(entry));
 }
 
-StatusOr<std::span<const FailureEntry>> FailureLog::find_missing_entries(
+StatusOr<std::vector<FailureEntry>> FailureLog::find_missing_entries(
     FailureEpoch start_epoch, std::span<const FailureEntry> entries) const {
   if (start_epoch > get_epoch()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "failure log has a gap: start_epoch={} local_epoch={}", start_epoch,
                       get_epoch());
   }
-  uint64_t chain_hash = get_chain_hash(start_epoch);
-  FailureEpoch epoch = start_epoch;
+  std::vector<FailureEntry> missing_entries;
   for (const FailureEntry& entry : entries) {
-    chain_hash = compute_chain_hash(entry, chain_hash);
-    ++epoch;
-    const bool is_valid = entry.node_id < kMaxNodeCount || entry.node_id == kMarkerNodeId;
-    if (!is_valid || entry.chain_hash != chain_hash ||
-        (epoch <= get_epoch() && get_chain_hash(epoch) != chain_hash)) {
+    if (entry.node_id >= kMaxNodeCount && entry.node_id != kMarkerNodeId) {
       return make_error(StatusCode::kCorruption,
-                        "failure logs diverge: failure_epoch={} node_id={}", epoch, entry.node_id);
+                        "failure entry out of range: node_id={} max_node_count={}", entry.node_id,
+                        kMaxNodeCount);
     }
+    if (!entry_hashes_.contains(compute_entry_hash(entry))) missing_entries.push_back(entry);
   }
-  return entries.subspan(std::min<size_t>(entries.size(), get_epoch() - start_epoch));
+  return missing_entries;
 }
 
 Status FailureLog::merge_entries(FailureEpoch start_epoch, std::span<const FailureEntry> entries) {

@@ -1,6 +1,13 @@
-// The cluster-wide, append-only list of restarts and failovers. It tells which points are lost,
-// and where each node's primary is.
+// The cluster's restarts and failovers. They tell which points are lost, and where each node's
+// primary is.
+//
+// The log is a set that only grows, and each copy keeps it in the order of arrival. That order is
+// the same everywhere unless a manager that had lost its state appended entries before it heard of
+// earlier ones. Such copies merge by union, because the meaning of an entry depends only on the
+// entries of its own node, and a manager has those before it elects that node's primary.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <span>
 #include <string>
@@ -24,9 +31,17 @@ struct FailureEntry {
   // The last record of the surviving log that does not start a ballot, or 0. It is persisted.
   Lsn end_lsn = 0;
   std::string primary_address;
-  // Covers this entry and all earlier ones.
-  uint64_t chain_hash = 0;
-  MINITX_FIELDS(node_id, ballot, end_lsn, primary_address, chain_hash)
+  // FailureLog::get_digest after this entry, in the copy that sent it.
+  uint64_t digest = 0;
+  MINITX_FIELDS(node_id, ballot, end_lsn, primary_address, digest)
+};
+
+// Lets the owner of another copy find the entries that this copy may lack.
+struct FailureLogSummary {
+  FailureEpoch epoch = 0;
+  // The digests of the log without its last 0, 1, 3, 7, ... entries.
+  std::vector<uint64_t> digests;
+  MINITX_FIELDS(epoch, digests)
 };
 
 class FailureLog {
@@ -36,11 +51,19 @@ class FailureLog {
   std::span<const FailureEntry> get_entries_after(FailureEpoch epoch) const {
     return std::span(entries_).subspan(epoch);
   }
-  // Returns the hash of the first `epoch` entries. Precondition: epoch <= get_epoch().
-  uint64_t get_chain_hash(FailureEpoch epoch) const {
-    return epoch == 0 ? 0 : entries_[epoch - 1].chain_hash;
+  // Returns a hash of the first `epoch` entries that does not depend on their order.
+  // Precondition: epoch <= get_epoch().
+  uint64_t get_digest(FailureEpoch epoch) const {
+    return epoch == 0 ? 0 : entries_[epoch - 1].digest;
   }
-  // Returns the newest entry of `node_id`, or nullptr. Appending invalidates the pointer.
+  FailureLogSummary create_summary() const;
+  // These return a number of leading entries that the other copy certainly has: the copy that
+  // `summary` describes, or the one in which `entries` follow the first `start_epoch`.
+  FailureEpoch find_common_epoch(const FailureLogSummary& summary) const;
+  FailureEpoch find_common_epoch(FailureEpoch start_epoch,
+                                 std::span<const FailureEntry> entries) const;
+  // Returns the entry of `node_id` with the highest ballot, or nullptr. Appending invalidates the
+  // pointer.
   const FailureEntry* find_latest_entry(NodeId node_id) const;
   // Returns the epoch that `entry`, an element of this log, has started.
   FailureEpoch get_entry_epoch(const FailureEntry& entry) const {
@@ -48,19 +71,20 @@ class FailureLog {
   }
   bool is_lost(NodeId node_id, Lsn lsn) const;
 
-  // Sets the entry's chain_hash and appends it. Only the manager creates entries.
+  // Sets the entry's digest and appends it. Only the manager creates entries.
   void append_entry(FailureEntry entry);
 
-  // Checks `entries`, which follow the first `start_epoch` entries of another copy, and returns
-  // those that this copy lacks. Fails with kCorruption if the copies diverge or an entry is
-  // invalid, and with kFailedPrecondition if start_epoch > get_epoch().
-  StatusOr<std::span<const FailureEntry>> find_missing_entries(
+  // Returns those of `entries` that this copy lacks. They follow the first `start_epoch` entries of
+  // another copy, all of which this copy must have. Fails with kCorruption if an entry is invalid,
+  // and with kFailedPrecondition if start_epoch > get_epoch().
+  StatusOr<std::vector<FailureEntry>> find_missing_entries(
       FailureEpoch start_epoch, std::span<const FailureEntry> entries) const;
   // Appends the result of find_missing_entries.
   Status merge_entries(FailureEpoch start_epoch, std::span<const FailureEntry> entries);
 
  private:
   std::vector<FailureEntry> entries_;
+  absl::flat_hash_set<uint64_t> entry_hashes_;
   // For each node, the indexes of its entries, in ballot order.
   std::vector<std::vector<uint32_t>> entry_indexes_;
 };

@@ -38,20 +38,15 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
   return *hello;
 }
 
-Status check_chain_hash(const Hello& hello, const FailureLog& failure_log) {
-  if (hello.failure_epoch > failure_log.get_epoch() ||
-      hello.chain_hash == failure_log.get_chain_hash(hello.failure_epoch)) {
-    return {};
-  }
-  return make_error(StatusCode::kCorruption, "failure logs diverge: failure_epoch={}",
-                    hello.failure_epoch);
+FailureEntries copy_entries_after(const FailureLog& failure_log, FailureEpoch epoch) {
+  const std::span<const FailureEntry> entries = failure_log.get_entries_after(epoch);
+  return {epoch, {entries.begin(), entries.end()}};
 }
 
 void send_failure_entries(Connection& connection, const FailureLog& failure_log,
                           FailureEpoch peer_epoch) {
   if (peer_epoch >= failure_log.get_epoch()) return;
-  const std::span<const FailureEntry> entries = failure_log.get_entries_after(peer_epoch);
-  send_message(connection, FailureEntries{peer_epoch, {entries.begin(), entries.end()}});
+  send_message(connection, copy_entries_after(failure_log, peer_epoch));
 }
 
 }  // namespace minitx

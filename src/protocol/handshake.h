@@ -42,10 +42,8 @@ struct Hello {
   // The client id for kClient, the sender's node id for kPeer, and the version of the sender's
   // membership for kSubscriber to a replica.
   uint64_t sender_id = 0;
-  // Describe the sender's copy of the failure log.
-  FailureEpoch failure_epoch = 0;
-  uint64_t chain_hash = 0;
-  MINITX_FIELDS(magic, version, cluster_id, purpose, node_id, sender_id, failure_epoch, chain_hash)
+  FailureLogSummary failure_log;
+  MINITX_FIELDS(magic, version, cluster_id, purpose, node_id, sender_id, failure_log)
 };
 
 // The last message before a close. Only kUnavailable and kResourceExhausted are worth a retry.
@@ -63,12 +61,22 @@ struct FailureEntries {
   MINITX_FIELDS(start_epoch, entries)
 };
 
+// The membership version in which a replica of a node last moved.
+struct Replacement {
+  NodeId node_id = 0;
+  uint32_t replica_index = 0;
+  uint64_t version = 0;
+  MINITX_FIELDS(node_id, replica_index, version)
+};
+
 // The current nodes, indexed by node id.
 struct Membership {
   static constexpr MessageType kType = 4;
   uint64_t version = 0;
   std::vector<NodeConfig> nodes;
-  MINITX_FIELDS(version, nodes)
+  // Sorted by node id and replica index. They decide which copy has a replica's newer address.
+  std::vector<Replacement> replacements;
+  MINITX_FIELDS(version, nodes, replacements)
 };
 
 // From a subscriber that waits for a failure entry. The manager sends it back, and sends the next
@@ -107,12 +115,16 @@ std::optional<Message> decode_message(ByteView message) {
 // Decodes the first message of `connection` and checks its version, cluster and credential.
 StatusOr<Hello> check_hello(ByteView message, const Connection& connection, ClusterId cluster_id);
 
-// Fails with kCorruption if `hello` contradicts `failure_log`. A longer log cannot be checked yet.
-Status check_chain_hash(const Hello& hello, const FailureLog& failure_log);
+// Precondition: epoch <= failure_log.get_epoch().
+FailureEntries copy_entries_after(const FailureLog& failure_log, FailureEpoch epoch);
 
-// Sends the entries after `peer_epoch`, if there are any.
+// Send the entries after `peer_epoch`, or those that `peer_log` may lack, if there are any.
 void send_failure_entries(Connection& connection, const FailureLog& failure_log,
                           FailureEpoch peer_epoch);
+inline void send_failure_entries(Connection& connection, const FailureLog& failure_log,
+                                 const FailureLogSummary& peer_log) {
+  send_failure_entries(connection, failure_log, failure_log.find_common_epoch(peer_log));
+}
 
 inline void send_refusal(Connection& connection, const Status& reason) {
   send_message(connection, Refusal{reason.code(), reason.message()});

@@ -151,13 +151,13 @@ void NodeLink::open_connection() {
   channel_->report_membership_version(links_.membership_);
   Hello hello = links_.hello_;
   hello.node_id = node_id_;
-  hello.failure_epoch = failure_log.get_epoch();
-  hello.chain_hash = failure_log.get_chain_hash(hello.failure_epoch);
+  hello.failure_log = failure_log.create_summary();
   send_message(channel_->get_connection(), hello);
   request_time_ = links_.scheduler_.get_time();
   start_liveness_timer();
   if (new_primary_epoch_ == 0) return;
-  channel_->raise_peer_epoch(std::exchange(new_primary_epoch_, 0));
+  // Until the Welcome corrects this, only queries are sent, and they name no points.
+  channel_->assume_peer_epoch(std::exchange(new_primary_epoch_, 0));
   start_accepting_queries();
 }
 
@@ -280,8 +280,9 @@ Status NodeLink::dispatch_message(ByteView message) {
       break;
   }
   if (const auto entries = decode_message<FailureEntries>(message)) {
-    channel_->raise_peer_epoch(entries->start_epoch + entries->entries.size());
-    return observer.merge_failure_entries(*entries);
+    MINITX_RETURN_IF_ERROR(observer.merge_failure_entries(*entries));
+    if (channel_) channel_->record_peer_entries(*entries);
+    return {};
   }
   if (auto membership = decode_message<Membership>(message)) {
     return observer.merge_membership(*std::move(membership));
@@ -306,7 +307,7 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
   links_.opening_queue_.finish_opening(node_id_);
   failure_count_ = 0;
   last_error_ = {};
-  channel_->raise_peer_epoch(welcome.failure_epoch);
+  channel_->set_peer_log(welcome.failure_log);
   if (watched_lsn_ > welcome.persisted_lsn) {
     send(Watch{watched_lsn_});
   } else {

@@ -83,9 +83,9 @@ struct Confirmation {
 struct Welcome {
   static constexpr MessageType kType = 17;
   Token token = 0;
-  FailureEpoch failure_epoch = 0;
+  FailureLogSummary failure_log;
   Lsn persisted_lsn = 0;
-  MINITX_FIELDS(token, failure_epoch, persisted_lsn)
+  MINITX_FIELDS(token, failure_log, persisted_lsn)
 };
 
 // Client to participant. Answered by one Reply.

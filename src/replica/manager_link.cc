@@ -75,12 +75,12 @@ void ManagerLink::send_periodic_report() {
     return try_next_manager();
   }
   timer_.start_after(options_.report_interval, [this] { send_periodic_report(); });
-  channel_.send(observer_.create_report());
+  observer_.send_report(channel_);
 }
 
 void ManagerLink::schedule_report() {
   if (report_timer_.is_pending()) return;
-  report_timer_.defer([this] { channel_.send(observer_.create_report()); });
+  report_timer_.defer([this] { observer_.send_report(channel_); });
 }
 
 }  // namespace minitx

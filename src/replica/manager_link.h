@@ -14,7 +14,7 @@ class ManagerLink {
     virtual ~Observer() = default;
     // Sends Hello and Registration on a new connection.
     virtual void send_registration(MessageChannel& channel) = 0;
-    virtual Report create_report() = 0;
+    virtual void send_report(MessageChannel& channel) = 0;
     // As MessageChannel::MessageCallback.
     virtual bool handle_manager_message(ByteView message) = 0;
   };

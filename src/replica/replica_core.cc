@@ -28,6 +28,8 @@ ReplicaCore::ReplicaCore(ClusterConfig config, NodeId node_id, std::string addre
       scheduler_(scheduler),
       network_(network),
       on_fatal_error_(std::move(on_fatal_error)),
+      membership_file_(config_.cluster_id, scheduler, disk,
+                       [this](Status error) { handle_fatal_error(std::move(error)); }),
       copy_(config_.cluster_id, node_id, options_, scheduler, disk, *this),
       follower_(options_, scheduler, copy_, *this),
       manager_(config_.managers, options_, scheduler, network, *this),
@@ -42,6 +44,9 @@ Status ReplicaCore::start() {
   if (config_.managers.empty()) {
     return {StatusCode::kInvalidArgument, "the cluster has no manager: manager_count=0"};
   }
+  MINITX_ASSIGN_OR_RETURN(membership_, membership_file_.load_membership());
+  if (membership_.version == 0) membership_.nodes = config_.nodes;
+  config_.nodes = membership_.nodes;
   MINITX_RETURN_IF_ERROR(acceptor_.listen(network_, address_));
   follower_.set_voter(!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum));
   update_image_location();
@@ -113,15 +118,14 @@ Hello ReplicaCore::create_hello(ConnectionPurpose purpose) const {
           .purpose = purpose,
           .node_id = node_id_,
           .sender_id = ballot_,
-          .failure_epoch = failure_log_.get_epoch(),
-          .chain_hash = failure_log_.get_chain_hash(failure_log_.get_epoch())};
+          .failure_log = failure_log_.create_summary()};
 }
 
 void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   if (hello.purpose == ConnectionPurpose::kSubscriber) {
-    send_failure_entries(*connection, failure_log_, hello.failure_epoch);
-    if (hello.sender_id < membership_version_) {
-      send_message(*connection, Membership{membership_version_, config_.nodes});
+    send_failure_entries(*connection, failure_log_, hello.failure_log);
+    if (hello.sender_id < membership_.version) {
+      send_message(*connection, membership_);
     }
     return send_message(*connection, ManagerAddresses{manager_.get_addresses()});
   }
@@ -140,8 +144,8 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
     return accept_tool(std::move(connection));
   }
   if (participant_) return participant_->accept_connection(std::move(connection), hello);
-  if (!merge_logged_failures()) return;
-  send_failure_entries(*connection, failure_log_, hello.failure_epoch);
+  merge_logged_failures();
+  send_failure_entries(*connection, failure_log_, hello.failure_log);
   send_refusal(*connection,
                make_error(StatusCode::kUnavailable,
                           "the replica is not the serving primary: node_id={} address={}", node_id_,
@@ -242,17 +246,17 @@ void ReplicaCore::handle_log_progress() {
 }
 
 void ReplicaCore::start_serving() {
-  if (!primary_ || participant_ || primary_->is_handing_over() || !primary_->is_established() ||
-      !merge_logged_failures()) {
+  if (!primary_ || participant_ || primary_->is_handing_over() || !primary_->is_established()) {
     return;
   }
+  merge_logged_failures();
   const FailureEntry* entry = failure_log_.find_latest_entry(node_id_);
   if (entry == nullptr || entry->ballot != ballot_) return;
   spdlog::info("the primary serves: node_id={} ballot={} failure_epoch={}", node_id_, ballot_,
                failure_log_.get_epoch());
   participant_ = std::make_unique<Participant>(node_id_, config_, failure_log_, copy_.get_state(),
                                                *primary_, scheduler_, network_);
-  participant_->update_membership({membership_version_, config_.nodes});
+  participant_->update_membership(membership_);
   manager_.schedule_report();
 }
 
@@ -298,6 +302,7 @@ void ReplicaCore::handle_copy_change() {
   follower_.handle_copy_change();
   if (!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum)) follower_.set_voter(true);
   check_missing_copy();
+  store_membership();
   manager_.start();
   manager_.schedule_report();
   continue_exit();

@@ -10,6 +10,7 @@
 #include "replica/backup_source.h"
 #include "replica/follower.h"
 #include "replica/manager_link.h"
+#include "replica/membership_file.h"
 #include "replica/preconnected_network.h"
 #include "replica/primary.h"
 
@@ -74,7 +75,7 @@ class ReplicaCore final : private LocalCopy::Observer,
 
   // The exchange with the manager, in replica_core_control.cc.
   void send_registration(MessageChannel& channel) override;
-  Report create_report() override;
+  void send_report(MessageChannel& channel) override;
   bool handle_manager_message(ByteView message) override;
   bool handle_message(const CurrentBallot& current);
   bool handle_message(const Promote& promotion);
@@ -83,14 +84,18 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool handle_message(const FailureEntries& entries);
   bool handle_message(const Membership& membership);
   bool handle_message(const Poll& poll);
-  bool handle_message(const GetNewerState& request);
+  bool handle_message(const GetReplicaState& request);
   bool handle_message(const Refusal& refusal);
-  // Extends failure_log_ by the copy in the replicated state. Returns false after a divergence.
-  bool merge_logged_failures();
+  // Extends failure_log_ by the copy in the replicated state.
+  void merge_logged_failures();
+  // Must precede every Report.
+  void send_new_failure_entries(MessageChannel& channel);
+  void store_membership();
+  Report create_report();
   std::string describe_problem();
   void add_statistics(ReplicaStatus& status);
 
-  // `nodes` is the membership of membership_version_.
+  // `nodes` equals membership_.nodes.
   ClusterConfig config_;
   const NodeId node_id_;
   const std::string address_;
@@ -101,9 +106,12 @@ class ReplicaCore final : private LocalCopy::Observer,
   PreconnectedNetwork replication_network_{scheduler_, network_};
   FatalErrorCallback on_fatal_error_;
 
-  // 0 until a manager has sent the membership.
-  uint64_t membership_version_ = 0;
+  // Version 0, with the nodes of cluster.toml, until a manager has sent the membership.
+  Membership membership_;
+  MembershipFile membership_file_;
   FailureLog failure_log_;
+  // The manager has, or will ask for, this many leading entries of failure_log_.
+  FailureEpoch manager_epoch_ = 0;
   // Primaries with a lower ballot are refused.
   Ballot ballot_ = 0;
   // ballot_ is at least what the manager had issued when this process started (S14).

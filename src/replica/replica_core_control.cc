@@ -9,19 +9,36 @@ namespace minitx {
 void ReplicaCore::send_registration(MessageChannel& channel) {
   merge_logged_failures();
   channel.send(create_hello(ConnectionPurpose::kControl));
-  channel.send(Registration{address_, membership_version_});
+  channel.send(Registration{address_,
+                            membership_.version == 0 ? 0 : compute_membership_digest(membership_),
+                            copy_.is_loaded() ? copy_.get_storage().get_image().get_size() : 0});
+  manager_epoch_ = failure_log_.get_epoch();
+}
+
+void ReplicaCore::send_report(MessageChannel& channel) {
+  send_new_failure_entries(channel);
+  channel.send(create_report());
+}
+
+// The log may have gained entries from the primary or from other nodes. A manager that lacked an
+// entry of this node would let others skip it, and so miss a loss.
+void ReplicaCore::send_new_failure_entries(MessageChannel& channel) {
+  merge_logged_failures();
+  if (manager_epoch_ == failure_log_.get_epoch()) return;
+  channel.send(copy_entries_after(failure_log_, manager_epoch_));
+  manager_epoch_ = failure_log_.get_epoch();
 }
 
 bool ReplicaCore::handle_manager_message(ByteView message) {
   return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, HandOver, Membership,
-                          ExitPermission, GetNewerState, Refusal>(
+                          ExitPermission, GetReplicaState, Refusal>(
       message, [this](const auto& decoded) { return handle_message(decoded); });
 }
 
 bool ReplicaCore::handle_message(const CurrentBallot& current) {
   if (current.ballot > kMaxBallot) return false;
   raise_ballot(current.ballot);
-  has_current_ballot_ = true;
+  has_current_ballot_ = has_current_ballot_ || current.is_confirmed;
   return true;
 }
 
@@ -43,6 +60,8 @@ bool ReplicaCore::handle_message(const FailureEntries& entries) {
   if (status.ok() && participant_) status = participant_->merge_failure_entries(entries);
   if (status.code() == StatusCode::kCorruption) handle_fatal_error(status);
   if (!status.ok()) return false;
+  manager_epoch_ = std::max(manager_epoch_,
+                            failure_log_.find_common_epoch(entries.start_epoch, entries.entries));
   if (const FailureEntry* entry = failure_log_.find_latest_entry(node_id_)) {
     raise_ballot(entry->ballot);
   }
@@ -50,21 +69,23 @@ bool ReplicaCore::handle_message(const FailureEntries& entries) {
   return true;
 }
 
-bool ReplicaCore::merge_logged_failures() {
-  if (!copy_.is_loaded()) return true;
+void ReplicaCore::merge_logged_failures() {
+  if (!copy_.is_loaded()) return;
   const FailureLog& logged = copy_.get_state().get_failure_log();
-  // One overlapping entry suffices to compare the hash chains.
-  const FailureEpoch common_epoch = std::min(logged.get_epoch(), failure_log_.get_epoch());
-  const FailureEpoch start_epoch = std::max<FailureEpoch>(common_epoch, 1) - 1;
-  const Status status =
-      failure_log_.merge_entries(start_epoch, logged.get_entries_after(start_epoch));
-  if (!status.ok()) handle_fatal_error(status);
-  return status.ok();
+  if (failure_log_.find_common_epoch(0, logged.get_entries_after(0)) == logged.get_epoch()) return;
+  const FailureEpoch epoch = logged.find_common_epoch(failure_log_.create_summary());
+  const Status status = failure_log_.merge_entries(epoch, logged.get_entries_after(epoch));
+  MINITX_CHECK(status.ok(), "{}", status.message());
+}
+
+void ReplicaCore::store_membership() {
+  if (copy_.is_loaded()) membership_file_.store_membership(membership_);
 }
 
 bool ReplicaCore::handle_message(const Membership& membership) {
-  if (membership.version <= membership_version_) return true;
-  membership_version_ = membership.version;
+  if (membership.version <= membership_.version) return true;
+  membership_ = membership;
+  store_membership();
   config_.nodes = membership.nodes;
   if (!is_member(address_)) step_down();
   if (primary_) primary_->update_followers(*find_node());
@@ -76,6 +97,7 @@ bool ReplicaCore::handle_message(const Membership& membership) {
 }
 
 bool ReplicaCore::handle_message(const Poll& poll) {
+  send_new_failure_entries(manager_.get_channel());
   Report report = create_report();
   add_statistics(report.status);
   manager_.get_channel().send(report);
@@ -88,13 +110,10 @@ bool ReplicaCore::handle_message(const Poll& poll) {
   return true;
 }
 
-bool ReplicaCore::handle_message(const GetNewerState& request) {
-  MessageChannel& channel = manager_.get_channel();
-  // The membership goes first, because the entries may name its new nodes.
-  if (membership_version_ > request.membership_version) {
-    channel.send(Membership{membership_version_, config_.nodes});
-  }
-  send_failure_entries(channel.get_connection(), failure_log_, request.failure_epoch);
+bool ReplicaCore::handle_message(const GetReplicaState& request) {
+  manager_.get_channel().send(ReplicaState{
+      copy_entries_after(failure_log_, failure_log_.find_common_epoch(request.failure_log)),
+      membership_});
   return true;
 }
 

@@ -87,8 +87,8 @@ std::string format_message(ByteView data) {
                            Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch, Watermark,
                            Blocking, Hurry, DurableNotice, ProgressRequest, Progress, Disconnect,
                            Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
-                           DataLossReport, DataLossClaim, GetNewerState, Lead, Follow, BeginCopy,
-                           BeginLog, Append, AppendReply, Resign, Depose>(data);
+                           DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, Lead,
+                           Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose>(data);
 }
 
 }  // namespace

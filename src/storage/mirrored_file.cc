@@ -79,6 +79,13 @@ StatusOr<MirroredValue> read_mirrored_value(Disk& disk, const std::string& name)
   return value;
 }
 
+StatusOr<MirroredValue> read_value_to_overwrite(Disk& disk, const std::string& name) {
+  StatusOr<MirroredValue> value = read_mirrored_value(disk, name);
+  const StatusCode code = value.status().code();
+  if (code == StatusCode::kNotFound || code == StatusCode::kCorruption) return MirroredValue{};
+  return value;
+}
+
 MirroredFile::MirroredFile(StorageContext& context, std::string name, const MirroredValue& current)
     : name_(std::move(name)), generation_(current.generation), transfer_(context), queue_(context) {
   if (generation_ == 0) return;

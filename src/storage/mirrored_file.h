@@ -21,6 +21,8 @@ struct MirroredValue {
 
 // Returns the newest valid copy. Fails with kNotFound if no value was ever stored completely.
 StatusOr<MirroredValue> read_mirrored_value(Disk& disk, const std::string& name);
+// Like read_mirrored_value, but returns an empty value if the files are missing or damaged.
+StatusOr<MirroredValue> read_value_to_overwrite(Disk& disk, const std::string& name);
 
 class MirroredFile {
  public:

@@ -29,14 +29,6 @@ Status remove_data_files(Disk& disk) {
   return {};
 }
 
-// Returns an empty value if the files are missing or damaged.
-StatusOr<MirroredValue> read_value_to_overwrite(Disk& disk, const std::string& name) {
-  StatusOr<MirroredValue> value = read_mirrored_value(disk, name);
-  const StatusCode code = value.status().code();
-  if (code == StatusCode::kNotFound || code == StatusCode::kCorruption) return MirroredValue{};
-  return value;
-}
-
 StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored) {
   StatusOr<MirroredValue> value = read_mirrored_value(disk, kMetadataName);
   if (value.status().code() == StatusCode::kNotFound) {

@@ -50,9 +50,10 @@ const MessageFormats& get_formats() {
         create_formats<PlainMessage, Hello, SubscriptionProbe, Refusal, FailureEntries, Membership,
                        Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose,
                        Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
-                       DataLossReport, DataLossClaim, GetNewerState, GetReplicaStatus,
-                       GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode, ForceRecovery,
-                       AppendMarker, SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
+                       DataLossReport, DataLossClaim, GetReplicaState, ReplicaState,
+                       GetReplicaStatus, GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode,
+                       ForceRecovery, AppendMarker, SetManagers, ReadCheckpointPiece,
+                       ReadPersistedLog>();
     result.merge(create_formats<TransactionMessage, Confirmation, Welcome, Prepare, Reply, Decision,
                                 Query, Watch, Watermark, Blocking, Hurry, ProgressRequest, Progress,
                                 Disconnect, DurableNotice>());

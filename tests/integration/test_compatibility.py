@@ -6,6 +6,7 @@ import shutil
 import subprocess
 
 import pytest
+from diverged_data import ARCHIVE as DIVERGED_ARCHIVE
 from local_cluster import run_minitx, wait_until
 from mounts import requires_fuse
 from released_data import (
@@ -75,6 +76,19 @@ def test_manager_state_opens_without_the_replicas(released_cluster):
     assert [node["size_bytes"] >> 20 for node in status["nodes"]] == [8, 12, 8, 8]
     assert all(node["ballot"] > 0 for node in status["nodes"])
     assert status["failure_epoch"] >= load_expected_state(cluster.directory)["failure_epoch"] > 4
+
+
+def test_diverged_failure_logs_merge(allocate_cluster, replica_count):
+    cluster = allocate_cluster()
+    cluster.directory.mkdir()
+    subprocess.run(["tar", "-xf", DIVERGED_ARCHIVE, "--no-same-owner", "--strip-components=2",
+                    "-C", cluster.directory, f"./cluster-{replica_count}"], check=True)
+    for old_value, new_value in [("new", "end"), ("end", "new")]:
+        cluster.start()
+        cluster.run("exec", f"compare 0 0 {old_value}", f"compare 1 0 {old_value}",
+                    f"write 0 0 {new_value}", f"write 1 0 {new_value}")
+        cluster.wait_until_healthy()
+        cluster.stop("--kill")
 
 
 @requires_fuse

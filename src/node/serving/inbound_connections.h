@@ -32,7 +32,7 @@ class InboundConnection final : private ConnectionHandler {
         sender_id_(hello.sender_id),
         is_client_(hello.purpose == ConnectionPurpose::kClient) {
     channel_.get_connection().set_handler(*this);
-    channel_.raise_peer_epoch(hello.failure_epoch);
+    channel_.set_peer_log(hello.failure_log);
   }
 
   Channel& get_channel() { return channel_; }

@@ -48,7 +48,7 @@ TEST(DurabilityTableTest, MergeKeepsTheHighestUnpersistedPointWithItsOwnAge) {
   EXPECT_EQ(get_oldest_origin_time(vector), TimePoint(2s));
 }
 
-TEST(FailureLogTest, MergeAcceptsOverlapAndRejectsDivergenceAndGaps) {
+TEST(FailureLogTest, MergeAcceptsOverlapAndRejectsGaps) {
   const DurabilityTable table = make_table();
   const auto entries = table.get_failure_log().get_entries_after(0);
   FailureLog copy;
@@ -56,12 +56,40 @@ TEST(FailureLogTest, MergeAcceptsOverlapAndRejectsDivergenceAndGaps) {
   EXPECT_TRUE(copy.merge_entries(0, entries.first(2)).ok());
   EXPECT_TRUE(copy.merge_entries(1, entries.subspan(1)).ok());
   EXPECT_EQ(copy.get_epoch(), 3);
+}
 
-  FailureLog diverged;
-  diverged.append_entry({0, 2, 0});
-  EXPECT_EQ(diverged.merge_entries(0, entries).code(), StatusCode::kCorruption);
-  EXPECT_EQ(diverged.merge_entries(1, entries.subspan(1)).code(), StatusCode::kCorruption);
-  EXPECT_EQ(diverged.get_epoch(), 1);
+TEST(FailureLogTest, DivergedCopiesMergeIntoEquivalentLogs) {
+  FailureLog first;
+  first.append_entry({0, 1, 0});
+  FailureLog second = first;
+  first.append_entry({0, 3, make_lsn(2, 9)});
+  first.append_entry({.node_id = kMarkerNodeId});
+  second.append_entry({0, 2, make_lsn(1, 5)});
+  EXPECT_EQ(first.find_common_epoch(second.create_summary()), 1);
+  EXPECT_EQ(first.find_common_epoch(1, second.get_entries_after(1)), 0);
+
+  const FailureLog old_first = first;
+  ASSERT_TRUE(first.merge_entries(1, second.get_entries_after(1)).ok());
+  ASSERT_TRUE(second.merge_entries(0, old_first.get_entries_after(0)).ok());
+  EXPECT_EQ(first.find_common_epoch(second.create_summary()), 4);
+  for (const FailureLog* log : {&first, &second}) {
+    EXPECT_EQ(log->get_epoch(), 4);
+    EXPECT_EQ(log->find_latest_entry(0)->ballot, 3);
+    EXPECT_FALSE(log->is_lost(0, make_lsn(1, 5)));
+    EXPECT_TRUE(log->is_lost(0, make_lsn(1, 6)));
+  }
+}
+
+TEST(FailureLogTest, SummaryOfALongerCopyCostsAtMostItsLeadInRepeatedEntries) {
+  FailureLog longer;
+  for (Ballot ballot = 1; ballot <= 1000; ++ballot) longer.append_entry({0, ballot, 0});
+  FailureLog shorter;
+  for (const FailureEntry& entry : longer.get_entries_after(0)) {
+    shorter.append_entry(entry);
+    const FailureEpoch common_epoch = shorter.find_common_epoch(longer.create_summary());
+    ASSERT_LE(shorter.get_epoch() - common_epoch, longer.get_epoch() - shorter.get_epoch());
+    ASSERT_EQ(longer.find_common_epoch(shorter.create_summary()), shorter.get_epoch());
+  }
 }
 
 }  // namespace

@@ -80,23 +80,6 @@ TEST_F(AdministrationTest, RestartedManagerDoesNotWaitForADeadPrimary) {
   EXPECT_EQ(read_counter(), 2);
 }
 
-// The replicas of node 1 may have failure entries that the manager's file lacks.
-TEST_F(AdministrationTest, RestartedManagerWaitsForAQuorumOfEveryNode) {
-  manager_options_.adoption_timeout = 1h;
-  start_cluster(3, 2);
-  get_manager().kill();
-  for (const size_t index : {1, 2}) {
-    world_.get_network().block_link(get_replica(index, 1).address, get_manager().address);
-  }
-  get_replica(0).kill();
-  start_machine(get_manager());
-  world_.run_for(5s);
-  EXPECT_EQ(get_node_status().ballot, 1);
-  world_.get_network().heal_partitions();
-  increment_counter();
-  EXPECT_EQ(get_node_status().ballot, 2);
-}
-
 TEST_F(AdministrationTest, ManagerWithAnOldFileAdoptsTheReplicasState) {
   start_cluster(3);
   const SimulatedDisk::Snapshot old_disk = get_manager().disk.take_snapshot();
@@ -113,23 +96,6 @@ TEST_F(AdministrationTest, ManagerWithAnOldFileAdoptsTheReplicasState) {
     EXPECT_EQ(get_node_status().ballot, 2);
     EXPECT_EQ(get_node_status().config.size_bytes, 2 * kNodeBytes);
   }
-}
-
-TEST_F(AdministrationTest, ManagerStopsWhenFailureLogsDiverge) {
-  start_cluster(1);
-  const SimulatedDisk::Snapshot old_disk = get_manager().disk.take_snapshot();
-  get_replica(0).kill();
-  start_machine(get_replica(0));
-  increment_counter();
-  get_manager().kill();
-  get_manager().disk.restore_snapshot(old_disk);
-  isolate_machine(get_replica(0));
-  start_machine(get_manager());
-  world_.run_for(manager_options_.adoption_timeout + 1s);
-  ASSERT_TRUE(execute_request(AppendMarker{}).ok());
-  world_.get_network().heal_partitions();
-  wait_until([&] { return !get_manager().fatal_error.ok(); });
-  EXPECT_EQ(get_manager().fatal_error.code(), StatusCode::kCorruption);
 }
 
 TEST_F(AdministrationTest, ReplacedPrimaryStopsAndItsSuccessorCatchesUp) {

@@ -8,6 +8,8 @@ class ImageLocationTest : public TestCluster {
  protected:
   void start_with_data() {
     start_cluster(3);
+    // Only a chunk without writes since the last checkpoint can be evicted.
+    ASSERT_TRUE(execute(Minitransaction().write(0, kNodeBytes - 4, "cold")).committed);
     write_bulk_data();
     increment_counter();
     world_.run_for(1s);

@@ -1,0 +1,72 @@
+#include "manager/state_adoption.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "manager/membership_changes.h"
+
+namespace minitx {
+namespace {
+
+void raise_ballots(ClusterState& state) {
+  state.ballots.resize(state.membership.nodes.size());
+  for (NodeId node_id = 0; node_id < state.ballots.size(); ++node_id) {
+    const FailureEntry* entry = state.failure_log.find_latest_entry(node_id);
+    Ballot& ballot = state.ballots[node_id].ballot;
+    if (entry != nullptr) ballot = std::clamp(entry->ballot, ballot, kMaxBallot);
+  }
+}
+
+// Returns the manager's membership with those further nodes of `file_nodes` that have existed.
+Membership append_proven_nodes(const ClusterState& state,
+                               const std::vector<NodeConfig>& file_nodes) {
+  Membership membership = state.membership;
+  for (size_t count = file_nodes.size(); count > membership.nodes.size(); --count) {
+    if (state.failure_log.find_latest_entry(count - 1) == nullptr) continue;
+    membership.nodes.insert(membership.nodes.end(), file_nodes.begin() + membership.nodes.size(),
+                            file_nodes.begin() + count);
+  }
+  return membership;
+}
+
+}  // namespace
+
+Status adopt_failure_entries(const FailureEntries& message, StateKeeper& keeper) {
+  MINITX_ASSIGN_OR_RETURN(
+      const std::vector<FailureEntry> entries,
+      keeper.get_state().failure_log.find_missing_entries(message.start_epoch, message.entries));
+  if (entries.empty()) return {};
+  spdlog::warn("the manager adopts failure entries from a replica: entry_count={}", entries.size());
+  ClusterState& state = keeper.modify_state();
+  for (const FailureEntry& entry : entries) state.failure_log.append_entry(entry);
+  raise_ballots(state);
+  return {};
+}
+
+Status adopt_membership(const Membership& membership, StateKeeper& keeper) {
+  const ClusterState& old_state = keeper.get_state();
+  MINITX_ASSIGN_OR_RETURN(
+      Membership merged,
+      merge_memberships(old_state.membership, membership.version == 0
+                                                  ? append_proven_nodes(old_state, membership.nodes)
+                                                  : membership));
+  if (merged.version == old_state.membership.version) return {};
+  spdlog::warn("the manager adopts membership changes from a replica: version={} node_count={}",
+               merged.version, merged.nodes.size());
+  ClusterState& state = keeper.modify_state();
+  state.membership = std::move(merged);
+  raise_ballots(state);
+  return {};
+}
+
+Status adopt_image_size(NodeId node_id, uint64_t image_bytes, StateKeeper& keeper) {
+  const std::vector<NodeConfig>& nodes = keeper.get_state().membership.nodes;
+  if (node_id >= nodes.size() || image_bytes <= nodes[node_id].size_bytes) return {};
+  Membership membership = keeper.get_state().membership;
+  membership.nodes[node_id].size_bytes = image_bytes;
+  return adopt_membership(membership, keeper);
+}
+
+}  // namespace minitx
