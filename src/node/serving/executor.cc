@@ -238,7 +238,7 @@ void Executor::execute_request(Request& request) {
     }
   }
   const ReplyCondition condition{.await_persistence = prepare.await_persistence,
-                                 .await_lease = !prepare.is_update,
+                                 .await_confirmation = !prepare.is_update,
                                  .timing = get_reply_timing(request, context_.statistics)};
   if (!prepare.is_update) ++context_.statistics.read_only_count;
   if (request.is_distributed()) {
@@ -286,7 +286,7 @@ void Executor::reply_failure(Request& request) {
   const bool is_urgent = request.is_distributed();
   replies_.send_reply(request.token, std::move(reply),
                       {.await_persistence = prepare.await_persistence && !is_urgent,
-                       .await_lease = true,
+                       .await_confirmation = true,
                        .timing = get_reply_timing(request, context_.statistics)});
   ++context_.statistics.failed_compare_count;
   finish_request(request);

@@ -31,7 +31,7 @@ void ReplyQueue::send_reply(Token token, std::unique_ptr<Reply> reply,
   const Lsn local_lsn = find_point_lsn(reply->vector, context_.node_id);
   const Lsn required_lsn =
       std::max(condition.persisted_lsn, condition.await_persistence ? local_lsn : 0);
-  const ReadTicket read_ticket = condition.await_lease ? context_.log.register_read() : 0;
+  const ReadTicket read_ticket = condition.await_confirmation ? context_.log.register_read() : 0;
   HeldReply held_reply{local_lsn,         token,           read_ticket, condition.timing,
                        reply->attempt_id, std::move(reply)};
   if (required_lsn > context_.get_persisted_lsn()) {
@@ -86,7 +86,7 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
   if (held_reply.read_ticket != 0 && is_rule_enabled(SafetyRule::kReadLease) &&
       !context_.log.is_read_confirmed(held_reply.read_ticket)) {
     held_reply.lsn = 0;  // It is replicated, so the queue keeps the order of arrival.
-    hold_reply(awaiting_lease_, std::move(held_reply), data_parts);
+    hold_reply(awaiting_confirmation_, std::move(held_reply), data_parts);
     return;
   }
   if (!held_reply.reply)
@@ -144,10 +144,10 @@ void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {
 
 void ReplyQueue::handle_log_progress() {
   const Lsn persisted_lsn = context_.get_persisted_lsn();
-  if (!awaiting_lease_.empty() &&
-      context_.log.is_read_confirmed(awaiting_lease_.front().read_ticket)) {
-    // The reads that are not yet confirmed refill awaiting_lease_.
-    Queue replies = std::exchange(awaiting_lease_, {});
+  if (!awaiting_confirmation_.empty() &&
+      context_.log.is_read_confirmed(awaiting_confirmation_.front().read_ticket)) {
+    // The reads that are not yet confirmed refill awaiting_confirmation_.
+    Queue replies = std::exchange(awaiting_confirmation_, {});
     release_replies(replies, ~Lsn{0});
   }
   release_replies(awaiting_replication_, context_.log.get_replicated_lsn());

@@ -24,9 +24,9 @@ struct ReplyTiming {
 
 // What a reply waits for, besides the replication of its local point (S12).
 struct ReplyCondition {
-  bool await_persistence = false;  // Of the local point.
-  bool await_lease = false;        // For replies that show bytes without a new record (S13).
-  Lsn persisted_lsn = 0;           // Any other record that must be persisted.
+  bool await_persistence = false;   // Of the local point.
+  bool await_confirmation = false;  // For replies that show bytes without a new record (S13).
+  Lsn persisted_lsn = 0;            // Any other record that must be persisted.
   ReplyTiming timing;
 };
 
@@ -60,7 +60,7 @@ class ReplyQueue {
   struct HeldReply {
     Lsn lsn;
     Token token;
-    ReadTicket read_ticket;  // 0 unless the reply awaits the lease.
+    ReadTicket read_ticket;  // 0 unless the reply awaits the confirmation of a read.
     ReplyTiming timing;
     AttemptId attempt_id;
     // Null for a commit without results that awaits only the persistence of its own record. Most
@@ -82,7 +82,7 @@ class ReplyQueue {
   const InboundConnections& connections_;
   Queue awaiting_persistence_;
   Queue awaiting_replication_;
-  Queue awaiting_lease_;
+  Queue awaiting_confirmation_;
   size_t held_bytes_ = 0;
   ObjectPool<Reply> pool_;
   absl::btree_set<std::pair<Lsn, Token>> watches_;
