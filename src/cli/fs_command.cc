@@ -18,7 +18,7 @@ namespace {
 struct CheckOptions {
   std::string cluster_file;
   std::string journal_path;
-  bool reclaims_unlinked_inodes = false;
+  bool reclaims_abandoned_state = false;
   bool prints_json = false;
 };
 
@@ -53,6 +53,9 @@ void print_json_report(const fs::CheckReport& report, uint64_t verified_file_cou
                                  {"entry_count", report.entry_count},
                                  {"block_count", report.block_count},
                                  {"unlinked_inode_count", report.unlinked_inodes.size()},
+                                 {"client_count", report.client_count},
+                                 {"hold_count", report.hold_count},
+                                 {"lock_count", report.lock_count},
                                  {"journal_file_count", verified_file_count},
                                  {"modified_during_check", report.was_modified},
                                  {"problem_counts", nlohmann::json::object()},
@@ -77,8 +80,10 @@ void print_text_report(const fs::CheckReport& report, uint64_t verified_file_cou
   fmt::print("{}: {} inodes, {} directories, {} entries, {} blocks\n",
              report.is_consistent() ? "consistent" : "NOT consistent", report.inode_count,
              report.directory_count, report.entry_count, report.block_count);
-  if (!report.unlinked_inodes.empty()) {
-    fmt::print("{} inodes are unlinked but open, or were open when their process died\n",
+  if (report.client_count + report.hold_count + report.lock_count > 0 ||
+      !report.unlinked_inodes.empty()) {
+    fmt::print("in use: {} clients, {} open files, {} locks, {} inodes without a name\n",
+               report.client_count, report.hold_count, report.lock_count,
                report.unlinked_inodes.size());
   }
   if (verified_file_count > 0) fmt::print("{} files match the journal\n", verified_file_count);
@@ -99,11 +104,8 @@ Status run_check(const CheckOptions& options, fs::FileSystem& file_system) {
             "the file system changed during the check; stop its clients and repeat it"};
   }
   if (!report.is_consistent()) return {StatusCode::kCorruption, "the file system is damaged"};
-  if (!options.reclaims_unlinked_inodes) return {};
-  for (const fs::InodeId inode : report.unlinked_inodes) {
-    MINITX_RETURN_IF_ERROR(make_status(file_system.wait(file_system.reclaim(inode)).error()));
-  }
-  return {};
+  if (!options.reclaims_abandoned_state) return {};
+  return make_status(file_system.wait(file_system.reclaim_abandoned()).error());
 }
 
 void register_check_command(CLI::App& parent) {
@@ -113,8 +115,8 @@ void register_check_command(CLI::App& parent) {
   add_cluster_option(command, options->cluster_file);
   command.add_option("--journal", options->journal_path,
                      "Also verify the acknowledged updates of `bench fs --journal`");
-  command.add_flag("--reclaim", options->reclaims_unlinked_inodes,
-                   "Free the unlinked inodes, even if a process has them open");
+  command.add_flag("--reclaim", options->reclaims_abandoned_state,
+                   "Then release what dead processes held, without waiting for another client");
   command.add_flag("--json", options->prints_json, "Print JSON");
   set_action(command, [options] {
     return use_file_system(options->cluster_file, std::nullopt, [&](fs::FileSystem& file_system) {

@@ -62,6 +62,13 @@ Task<std::vector<Bytes>> read_ranges(Channel& channel, std::span<const Range> ra
   co_return contents;
 }
 
+Task<std::vector<Bytes>> read_ranges_sequentially(Channel& channel, std::span<const Range> ranges) {
+  const std::vector<Batch> batches = make_batches(ranges);
+  std::vector<Bytes> contents(ranges.size());
+  for (const Batch& batch : batches) co_await read_batch(channel, ranges, batch, contents);
+  co_return contents;
+}
+
 Task<std::vector<Bytes>> read_group_headers(Channel& channel, std::span<const Address> groups) {
   std::vector<Range> ranges;
   for (const Address group : groups) ranges.push_back({group, kGroupHeaderBytes});

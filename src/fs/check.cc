@@ -1,5 +1,7 @@
 #include "minitx/fs/check.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "fs/bulk_read.h"
@@ -13,7 +15,7 @@ constexpr size_t kGroupsPerScan = 8;
 constexpr size_t kMaxRunningScanCount = 16;
 
 // What the entries say about one inode.
-struct References {
+struct NameCounts {
   uint64_t name_count = 0;
   uint64_t subdirectory_count = 0;
   // A directory that names the inode.
@@ -21,11 +23,11 @@ struct References {
   // The start of the first ancestor walk that reached the inode.
   Address walk_start = 0;
 };
-using ReferenceMap = absl::flat_hash_map<Address, References>;
+using NameCountMap = absl::flat_hash_map<Address, NameCounts>;
 
-ReferenceMap count_references(Scan& scan) {
-  ReferenceMap references;
-  references.reserve(scan.inodes.size());
+NameCountMap count_names(Scan& scan) {
+  NameCountMap name_counts;
+  name_counts.reserve(scan.inodes.size());
   for (const EntrySummary& entry : scan.entries) {
     const auto target = scan.inodes.find(get_inode_address(entry.target));
     if (target == scan.inodes.end() || target->second.generation != entry.target.generation) {
@@ -34,15 +36,15 @@ ReferenceMap count_references(Scan& scan) {
           entry.directory / sizeof(Inode), entry.target.number, entry.target.generation);
       continue;
     }
-    References& target_references = references[target->first];
-    ++target_references.name_count;
-    target_references.directory = entry.directory;
-    if (entry.target.get_type() == S_IFDIR) ++references[entry.directory].subdirectory_count;
+    NameCounts& target_counts = name_counts[target->first];
+    ++target_counts.name_count;
+    target_counts.directory = entry.directory;
+    if (entry.target.get_type() == S_IFDIR) ++name_counts[entry.directory].subdirectory_count;
   }
-  return references;
+  return name_counts;
 }
 
-void check_inode(Scan& scan, Address address, const InodeSummary& inode, const References& found) {
+void check_inode(Scan& scan, Address address, const InodeSummary& inode, const NameCounts& found) {
   const InodeId id = make_inode_id(address, inode.generation);
   uint64_t expected_link_count = found.name_count;
   if ((inode.generation & kUnlinkedFlag) != 0) {
@@ -68,9 +70,10 @@ void check_inode(Scan& scan, Address address, const InodeSummary& inode, const R
 }
 
 // Follows the naming directories upward from `start`, until the root, an orphan or a visited one.
-void check_ancestors(Scan& scan, Address root, Address start, ReferenceMap& references) {
-  for (auto current = references.find(start); current != references.end() && current->first != root;
-       current = references.find(current->second.directory)) {
+void check_ancestors(Scan& scan, Address root, Address start, NameCountMap& name_counts) {
+  for (auto current = name_counts.find(start);
+       current != name_counts.end() && current->first != root;
+       current = name_counts.find(current->second.directory)) {
     if (current->second.walk_start == start) {
       scan.report_problem(ProblemKind::kCycle, "directory_number={} is its own ancestor",
                           current->first / sizeof(Inode));
@@ -83,19 +86,19 @@ void check_ancestors(Scan& scan, Address root, Address start, ReferenceMap& refe
 void check_tree(Scan& scan, InodeId root_id) {
   scan.report.inode_count = scan.inodes.size();
   scan.report.entry_count = scan.entries.size();
-  ReferenceMap references = count_references(scan);
+  NameCountMap name_counts = count_names(scan);
   const Address root = get_inode_address(root_id);
   if (!scan.inodes.contains(root) || scan.inodes[root].generation != root_id.generation) {
     scan.report_problem(ProblemKind::kDanglingEntry, "the superblock names inode_number={}",
                         root_id.number);
   }
   // The superblock is the root's name.
-  ++references[root].name_count;
-  references[root].directory = root;
+  ++name_counts[root].name_count;
+  name_counts[root].directory = root;
   for (const auto& [address, inode] : scan.inodes) {
-    check_inode(scan, address, inode, references[address]);
+    check_inode(scan, address, inode, name_counts[address]);
     if (make_inode_id(address, inode.generation).get_type() == S_IFDIR) {
-      check_ancestors(scan, root, address, references);
+      check_ancestors(scan, root, address, name_counts);
     }
   }
 }
@@ -140,7 +143,8 @@ Task<> visit_groups(std::vector<Address> groups,
 }  // namespace
 
 std::string_view get_problem_name(ProblemKind kind) {
-  constexpr std::array<std::string_view, static_cast<size_t>(ProblemKind::kSharedSpace) + 1>
+  constexpr std::array<std::string_view,
+                       static_cast<size_t>(ProblemKind::kReferenceCountMismatch) + 1>
       kNames = {"invalid_inode",
                 "invalid_pointer",
                 "invalid_entry",
@@ -153,12 +157,17 @@ std::string_view get_problem_name(ProblemKind kind) {
                 "cycle",
                 "leaked_space",
                 "unmarked_space",
-                "shared_space"};
+                "shared_space",
+                "invalid_reference",
+                "reference_count_mismatch"};
   return kNames[static_cast<size_t>(kind)];
 }
 
 Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallback on_progress) {
   Volume& volume = file_system.get_volume();
+  ++volume.state.running_check_count;
+  const absl::Cleanup resume_sweeper = [&volume] { --volume.state.running_check_count; };
+  const uint32_t format_version = co_await read_format_version(volume);
   volume.channel.refresh_membership();
   co_await volume.groups.load();
   const std::vector<Address> groups = volume.groups.list_groups();
@@ -171,6 +180,7 @@ Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallba
   };
   co_await visit_groups(groups, scan_slice);
   check_tree(scan, volume.root);
+  check_references(scan, format_version);
   check_bitmaps(scan, volume.geometry);
   std::stable_sort(
       scan.report.problems.begin(), scan.report.problems.end(),

@@ -67,6 +67,7 @@ class GroupScanner {
     for (size_t index = 0; index < groups.size(); ++index)
       add_header(groups[index], headers[index]);
     co_await read_inodes();
+    co_await read_state_records();
     for (ScannedInode& inode : inodes_) add_inode_pointers(inode);
     while (!pointer_blocks_.empty()) co_await read_pointer_blocks();
     while (!directory_blocks_.empty()) co_await read_directory_blocks();
@@ -86,20 +87,36 @@ class GroupScanner {
         BitmapWord& word = scan_.bitmap_words[word_address];
         word.table = table;
         word.marked_mask = mask;
-        if (table == Table::kInodes) add_inode_ranges({word_address, mask});
+        if (table == Table::kInodes) add_ranges(layout, {word_address, mask}, inode_ranges_);
+        if (table == Table::kStates) {
+          add_ranges(layout, {word_address, mask & layout.get_valid_mask(index)}, state_ranges_);
+        }
       }
     }
   }
 
-  void add_inode_ranges(BitmapBits bits) {
+  static void add_ranges(const TableLayout& layout, BitmapBits bits, std::vector<Range>& ranges) {
     for (; bits.mask != 0; bits.mask &= bits.mask - 1) {
-      const Address address = volume_.geometry[Table::kInodes].get_unit_address(bits);
-      if (inode_ranges_.empty() ||
-          inode_ranges_.back().address + inode_ranges_.back().length != address) {
-        inode_ranges_.push_back({address, 0});
+      const Address address = layout.get_unit_address(bits);
+      if (ranges.empty() || ranges.back().address + ranges.back().length != address) {
+        ranges.push_back({address, 0});
       }
-      inode_ranges_.back().length += sizeof(Inode);
+      ranges.back().length += layout.unit_bytes;
     }
+  }
+
+  Task<> read_state_records() {
+    const std::vector<Bytes> contents = co_await read_ranges(volume_.channel, state_ranges_);
+    for (size_t index = 0; index < contents.size(); ++index) {
+      for (size_t offset = 0; offset < contents[index].size(); offset += kStateBytes) {
+        const auto record = parse_bytes<Reference>(ByteView(contents[index]).substr(offset));
+        // The comparison of the bitmaps reports a marked record that is free.
+        if (record.kind == StateKind::kFree) continue;
+        mark_used(Table::kStates, state_ranges_[index].address + offset, 1, {});
+        scan_.state_records[state_ranges_[index].address + offset] = record;
+      }
+    }
+    co_return kDone;
   }
 
   Task<> read_inodes() {
@@ -124,7 +141,8 @@ class GroupScanner {
       return scan_.report_problem(ProblemKind::kInvalidInode, "inode_number={} type={:#o}",
                                   id.number, id.get_type());
     }
-    scan_.inodes[address] = {inode.generation, inode.link_count, inode.parent};
+    scan_.inodes[address] = {inode.generation, inode.link_count, inode.parent,
+                             inode.reference_count, inode.first_lock};
     inodes_.push_back({id, inode});
   }
 
@@ -272,6 +290,7 @@ class GroupScanner {
   Volume& volume_;
   Scan& scan_;
   std::vector<Range> inode_ranges_;
+  std::vector<Range> state_ranges_;
   std::vector<ScannedInode> inodes_;
   std::vector<PendingBlock> pointer_blocks_;
   std::vector<PendingBlock> directory_blocks_;
@@ -280,6 +299,7 @@ class GroupScanner {
 }  // namespace
 
 uint64_t hash_header(Address group, ByteView header) {
+  header.remove_prefix(kFirstBitmapOffset);
   return XXH3_64bits_withSeed(header.data(), header.size(), group);
 }
 

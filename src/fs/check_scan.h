@@ -16,6 +16,8 @@ struct InodeSummary {
   uint64_t generation = 0;  // With kUnlinkedFlag.
   uint64_t link_count = 0;
   Address parent = 0;
+  uint32_t reference_count = 0;
+  LockIndex first_lock = 0;
 };
 
 struct EntrySummary {
@@ -40,15 +42,20 @@ struct Scan {
   CheckReport report;
   absl::flat_hash_map<Address, InodeSummary> inodes;
   std::vector<EntrySummary> entries;
+  // A client record is valid only up to its kind.
+  absl::flat_hash_map<Address, Reference> state_records;
   // By address: the bitmap words that have a bit set or a unit in use.
   absl::flat_hash_map<Address, BitmapWord> bitmap_words;
   // The sum of hash_header over all groups.
   uint64_t header_checksum = 0;
 };
 
+// Covers only the bitmaps.
 uint64_t hash_header(Address group, ByteView header);
 
 // Adds the bitmaps and inodes of `groups`, and everything that those inodes point to.
 Task<> scan_groups(Volume& volume, std::span<const Address> groups, Scan& scan);
+// Compares the state records of a complete scan with its inodes.
+void check_references(Scan& scan, uint32_t format_version);
 
 }  // namespace minitx::fs

@@ -232,8 +232,8 @@ Task<bool> change_attributes(Transaction& transaction, InodeId id,
     co_await expect_live_inode(transaction, id);
   }
   if (is_complete) {
-    std::optional<uint32_t> permissions = changes.permissions;
-    if (permissions) *permissions &= ALLPERMS;
+    std::optional<uint16_t> permissions;
+    if (changes.permissions) permissions = *changes.permissions & ALLPERMS;
     write_if_set(transaction, MINITX_INODE_FIELD(id, permissions), permissions);
     write_if_set(transaction, MINITX_INODE_FIELD(id, user_id), changes.user_id);
     write_if_set(transaction, MINITX_INODE_FIELD(id, group_id), changes.group_id);

@@ -7,36 +7,30 @@
 #include "base/durations.h"
 #include "fs/contents.h"
 #include "fs/directory.h"
+#include "fs/holds.h"
+#include "fs/locks.h"
 #include "fs/names.h"
+#include "fs/sweeper.h"
 
 namespace minitx::fs {
 namespace {
 
-// Repeats a transaction that commits a bounded part of a change, until it returns true.
-template <typename Stage>
-Task<> run_until_complete(Volume& volume, Stage stage) {
-  for (bool is_complete = false; !is_complete;)
-    is_complete = co_await run_transaction(volume, stage);
-  co_return kDone;
-}
+constexpr std::chrono::milliseconds kMinClientTimeout(10);
+constexpr std::chrono::milliseconds kMaxClientTimeout = std::chrono::hours(1);
 
-Task<> reclaim_unlinked_inode(Volume& volume, InodeId inode) {
-  return run_until_complete(
-      volume, [inode](Transaction& transaction) { return reclaim_inode(transaction, inode); });
-}
-
-// Runs a transaction that may remove an inode's last name, and then frees the inode unless pinned.
+// Runs a transaction that may remove an inode's last name, and then frees the inode unless in use.
 template <typename Stage>
 Task<> run_removal(Volume& volume, Stage stage) {
-  const UnlinkedInode unlinked = co_await run_transaction(volume, std::ref(stage));
+  UnlinkedInode unlinked = co_await run_transaction(volume, std::ref(stage));
   if (!unlinked) co_return kDone;
-  if (const auto pin = volume.pins.find(unlinked->generation); pin != volume.pins.end()) {
-    pin->second.is_unlinked = true;
-  } else {
-    // The name is gone even if this fails; check_file_system then lists the inode as unlinked.
-    (void)co_await reclaim_unlinked_inode(volume, *unlinked).capture();
-  }
+  // The name is gone even if this fails, and the rest is repeated in the background.
+  (void)co_await finish_removal(volume, unlinked->inode, std::move(unlinked->hold)).capture();
   co_return kDone;
+}
+
+Task<> open_volume(Volume& volume) {
+  co_await load_superblock(volume);
+  co_return co_await start_sweeper(volume);
 }
 
 template <typename T>
@@ -59,10 +53,15 @@ Result<std::unique_ptr<FileSystem>> FileSystem::open(Client& client, FileSystemO
     return make_errno(EINVAL, "split_entry_count={} and timeout_ns={} must be positive",
                       options.split_entry_count, options.timeout.count());
   }
+  if (options.client_timeout < kMinClientTimeout || options.client_timeout > kMaxClientTimeout) {
+    return make_errno(EINVAL, "client_timeout_ms={} is not between {} and {}",
+                      options.client_timeout / std::chrono::milliseconds(1),
+                      kMinClientTimeout.count(), kMaxClientTimeout.count());
+  }
   options.timeout = clamp_timeout(options.timeout);
   std::unique_ptr<FileSystem> file_system(
       new FileSystem(std::make_unique<Volume>(client, std::move(options))));
-  const Result<> loaded = file_system->wait(load_superblock(*file_system->volume_));
+  const Result<> loaded = file_system->wait(open_volume(*file_system->volume_));
   if (!loaded.ok()) return loaded.error();
   return file_system;
 }
@@ -70,7 +69,12 @@ Result<std::unique_ptr<FileSystem>> FileSystem::open(Client& client, FileSystemO
 FileSystem::FileSystem(std::unique_ptr<Volume> volume) : volume_(std::move(volume)) {}
 
 FileSystem::~FileSystem() {
+  (void)wait(shut_down_client(*volume_));
   run_and_wait([this](const std::function<void()>& notify) {
+    volume_->state.hold_mutex.close();
+    volume_->state.lock_mutex.close();
+    volume_->state.tasks.clear();
+    volume_->durable_channel.close();
     volume_->channel.close();
     notify();
   });
@@ -224,21 +228,11 @@ Task<> FileSystem::free_blocks(InodeId inode, uint64_t first_block, uint64_t blo
 }
 
 Task<> FileSystem::pin(InodeId inode) {
-  ++volume_->pins[inode.generation].count;
+  ++get_inode_use(*volume_, inode).pin_count;
   co_return kDone;
 }
 
-Task<> FileSystem::unpin(InodeId inode) {
-  const auto pin = volume_->pins.find(inode.generation);
-  if (pin == volume_->pins.end()) {
-    co_return make_errno(EINVAL, "inode is not pinned: number={}", inode.number);
-  }
-  if (--pin->second.count > 0) co_return kDone;
-  const bool is_unlinked = pin->second.is_unlinked;
-  volume_->pins.erase(pin);
-  if (is_unlinked) co_await reclaim(inode);
-  co_return kDone;
-}
+Task<> FileSystem::unpin(InodeId inode) { return end_pin(*volume_, inode); }
 
 Task<std::vector<InodeId>> FileSystem::wait_for_unpins(std::vector<InodeId> inodes,
                                                        Duration timeout) {
@@ -246,8 +240,9 @@ Task<std::vector<InodeId>> FileSystem::wait_for_unpins(std::vector<InodeId> inod
   const auto start_time = std::chrono::steady_clock::now();
   while (true) {
     std::erase_if(inodes, [this](InodeId inode) {
-      const auto pin = volume_->pins.find(inode.generation);
-      return pin == volume_->pins.end() || !pin->second.is_unlinked;
+      const auto use = volume_->state.inode_uses.find(inode.generation);
+      return use == volume_->state.inode_uses.end() || use->second.pin_count == 0 ||
+             !use->second.is_unlinked;
     });
     if (inodes.empty() || std::chrono::steady_clock::now() - start_time >= timeout)
       co_return inodes;
@@ -255,7 +250,25 @@ Task<std::vector<InodeId>> FileSystem::wait_for_unpins(std::vector<InodeId> inod
   }
 }
 
-Task<> FileSystem::reclaim(InodeId inode) { return reclaim_unlinked_inode(*volume_, inode); }
+Task<> FileSystem::open_inode(InodeId inode) { return begin_open(*volume_, inode); }
+
+Task<> FileSystem::close_inode(InodeId inode) { return end_open(*volume_, inode); }
+
+Task<> FileSystem::set_lock(InodeId inode, FileLock lock) {
+  return change_lock(*volume_, inode, lock);
+}
+
+Task<> FileSystem::wait_for_lock(InodeId inode, FileLock lock, std::function<bool()> is_cancelled) {
+  return poll_for_lock(*volume_, inode, lock, std::move(is_cancelled));
+}
+
+Task<std::optional<FileLock>> FileSystem::find_conflicting_lock(InodeId inode, FileLock lock) {
+  return find_lock_conflict(*volume_, inode, lock);
+}
+
+Task<> FileSystem::reclaim_abandoned() { return sweep_and_expire(*volume_); }
+
+Task<> FileSystem::reclaim(InodeId inode) { return reclaim_inode(*volume_, inode); }
 
 Task<> FileSystem::wait_for_background_tasks() {
   return volume_->channel.wait_for_background_tasks();

@@ -34,7 +34,7 @@ Task<BitmapBits> FreeSpace::take(Table table, NodeId node_id, size_t count, Dead
       co_await groups_.load();
     }
     const uint32_t node_count = channel_.get_node_count();
-    for (uint32_t index = 0; index < (table == Table::kCells ? 1 : node_count); ++index) {
+    for (uint32_t index = 0; index < (is_bound_to_node(table) ? 1 : node_count); ++index) {
       const NodeId candidate_id = (node_id + index) % node_count;
       if (is_last_pass) get_pool(table, candidate_id).is_full = false;
       const auto bits = co_await take_on_node(table, candidate_id, count, deadline);

@@ -23,8 +23,8 @@ class FreeSpace {
   FreeSpace(Channel& channel, GroupTable& groups, const Geometry& geometry, std::mt19937_64& random)
       : channel_(channel), groups_(groups), geometry_(geometry), random_(random) {}
 
-  // Returns `count` adjacent bits that are probably clear, on `node_id` unless it is full. Cells
-  // are always on `node_id`. They are not returned again before end_claim. Fails with ENOSPC.
+  // Returns `count` adjacent bits that are probably clear, on `node_id` unless it is full. See also
+  // is_bound_to_node. They are not returned again before end_claim. Fails with ENOSPC.
   Task<BitmapBits> take(Table table, NodeId node_id, size_t count, Deadline deadline);
   void end_claim(BitmapBits bits);
   // Adds bits that were freed, or taken and not used.

@@ -139,6 +139,14 @@ std::vector<Address> GroupTable::list_groups() const {
   return groups;
 }
 
+std::vector<NodeId> GroupTable::list_nodes() const {
+  std::vector<NodeId> node_ids;
+  for (NodeId node_id = 0; node_id < owned_counts_.size(); ++node_id) {
+    if (owned_counts_[node_id] > 0) node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
 bool GroupTable::has_new_groups(NodeId node_id) const {
   const uint64_t examined_count = node_id < examined_counts_.size() ? examined_counts_[node_id] : 0;
   return channel_.get_group_count(node_id) > std::max(examined_count, get_group_count(node_id));

@@ -12,7 +12,7 @@
 
 namespace minitx::fs {
 
-inline constexpr size_t kGroupTableBytes = 2048;
+inline constexpr size_t kGroupTableBytes = kGroupTrailerBytes;
 inline constexpr Address kGroupTableAddress = kSuperblockAddress + kGroupBytes - kGroupTableBytes;
 
 class GroupTable {
@@ -29,6 +29,10 @@ class GroupTable {
   uint64_t get_group_count(NodeId node_id) const;
   // Returns the address of every group, in ascending order.
   std::vector<Address> list_groups() const;
+
+  // Returns the nodes on which the file system owns a group, even those that are not known yet.
+  std::vector<NodeId> list_nodes() const;
+  const Bytes& get_stored_bytes() const { return stored_bytes_; }
 
   // Returns whether the node has groups that adopt_groups has not examined.
   bool has_new_groups(NodeId node_id) const;

@@ -17,13 +17,17 @@ bool is_valid_id(Transaction& transaction, InodeId id) {
 
 }  // namespace
 
+uint64_t make_generation(Volume& volume, uint32_t type) {
+  return (volume.random() << 4 & ~kUnlinkedFlag) | type >> 12;
+}
+
 Inode make_inode(Volume& volume, uint32_t type, const CreateOptions& options, Timestamp time) {
-  return {.generation = (volume.random() << 4 & ~kUnlinkedFlag) | type >> 12,
+  return {.generation = make_generation(volume, type),
           .link_count = type == S_IFDIR ? 2U : 1U,
           .write_time = time,
           .access_time = time,
           .device = options.device,
-          .permissions = options.permissions & ALLPERMS,
+          .permissions = static_cast<uint16_t>(options.permissions & ALLPERMS),
           .user_id = options.user_id,
           .group_id = options.group_id};
 }

@@ -11,6 +11,7 @@
 
 namespace minitx::fs {
 
+uint64_t make_generation(Volume& volume, uint32_t type);
 // Returns a new inode with a random generation and one link (two for a directory).
 Inode make_inode(Volume& volume, uint32_t type, const CreateOptions& options, Timestamp time);
 Attributes make_attributes(Address address, const Inode& inode);

@@ -7,7 +7,8 @@ namespace {
 
 constexpr uint32_t kMaxInodesPerGroup = 8192;
 constexpr uint64_t kCellsPerInode = 2;
-constexpr uint64_t kBlockBitmapOffset = 512;
+constexpr uint64_t kBlockBitmapOffset = kFirstBitmapOffset;
+constexpr uint64_t kStateBitmapOffset = 768;
 constexpr uint64_t kInodeBitmapOffset = 1024;
 constexpr uint64_t kCellBitmapOffset = 2048;
 static_assert(kCellBitmapOffset + kMaxInodesPerGroup * kCellsPerInode / 8 <= kGroupHeaderBytes);
@@ -50,9 +51,13 @@ Geometry::Geometry(uint32_t inodes_per_group) {
   const uint64_t cell_offset = kGroupHeaderBytes + inodes_per_group * sizeof(Inode);
   const uint64_t block_offset = cell_offset + cell_count * kCellBytes;
   const uint64_t block_count = (kGroupBytes - block_offset) / kBlockBytes / 8 * 8;
+  // Rounding the block count leaves 1, 3, 5 or 7 blocks.
+  const uint64_t state_offset = block_offset + block_count * kBlockBytes;
+  const uint64_t state_count = (kGroupBytes - kGroupTrailerBytes - state_offset) / kStateBytes;
   tables_ = {{{"inode", kInodeBitmapOffset, kGroupHeaderBytes, sizeof(Inode), inodes_per_group},
               {"cell", kCellBitmapOffset, cell_offset, kCellBytes, cell_count},
-              {"block", kBlockBitmapOffset, block_offset, kBlockBytes, block_count}}};
+              {"block", kBlockBitmapOffset, block_offset, kBlockBytes, block_count},
+              {"state record", kStateBitmapOffset, state_offset, kStateBytes, state_count}}};
 }
 
 }  // namespace minitx::fs

@@ -1,9 +1,9 @@
 // The stored format. All integers are little-endian.
 //
 // A node's address space is a sequence of 4 MiB groups. Group 0 is left to other applications. Each
-// other group has a header with three bitmaps, and then the three tables that they describe:
-// inodes, cells (for directory entries) and blocks. A zero-filled group is empty, so a new or
-// enlarged node needs no formatting.
+// other group has a header with four bitmaps, and then the four tables that they describe:
+// inodes, cells (for directory entries), blocks and state records (see state_format.h). A
+// zero-filled group is empty, so a new or enlarged node needs no formatting.
 #pragma once
 
 #include <sys/stat.h>
@@ -43,12 +43,18 @@ constexpr uint64_t divide_up(uint64_t value, uint64_t divisor) {
 
 inline constexpr uint64_t kGroupBytes = uint64_t{4} << 20;
 inline constexpr uint64_t kGroupHeaderBytes = kBlockBytes;
+// The bitmaps are in the header from this offset on.
+inline constexpr uint64_t kFirstBitmapOffset = 512;
+// The end of a group, which belongs to no table.
+inline constexpr uint64_t kGroupTrailerBytes = 2048;
 // `group_index` counts from the first group that the file system uses.
 constexpr Address get_group_address(NodeId node_id, uint64_t group_index) {
   return make_address(node_id, (group_index + 1) * kGroupBytes);
 }
 
-inline constexpr uint32_t kFormatVersion = 1;
+// Version 1 is version 2 with zeros in the newer fields, except that it can have inodes without a
+// name and without a reference. The sweeper frees those, and then changes the version.
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr std::array<char, 8> kMagic = {'m', 'i', 'n', 'i', 't', 'x', 'f', 's'};
 inline constexpr Address kSuperblockAddress = get_group_address(0, 0);
 
@@ -69,10 +75,15 @@ inline constexpr size_t kPointersPerBlock = kBlockBytes / sizeof(uint64_t);
 // Set in Inode::generation once the last name is gone.
 inline constexpr uint64_t kUnlinkedFlag = uint64_t{1} << 63;
 
+// The position of a state record on its node. 0 means none.
+using LockIndex = uint32_t;
+
 struct Inode {
   // The type in the low 4 bits, then random bits, then kUnlinkedFlag. 0 if the inode is free.
   uint64_t generation = 0;
-  uint64_t link_count = 0;
+  uint32_t link_count = 0;
+  // The holds and locks on this inode.
+  uint32_t reference_count = 0;
   uint64_t block_count = 0;
   // The direct pointers, then the roots of depth 1, 2 and 3. A symbolic link without blocks keeps
   // its target here.
@@ -90,10 +101,12 @@ struct Inode {
   Timestamp explicit_modification_time = 0;
   Timestamp access_time = 0;
   uint64_t device = 0;
-  uint32_t permissions = 0;
+  uint16_t permissions = 0;
+  // A hint: an owner has waited long for a lock since the last unlock.
+  uint16_t has_lock_waiter = 0;
   uint32_t user_id = 0;
   uint32_t group_id = 0;
-  uint32_t reserved = 0;
+  LockIndex first_lock = 0;
 
   bool matches(InodeId id) const { return (generation & ~kUnlinkedFlag) == id.generation; }
   bool is_unlinked() const { return (generation & kUnlinkedFlag) != 0; }
@@ -106,9 +119,15 @@ constexpr InodeId make_inode_id(Address address, uint64_t generation) {
 }
 
 inline constexpr size_t kCellBytes = 64;
+inline constexpr size_t kStateBytes = 64;
 
-enum class Table : uint8_t { kInodes, kCells, kBlocks };
-inline constexpr std::array<Table, 3> kTables = {Table::kInodes, Table::kCells, Table::kBlocks};
+enum class Table : uint8_t { kInodes, kCells, kBlocks, kStates };
+inline constexpr std::array<Table, 4> kTables = {Table::kInodes, Table::kCells, Table::kBlocks,
+                                                 Table::kStates};
+// Returns whether a unit must be on the node of the inode that it belongs to.
+constexpr bool is_bound_to_node(Table table) {
+  return table == Table::kCells || table == Table::kStates;
+}
 
 // Some bits of one 64-bit word of a bitmap.
 struct BitmapBits {

@@ -2,9 +2,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <limits>
-
 #include "fs/directory.h"
+#include "fs/holds.h"
+#include "fs/liveness.h"
+#include "fs/references.h"
 
 namespace minitx::fs {
 namespace {
@@ -38,22 +39,26 @@ Task<> attach_first_block(Transaction& transaction, NodeId node_id, ByteView dat
   co_return kDone;
 }
 
-// Frees blocks, and the inode if none remains. Returns whether it freed the inode.
-Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode) {
-  transaction.expect(MINITX_INODE_FIELD(id, block_count), view_bytes(inode.block_count));
-  if (inode.block_count > 0) {
-    BlockMap map(transaction, id, inode);
-    const auto stop_index = co_await map.free_range(0, std::numeric_limits<uint64_t>::max());
-    if (stop_index) {
-      map.write_block_count();
-      co_return false;
-    }
+// Frees an inode that loses its last name, or gives it a hold.
+Task<UnlinkedInode> drop_last_link(Transaction& transaction, InodeId id, const Inode& inode) {
+  Volume& volume = transaction.get_volume();
+  const bool is_used_here = volume.state.inode_uses.contains(id.generation);
+  if (is_used_here || inode.reference_count > 0) {
+    // This is right for any reference count, so a stream of opens cannot starve the removal.
+    transaction.write(MINITX_INODE_FIELD(id, generation),
+                      view_bytes(id.generation | kUnlinkedFlag));
+  } else {
+    transaction.expect(MINITX_INODE_FIELD(id, reference_count), view_bytes(inode.reference_count));
+    const bool is_freed = co_await free_inode(transaction, id, inode);
+    if (is_freed) co_return std::nullopt;
   }
-  transaction.write_uncached(MINITX_INODE_FIELD(id, generation).get_address(),
-                             view_bytes(uint64_t{0}));
-  transaction.evict_on_commit(get_inode_address(id));
-  transaction.release(Table::kInodes, get_inode_address(id));
-  co_return true;
+  ClientId client;
+  if (is_used_here) client = co_await register_client(volume, id.get_node_id());
+  Hold hold = co_await create_hold(transaction, get_inode_address(id), client);
+  transaction.write(MINITX_INODE_FIELD(id, link_count), view_bytes(uint32_t{0}));
+  add_to_reference_count(transaction, id, 1);
+  update_change_time(transaction, id);
+  co_return HeldInode{id, std::move(hold)};
 }
 
 // Accounts for the removal of one name of `id`.
@@ -73,14 +78,7 @@ Task<UnlinkedInode> drop_link(Transaction& transaction, InodeId id) {
       co_return std::nullopt;
     }
   }
-  if (!transaction.get_volume().pins.contains(id.generation)) {
-    const bool is_freed = co_await free_inode(transaction, id, inode);
-    if (is_freed) co_return std::nullopt;
-  }
-  transaction.write(MINITX_INODE_FIELD(id, generation), view_bytes(id.generation | kUnlinkedFlag));
-  transaction.write(MINITX_INODE_FIELD(id, link_count), view_bytes(uint64_t{0}));
-  update_change_time(transaction, id);
-  co_return id;
+  co_return co_await drop_last_link(transaction, id, inode);
 }
 
 std::optional<Error> check_removed_type(InodeId id, bool expects_directory, std::string_view name) {
@@ -134,10 +132,21 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
   } else {
     link_target.copy(reinterpret_cast<char*>(inode.pointers.data()), link_target.size());
   }
+  std::optional<Hold> hold;
+  if (options.opens_inode) {
+    const ClientId client = co_await register_client(volume, get_node_id(address));
+    hold = co_await create_hold(transaction, address, client);
+    inode.reference_count = 1;
+  }
   transaction.create(address, view_bytes(inode));
   co_await insert_entry(transaction, probe, make_inode_id(address, inode.generation));
   update_directory(transaction, name.directory, 1, type == S_IFDIR ? 1 : 0);
   co_await transaction.commit();
+  if (hold) {
+    InodeUse& use = get_inode_use(volume, make_inode_id(address, inode.generation));
+    ++use.open_count;
+    attach_hold(volume, use, *std::move(hold));
+  }
   co_return make_attributes(address, inode);
 }
 
@@ -159,7 +168,7 @@ Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expect
   const Probe probe = co_await find_entry(transaction, name.directory, name.name);
   if (auto error = check_removed_type(*probe.target, expects_directory, name.name))
     co_return *error;
-  const UnlinkedInode unlinked = co_await drop_link(transaction, *probe.target);
+  UnlinkedInode unlinked = co_await drop_link(transaction, *probe.target);
   remove_entry(transaction, probe);
   update_directory(transaction, name.directory, -1, expects_directory ? -1 : 0);
   co_await transaction.commit();
@@ -206,14 +215,6 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
   update_change_time(transaction, moved);
   co_await transaction.commit();
   co_return unlinked;
-}
-
-Task<bool> reclaim_inode(Transaction& transaction, InodeId id) {
-  const Inode inode = co_await load_inode(transaction, id);
-  if (!inode.is_unlinked()) co_return make_errno(EBUSY, "inode has a name: number={}", id.number);
-  const bool is_freed = co_await free_inode(transaction, id, inode);
-  co_await transaction.commit();
-  co_return is_freed;
 }
 
 }  // namespace minitx::fs

@@ -13,8 +13,12 @@ struct Name {
   std::string_view name;
 };
 
-// An inode that lost its last name and was not freed, because it is pinned or large.
-using UnlinkedInode = std::optional<InodeId>;
+// An inode that lost its last name and was not freed, because it is in use or large.
+struct HeldInode {
+  InodeId inode;
+  Hold hold;
+};
+using UnlinkedInode = std::optional<HeldInode>;
 
 Task<Attributes> look_up_name(Transaction& transaction, Name name);
 // `link_target` is empty unless `type` is S_IFLNK.
@@ -24,7 +28,5 @@ Task<> link_inode(Transaction& transaction, InodeId inode, Name name);
 Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expects_directory);
 Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_name,
                               RenameMode mode);
-// Frees blocks of an unlinked inode, and the inode once it has none. Returns whether it is freed.
-Task<bool> reclaim_inode(Transaction& transaction, InodeId id);
 
 }  // namespace minitx::fs

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "fs/liveness.h"
+#include "fs/sweeper.h"
+
 namespace minitx::fs {
 namespace {
 
@@ -138,7 +141,7 @@ void Transaction::record_cache_update(CacheUpdate::Kind kind, Field field, ByteV
 }
 
 Task<Address> Transaction::claim(Table table, NodeId node_id, size_t count) {
-  if (is_node_nearly_full(history_) && table != Table::kCells) {
+  if (is_node_nearly_full(history_) && !is_bound_to_node(table)) {
     node_id = volume_.random() % volume_.channel.get_node_count();
   }
   const BitmapBits bits = co_await volume_.free_space.take(table, node_id, count, deadline_);
@@ -189,9 +192,19 @@ void Transaction::append_bitmap_items() {
   }
 }
 
+Task<> Transaction::append_fence_compare() {
+  const NodeId node_id = items_.get_items()[0].node_id;
+  const uint64_t fence = co_await load_fence(volume_, node_id, deadline_);
+  items_.compare(node_id, get_offset(get_fence_address(node_id)), view_bytes(fence));
+  guards_.push_back({Guard::Kind::kFence, node_id, 0});
+  needs_fence_ = false;
+  co_return kDone;
+}
+
 Task<TransactionResult> Transaction::commit() {
   append_bitmap_items();
-  TransactionResult result = co_await volume_.channel.execute(items_, deadline_);
+  if (is_fence_missing()) co_await append_fence_compare();
+  TransactionResult result = co_await volume_.channel.execute(items_, deadline_, ack_);
   if (!result.committed) co_await handle_failure(result);
   confirmed_guard_count_ = guards_.size();
   handle_commit(result);
@@ -199,11 +212,14 @@ Task<TransactionResult> Transaction::commit() {
 }
 
 Task<> Transaction::confirm_error(Error error) {
+  // The transaction may have stored a reference that this client does not know.
+  if (error.number == EINPROGRESS && volume_.state.is_registered()) request_repair(volume_);
   const bool is_derived =
       error.number != ERESTART && error.number != ETIMEDOUT && error.number != EINPROGRESS;
   if (!is_derived || confirmed_guard_count_ == guards_.size()) co_return error;
   keep_only_compares();
-  const TransactionResult result = co_await volume_.channel.execute(items_, deadline_);
+  if (is_fence_missing()) co_await append_fence_compare();
+  const TransactionResult result = co_await volume_.channel.execute(items_, deadline_, ack_);
   if (result.committed) co_return error;
   co_return co_await handle_failure(result);
 }
@@ -257,6 +273,10 @@ Task<> Transaction::handle_failure(const TransactionResult& result) {
 
 void Transaction::correct_guess(const Guard& guard, ByteView actual) {
   if (guard.kind == Guard::Kind::kIdentity) return volume_.cache.erase(guard.key);
+  if (guard.kind == Guard::Kind::kFence) {
+    volume_.state.fences.erase(static_cast<NodeId>(guard.key));
+    return;
+  }
   if (guard.kind == Guard::Kind::kClaim) {
     TableBits& claim = claims_[guard.key];
     const BitmapBits used_bits = {claim.bits.word_address,

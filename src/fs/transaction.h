@@ -94,6 +94,10 @@ class Transaction {
   // will probably take it again, so it does not become a candidate for claims.
   void release(Table table, Address address, size_t count = 1);
 
+  // For a transaction that only changes holds or abandoned locks. See liveness.h.
+  void omit_fence() { needs_fence_ = false; }
+  void require_durable_result() { ack_ = Acknowledgment::kDurable; }
+
   // Executes the items. Fails with ERESTART if a compare or the allocation fails.
   Task<TransactionResult> commit();
   // Lets a read-only transaction commit again, with other reads under the same compares.
@@ -103,8 +107,8 @@ class Transaction {
 
  private:
   struct Guard {
-    enum class Kind : uint8_t { kField, kIdentity, kGuess, kClaim } kind;
-    uint64_t key;  // The cache key, or the index into claims_.
+    enum class Kind : uint8_t { kField, kIdentity, kGuess, kClaim, kFence } kind;
+    uint64_t key;  // The cache key, the index into claims_, or the node of a fence.
     uint32_t offset;
   };
   struct CacheUpdate {
@@ -123,6 +127,8 @@ class Transaction {
 
   void record_cache_update(CacheUpdate::Kind kind, Field field, ByteView data);
   void append_bitmap_items();
+  bool is_fence_missing() const { return needs_fence_ && !volume_.state.locks.empty(); }
+  Task<> append_fence_compare();
   void apply_to_cache(const CacheUpdate& update);
   void handle_commit(const TransactionResult& result);
   // Returns ERESTART.
@@ -133,6 +139,8 @@ class Transaction {
   Deadline deadline_;
   AttemptHistory& history_;
   Timestamp time_ = get_current_time();
+  std::optional<Acknowledgment> ack_;
+  bool needs_fence_ = true;
   Minitransaction items_;
   size_t read_count_ = 0;
   size_t confirmed_guard_count_ = 0;
@@ -157,6 +165,14 @@ std::invoke_result_t<Stage, Transaction&> run_transaction(Volume& volume, Stage 
     const Result<> confirmed = co_await transaction.confirm_error(result.error()).capture();
     if (confirmed.error().number != ERESTART) co_return confirmed.error();
   }
+}
+
+// Repeats a transaction that commits a bounded part of a change, until it returns true.
+template <typename Stage>
+Task<> run_until_complete(Volume& volume, Stage stage) {
+  for (bool is_complete = false; !is_complete;)
+    is_complete = co_await run_transaction(volume, stage);
+  co_return kDone;
 }
 
 }  // namespace minitx::fs

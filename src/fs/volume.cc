@@ -6,6 +6,7 @@
 #include "fs/bulk_read.h"
 #include "fs/errors.h"
 #include "fs/inodes.h"
+#include "fs/sweeper.h"
 #include "fs/transaction.h"
 
 namespace minitx::fs {
@@ -78,9 +79,10 @@ Task<> load_superblock(Volume& volume) {
                          "offset={}",
                          kSuperblockAddress);
   }
-  if (superblock.version != kFormatVersion || !Geometry::is_valid(superblock.inodes_per_group)) {
+  if (superblock.version == 0 || superblock.version > kFormatVersion ||
+      !Geometry::is_valid(superblock.inodes_per_group)) {
     co_return make_errno(ENOTSUP,
-                         "unsupported superblock: version={} expected_version={} "
+                         "unsupported superblock: version={} max_version={} "
                          "inodes_per_group={}",
                          superblock.version, kFormatVersion, superblock.inodes_per_group);
   }
@@ -88,6 +90,18 @@ Task<> load_superblock(Volume& volume) {
   volume.root = make_inode_id(kSuperblockAddress + volume.geometry[Table::kInodes].table_offset,
                               superblock.root_generation);
   co_return co_await volume.groups.load();
+}
+
+Task<uint32_t> read_format_version(Volume& volume) {
+  const Superblock superblock = co_await read_superblock(volume.durable_channel);
+  co_return superblock.version;
+}
+
+void handle_rollback(Volume& volume) {
+  volume.cache.clear();
+  if (volume.options.ack == Acknowledgment::kDurable) return;
+  ++volume.state.hold_epoch;
+  if (volume.state.is_registered()) request_repair(volume);
 }
 
 Task<Usage> read_usage(Volume& volume) {

@@ -1,29 +1,29 @@
 // The state of one FileSystem object. Only the client's callbacks touch it, one at a time.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <random>
 #include <utility>
 
 #include "fs/cache.h"
 #include "fs/channel.h"
+#include "fs/client_state.h"
 #include "fs/free_space.h"
 #include "fs/group_table.h"
 #include "fs/layout.h"
 
 namespace minitx::fs {
 
-struct Pin {
-  uint64_t count = 0;
-  bool is_unlinked = false;
-};
+struct Volume;
+// Drops the cache, and replaces the holds that the rollback may have undone.
+void handle_rollback(Volume& volume);
 
 struct Volume {
   Volume(Client& client, FileSystemOptions file_system_options)
       : options(std::move(file_system_options)),
+        durable_options({.timeout = options.timeout, .outcome_timeout = options.outcome_timeout}),
         cache(options.cache_bytes),
-        channel(client, options, [this] { cache.clear(); }),
+        channel(client, options, [this] { handle_rollback(*this); }),
+        durable_channel(client, durable_options, [] {}),
         groups(channel),
         free_space(channel, groups, geometry, random) {
     std::random_device device;
@@ -32,21 +32,25 @@ struct Volume {
   }
 
   const FileSystemOptions options;
+  const FileSystemOptions durable_options;
   Geometry geometry;
   InodeId root;
   std::mt19937_64 random;
   Cache cache;
   Channel channel;
+  // For client records and the sweeper's reads. Its minitransactions do not wait for the early
+  // acknowledgments of `channel`, and see only durable bytes.
+  Channel durable_channel;
   GroupTable groups;
   FreeSpace free_space;
-  // By generation.
-  absl::flat_hash_map<uint64_t, Pin> pins;
+  ClientState state;
   // Cleared minitransactions that keep their memory. At most one per operation that was in flight.
   std::vector<Minitransaction> spare_items;
 };
 
 // Reads the superblock into `volume`, after formatting if its options ask for that.
 Task<> load_superblock(Volume& volume);
+Task<uint32_t> read_format_version(Volume& volume);
 Task<Usage> read_usage(Volume& volume);
 
 }  // namespace minitx::fs

@@ -13,19 +13,21 @@
 namespace minitx::fs {
 
 enum class ProblemKind : uint8_t {
-  kInvalidInode,        // Marked in use, but without a valid type.
-  kInvalidPointer,      // A block pointer that is not the address of a block.
-  kInvalidEntry,        // Malformed, or where a lookup of its name does not find it.
-  kDanglingEntry,       // Names no live inode.
-  kLinkCountMismatch,   // Differs from the number of names.
-  kEntryCountMismatch,  // A directory's size differs from the number of its entries.
-  kBlockCountMismatch,  // Differs from the number of blocks that the inode points to.
-  kParentMismatch,      // A directory's parent is not the one directory that names it.
-  kOrphan,              // A linked inode without a name.
-  kCycle,               // A directory that is its own ancestor.
-  kLeakedSpace,         // Set in a bitmap, but not in use.
-  kUnmarkedSpace,       // In use, but clear in its bitmap.
-  kSharedSpace,         // In use twice.
+  kInvalidInode,            // Marked in use, but without a valid type.
+  kInvalidPointer,          // A block pointer that is not the address of a block.
+  kInvalidEntry,            // Malformed, or where a lookup of its name does not find it.
+  kDanglingEntry,           // Names no live inode.
+  kLinkCountMismatch,       // Differs from the number of names.
+  kEntryCountMismatch,      // A directory's size differs from the number of its entries.
+  kBlockCountMismatch,      // Differs from the number of blocks that the inode points to.
+  kParentMismatch,          // A directory's parent is not the one directory that names it.
+  kOrphan,                  // An inode that nothing names or holds.
+  kCycle,                   // A directory that is its own ancestor.
+  kLeakedSpace,             // Set in a bitmap, but not in use.
+  kUnmarkedSpace,           // In use, but clear in its bitmap.
+  kSharedSpace,             // In use twice.
+  kInvalidReference,        // A malformed record of a client, an open file or a lock.
+  kReferenceCountMismatch,  // Differs from the number of holds and locks on the inode.
 };
 
 // Returns the name of `kind` in snake case, such as "dangling_entry".
@@ -45,7 +47,12 @@ struct CheckReport {
   uint64_t directory_count = 0;
   uint64_t entry_count = 0;
   uint64_t block_count = 0;
-  // Pinned by a process, or left by a dead one. They are not problems; see FileSystem::reclaim.
+  // The records of processes that have used open files or locks, and have not ended or expired.
+  uint64_t client_count = 0;
+  // One for each inode and client that has it open, and one for each removal in progress.
+  uint64_t hold_count = 0;
+  uint64_t lock_count = 0;
+  // Open, locked or being freed. They are not problems.
   std::vector<InodeId> unlinked_inodes;
   std::map<ProblemKind, uint64_t> problem_counts;
   // The first kMaxProblemsPerKind of each kind.

@@ -29,7 +29,8 @@ class FileSystem {
  public:
   // Blocks. Fails with ENODEV if the cluster has no file system. `client` must outlive the result.
   static Result<std::unique_ptr<FileSystem>> open(Client& client, FileSystemOptions options = {});
-  // Blocks. Precondition: no operation is in flight.
+  // Blocks, and releases the remaining pins, open inodes and locks. Precondition: no operation is
+  // in flight.
   ~FileSystem();
 
   InodeId get_root() const;
@@ -80,7 +81,32 @@ class FileSystem {
   // Waits for the last unpin of each of `inodes` that has no name left. Returns those that are
   // still pinned after `timeout`.
   Task<std::vector<InodeId>> wait_for_unpins(std::vector<InodeId> inodes, Duration timeout);
-  // Frees an inode with a link count of 0 that a dead process left. Fails with EBUSY on any other.
+
+  // An open inode stays usable when any process removes its last name, and is freed after the last
+  // close. Opens nest; the first open and the last close each take one exchange. Fails with ENFILE
+  // if the inode's node has too many open files and locks.
+  Task<> open_inode(InodeId inode);
+  // Ends the open even if it fails; the release is then repeated in the background.
+  Task<> close_inode(InodeId inode);
+
+  // Sets the mode of a range for one owner, by the rules of POSIX, and returns once that is
+  // durable. Fails with EAGAIN on a conflict, or with ENOLCK. Calls on one inode take effect in
+  // call order. Unlocking takes no exchange if the owner has no lock, and an unlock that leaves the
+  // owner no lock takes effect even if it fails.
+  //
+  // If this client expires while it has locks, its operations fail with EIO until it has unlocked
+  // them all.
+  Task<> set_lock(InodeId inode, FileLock lock);
+  // Repeats set_lock while it conflicts, and fails with EINTR once `is_cancelled` returns true.
+  // While it waits, the owner has no lock of kind kWholeFile. Does not detect deadlocks.
+  Task<> wait_for_lock(InodeId inode, FileLock lock, std::function<bool()> is_cancelled = {});
+  // The result has no owner, and has a process_id only if it was set through this object.
+  Task<std::optional<FileLock>> find_conflicting_lock(InodeId inode, FileLock lock);
+
+  // Any running client does the work of these two in the background.
+  // Releases what dead processes have left. Waits for each client's heartbeat or timeout.
+  Task<> reclaim_abandoned();
+  // Frees an inode without a name that 0.2.1 or earlier left. Fails with EBUSY on any other.
   Task<> reclaim(InodeId inode);
 
   // Waits until every acknowledged update is durable. Fails with EIO if a rollback has happened

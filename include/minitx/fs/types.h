@@ -75,6 +75,8 @@ struct CreateOptions {
   uint64_t device = 0;
   // The preferred node of the inode. Default: a random node for a directory, else the parent's.
   std::optional<NodeId> node_id;
+  // Also has the effect of FileSystem::open_inode, in the same minitransaction.
+  bool opens_inode = false;
 };
 
 // Where allocate_blocks looks first.
@@ -86,6 +88,24 @@ struct BlockPlacement {
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace };
+
+inline constexpr uint64_t kMaxLockOffset = INT64_MAX;
+
+// The locks of fcntl and of flock. Locks of different kinds never conflict.
+enum class LockKind : uint8_t { kRange, kWholeFile };
+enum class LockMode : uint8_t { kUnlocked, kShared, kExclusive };
+
+struct FileLock {
+  LockKind kind = LockKind::kRange;
+  LockMode mode = LockMode::kUnlocked;
+  // Any value. Equal values of different FileSystem objects are different owners.
+  uint64_t owner = 0;
+  // Inclusive. kWholeFile requires the defaults.
+  uint64_t first_offset = 0;
+  uint64_t last_offset = kMaxLockOffset;
+  // Only for the result of find_conflicting_lock.
+  uint32_t process_id = 0;
+};
 
 struct DirectoryEntry {
   std::string name;
@@ -115,6 +135,9 @@ struct FileSystemOptions {
   Duration timeout = std::chrono::seconds(30);
   // Further wait for the outcome of an update that was in flight at the timeout.
   Duration outcome_timeout = std::chrono::seconds(30);
+  // Other clients may release this one's open files and locks after this long without a heartbeat.
+  // From 10 ms to 1 hour. Without a background thread, poll the client several times as often.
+  Duration client_timeout = std::chrono::seconds(10);
   size_t cache_bytes = size_t{32} << 20;
   // A directory doubles once it is seen with more entries than this per block of 512 slots. The
   // share of insertions that take a second exchange is the share of occupied slots.

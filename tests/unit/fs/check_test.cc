@@ -94,6 +94,33 @@ TEST_F(CheckTest, DirectoryLinkCount) {
   expect_problems({kLinkCountMismatch});
 }
 
+TEST_F(CheckTest, ReferenceCount) {
+  run_task(fs_->open_inode(file_));
+  write_bytes(MINITX_INODE_FIELD(file_, reference_count).get_address(), view_bytes(uint32_t{2}));
+  expect_problems({kReferenceCountMismatch});
+}
+
+TEST_F(CheckTest, DamagedLocks) {
+  run_task(fs_->set_lock(file_, {.mode = LockMode::kShared, .owner = 1}));
+  run_task(fs_->set_lock(file_, {.mode = LockMode::kShared, .owner = 2}));
+  const Address head = MINITX_INODE_FIELD(file_, first_lock).get_address();
+  const auto index = read_value<LockIndex>(head);
+  const Address lock = get_lock_address(file_.get_node_id(), index);
+  const auto expect_damage = [&](Address address, auto value, const std::set<ProblemKind>& kinds) {
+    const auto original = read_value<decltype(value)>(address);
+    write_bytes(address, view_bytes(value));
+    expect_problems(kinds);
+    write_bytes(address, view_bytes(original));
+  };
+  expect_damage(head, LockIndex{0}, {kInvalidReference});
+  expect_damage(lock + offsetof(Reference, next_lock), index, {kInvalidReference});
+  expect_damage(lock + offsetof(Reference, is_exclusive), uint16_t{1}, {kInvalidReference});
+  expect_damage(lock + offsetof(Reference, inode), Address{0},
+                {kInvalidReference, kReferenceCountMismatch});
+  expect_damage(lock + offsetof(Reference, kind), StateKind::kFree,
+                {kInvalidReference, kReferenceCountMismatch, kLeakedSpace});
+}
+
 TEST_F(CheckTest, EntryCount) {
   write_field(MINITX_INODE_FIELD(inner_, size), 0);
   expect_problems({kEntryCountMismatch});

@@ -23,7 +23,8 @@ class FileSystemTest : public FileSystemFixture {
 };
 
 TEST(OpenTest, RefusesAnUnformattedSmallOrOccupiedCluster) {
-  const auto get_open_errno = [](MemoryCluster& cluster, std::optional<FormatOptions> format) {
+  const auto get_open_errno = [](MemoryCluster& cluster,
+                                 const std::optional<FormatOptions>& format) {
     return FileSystem::open(cluster, {.use_background_thread = false, .format = format})
         .error()
         .number;
@@ -39,7 +40,7 @@ TEST(OpenTest, RefusesAnUnformattedSmallOrOccupiedCluster) {
 
 TEST_F(FileSystemTest, RefusesAnotherFormatVersion) {
   cluster_.execute_now(
-      Minitransaction().write(0, kSuperblockAddress + offsetof(Superblock, version), "\x02"));
+      Minitransaction().write(0, kSuperblockAddress + offsetof(Superblock, version), "\x03"));
   EXPECT_EQ(FileSystem::open(cluster_, {.use_background_thread = false}).error().number, ENOTSUP);
 }
 

@@ -11,6 +11,8 @@ namespace minitx::fs {
 namespace {
 
 constexpr uint64_t kPageBytes = 4096;
+constexpr Duration kEventDuration = std::chrono::microseconds(10);
+constexpr Duration kIdleDuration = std::chrono::milliseconds(50);
 
 Bytes merge_bits(ByteView background, ByteView data, ByteView mask) {
   Bytes merged(data);
@@ -95,12 +97,16 @@ std::unique_ptr<Session> MemoryCluster::create_session(SessionOptions) {
   return std::make_unique<MemorySession>(*this);
 }
 
-void MemoryCluster::schedule_callback(Duration, std::function<void()> callback) {
-  events_.push_back(std::move(callback));
+void MemoryCluster::schedule_callback(Duration delay, std::function<void()> callback) {
+  timers_.emplace(time_ + delay, std::move(callback));
 }
 
 void MemoryCluster::poll(Duration) {
-  MINITX_CHECK(!events_.empty(), "a wait has no pending event");
+  MINITX_CHECK(!events_.empty() || !timers_.empty(), "a wait has no pending event");
+  time_ = events_.empty() ? std::max(time_, timers_.begin()->first) : time_ + kEventDuration;
+  while (!timers_.empty() && timers_.begin()->first <= time_) {
+    events_.push_back(std::move(timers_.extract(timers_.begin()).mapped()));
+  }
   std::swap(events_[random_() % events_.size()], events_.back());
   const std::function<void()> event = std::move(events_.back());
   events_.pop_back();
@@ -108,7 +114,15 @@ void MemoryCluster::poll(Duration) {
 }
 
 void MemoryCluster::run_until_idle() {
-  while (!events_.empty()) poll({});
+  while (!events_.empty() || (!timers_.empty() && timers_.begin()->first < time_ + kIdleDuration)) {
+    poll({});
+  }
+}
+
+void MemoryCluster::run_for(Duration duration) {
+  bool is_finished = false;
+  schedule_callback(duration, [&] { is_finished = true; });
+  while (!is_finished) poll({});
 }
 
 void MemoryCluster::resize_node(NodeId node_id, uint64_t node_bytes) {

@@ -1,5 +1,6 @@
 // An in-memory Client without a background thread. Minitransactions in flight execute and answer in
-// a seeded random order, so the operations of several FileSystem objects interleave.
+// a seeded random order, so the operations of several FileSystem objects interleave. Timers use
+// a virtual clock.
 #pragma once
 
 #include <functional>
@@ -21,10 +22,13 @@ class MemoryCluster : public Client {
   StatusOr<uint64_t> get_node_size(NodeId node_id) override { return nodes_[node_id].size; }
   FailureEpoch get_failure_epoch() override { return failure_epoch_; }
   void schedule_callback(Duration delay, std::function<void()> callback) override;
-  // Runs one event.
+  // Runs one event, or else advances the clock to the next timer.
   void poll(Duration timeout) override;
 
+  // Leaves the timers that are more than 50 ms away.
   void run_until_idle();
+  void run_for(Duration duration);
+  Duration get_time() const { return time_; }
   // Adds the node if `node_id` is the node count.
   void resize_node(NodeId node_id, uint64_t node_bytes);
   TransactionResult execute_now(const Minitransaction& transaction);
@@ -57,6 +61,8 @@ class MemoryCluster : public Client {
   FailureEpoch failure_epoch_ = 0;
   std::mt19937_64 random_;
   std::vector<std::function<void()>> events_;
+  Duration time_ = {};
+  std::multimap<Duration, std::function<void()>> timers_;
 };
 
 }  // namespace minitx::fs

@@ -1,0 +1,118 @@
+// What one FileSystem object has pinned, open and locked. See state_format.h for the stored side.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+#include <tuple>
+#include <vector>
+
+#include "fs/keyed_mutex.h"
+#include "fs/state_format.h"
+#include "minitx/fs/task.h"
+
+namespace minitx::fs {
+
+// A value of Reference::token. The client's references that have it are abandoned once this object
+// is destroyed.
+class Token {
+ public:
+  Token(absl::flat_hash_set<uint64_t>& tokens, uint64_t value) : tokens_(&tokens, {value}) {
+    tokens.insert(value);
+  }
+  uint64_t get_value() const { return tokens_.get_deleter().value; }
+
+ private:
+  struct Eraser {
+    void operator()(absl::flat_hash_set<uint64_t>* tokens) const { tokens->erase(value); }
+    uint64_t value;
+  };
+  std::unique_ptr<absl::flat_hash_set<uint64_t>, Eraser> tokens_;
+};
+
+struct Hold {
+  StoredReference stored;
+  Token token;
+  uint64_t epoch = 0;  // ClientState::hold_epoch before the commit.
+};
+
+struct InodeUse {
+  bool needs_hold() const { return open_count > 0 || (pin_count > 0 && is_unlinked); }
+
+  InodeId inode;
+  uint64_t pin_count = 0;
+  uint64_t open_count = 0;
+  bool is_unlinked = false;  // By this client.
+  // Oldest first. update_holds keeps at most one.
+  std::vector<Hold> holds;
+};
+
+// The locks of one owner and kind on one inode.
+struct OwnerLocks {
+  InodeId inode;
+  Token token;
+  // What the owner has been granted and has not unlocked. Sorted and disjoint.
+  std::vector<FileLock> ranges;
+};
+// The inode's generation, the kind and the owner.
+using OwnerKey = std::tuple<uint64_t, LockKind, uint64_t>;
+
+// Coroutines without a waiter, at most one per key.
+class TaskGroup {
+ public:
+  // Does nothing if a task with `key` is running.
+  void start(uint64_t key, Task<> task) {
+    if (is_running(key)) return;
+    (tasks_[key] = std::make_unique<Task<>>(std::move(task)))->start();
+  }
+  bool is_running(uint64_t key) const {
+    const auto entry = tasks_.find(key);
+    return entry != tasks_.end() && !entry->second->is_finished();
+  }
+  void erase_finished_tasks() {
+    absl::erase_if(tasks_, [](const auto& entry) { return entry.second->is_finished(); });
+  }
+  void clear() { tasks_.clear(); }
+
+ private:
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Task<>>> tasks_;
+};
+
+// Keys of ClientState::tasks. The task for a client record has that client's nonce, which is
+// larger.
+enum TaskKey : uint64_t { kSweeperTask, kRepairTask, kShutdownTask };
+inline constexpr uint64_t kMinNonce = 4;
+
+struct ClientState {
+  bool is_registered() const { return id != ClientId(); }
+
+  ClientId id;
+  bool uses_fences = false;
+  // By node: a value that its fence had while the record of `id` existed.
+  absl::flat_hash_map<NodeId, uint64_t> fences;
+  absl::flat_hash_set<uint64_t> tokens;
+
+  // By generation. Only update_holds erases entries.
+  absl::node_hash_map<uint64_t, InodeUse> inode_uses;
+  // Grows with each rollback and expiry, which can remove the holds of earlier epochs.
+  uint64_t hold_epoch = 0;
+
+  absl::node_hash_map<OwnerKey, OwnerLocks> locks;
+  // The owners whose ranges others may have locked. Operations fail until they have unlocked them.
+  absl::flat_hash_set<OwnerKey> lost_owners;
+  // The generation of the last inode that had a waiter when this client unlocked it.
+  uint64_t contended_generation = 0;
+
+  bool needs_repair = false;
+  // The sweeper pauses while this is positive.
+  uint32_t running_check_count = 0;
+
+  // By generation. Key 0 of `hold_mutex` serializes the registration.
+  KeyedMutex hold_mutex;
+  KeyedMutex lock_mutex;
+  TaskGroup tasks;
+};
+
+}  // namespace minitx::fs

@@ -1,0 +1,23 @@
+// Pinned and open inodes. FileSystem documents the operations.
+#pragma once
+
+#include "fs/volume.h"
+
+namespace minitx::fs {
+
+InodeUse& get_inode_use(Volume& volume, InodeId inode);
+// Adds a committed hold to its InodeUse.
+void attach_hold(Volume& volume, InodeUse& use, Hold hold);
+// Creates and releases holds, until the inode has one if its InodeUse needs it, and else none.
+Task<> update_holds(Volume& volume, uint64_t generation);
+
+Task<> begin_open(Volume& volume, InodeId inode);
+Task<> end_open(Volume& volume, InodeId inode);
+Task<> end_pin(Volume& volume, InodeId inode);
+
+// Keeps the hold that the removal of the last name of `inode` created, or frees the inode.
+Task<> finish_removal(Volume& volume, InodeId inode, Hold hold);
+// See FileSystem::reclaim.
+Task<> reclaim_inode(Volume& volume, InodeId inode);
+
+}  // namespace minitx::fs

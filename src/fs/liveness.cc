@@ -1,0 +1,184 @@
+#include "fs/liveness.h"
+
+#include "fs/references.h"
+#include "fs/sweeper.h"
+
+namespace minitx::fs {
+namespace {
+
+constexpr int kHeartbeatsPerTimeout = 5;
+// A watcher counts reads and not time, so an outage of the record's node counts as one read.
+constexpr int kReadsPerTimeout = 10;
+
+Minitransaction make_record_compare(ClientId id, ByteView expected) {
+  Minitransaction items;
+  items.compare(get_node_id(id.address), get_offset(id.address), expected);
+  return items;
+}
+
+// Returns items that free the record of `id` if it starts with `expected`.
+Minitransaction make_record_removal(Volume& volume, ClientId id, ByteView expected) {
+  const NodeId node_id = get_node_id(id.address);
+  const BitmapBits bits = volume.geometry[Table::kStates].get_bits(id.address);
+  Minitransaction items = make_record_compare(id, expected);
+  items.write(node_id, get_offset(id.address), view_bytes(Reference()))
+      .write(node_id, get_offset(bits.word_address), view_bytes(uint64_t{0}),
+             view_bytes(bits.mask));
+  return items;
+}
+
+void forget_registration(ClientState& state) {
+  state.id = {};
+  state.uses_fences = false;
+  state.fences.clear();
+}
+
+void handle_own_expiry(Volume& volume, ClientId id) {
+  ClientState& state = volume.state;
+  if (state.id != id) return;
+  forget_registration(state);
+  for (const auto& [key, locks] : state.locks) {
+    if (!locks.ranges.empty()) state.lost_owners.insert(key);
+  }
+  ++state.hold_epoch;
+  request_repair(volume);
+}
+
+Task<> send_heartbeats(Volume& volume, ClientId id) {
+  Channel& channel = volume.durable_channel;
+  Minitransaction items = make_record_compare(id, view_bytes(id));
+  items.add(get_node_id(id.address),
+            get_offset(id.address) + offsetof(ClientRecord, heartbeat_count), 1);
+  while (volume.state.id == id) {
+    co_await channel.sleep_for(volume.options.client_timeout / kHeartbeatsPerTimeout);
+    const auto result = co_await channel.execute(items, channel.make_deadline()).capture();
+    if (result.ok() && !result->committed) handle_own_expiry(volume, id);
+  }
+  co_return kDone;
+}
+
+Task<ClientId> create_client_record(Transaction& transaction, NodeId node_id) {
+  Volume& volume = transaction.get_volume();
+  transaction.omit_fence();
+  transaction.require_durable_result();
+  const Address address = co_await claim_state_record(transaction, node_id);
+  const ClientRecord record = {.id = {volume.random() | kMinNonce, address},
+                               .timeout_ns = volume.options.client_timeout.count()};
+  transaction.write_uncached(address, view_bytes(record));
+  co_await transaction.commit();
+  co_return record.id;
+}
+
+Task<ClientRecord> read_client_record(Volume& volume, ClientId id) {
+  if (!volume.geometry[Table::kStates].contains(id.address)) co_return ClientRecord();
+  if (!volume.channel.contains(id.address)) {
+    co_return make_errno(EIO, "client record is on an unknown node: address={:#x}", id.address);
+  }
+  Channel& channel = volume.durable_channel;
+  const Bytes bytes = co_await channel.read(id.address, kStateBytes, channel.make_deadline());
+  co_return parse_bytes<ClientRecord>(bytes);
+}
+
+// Has no effect if the stored record differs from `record`.
+Task<> expire_client(Volume& volume, ClientRecord record) {
+  Minitransaction items = make_record_removal(volume, record.id, view_bytes(record));
+  if (record.uses_fences != 0) {
+    co_await volume.groups.load();
+    // The client may use any node that the file system has adopted before the expiry.
+    items.compare(0, kGroupTableAddress, volume.groups.get_stored_bytes());
+    const std::vector<NodeId> node_ids = volume.groups.list_nodes();
+    for (const NodeId node_id : node_ids) {
+      const Address fence = get_fence_address(node_id);
+      if (!volume.channel.contains(fence)) {
+        co_return make_errno(EIO, "cannot fence an unknown node: node_id={}", node_id);
+      }
+      items.add(node_id, get_offset(fence), 1);
+    }
+  }
+  Channel& channel = volume.durable_channel;
+  const TransactionResult result = co_await channel.execute(items, channel.make_deadline());
+  if (result.committed) request_repair(volume);
+  co_return kDone;
+}
+
+Task<> expire_if_unresponsive(Volume& volume, ClientId id) {
+  const ClientRecord first = co_await read_client_record(volume, id);
+  if (first.id != id) co_return kDone;
+  for (int index = 0; index < kReadsPerTimeout; ++index) {
+    co_await volume.durable_channel.sleep_for(Duration(first.timeout_ns) / kReadsPerTimeout);
+    const ClientRecord current = co_await read_client_record(volume, id);
+    if (view_bytes(current) != view_bytes(first)) co_return kDone;
+  }
+  co_return co_await expire_client(volume, first);
+}
+
+// Reads the fence of `node_id` into ClientState::fences, or detects this client's expiry.
+Task<> read_fence(Volume& volume, NodeId node_id, Deadline deadline) {
+  ClientState& state = volume.state;
+  const ClientId id = co_await register_client(volume, node_id);
+  Minitransaction items = make_record_compare(id, view_bytes(id));
+  items.read(node_id, get_offset(get_fence_address(node_id)), sizeof(uint64_t));
+  if (!state.uses_fences) {
+    items.maximize(get_node_id(id.address),
+                   get_offset(id.address) + offsetof(ClientRecord, uses_fences), 1);
+  }
+  const TransactionResult result = co_await volume.durable_channel.execute(items, deadline);
+  if (!result.committed) handle_own_expiry(volume, id);
+  if (state.id != id) co_return kDone;
+  state.uses_fences = true;
+  state.fences[node_id] = parse_bytes<uint64_t>(result.reads[0]);
+  co_return kDone;
+}
+
+}  // namespace
+
+Task<ClientId> register_client(Volume& volume, NodeId node_id) {
+  ClientState& state = volume.state;
+  const KeyedMutex::Guard guard = co_await state.hold_mutex.acquire(0);
+  if (state.is_registered()) co_return state.id;
+  const auto stage = [=](Transaction& transaction) {
+    return create_client_record(transaction, node_id);
+  };
+  const ClientId id = co_await run_transaction(volume, stage);
+  state.id = id;
+  // The sweeper may have found the record first, and started a watcher with the key `id.nonce`.
+  state.tasks.start(id.nonce ^ 1, send_heartbeats(volume, id));
+  co_return id;
+}
+
+Task<> unregister_client(Volume& volume) {
+  const ClientId id = volume.state.id;
+  forget_registration(volume.state);
+  if (id == ClientId()) co_return kDone;
+  const Minitransaction items = make_record_removal(volume, id, view_bytes(id));
+  co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  co_return kDone;
+}
+
+Task<uint64_t> load_fence(Volume& volume, NodeId node_id, Deadline deadline) {
+  const ClientState& state = volume.state;
+  while (state.lost_owners.empty()) {
+    if (state.fences.contains(node_id)) co_return state.fences.at(node_id);
+    co_await read_fence(volume, node_id, deadline);
+  }
+  co_return make_lost_locks_error(volume);
+}
+
+Error make_lost_locks_error(const Volume& volume) {
+  return make_errno(EIO,
+                    "this client has lost its file locks, and fails until they are unlocked: "
+                    "lock_owner_count={} client_timeout_ms={}",
+                    volume.state.lost_owners.size(),
+                    volume.options.client_timeout / std::chrono::milliseconds(1));
+}
+
+Task<bool> is_client_alive(Volume& volume, ClientId id) {
+  const ClientRecord record = co_await read_client_record(volume, id);
+  co_return id != ClientId() && record.id == id;
+}
+
+void watch_client(Volume& volume, ClientId id) {
+  if (id != volume.state.id) volume.state.tasks.start(id.nonce, expire_if_unresponsive(volume, id));
+}
+
+}  // namespace minitx::fs

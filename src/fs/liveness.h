@@ -1,0 +1,28 @@
+// Client records: registration, heartbeats, expiry and fencing.
+//
+// Timers decide only when a client expires, never whether an operation is correct. The expiry frees
+// the client's record and changes the fence of every node, in one minitransaction. While a client
+// has locks, each of its minitransactions compares the fence of one of its participants with a
+// value that it read while its record existed. So none commits after another client could take its
+// locks.
+#pragma once
+
+#include "fs/volume.h"
+
+namespace minitx::fs {
+
+// Returns this client's id. If it has none, durably creates its record on `node_id`.
+Task<ClientId> register_client(Volume& volume, NodeId node_id);
+// Frees this client's record. Precondition: no operation is in flight.
+Task<> unregister_client(Volume& volume);
+
+// Returns the value to compare with the fence of `node_id`. Fails with EIO while locks are lost.
+Task<uint64_t> load_fence(Volume& volume, NodeId node_id, Deadline deadline);
+Error make_lost_locks_error(const Volume& volume);
+
+// Returns false if the client has ended or expired, which is final.
+Task<bool> is_client_alive(Volume& volume, ClientId id);
+// Starts a task with the key `id.nonce` that ends once the client sends a heartbeat, or expires it.
+void watch_client(Volume& volume, ClientId id);
+
+}  // namespace minitx::fs

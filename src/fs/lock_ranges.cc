@@ -1,0 +1,54 @@
+#include "fs/lock_ranges.h"
+
+#include <algorithm>
+
+namespace minitx::fs {
+
+FileLock decode_lock(const Reference& reference) {
+  return {.kind = reference.kind == StateKind::kRangeLock ? LockKind::kRange : LockKind::kWholeFile,
+          .mode = reference.is_exclusive != 0 ? LockMode::kExclusive : LockMode::kShared,
+          .first_offset = reference.first_offset,
+          .last_offset = reference.last_offset,
+          .process_id = reference.process_id};
+}
+
+Reference encode_lock(Reference owner, const FileLock& lock) {
+  owner.kind = lock.kind == LockKind::kRange ? StateKind::kRangeLock : StateKind::kWholeFileLock;
+  owner.is_exclusive = lock.mode == LockMode::kExclusive ? 1 : 0;
+  owner.process_id = lock.process_id;
+  owner.first_offset = lock.first_offset;
+  owner.last_offset = lock.last_offset;
+  return owner;
+}
+
+std::vector<FileLock> apply_lock(const std::vector<FileLock>& ranges, const FileLock& change) {
+  std::vector<FileLock> result;
+  const auto append_range = [&](FileLock range, uint64_t first_offset, uint64_t last_offset) {
+    if (range.mode == LockMode::kUnlocked) return;
+    if (result.empty() || result.back().mode != range.mode ||
+        result.back().last_offset + 1 != first_offset) {
+      range.first_offset = first_offset;
+      result.push_back(range);
+    }
+    result.back().last_offset = last_offset;
+  };
+  for (const FileLock& range : ranges) {
+    if (range.first_offset >= change.first_offset) break;
+    append_range(range, range.first_offset, std::min(range.last_offset, change.first_offset - 1));
+  }
+  append_range(change, change.first_offset, change.last_offset);
+  for (const FileLock& range : ranges) {
+    if (range.last_offset <= change.last_offset) continue;
+    append_range(range, std::max(range.first_offset, change.last_offset + 1), range.last_offset);
+  }
+  return result;
+}
+
+bool are_conflicting(const FileLock& left, const FileLock& right) {
+  return left.kind == right.kind && left.first_offset <= right.last_offset &&
+         right.first_offset <= left.last_offset &&
+         std::min(left.mode, right.mode) != LockMode::kUnlocked &&
+         std::max(left.mode, right.mode) == LockMode::kExclusive;
+}
+
+}  // namespace minitx::fs

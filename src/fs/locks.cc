@@ -1,0 +1,204 @@
+#include "fs/locks.h"
+
+#include <algorithm>
+#include <set>
+
+#include "fs/liveness.h"
+#include "fs/lock_ranges.h"
+#include "fs/references.h"
+#include "fs/sweeper.h"
+
+namespace minitx::fs {
+namespace {
+
+constexpr Duration kMinPollDelay = std::chrono::milliseconds(1);
+constexpr Duration kMaxPollDelay = std::chrono::milliseconds(8);
+// From this poll on, a waiter asks the holder to pause before it takes the lock again.
+constexpr uint32_t kPollCountBeforeWaiterFlag = 6;
+
+OwnerKey get_owner_key(InodeId inode, const FileLock& lock) {
+  return {inode.generation, lock.kind, lock.owner};
+}
+
+std::optional<Error> check_lock(const FileLock& lock) {
+  const bool is_whole_file = lock.first_offset == 0 && lock.last_offset == kMaxLockOffset;
+  if (lock.first_offset <= lock.last_offset && lock.last_offset <= kMaxLockOffset &&
+      (lock.kind == LockKind::kRange || is_whole_file)) {
+    return std::nullopt;
+  }
+  return make_errno(
+      EINVAL, "invalid lock range: first_offset={} last_offset={} limit={} is_whole_file={}",
+      lock.first_offset, lock.last_offset, kMaxLockOffset, lock.kind == LockKind::kWholeFile);
+}
+
+// Returns the first of `locks` that conflicts with `request` by the owner of `token`, and erases
+// the abandoned ones that precede it.
+Task<std::optional<FileLock>> find_conflict(Volume& volume, std::vector<StoredReference>& locks,
+                                            uint64_t token, const FileLock& request) {
+  const auto is_conflict = [&](const StoredReference& lock) {
+    return lock.reference.token != token && are_conflicting(decode_lock(lock.reference), request);
+  };
+  while (true) {
+    const auto found = std::find_if(locks.begin(), locks.end(), is_conflict);
+    if (found == locks.end()) co_return std::nullopt;
+    const Reference holder = found->reference;
+    const bool is_released = co_await is_abandoned(volume, holder);
+    if (!is_released) {
+      watch_client(volume, holder.client);
+      FileLock conflict = decode_lock(holder);
+      if (holder.client != volume.state.id) conflict.process_id = 0;
+      co_return conflict;
+    }
+    std::erase_if(locks, [&](const auto& lock) { return lock.reference.has_same_owner(holder); });
+  }
+}
+
+// Erases the locks of `owner` that are not in `ranges` from `locks`, and returns the missing ones.
+std::vector<Reference> replace_ranges(std::vector<StoredReference>& locks, const Reference& owner,
+                                      const std::vector<FileLock>& ranges) {
+  const auto get_key = [](const FileLock& lock) {
+    return std::tuple(lock.first_offset, lock.last_offset, lock.mode);
+  };
+  std::set<decltype(get_key(ranges[0]))> missing;
+  for (const FileLock& range : ranges) missing.insert(get_key(range));
+  std::erase_if(locks, [&](const StoredReference& lock) {
+    return lock.reference.token == owner.token &&
+           (lock.reference.client != owner.client ||
+            missing.erase(get_key(decode_lock(lock.reference))) == 0);
+  });
+  std::vector<Reference> added;
+  for (const FileLock& range : ranges) {
+    if (missing.contains(get_key(range))) added.push_back(encode_lock(owner, range));
+  }
+  return added;
+}
+
+// Stores `ranges`, which result from `request`, as the locks of the owner of `token`.
+Task<> store_ranges(Transaction& transaction, InodeId id, uint64_t token, const FileLock& request,
+                    const std::vector<FileLock>& ranges) {
+  Volume& volume = transaction.get_volume();
+  transaction.require_durable_result();
+  const Inode inode = co_await load_referable_inode(transaction, id);
+  const ClientId client = co_await register_client(volume, id.get_node_id());
+  const std::vector<StoredReference> locks = co_await load_locks(transaction, id, inode);
+  std::vector<StoredReference> kept = locks;
+  const std::optional<FileLock> conflict = co_await find_conflict(volume, kept, token, request);
+  if (conflict) {
+    co_return make_errno(EAGAIN, "range is locked: inode_number={} first_offset={} last_offset={}",
+                         id.number, conflict->first_offset, conflict->last_offset);
+  }
+  const Reference owner = {.client = client, .token = token, .inode = get_inode_address(id)};
+  const std::vector<Reference> added = replace_ranges(kept, owner, ranges);
+  co_await store_locks(transaction, id, inode, locks, std::move(kept), added);
+  const bool is_unlock = request.mode == LockMode::kUnlocked;
+  if (is_unlock) {
+    const Address flag = MINITX_INODE_FIELD(id, has_lock_waiter).get_address();
+    transaction.read(flag, sizeof(inode.has_lock_waiter));
+    transaction.write_uncached(flag, view_bytes(uint16_t{0}));
+  }
+  const TransactionResult result = co_await transaction.commit();
+  if (is_unlock && parse_bytes<uint16_t>(result.reads[0]) != 0) {
+    volume.state.contended_generation = id.generation;
+  }
+  // The client has expired meanwhile, so the stored locks are abandoned.
+  if (volume.state.id != client) co_return make_restart();
+  co_return kDone;
+}
+
+Task<> set_waiter_flag(Transaction& transaction, InodeId id) {
+  co_await expect_live_inode(transaction, id);
+  transaction.write_uncached(MINITX_INODE_FIELD(id, has_lock_waiter).get_address(),
+                             view_bytes(uint16_t{1}));
+  co_await transaction.commit();
+  co_return kDone;
+}
+
+Task<std::optional<FileLock>> read_conflict(Transaction& transaction, InodeId id, uint64_t token,
+                                            const FileLock& request) {
+  const Inode inode = co_await load_inode(transaction, id);
+  std::vector<StoredReference> locks = co_await load_locks(transaction, id, inode);
+  const auto conflict = co_await find_conflict(transaction.get_volume(), locks, token, request);
+  co_await transaction.commit();
+  co_return conflict;
+}
+
+}  // namespace
+
+Task<> change_lock(Volume& volume, InodeId inode, FileLock lock) {
+  if (auto error = check_lock(lock)) co_return *error;
+  ClientState& state = volume.state;
+  const KeyedMutex::Guard guard = co_await state.lock_mutex.acquire(inode.generation);
+  const OwnerKey key = get_owner_key(inode, lock);
+  const bool is_unlock = lock.mode == LockMode::kUnlocked;
+  if (!state.locks.contains(key)) {
+    if (is_unlock) co_return kDone;
+    state.locks.emplace(key, OwnerLocks{inode, make_token(volume)});
+  }
+  OwnerLocks& owner = state.locks.at(key);
+  const std::vector<FileLock> ranges = apply_lock(owner.ranges, lock);
+  const auto stage = [&](Transaction& transaction) {
+    return store_ranges(transaction, inode, owner.token.get_value(), lock, ranges);
+  };
+  Result<> stored = kDone;
+  if (state.lost_owners.empty()) {
+    stored = co_await run_transaction(volume, stage).capture();
+  } else {
+    stored = make_lost_locks_error(volume);
+  }
+
+  // The stored ranges may be the old or the new ones, so the owner can rely on neither.
+  if (stored.error().number == EINPROGRESS) state.lost_owners.insert(key);
+  if (stored.ok() || (is_unlock && (ranges.empty() || state.lost_owners.contains(key)))) {
+    owner.ranges = ranges;
+  }
+  if (owner.ranges.empty()) {
+    if (state.lost_owners.erase(key) > 0 || (is_unlock && !stored.ok())) request_repair(volume);
+    state.locks.erase(key);
+  }
+  if (!stored.ok()) co_return stored.error();
+  co_return kDone;
+}
+
+Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
+                     std::function<bool()> is_cancelled) {
+  ClientState& state = volume.state;
+  const OwnerKey key = get_owner_key(inode, lock);
+  if (lock.mode != LockMode::kUnlocked && !state.locks.contains(key) &&
+      state.contended_generation == inode.generation) {
+    state.contended_generation = 0;
+    co_await volume.channel.sleep_for(2 * kMaxPollDelay);
+  }
+  FileLock unlock = lock;
+  unlock.mode = LockMode::kUnlocked;
+  const auto flag_stage = [=](Transaction& transaction) {
+    return set_waiter_flag(transaction, inode);
+  };
+  Duration delay = kMinPollDelay;
+  for (uint32_t poll_count = 1;; ++poll_count) {
+    const Result<> locked = co_await change_lock(volume, inode, lock).capture();
+    if (locked.ok()) co_return kDone;
+    if (locked.error().number != EAGAIN) co_return locked.error();
+    // Otherwise two owners that both convert a shared lock would wait for each other.
+    if (lock.kind == LockKind::kWholeFile) co_await change_lock(volume, inode, unlock);
+    if (poll_count >= kPollCountBeforeWaiterFlag) co_await run_transaction(volume, flag_stage);
+    co_await volume.channel.sleep_for(delay);
+    delay = std::min(delay * 2, kMaxPollDelay);
+    if (is_cancelled && is_cancelled()) {
+      co_return make_errno(EINTR, "wait for a lock was cancelled: inode_number={}", inode.number);
+    }
+  }
+}
+
+Task<std::optional<FileLock>> find_lock_conflict(Volume& volume, InodeId inode, FileLock lock) {
+  if (auto error = check_lock(lock)) co_return *error;
+  ClientState& state = volume.state;
+  const KeyedMutex::Guard guard = co_await state.lock_mutex.acquire(inode.generation);
+  const OwnerKey key = get_owner_key(inode, lock);
+  const uint64_t token = state.locks.contains(key) ? state.locks.at(key).token.get_value() : 0;
+  const auto stage = [&](Transaction& transaction) {
+    return read_conflict(transaction, inode, token, lock);
+  };
+  co_return co_await run_transaction(volume, stage);
+}
+
+}  // namespace minitx::fs

@@ -1,0 +1,38 @@
+// References, inside a transaction. See state_format.h.
+#pragma once
+
+#include <vector>
+
+#include "fs/inodes.h"
+
+namespace minitx::fs {
+
+inline constexpr size_t kMaxLocksPerInode = 4096;
+
+// Fails with ENFILE if the node has no free record.
+Task<Address> claim_state_record(Transaction& transaction, NodeId node_id);
+Token make_token(Volume& volume);
+
+// Like load_inode, and expects that the inode can take another reference.
+Task<Inode> load_referable_inode(Transaction& transaction, InodeId id);
+// Stores a hold on the inode at `inode`. The caller counts it in Inode::reference_count.
+Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client);
+void add_to_reference_count(Transaction& transaction, InodeId id, int64_t delta);
+
+// Returns and expects the list of locks. `inode` comes from load_inode.
+Task<std::vector<StoredReference>> load_locks(Transaction& transaction, InodeId id,
+                                              const Inode& inode);
+// Changes that list to `kept`, which is a subsequence of it, plus `added`. Fails with ENOLCK.
+Task<> store_locks(Transaction& transaction, InodeId id, const Inode& inode,
+                   const std::vector<StoredReference>& locks, std::vector<StoredReference> kept,
+                   const std::vector<Reference>& added);
+
+// Frees blocks, and the inode if none remains. Returns whether it freed the inode. If not, the
+// inode gets a new generation, and needs a hold.
+Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode);
+
+// Removes a hold, or all locks of one owner, unless that has happened. Frees the inode if it has no
+// name and no other reference.
+Task<> release_reference(Volume& volume, StoredReference stored);
+
+}  // namespace minitx::fs

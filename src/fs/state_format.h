@@ -1,0 +1,86 @@
+// The stored state of running processes: who is alive, and what each has open or locked.
+//
+// A client, which is one FileSystem object, gets a ClientRecord when it first needs one. Each of
+// its open files and locks is a Reference on the inode's node, and counts in
+// Inode::reference_count. An inode without a name is freed with its last reference, so every inode
+// has a name or a reference. A reference is abandoned once its client's record is gone, and any
+// client may then release it.
+#pragma once
+
+#include "fs/layout.h"
+
+namespace minitx::fs {
+
+// In the first group of each node. It changes on all nodes when a client that used locks expires.
+constexpr Address get_fence_address(NodeId node_id) { return get_group_address(node_id, 0) + 256; }
+// The client that searches for abandoned references keeps changing this word.
+inline constexpr Address kSweeperHeartbeatAddress = kSuperblockAddress + 128;
+
+// Never reused. All zeros means no client.
+struct ClientId {
+  uint64_t nonce = 0;
+  Address address = 0;  // Of the ClientRecord.
+
+  bool operator==(const ClientId&) const = default;
+};
+
+enum class StateKind : uint16_t { kFree, kClient, kHold, kRangeLock, kWholeFileLock };
+
+struct ClientRecord {
+  ClientId id;
+  StateKind kind = StateKind::kClient;
+  std::array<uint16_t, 3> reserved = {};
+  uint64_t heartbeat_count = 0;
+  // Others may expire the client after they have seen no heartbeat for this long.
+  int64_t timeout_ns = 0;
+  // 1 from its first lock on. The expiry of any other client needs no fence.
+  uint64_t uses_fences = 0;
+  std::array<uint64_t, 2> padding = {};
+};
+
+// A hold, which only keeps its inode from being freed, or one locked range.
+struct Reference {
+  // A hold without a client marks an inode whose removal any client may finish.
+  ClientId client;
+  StateKind kind = StateKind::kFree;
+  uint16_t is_exclusive = 0;
+  uint32_t process_id = 0;
+  // Random. Identifies a hold, or all locks of one owner and kind.
+  uint64_t token = 0;
+  Address inode = 0;
+  uint64_t first_offset = 0;
+  uint64_t last_offset = 0;
+  // The locks of an inode form a list that starts at Inode::first_lock.
+  LockIndex next_lock = 0;
+  uint32_t reserved = 0;
+
+  bool is_lock() const {
+    return kind == StateKind::kRangeLock || kind == StateKind::kWholeFileLock;
+  }
+  bool has_same_owner(const Reference& other) const {
+    return client == other.client && token == other.token;
+  }
+};
+
+static_assert(sizeof(ClientRecord) == kStateBytes && sizeof(Reference) == kStateBytes);
+static_assert(offsetof(ClientRecord, kind) == offsetof(Reference, kind));
+
+struct StoredReference {
+  Address address = 0;
+  Reference reference;
+};
+
+// The state records of a group lie in its last kLockIndexesPerGroup units of kStateBytes.
+inline constexpr uint64_t kLockIndexesPerGroup = 512;
+
+constexpr LockIndex get_lock_index(Address address) {
+  const uint64_t offset = get_offset(address);
+  return offset / kGroupBytes * kLockIndexesPerGroup + offset / kStateBytes % kLockIndexesPerGroup;
+}
+constexpr Address get_lock_address(NodeId node_id, LockIndex index) {
+  return make_address(node_id,
+                      (index / kLockIndexesPerGroup + 1) * kGroupBytes -
+                          (kLockIndexesPerGroup - index % kLockIndexesPerGroup) * kStateBytes);
+}
+
+}  // namespace minitx::fs

@@ -1,0 +1,292 @@
+#include "fs/sweeper.h"
+
+#include <algorithm>
+
+#include "fs/bulk_read.h"
+#include "fs/holds.h"
+#include "fs/liveness.h"
+#include "fs/locks.h"
+#include "fs/references.h"
+
+namespace minitx::fs {
+namespace {
+
+// The sweeper takes this many steps in FileSystemOptions::client_timeout.
+constexpr int kStepsPerTimeout = 10;
+// How many steps without a change of the sweeper's heartbeat make a client take over. Clients
+// without a record can be very many, and check less often.
+constexpr int kTakeoverStepCount = 3;
+constexpr int kUnregisteredTakeoverStepCount = 10;
+constexpr size_t kGroupsPerSlice = 16;
+// A step ends once it has read this many bitmaps, state records and inodes.
+constexpr size_t kMaxStepReadCount = 2048;
+constexpr Duration kPollDelay = std::chrono::milliseconds(1);
+constexpr int kMaxShutdownPollCount = 2000;
+
+// One visit of all groups.
+struct Cycle {
+  std::vector<Address> remaining_groups;
+  // The format is version 1, and no slice of this cycle has failed.
+  bool is_migrating = false;
+  size_t read_count = 0;
+  // The clients that this cycle has started to watch.
+  std::vector<ClientId> clients;
+};
+
+struct Unit {
+  Address address;
+  Bytes bytes;
+};
+
+// Returns the units of `table` that are in use. The result is not a snapshot.
+Task<std::vector<Unit>> read_used_units(Volume& volume, Table table,
+                                        const std::vector<Address>& groups, Cycle& cycle) {
+  const TableLayout& layout = volume.geometry[table];
+  std::vector<Range> bitmap_ranges;
+  bitmap_ranges.reserve(groups.size());
+  for (const Address group : groups) {
+    bitmap_ranges.push_back(
+        {group + layout.bitmap_offset, layout.get_word_count() * sizeof(uint64_t)});
+  }
+  const std::vector<Bytes> bitmaps =
+      co_await read_ranges_sequentially(volume.durable_channel, bitmap_ranges);
+  std::vector<Range> ranges;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    for (size_t word_index = 0; word_index < layout.get_word_count(); ++word_index) {
+      BitmapBits bits = {
+          bitmap_ranges[index].address + word_index * sizeof(uint64_t),
+          parse_bytes<uint64_t>(bitmaps[index], word_index) & layout.get_valid_mask(word_index)};
+      for (; bits.mask != 0; bits.mask &= bits.mask - 1) {
+        ranges.push_back({layout.get_unit_address(bits), layout.unit_bytes});
+      }
+    }
+  }
+  std::vector<Bytes> contents = co_await read_ranges_sequentially(volume.durable_channel, ranges);
+  cycle.read_count += groups.size() + ranges.size();
+  std::vector<Unit> units;
+  units.reserve(ranges.size());
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    units.push_back({ranges[index].address, std::move(contents[index])});
+  }
+  co_return units;
+}
+
+// Damage must not stop a sweep, and another client may have done the same work.
+Task<> ignore_inode_errors(Task<> task) {
+  const Result<> result = co_await task.capture();
+  const int number = result.error().number;
+  if (number == ETIMEDOUT || number == EINPROGRESS || number == ENFILE) co_return result.error();
+  co_return kDone;
+}
+
+Task<> sweep_references(Volume& volume, const std::vector<Address>& groups, Cycle& cycle) {
+  const std::vector<Unit> units = co_await read_used_units(volume, Table::kStates, groups, cycle);
+  // By nonce, to read each record once.
+  absl::flat_hash_set<uint64_t> live_clients;
+  for (const Unit& unit : units) {
+    const auto reference = parse_bytes<Reference>(unit.bytes);
+    if (reference.kind == StateKind::kClient) {
+      watch_client(volume, reference.client);
+      cycle.clients.push_back(reference.client);
+    } else if (reference.kind != StateKind::kFree &&
+               !live_clients.contains(reference.client.nonce)) {
+      const bool is_released = co_await is_abandoned(volume, reference);
+      if (is_released) {
+        const StoredReference stored = {unit.address, reference};
+        co_await ignore_inode_errors(release_reference(volume, stored));
+      } else if (reference.client != volume.state.id && reference.client != ClientId()) {
+        live_clients.insert(reference.client.nonce);
+      }
+    }
+  }
+  co_return kDone;
+}
+
+// Frees the inodes that format version 1 left without a name and without a reference.
+Task<> sweep_inodes(Volume& volume, const std::vector<Address>& groups, Cycle& cycle) {
+  const std::vector<Unit> units = co_await read_used_units(volume, Table::kInodes, groups, cycle);
+  for (const Unit& unit : units) {
+    const auto inode = parse_bytes<Inode>(unit.bytes);
+    if (!inode.is_unlinked() || inode.reference_count > 0) continue;
+    const InodeId id = make_inode_id(unit.address, inode.generation);
+    co_await ignore_inode_errors(reclaim_inode(volume, id));
+  }
+  co_return kDone;
+}
+
+Task<Cycle> begin_cycle(Volume& volume) {
+  const uint32_t version = co_await read_format_version(volume);
+  volume.channel.refresh_membership();
+  for (NodeId node_id = 0; node_id < volume.channel.get_node_count(); ++node_id) {
+    if (!volume.groups.has_new_groups(node_id)) continue;
+    co_await volume.groups.load();
+    break;
+  }
+  Cycle cycle = {volume.groups.list_groups(), version < kFormatVersion};
+  // Sweepers that run for less than a cycle must not all visit the same groups.
+  std::vector<Address>& groups = cycle.remaining_groups;
+  std::rotate(groups.begin(), groups.begin() + volume.random() % groups.size(), groups.end());
+  co_return cycle;
+}
+
+Task<> finish_migration(Volume& volume) {
+  Minitransaction items;
+  items.write(0, kSuperblockAddress + offsetof(Superblock, version), view_bytes(kFormatVersion));
+  // This session has freed the inodes, so the write depends on that.
+  co_await volume.channel.execute(items, volume.channel.make_deadline(), Acknowledgment::kDurable);
+  co_return kDone;
+}
+
+Task<> sweep_next_slice(Volume& volume, Cycle& cycle) {
+  std::vector<Address>& remaining = cycle.remaining_groups;
+  const auto begin = remaining.end() - std::min(remaining.size(), kGroupsPerSlice);
+  const std::vector<Address> groups(begin, remaining.end());
+  remaining.erase(begin, remaining.end());
+  const bool is_migrating = std::exchange(cycle.is_migrating, false);
+  if (is_migrating) co_await sweep_inodes(volume, groups, cycle);
+  cycle.is_migrating = is_migrating;
+  co_await sweep_references(volume, groups, cycle);
+  if (remaining.empty() && is_migrating) co_await finish_migration(volume);
+  co_return kDone;
+}
+
+Task<Cycle> sweep_all_groups(Volume& volume) {
+  Cycle cycle = co_await begin_cycle(volume);
+  while (!cycle.remaining_groups.empty()) co_await sweep_next_slice(volume, cycle);
+  co_return cycle;
+}
+
+// Sweeps a part of `cycle`, unless the sweeper's heartbeat differs from `heartbeat`. Updates
+// `heartbeat`, and returns whether this client is the sweeper.
+Task<bool> run_sweeper_step(Volume& volume, Bytes& heartbeat, Cycle& cycle) {
+  const Bytes next_heartbeat(view_bytes(volume.random()));
+  Minitransaction items;
+  items.compare(0, kSweeperHeartbeatAddress, heartbeat)
+      .write(0, kSweeperHeartbeatAddress, next_heartbeat);
+  Channel& channel = volume.durable_channel;
+  const TransactionResult result = co_await channel.execute(items, channel.make_deadline());
+  heartbeat = result.committed ? next_heartbeat : result.failed_compares[0].actual;
+  if (!result.committed) co_return false;
+  if (cycle.remaining_groups.empty()) cycle = co_await begin_cycle(volume);
+  cycle.read_count = 0;
+  while (!cycle.remaining_groups.empty() && cycle.read_count < kMaxStepReadCount) {
+    co_await sweep_next_slice(volume, cycle);
+  }
+  co_return true;
+}
+
+Task<> run_sweeper(Volume& volume, Bytes heartbeat) {
+  Cycle cycle;
+  for (int step_count = kTakeoverStepCount;;) {
+    co_await volume.durable_channel.sleep_for(volume.options.client_timeout / kStepsPerTimeout *
+                                              step_count);
+    volume.state.tasks.erase_finished_tasks();
+    if (volume.state.running_check_count > 0) continue;
+    const Result<bool> is_sweeper = co_await run_sweeper_step(volume, heartbeat, cycle).capture();
+    step_count = is_sweeper.ok() && *is_sweeper ? 1
+                 : volume.state.is_registered() ? kTakeoverStepCount
+                                                : kUnregisteredTakeoverStepCount;
+  }
+}
+
+std::vector<uint64_t> list_held_generations(const ClientState& state) {
+  std::vector<uint64_t> generations;
+  for (const auto& [generation, use] : state.inode_uses) {
+    if (!use.holds.empty()) generations.push_back(generation);
+  }
+  return generations;
+}
+
+Task<> repair_once(Volume& volume) {
+  const std::vector<uint64_t> generations = list_held_generations(volume.state);
+  Error error;
+  // An unavailable node or a full table must not keep the other inodes from being repaired.
+  absl::flat_hash_set<NodeId> failed_node_ids;
+  for (const uint64_t generation : generations) {
+    if (!volume.state.inode_uses.contains(generation)) continue;
+    const NodeId node_id = volume.state.inode_uses.at(generation).inode.get_node_id();
+    if (failed_node_ids.contains(node_id)) continue;
+    const Result<> updated =
+        co_await ignore_inode_errors(update_holds(volume, generation)).capture();
+    if (updated.ok()) continue;
+    error = updated.error();
+    failed_node_ids.insert(node_id);
+  }
+  co_await sweep_all_groups(volume);
+  if (error.number != 0) co_return error;
+  co_return kDone;
+}
+
+Task<> run_repairs(Volume& volume) {
+  // Even the first repair waits, because the caller of request_repair is changing the state.
+  for (Duration delay = Duration::zero(); volume.state.needs_repair;) {
+    co_await volume.durable_channel.sleep_for(delay);
+    volume.state.needs_repair = false;
+    const Result<> repaired = co_await repair_once(volume).capture();
+    if (!repaired.ok()) volume.state.needs_repair = true;
+    delay = repaired.ok() ? Duration::zero() : volume.options.client_timeout / kStepsPerTimeout;
+  }
+  co_return kDone;
+}
+
+Task<> release_everything(Volume& volume) {
+  ClientState& state = volume.state;
+  while (!state.locks.empty()) {
+    const auto& [key, locks] = *state.locks.begin();
+    const FileLock unlock = {.kind = std::get<LockKind>(key), .owner = std::get<2>(key)};
+    (void)co_await change_lock(volume, locks.inode, unlock).capture();
+  }
+  for (auto& entry : state.inode_uses) entry.second.pin_count = entry.second.open_count = 0;
+  const std::vector<uint64_t> generations = list_held_generations(state);
+  for (const uint64_t generation : generations) {
+    (void)co_await update_holds(volume, generation).capture();
+  }
+  co_await volume.channel.wait_for_background_tasks();
+  co_return co_await unregister_client(volume);
+}
+
+}  // namespace
+
+Task<bool> is_abandoned(Volume& volume, Reference reference) {
+  if (reference.client == volume.state.id || reference.client == ClientId()) {
+    co_return !volume.state.tokens.contains(reference.token);
+  }
+  const bool is_alive = co_await is_client_alive(volume, reference.client);
+  co_return !is_alive;
+}
+
+Task<> start_sweeper(Volume& volume) {
+  Bytes heartbeat = co_await volume.channel.read(kSweeperHeartbeatAddress, sizeof(uint64_t),
+                                                 volume.channel.make_deadline());
+  volume.state.tasks.start(kSweeperTask, run_sweeper(volume, std::move(heartbeat)));
+  co_return kDone;
+}
+
+void request_repair(Volume& volume) {
+  volume.state.needs_repair = true;
+  volume.state.tasks.start(kRepairTask, run_repairs(volume));
+}
+
+Task<> sweep_and_expire(Volume& volume) {
+  const Cycle cycle = co_await sweep_all_groups(volume);
+  for (const ClientId& client : cycle.clients) {
+    while (volume.state.tasks.is_running(client.nonce)) {
+      co_await volume.durable_channel.sleep_for(10 * kPollDelay);
+    }
+  }
+  co_await sweep_all_groups(volume);
+  co_return kDone;
+}
+
+Task<> shut_down_client(Volume& volume) {
+  ClientState& state = volume.state;
+  if (!state.is_registered() && state.tokens.empty()) co_return kDone;
+  state.tasks.start(kShutdownTask, release_everything(volume));
+  for (int index = 0; index < kMaxShutdownPollCount && state.tasks.is_running(kShutdownTask);
+       ++index) {
+    co_await volume.durable_channel.sleep_for(kPollDelay);
+  }
+  co_return kDone;
+}
+
+}  // namespace minitx::fs

@@ -1,0 +1,25 @@
+// Finds and releases what no running client uses.
+//
+// One client at a time is the sweeper, which reads all state records in a cycle, at a bounded rate.
+// Each step is safe for any number of clients, so a wrong takeover only repeats work.
+#pragma once
+
+#include "fs/volume.h"
+
+namespace minitx::fs {
+
+// Returns whether any client may release `reference`. The answer true is final.
+Task<bool> is_abandoned(Volume& volume, Reference reference);
+
+// Lets this client become the sweeper whenever no other one is.
+Task<> start_sweeper(Volume& volume);
+// Replaces this client's holds of earlier epochs and sweeps all groups, in the background and until
+// it succeeds.
+void request_repair(Volume& volume);
+// See FileSystem::reclaim_abandoned.
+Task<> sweep_and_expire(Volume& volume);
+// Releases this client's locks, holds and record. Gives up after about 2 s, and leaves the rest to
+// the sweeper. Precondition: no operation is in flight.
+Task<> shut_down_client(Volume& volume);
+
+}  // namespace minitx::fs
