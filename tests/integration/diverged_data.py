@@ -1,4 +1,4 @@
-"""Writes the archive of clusters whose failure logs diverged under 0.2.1. With that release's build:
+"""Writes the archive of clusters whose failure logs diverged under 0.2.1. With its build:
 
     MINITX_BUILD_DIRECTORY=RELEASE/build /usr/bin/python3 tests/integration/diverged_data.py
 

@@ -20,7 +20,7 @@ struct Endpoint final : ConnectionHandler {
   void open_channel(std::unique_ptr<Connection> connection) {
     connection->set_handler(*this);
     channel.emplace(std::move(connection), durability, process);
-    channel->raise_peer_epoch(1);
+    channel->assume_peer_epoch(1);
   }
   void handle_message(ByteView message) override {
     Decision decision;
