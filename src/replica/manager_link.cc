@@ -19,7 +19,7 @@ ManagerLink::ManagerLink(std::vector<ManagerConfig> managers, const ReplicaOptio
       channel_(
           [this](ByteView message) {
             unanswered_report_count_ = 0;
-            silent_manager_count_ = 0;
+            silent_indexes_.erase(manager_index_);
             if (get_message_type(message) == CurrentBallot::kType) {
               retry_count_ = 0;
               is_registered_ = true;
@@ -51,6 +51,12 @@ std::vector<std::string> ManagerLink::get_addresses() const {
   return addresses;
 }
 
+void ManagerLink::retry_managers() {
+  silent_indexes_.clear();
+  retry_count_ = 0;
+  if (timer_.is_pending() && !channel_.is_open()) connect();
+}
+
 void ManagerLink::connect() {
   channel_.connect(network_, managers_[manager_index_].address);
   unanswered_report_count_ = 0;
@@ -61,7 +67,7 @@ void ManagerLink::connect() {
 void ManagerLink::try_next_manager() {
   channel_.close();
   is_registered_ = false;
-  if (unanswered_report_count_ > 0) ++silent_manager_count_;
+  if (unanswered_report_count_ > 0) silent_indexes_.insert(manager_index_);
   manager_index_ = (manager_index_ + 1) % managers_.size();
   const Duration interval = options_.reconnect_interval;
   const Duration delay = draw_backoff(scheduler_, interval, retry_count_++ / managers_.size(),

@@ -1,6 +1,8 @@
 // A replica's connection to the leading manager, which it finds by trying the managers in turn.
 #pragma once
 
+#include <set>
+
 #include "control/control_messages.h"
 #include "control/message_channel.h"
 #include "replica/replica_options.h"
@@ -34,10 +36,11 @@ class ManagerLink {
 
   // Returns whether the leading manager has admitted the replica on the current connection.
   bool is_registered() const { return is_registered_; }
-  // Returns false once each manager in turn has failed to answer. A standby's refusal is an answer.
-  bool is_any_manager_reachable() const { return silent_manager_count_ < managers_.size(); }
-  // Makes every manager count as reachable until it has been tried again.
-  void reset_reachability() { silent_manager_count_ = 0; }
+  // Leaves out the managers whose last connection ended unanswered. A standby's refusal is an
+  // answer.
+  size_t get_reachable_count() const { return managers_.size() - silent_indexes_.size(); }
+  // Ends the backoff, and makes every manager count as reachable until it has been tried again.
+  void retry_managers();
 
  private:
   void connect();
@@ -54,7 +57,7 @@ class ManagerLink {
   uint32_t retry_count_ = 0;
   uint32_t unanswered_report_count_ = 0;
   bool is_registered_ = false;
-  size_t silent_manager_count_ = 0;
+  std::set<size_t> silent_indexes_;
   // Sends the next periodic report, or reconnects.
   Timer timer_;
   Timer report_timer_;

@@ -57,7 +57,7 @@ Status ReplicaCore::start() {
 void ReplicaCore::stop(Task on_stopped) {
   is_stopping_ = true;
   on_stopped_ = std::move(on_stopped);
-  manager_.reset_reachability();
+  manager_.retry_managers();
   request_exit_permission(scheduler_.get_time() + options_.stop_timeout);
 }
 
@@ -65,9 +65,14 @@ bool ReplicaCore::may_get_exit_permission() const {
   if (!is_member(address_)) return false;
   const size_t replica_count = find_node()->replicas.size();
   if (replica_count == get_majority_count(replica_count)) return false;
-  // A primary also waits for a manager to become the leader, since its successor needs one.
-  return manager_.is_registered() ||
-         (primary_ && primary_->has_follower_majority() && manager_.is_any_manager_reachable());
+  if (manager_.is_registered()) return true;
+  // A replica of a working node also waits for a manager to restart or to become the leader.
+  const bool is_node_working =
+      primary_ ? primary_->get_connected_count() + 1 >= get_majority_count(replica_count)
+               : follower_.has_primary();
+  const size_t required_manager_count =
+      config_.etcd_endpoints.empty() ? get_majority_count(config_.managers.size()) : 1;
+  return is_node_working && manager_.get_reachable_count() >= required_manager_count;
 }
 
 void ReplicaCore::request_exit_permission(TimePoint deadline) {

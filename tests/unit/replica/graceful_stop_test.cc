@@ -88,6 +88,20 @@ TEST_F(GracefulStopTest, PrimaryWaitsForAManagerThatHasJustRestarted) {
   EXPECT_EQ(read_counter(), 1);
 }
 
+TEST_F(GracefulStopTest, NextHostWaitsForAHostThatHasJustRestartedWithTheManager) {
+  for (const size_t index : {1, 2}) {
+    stop_gracefully({&get_manager(), &get_replica(0)});
+    world_.run_for(10s);
+    start_machine(get_manager());
+    start_machine(get_replica(0));
+    stop_gracefully(get_replica(index));
+    EXPECT_TRUE(get_node_status().is_available) << "index=" << index;
+    start_machine(get_replica(index));
+    wait_until_healthy();
+  }
+  expect_service_without_loss();
+}
+
 TEST_F(GracefulStopTest, WholeClusterStopsPromptlyAtOnce) {
   EXPECT_LT(stop_gracefully({&get_manager(), &get_replica(0), &get_replica(1), &get_replica(2)}),
             kPromptStopDuration);
