@@ -70,6 +70,9 @@ fresh answers, and answers "unknown" until then.
 
 ## The checks
 
-With the restore's aborts switched off, 130 of 1,000 seeds of the simulator's `backup` profile fail. On 0.2.1 the promise
-check found 4 aborted updates in 79 restored backups under 60 faults. That rate is too low for a short run, so the check
+With the restore's aborts switched off, 130 of 1,000 seeds of the simulator's `backup` profile fail. With abort records appended
+after an unfinished failover too, 80 of 3,000 fail. Restoring every backup as one of 0.2.1 broke no promise in 1,000 seeds, so an
+omitted update that was acknowledged is rare; the checks for it have planted examples instead.
+
+On 0.2.1 the promise check found 4 aborted updates in 79 restored backups under 60 faults. That rate is too low for a short run, so the check
 restores first the backups whose `backup.json` lists an aborted update with several open votes.

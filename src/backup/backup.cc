@@ -18,7 +18,8 @@ class BackupRunner final : private BackupJob::Handler {
       : options_(options), client_(client), loop_(loop) {}
 
   StatusOr<Catalog> run_job(Network& network) {
-    MINITX_ASSIGN_OR_RETURN(const ManagerState state, client_.get_manager_state());
+    MINITX_ASSIGN_OR_RETURN(const ManagerState state,
+                            client_.get_manager_state(options_.copy.timeout));
     const BackupJob job(client_.get_config().cluster_id, state.membership.nodes, options_.copy,
                         loop_, network, *this);
     loop_.run_until([&] { return result_.has_value(); });
@@ -33,7 +34,7 @@ class BackupRunner final : private BackupJob::Handler {
                      OpenMode::kCreateIfMissing);
   }
   void request_marker(BackupJob::MarkerCallback callback) override {
-    callback(client_.apply_change(AppendMarker{}));
+    callback(client_.apply_change(AppendMarker{}, options_.copy.timeout));
     marker_time_ = absl::Now();
   }
   void handle_progress(const BackupProgress& progress) override {

@@ -238,6 +238,8 @@ def test_unsafe_backup_and_restore_requests_are_refused(
     kill_process(cluster.get_primary(1)["pid"])
     assert "node 1 has no serving primary" in get_error(*backup, tmp_path / "b", "--timeout", "1s")
     assert "not a complete backup" in get_error("inspect", tmp_path / "b")
+    kill_process(cluster.get_status()["managers"][0]["pid"])
+    assert "no manager" in get_error(*backup, tmp_path / "c", "--timeout", "1s")
 
 
 def test_a_pause_of_the_rate_limit_may_exceed_the_timeout(start_cluster, backup_directory):

@@ -1,13 +1,15 @@
 """Disk faults whose expected result a history cannot express."""
 
+import contextlib
 import queue
 import random
+import subprocess
 
 import minitx
 import pytest
 
-from promises.disk import flip_bits
-from promises.environment import wait_until
+from promises.disk import FaultDisk, flip_bits
+from promises.environment import MINITX, wait_until
 from promises.faults import erase_disk
 from promises.probes import check_service, read_bytes
 from promises.server import power_off_servers
@@ -37,16 +39,32 @@ def test_full_disk_is_reported_and_service_resumes(start_cluster, replica_count)
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
-def test_backup_times_out_while_a_disk_is_full(start_cluster, replica_count, tmp_path):
+@pytest.mark.parametrize("fault", ["full", "freeze"])
+def test_backup_times_out_while_a_node_cannot_sync(start_cluster, replica_count, fault, tmp_path):
     cluster = start_cluster(replica_count, use_fault_disks=True)
     for server in cluster.get_replicas(0):
-        server.send_disk_command("full")
+        server.send_disk_command(fault)
     with pytest.raises(ChildProcessError, match="node 0.* after timeout=1s"):
         cluster.run_command("backup", "--output", tmp_path / "failed", "--timeout", "1s")
     assert not (tmp_path / "failed" / "backup.json").exists()
     for server in cluster.get_replicas(0):
         server.send_disk_command("heal")
     cluster.run_command("backup", "--output", tmp_path / "complete")
+
+
+def test_backup_and_restore_fail_if_their_output_disk_is_full(start_cluster, tmp_path):
+    cluster = start_cluster(use_fault_disks=True)
+    cluster.run_command("backup", "--output", tmp_path / "backup")
+    mount_point = tmp_path / "mount"
+    with contextlib.closing(FaultDisk(tmp_path / "backing", mount_point)) as disk:
+        for name in ["backup", "new"]:
+            (mount_point / name).mkdir()
+        disk.send_command("full")
+        with pytest.raises(ChildProcessError, match="No space"):
+            cluster.run_command("backup", "--output", mount_point / "backup")
+        command = [MINITX, "restore", "--from", tmp_path / "backup", "--dir", mount_point / "new"]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert result.returncode == 1 and "No space" in result.stderr
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "simulator/backup_checker.h"
 #include "simulator/operation_generator.h"
 #include "simulator/order_checker.h"
 
@@ -86,13 +87,34 @@ class CheckersTest : public testing::Test {
   std::string find_violation() {
     Operation& final_read = append_commit({});
     OperationGenerator(layout_, {}, kNodeCount, random_).generate_final_read(final_read);
-    for (const Access& access : final_read.accesses) {
-      final_read.result->reads.push_back(images_[access.range.node_id].substr(
-          layout_.get_offset(access.range), layout_.get_length(access.range)));
-    }
+    final_read.result->reads = read_images(final_read, images_);
     const auto outcomes = check_outcomes(layout_, history_);
     const Status status =
         outcomes.ok() ? check_serial_order(layout_, history_, *outcomes) : outcomes.status();
+    return get_check_name(status);
+  }
+
+  // Likewise, for a backup that restores to `images`. The history itself must be correct.
+  std::string find_backup_violation(const std::vector<Bytes>& images, const Backup& backup = {}) {
+    EXPECT_EQ(find_violation(), "");
+    TransactionResult restored_read = *history_.get_final_read().result;
+    restored_read.reads = read_images(history_.get_final_read(), images);
+    return get_check_name(check_restored_state(
+        layout_, history_, *check_outcomes(layout_, history_), backup, restored_read));
+  }
+
+  std::vector<Bytes> read_images(const Operation& operation,
+                                 const std::vector<Bytes>& images) const {
+    std::vector<Bytes> reads;
+    reads.reserve(operation.accesses.size());
+    for (const Access& access : operation.accesses) {
+      reads.push_back(images[access.range.node_id].substr(layout_.get_offset(access.range),
+                                                          layout_.get_length(access.range)));
+    }
+    return reads;
+  }
+
+  static std::string get_check_name(const Status& status) {
     return status.message().substr(0, status.message().find(':'));
   }
 
@@ -243,6 +265,34 @@ TEST_F(CheckersTest, RejectsFailedAllocationFromEmptyBitmap) {
   operation.result = {.failed_allocations = {0}};
   set_marker(operation, 0, 0);
   EXPECT_EQ(find_violation(), "allocation_failed_with_clear_bits");
+}
+
+TEST_F(CheckersTest, AcceptsBackupWithoutLaterUpdate) {
+  const OperationId id = write_register(kRegister0).id;
+  const std::vector<Bytes> images = images_;
+  write_register(kRegister1);
+  EXPECT_EQ(find_backup_violation(images, {.durable_update_ids = {id}}), "");
+}
+
+TEST_F(CheckersTest, RejectsBackupWithAbortedUpdate) {
+  const std::vector<Bytes> empty_images = images_;
+  write_register(kRegister0).result = {.status = {StatusCode::kAborted, ""}};
+  EXPECT_EQ(find_backup_violation(std::exchange(images_, empty_images)),
+            "backup_has_uncommitted_update");
+}
+
+TEST_F(CheckersTest, RejectsBackupWithoutDurableUpdate) {
+  const std::vector<Bytes> images = images_;
+  const OperationId id = write_register(kRegister0).id;
+  EXPECT_EQ(find_backup_violation(images, {.durable_update_ids = {id}}),
+            "backup_lacks_durable_update");
+}
+
+TEST_F(CheckersTest, RejectsBackupWithoutEarlierUpdateOfSession) {
+  const Bytes empty_image = images_[0];
+  const uint32_t session_index = write_register(kRegister0).session_index;
+  write_register(kRegister1).session_index = session_index;
+  EXPECT_EQ(find_backup_violation({empty_image, images_[1]}), "backup_lacks_dependency");
 }
 
 }  // namespace
