@@ -45,14 +45,10 @@ void handle_own_expiry(Volume& volume, ClientId id) {
 }
 
 Task<> send_heartbeats(Volume& volume, ClientId id) {
-  Channel& channel = volume.durable_channel;
-  Minitransaction items = make_record_compare(id, view_bytes(id));
-  items.add(get_node_id(id.address),
-            get_offset(id.address) + offsetof(ClientRecord, heartbeat_count), 1);
   while (volume.state.id == id) {
-    co_await channel.sleep_for(volume.options.client_timeout / kHeartbeatsPerTimeout);
-    const auto result = co_await channel.execute(items, channel.make_deadline()).capture();
-    if (result.ok() && !result->committed) handle_own_expiry(volume, id);
+    co_await volume.durable_channel.sleep_for(volume.options.client_timeout /
+                                              kHeartbeatsPerTimeout);
+    (void)co_await send_heartbeat(volume).capture();
   }
   co_return kDone;
 }
@@ -60,7 +56,6 @@ Task<> send_heartbeats(Volume& volume, ClientId id) {
 Task<ClientId> create_client_record(Transaction& transaction, NodeId node_id) {
   Volume& volume = transaction.get_volume();
   transaction.omit_fence();
-  transaction.require_durable_result();
   const Address address = co_await claim_state_record(transaction, node_id);
   const ClientRecord record = {.id = {volume.random() | kMinNonce, address},
                                .timeout_ns = volume.options.client_timeout.count()};
@@ -144,6 +139,18 @@ Task<ClientId> register_client(Volume& volume, NodeId node_id) {
   // The sweeper may have found the record first, and started a watcher with the key `id.nonce`.
   state.tasks.start(id.nonce ^ 1, send_heartbeats(volume, id));
   co_return id;
+}
+
+Task<> send_heartbeat(Volume& volume) {
+  const ClientId id = volume.state.id;
+  if (id == ClientId()) co_return kDone;
+  Minitransaction items = make_record_compare(id, view_bytes(id));
+  items.add(get_node_id(id.address),
+            get_offset(id.address) + offsetof(ClientRecord, heartbeat_count), 1);
+  Channel& channel = volume.durable_channel;
+  const TransactionResult result = co_await channel.execute(items, channel.make_deadline());
+  if (!result.committed) handle_own_expiry(volume, id);
+  co_return kDone;
 }
 
 Task<> unregister_client(Volume& volume) {

@@ -11,8 +11,11 @@
 
 namespace minitx::fs {
 
-// Returns this client's id. If it has none, durably creates its record on `node_id`.
+// Returns this client's id. If it has none, creates its record on `node_id`. A rollback can undo
+// that before the client's first lock, which has the effect of an expiry.
 Task<ClientId> register_client(Volume& volume, NodeId node_id);
+// Detects it if this client has expired.
+Task<> send_heartbeat(Volume& volume);
 // Frees this client's record. Precondition: no operation is in flight.
 Task<> unregister_client(Volume& volume);
 

@@ -198,6 +198,7 @@ std::vector<uint64_t> list_held_generations(const ClientState& state) {
 }
 
 Task<> repair_once(Volume& volume) {
+  co_await send_heartbeat(volume);
   const std::vector<uint64_t> generations = list_held_generations(volume.state);
   Error error;
   // An unavailable node or a full table must not keep the other inodes from being repaired.

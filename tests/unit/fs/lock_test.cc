@@ -58,19 +58,18 @@ TEST_F(LockTest, CallsTakeEffectInOrder) {
 
 TEST_F(LockTest, GrantsAreDurableAndFencingAddsNoParticipant) {
   const InodeId data = run_task(fs_->create(root_, "data", {.node_id = 2})).inode;
-  std::set<Acknowledgment> acks;
-  first_.client.on_execute = [&](const Minitransaction& items, const ExecuteOptions& options) {
-    const auto is_write = [](const auto& item) { return item.kind == ItemKind::kWrite; };
-    if (std::ranges::any_of(items.get_items(), is_write)) acks.insert(options.ack);
+  Acknowledgment last_ack = Acknowledgment::kEarly;
+  first_.client.on_execute = [&](const Minitransaction&, const ExecuteOptions& options) {
+    last_ack = options.ack;
   };
   run_task(first_->set_lock(file_, kExclusiveLock));
-  EXPECT_THAT(acks, testing::ElementsAre(Acknowledgment::kDurable));
+  first_.client.on_execute = nullptr;
+  EXPECT_EQ(last_ack, Acknowledgment::kDurable);
   run_task(first_->write(data, 0, "x"));
   Trace trace;
   run_task(first_->write(data, 0, "y").record_trace(trace));
   EXPECT_EQ(trace.exchange_count, 1);
   EXPECT_THAT(trace.node_ids, testing::ElementsAre(2));
-  first_.client.on_execute = nullptr;
 }
 
 TEST_F(LockTest, AWaitCanBeCancelled) {

@@ -136,6 +136,22 @@ TEST_F(OpenFileTest, ARollbackUndoesNeitherAnOpenNorAClose) {
   EXPECT_THAT(expect_consistent().unlinked_inodes, ElementsAre(file_));
 }
 
+TEST_F(OpenFileTest, TheFirstOpenDoesNotWaitForTheDiskAndSurvivesARollback) {
+  Process& process = start_process({.ack = Acknowledgment::kEarly});
+  cluster_.save_state();
+  process.client.on_execute = [](const Minitransaction&, const ExecuteOptions& options) {
+    EXPECT_EQ(options.ack, Acknowledgment::kEarly);
+  };
+  run_task(process->open_inode(file_));
+  process.client.on_execute = nullptr;
+  cluster_.roll_back();
+  EXPECT_EQ(get_errno(process->sync()), EIO);
+  cluster_.run_until_idle();
+  run_task(fs_->unlink(root_, "file"));
+  run_task(fs_->reclaim_abandoned());
+  EXPECT_EQ(run_task(process->read(file_, 0, 100)), "old");
+}
+
 TEST_F(OpenFileTest, ACloseThatFailsIsRepeated) {
   Process& process = start_process({.timeout = std::chrono::milliseconds(100)});
   run_task(process->open_inode(file_));
