@@ -24,6 +24,9 @@ StatusOr<std::shared_ptr<SharedClient>> SharedClient::connect(const std::string&
     client->close();
     return status;
   }
+  const LoopDriver::Lock lock = client->driver_->lock();
+  client->coordinator_->set_cluster_file_loader(
+      [path = resolve_cluster_file(cluster_file)] { return load_cluster_config(path); });
   return client;
 }
 

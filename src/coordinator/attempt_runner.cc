@@ -10,9 +10,6 @@ namespace {
 
 using Stage = Transaction::Stage;
 
-// A node can learn of its enlargement after the client, and refuse a valid range until then.
-constexpr uint32_t kInvalidArgumentAttemptCount = 7;
-
 constexpr Duration kSilenceCheckInterval = 5ms;
 constexpr Duration kMaxSilenceCheckInterval = 100ms;
 // Replies also wait for locks and syncs, which say nothing about the node's liveness.
@@ -253,14 +250,14 @@ void AttemptRunner::handle_abort(Transaction& transaction, NodeId node_id, const
 }
 
 void AttemptRunner::handle_refusal(Transaction& transaction, const Reply& reply) {
-  const bool is_invalid = reply.refusal_code == StatusCode::kInvalidArgument;
+  // The client has validated the items, so a node that rejects one has yet to learn of its
+  // enlargement.
   if (reply.refusal_code == StatusCode::kUnavailable ||
-      (is_invalid && transaction.attempt_count < kInvalidArgumentAttemptCount)) {
+      reply.refusal_code == StatusCode::kInvalidArgument) {
     return retry_transaction(transaction, {reply.refusal_code, reply.data},
                              draw_refusal_backoff(transaction, scheduler_));
   }
-  fail_transaction(transaction,
-                   {is_invalid ? StatusCode::kInvalidArgument : StatusCode::kAborted, reply.data});
+  fail_transaction(transaction, {StatusCode::kAborted, reply.data});
 }
 
 void AttemptRunner::check_for_loss(Transaction& transaction) {

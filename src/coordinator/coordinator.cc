@@ -18,7 +18,7 @@ constexpr Duration kStallCheckInterval = 500ms;
 constexpr Duration kMaxRevocationLead = 100ms;
 // A result that depends on more points is acknowledged only when durable.
 constexpr size_t kMaxEarlyPointCount = 64;
-// If no server answers for this long, an item outside the known nodes counts as invalid.
+// If no manager answers for this long, an item outside the known nodes counts as invalid.
 constexpr Duration kMaxMembershipWait = 3s;
 
 // Returns whether an item is outside `nodes`, and could be inside added or enlarged nodes.
@@ -88,9 +88,15 @@ Status Coordinator::merge_membership(Membership&& membership) {
   return {};
 }
 
-void Coordinator::handle_current_membership() {
+void Coordinator::handle_server_answer(bool is_manager) {
   finish_connecting({});
-  while (!membership_waiters_.empty()) end_membership_wait(membership_waiters_.begin()->first);
+  std::vector<TransactionId> ready_ids;
+  for (const auto& [transaction_id, waiter] : membership_waiters_) {
+    if (is_manager || !needs_newer_membership(waiter.minitransaction, get_nodes())) {
+      ready_ids.push_back(transaction_id);
+    }
+  }
+  for (const TransactionId transaction_id : ready_ids) end_membership_wait(transaction_id);
   claim_data_losses();
 }
 

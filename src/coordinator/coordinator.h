@@ -22,6 +22,9 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
  public:
   Coordinator(const ClusterConfig& config, Scheduler& scheduler, Network& network);
 
+  void set_cluster_file_loader(ClusterFileLoader loader) {
+    subscription_.set_cluster_file_loader(std::move(loader));
+  }
   // Succeeds once a manager or a replica of the cluster has answered. One call at a time.
   void wait_until_connected(Duration timeout, StatusCallback callback);
   // Lets the nodes drop this client's outcomes. Call it once, before destruction.
@@ -56,7 +59,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
     runner_.handle_link_down(node_id, was_ready);
   }
   Status merge_membership(Membership&& membership) override;
-  void handle_current_membership() override;
+  void handle_server_answer(bool is_manager) override;
   void handle_subscription_failure(const Status& reason) override;
   void finish_connecting(const Status& status);
   void claim_data_losses();
@@ -103,7 +106,8 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
     Minitransaction minitransaction;
     TimePoint deadline;
   };
-  // The transactions with an item outside the known nodes, until a server confirms the membership.
+  // The transactions with an item outside the known nodes, until a membership has that item or a
+  // manager confirms the known one.
   absl::btree_map<TransactionId, MembershipWaiter> membership_waiters_;
   bool is_connected_ = false;
   Status subscription_error_;

@@ -17,6 +17,8 @@ constexpr Duration kMaxAnswerTimeout = 8s;
 constexpr Duration kMinAnnouncementInterval = 1s;
 // Bounds the replicas' load while no manager answers.
 constexpr Duration kMinInquiryInterval = 4s;
+// Long enough to reach a live replica after the loss of one host, without parsing the file.
+constexpr Duration kReloadDelay = 500ms;
 
 }  // namespace
 
@@ -44,7 +46,8 @@ void ManagerSubscription::open_connection() {
 }
 
 void ManagerSubscription::probe_manager() {
-  if (!connection_ || timer_.is_pending()) return;
+  if (!is_subscription_intact()) return announce_wait();
+  if (timer_.is_pending()) return;
   send_message(*connection_, SubscriptionProbe{});
   start_answer_timer();
 }
@@ -82,11 +85,13 @@ void ManagerSubscription::handle_message(ByteView message) {
     }
     timer_.cancel();
     inquiry_.cancel_inquiry();
+    min_inquiry_time_ = TimePoint::min();
+    reload_timer_.cancel();
     failure_count_ = timeout_count_ = 0;
-    observer_.handle_current_membership();
+    observer_.handle_server_answer(true);
   } else if (decode_message<SubscriptionProbe>(message)) {
     timer_.cancel();
-    observer_.handle_current_membership();
+    observer_.handle_server_answer(true);
   } else if (const auto refusal = decode_message<Refusal>(message)) {
     handle_close({refusal->code, refusal->message});
   } else {
@@ -109,20 +114,40 @@ void ManagerSubscription::handle_close(const Status& reason) {
 
 void ManagerSubscription::handle_manager_addresses(std::vector<std::string> addresses) {
   min_inquiry_time_ = scheduler_.get_time() + kMinInquiryInterval;
+  reload_timer_.cancel();
+  update_addresses(std::move(addresses));
+  observer_.handle_server_answer(false);
+}
+
+void ManagerSubscription::update_addresses(std::vector<std::string> preferred_addresses) {
+  std::vector<std::string> addresses = std::move(preferred_addresses);
   for (const ManagerConfig& manager : configured_managers_) {
     if (std::ranges::count(addresses, manager.address) == 0) addresses.push_back(manager.address);
   }
-  if (addresses != addresses_ && !addresses.empty()) {
-    addresses_ = std::move(addresses);
-    manager_index_ = 0;
-    timeout_count_ = 0;
-    open_connection();
-  }
-  observer_.handle_current_membership();
+  if (addresses == addresses_ || addresses.empty()) return;
+  addresses_ = std::move(addresses);
+  manager_index_ = 0;
+  timeout_count_ = 0;
+  open_connection();
 }
 
-// Otherwise the managers' error is the more useful one.
+// Every server that the client knows may have moved.
+void ManagerSubscription::reload_cluster_file() {
+  StatusOr<ClusterConfig> config = load_cluster_file_();
+  if (!config.ok() || config->cluster_id != cluster_id_ ||
+      std::ranges::equal(config->managers, configured_managers_, {}, &ManagerConfig::address,
+                         &ManagerConfig::address)) {
+    return;
+  }
+  configured_managers_ = std::move(config->managers);
+  update_addresses({});
+}
+
 void ManagerSubscription::handle_inquiry_failure(const Status& reason) {
+  if (load_cluster_file_ && !reload_timer_.is_pending()) {
+    reload_timer_.start_after(kReloadDelay, [this] { reload_cluster_file(); });
+  }
+  // Otherwise the managers' error is the more useful one.
   if (is_permanent_failure(reason)) observer_.handle_subscription_failure(reason);
 }
 

@@ -1,6 +1,7 @@
 // A client's connection to the manager, which pushes failure entries and membership changes.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -10,6 +11,9 @@
 #include "protocol/handshake.h"
 
 namespace minitx {
+
+// Returns the current contents of the client's cluster file.
+using ClusterFileLoader = std::function<StatusOr<ClusterConfig>()>;
 
 // Tries the managers in turn, with backoff, until one answers. Commits never wait for it.
 // Meanwhile it asks the replicas for the membership, and for the addresses of moved managers.
@@ -21,8 +25,9 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
     virtual Status merge_failure_entries(const FailureEntries& message) = 0;
     // Fails if `membership` is malformed.
     virtual Status merge_membership(Membership&& membership) = 0;
-    // A manager or a replica has answered, and has no newer membership than the merged one.
-    virtual void handle_current_membership() = 0;
+    // The server has no newer membership than the merged one. Only a manager's is certainly
+    // current.
+    virtual void handle_server_answer(bool is_manager) = 0;
     virtual void handle_subscription_failure(const Status& reason) = 0;
   };
 
@@ -31,10 +36,12 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
                       const FailureLog& failure_log, Scheduler& scheduler, Network& network,
                       Observer& observer);
 
+  // While no replica answers either, takes the managers' addresses from `loader`.
+  void set_cluster_file_loader(ClusterFileLoader loader) { load_cluster_file_ = std::move(loader); }
   // Subscribes anew unless the manager answers. A manager that is paused or has lost power does
-  // not close the connection.
+  // not close the connection. Without a manager, it acts as announce_wait.
   void probe_manager();
-  // Observer::handle_current_membership follows once any server answers.
+  // Observer::handle_server_answer follows once any server answers.
   void refresh_membership();
   // Asks to get the next failure entry before the subscribers that start to wait later. Without a
   // manager, asks a replica for it.
@@ -59,9 +66,12 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   }
   void handle_manager_addresses(std::vector<std::string> addresses) override;
   void handle_inquiry_failure(const Status& reason) override;
+  // Sets addresses_, and connects to the first if they have changed.
+  void update_addresses(std::vector<std::string> preferred_addresses);
+  void reload_cluster_file();
 
   const ClusterId cluster_id_;
-  const std::vector<ManagerConfig> configured_managers_;
+  std::vector<ManagerConfig> configured_managers_;
   // Those that a replica named last, and then the configured ones, since a replica can be outdated.
   std::vector<std::string> addresses_;
   const FailureLog& failure_log_;
@@ -79,6 +89,9 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   ReplicaInquiry inquiry_;
   // Until this time, a failure of the subscription starts no inquiry.
   TimePoint min_inquiry_time_ = TimePoint::min();
+  ClusterFileLoader load_cluster_file_;
+  // Pending from the failure of an inquiry until a server answers.
+  Timer reload_timer_{scheduler_};
 };
 
 }  // namespace minitx

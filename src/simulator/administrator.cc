@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "control/administration_messages.h"
+#include "control/message_channel.h"
 
 namespace minitx::simulator {
 namespace {
@@ -14,6 +15,28 @@ constexpr Duration kRetryInterval = 100ms;
 void Administrator::submit_request(Bytes request, Task on_done) {
   requests_.push_back({std::move(request), std::move(on_done)});
   if (requests_.size() == 1) send_request();
+}
+
+void Administrator::announce_managers() {
+  SetManagers request;
+  for (const ManagerConfig& manager : state_.config.managers) {
+    request.addresses.push_back(manager.address);
+  }
+  std::deque<MessageChannel> channels;
+  size_t finished_count = 0;
+  for (NodeId node_id = 0; node_id < state_.config.nodes.size(); ++node_id) {
+    for (const ReplicaConfig& replica : state_.config.nodes[node_id].replicas) {
+      // Returning false closes the channel.
+      MessageChannel& channel =
+          channels.emplace_back([](ByteView) { return false; }, [&] { ++finished_count; });
+      channel.connect(process_, replica.address);
+      channel.send(Hello{.cluster_id = state_.config.cluster_id,
+                         .purpose = ConnectionPurpose::kAdministration,
+                         .node_id = node_id});
+      channel.send(request);
+    }
+  }
+  state_.world.run_until([&] { return finished_count == channels.size(); }, 5s);
 }
 
 void Administrator::send_request() {

@@ -13,6 +13,23 @@ void ClientHost::post_to_sessions(void (ClientSession::*action)(), size_t max_se
   }
 }
 
+void ClientHost::check_membership() {
+  if (!is_running()) return;
+  get_process().post_event(state_.world.get_time(), [this] {
+    for (NodeId node_id = 0; node_id < state_.config.nodes.size(); ++node_id) {
+      const uint64_t size_bytes = state_.config.nodes[node_id].size_bytes;
+      if (size_bytes == state_.layout.get_node_bytes()) continue;
+      coordinator_->execute(
+          coordinator_->create_session({}), Minitransaction().read(node_id, size_bytes - 1, 1), {},
+          [this](const TransactionResult& result) {
+            if (result.status.code() != StatusCode::kInvalidArgument) return;
+            state_.report_violation(
+                make_violation("outdated_membership", get_name() + ": " + result.status.message()));
+          });
+    }
+  });
+}
+
 bool ClientHost::is_settled() const {
   return !is_running() || active_fault_count > 0 ||
          (coordinator_->get_transaction_count() == 0 &&
@@ -29,6 +46,7 @@ void ClientHost::exit_gracefully() {
 
 void ClientHost::start_program() {
   coordinator_ = std::make_unique<Coordinator>(state_.config, get_process(), get_process());
+  coordinator_->set_cluster_file_loader([this] { return state_.config; });
   const bool is_reader = state_.random.draw_chance(state_.scenario.reader_probability);
   for (uint32_t index = 0; index < state_.scenario.sessions_per_client; ++index) {
     sessions_.push_back(
@@ -65,6 +83,7 @@ void SimulatedClients::start_burst(uint32_t operation_count) {
 
 void SimulatedClients::declare_healed() {
   workload_.is_healed = true;
+  for (const auto& host : hosts_) host->check_membership();
   start_burst(0);
 }
 

@@ -16,6 +16,8 @@ class ClientHost final : public Host {
 
   // Runs `action` for each session, as an event of the client's process.
   void post_to_sessions(void (ClientSession::*action)(), size_t max_session_count = SIZE_MAX);
+  // Reads the last byte of each enlarged node, which the client must accept as a valid item.
+  void check_membership();
   bool is_settled() const;
   // Ends the program as Client's destructor does.
   void exit_gracefully();

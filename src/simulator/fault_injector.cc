@@ -130,6 +130,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return pause_host(draw_host(cluster_.get_managers()));
     case FaultKind::kOldManagerState:
       return restore_old_manager_state();
+    case FaultKind::kMoveManager:
+      return move_manager();
     case FaultKind::kStoreOutage:
       return interrupt_shared_store();
     case FaultKind::kIsolateHost:

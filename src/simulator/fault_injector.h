@@ -55,6 +55,7 @@ class FaultInjector {
   bool is_undisturbed();
   void stop_servers(const std::vector<ServerHost*>& hosts);
   void restore_old_manager_state();
+  void move_manager();
   void interrupt_shared_store();
   void block_links(const std::vector<Host*>& side, const std::vector<Host*>& other_side,
                    Duration duration);

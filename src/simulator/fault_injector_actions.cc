@@ -65,6 +65,18 @@ void FaultInjector::restore_old_manager_state() {
   state_.world.run_for(kManagerAdoptionTime);
 }
 
+// An operator would restart a replica that misses the announcement, so no other fault is active.
+void FaultInjector::move_manager() {
+  wait_until_faults_end();
+  const size_t index = random_.draw_index(cluster_.get_managers().size());
+  ManagerHost& host = *cluster_.get_managers()[index];
+  spdlog::debug("move {}", host.get_name());
+  crash_hosts({&host}, draw_crash_kind());
+  ++host.port;
+  state_.config.managers[index].address = host.get_address();
+  administrator_.announce_managers();
+}
+
 void FaultInjector::interrupt_shared_store() {
   spdlog::debug("store outage");
   ++cluster_.get_shared_store().outage_count;

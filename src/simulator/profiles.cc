@@ -144,6 +144,14 @@ void stress_backup(Scenario& scenario, Random& random) {
   scenario.trigger_message_types = {AppendMarker::kType, AppendMarker::kType, Query::kType};
 }
 
+// The membership changes while clients know only the former address of the manager.
+void stress_membership(Scenario& scenario, Random& random) {
+  scenario.manager_count = random.draw_choice({1, 1, 2});
+  scenario.fault_kinds = {kMoveManager, kMoveManager,    kEnlargeNode,
+                          kEnlargeNode, kReplaceReplica, kReplaceReplica,
+                          kCutManagers, kCrashReplica,   kPauseClient};
+}
+
 // Dependency vectors exceed the limit of 64 points.
 void stress_many_nodes(Scenario& scenario, Random& /*random*/) {
   scenario.node_count = 72;
@@ -171,6 +179,7 @@ const std::map<std::string, Profile>& get_profiles() {
       {"resolution", stress_resolution},
       {"rollback", stress_rollback},
       {"many_nodes", stress_many_nodes},
+      {"membership", stress_membership},
       {"stopped_clocks", stress_stopped_clocks},
       {"rolling_restart", stress_rolling_restart},
       {"backup", stress_backup},

@@ -24,6 +24,7 @@ enum class FaultKind : uint8_t {
   kPauseClient,
   kCrashManager,
   kPauseManager,
+  kMoveManager,  // To an address that the running clients do not know.
   kOldManagerState,
   kStoreOutage,  // Of the store that several managers share.
   kIsolateHost,  // In one or both directions.

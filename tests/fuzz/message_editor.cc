@@ -48,9 +48,9 @@ const MessageFormats& get_formats() {
   static const MessageFormats formats = [] {
     MessageFormats result =
         create_formats<PlainMessage, Hello, SubscriptionProbe, Refusal, FailureEntries, Membership,
-                       Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose,
-                       Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
-                       DataLossReport, DataLossClaim, GetReplicaState, ReplicaState,
+                       ManagerAddresses, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply,
+                       Resign, Depose, Registration, Report, CurrentBallot, Promote, HandOver, Poll,
+                       PollReply, DataLossReport, DataLossClaim, GetReplicaState, ReplicaState,
                        GetReplicaStatus, GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode,
                        ForceRecovery, AppendMarker, SetManagers, ReadCheckpointPiece,
                        ReadPersistedLog>();

@@ -4,10 +4,12 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
+import sys
 
 import minitx
 import pytest
-from local_cluster import kill_process
+from local_cluster import REPOSITORY, kill_process
 from mounts import mount_file_system, requires_fuse
 
 MIB = 1 << 20
@@ -30,6 +32,18 @@ def move_manager(request):
             cluster.wait_until_healthy()
 
         yield move
+
+
+def move_replicas(cluster):
+    """Moves all three replicas of node 0."""
+    for index in range(3):
+        cluster.run("replace", "--node", 0, "--replica", index, "--with", "127.0.0.2")
+        cluster.wait_until_healthy()
+
+
+def copy_cluster_file(cluster):
+    """Returns a cluster file that later commands do not update."""
+    return shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
 
 
 def write_and_read(session, node_id, offset):
@@ -73,17 +87,37 @@ def test_idle_clients_use_added_and_enlarged_nodes_at_once(start_cluster, move_m
 
 def test_client_finds_a_node_whose_replicas_have_all_moved(start_cluster, move_manager):
     cluster = start_cluster(node_count=2)
-    with minitx.connect(cluster.cluster_file) as client:
+    with minitx.connect(copy_cluster_file(cluster)) as client:
         move_manager(cluster)
-        for index in range(3):
-            cluster.run("replace", "--node", 0, "--replica", index, "--with", "127.0.0.2")
-            cluster.wait_until_healthy()
+        move_replicas(cluster)
         assert write_and_read(client.create_session(), 0, 0) == [b"x"]
+
+
+def test_client_reloads_its_cluster_file_if_every_server_has_moved(start_cluster, move_manager):
+    cluster = start_cluster(node_count=1)
+    program = (
+        "import minitx, os, signal, sys\n"
+        "client = minitx.connect(sys.argv[1])\n"
+        "os.kill(os.getpid(), signal.SIGSTOP)\n"
+        "client.create_session().execute(minitx.Minitransaction().write(0, 0, b'x'), timeout=60)"
+    )
+    command = [sys.executable, "-c", program, cluster.cluster_file]
+    environment = {**os.environ, "PYTHONPATH": str(REPOSITORY / "python")}
+    with subprocess.Popen(command, env=environment) as process:
+        try:
+            assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
+            move_manager(cluster)
+            move_replicas(cluster)
+            process.send_signal(signal.SIGCONT)
+            assert process.wait(timeout=2 * TIMEOUT_SECONDS) == 0
+        finally:
+            process.kill()
+    assert cluster.run("read", 0, 0, 1, "--raw").stdout == "x"
 
 
 def test_client_with_an_outdated_cluster_file_connects(start_cluster, move_manager):
     cluster = start_cluster(node_count=1, replica_count=1)
-    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    old_file = copy_cluster_file(cluster)
     move_manager(cluster)
     cluster.run("add-nodes", "--nodes", 1)
     with minitx.connect(old_file, timeout=TIMEOUT_SECONDS) as client:
