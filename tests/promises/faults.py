@@ -12,6 +12,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from typing import Any
 
 from promises import layout
 from promises.clients import ClientPool
@@ -23,6 +24,8 @@ from promises.server import Server, power_off_servers
 
 # A fault yields a description of its targets.
 Steps = Iterator[str]
+# The documented 1.5 s until a manager has stored a persisted LSN, and a margin.
+MANAGER_STORE_SECONDS = 3.0
 
 
 @dataclass
@@ -510,21 +513,97 @@ def empty_disk(context: FaultContext) -> Steps:
     server.start_process()
 
 
-def restore_old_disk(context: FaultContext) -> Steps:
-    """Takes a crash-consistent copy, lets the replica continue, and then puts the copy back."""
-    server = context.choose_replica()
-    copy = server.backing_directory.with_suffix(".old")
-    context.record_failure()
+def copy_disk(server: Server, suffix: str) -> None:
+    """The copy is crash-consistent."""
     server.send_disk_command("freeze")
+    copy = server.backing_directory.with_suffix(suffix)
     subprocess.run(["cp", "-r", server.backing_directory, copy], check=True)
     server.send_disk_command("heal")
-    time.sleep(context.generator.uniform(0.1, 1.0))
-    stop_for_damage(context, server)
+
+
+def install_copy(server: Server, suffix: str) -> None:
+    """Precondition: stop_for_damage has run."""
+    copy = server.backing_directory.with_suffix(suffix)
     erase_disk(server)
     subprocess.run(["cp", "-rT", copy, server.backing_directory], check=True)
     shutil.rmtree(copy)
+
+
+def restore_old_disk(context: FaultContext) -> Steps:
+    """Takes a copy, lets the replica continue, and then puts the copy back."""
+    server = context.choose_replica()
+    context.record_failure()
+    copy_disk(server, ".old")
+    time.sleep(context.generator.uniform(0.1, 1.0))
+    stop_for_damage(context, server)
+    install_copy(server, ".old")
     yield server.name
     server.start_process()
+
+
+def inform_witness(context: FaultContext, witness: str) -> list[Server]:
+    """Makes a durable update of the focus node that, of all servers, only `witness` can know of.
+
+    Kills the managers and possibly other nodes, and returns those that must start again first.
+    """
+    cluster = context.cluster
+    node_id = context.focus_node_id
+    managers = [server for server in cluster.managers if server.port]
+    peers = [server for server in cluster.replicas if server.node_id != node_id]
+    own_item, peer_item = (
+        f"add {each % CLUSTER_SIZE} {layout.UNUSED_OFFSET} 1" for each in (node_id, node_id + 1)
+    )
+    if witness == "manager":
+        cluster.run_command("exec", "--timeout", "20s", own_item)
+        time.sleep(MANAGER_STORE_SECONDS)
+        kill_servers(context, managers + peers)
+        return managers
+    kill_servers(context, managers)
+    cluster.run_command("exec", "--timeout", "20s", own_item, peer_item)
+    if witness == "running_peer":
+        return managers
+    cluster.run_command("exec", "--timeout", "20s", peer_item)
+    kill_servers(context, peers)
+    return managers + peers
+
+
+def revert_node_disks(context: FaultContext) -> Steps:
+    """Every replica of a node returns with an old copy.
+
+    If `status` names the old disks, the current ones return. If the node serves instead, they do
+    not, and the checks of the history find the lost updates.
+    """
+    cluster = context.cluster
+    replicas = cluster.get_replicas(context.focus_node_id)
+    witness = context.generator.choice(["manager", "running_peer", "restarted_peer"])
+    for server in replicas:
+        copy_disk(server, ".old")
+    servers = inform_witness(context, witness) + replicas
+    kill_servers(context, replicas)
+    for server in replicas:
+        stop_for_damage(context, server)
+        copy_disk(server, ".current")
+        install_copy(server, ".old")
+    start_servers(context, servers)
+
+    def get_node_status() -> Any:
+        nodes = cluster.get_status()["nodes"]
+        return nodes[context.focus_node_id] if nodes else {"available": False, "wait_reason": ""}
+
+    def is_refused() -> bool:
+        return "the data directory is old" in get_node_status()["wait_reason"]
+
+    wait_until(lambda: is_refused() or get_node_status()["available"], "a verdict on old disks")
+    if is_refused():
+        context.coverage["refused_old_nodes"] += 1
+        for server in replicas:
+            stop_for_damage(context, server)
+            install_copy(server, ".current")
+    else:
+        for server in replicas:
+            shutil.rmtree(server.backing_directory.with_suffix(".current"))
+    cluster.start_servers()
+    yield f"{get_names(replicas)} witness={witness}"
 
 
 def step_wall_clock(context: FaultContext) -> Steps:
@@ -590,4 +669,5 @@ FAULTS = [
     Fault(exhaust_descriptors, must_be_first=True),
     Fault(restart_host_gracefully, must_be_first=True),
     Fault(freeze_primary_with_client, ("network",), must_be_first=True),
+    Fault(revert_node_disks, ("disk",), must_be_first=True),
 ]
