@@ -87,7 +87,9 @@ struct Poll {
 struct KnownLsn {
   NodeId node_id = 0;
   Lsn persisted_lsn = 0;
-  MINITX_FIELDS(node_id, persisted_lsn)
+  // NodeState::find_durable_vote_lsn.
+  Lsn durable_vote_lsn = 0;
+  MINITX_FIELDS(node_id, persisted_lsn, durable_vote_lsn)
 };
 
 // Follows the requested Report. Omits the nodes of which the replica has seen nothing.

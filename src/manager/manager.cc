@@ -55,7 +55,9 @@ class Manager::Implementation final : public StateKeeper::Observer {
       leader_->get_replicas().poll_replicas([this] {
         const bool is_needed =
             std::ranges::any_of(leader_->get_replicas().get_node_statuses(), needs_manager);
-        is_needed ? schedule_stop_poll() : finish_stop();
+        if (is_needed) return schedule_stop_poll();
+        leader_->get_replicas().get_old_disk_detector().store_persisted_lsns();
+        keeper_.run_when_stored([this] { finish_stop(); });
       });
     });
   }

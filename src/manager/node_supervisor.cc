@@ -324,7 +324,7 @@ std::optional<std::string> NodeSupervisor::find_missing_updates() const {
   const QuorumKind quorum = find_quorum(statuses, false);
   if (quorum == QuorumKind::kNone) return std::nullopt;
   const Report& best = replicas_[choose_primary(statuses, quorum, std::nullopt)].report;
-  if (auto reason = detector_.find_missing_updates(node_id_, best.status.last_lsn)) return reason;
+  if (auto reason = detector_.find_missing_updates(node_id_, best.end_lsn)) return reason;
   const Lsn ballot_start_lsn = make_lsn(get_entry_ballot(), 0);
   if (quorum == QuorumKind::kVoters || best.status.last_lsn >= ballot_start_lsn) {
     return std::nullopt;

@@ -304,6 +304,7 @@ bool ReplicaDirectory::raise_persisted_lsns(std::span<const KnownLsn> known_lsns
   for (const KnownLsn& known : known_lsns) {
     if (known.node_id >= supervisors_.size()) return false;
     detector_.raise_persisted_lsn(known.node_id, known.persisted_lsn);
+    detector_.raise_durable_vote_lsn(known.node_id, known.durable_vote_lsn);
     if (detector_.has_confirmed_loss(known.node_id)) supervisors_[known.node_id].advance();
   }
   return true;

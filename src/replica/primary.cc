@@ -10,17 +10,6 @@
 #include "control/quorum.h"
 
 namespace minitx {
-namespace {
-
-// Returns the last record of `log` that does not start a ballot, or 0.
-Lsn find_end_lsn(const Log& log) {
-  const std::vector<Lsn>& ends = log.get_ballot_ends();
-  const auto found =
-      std::find_if(ends.rbegin(), ends.rend(), [](Lsn lsn) { return get_lsn_index(lsn) != 0; });
-  return found == ends.rend() ? 0 : *found;
-}
-
-}  // namespace
 
 Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& options,
                  Scheduler& scheduler, Network& network, LocalCopy& copy, Observer& observer)
@@ -29,7 +18,6 @@ Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& 
       copy_(copy),
       observer_(observer),
       ballot_(static_cast<Ballot>(hello.sender_id)),
-      end_lsn_(find_end_lsn(copy.get_log())),
       context_{options, scheduler, network, copy, *this, hello, std::move(address)},
       start_record_reader_(std::in_place, copy.get_log(), copy.get_log().get_last_lsn()),
       last_lsn_(make_lsn(ballot_, 0)),

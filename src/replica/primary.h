@@ -47,10 +47,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   size_t get_connected_count() const;
   // Returns whether the connected followers alone are a majority of the replicas.
   bool has_follower_majority() const;
-  // Returns whether the log is persisted under this ballot, which makes get_end_lsn final.
+  // Returns whether the log is persisted under this ballot, which makes Report::end_lsn final.
   bool is_established() const { return get_persisted_lsn() >= make_lsn(ballot_, 0); }
-  // Returns FailureEntry::end_lsn for this ballot.
-  Lsn get_end_lsn() const { return end_lsn_; }
   uint64_t get_sent_append_count() const { return context_.sent_append_count; }
 
   Ballot get_ballot() const override { return ballot_; }
@@ -92,7 +90,6 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   LocalCopy& copy_;
   Observer& observer_;
   const Ballot ballot_;
-  const Lsn end_lsn_;
   FollowerLink::Context context_;
   std::vector<std::unique_ptr<FollowerLink>> links_;
   // Never read. It keeps the record that starts the ballot in memory until the followers have it.

@@ -92,6 +92,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void send_new_failure_entries(MessageChannel& channel);
   void store_membership();
   Report create_report();
+  void report_data_losses();
   std::string describe_problem();
   void add_statistics(ReplicaStatus& status);
 

@@ -2,9 +2,28 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "protocol/data_loss.h"
 #include "replica/replica_core.h"
 
 namespace minitx {
+namespace {
+
+// Returns the last record of `log` that does not start a ballot, or 0.
+Lsn find_end_lsn(const Log& log) {
+  const std::vector<Lsn>& ends = log.get_ballot_ends();
+  const auto found =
+      std::find_if(ends.rbegin(), ends.rend(), [](Lsn lsn) { return get_lsn_index(lsn) != 0; });
+  return found == ends.rend() ? 0 : *found;
+}
+
+KnownLsn get_known_lsn(const NodeState& state, NodeId node_id) {
+  const std::map<NodeId, Lsn>& losses = state.get_durability().get_data_losses();
+  const auto loss = losses.find(node_id);
+  return {node_id, loss != losses.end() ? loss->second : state.get_known_persisted_lsn(node_id),
+          state.find_durable_vote_lsn(node_id)};
+}
+
+}  // namespace
 
 void ReplicaCore::send_registration(MessageChannel& channel) {
   merge_logged_failures();
@@ -39,6 +58,7 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
   if (current.ballot > kMaxBallot) return false;
   raise_ballot(current.ballot);
   has_current_ballot_ = has_current_ballot_ || current.is_confirmed;
+  report_data_losses();
   return true;
 }
 
@@ -66,6 +86,7 @@ bool ReplicaCore::handle_message(const FailureEntries& entries) {
     raise_ballot(entry->ballot);
   }
   start_serving();
+  report_data_losses();
   return true;
 }
 
@@ -96,15 +117,32 @@ bool ReplicaCore::handle_message(const Membership& membership) {
   return true;
 }
 
+// Uses failure_log_, because the replicated state gets new entries only from a serving primary.
+void ReplicaCore::report_data_losses() {
+  if (!copy_.is_loaded()) return;
+  const NodeState& state = copy_.get_state();
+  DataLossReport report;
+  for (NodeId node_id = 0; node_id < state.get_durability().get_persisted_lsns().size();
+       ++node_id) {
+    const KnownLsn known = get_known_lsn(state, node_id);
+    if (is_data_loss(failure_log_, node_id, known.persisted_lsn) ||
+        is_data_loss(failure_log_, node_id, known.durable_vote_lsn)) {
+      report.known_lsns.push_back(known);
+    }
+  }
+  if (!report.known_lsns.empty()) manager_.get_channel().send(report);
+}
+
 bool ReplicaCore::handle_message(const Poll& poll) {
   send_new_failure_entries(manager_.get_channel());
   Report report = create_report();
-  add_statistics(report.status);
+  if (poll.requests_statistics) add_statistics(report.status);
   manager_.get_channel().send(report);
   PollReply reply{poll.poll_id};
   for (const NodeId node_id : poll.node_ids) {
-    const Lsn lsn = copy_.is_loaded() ? copy_.get_state().get_known_persisted_lsn(node_id) : 0;
-    if (lsn != 0) reply.known_lsns.push_back({node_id, lsn});
+    if (!copy_.is_loaded()) break;
+    const KnownLsn known = get_known_lsn(copy_.get_state(), node_id);
+    if (known.persisted_lsn != 0 || known.durable_vote_lsn != 0) reply.known_lsns.push_back(known);
   }
   manager_.get_channel().send(reply);
   return true;
@@ -152,11 +190,10 @@ Report ReplicaCore::create_report() {
     status.last_lsn = copy_.get_log().get_last_lsn();
     status.synced_lsn = copy_.get_log().get_synced_lsn();
     status.checkpoint_lsn = copy_.get_storage().get_checkpoint_lsn();
+    report.end_lsn = find_end_lsn(copy_.get_log());
   }
-  if (primary_ && !participant_ && !primary_->is_handing_over()) {
-    report.awaits_failure_entry = primary_->is_established();
-    report.end_lsn = primary_->get_end_lsn();
-  }
+  report.awaits_failure_entry =
+      primary_ && !participant_ && !primary_->is_handing_over() && primary_->is_established();
   return report;
 }
 

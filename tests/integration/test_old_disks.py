@@ -1,0 +1,245 @@
+"""A node whose replicas all return with old copies of their data directories."""
+
+import shutil
+import time
+
+import minitx
+import pytest
+from local_cluster import wait_until
+
+WRITE_COUNT = 20
+
+
+def copy_node(cluster, name):
+    """Copies the directories of node 0, which must be idle or stopped."""
+    for directory in cluster.directory.glob("node-0-?"):
+        shutil.copytree(directory, cluster.directory / name / directory.name)
+
+
+def restore_node(cluster, name):
+    for directory in (cluster.directory / name).iterdir():
+        shutil.rmtree(cluster.directory / directory.name)
+        shutil.copytree(directory, cluster.directory / directory.name)
+
+
+@pytest.fixture
+def cluster(start_cluster, replica_count):
+    """Two nodes whose counters are 1, and the copy "old" of node 0 from its current ballot."""
+    cluster = start_cluster(node_count=2, replica_count=replica_count, node_size="8MiB")
+    cluster.run("exec", "add 0 0 1", "add 1 0 1")
+    # A copy of a running node misses no ballot, so only a persisted LSN can expose it.
+    wait_until(lambda: is_synced(cluster), "the syncs of node 0")
+    copy_node(cluster, "old")
+    return cluster
+
+
+def is_synced(cluster):
+    replicas = cluster.get_replicas(0)
+    lsns = {replica[key] for replica in replicas for key in ("last_lsn", "synced_lsn")}
+    return len(lsns) == 1 and not any(
+        replica["statistics"].get("client_count") for replica in replicas
+    )
+
+
+def increment_counters(session, *node_ids):
+    for _ in range(WRITE_COUNT):
+        transaction = minitx.Minitransaction()
+        for node_id in node_ids:
+            transaction.add(node_id, 0, 1)
+        assert session.execute(transaction).durable
+
+
+def read_counter(session, node_id):
+    result = session.execute(minitx.Minitransaction().read(node_id, 0, 8), timeout=30)
+    return int.from_bytes(result.reads[0], "little")
+
+
+def read_counter_as_new_client(cluster, node_id):
+    with minitx.connect(cluster.cluster_file) as client:
+        return read_counter(client.create_session(), node_id)
+
+
+def write_without_manager(cluster, session, *node_ids):
+    """No manager learns of these updates."""
+    for node_id in node_ids:
+        read_counter(session, node_id)
+    cluster.stop("--kill", "--manager", 0)
+    increment_counters(session, *node_ids)
+
+
+def write_both_nodes_without_manager(cluster):
+    """Afterwards only node 1 knows that node 0 has persisted the updates."""
+    with minitx.connect(cluster.cluster_file) as client:
+        write_without_manager(cluster, client.create_session(), 0, 1)
+    wait_until(
+        lambda: cluster.get_primary(1)["statistics"]["speculative_commit_count"] == 0,
+        "node 1 to see that the updates are persisted",
+    )
+
+
+def sync_peer_log(cluster):
+    cluster.run("write", 1, 8, "sync")
+
+
+def wait_until_peer_has_asked_node(cluster):
+    """Node 1 releases the updates' outcomes once node 0 itself has sent its persisted LSN."""
+    wait_until(
+        lambda: cluster.get_primary(1)["statistics"]["kept_outcome_count"] == 0,
+        "the release of the outcomes on node 1",
+    )
+    # The record with that LSN follows 20 ms later.
+    time.sleep(0.2)
+    sync_peer_log(cluster)
+
+
+def replace_with_old_copy(cluster):
+    cluster.stop("--kill", "--node", 0)
+    copy_node(cluster, "current")
+    restore_node(cluster, "old")
+
+
+def start_processes(cluster, *arguments):
+    """`up` fails if node 0 does not become available."""
+    cluster.run("up", "--timeout", "100ms", *arguments, check=False)
+
+
+def expect_waiting_node(cluster, reason="the data directory is old"):
+    def get_wait_reason():
+        nodes = cluster.get_status().get("nodes")
+        return nodes[0]["wait_reason"] if nodes and nodes[0]["needs_operator"] else ""
+
+    wait_until(lambda: reason in get_wait_reason(), f"wait_reason={reason!r}")
+    status = cluster.get_status()
+    assert not status["healthy"] and not status["nodes"][0]["available"]
+    problem = next(problem for problem in status["problems"] if problem["subject"] == "node 0")
+    assert reason in problem["cause"] and "force-recovery --node 0" in problem["next_step"]
+    result = cluster.run("read", 0, 0, 8, "--timeout", "300ms", check=False)
+    assert result.returncode == 1 and result.stdout == ""
+
+
+def expect_recovery_on_current_copy(cluster):
+    cluster.stop("--node", 0)
+    restore_node(cluster, "current")
+    cluster.start()
+    assert read_counter_as_new_client(cluster, 0) == 1 + WRITE_COUNT
+
+
+def force_recovery(cluster):
+    cluster.run("force-recovery", "--node", 0, "--accept-data-loss")
+
+
+def test_manager_stores_persisted_lsns_while_replicas_run(cluster):
+    state_file = cluster.directory / "manager-0" / "manager-state.0"
+    with minitx.connect(cluster.cluster_file) as client:
+        increment_counters(client.create_session(), 0)
+    wait_until(lambda: is_synced(cluster), "the syncs of node 0")
+    persisted_lsn = cluster.get_primary(0)["persisted_lsn"].to_bytes(8, "little")
+    wait_until(
+        lambda: any(persisted_lsn in path.read_bytes() for path in state_file.parent.iterdir()),
+        "the persisted LSN in the manager's state",
+    )
+    cluster.stop("--kill", "--manager", 0)
+    replace_with_old_copy(cluster)
+    start_processes(cluster)
+    expect_waiting_node(cluster)
+    expect_recovery_on_current_copy(cluster)
+
+
+def test_graceful_stop_stores_the_last_persisted_lsn(cluster):
+    with minitx.connect(cluster.cluster_file) as client:
+        increment_counters(client.create_session(), 0)
+    cluster.stop()
+    replace_with_old_copy(cluster)
+    start_processes(cluster)
+    expect_waiting_node(cluster)
+
+
+def test_running_peer_exposes_old_disks(cluster):
+    write_both_nodes_without_manager(cluster)
+    replace_with_old_copy(cluster)
+    start_processes(cluster)
+    expect_waiting_node(cluster)
+    assert read_counter_as_new_client(cluster, 1) == 1 + WRITE_COUNT
+    expect_recovery_on_current_copy(cluster)
+
+
+def test_log_of_restarted_peer_exposes_old_disks(cluster, replica_count):
+    write_both_nodes_without_manager(cluster)
+    sync_peer_log(cluster)
+    cluster.stop("--kill")
+    replace_with_old_copy(cluster)
+    # With three replicas, node 1 has no quorum and no primary, and only its followers' logs answer.
+    for index in range(replica_count // 2, replica_count):
+        start_processes(cluster, "--node", 1, "--replica", index)
+    start_processes(cluster, "--node", 0)
+    start_processes(cluster, "--manager", 0)
+    expect_waiting_node(cluster)
+    expect_recovery_on_current_copy(cluster)
+
+
+def test_returning_peer_stops_node_until_recovery_is_forced(cluster):
+    write_both_nodes_without_manager(cluster)
+    wait_until_peer_has_asked_node(cluster)
+    cluster.stop("--kill")
+    replace_with_old_copy(cluster)
+    cluster.start("--manager", 0)
+    cluster.start("--node", 0)
+    wait_until(lambda: cluster.get_status()["nodes"][0]["available"], "node 0")
+    start_processes(cluster)
+    expect_waiting_node(cluster, "durable updates are lost")
+    force_recovery(cluster)
+    cluster.wait_until_healthy()
+    # The acceptance outlasts every process.
+    cluster.stop("--kill")
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert read_counter_as_new_client(cluster, 0) == 1
+
+
+def test_forced_recovery_overrides_manager_peer_and_client(cluster):
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+        increment_counters(session, 0, 1)
+        cluster.get_status()
+        replace_with_old_copy(cluster)
+        start_processes(cluster)
+        expect_waiting_node(cluster)
+        force_recovery(cluster)
+        assert read_counter(session, 0) == 1
+    cluster.wait_until_healthy()
+
+
+def test_client_that_has_seen_more_gets_an_error_and_stops_nothing(cluster):
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+        write_without_manager(cluster, session, 0)
+        replace_with_old_copy(cluster)
+        cluster.start()
+        for transaction in (
+            minitx.Minitransaction().read(0, 0, 8),
+            minitx.Minitransaction().compare(0, 0, bytes(8)),
+            minitx.Minitransaction().add(0, 0, 1).add(1, 0, 1),
+        ):
+            with pytest.raises(minitx.DataLossError, match="force-recovery --node 0"):
+                client.create_session().execute(transaction, timeout=30)
+        assert read_counter(session, 1) == 1
+
+        wait_until(
+            lambda: any("data loss" in each["cause"] for each in cluster.get_status()["problems"]),
+            "the claim in `status`",
+        )
+        assert cluster.get_status()["nodes"][0]["available"]
+        assert read_counter_as_new_client(cluster, 0) == 1
+
+        force_recovery(cluster)
+        cluster.wait_until_healthy()
+        wait_until(lambda: is_readable(session), "the end of the client's errors")
+        assert read_counter(session, 0) == 1
+
+
+def is_readable(session):
+    try:
+        read_counter(session, 0)
+    except minitx.DataLossError:
+        return False
+    return True
