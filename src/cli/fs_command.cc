@@ -182,6 +182,9 @@ void register_mount_command(CLI::App& parent) {
       "Let the kernel cache names and attributes, hiding other mounts' changes for this long");
   add_duration_option(command, "--timeout", options->timeout,
                       "Wait for an unavailable node, before EIO");
+  add_duration_option(command, "--client-timeout", options->client_timeout,
+                      "Let other mounts release this one's locks and open files after this long "
+                      "without a heartbeat");
   command.add_flag("--allow-other", options->allows_other_users, "Give other users access");
   command.add_flag("--page-cache", options->uses_page_cache,
                    "Read through the kernel's page cache, revalidated before each read call");

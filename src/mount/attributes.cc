@@ -1,6 +1,7 @@
 #include "mount/attributes.h"
 
 #include <fuse_lowlevel.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <limits>
@@ -67,6 +68,37 @@ void apply_changes(const fs::AttributeChanges& changes, fs::Attributes& attribut
   attributes.size = changes.size.value_or(attributes.size);
   attributes.access_time = changes.access_time.value_or(attributes.access_time);
   attributes.modification_time = changes.modification_time.value_or(attributes.modification_time);
+}
+
+fs::FileLock make_range_lock(const struct flock& values, uint64_t owner) {
+  const auto first_offset = static_cast<uint64_t>(values.l_start);
+  return {.kind = fs::LockKind::kRange,
+          .mode = values.l_type == F_WRLCK   ? fs::LockMode::kExclusive
+                  : values.l_type == F_RDLCK ? fs::LockMode::kShared
+                                             : fs::LockMode::kUnlocked,
+          .owner = owner,
+          .first_offset = first_offset,
+          .last_offset = values.l_len == 0 ? fs::kMaxLockOffset : first_offset + values.l_len - 1,
+          .process_id = static_cast<uint32_t>(values.l_pid)};
+}
+
+fs::FileLock make_whole_file_lock(int operation, uint64_t owner) {
+  return {.kind = fs::LockKind::kWholeFile,
+          .mode = (operation & LOCK_EX) != 0   ? fs::LockMode::kExclusive
+                  : (operation & LOCK_SH) != 0 ? fs::LockMode::kShared
+                                               : fs::LockMode::kUnlocked,
+          .owner = owner};
+}
+
+struct flock make_flock(const fs::FileLock& lock) {
+  struct flock values = {};
+  values.l_type = lock.mode == fs::LockMode::kExclusive ? F_WRLCK : F_RDLCK;
+  values.l_whence = SEEK_SET;
+  values.l_start = lock.first_offset;
+  if (lock.last_offset != fs::kMaxLockOffset)
+    values.l_len = lock.last_offset - lock.first_offset + 1;
+  values.l_pid = lock.process_id;
+  return values;
 }
 
 bool has_same_permissions(const fs::Attributes& left, const fs::Attributes& right) {

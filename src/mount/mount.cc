@@ -14,6 +14,7 @@
 #include "mount/operations.h"
 #include "mount/request_loop.h"
 #include "mount/server.h"
+#include "mount/watchdog.h"
 
 namespace minitx::mount {
 namespace {
@@ -41,10 +42,10 @@ Status serve_until_stopped(Client& client, Server& server, fuse_session& session
       next_periodic_time = now + kPeriodicTaskInterval;
       server.run_periodic_tasks();
     }
-    if (is_stop_requested) kernel_cache.stop();
+    if (is_stop_requested) server.stop();
     return is_stop_requested && !kernel_cache.is_busy();
   });
-  kernel_cache.stop();
+  server.stop();
   while (!server.get_requests().is_empty()) {
     client.poll(kPeriodicTaskInterval);
     server.get_requests().abandon_requests_of_killed_processes();
@@ -69,6 +70,7 @@ Status mount_and_serve(Client& client, Server& server, const MountOptions& optio
   }
   Status status = {StatusCode::kIoError, "cannot set the I/O functions of the FUSE session"};
   if (request_direct_io_mappings(*session)) {
+    const Watchdog watchdog(options.mount_point);
     spdlog::info("mounted: mount_point={}", options.mount_point);
     status = serve_until_stopped(client, server, *session);
   }
@@ -86,12 +88,14 @@ Status run_mount(Client& client, const MountOptions& options) {
     spdlog::error("a crash undid unsynced changes: failure_epoch={}", notice.failure_epoch);
     if (server) server->handle_rollback();
   };
-  MINITX_ASSIGN_OR_RETURN(const auto file_system, make_status_or(fs::FileSystem::open(
-                                                      client, {.ack = options.ack,
-                                                               .timeout = options.timeout,
-                                                               .use_background_thread = false,
-                                                               .format = fs::FormatOptions(),
-                                                               .on_rollback = handle_rollback})));
+  MINITX_ASSIGN_OR_RETURN(
+      const auto file_system,
+      make_status_or(fs::FileSystem::open(client, {.ack = options.ack,
+                                                   .timeout = options.timeout,
+                                                   .client_timeout = options.client_timeout,
+                                                   .use_background_thread = false,
+                                                   .format = fs::FormatOptions(),
+                                                   .on_rollback = handle_rollback})));
   server.emplace(client, *file_system, options);
 
   const Status status = mount_and_serve(client, *server, options);

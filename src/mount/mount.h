@@ -16,6 +16,8 @@ struct MountOptions {
   Duration cache_timeout = Duration::zero();
   // A system call that waits this long for a node fails with EIO.
   Duration timeout = std::chrono::seconds(60);
+  // Other mounts may release this one's locks and open files after this long without a heartbeat.
+  Duration client_timeout = std::chrono::seconds(10);
   bool allows_other_users = false;
   // Reads through the kernel's page cache, which is revalidated before each read call. That saves
   // the transfer when an open file is read again. It is off because first reads are slower

@@ -23,6 +23,8 @@ struct Name {
   }
 };
 
+using LockOwner = std::pair<fs::LockKind, uint64_t>;
+
 // Its inode is pinned: the kernel may open it after this mount removes its last name.
 struct Node {
   fs::InodeId get_inode() const { return attributes.inode; }
@@ -36,6 +38,8 @@ struct Node {
   uint64_t open_count = 0;
   // It has no name, but a working directory or an O_PATH descriptor seems to refer to it.
   bool is_held = false;
+  // The owners that may have a lock, each with the handle of its last lock request.
+  absl::flat_hash_map<LockOwner, uint64_t> lock_handle_ids;
 
   // The requests that added pages to the kernel's page cache, and how many of them an invalidation
   // has followed. No cached page is older than `page_data_version`.

@@ -1,5 +1,7 @@
 #include "mount/operations.h"
 
+#include <sys/file.h>
+
 #include "mount/attributes.h"
 #include "mount/server.h"
 
@@ -99,12 +101,32 @@ void add_inode_operations(fuse_lowlevel_ops& operations) {
   };
 }
 
+void add_lock_operations(fuse_lowlevel_ops& operations) {
+  operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file,
+                        struct flock* lock) {
+    dispatch(request, &Server::get_lock, node, make_range_lock(*lock, file->lock_owner));
+  };
+  operations.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file, struct flock* lock,
+                        int waits) {
+    dispatch(request, &Server::set_lock, file->fh, make_range_lock(*lock, file->lock_owner),
+             waits != 0);
+  };
+  operations.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file, int operation) {
+    dispatch(request, &Server::set_lock, file->fh,
+             make_whole_file_lock(operation, file->lock_owner), (operation & LOCK_NB) == 0);
+  };
+  operations.flush = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    dispatch(request, &Server::flush, node, file->lock_owner);
+  };
+}
+
 }  // namespace
 
 fuse_lowlevel_ops make_operations() {
   fuse_lowlevel_ops operations = {.init = configure_connection};
   add_name_operations(operations);
   add_inode_operations(operations);
+  add_lock_operations(operations);
   return operations;
 }
 

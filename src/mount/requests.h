@@ -29,6 +29,7 @@ class Request {
 
   // Its `pid` is a thread id.
   const fuse_ctx& get_caller() const { return caller_; }
+  bool is_abandoned() const { return is_abandoned_; }
   // Returns whether the caller got a signal.
   bool is_interrupted() const { return handle_ == nullptr || fuse_req_interrupted(handle_) != 0; }
 

@@ -183,14 +183,12 @@ void Server::handle_rollback() {
   requests_.start_background_task(kernel_cache_.expire_names(std::move(names)));
 }
 
+void Server::stop() {
+  is_stopping_ = true;
+  kernel_cache_.stop();
+}
+
 Task<> Server::shut_down() {
-  while (!open_retries_.empty()) end_open_retry(open_retries_.begin()->first);
-  while (!handles_.empty()) (void)co_await close_handle(handles_.begin()->first).capture();
-  for (const auto& entry : nodes_.get_nodes()) {
-    if (entry.first == FUSE_ROOT_ID) continue;
-    (void)co_await file_system_.unpin(entry.second->get_inode()).capture();
-  }
-  co_await reclaims_.wait_for_running_reclaims();
   co_await make_updates_durable();
   if (reported_rollback_count_ == updates_.get_rollback_count()) co_return kDone;
   co_return fs::make_errno(EIO, "a crash undid unsynced changes, and no fsync has reported it");

@@ -5,8 +5,8 @@
 // inode in between. Those requests then answer as if they had run just before the removal, or on
 // the removed inode. Only an open needs the inode itself; see OpenRetry.
 //
-// server.cc has the requests about inodes, server_names.cc those about directories, and
-// server_files.cc those about open files.
+// server.cc has the requests about inodes, server_names.cc those about directories,
+// server_files.cc those about open files, and server_locks.cc those about locks.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -61,10 +61,17 @@ class Server {
   Task<> write(Request& request, fuse_file_info file, Bytes data, off_t offset);
   Task<> allocate(Request& request, fuse_ino_t node_id, int mode, off_t offset, off_t length);
 
+  Task<> get_lock(Request& request, fuse_ino_t node_id, fs::FileLock lock);
+  Task<> set_lock(Request& request, uint64_t handle_id, fs::FileLock lock, bool waits);
+  // Each close of a descriptor sends this.
+  Task<> flush(Request& request, fuse_ino_t node_id, uint64_t owner_id);
+
   // Call about every 100 ms.
   void run_periodic_tasks();
   void handle_rollback();
-  // Unpins the inodes that the kernel did not forget, and waits for durability. Fails if no fsync
+  // Ends the waits for locks, and makes further invalidations fail.
+  void stop();
+  // Waits for durability. Fails if no fsync
   // has reported the last rollback.
   Task<> shut_down();
 
@@ -127,7 +134,9 @@ class Server {
   void close_in_background(fs::InodeId inode);
   // Takes over one open_inode if the node is a regular file, and fills `file` for the reply.
   void open_handle(const Request& request, const NodePointer& node, fuse_file_info& file);
-  Task<> close_handle(uint64_t handle_id);
+  void close_handle(uint64_t handle_id);
+
+  Task<> release_locks(NodePointer node, LockOwner owner);
   Task<> sync_handle(Request& request, std::shared_ptr<Handle> handle);
   Task<> clear_set_id_bits(Request& request, NodePointer node);
 
@@ -145,6 +154,7 @@ class Server {
   // By thread id.
   absl::flat_hash_map<pid_t, OpenRetry> open_retries_;
   bool is_background_sync_running_ = false;
+  bool is_stopping_ = false;
   // Clock::time_point::max() while revalidate_mappings runs.
   Clock::time_point next_revalidation_time_;
 };

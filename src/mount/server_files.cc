@@ -30,7 +30,7 @@ void Server::end_open_retry(pid_t thread_id) {
 }
 
 void Server::close_in_background(fs::InodeId inode) {
-  requests_.start_background_task(reclaims_.run_reclaim(file_system_.unpin(inode)));
+  requests_.start_background_task(reclaims_.run_reclaim(file_system_.close_inode(inode)));
 }
 
 void Server::open_handle(const Request& request, const NodePointer& node, fuse_file_info& file) {
@@ -48,28 +48,37 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
                                       .rollback_count = updates_.get_rollback_count()});
 }
 
-Task<> Server::close_handle(uint64_t handle_id) {
+void Server::close_handle(uint64_t handle_id) {
   const NodePointer node = handles_.extract(handle_id).mapped()->node;
   if (--node->open_count == 0) kernel_cache_.forget_pages(*node);
-  if (node->is_regular_file()) close_in_background(node->get_inode());
-  co_return kDone;
+  if (!node->is_regular_file()) return;
+  // These are the owners of flock and OFD locks. A flush has released the POSIX locks.
+  std::vector<LockOwner> lock_owners;
+  for (const auto& [owner, lock_handle_id] : node->lock_handle_ids) {
+    if (lock_handle_id == handle_id) lock_owners.push_back(owner);
+  }
+  for (const LockOwner& owner : lock_owners) {
+    requests_.start_background_task(release_locks(node, owner));
+  }
+  close_in_background(node->get_inode());
 }
 
 Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   const NodePointer node = nodes_.get_node(node_id);
   if (node->is_regular_file()) {
-    const fs::Result<> opened = co_await file_system_.pin(node->get_inode()).capture();
+    const fs::Result<> opened = co_await file_system_.open_inode(node->get_inode()).capture();
     if (opened.error().number == ESTALE) start_open_retry(request);
     if (!opened.ok()) co_return opened.error();
   }
   open_handle(request, node, file);
-  if (!request.send_reply(fuse_reply_open, &file)) co_await close_handle(file.fh);
+  if (!request.send_reply(fuse_reply_open, &file)) close_handle(file.fh);
   co_return kDone;
 }
 
 Task<> Server::release(Request& request, uint64_t handle_id) {
   request.send_success();
-  return close_handle(handle_id);
+  close_handle(handle_id);
+  co_return kDone;
 }
 
 Task<> Server::sync_handle(Request& request, std::shared_ptr<Handle> handle) {

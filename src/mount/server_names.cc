@@ -111,7 +111,7 @@ Task<> Server::look_up(Request& request, Name name) {
       error = target.error();
       if (target.ok()) link_target = *std::move(target);
     } else if (S_ISREG(found->mode) && open_retries_.contains(request.get_caller().pid)) {
-      const fs::Result<> opened = co_await file_system_.pin(found->inode).capture();
+      const fs::Result<> opened = co_await file_system_.open_inode(found->inode).capture();
       error = opened.error();
       if (opened.ok()) start_open_retry(request).opened_inode = found->inode;
     }
@@ -154,7 +154,7 @@ Task<std::optional<fs::Attributes>> Server::open_existing_file(Request& request,
     start_open_retry(request);
     co_return fs::make_errno(ESTALE, "another mount has created name=\"{}\"", name);
   }
-  const fs::Result<> opened = co_await file_system_.pin(found->inode).capture();
+  const fs::Result<> opened = co_await file_system_.open_inode(found->inode).capture();
   if (opened.error().number == ESTALE) co_return std::nullopt;
   if (!opened.ok()) co_return opened.error();
   if ((flags & O_TRUNC) == 0) co_return *found;
@@ -173,6 +173,7 @@ Task<> Server::create(Request& request, Name name, mode_t mode, fuse_file_info f
   const NodePointer parent = nodes_.get_node(name.parent_id);
   fs::CreateOptions options =
       make_create_options(request.get_caller(), parent->attributes, mode, 0);
+  options.opens_inode = true;
   const std::string no_target;
   std::optional<fs::Attributes> attributes;
   while (!attributes) {
@@ -180,7 +181,7 @@ Task<> Server::create(Request& request, Name name, mode_t mode, fuse_file_info f
         co_await create_inode(request, parent, name.name, options, no_target).capture();
     if (created.ok()) {
       attributes = *created;
-      co_await file_system_.pin(created->inode);
+
     } else if (created.error().number == EEXIST && (file.flags & O_EXCL) == 0) {
       attributes = co_await open_existing_file(request, parent, name.name, file.flags);
     } else {
@@ -191,7 +192,7 @@ Task<> Server::create(Request& request, Name name, mode_t mode, fuse_file_info f
   const fuse_entry_param entry = make_entry(*node);
   open_handle(request, node, file);
   if (!request.send_reply(fuse_reply_create, &entry, &file)) {
-    co_await close_handle(file.fh);
+    close_handle(file.fh);
     co_await drop_lookups(node, 1);
   }
   co_return kDone;

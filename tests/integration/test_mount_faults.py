@@ -228,6 +228,35 @@ def test_a_handled_signal_does_not_fail_a_call(single_node, tmp_path):
         assert os.listdir(root) == ["made"]
 
 
+def test_the_death_of_a_mount_ends_its_users_during_an_invalidation(single_node, tmp_path):
+    script = """
+        import fcntl, mmap, os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDWR)
+        memory = mmap.mmap(descriptor, 0)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        memory[0] = 1
+        input("changed\\n")
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+    """
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root) as mount:
+        (root / "file").write_bytes(bytes(4096))
+        with start_script(script, root / "file") as process:
+            assert process.stdout.readline() == "changed\n"
+            with pause_process(single_node.get_primary(0)["pid"]):
+                print(file=process.stdin, flush=True)
+                wait_until_blocked_in_mount(process)
+                # Lets the mount start the writeback, which then waits for the node.
+                with pytest.raises(subprocess.TimeoutExpired):
+                    process.wait(timeout=0.2)
+                mount.kill()
+                try:
+                    mount.wait(timeout=30)
+                finally:
+                    subprocess.run(["umount", "--force", "--no-canonicalize", root])
+                assert process.wait(timeout=30) != 0
+
+
 def test_a_mount_replaces_a_killed_one(single_node, tmp_path):
     root = tmp_path / "mount point"
     with mount_file_system(single_node, root) as process:

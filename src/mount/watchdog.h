@@ -1,0 +1,27 @@
+// A child process that aborts the FUSE connection if the mount's process is killed.
+//
+// The kernel normally does that when the process closes /dev/fuse. But a thread of KernelCache can
+// be in an uninterruptible wait for a page whose request the dead process never answers. It would
+// keep /dev/fuse open, and every user of the mount would hang.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+namespace minitx::mount {
+
+class Watchdog {
+ public:
+  // Call on the main thread, after the mount. Logs a warning and does nothing if the fusectl file
+  // system is not accessible.
+  explicit Watchdog(const std::string& mount_point);
+  Watchdog(const Watchdog&) = delete;
+  Watchdog& operator=(const Watchdog&) = delete;
+  ~Watchdog();
+
+ private:
+  pid_t process_id_ = -1;
+};
+
+}  // namespace minitx::mount

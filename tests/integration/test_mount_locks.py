@@ -1,0 +1,258 @@
+"""File locks and open files across two mounts, also when one of them dies."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from local_cluster import wait_until
+from mounts import (
+    mount_file_system,
+    mount_twice,
+    open_descriptor,
+    pause_process,
+    repeat_in_background,
+    requires_fuse,
+    start_script,
+    wait_until_blocked_in_mount,
+)
+
+pytestmark = requires_fuse
+FLOCK_FORMAT = "hhqqi4x"
+SHORT_CLIENT_TIMEOUT = ["--client-timeout", "1s"]
+# Arguments: the path, and "flock" or "lockf". Prints "locked" and waits for a line of input.
+LOCK_SCRIPT = """
+    import fcntl, os, signal, sys
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    descriptor = os.open(sys.argv[1], os.O_RDWR)
+    try:
+        print("opened")
+        getattr(fcntl, sys.argv[2])(descriptor, fcntl.LOCK_EX)
+        print("locked")
+    except KeyboardInterrupt:
+        print("interrupted")
+    except OSError:
+        print("failed")
+    input()
+"""
+with_each_lock_kind = pytest.mark.parametrize("lock_kind", ["flock", "lockf"])
+
+
+@pytest.fixture
+def small_cluster(start_cluster):
+    return start_cluster(replica_count=1)
+
+
+@pytest.fixture
+def mount_points(small_cluster, tmp_path):
+    with mount_twice(small_cluster, tmp_path) as (left, right):
+        (left / "file").write_bytes(bytes(8))
+        yield left, right
+
+
+def try_lock(descriptor, lock_kind, mode=fcntl.LOCK_EX, *byte_range):
+    try:
+        getattr(fcntl, lock_kind)(descriptor, mode | fcntl.LOCK_NB, *byte_range)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def call_fcntl(descriptor, command, lock_type, start, length):
+    """Returns the type, start and length from the resulting `struct flock`."""
+    request = struct.pack(FLOCK_FORMAT, lock_type, os.SEEK_SET, start, length, 0)
+    values = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(descriptor, command, request))
+    return values[0], values[2], values[3]
+
+
+@contextlib.contextmanager
+def start_lock_waiter(path, lock_kind):
+    with start_script(LOCK_SCRIPT, path, lock_kind) as process:
+        assert process.stdout.readline() == "opened\n"
+        wait_until_blocked_in_mount(process)
+        yield process
+
+
+@with_each_lock_kind
+@pytest.mark.parametrize("access", ["pwrite", "mmap"])
+def test_a_counter_under_a_lock_loses_no_increment(mount_points, lock_kind, access):
+    script = """
+        import fcntl, mmap, os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDWR)
+        lock, memory = getattr(fcntl, sys.argv[2]), mmap.mmap(descriptor, 8)
+        for _ in range(50):
+            lock(descriptor, fcntl.LOCK_EX)
+            old_bytes = memory[:] if sys.argv[3] == "mmap" else os.pread(descriptor, 8, 0)
+            new_bytes = (int.from_bytes(old_bytes, "big") + 1).to_bytes(8, "big")
+            if sys.argv[3] == "mmap":
+                memory[:] = new_bytes
+            else:
+                os.pwrite(descriptor, new_bytes, 0)
+            lock(descriptor, fcntl.LOCK_UN)
+    """
+    with contextlib.ExitStack() as stack:
+        processes = [
+            stack.enter_context(start_script(script, root / "file", lock_kind, access))
+            for root in mount_points * 2
+        ]
+        assert [process.wait(timeout=120) for process in processes] == [0] * 4
+    assert int.from_bytes((mount_points[0] / "file").read_bytes(), "big") == 200
+
+
+def test_byte_ranges_conflict_only_where_they_overlap(mount_points):
+    left, right = mount_points
+    with open(left / "file", "r+b") as holder, open(right / "file", "r+b") as other:
+        assert try_lock(holder, "lockf", fcntl.LOCK_EX, 10, 10)
+        assert try_lock(holder, "lockf", fcntl.LOCK_SH, 0, 100)
+        assert try_lock(other, "lockf", fcntl.LOCK_EX, 10, 0)
+        assert try_lock(other, "lockf", fcntl.LOCK_SH, 10, 1000)
+        assert not try_lock(other, "lockf", fcntl.LOCK_SH, 1, 19)
+        assert not try_lock(other, "lockf", fcntl.LOCK_EX, 1, 1 << 40)
+        assert try_lock(other, "flock")
+        assert call_fcntl(other, fcntl.F_GETLK, fcntl.F_RDLCK, 0, 0) == (fcntl.F_WRLCK, 10, 10)
+        assert call_fcntl(other, fcntl.F_GETLK, fcntl.F_WRLCK, 50, 0) == (fcntl.F_RDLCK, 100, 0)
+        assert call_fcntl(other, fcntl.F_GETLK, fcntl.F_WRLCK, 20, 80)[0] == fcntl.F_UNLCK
+        # The close of any descriptor releases the POSIX locks of the process.
+        (left / "file").read_bytes()
+        assert try_lock(other, "lockf")
+
+
+@pytest.mark.parametrize("lock_kind", ["flock", "open-file-description"])
+def test_the_last_close_releases_the_lock_of_an_open_file(mount_points, lock_kind):
+    left, right = mount_points
+    other_kind = "flock" if lock_kind == "flock" else "lockf"
+    with open(right / "file", "r+b") as other:
+        with open(left / "file", "r+b") as holder:
+            if lock_kind == "flock":
+                fcntl.flock(holder, fcntl.LOCK_EX)
+            else:
+                call_fcntl(holder, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 0, 0)
+            os.close(os.dup(holder.fileno()))
+            (left / "file").read_bytes()
+            assert not try_lock(other, other_kind)
+        wait_until(lambda: try_lock(other, other_kind), "the release of the lock")
+
+
+@with_each_lock_kind
+def test_a_lock_is_free_for_the_next_call_after_a_close(mount_points, lock_kind):
+    for _ in range(200):
+        with open(mount_points[0] / "file", "r+b") as file:
+            assert try_lock(file, lock_kind)
+
+
+@with_each_lock_kind
+def test_a_wait_ends_with_a_signal_or_with_the_death_of_the_holder(mount_points, lock_kind):
+    left, right = mount_points
+    with start_script(LOCK_SCRIPT, left / "file", lock_kind) as holder:
+        assert [holder.stdout.readline() for _ in range(2)] == ["opened\n", "locked\n"]
+        with start_lock_waiter(right / "file", lock_kind) as killed:
+            killed.kill()
+            killed.wait(timeout=30)
+        with start_lock_waiter(right / "file", lock_kind) as interrupted:
+            interrupted.send_signal(signal.SIGINT)
+            assert interrupted.stdout.readline() == "interrupted\n"
+            with start_lock_waiter(right / "file", lock_kind) as waiter:
+                holder.kill()
+                assert waiter.stdout.readline() == "locked\n"
+
+
+def test_a_stopped_mount_ends_its_waits_and_releases_its_locks(small_cluster, tmp_path):
+    root = tmp_path / "mount"
+    with mount_file_system(small_cluster, root, "--client-timeout", "1000s") as process:
+        (root / "file").touch()
+        with start_script(LOCK_SCRIPT, root / "file", "flock") as holder:
+            assert [holder.stdout.readline() for _ in range(2)] == ["opened\n", "locked\n"]
+            with start_lock_waiter(root / "file", "flock") as waiter:
+                process.terminate()
+                assert process.wait(timeout=60) == 0
+                assert waiter.stdout.readline() == "failed\n"
+    with mount_file_system(small_cluster, root), open(root / "file") as file:
+        assert try_lock(file, "flock")
+
+
+@pytest.mark.parametrize("removal", ["unlink", "rename"])
+def test_an_open_file_survives_its_removal_by_another_mount(mount_points, removal):
+    left, right = mount_points
+    with open(right / "file", "r+b", buffering=0) as file:
+        (left / "new").write_bytes(b"new")
+        if removal == "unlink":
+            (left / "file").unlink()
+        (left / "new").rename(left / "file")
+        file.write(b"old")
+        os.fsync(file.fileno())
+        assert os.fstat(file.fileno()).st_nlink == 0
+        with mmap.mmap(file.fileno(), 0) as memory:
+            assert memory[:] == os.pread(file.fileno(), 100, 0) == b"old" + bytes(5)
+        assert (right / "file").read_bytes() == b"new"
+
+
+def test_open_that_races_a_replacement_by_another_mount_succeeds(mount_points):
+    left, right = mount_points
+
+    def replace_file(_):
+        (left / "new").write_bytes(bytes(8))
+        (left / "new").rename(left / "file")
+
+    with repeat_in_background(replace_file):
+        for _ in range(1000):
+            assert (right / "file").read_bytes() == bytes(8)
+
+
+def test_two_mounts_create_and_unlink_one_name(mount_points):
+    def create_and_unlink(root):
+        for _ in range(300):
+            with open_descriptor(root / "name", os.O_CREAT | os.O_TRUNC | os.O_RDWR) as descriptor:
+                assert os.write(descriptor, b"data") == 4
+            (root / "name").unlink(missing_ok=True)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(create_and_unlink, mount_points * 2))
+
+
+@with_each_lock_kind
+def test_the_locks_and_space_of_a_killed_mount_come_back(small_cluster, tmp_path, lock_kind):
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(small_cluster, left, *SHORT_CLIENT_TIMEOUT) as process:
+        with mount_file_system(small_cluster, right):
+            (left / "file").touch()
+            with start_script(LOCK_SCRIPT, left / "file", lock_kind) as holder:
+                assert [holder.stdout.readline() for _ in range(2)] == ["opened\n", "locked\n"]
+                old_usage = os.statvfs(right)
+                descriptors = []
+                for root, flags in [(left, os.O_RDONLY), (right, os.O_RDONLY), (left, os.O_PATH)]:
+                    (left / "removed").write_bytes(bytes(1 << 20))
+                    descriptors.append(os.open(left / "removed", flags))
+                    (root / "removed").unlink()
+                assert os.statvfs(right).f_ffree == old_usage.f_ffree - 3
+                with start_lock_waiter(right / "file", lock_kind) as waiter:
+                    process.kill()
+                    process.wait()
+                    assert waiter.stdout.readline() == "locked\n"
+            for descriptor in descriptors:
+                with contextlib.suppress(OSError):
+                    os.close(descriptor)
+            wait_until(lambda: os.statvfs(right).f_ffree == old_usage.f_ffree, "the free inodes")
+            assert os.statvfs(right).f_bfree > old_usage.f_bfree - 256
+    report = small_cluster.run_json("fs", "check")
+    assert report["consistent"] and report["unlinked_inode_count"] == 0
+
+
+def test_a_mount_that_lost_its_lock_during_a_pause_cannot_write(small_cluster, tmp_path):
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(small_cluster, left, *SHORT_CLIENT_TIMEOUT) as process:
+        with mount_file_system(small_cluster, right):
+            with open(left / "file", "w+b", buffering=0) as file:
+                fcntl.flock(file, fcntl.LOCK_EX)
+                with pause_process(process.pid), open(right / "file", "r+b") as other:
+                    fcntl.flock(other, fcntl.LOCK_EX)
+                    other.write(b"new")
+                with pytest.raises(OSError) as raised:
+                    file.write(b"old")
+                assert raised.value.errno == errno.EIO
+            wait_until(lambda: os.path.exists(left / "file"), "the recovery of the mount")
+            assert (left / "file").read_bytes() == b"new"
