@@ -9,6 +9,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [dead-coordinators](dead-coordinators.md) | How soon they do so, and how long a waiter stalls. |
 | | [held-votes](held-votes.md) | A durable vote waits for its sync unless it blocks a waiter. |
 | | [hot-ranges](hot-ranges.md) | Lock queues and turns, compared with backoff. |
+| | [durable-failed-compares](durable-failed-compares.md) | A durable session waits for the bytes of a failed compare, and what that costs a hot loop. |
 | | [overload](overload.md) | A backlog at the node, and a window at the client. |
 | | [backpressure](backpressure.md) | Large requests and replies wait for their connection. |
 | | [exhausted-bitmaps](exhausted-bitmaps.md) | Allocations that find too few bits wait and fail as a batch. |
@@ -21,6 +22,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
 | | [manager-restart](manager-restart.md) | How long a starting manager waits, and how a manager moves. |
+| | [client-membership](client-membership.md) | How a client follows membership changes without its manager. |
 | Storage | [log-format](log-format.md) | One checksum per batch, in prewritten segments. |
 | | [checkpoint-format](checkpoint-format.md) | Copy-on-write extents of changed lines, loaded on demand. |
 | | [storage-stalls](storage-stalls.md) | What blocked the event loop and the disk on a large node, and what a restart waited for. |
