@@ -95,3 +95,11 @@ def test_systemd_accepts_the_units_and_never_stops_restarting_them(package_root)
     assert (result.returncode, result.stderr) == (0, "")
     for path in unit_files:
         assert path.suffix != ".service" or "\nStartLimitIntervalSec=0\n" in path.read_text()
+
+
+def test_package_has_executable_maintainer_scripts(package_root):
+    for name in ["postinst", "prerm", "postrm"]:
+        path = package_root / "DEBIAN" / name
+        assert path.stat().st_mode & 0o777 == 0o755
+        run_program("sh", "-n", path)
+    assert "daemon-reload" in (package_root / "DEBIAN/postrm").read_text()
