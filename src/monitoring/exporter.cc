@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <mutex>
+#include <semaphore>
+#include <thread>
 
 #include "administration/health.h"
 #include "config/files.h"
@@ -12,7 +14,8 @@
 namespace minitx {
 namespace {
 
-constexpr size_t kWorkerCount = 4;
+// httplib waits with select, which takes only descriptors below 1,024.
+constexpr ptrdiff_t kMaxConnectionCount = 512;
 constexpr size_t kMaxRequestBodyBytes = 1024;
 constexpr size_t kMaxReportedProblemCount = 20;
 // Bounds the load that HTTP requests can put on the cluster.
@@ -41,17 +44,45 @@ class ReportCache {
   Clock::time_point poll_time_;
 };
 
+// A connection occupies a thread while it is idle too, for up to 5 s, so each gets its own.
+class ThreadPerConnection final : public httplib::TaskQueue {
+ public:
+  void enqueue(std::function<void()> serve_connection) override {
+    free_slots_->acquire();
+    try {
+      std::thread([free_slots = free_slots_, serve_connection] {
+        serve_connection();
+        free_slots->release();
+      }).detach();
+    } catch (const std::system_error&) {
+      serve_connection();
+      free_slots_->release();
+    }
+  }
+
+  void shutdown() override {
+    for (ptrdiff_t count = 0; count < kMaxConnectionCount; ++count) free_slots_->acquire();
+  }
+
+ private:
+  using Semaphore = std::counting_semaphore<kMaxConnectionCount>;
+
+  std::shared_ptr<Semaphore> free_slots_ = std::make_shared<Semaphore>(kMaxConnectionCount);
+};
+
 }  // namespace
 
 Status run_exporter(AdministrationClient& client, const HostAndPort& address) {
   ReportCache cache(client);
   httplib::Server server;
-  server.new_task_queue = [] { return new httplib::ThreadPool(kWorkerCount); };
+  server.new_task_queue = [] { return new ThreadPerConnection(); };
   server.set_payload_max_length(kMaxRequestBodyBytes);
-  // An idle persistent connection would occupy a worker.
+  // An idle persistent connection would occupy a thread.
   server.set_keep_alive_max_count(1);
   // The default, SO_REUSEPORT, would let two exporters share a port without an error.
-  server.set_socket_options([](int socket) {
+  int listening_socket = -1;
+  server.set_socket_options([&](int socket) {
+    listening_socket = socket;
     const int enabled = 1;
     setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   });
@@ -72,6 +103,8 @@ Status run_exporter(AdministrationClient& client, const HostAndPort& address) {
   });
   const std::string name = join_address(address.host, address.port);
   if (!server.bind_to_port(address.host, address.port)) return make_system_error("listen on", name);
+  // With httplib's backlog of 5, a burst of connections makes the next one wait for a second.
+  listen(listening_socket, SOMAXCONN);
   spdlog::info("serving http://{0}/metrics and http://{0}/ready", name);
   server.listen_after_bind();
   return make_system_error("accept on", name);

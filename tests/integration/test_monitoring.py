@@ -1,7 +1,10 @@
 """minitx exporter, with Debian's Prometheus, and minitx top."""
 
+import contextlib
 import json
 import re
+import select
+import socket
 import subprocess
 import threading
 import urllib.error
@@ -109,3 +112,14 @@ def test_top_exits_if_its_output_fails(start_cluster):
     command = [MINITX, "top", "--cluster", start_cluster(1, 1).cluster_file, "--interval", "10ms"]
     with open("/dev/full", "wb") as output:
         assert subprocess.run(command, stdout=output, timeout=60).returncode == 1
+
+
+def test_idle_connections_do_not_delay_the_exporter(exporter_address):
+    host, port = exporter_address.split(":")
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.create_connection((host, port))) for _ in range(100)]
+        for connection in sockets[::2]:
+            connection.sendall(b"GET /ready HT")
+        assert fetch_url(f"http://{exporter_address}/ready")[0] == 200
+        # A delayed request would have waited until the exporter closed some of them.
+        assert select.select(sockets, [], [], 0)[0] == []
