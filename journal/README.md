@@ -45,6 +45,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [filesystem-coroutines](filesystem-coroutines.md) | Operations as coroutines, and a g++ 12 miscompilation. |
 | Operations | [process-management](process-management.md) | Process locks, port selection and explicit formatting. |
 | | [metrics-exporter](metrics-exporter.md) | One exporter, not an HTTP server in each replica. |
+| | [overwrite-protection](overwrite-protection.md) | How commands tell other data from their own, on sparse nodes too. |
 | Testing | [promise-check-findings](promise-check-findings.md) | The black-box check: its design, and what it detects. |
 | | [simulator-findings](simulator-findings.md) | The defects that seeds found, and how sensitive the checkers are. |
 | | [fuzzing-findings](fuzzing-findings.md) | Fuzzing by editing valid data, and the defects found. |

@@ -185,6 +185,36 @@ std::vector<ReplicaStatus> AdministrationClient::poll_replicas(
   return call_replicas(node_ids_and_addresses, encode(GetReplicaStatus::kType));
 }
 
+Status AdministrationClient::check_node_size(const std::vector<NodeId>& node_ids,
+                                             uint64_t size_bytes) {
+  std::vector<std::pair<NodeId, std::string>> targets;
+  for (const NodeId node_id : node_ids) {
+    for (const ReplicaConfig& replica : config_.nodes[node_id].replicas) {
+      targets.emplace_back(node_id, replica.address);
+    }
+  }
+  const std::vector<ReplicaStatus> replicas =
+      call_replicas(targets, encode(CheckNodeSize::kType, CheckNodeSize{size_bytes}));
+  std::vector<size_t> answer_counts(config_.nodes.size());
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (replicas[index].role == ReplicaRole::kDown) continue;
+    const auto& [node_id, address] = targets[index];
+    ++answer_counts[node_id];
+    if (replicas[index].problem.empty()) continue;
+    return make_error(StatusCode::kResourceExhausted, "the replica of node {} at {} {}", node_id,
+                      address, replicas[index].problem);
+  }
+  for (const NodeId node_id : node_ids) {
+    const size_t replica_count = config_.nodes[node_id].replicas.size();
+    if (answer_counts[node_id] >= get_majority_count(replica_count)) continue;
+    return make_error(StatusCode::kUnavailable,
+                      "too few replicas confirmed that the size fits their address space: "
+                      "node_id={} answer_count={} replica_count={}; start them first",
+                      node_id, answer_counts[node_id], replica_count);
+  }
+  return {};
+}
+
 size_t AdministrationClient::announce_managers() {
   SetManagers request;
   for (const ManagerConfig& manager : config_.managers)

@@ -63,6 +63,9 @@ class AdministrationClient {
   // Asks the given replicas in parallel. One that does not answer has ReplicaRole::kDown.
   std::vector<ReplicaStatus> poll_replicas(
       const std::vector<std::pair<NodeId, std::string>>& node_ids_and_addresses);
+  // Fails if a replica of `node_ids` could not grow to `size_bytes`, or if only a minority of a
+  // node's replicas answers.
+  Status check_node_size(const std::vector<NodeId>& node_ids, uint64_t size_bytes);
   // Tells every replica the managers of get_config(). Returns how many did not confirm it.
   size_t announce_managers();
 

@@ -7,6 +7,7 @@
 
 #include "config/address.h"
 #include "config/cluster_process.h"
+#include "config/text.h"
 #include "config/units.h"
 
 namespace minitx {
@@ -171,8 +172,8 @@ std::string format_health(const ClusterReport& report, const ClusterHealth& heal
   const size_t shown_count = std::min(health.problems.size(), max_problem_count);
   for (size_t index = 0; index < shown_count; ++index) {
     const Problem& problem = health.problems[index];
-    text +=
-        fmt::format("\n{}: {}\n  next: {}\n", problem.subject, problem.cause, problem.next_step);
+    text += fmt::format("\n{}: {}\n  next: {}\n", problem.subject, escape_text(problem.cause),
+                        escape_text(problem.next_step));
   }
   if (shown_count < health.problems.size()) {
     text += fmt::format("\nproblems not shown: {}; `minitx status --all` lists them\n",

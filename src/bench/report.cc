@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
 
 #include "base/errors.h"
+#include "config/text.h"
 
 namespace minitx::bench {
 namespace {
@@ -105,10 +105,15 @@ std::string format_latency_table(const Measurements& measurements, const Summary
 }
 
 StatusOr<Measurements> read_report_file(const std::string& path) {
-  std::ifstream file(path);
-  if (!file) return make_error(StatusCode::kNotFound, "cannot open report: path={}", path);
+  const StatusOr<std::string> text = read_text_file(path);
+  if (text.status().code() == StatusCode::kNotFound) return text.status();
+  const auto reject = [&](std::string_view reason) {
+    return make_error(StatusCode::kInvalidArgument, "not a benchmark report: path={}: {}", path,
+                      reason);
+  };
+  if (!text.ok()) return reject(text.status().message());
   try {
-    auto measurements = nlohmann::json::parse(file).at("measurements").get<Measurements>();
+    auto measurements = nlohmann::json::parse(*text).at("measurements").get<Measurements>();
     if (measurements.version > kMeasurementsVersion || measurements.timeline.empty()) {
       return make_error(StatusCode::kInvalidArgument,
                         "empty or newer benchmark report: path={} version={} max_version={}", path,
@@ -119,8 +124,7 @@ StatusOr<Measurements> read_report_file(const std::string& path) {
     }
     return measurements;
   } catch (const std::exception& error) {
-    return make_error(StatusCode::kInvalidArgument, "not a benchmark report: path={}: {}", path,
-                      error.what());
+    return reject(error.what());
   }
 }
 

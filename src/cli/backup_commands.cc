@@ -14,7 +14,9 @@
 #include "cli/commands.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
+#include "config/text.h"
 #include "config/units.h"
+#include "server/address_space.h"
 #include "server/heap_trimmer.h"
 #include "server/local_addresses.h"
 
@@ -101,7 +103,7 @@ Status run_backup(BackupCommandOptions options) {
   MINITX_RETURN_IF_ERROR(verify_all_nodes(directory, catalog, reports));
   MINITX_RETURN_IF_ERROR(save_catalog(catalog, directory));
   fmt::print("backed up {} as of {} to {}: {} copied in {:.2f} s and verified in {:.2f} s\n",
-             format_count(catalog.nodes.size(), "node"), catalog.time, directory,
+             format_count(catalog.nodes.size(), "node"), catalog.time, escape_text(directory),
              format_approximate_size(sum_verified_bytes(reports)), copy_seconds,
              get_seconds() - copy_seconds);
   return {};
@@ -158,6 +160,7 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
                       : load_cluster_config(path));
   MINITX_ASSIGN_OR_RETURN(auto replicas, select_local_processes(config, options.filter));
   MINITX_RETURN_IF_ERROR(check_restore_target(catalog, config, replicas));
+  MINITX_RETURN_IF_ERROR(check_local_address_space(config, replicas));
   std::erase_if(replicas, [](const ClusterProcess& process) { return process.is_manager(); });
   MINITX_ASSIGN_OR_RETURN(const RestorePlan plan,
                           verify_and_plan_restore(options.backup_directory, catalog, replicas));
@@ -172,7 +175,7 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
                                           replicas, [&] { progress.count_item(); }));
   if (creates_cluster) MINITX_RETURN_IF_ERROR(save_cluster_config(config, path));
   fmt::print("restored {} as of {}\nnext: minitx up --cluster {}\n",
-             format_count(replicas.size(), "replica"), catalog.time, path.native());
+             format_count(replicas.size(), "replica"), catalog.time, escape_text(path.native()));
   return {};
 }
 
@@ -227,7 +230,7 @@ Status run_inspect(const InspectOptions& options) {
     fmt::print("{:<16} {}\n", field.key(),
                value.is_string() ? value.get<std::string>() : value.dump());
   }
-  fmt::print("{} is intact\n", options.directory);
+  fmt::print("{} is intact\n", escape_text(options.directory));
   return {};
 }
 

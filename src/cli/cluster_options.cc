@@ -6,6 +6,7 @@
 
 #include "config/cluster_file.h"
 #include "config/files.h"
+#include "config/text.h"
 #include "config/units.h"
 
 namespace minitx::cli {
@@ -62,7 +63,7 @@ void add_host_options(CLI::App& command, PlacementOptions& placement) {
     }
   };
   auto read_hosts = [&placement](const std::string& path) {
-    const std::string text = get_option_value("--hosts-file", read_file(path));
+    const std::string text = get_option_value("--hosts-file", read_text_file(path));
     placement.hosts = get_option_value("--hosts-file", parse_host_list(text, path));
   };
   CLI::Option* hosts =

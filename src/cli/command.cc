@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/files.h"
+#include "config/text.h"
 #include "config/units.h"
 
 namespace minitx::cli {
@@ -79,7 +80,7 @@ void set_action(CLI::App& command, std::function<Status()> action) {
     Status status = action();
     if (Status flushed = write_output(""); status.ok()) status = std::move(flushed);
     if (status.ok()) return;
-    fmt::print(stderr, "minitx: {}\n", status.message());
+    fmt::print(stderr, "minitx: {}\n", escape_lines(status.message()));
     exit_with_code(get_exit_code(status));
   });
 }

@@ -9,8 +9,10 @@
 #include "config/cluster_file.h"
 #include "config/cluster_process.h"
 #include "config/files.h"
+#include "config/text.h"
 #include "etcd/etcd_gateway.h"
 #include "runtime/credentials.h"
+#include "server/address_space.h"
 
 namespace minitx::cli {
 namespace {
@@ -40,16 +42,18 @@ std::vector<std::string> choose_manager_hosts(const std::vector<Host>& hosts, si
 }
 
 void print_next_steps(const ClusterConfig& config, const std::string& cluster_file) {
-  fmt::print("wrote {}: {} of {}, {}\n", cluster_file, format_count(config.nodes.size(), "node"),
+  fmt::print("wrote {}: {} of {}, {}\n", escape_text(cluster_file),
+             format_count(config.nodes.size(), "node"),
              format_count(config.nodes.front().replicas.size(), "replica"),
              format_count(config.managers.size(), "manager"));
   if (!config.credentials_directory.empty()) {
     fmt::print("wrote {0}/{1} for servers and administrators, and {0}/{2} for clients\n",
-               config.credentials_directory, kClusterCredentialFile, kClientCredentialFile);
+               escape_text(config.credentials_directory), kClusterCredentialFile,
+               kClientCredentialFile);
   }
   fmt::print("next: copy the directory to every host, and run there:\n  minitx {} --cluster {}\n",
              config.restored_node_count > 0 ? "restore --from BACKUP" : "up --format",
-             cluster_file);
+             escape_text(cluster_file));
 }
 
 Status run_init(InitOptions options) {
@@ -70,6 +74,7 @@ Status run_init(InitOptions options) {
   MINITX_ASSIGN_OR_RETURN(ClusterConfig config,
                           plan_cluster(options.placement, options.manager_hosts,
                                        create_sequential_allocator({}, options.base_port)));
+  MINITX_RETURN_IF_ERROR(check_local_address_space(config, list_processes(config)));
   if (options.is_for_restore) config.restored_node_count = config.nodes.size();
   config.etcd_endpoints = options.etcd_endpoints;
   if (!config.etcd_endpoints.empty()) {
@@ -78,11 +83,10 @@ Status run_init(InitOptions options) {
   for (const ClusterProcess& process : list_processes(config)) {
     options.uses_tls |= !is_loopback_host(get_address_host(process.address));
   }
+  if (options.uses_tls) config.credentials_directory = directory / "credentials";
+  MINITX_RETURN_IF_ERROR(validate_cluster_config(config, cluster_file));
   MINITX_RETURN_IF_ERROR(create_directory(directory.string()));
-  if (options.uses_tls) {
-    config.credentials_directory = directory / "credentials";
-    MINITX_RETURN_IF_ERROR(generate_credentials(config.credentials_directory));
-  }
+  if (options.uses_tls) MINITX_RETURN_IF_ERROR(generate_credentials(config.credentials_directory));
   MINITX_RETURN_IF_ERROR(save_cluster_config(config, cluster_file));
   print_next_steps(config, cluster_file);
   return {};

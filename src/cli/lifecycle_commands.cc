@@ -10,7 +10,9 @@
 #include "cli/commands.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
+#include "config/text.h"
 #include "config/units.h"
+#include "server/address_space.h"
 #include "server/local_addresses.h"
 #include "server/local_cluster.h"
 #include "server/server.h"
@@ -40,6 +42,7 @@ Status create_loopback_cluster(const std::string& cluster_file, PlacementOptions
   placement.data_root = get_parent_directory(cluster_file);
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, plan_loopback_cluster(placement, ports));
   const std::vector<ClusterProcess> processes = list_processes(config);
+  MINITX_RETURN_IF_ERROR(check_local_address_space(config, processes));
   for (const ClusterProcess& process : processes) {
     if (std::filesystem::exists(process.data_directory) &&
         !std::filesystem::is_empty(process.data_directory)) {
@@ -70,6 +73,7 @@ Status check_existing_shape(const CLI::App& command, const PlacementOptions& pla
 Status run_format(const LifecycleOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
+  MINITX_RETURN_IF_ERROR(check_local_address_space(config, processes));
   MINITX_ASSIGN_OR_RETURN(const size_t count, format_new_replicas(config, processes));
   fmt::print("formatted {}\n", format_count(count, "replica"));
   return {};
@@ -98,8 +102,8 @@ Status run_up(const CLI::App& command, const LifecycleOptions& options) {
 
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
   const ClusterReport report = client->get_cluster_report();
-  fmt::print("started {} of {}\n{}", format_count(started_count, "process"), cluster_file,
-             format_health(report, assess_health(report), 0));
+  fmt::print("started {} of {}\n{}", format_count(started_count, "process"),
+             escape_text(cluster_file), format_health(report, assess_health(report), 0));
   return {};
 }
 

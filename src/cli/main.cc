@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/logging.h"
+#include "config/text.h"
 
 namespace minitx::cli {
 namespace {
@@ -42,7 +43,7 @@ int run_program(int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     return static_cast<int>(app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kInvalidArgument);
   } catch (const std::system_error& error) {
-    fmt::print(stderr, "minitx: {}\n", error.what());
+    fmt::print(stderr, "minitx: {}\n", escape_text(error.what()));
     return static_cast<int>(ExitCode::kFailure);
   }
   if (!app.get_subcommands().empty()) return static_cast<int>(ExitCode::kSuccess);

@@ -8,6 +8,7 @@
 #include "config/cluster_file.h"
 #include "config/files.h"
 #include "config/units.h"
+#include "server/address_space.h"
 #include "server/local_cluster.h"
 
 namespace minitx::cli {
@@ -47,12 +48,12 @@ Status add_nodes(const MembershipOptions& options, MembershipEditor& editor) {
     placement.data_root = get_parent_directory(last_node.replicas.front().data_directory);
   }
   MINITX_RETURN_IF_ERROR(place_nodes(placement, editor.create_allocator(), config));
+  std::vector<ClusterProcess> added = list_processes(config);
+  std::erase_if(added, [&](const auto& process) { return process.node_id < first_node_id; });
+  MINITX_RETURN_IF_ERROR(check_local_address_space(config, added));
   MINITX_RETURN_IF_ERROR(editor.apply_change(
       AddNodes{first_node_id, {config.nodes.begin() + first_node_id, config.nodes.end()}}, config));
   fmt::print("added node ids {} to {}\n", first_node_id, config.nodes.size() - 1);
-
-  std::vector<ClusterProcess> added = list_processes(config);
-  std::erase_if(added, [&](const auto& process) { return process.node_id < first_node_id; });
   MINITX_RETURN_IF_ERROR(format_new_replicas(config, keep_local_processes(added)).status());
   return editor.start_replicas(added, " --format");
 }
@@ -63,13 +64,16 @@ Status enlarge_nodes(const MembershipOptions& options, MembershipEditor& editor)
       const auto first_replicas,
       select_processes(editor.get_config(), {.node_id = options.node_id, .replica_index = 0}));
   // Nodes never shrink, so a request that fails for one node must change none.
+  std::vector<NodeId> growing_node_ids;
   for (const ClusterProcess& replica : first_replicas) {
     const uint64_t current_bytes = editor.get_config().nodes[*replica.node_id].size_bytes;
+    if (current_bytes < options.size_bytes) growing_node_ids.push_back(*replica.node_id);
     if (current_bytes <= options.size_bytes) continue;
     return make_error(StatusCode::kInvalidArgument,
                       "a node cannot shrink: node_id={} size={} current_size={}", *replica.node_id,
                       format_size(options.size_bytes), format_size(current_bytes));
   }
+  MINITX_RETURN_IF_ERROR(editor.get_client().check_node_size(growing_node_ids, options.size_bytes));
   for (const ClusterProcess& replica : first_replicas) {
     ClusterConfig config = editor.get_config();
     config.nodes[*replica.node_id].size_bytes = options.size_bytes;

@@ -3,6 +3,7 @@
 #include "cli/cluster_options.h"
 #include "config/address.h"
 #include "config/cluster_file.h"
+#include "config/text.h"
 #include "server/local_cluster.h"
 
 namespace minitx::cli {
@@ -34,8 +35,7 @@ AddressAllocator MembershipEditor::create_allocator() {
 }
 
 Status MembershipEditor::validate_change(const ClusterConfig& expected_config) const {
-  const std::string text = format_cluster_config(expected_config, cluster_file_);
-  const Status status = parse_cluster_config(text, cluster_file_).status();
+  const Status status = validate_cluster_config(expected_config, cluster_file_);
   if (status.ok()) return {};
   return make_error(status.code(), "the change would make the file invalid: {}", status.message());
 }
@@ -77,7 +77,7 @@ Status MembershipEditor::start_replicas(const std::vector<ClusterProcess>& repli
     fmt::print(
         "next: run on the hosts of the other {0}:\n"
         "  minitx config --update --cluster {2} && minitx up{1} --cluster {2}\n",
-        format_count(other_count, "replica"), up_options, cluster_file_);
+        format_count(other_count, "replica"), up_options, escape_text(cluster_file_));
   }
   return {};
 }

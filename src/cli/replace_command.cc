@@ -7,7 +7,9 @@
 #include "cli/membership_editor.h"
 #include "config/address.h"
 #include "config/files.h"
+#include "config/text.h"
 #include "control/quorum.h"
+#include "server/address_space.h"
 
 namespace minitx::cli {
 namespace {
@@ -147,7 +149,7 @@ class Replacer {
 
   static void record_move(ClusterProcess& process, const ReplicaConfig& destination) {
     fmt::print("replaced {} with {} in {}\n", process.get_name(), destination.address,
-               destination.data_directory);
+               escape_text(destination.data_directory));
     process.address = destination.address;
     process.data_directory = destination.data_directory;
   }
@@ -162,7 +164,8 @@ class Replacer {
     record_move(manager, destination);
     const size_t unreached_count = editor_.get_client().announce_managers();
     MINITX_ASSIGN_OR_RETURN(const size_t other_count, editor_.start_processes({manager}));
-    fmt::print("next: copy {} to every server and client host\n", editor_.get_cluster_file());
+    fmt::print("next: copy {} to every server and client host\n",
+               escape_text(editor_.get_cluster_file()));
     if (other_count > 0) {
       fmt::print("then: start the manager on {}\n", get_address_host(manager.address));
     }
@@ -185,6 +188,9 @@ class Replacer {
                                                !options_.data_directory.empty()));
       MINITX_ASSIGN_OR_RETURN(ReplicaConfig destination,
                               plan_replacement(replica, allocate_address));
+      ClusterProcess moved_replica = replica;
+      moved_replica.address = destination.address;
+      MINITX_RETURN_IF_ERROR(check_local_address_space(editor_.get_config(), {&moved_replica, 1}));
       requests.push_back({*replica.node_id, replica.address, std::move(destination)});
     }
     for (size_t index = 0; index < replicas.size(); ++index) {

@@ -28,7 +28,8 @@ Status run_selected_server(const ServerOptions& options, const ClusterConfig& co
   std::erase_if(processes, [&](const auto& process) { return process.is_manager() != is_manager; });
   if (processes.size() > 1) processes = keep_local_processes(processes);
   if (processes.size() != 1) {
-    return make_error(StatusCode::kInvalidArgument,
+    // At boot the machine may not have its address yet. systemd retries unless the exit code is 2.
+    return make_error(processes.empty() ? StatusCode::kUnavailable : StatusCode::kInvalidArgument,
                       "{} matching processes have an address of this machine; select one with {}",
                       processes.size(), is_manager ? "--manager INDEX" : "--replica INDEX");
   }

@@ -3,6 +3,7 @@
 
 #include "administration/health.h"
 #include "cli/commands.h"
+#include "config/text.h"
 
 namespace minitx::cli {
 namespace {
@@ -90,7 +91,7 @@ void print_replica_table(const ClusterStatus& status) {
       const ReplicaConfig& config = node.config.replicas[index];
       fmt::print(kRowFormat, node_id, index, get_role_name(replica.role), config.address,
                  replica.role == ReplicaRole::kDown ? "-" : std::to_string(replica.pid),
-                 replica.ballot, replica.lock_count, config.data_directory);
+                 replica.ballot, replica.lock_count, escape_text(config.data_directory));
     }
   }
 }

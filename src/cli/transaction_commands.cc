@@ -2,6 +2,7 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -12,6 +13,7 @@
 #include "cli/commands.h"
 #include "cli/item_parser.h"
 #include "config/files.h"
+#include "config/text.h"
 #include "minitx/client.h"
 
 namespace minitx::cli {
@@ -115,21 +117,39 @@ Status run_single_item(const std::string& kind, const TransactionOptions& option
   return execute_and_print(transaction, options, kind == "read" ? format_first_read : format_text);
 }
 
+bool is_comment(const std::string& line) {
+  return absl::StartsWith(absl::StripLeadingAsciiWhitespace(line), "#");
+}
+
 Status append_line(const std::string& line, Minitransaction& transaction) {
-  const auto trimmed_line = absl::StripLeadingAsciiWhitespace(line);
-  if (trimmed_line.empty() || trimmed_line.front() == '#') return {};
+  if (absl::StripLeadingAsciiWhitespace(line).empty() || is_comment(line)) return {};
   MINITX_ASSIGN_OR_RETURN(const auto words, split_words(line));
   return append_item(words, transaction);
 }
 
-Status run_exec(const TransactionOptions& options) {
-  std::vector<std::string> lines = options.items;
-  if (!options.item_file.empty()) {
-    MINITX_ASSIGN_OR_RETURN(const std::string text, options.item_file == "-"
-                                                        ? read_standard_input()
-                                                        : read_file(options.item_file));
-    lines = absl::StrSplit(std::string(strip_byte_order_mark(text)), '\n');
+StatusOr<std::vector<std::string>> list_item_lines(const TransactionOptions& options) {
+  std::vector<std::string> lines;
+  const auto append_lines = [&](std::string_view text) {
+    for (const auto line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n'))
+      lines.emplace_back(line);
+  };
+  for (const std::string& item : options.items) {
+    // A quoted word of an argument may contain a line break, but a comment ends at one.
+    is_comment(item) ? append_lines(normalize_line_breaks(item)) : lines.push_back(item);
   }
+  if (options.item_file.empty()) return lines;
+  const bool is_standard_input = options.item_file == "-";
+  MINITX_ASSIGN_OR_RETURN(std::string text,
+                          is_standard_input ? read_standard_input() : read_file(options.item_file));
+  MINITX_ASSIGN_OR_RETURN(
+      text,
+      decode_text(std::move(text), is_standard_input ? "the standard input" : options.item_file));
+  append_lines(strip_byte_order_mark(text));
+  return lines;
+}
+
+Status run_exec(const TransactionOptions& options) {
+  MINITX_ASSIGN_OR_RETURN(const std::vector<std::string> lines, list_item_lines(options));
   Minitransaction transaction;
   for (size_t index = 0; index < lines.size(); ++index) {
     if (const Status status = append_line(lines[index], transaction); !status.ok()) {

@@ -5,7 +5,9 @@
 #include <filesystem>
 
 #include "base/errors.h"
+#include "config/cluster_process.h"
 #include "config/files.h"
+#include "config/text.h"
 #include "config/toml_text.h"
 #include "config/units.h"
 
@@ -82,16 +84,31 @@ std::string resolve_cluster_file(const std::string& path) {
 
 StatusOr<ClusterConfig> load_cluster_config(const std::string& path) {
   const std::string file = resolve_cluster_file(path);
-  const StatusOr<std::string> text = read_file(file);
+  const StatusOr<std::string> text = read_text_file(file);
   if (!text.ok()) return text.status();
   return parse_cluster_config(*text, file);
 }
 
 Status save_cluster_config(const ClusterConfig& config, const std::string& path) {
   const std::string file = resolve_cluster_file(path);
-  const std::string text = format_cluster_config(config, file);
-  MINITX_RETURN_IF_ERROR(parse_cluster_config(text, file).status());
-  return replace_file(file, text);
+  MINITX_RETURN_IF_ERROR(validate_cluster_config(config, file));
+  return replace_file(file, format_cluster_config(config, file));
+}
+
+Status validate_cluster_config(const ClusterConfig& config, const std::string& path) {
+  const std::filesystem::path directory = get_parent_directory(path);
+  std::vector<std::string> values = {get_stored_path(config.credentials_directory, directory)};
+  for (const ClusterProcess& process : list_processes(config)) {
+    values.push_back(get_stored_path(process.data_directory, directory));
+    if (process.node_id)
+      values.push_back(config.nodes[*process.node_id].replicas[process.index].zone);
+  }
+  for (const std::string& value : values) {
+    if (is_utf8(value)) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "\"{}\" is not UTF-8, so cluster.toml cannot store it", escape_text(value));
+  }
+  return parse_cluster_config(format_cluster_config(config, path), path).status();
 }
 
 Status validate_node_size(uint64_t size_bytes) {

@@ -36,6 +36,8 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
 StatusOr<std::string> edit_cluster_text(std::string_view text, const ClusterConfig& config,
                                         const std::string& path);
 
+// Fails unless a file at `path` can store `config` unchanged.
+Status validate_cluster_config(const ClusterConfig& config, const std::string& path);
 Status validate_node_size(uint64_t size_bytes);
 
 }  // namespace minitx

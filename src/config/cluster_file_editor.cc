@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
+#include "config/text.h"
 #include "config/toml_text.h"
 #include "config/units.h"
 
@@ -151,7 +152,7 @@ StatusOr<std::string> edit_cluster_text(std::string_view text, const ClusterConf
 
 Status update_cluster_file(const ClusterConfig& config, const std::string& path) {
   const std::string file = resolve_cluster_file(path);
-  MINITX_ASSIGN_OR_RETURN(const std::string text, read_file(file));
+  MINITX_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
   MINITX_ASSIGN_OR_RETURN(const std::string new_text, edit_cluster_text(text, config, file));
   return replace_file(file, new_text);
 }

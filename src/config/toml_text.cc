@@ -15,10 +15,13 @@ std::string quote_string(const std::string& text) {
   return output.str();
 }
 
-std::string quote_path(const std::string& path, const std::filesystem::path& directory) {
+std::string get_stored_path(const std::string& path, const std::filesystem::path& directory) {
   const std::string relative_path = std::filesystem::path(path).lexically_relative(directory);
-  return quote_string(relative_path.empty() || relative_path.starts_with("..") ? path
-                                                                               : relative_path);
+  return relative_path.empty() || relative_path.starts_with("..") ? path : relative_path;
+}
+
+std::string quote_path(const std::string& path, const std::filesystem::path& directory) {
+  return quote_string(get_stored_path(path, directory));
 }
 
 std::string format_processes(const std::vector<ReplicaConfig>& processes,

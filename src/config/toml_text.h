@@ -10,6 +10,7 @@ namespace minitx {
 
 std::string quote_string(const std::string& text);
 // A path inside `directory` becomes relative.
+std::string get_stored_path(const std::string& path, const std::filesystem::path& directory);
 std::string quote_path(const std::string& path, const std::filesystem::path& directory);
 // Returns an array with one inline table per line.
 std::string format_processes(const std::vector<ReplicaConfig>& processes,

@@ -32,6 +32,14 @@ struct SetManagers {
   MINITX_FIELDS(addresses)
 };
 
+// To a replica. Answered by ReplicaStatusReply, whose `problem` is why the replica could not grow
+// to this size, or empty.
+struct CheckNodeSize {
+  static constexpr MessageType kType = 210;
+  uint64_t size_bytes = 0;
+  MINITX_FIELDS(size_bytes)
+};
+
 // To the manager, which first polls every replica. Answered by ClusterStatus.
 struct GetClusterStatus {
   static constexpr MessageType kType = 194;

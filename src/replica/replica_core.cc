@@ -173,6 +173,12 @@ void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
   const uint64_t id = next_tool_id_++;
   const auto on_message = [this, id](ByteView message) {
     if (BackupSource::is_request(message)) return handle_backup_request(id, message);
+    if (const auto check = decode_message<CheckNodeSize>(message)) {
+      ReplicaStatus status = get_status();
+      status.problem = MemoryImage::check_mappable(check->size_bytes).message();
+      tools_.at(id).send(ReplicaStatusReply{status});
+      return true;
+    }
     const auto request = decode_message<SetManagers>(message);
     if (request ? !manager_.set_addresses(request->addresses)
                 : !decode_message<GetReplicaStatus>(message)) {

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 
 #include "config/files.h"
+#include "config/text.h"
 #include "runtime/file_descriptor.h"
 
 namespace minitx {
@@ -96,9 +98,20 @@ bool is_same_token(ByteView token, ByteView expected_token) {
          CRYPTO_memcmp(token.data(), expected_token.data(), kTokenBytes) == 0;
 }
 
+StatusOr<std::string> read_secret_file(const std::string& path) {
+  struct stat attributes {};
+  if (stat(path.c_str(), &attributes) == 0 && (attributes.st_mode & (S_IWGRP | S_IRWXO)) != 0) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "other users have access to a secret file: path={} mode={:04o}; run `chmod "
+                      "600` on it, or `chmod 640` to share it with its group",
+                      path, attributes.st_mode & ACCESSPERMS);
+  }
+  return read_text_file(path);
+}
+
 StatusOr<Credentials> load_credentials(const std::string& directory, Credential credential) {
   const std::string path = get_credential_path(directory, credential);
-  MINITX_ASSIGN_OR_RETURN(const auto text, read_file(path));
+  MINITX_ASSIGN_OR_RETURN(const auto text, read_secret_file(path));
 
   Credentials credentials;
   credentials.certificate.reset(

@@ -36,4 +36,8 @@ bool is_same_token(ByteView token, ByteView expected_token);
 // Reads only the file of `credential`.
 StatusOr<Credentials> load_credentials(const std::string& directory, Credential credential);
 
+// Returns the text of a file with a key, a token or a password. Fails if its group may write it, or
+// if other users have any access.
+StatusOr<std::string> read_secret_file(const std::string& path);
+
 }  // namespace minitx

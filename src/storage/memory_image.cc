@@ -110,6 +110,17 @@ void MemoryImage::advise_huge_pages(const Manifest& manifest) {
   bytes_.advise_huge_pages(std::move(offsets));
 }
 
+Status MemoryImage::check_mappable(uint64_t size) {
+  // Thread stacks, heap arenas and the log cache of a restart. A busy replica maps 440 MB of these.
+  constexpr uint64_t kReservedBytes = uint64_t{768} << 20;
+  const uint64_t required_bytes =
+      size + size / kPageBytes * (2 * sizeof(uint64_t) + sizeof(bool)) + kReservedBytes;
+  if (SparseMemory::can_map(required_bytes)) return {};
+  return make_error(StatusCode::kResourceExhausted,
+                    "has too little address space: node_size_bytes={} required_bytes={}; {}", size,
+                    required_bytes, kMappingLimitAdvice);
+}
+
 void MemoryImage::grow(uint64_t size) {
   if (size <= size_) return;
   MINITX_CHECK(size <= kMaxNodeBytes, "image too large: size={} limit={}", size, kMaxNodeBytes);

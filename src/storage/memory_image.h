@@ -38,6 +38,10 @@ class MemoryImage final : public Image {
 
   explicit MemoryImage(LoadRequest request_load) : request_load_(std::move(request_load)) {}
 
+  // Fails unless this process can map a further image of `size` bytes and still run a replica.
+  // Growing needs as much, since it maps the new image before it releases the old one.
+  static Status check_mappable(uint64_t size);
+
   uint64_t get_size() const override { return size_; }
   void grow(uint64_t size) override;
   bool load_range(uint64_t offset, uint64_t length) override;

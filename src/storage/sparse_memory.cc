@@ -1,12 +1,14 @@
 #include "storage/sparse_memory.h"
 
 #include <linux/mman.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <cerrno>
 #include <cstdint>
+#include <cstdlib>
 #include <memory>
 #include <mutex>
 
@@ -17,6 +19,7 @@ namespace {
 
 // Each range splits the mapping, and a process has about 65,000 mappings at most.
 constexpr size_t kMaxHugeRangeCount = 4096;
+constexpr int kInvalidConfigurationExitCode = 2;
 
 // Makes the page at `address` resident without changing it, even while another thread writes it.
 // MADV_POPULATE_WRITE would hold the process's mapping lock, and so block every heap extension.
@@ -45,11 +48,19 @@ class HugePagePopulation {
   std::atomic<size_t> touched_bytes_ = 0;
 };
 
+void* map_anonymous(size_t size) {
+  return mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE,
+              -1, 0);
+}
+
 // Returns a mapping that is aligned to a huge page.
 char* map_aligned(size_t size) {
-  void* mapping = mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  MINITX_CHECK(mapping != MAP_FAILED, "mmap failed: size={} errno={}", size, errno);
+  void* mapping = map_anonymous(size + kHugePageBytes);
+  if (mapping == MAP_FAILED) {
+    spdlog::critical("cannot map size_bytes={}: errno={}; {}", size, errno, kMappingLimitAdvice);
+    spdlog::default_logger()->flush();
+    std::_Exit(kInvalidConfigurationExitCode);
+  }
   const auto address = reinterpret_cast<uintptr_t>(mapping);
   const size_t head_bytes = round_up_to_huge_page(address) - address;
   char* data = static_cast<char*>(mapping) + head_bytes;
@@ -77,6 +88,11 @@ void move_pages(char* source, size_t size, char* destination) {
 }
 
 }  // namespace
+
+bool SparseMemory::can_map(size_t size) {
+  void* mapping = map_anonymous(size);
+  return mapping != MAP_FAILED && munmap(mapping, size) == 0;
+}
 
 void SparseMemory::grow(size_t size) {
   size = round_up_to_huge_page(size);

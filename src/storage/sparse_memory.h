@@ -11,6 +11,9 @@ namespace minitx {
 
 inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 
+inline constexpr const char* kMappingLimitAdvice =
+    "raise the limits of `ulimit -v` and `ulimit -d`, or set vm.overcommit_memory to 0";
+
 inline size_t round_up_to_huge_page(size_t size) {
   return (size + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
 }
@@ -22,8 +25,12 @@ class SparseMemory {
   SparseMemory& operator=(const SparseMemory&) = delete;
   ~SparseMemory() { clear(); }
 
+  // Returns whether the process could map `size` further bytes now.
+  static bool can_map(size_t size);
+
   char* get_data() const { return data_; }
-  // Keeps the contents without copying them, and may change their address.
+  // Keeps the contents without copying them, and may change their address. Exits the process
+  // with code 2, which systemd does not restart, if its address space is too small.
   void grow(size_t size);
   void clear();
   // Zeroes a range of whole pages, and frees its memory.

@@ -40,7 +40,8 @@ def test_follower_frees_its_image_and_serves_it_after_a_failover(start_cluster, 
     # The benchmark checks each value, before and after the checkpoints of its scattered writes.
     region_bytes = NODE_BYTES // 2
     report = cluster.run_json(
-        "bench", "kv", "--spread", "--overwrite", "--region-size", region_bytes, "--keys", 4096, "--duration", "2s"
+        "bench", "kv", "--spread", "--overwrite", "--region-size", region_bytes, "--keys", 4096,
+        "--duration", "2s",
     )
     assert report["verified"]
     wait_until(lambda: are_images_freed(cluster), "the followers to free their images")

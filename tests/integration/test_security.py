@@ -1,10 +1,11 @@
 """The credentials of a TLS cluster, on client hosts and from another cluster."""
 
+import re
 import shutil
 
 import minitx
 import pytest
-from local_cluster import LocalCluster, kill_process, run_minitx
+from local_cluster import MINITX, REPOSITORY, LocalCluster, kill_process, run_minitx, run_program
 from loopback_hosts import reserve_hosts, start_on_hosts
 
 
@@ -46,3 +47,28 @@ def test_the_credential_of_another_cluster_is_rejected(cluster, tmp_path):
     assert result.returncode != 0
     assert "certificate differs" in result.stderr
     assert cluster.run("read", 0, 0, 8, "--raw", text=False).stdout == bytes(8)
+
+
+@pytest.mark.parametrize("name, arguments", [("cluster.pem", ["status"]),
+                                             ("client.pem", ["read", 0, 0, 1])])
+def test_a_credential_that_other_users_can_access_is_refused(cluster, name, arguments):
+    path = cluster.directory / "credentials" / name
+    for mode in [0o666, 0o644, 0o660]:
+        path.chmod(mode)
+        result = cluster.run(*arguments, check=False)
+        assert result.returncode == 2 and f"path={path} mode={mode:04o}" in result.stderr
+    path.chmod(0o640)
+    cluster.run(*arguments)
+
+
+def test_the_documented_command_replaces_the_credentials(cluster, tmp_path):
+    cluster.run("write", 0, 0, "kept")
+    directory = cluster.directory / "credentials"
+    old_host = create_client_host(cluster, tmp_path / "client", directory / "client.pem")
+    cluster.stop()
+    command = re.search(r"^minitx (init .*)$", (REPOSITORY / "docs/security.md").read_text(), re.M)
+    run_program(MINITX, *command[1].split(), directory=tmp_path)
+    shutil.copytree(tmp_path / "scratch/credentials", directory, dirs_exist_ok=True)
+    cluster.start()
+    assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
+    assert old_host.run("read", 0, 0, 4, "--timeout", "1s", check=False).returncode == 1
