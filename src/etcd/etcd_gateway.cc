@@ -6,7 +6,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "config/files.h"
+#include "config/text.h"
 #include "runtime/address.h"
+#include "runtime/credentials.h"
 
 namespace minitx {
 namespace {
@@ -39,8 +42,12 @@ StatusOr<std::unique_ptr<httplib::Client>> create_client(const std::string& url,
                                                          const std::string& credentials_directory) {
   MINITX_RETURN_IF_ERROR(check_url(url));
   const std::string client_path = find_credential_file(credentials_directory, kEtcdClientFile);
+  if (!client_path.empty()) MINITX_RETURN_IF_ERROR(read_secret_file(client_path).status());
   auto client = std::make_unique<httplib::Client>(url, client_path, client_path);
-  if (!client->is_valid()) {
+  // httplib loads only the file's first certificate.
+  if (!client->is_valid() ||
+      (!client_path.empty() && client->ssl_context() != nullptr &&
+       SSL_CTX_use_certificate_chain_file(client->ssl_context(), client_path.c_str()) != 1)) {
     return make_error(StatusCode::kInvalidArgument,
                       "cannot load the etcd client certificate and key: path={}", client_path);
   }
@@ -53,6 +60,37 @@ StatusOr<std::unique_ptr<httplib::Client>> create_client(const std::string& url,
   return client;
 }
 
+StatusOr<std::string> make_authentication_body(const std::string& credentials_directory) {
+  const std::string path = find_credential_file(credentials_directory, kEtcdUserFile);
+  if (path.empty()) return std::string();
+  MINITX_ASSIGN_OR_RETURN(const std::string text, read_secret_file(path));
+  std::string_view line = strip_byte_order_mark(text);
+  line = line.substr(0, line.find_first_of("\r\n"));
+  const size_t separator = line.find(':');
+  if (separator == 0 || separator == std::string_view::npos || !is_utf8(line)) {
+    return make_error(StatusCode::kInvalidArgument, "expected USER:PASSWORD in UTF-8: path={}",
+                      path);
+  }
+  return nlohmann::json{{"name", line.substr(0, separator)},
+                        {"password", line.substr(separator + 1)}}
+      .dump();
+}
+
+httplib::Result post_json(httplib::Client& client, const std::string& path, const std::string& body,
+                          const std::string& token) {
+  httplib::Request request;
+  request.method = "POST";
+  request.path = path;
+  request.body = body;
+  request.set_header("Content-Type", "application/json");
+  if (!token.empty()) request.set_header("Authorization", token);
+  auto response = std::make_unique<httplib::Response>();
+  auto error = httplib::Error::Success;
+  // etcd ends each error response with an HTTP trailer, which httplib 0.11 takes for a read error.
+  if (!client.send(request, *response, error) && response->status < 400) return {nullptr, error};
+  return {std::move(response), httplib::Error::Success};
+}
+
 bool was_never_sent(httplib::Error error) {
   using httplib::Error;
   return error == Error::Connection || error == Error::ConnectionTimeout ||
@@ -61,8 +99,14 @@ bool was_never_sent(httplib::Error error) {
 
 std::string describe_failure(const httplib::Result& result) {
   if (!result) return "error=" + httplib::to_string(result.error());
-  return fmt::format("http_status={} body={}", result->status,
-                     result->body.substr(0, kMaxQuotedResponseBytes));
+  const char* advice =
+      result->status == 404
+          ? "; etcd's JSON gateway is off: add `enable-grpc-gateway: true` to its --config-file"
+      : result->body.find("user name is empty") != std::string::npos
+          ? "; etcd requires a user: write USER:PASSWORD to etcd_user in credentials_directory"
+          : "";
+  return fmt::format("http_status={} body={}{}", result->status,
+                     escape_text(result->body.substr(0, kMaxQuotedResponseBytes)), advice);
 }
 
 }  // namespace
@@ -75,11 +119,35 @@ StatusOr<EtcdGateway> EtcdGateway::create(const std::vector<std::string>& urls,
                                           const std::string& credentials_directory) {
   if (urls.empty()) return Status(StatusCode::kInvalidArgument, "etcd_endpoints is empty");
   EtcdGateway gateway;
+  MINITX_ASSIGN_OR_RETURN(gateway.authentication_body_,
+                          make_authentication_body(credentials_directory));
   for (const std::string& url : urls) {
     MINITX_ASSIGN_OR_RETURN(auto client, create_client(url, credentials_directory));
     gateway.endpoints_.push_back({url, std::move(client)});
   }
   return gateway;
+}
+
+httplib::Result EtcdGateway::post_as_user(Endpoint& endpoint, const std::string& path,
+                                          const std::string& body, bool& was_sent) {
+  const bool has_old_token = !endpoint.token.empty();
+  if (!has_old_token && !authentication_body_.empty()) {
+    httplib::Result result =
+        post_json(*endpoint.client, "/v3/auth/authenticate", authentication_body_, "");
+    if (!result) return result;
+    const auto response = nlohmann::json::parse(result->body, nullptr, /*allow_exceptions=*/false);
+    if (response.contains("token")) endpoint.token = response["token"];
+    // An operator can thus install the password before enabling authentication.
+    const bool is_optional =
+        result->body.find("authentication is not enabled") != std::string::npos;
+    if (result->status != 200 && !is_optional) return result;
+  }
+  httplib::Result result = post_json(*endpoint.client, path, body, endpoint.token);
+  if (result && result->status / 100 == 4) endpoint.token.clear();
+  if (result && result->status == 401 && has_old_token)
+    return post_as_user(endpoint, path, body, was_sent);
+  was_sent = !was_never_sent(result.error());
+  return result;
 }
 
 StatusOr<nlohmann::json> EtcdGateway::post_request(const std::string& path,
@@ -88,8 +156,9 @@ StatusOr<nlohmann::json> EtcdGateway::post_request(const std::string& path,
   const std::string body = request.dump();
   Status error;
   for (size_t attempt = 0; attempt < endpoints_.size(); ++attempt) {
-    const Endpoint& endpoint = endpoints_[endpoint_index_];
-    const httplib::Result result = endpoint.client->Post(path, body, "application/json");
+    Endpoint& endpoint = endpoints_[endpoint_index_];
+    bool was_sent = false;
+    const httplib::Result result = post_as_user(endpoint, path, body, was_sent);
     if (result && result->status == 200) {
       auto response = nlohmann::json::parse(result->body, nullptr, /*allow_exceptions=*/false);
       if (response.contains("header")) return response;
@@ -97,7 +166,7 @@ StatusOr<nlohmann::json> EtcdGateway::post_request(const std::string& path,
     error = make_error(StatusCode::kUnavailable, "etcd request failed: url={}{} {}", endpoint.url,
                        path, describe_failure(result));
     endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
-    if (kind == RequestKind::kWrite && !was_never_sent(result.error())) break;
+    if (kind == RequestKind::kWrite && was_sent) break;
   }
   return error;
 }

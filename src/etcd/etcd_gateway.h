@@ -10,13 +10,17 @@
 
 namespace httplib {
 class Client;
-}
+class Result;
+}  // namespace httplib
 
 namespace minitx {
 
-// Optional files in the credentials directory, for https endpoints.
-inline constexpr char kEtcdAuthorityFile[] = "etcd_ca.pem";   // Replaces the system's authorities.
-inline constexpr char kEtcdClientFile[] = "etcd_client.pem";  // A certificate and its key.
+// Optional files in the credentials directory.
+inline constexpr char kEtcdAuthorityFile[] = "etcd_ca.pem";  // Replaces the system's authorities.
+// A certificate, any intermediate authorities, and the key.
+inline constexpr char kEtcdClientFile[] = "etcd_client.pem";
+// One line, "USER:PASSWORD".
+inline constexpr char kEtcdUserFile[] = "etcd_user";
 
 class EtcdGateway {
  public:
@@ -37,10 +41,17 @@ class EtcdGateway {
   struct Endpoint {
     std::string url;
     std::unique_ptr<httplib::Client> client;
+    std::string token;  // Empty until a user has been authenticated there.
   };
 
   EtcdGateway();
+  // Authenticates first if the endpoint has no token, and again if etcd has dropped the token.
+  // Sets `was_sent` if etcd may have executed the request.
+  httplib::Result post_as_user(Endpoint& endpoint, const std::string& path, const std::string& body,
+                               bool& was_sent);
 
+  // The body of an authentication request; empty without kEtcdUserFile.
+  std::string authentication_body_;
   std::vector<Endpoint> endpoints_;
   size_t endpoint_index_ = 0;
 };

@@ -16,6 +16,9 @@ namespace {
 using nlohmann::json;
 using RequestKind = EtcdGateway::RequestKind;
 
+// Keeps each response well within the gateway's timeout.
+constexpr int kKeysPerPage = 64;
+
 // The gateway encodes bytes as base64 and 64-bit integers as strings, and omits empty fields.
 Bytes parse_bytes(const json& object, const char* field) {
   Bytes bytes;
@@ -78,21 +81,25 @@ class EtcdStateStore final : public StateStore {
 
   // Reads the keys from `first_key` up to, but excluding, `end_key`, at one revision.
   StatusOr<StoredState> read_range(const std::string& first_key, const std::string& end_key) {
-    MINITX_ASSIGN_OR_RETURN(const auto response,
-                            gateway_.post_request("/v3/kv/range",
-                                                  {{"key", absl::Base64Escape(first_key)},
-                                                   {"range_end", absl::Base64Escape(end_key)}},
-                                                  RequestKind::kRead));
+    json request = {{"key", absl::Base64Escape(first_key)},
+                    {"range_end", absl::Base64Escape(end_key)},
+                    {"limit", std::to_string(kKeysPerPage)}};
     StoredState state;
-    for (const json& entry : response.value("kvs", json::array())) {
-      const std::string key = parse_bytes(entry, "key");
-      if (key == version_key_) {
-        state.version = parse_integer(entry, "mod_revision");
-      } else if (key.starts_with(value_prefix_)) {
-        state.values.emplace(key.substr(value_prefix_.size()), parse_bytes(entry, "value"));
+    while (true) {
+      MINITX_ASSIGN_OR_RETURN(const auto response,
+                              gateway_.post_request("/v3/kv/range", request, RequestKind::kRead));
+      for (const json& entry : response.value("kvs", json::array())) {
+        const std::string key = parse_bytes(entry, "key");
+        if (key == version_key_) {
+          state.version = parse_integer(entry, "mod_revision");
+        } else if (key.starts_with(value_prefix_)) {
+          state.values.emplace(key.substr(value_prefix_.size()), parse_bytes(entry, "value"));
+        }
+        request["key"] = absl::Base64Escape(key + '\0');
       }
+      if (!response.value("more", false)) return state;
+      request.emplace("revision", response.at("header").at("revision"));
     }
-    return state;
   }
 
   StatusOr<StoredState> read_state() { return read_range(prefix_, prefix_ + '\xff'); }

@@ -4,7 +4,10 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
 
+#include "etcd/etcd_gateway.h"
 #include "unit/runtime/runtime_fixture.h"
 
 namespace minitx {
@@ -16,8 +19,8 @@ class EtcdStateStoreTest : public RuntimeTest {
  protected:
   ~EtcdStateStoreTest() override { kill_etcd(); }
 
-  // Returns once a store with config_ can read.
-  void start_etcd(const std::string& options = "") {
+  // Returns once a store with config_ can read, or fails with `expected_error` if that is not null.
+  void start_etcd(const std::string& options = "", const char* expected_error = nullptr) {
     const std::string command = fmt::format(
         "exec etcd --data-dir {0}/etcd --listen-client-urls {1} --advertise-client-urls {1} "
         "--listen-peer-urls {2} --initial-advertise-peer-urls {2} --initial-cluster default={2} "
@@ -30,8 +33,11 @@ class EtcdStateStoreTest : public RuntimeTest {
       _exit(1);
     }
     const TimePoint deadline = loop_->read_clock() + kTestTimeout;
-    for (const auto store = create_store(); !load_version(*store).ok(); run_for(20ms)) {
-      ASSERT_LT(loop_->read_clock(), deadline) << load_version(*store).status().message();
+    for (const auto store = create_store();; run_for(20ms)) {
+      const Status status = load_version(*store).status();
+      if (expected_error ? status.message().find(expected_error) != std::string::npos : status.ok())
+        return;
+      ASSERT_LT(loop_->read_clock(), deadline) << status.message();
     }
   }
 
@@ -126,7 +132,7 @@ TEST_F(EtcdStateStoreTest, UsesMutualTlsForHttpsEndpoints) {
   const std::string command = fmt::format(
       "cd {} && openssl req -x509 -newkey rsa:2048 -noenc -subj /CN=etcd -addext "
       "subjectAltName=IP:127.0.0.1 -keyout key.pem -out etcd_ca.pem 2>openssl.log && "
-      "cat etcd_ca.pem key.pem >etcd_client.pem",
+      "umask 077 && cat etcd_ca.pem key.pem >etcd_client.pem",
       directory_);
   ASSERT_EQ(std::system(command.c_str()), 0);
   config_.credentials_directory = directory_;
@@ -141,6 +147,61 @@ TEST_F(EtcdStateStoreTest, UsesMutualTlsForHttpsEndpoints) {
   EXPECT_FALSE(load_version(*create_store()).ok());
   config_.credentials_directory.clear();
   EXPECT_THAT(load_version(*create_store()).status().message(), HasSubstr("SSL"));
+}
+
+TEST_F(EtcdStateStoreTest, PresentsTheIntermediateAuthorityOfItsCertificate) {
+  const std::string command = fmt::format(
+      "cd {0} && umask 077 && exec 2>openssl.log && "
+      "{1} -subj /CN=root -addext subjectAltName=IP:127.0.0.1 -keyout root.key -out etcd_ca.pem && "
+      "{1} -subj /CN=middle -CA etcd_ca.pem -CAkey root.key -keyout middle.key -out middle.pem && "
+      "{1} -subj /O=minitx -CA middle.pem -CAkey middle.key -keyout leaf.key -out leaf.pem && "
+      "cat leaf.pem middle.pem leaf.key >etcd_client.pem",
+      directory_, "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc");
+  ASSERT_EQ(std::system(command.c_str()), 0);
+  config_.credentials_directory = directory_;
+  config_.etcd_endpoints = {"https://" + reserve_address()};
+  ASSERT_NO_FATAL_FAILURE(
+      start_etcd(fmt::format("--client-cert-auth --trusted-ca-file {0}/etcd_ca.pem --cert-file "
+                             "{0}/etcd_ca.pem --key-file {0}/root.key",
+                             directory_)));
+  EXPECT_TRUE(swap_values(*create_store(), 0, {{"a", "1"}}).ok());
+}
+
+TEST_F(EtcdStateStoreTest, AuthenticatesAsAUserAndAgainAfterEtcdDropsTheToken) {
+  constexpr char kOptions[] = "--bcrypt-cost 4";
+  ASSERT_NO_FATAL_FAILURE(start_etcd(kOptions));
+  const auto anonymous_store = create_store();
+  config_.credentials_directory = directory_;
+  const std::string user_path = directory_ + "/" + kEtcdUserFile;
+  const auto write_user_file = [&](const char* text) {
+    std::ofstream(user_path) << text;
+    std::filesystem::permissions(user_path, std::filesystem::perms(0600));
+  };
+  write_user_file("root:pass:word\r\n");
+  const auto store = create_store();
+  const uint64_t version = unwrap(swap_values(*store, 0, {{"a", "1"}}));
+
+  EtcdGateway gateway = unwrap(EtcdGateway::create(config_.etcd_endpoints, directory_));
+  const auto post = [&](const std::string& path, const char* body) {
+    unwrap(gateway.post_request("/v3/auth/" + path, nlohmann::json::parse(body),
+                                EtcdGateway::RequestKind::kWrite));
+  };
+  post("user/add", R"({"name": "root", "password": "pass:word"})");
+  post("role/add", R"({"name": "root"})");
+  post("user/grant", R"({"user": "root", "role": "root"})");
+  post("enable", "{}");
+  EXPECT_THAT(load_version(*anonymous_store).status().message(), HasSubstr(kEtcdUserFile));
+  EXPECT_EQ(unwrap(load_version(*store)), version);
+  // A change of the password invalidates the user's tokens.
+  post("user/changepw", R"({"name": "root", "password": "pass:word"})");
+  EXPECT_GT(unwrap(swap_values(*store, version, {{"a", "2"}})), version);
+
+  write_user_file("root:wrong");
+  EXPECT_THAT(load_version(*create_store()).status().message(), HasSubstr("authentication failed"));
+}
+
+TEST_F(EtcdStateStoreTest, NamesTheSettingThatEnablesTheGateway) {
+  EXPECT_NO_FATAL_FAILURE(start_etcd("--enable-grpc-gateway=false", "enable-grpc-gateway: true"));
 }
 
 TEST_F(EtcdStateStoreTest, RejectsMalformedAndUnencryptedRemoteEndpoints) {
