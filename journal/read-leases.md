@@ -68,6 +68,10 @@ The cost, in three alternating runs of `measure_overhead.py` at a load average o
 | Speculation limit | A point's age omits the stop. Nothing on the frozen machine can know better; the failure then began with the freeze. |
 | Clock offset of a connection | A defect. The peer kept its best lower bound, which the stop had made too high by its length, and lowered it by only 0.1% of the elapsed time. After a stop of 10 s, points appeared too young for nearly three hours. |
 
+The simulator found the limit of S11 in one of 40,000 seeds: a client is frozen with the votes in its socket, the node loses power, and the
+client resumes and gives the early result 650 ms after the crash. No protocol can prevent that, since the freeze could as well follow the last check. The
+checker therefore leaves stopped time out of the two bounds that follow a failure. P4's own bound, before the failure, stays in real time.
+
 Using only the latest sample would fix the last, but one queued message would then make every point appear old. Treating a
 contradiction as an unknown age has the same fault, because a pass's cached time causes small contradictions all the time. Each bound is instead capped by the
 negated opposite one, which is off by at most one transit time.

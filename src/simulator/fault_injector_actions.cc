@@ -31,6 +31,10 @@ void FaultInjector::pause_host(Host& host) {
 
 void FaultInjector::freeze_host(Host& host, Duration duration) {
   host.freeze();
+  const WorldTime now = state_.world.get_time();
+  std::deque<ClockStop>& stops = state_.history.clock_stops;
+  if (stops.empty() || stops.back().end_time < now) stops.push_back({now});
+  stops.back().end_time = std::max(stops.back().end_time, now + duration);
   begin_fault({&host}, duration, [&host] { host.resume(); });
 }
 

@@ -78,10 +78,18 @@ struct Impairment {
   bool has_majority_crashed = false;
 };
 
+// A maximal period in which the clock of some host stood still.
+struct ClockStop {
+  WorldTime start_time{0};
+  WorldTime end_time{0};
+};
+
 struct History {
   // operations[id - 1]. The last one reads every region after the cluster has become idle.
   std::deque<Operation> operations;
   std::deque<Impairment> impairments;
+  // In order, without overlap.
+  std::deque<ClockStop> clock_stops;
   EventIndex event_count = 0;
 
   Operation& get_operation(OperationId id) { return operations[id - 1]; }

@@ -63,9 +63,22 @@ StatusOr<Outcome> read_receipts(const Layout& layout, const History& history,
   return Outcome{true, *std::move(allocations)};
 }
 
-bool can_undo_acknowledgment(const Impairment& impairment, WorldTime result_time) {
+// Returns when the speculation limit has certainly ended the acknowledgments that depend on a
+// record of `start_time`. No process can count the time in which its own clock stood still.
+WorldTime get_speculation_end(const History& history, WorldTime start_time) {
+  WorldTime end_time = start_time + kRollbackLimit;
+  for (const ClockStop& stop : history.clock_stops) {
+    if (stop.end_time > start_time && stop.start_time <= end_time) {
+      end_time += stop.end_time - std::max(stop.start_time, start_time);
+    }
+  }
+  return end_time;
+}
+
+bool can_undo_acknowledgment(const History& history, const Impairment& impairment,
+                             WorldTime result_time) {
   return impairment.has_majority_crashed && result_time >= impairment.start_time - kRollbackLimit &&
-         result_time <= impairment.last_crash_time + kRollbackLimit;
+         result_time <= get_speculation_end(history, impairment.last_crash_time);
 }
 
 // Without a receipt, only a notice shows a loss, and the client may have died before the notice.
@@ -74,7 +87,7 @@ bool is_certainly_valid(const History& history, const Operation& operation) {
   return operation.is_durable ||
          std::none_of(history.impairments.begin(), history.impairments.end(),
                       [&](const Impairment& impairment) {
-                        return can_undo_acknowledgment(impairment, operation.result_time);
+                        return can_undo_acknowledgment(history, impairment, operation.result_time);
                       });
 }
 
@@ -127,7 +140,7 @@ Status check_rollback_depth(const History& history, std::vector<const Operation*
     if (operation->result_time <= covered_until) continue;
     bool has_crash = false;
     const auto cause = std::find_if(impairments.begin(), impairments.end(), [&](const auto& item) {
-      if (!can_undo_acknowledgment(item, operation->result_time)) return false;
+      if (!can_undo_acknowledgment(history, item, operation->result_time)) return false;
       has_crash = true;
       return item.crash_count > 0;
     });
@@ -136,7 +149,7 @@ Status check_rollback_depth(const History& history, std::vector<const Operation*
                               *operation);
     }
     --cause->crash_count;
-    covered_until = operation->result_time + kRollbackLimit;
+    covered_until = get_speculation_end(history, operation->result_time);
   }
   return {};
 }

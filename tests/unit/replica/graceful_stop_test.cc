@@ -84,8 +84,7 @@ TEST_F(GracefulStopTest, PrimaryWaitsForAManagerThatHasJustRestarted) {
   start_machine(get_manager());
   stop_gracefully(get_replica(0));
   get_manager().kill();
-  EXPECT_TRUE(get_replica(1).get_status().is_serving);
-  EXPECT_EQ(read_counter(), 1);
+  expect_service_without_loss();
 }
 
 TEST_F(GracefulStopTest, NextHostWaitsForAHostThatHasJustRestartedWithTheManager) {

@@ -181,6 +181,23 @@ TEST_F(CheckersTest, RejectsAcknowledgmentsThroughoutStall) {
   EXPECT_EQ(find_violation(), "rollback_too_deep");
 }
 
+TEST_F(CheckersTest, ClockStopExtendsTheSpeculationLimitByExactlyItsLength) {
+  commit_lost_add(1000ms);
+  commit_lost_add(1700ms);
+  record_crash(1s, 2s);
+  history_.clock_stops = {{1100ms, 1599ms}};
+  EXPECT_EQ(find_violation(), "rollback_too_deep");
+  history_.clock_stops = {{1100ms, 1600ms}};
+  EXPECT_EQ(find_violation(), "");
+}
+
+TEST_F(CheckersTest, ClockStopExcusesNoRollbackOfAcknowledgmentLongBeforeFailure) {
+  commit_lost_add(799ms);
+  record_crash();
+  history_.clock_stops = {{800ms, 1s}};
+  EXPECT_EQ(find_violation(), "rollback_without_crash");
+}
+
 TEST_F(CheckersTest, RejectsSurvivorAfterUndoneOperationOfSession) {
   const uint32_t session_index = commit_lost_add().session_index;
   write_register(kRegister1).session_index = session_index;
