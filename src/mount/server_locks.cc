@@ -50,7 +50,8 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
       co_return co_await release_locks(node, owner);
     }
     node->lock_handle_ids[owner] = handle_id;
-    if (options_.cache_timeout > Duration::zero()) kernel_cache_.invalidate_attributes(*node);
+    // Also makes the kernel discard the sizes in replies that precede the grant.
+    kernel_cache_.invalidate_attributes(*node);
     co_await kernel_cache_.invalidate_pages(node);
   }
   request.send_success();

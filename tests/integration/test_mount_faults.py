@@ -1,11 +1,13 @@
 """A mount during rollbacks, node outages and the death of processes."""
 
 import contextlib
+import ctypes
 import errno
 import mmap
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from local_cluster import is_process_running, run_minitx, wait_until
@@ -255,6 +257,22 @@ def test_the_death_of_a_mount_ends_its_users_during_an_invalidation(single_node,
                 finally:
                     subprocess.run(["umount", "--force", "--no-canonicalize", root])
                 assert process.wait(timeout=30) != 0
+
+
+def test_the_connection_of_a_killed_mount_ends_although_its_device_is_open(single_node, tmp_path):
+    """A copy of the descriptor has the effect of a thread in an uninterruptible invalidation."""
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root) as mount:
+        links = Path(f"/proc/{mount.pid}/fd").iterdir()
+        number = next(int(link.name) for link in links if os.readlink(link) == "/dev/fuse")
+        with open(os.pidfd_open(mount.pid), "rb", buffering=0) as process_file:
+            descriptor = ctypes.CDLL(None).pidfd_getfd(process_file.fileno(), number, 0)
+        if descriptor < 0:
+            pytest.skip("pidfd_getfd is not permitted")
+        with open(descriptor, "rb", buffering=0):
+            mount.kill()
+            mount.wait()
+            assert subprocess.run(["stat", root], timeout=30).returncode != 0
 
 
 def test_a_mount_replaces_a_killed_one(single_node, tmp_path):

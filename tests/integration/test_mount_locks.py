@@ -6,11 +6,12 @@ import fcntl
 import mmap
 import os
 import signal
+import sqlite3
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import wait_until
+from local_cluster import kill_process, wait_until
 from mounts import (
     mount_file_system,
     mount_twice,
@@ -102,6 +103,34 @@ def test_a_counter_under_a_lock_loses_no_increment(mount_points, lock_kind, acce
         ]
         assert [process.wait(timeout=120) for process in processes] == [0] * 4
     assert int.from_bytes((mount_points[0] / "file").read_bytes(), "big") == 200
+
+
+def test_sqlite_commits_from_two_mounts_while_primaries_are_killed(start_cluster, tmp_path):
+    script = """
+        import select, sqlite3, sys
+        database = sqlite3.connect(sys.argv[1], timeout=120, isolation_level=None)
+        while not select.select([sys.stdin], [], [], 0.01)[0]:
+            database.execute("insert into numbers select max(value) + 1 from numbers")
+            print("committed")
+    """
+    cluster = start_cluster(node_count=1, replica_count=3)
+    with mount_twice(cluster, tmp_path, "--sync") as roots, contextlib.ExitStack() as stack:
+        database = stack.enter_context(contextlib.closing(sqlite3.connect(roots[0] / "database")))
+        database.executescript("create table numbers (value); insert into numbers values (0)")
+        writers = [stack.enter_context(start_script(script, root / "database")) for root in roots]
+        commit_count = 0
+        for _ in range(2):
+            kill_process(cluster.get_primary(0)["pid"])
+            cluster.start()
+            for writer in writers * 5:
+                assert writer.stdout.readline() == "committed\n"
+                commit_count += 1
+        for writer in writers:
+            writer.stdin.close()
+            commit_count += len(writer.stdout.readlines())
+            assert writer.wait(timeout=120) == 0
+        rows = database.execute("select value from numbers order by value").fetchall()
+        assert rows == [(value,) for value in range(commit_count + 1)]
 
 
 def test_byte_ranges_conflict_only_where_they_overlap(mount_points):
