@@ -1,7 +1,5 @@
 #include "minitx/fs/check.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
 #include "fs/bulk_read.h"
@@ -165,8 +163,7 @@ std::string_view get_problem_name(ProblemKind kind) {
 
 Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallback on_progress) {
   Volume& volume = file_system.get_volume();
-  ++volume.state.running_check_count;
-  const absl::Cleanup resume_sweeper = [&volume] { --volume.state.running_check_count; };
+  const auto resume_sweeper = volume.state.pause_sweeper();
   const uint32_t format_version = co_await read_format_version(volume);
   volume.channel.refresh_membership();
   co_await volume.groups.load();

@@ -1,6 +1,7 @@
 // What one FileSystem object has pinned, open and locked. See state_format.h for the stored side.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
@@ -86,6 +87,11 @@ enum TaskKey : uint64_t { kSweeperTask, kRepairTask, kShutdownTask };
 inline constexpr uint64_t kMinNonce = 4;
 
 struct ClientState {
+  // The sweeper starts no step until the result is destroyed.
+  auto pause_sweeper() {
+    ++sweeper_pause_count;
+    return absl::Cleanup([this] { --sweeper_pause_count; });
+  }
   bool is_registered() const { return id != ClientId(); }
 
   ClientId id;
@@ -106,8 +112,7 @@ struct ClientState {
   uint64_t contended_generation = 0;
 
   bool needs_repair = false;
-  // The sweeper pauses while this is positive.
-  uint32_t running_check_count = 0;
+  uint32_t sweeper_pause_count = 0;
 
   // By generation. Key 0 of `hold_mutex` serializes the registration.
   KeyedMutex hold_mutex;

@@ -181,7 +181,7 @@ Task<> run_sweeper(Volume& volume, Bytes heartbeat) {
     co_await volume.durable_channel.sleep_for(volume.options.client_timeout / kStepsPerTimeout *
                                               step_count);
     volume.state.tasks.erase_finished_tasks();
-    if (volume.state.running_check_count > 0) continue;
+    if (volume.state.sweeper_pause_count > 0) continue;
     const Result<bool> is_sweeper = co_await run_sweeper_step(volume, heartbeat, cycle).capture();
     step_count = is_sweeper.ok() && *is_sweeper ? 1
                  : volume.state.is_registered() ? kTakeoverStepCount
@@ -269,6 +269,8 @@ void request_repair(Volume& volume) {
 }
 
 Task<> sweep_and_expire(Volume& volume) {
+  // The sweeper would keep restarting the watchers of live clients.
+  const auto resume_sweeper = volume.state.pause_sweeper();
   const Cycle cycle = co_await sweep_all_groups(volume);
   for (const ClientId& client : cycle.clients) {
     while (volume.state.tasks.is_running(client.nonce)) {

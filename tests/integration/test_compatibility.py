@@ -8,7 +8,7 @@ import subprocess
 import pytest
 from diverged_data import ARCHIVE as DIVERGED_ARCHIVE
 from local_cluster import run_minitx, wait_until
-from mounts import requires_fuse
+from mounts import mount_twice, requires_fuse
 from released_data import (
     ABORTED_OFFSET, ARCHIVE_DIRECTORY, COMMITTED_OFFSET, WORK_DIRECTORY, describe_files,
     describe_nodes,
@@ -97,6 +97,23 @@ def test_file_system_has_every_file(released_cluster, tmp_path):
     expected_files = load_expected_state(released_cluster.directory)["files"]
     assert len(expected_files) > 80
     assert describe_files(released_cluster, tmp_path / "mount") == expected_files
+
+
+@requires_fuse
+def test_file_system_gets_shared_locks_and_open_files(released_cluster, tmp_path):
+    def read_format_version():
+        return int(released_cluster.run("read", 0, (4 << 20) + 8, 1).stdout, 16)
+
+    released_cluster.start()
+    assert read_format_version() == 1
+    with mount_twice(released_cluster, tmp_path, "--client-timeout", "3s") as (left, right):
+        with open(left / "sparse", "rb") as holder, open(right / "sparse", "rb") as waiter:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            with pytest.raises(BlockingIOError):
+                fcntl.flock(waiter, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            (right / "sparse").unlink()
+            assert holder.read().endswith(b"behind a tree of depth 2")
+        wait_until(lambda: read_format_version() == 2, "the migration")
 
 
 def test_backup_restores_every_byte(released_directory, allocate_cluster, replica_count):

@@ -147,7 +147,7 @@ def test_statfs_does_not_pass_the_forget_of_an_unlinked_file(small_cluster, tmp_
 
 def test_check_reclaims_the_open_files_of_a_killed_mount(small_cluster, tmp_path):
     root = tmp_path / "mount"
-    with mount_file_system(small_cluster, root) as process:
+    with mount_file_system(small_cluster, root, "--client-timeout", "1s") as process:
         descriptor = os.open(root / "file", os.O_CREAT | os.O_WRONLY)
         (root / "file").unlink()
         process.kill()
