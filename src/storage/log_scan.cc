@@ -25,7 +25,7 @@ class LogScanner {
   StatusOr<LogScan> scan_directory() {
     MINITX_ASSIGN_OR_RETURN(const auto file_names, disk_.list_files());
     for (const std::string& name : file_names) {
-      if (name.starts_with(kSegmentNamePrefix)) MINITX_RETURN_IF_ERROR(classify_file(name));
+      if (is_segment_name(name)) MINITX_RETURN_IF_ERROR(classify_file(name));
     }
     std::ranges::sort(live_segments_, {}, &LogSegment::sequence);
     for (size_t index = 0; index < live_segments_.size(); ++index) {

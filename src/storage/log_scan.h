@@ -9,6 +9,12 @@ namespace minitx {
 
 inline constexpr std::string_view kSegmentNamePrefix = "log-";
 
+// Storage reuses and removes these files, so a user's "log-notes.txt" must not be one.
+inline bool is_segment_name(std::string_view name) {
+  return name.starts_with(kSegmentNamePrefix) && name.size() >= kSegmentNamePrefix.size() + 6 &&
+         name.find_first_not_of("0123456789", kSegmentNamePrefix.size()) == std::string_view::npos;
+}
+
 // The part of the checkpoint manifest that locates the log.
 struct LogAnchor {
   uint64_t log_id = 0;

@@ -18,7 +18,7 @@ namespace {
 constexpr uint64_t kSpanStepCount = 4;
 
 bool is_data_file(const std::string& name) {
-  return name.starts_with(kSegmentNamePrefix) || name == kExtentFileName;
+  return is_segment_name(name) || name == kExtentFileName;
 }
 
 Status remove_data_files(Disk& disk) {

@@ -181,3 +181,19 @@ def test_fs_benchmark_removes_only_its_own_files(cluster, tmp_path):
     with mount_file_system(cluster, tmp_path / "mount"):
         assert [path.read_text() for path in paths] == ["mine"] * len(paths)
         assert untouched and not any(path.exists() for path in untouched)
+
+
+def test_replica_leaves_other_files_in_its_directory(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    directory = tmp_path / "shared"
+    directory.mkdir()
+    paths = [directory / name for name in ["log-notes.txt", "log-2024", "notes"]]
+    for path in paths:
+        path.write_text("mine")
+    cluster.run("replace", "--node", 0, "--replica", 2, "--with", "127.0.0.1",
+                "--data-directory", directory)
+    load_random_bytes(cluster, 0, 0, 2 * MIB)
+    cluster.stop()
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert [path.read_text() for path in paths] == ["mine"] * len(paths)
