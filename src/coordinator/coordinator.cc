@@ -111,6 +111,12 @@ void Coordinator::handle_subscription_failure(const Status& reason) {
   if (!is_connected_ && is_permanent_failure(reason)) finish_connecting(reason);
 }
 
+void Coordinator::handle_link_up(NodeId node_id) {
+  NodeLink& link = links_.get_link(node_id);
+  if (link.is_ready() && unreported_node_ids_.erase(node_id) > 0) link.send(RollbackReport{});
+  runner_.handle_link_up(node_id);
+}
+
 void Coordinator::handle_blocking(NodeId /*node_id*/, const Blocking& message) {
   runner_.handle_blocking(message.sequence);
 }
@@ -388,11 +394,13 @@ Status Coordinator::merge_failure_entries(const FailureEntries& message) {
   if (!entries.ok() || entries->empty()) return entries.status();
   durability_.append_failure_entries(*entries);
   for (const SessionId session_id : get_sorted_keys(sessions_)) {
-    sessions_.at(session_id)->handle_failure_entries();
+    sessions_.at(session_id)->handle_failure_entries(unreported_node_ids_);
   }
   // First, so that no retry goes to a replaced primary.
   links_.follow_failure_entries(*entries);
   announcer_.handle_failure_entries();
+  for (const NodeId node_id : absl::btree_set<NodeId>(unreported_node_ids_))
+    links_.get_link(node_id).probe_primary();
   claim_data_losses();
   for (const TransactionId transaction_id : get_sorted_keys(transactions_)) {
     Transaction& transaction = *transactions_.at(transaction_id);

@@ -54,7 +54,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void handle_blocking(NodeId node_id, const Blocking& message) override;
   void handle_new_connection(NodeId node_id) override { runner_.handle_new_connection(node_id); }
   void handle_suspected_primary() override { subscription_.announce_wait(); }
-  void handle_link_up(NodeId node_id) override { runner_.handle_link_up(node_id); }
+  void handle_link_up(NodeId node_id) override;
   void handle_link_down(NodeId node_id, bool was_ready) override {
     runner_.handle_link_down(node_id, was_ready);
   }
@@ -94,6 +94,8 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   SessionState::Context session_context_;
   absl::flat_hash_map<SessionId, std::unique_ptr<SessionState>> sessions_;
   SessionId last_session_id_ = 0;
+  // The nodes that are due a RollbackReport.
+  absl::btree_set<NodeId> unreported_node_ids_;
 
   absl::flat_hash_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
   ObjectPool<Transaction> transaction_pool_;

@@ -63,13 +63,18 @@ void SessionState::handle_persisted_point() {
   }
 }
 
-void SessionState::handle_failure_entries() {
+void SessionState::handle_failure_entries(absl::btree_set<NodeId>& lost_node_ids) {
   const DurabilityTable& durability = context_.durability;
   std::vector<TransactionId> lost_ids;
   vector_.clear();
   std::erase_if(early_results_, [&](const EarlyResult& result) {
     if (durability.is_lost(result.vector)) {
       lost_ids.push_back(result.transaction_id);
+      for (const Point& point : result.vector) {
+        if (durability.get_failure_log().is_lost(point.node_id, point.lsn)) {
+          lost_node_ids.insert(point.node_id);
+        }
+      }
       return true;
     }
     durability.merge_vector(result.vector, vector_);

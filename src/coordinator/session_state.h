@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 #include <list>
@@ -41,7 +42,8 @@ class SessionState {
     return !early_results_.empty() && early_results_.front().transaction_id <= last_id;
   }
   void handle_persisted_point();
-  void handle_failure_entries();
+  // Adds the nodes whose failure undid an early result to `lost_node_ids`.
+  void handle_failure_entries(absl::btree_set<NodeId>& lost_node_ids);
   void wait_until_durable(Duration timeout, StatusCallback callback);
 
   const std::optional<RollbackNotice>& get_rollback_notice() const { return notice_; }

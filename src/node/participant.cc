@@ -298,6 +298,12 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
       return receive_message(connection, message, Confirmation{}, [&](const Confirmation& body) {
         context_.apply_record(ClientConfirmationRecord{client_id, body}, Urgency::kLazy);
       });
+    case RollbackReport::kType:
+      if (!std::exchange(context_.statistics.has_reported_rollback, true)) {
+        ++context_.statistics.rollback_count;
+        context_.statistics.last_rollback_epoch = context_.state.get_failure_log().get_epoch();
+      }
+      return true;
     case Disconnect::kType:
       collector_.expire_client(client_id);
       handle_close(connection);

@@ -26,8 +26,11 @@ struct ParticipantStatistics {
   uint64_t dependency_wait_count = 0;
   uint64_t resolution_count = 0;
   uint64_t undone_count = 0;
-  // The failures that undid commits here, and the most commits that one of them undid.
+  // The failures that undid commits here, and the node's own if a client has reported a rollback.
   uint64_t rollback_count = 0;
+  bool has_reported_rollback = false;
+  uint64_t last_rollback_epoch = 0;
+  // The most commits that one failure undid.
   uint64_t max_rollback_depth = 0;
 
   // From the arrival of a prepare to its reply, without and with Prepare::await_persistence.

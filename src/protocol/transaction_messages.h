@@ -231,6 +231,13 @@ struct Disconnect {
   MINITX_FIELDS()
 };
 
+// Client to primary, for monitoring: a session got a rollback notice because this node lost the end
+// of its log. The node cannot know that by itself.
+struct RollbackReport {
+  static constexpr MessageType kType = 39;
+  MINITX_FIELDS()
+};
+
 // With fewer participants, they watch each other's points at once, which is a round trip faster.
 inline constexpr size_t kMinAnnouncedParticipantCount = 4;
 

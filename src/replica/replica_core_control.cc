@@ -263,6 +263,7 @@ void ReplicaCore::add_statistics(ReplicaStatus& status) {
   add("resolution_count", statistics.resolution_count);
   add("undone_count", statistics.undone_count);
   add("rollback_count", statistics.rollback_count);
+  add("last_rollback_epoch", statistics.last_rollback_epoch);
   add("max_rollback_depth", statistics.max_rollback_depth);
   status.histograms.push_back({"early_latency", statistics.early_latency});
   status.histograms.push_back({"durable_latency", statistics.durable_latency});

@@ -86,9 +86,9 @@ std::string format_message(ByteView data) {
   return format_message_of<
       Hello, Refusal, FailureEntries, Membership, ManagerAddresses, SubscriptionProbe, Confirmation,
       Welcome, Prepare, Reply, Decision, Query, Watch, Watermark, Blocking, Hurry, DurableNotice,
-      ProgressRequest, Progress, Disconnect, Registration, Report, CurrentBallot, Promote, HandOver,
-      Poll, PollReply, DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, Lead, Follow,
-      BeginCopy, BeginLog, Append, AppendReply, Resign, Depose>(data);
+      ProgressRequest, Progress, Disconnect, RollbackReport, Registration, Report, CurrentBallot,
+      Promote, HandOver, Poll, PollReply, DataLossReport, DataLossClaim, GetReplicaState,
+      ReplicaState, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose>(data);
 }
 
 }  // namespace

@@ -56,7 +56,7 @@ const MessageFormats& get_formats() {
                        ReadPersistedLog>();
     result.merge(create_formats<TransactionMessage, Confirmation, Welcome, Prepare, Reply, Decision,
                                 Query, Watch, Watermark, Blocking, Hurry, ProgressRequest, Progress,
-                                Disconnect, DurableNotice>());
+                                Disconnect, RollbackReport, DurableNotice>());
     return result;
   }();
   return formats;

@@ -14,7 +14,7 @@ import urllib.request
 import minitx
 import pytest
 from counter_load import CounterLoad
-from local_cluster import MINITX, run_in_background, wait_until
+from local_cluster import MINITX, kill_process, run_in_background, wait_until
 from loopback_hosts import reserve_hosts
 
 REQUIRED_METRICS = [
@@ -123,3 +123,28 @@ def test_idle_connections_do_not_delay_the_exporter(exporter_address):
         assert fetch_url(f"http://{exporter_address}/ready")[0] == 200
         # A delayed request would have waited until the exporter closed some of them.
         assert select.select(sockets, [], [], 0)[0] == []
+
+
+@pytest.mark.parametrize("replica_count", [1])
+def test_rollback_on_the_crashed_node_alone_is_counted(cluster, exporter_address):
+    def get_metric(name):
+        text = fetch_url(f"http://{exporter_address}/metrics")[1]
+        return sum(map(float, re.findall(rf"^minitx_{name}{{.*}} (\S+)$", text, re.MULTILINE)))
+
+    def crash_with_notice(client):
+        session, pid = client.create_session(), cluster.get_primary(0)["pid"]
+        for _ in range(20):
+            session.execute(minitx.Minitransaction().write(0, 0, bytes(1 << 16)), ack="early")
+        kill_process(pid)
+        cluster.start()
+        try:
+            session.wait_until_durable(timeout=60)
+        except minitx.RollbackError:
+            return True
+        assert get_metric("rollbacks_total") == 0
+        return False
+
+    with minitx.connect(cluster.cluster_file) as client:
+        wait_until(lambda: crash_with_notice(client), "a rollback notice")
+        wait_until(lambda: get_metric("rollbacks_total") == 1, "the counter")
+    assert get_metric("last_rollback_epoch") == cluster.get_status()["failure_epoch"]

@@ -100,6 +100,7 @@ void StateWriter::undo_lost_commits() {
   ParticipantStatistics& statistics = context_.statistics;
   statistics.undone_count += depth;
   statistics.rollback_count += depth > 0;
+  if (depth > 0) statistics.last_rollback_epoch = state.get_failure_log().get_epoch();
   statistics.max_rollback_depth = std::max(statistics.max_rollback_depth, depth);
 }
 
