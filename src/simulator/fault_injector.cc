@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/control_messages.h"
+#include "simulator/node_reversion.h"
 
 namespace minitx::simulator {
 
@@ -165,6 +166,9 @@ void FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kEmptyDisk:
     case FaultKind::kOldDisk:
       return damage_disk(kind);
+    case FaultKind::kRevertNode:
+      wait_until_faults_end();
+      return revert_node_disks(state_, cluster_, clients_, target_node_id_);
     case FaultKind::kReplaceReplica:
       return replace_replica();
     case FaultKind::kEnlargeNode:

@@ -2,8 +2,8 @@
 // ends by itself.
 //
 // It stays within what the system promises to survive: at most one replica of a node has lost
-// synced data, a node with one replica never has, and a manager gets an old state only while it can
-// reach every replica.
+// synced data, a node with one replica never has, except during revert_node_disks, and a manager
+// gets an old state only while it can reach every replica.
 #pragma once
 
 #include <optional>

@@ -107,6 +107,15 @@ void stress_elections(Scenario& scenario, Random& random) {
                           kReplaceReplica, kPauseManager, kRestartReplica};
 }
 
+// S14: whole nodes return with old disks, between other restarts and failovers.
+void stress_old_disks(Scenario& scenario, Random& random) {
+  scenario.node_count = random.draw_choice({2, 2, 3, 5});
+  scenario.mix.multi_node_probability = random.draw_choice({0.5, 0.9});
+  scenario.fault_count = 4;
+  scenario.fault_kinds = {kRevertNode,   kRevertNode, kRevertNode,
+                          kCrashReplica, kCrashNode,  kCrashManager};
+}
+
 // Crashes hit checkpoints, recovery and copies, while disk operations overtake each other.
 void stress_checkpoints(Scenario& scenario, Random& random) {
   scenario.node_count = random.draw_choice({1, 2});
@@ -178,6 +187,7 @@ const std::map<std::string, Profile>& get_profiles() {
       {"read_locks", stress_read_locks},
       {"resolution", stress_resolution},
       {"rollback", stress_rollback},
+      {"old_disks", stress_old_disks},
       {"many_nodes", stress_many_nodes},
       {"membership", stress_membership},
       {"stopped_clocks", stress_stopped_clocks},

@@ -42,6 +42,7 @@ enum class FaultKind : uint8_t {
   kFlipBit,
   kEmptyDisk,  // Or the disk of another node.
   kOldDisk,
+  kRevertNode,      // Old disks on all its replicas.
   kReplaceReplica,  // By one at a new address; with several replicas, on an empty disk.
   kEnlargeNode,
   kStepWallClock,

@@ -1,0 +1,195 @@
+#include "simulator/node_reversion.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "node/node_state.h"
+
+namespace minitx::simulator {
+namespace {
+
+// The bounds of docs/guarantees.md, each with a margin for slow syncs.
+constexpr Duration kManagerStoreTime = 1700ms;
+constexpr Duration kPeerLogTime = 300ms;
+constexpr Duration kMaxPeerStartDelay = 500ms;
+
+constexpr Duration kPreconditionTimeout = 1s;
+constexpr Duration kVerdictTimeout = 15s;
+constexpr Duration kPollInterval = 10ms;
+
+class NodeReversion {
+ public:
+  NodeReversion(SimulationState& state, SimulatedCluster& cluster, SimulatedClients& clients,
+                NodeId node_id)
+      : state_(state), cluster_(cluster), clients_(clients), node_id_(node_id) {
+    for (const auto& host : cluster.get_managers()) managers_.push_back(host.get());
+    for (NodeId index = 0; index < state.scenario.node_count; ++index) {
+      for (const auto& host : cluster.get_replicas(index)) {
+        (index == node_id ? replicas_ : peers_).push_back(host.get());
+      }
+    }
+  }
+
+  void run() {
+    if (!wait_until([&] { return is_cluster_intact(); }, kPreconditionTimeout)) return;
+    const Snapshots old_disks = take_snapshots();
+    for (ReplicaHost* host : replicas_) {
+      old_last_lsn_ = std::max(old_last_lsn_, host->get_replica()->get_status().last_lsn);
+    }
+    const bool uses_peer = !peers_.empty() && state_.random.draw_chance(0.6);
+    if (!(uses_peer ? inform_only_peer() : inform_only_store())) return start_hosts(managers_);
+
+    spdlog::debug("revert disks of node {}: uses_peer={}", node_id_, uses_peer);
+    crash_hosts(replicas_);
+    const Snapshots current_disks = take_snapshots();
+    restore_snapshots(old_disks);
+    start_hosts(managers_);
+    start_hosts(replicas_);
+    if (uses_peer) {
+      state_.world.run_for(state_.random.draw_choice<Duration>({0ms, 10ms, kMaxPeerStartDelay}));
+      start_hosts(peers_);
+    }
+    check_node_waits();
+
+    spdlog::debug("restore current disks of node {}", node_id_);
+    crash_hosts(replicas_);
+    restore_snapshots(current_disks);
+    start_hosts(replicas_);
+    start_hosts(peers_);
+  }
+
+ private:
+  using Snapshots = std::vector<SimulatedDisk::Snapshot>;
+
+  bool wait_until(absl::FunctionRef<bool()> condition, Duration timeout) {
+    const WorldTime deadline = state_.world.get_time() + timeout;
+    while (!condition()) {
+      if (state_.world.get_time() >= deadline || !state_.violation.ok()) return false;
+      state_.world.run_for(kPollInterval);
+    }
+    return true;
+  }
+
+  const Manager* find_leader() const {
+    for (const ManagerHost* host : managers_) {
+      if (const Manager* leader = host->get_leader()) return leader;
+    }
+    return nullptr;
+  }
+
+  std::vector<NodeStatus> get_node_statuses() const {
+    const Manager* leader = find_leader();
+    return leader != nullptr ? leader->get_cluster_status().nodes : std::vector<NodeStatus>();
+  }
+
+  // Every disk is undamaged, and every replica reports to the leading manager.
+  bool is_cluster_intact() const {
+    const auto is_damaged = [](const ReplicaHost* host) { return host->has_flipped_bit; };
+    return cluster_.is_healthy() && std::ranges::none_of(replicas_, is_damaged) &&
+           std::ranges::none_of(peers_, is_damaged) &&
+           std::ranges::all_of(get_node_statuses(), [](const NodeStatus& node) {
+             return node.is_available && std::ranges::all_of(node.replicas, is_voter);
+           });
+  }
+
+  // Runs operations until `get_lsn` of a serving primary among `hosts` is a record that the old
+  // disks lack, and sets missing_lsn_ to it.
+  bool wait_for_evidence(const std::vector<ReplicaHost*>& hosts,
+                         absl::FunctionRef<Lsn(Replica&)> get_lsn) {
+    clients_.start_burst(state_.scenario.burst_operation_count);
+    const auto is_witness = [&](ReplicaHost* host) {
+      missing_lsn_ = host->is_serving() ? get_lsn(*host->get_replica()) : 0;
+      return missing_lsn_ > old_last_lsn_ && get_lsn_index(missing_lsn_) != 0;
+    };
+    return wait_until([&] { return std::ranges::any_of(hosts, is_witness); }, kPreconditionTimeout);
+  }
+
+  // These return false if the workload has persisted nothing that the witness could see.
+  bool inform_only_store() {
+    const auto get_lsn = [](Replica& primary) { return primary.get_status().persisted_lsn; };
+    if (!wait_for_evidence(replicas_, get_lsn)) return false;
+    state_.world.run_for(kManagerStoreTime);
+    crash_hosts(managers_);
+    crash_hosts(peers_);
+    return true;
+  }
+
+  bool inform_only_peer() {
+    crash_hosts(managers_);
+    const auto get_lsn = [this](Replica& primary) {
+      return primary.get_node_state()->get_known_persisted_lsn(node_id_);
+    };
+    if (!wait_for_evidence(peers_, get_lsn)) return false;
+    if (state_.random.draw_chance(0.5)) {
+      state_.world.run_for(kPeerLogTime);
+      crash_hosts(peers_);
+    }
+    return true;
+  }
+
+  void check_node_waits() {
+    // A primary serves from its failure entry on, even if a late report stops it at once.
+    const auto has_served = [&] {
+      const Manager* leader = find_leader();
+      return leader != nullptr && leader->get_failure_log().is_lost(node_id_, missing_lsn_);
+    };
+    const auto is_refused = [&] {
+      const std::vector<NodeStatus> nodes = get_node_statuses();
+      return !nodes.empty() && nodes[node_id_].needs_operator &&
+             nodes[node_id_].wait_reason.starts_with("the data directory is old");
+    };
+    if (!wait_until([&] { return has_served() || is_refused(); }, kVerdictTimeout)) {
+      state_.report_violation(make_violation(
+          "no_progress", "the manager does not name the old disks" + cluster_.describe_replicas()));
+    } else if (wait_until(has_served, 10 * kPollInterval)) {
+      state_.report_violation(make_violation(
+          "old_disk_serves", fmt::format("node_id={} missing_lsn={:#x}{}", node_id_, missing_lsn_,
+                                         cluster_.describe_replicas())));
+    }
+  }
+
+  template <typename HostType>
+  void crash_hosts(const std::vector<HostType*>& hosts) {
+    const CrashKind kind = state_.random.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss});
+    for (Host* host : hosts) host->crash(kind);
+  }
+
+  template <typename HostType>
+  void start_hosts(const std::vector<HostType*>& hosts) {
+    for (Host* host : hosts) host->start();
+  }
+
+  Snapshots take_snapshots() const {
+    Snapshots snapshots;
+    for (ReplicaHost* host : replicas_) snapshots.push_back(host->get_disk().take_snapshot());
+    return snapshots;
+  }
+
+  void restore_snapshots(const Snapshots& snapshots) {
+    for (size_t index = 0; index < replicas_.size(); ++index) {
+      replicas_[index]->get_disk().restore_snapshot(snapshots[index]);
+    }
+  }
+
+  SimulationState& state_;
+  SimulatedCluster& cluster_;
+  SimulatedClients& clients_;
+  const NodeId node_id_;
+  std::vector<ManagerHost*> managers_;
+  std::vector<ReplicaHost*> replicas_;
+  // The replicas of the other nodes.
+  std::vector<ReplicaHost*> peers_;
+  Lsn old_last_lsn_ = 0;
+  // A persisted record that the witness has seen.
+  Lsn missing_lsn_ = 0;
+};
+
+}  // namespace
+
+void revert_node_disks(SimulationState& state, SimulatedCluster& cluster, SimulatedClients& clients,
+                       NodeId node_id) {
+  NodeReversion(state, cluster, clients, node_id).run();
+}
+
+}  // namespace minitx::simulator
