@@ -3,14 +3,12 @@
 import json
 from pathlib import Path
 
-from commands import BUILD_DIRECTORY, MINITX, run_minitx, run_program
+from commands import FLOOR_PROBE, MINITX, run_minitx, run_program
 from peers.system import Load, Result, System, find_free_ports, wait_until_listening
-
-FLOOR_PROBE = BUILD_DIRECTORY / "benchmarks" / "floor_probe"
 
 
 class Minitx(System):
-    """One memory node. A proxy runs on the clients' side, so its CPU time is not counted."""
+    """One memory node. The CPU time of a proxy counts as the server's."""
 
     def __init__(self, directory: Path, replica_count: int, has_proxy: bool) -> None:
         super().__init__(directory)

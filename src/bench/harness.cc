@@ -79,9 +79,11 @@ class Run {
         channel_(options.client_count),
         collector_(workload, options, channel_) {}
 
-  StatusOr<Measurements> measure(const ServerPidSource& list_server_pids) {
+  StatusOr<Measurements> measure(const ServerPidSource& list_server_pids,
+                                 Clock::time_point launch_time) {
     const std::vector<pid_t> server_pids = list_server_pids();
     MINITX_RETURN_IF_ERROR(start_clients());
+    const Duration set_up_time = Clock::now() - launch_time;
     raise_priority();
     MINITX_RETURN_IF_ERROR(publish_start_time());
     supervise_until(measurement_start_time_);
@@ -104,6 +106,7 @@ class Run {
     Measurements measurements = collector_.take_measurements();
     measurements.killed_client_count = killed_count_ + clients_.get_running_count();
     measurements.wrong_answer_count += failed_count_;
+    if (options_.start_time) measurements.counters["max_set_up_ms"] = set_up_time / 1ms;
     measurements.server_cpu_seconds =
         server_meter.get_cpu_seconds() + measure_restarted_servers(server_pids, list_server_pids());
     measurements.client_cpu_seconds = client_meter.get_cpu_seconds();
@@ -234,12 +237,14 @@ class Run {
 
 StatusOr<Measurements> run_benchmark(Workload& workload, BenchOptions options,
                                      const ServerPidSource& list_server_pids) {
+  const Clock::time_point launch_time = Clock::now();
   MINITX_RETURN_IF_ERROR(resolve_options(options));
   MINITX_RETURN_IF_ERROR(run_with_client(options, [&](Client& client) {
     MINITX_RETURN_IF_ERROR(client.get_node_size(options.watched_node_id.value_or(0)).status());
     return workload.set_up(client, options);
   }));
-  StatusOr<Measurements> measurements = Run(workload, options).measure(list_server_pids);
+  StatusOr<Measurements> measurements =
+      Run(workload, options).measure(list_server_pids, launch_time);
   if (!measurements.ok()) return measurements;
   const Status status = run_with_client(options, [&](Client& client) {
     return workload.verify(client, measurements->killed_client_count, measurements->counters);

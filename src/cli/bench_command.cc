@@ -9,6 +9,7 @@
 #include "bench/report.h"
 #include "cli/commands.h"
 #include "config/cluster_file.h"
+#include "proxy/proxy_socket.h"
 #include "runtime/tcp_network.h"
 #include "server/process_lock.h"
 
@@ -20,6 +21,7 @@ constexpr uint32_t kMaxDepth = 65536;
 constexpr double kMaxRate = 1e9;
 constexpr double kMaxUnixSeconds = 9e9;
 
+// Includes the proxy, if this host runs a server.
 std::vector<pid_t> list_server_pids(const std::string& cluster_file) {
   std::vector<pid_t> pids;
   const StatusOr<ClusterConfig> config = load_cluster_config(cluster_file);
@@ -27,6 +29,8 @@ std::vector<pid_t> list_server_pids(const std::string& cluster_file) {
   for (const ClusterProcess& process : list_processes(*config)) {
     if (const std::optional<pid_t> pid = find_process_id(process)) pids.push_back(*pid);
   }
+  const std::optional<pid_t> proxy_pid = find_proxy_process_id(*config);
+  if (proxy_pid && !pids.empty()) pids.push_back(*proxy_pid);
   return pids;
 }
 
