@@ -34,7 +34,7 @@ SETTING_NAMES = ["server_machines", "client_machines", "clients", "rate", "start
                  "duration", "benchmark", "benchmark_arguments"]
 # Clients exit soon after the end, so the last snapshot starts this much earlier.
 SNAPSHOT_LEAD_SECONDS = 0.1
-# The status queries every replica, so it runs this long before and after the load.
+# The status queries every replica, so it runs this long before the load.
 STATUS_MARGIN_SECONDS = 1
 PROXY_START_TIMEOUT_SECONDS = 10
 FLOOR_DRAIN_SECONDS = 5
@@ -105,8 +105,7 @@ def run_server(arguments: argparse.Namespace) -> dict[str, Any]:
                         str(lifetime), *arguments.benchmark_arguments], check=True)
     elif arguments.index == 0:
         states = [read_cluster_state(arguments.cluster)]
-        for unix_seconds in (arguments.start_at - STATUS_MARGIN_SECONDS,
-                             arguments.end_at + STATUS_MARGIN_SECONDS):
+        for unix_seconds in (arguments.start_at - STATUS_MARGIN_SECONDS, arguments.end_at):
             sleep_until(unix_seconds)
             states.append(read_cluster_state(arguments.cluster))
         return {"cluster_states": states}
