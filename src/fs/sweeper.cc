@@ -17,6 +17,8 @@ constexpr int kStepsPerTimeout = 10;
 // without a record can be very many, and check less often.
 constexpr int kTakeoverStepCount = 3;
 constexpr int kUnregisteredTakeoverStepCount = 10;
+// All checks go to node 0. Larger clusters have more clients, so each of them checks less often.
+constexpr uint32_t kNodeCountPerTakeoverInterval = 16;
 constexpr size_t kGroupsPerSlice = 16;
 // A step ends once it has read this many bitmaps, state records and inodes.
 constexpr size_t kMaxStepReadCount = 2048;
@@ -175,6 +177,12 @@ Task<bool> run_sweeper_step(Volume& volume, Bytes& heartbeat, Cycle& cycle) {
   co_return true;
 }
 
+int get_takeover_step_count(const Volume& volume) {
+  const uint64_t factor = divide_up(volume.channel.get_node_count(), kNodeCountPerTakeoverInterval);
+  return static_cast<int>(factor) *
+         (volume.state.is_registered() ? kTakeoverStepCount : kUnregisteredTakeoverStepCount);
+}
+
 Task<> run_sweeper(Volume& volume, Bytes heartbeat) {
   Cycle cycle;
   for (int step_count = kTakeoverStepCount;;) {
@@ -183,9 +191,7 @@ Task<> run_sweeper(Volume& volume, Bytes heartbeat) {
     volume.state.tasks.erase_finished_tasks();
     if (volume.state.sweeper_pause_count > 0) continue;
     const Result<bool> is_sweeper = co_await run_sweeper_step(volume, heartbeat, cycle).capture();
-    step_count = is_sweeper.ok() && *is_sweeper ? 1
-                 : volume.state.is_registered() ? kTakeoverStepCount
-                                                : kUnregisteredTakeoverStepCount;
+    step_count = is_sweeper.ok() && *is_sweeper ? 1 : get_takeover_step_count(volume);
   }
 }
 

@@ -269,6 +269,24 @@ TEST_F(OpenFileTest, FreesTheUnlinkedInodesOfFormatVersion1) {
   EXPECT_EQ(run_task(read_format_version(fs_->get_volume())), kFormatVersion);
 }
 
+class LargeClusterTest : public ProcessFixture {
+ protected:
+  LargeClusterTest() : ProcessFixture(200, 8 * kMebibyte) {}
+};
+
+TEST_F(LargeClusterTest, IdleClientsRarelyContactTheFirstNode) {
+  constexpr int kProcessCount = 100;
+  constexpr int kDurationSeconds = 300;
+  cluster_.run_for(kClientTimeout);
+  int request_count = 0;
+  for (int index = 0; index < kProcessCount; ++index) {
+    start_process().client.on_execute = [&](const auto&, const auto&) { ++request_count; };
+  }
+  cluster_.run_for(std::chrono::seconds(kDurationSeconds));
+  EXPECT_LE(request_count, kProcessCount * kDurationSeconds / 100);
+  processes_.clear();
+}
+
 class SmallNodeTest : public ProcessFixture {
  protected:
   SmallNodeTest() : ProcessFixture(1, 8 * kMebibyte) {}
