@@ -13,10 +13,10 @@ namespace {
 
 // The sweeper takes this many steps in FileSystemOptions::client_timeout.
 constexpr int kStepsPerTimeout = 10;
-// How many steps without a change of the sweeper's heartbeat make a client take over. Clients
-// without a record can be very many, and check less often.
-constexpr int kTakeoverStepCount = 3;
-constexpr int kUnregisteredTakeoverStepCount = 10;
+// How many steps without a change of the sweeper's heartbeat make a client take over. Clients that
+// have nothing pinned or open can be very many, and check rarely.
+constexpr int kTakeoverStepCount = 5;
+constexpr int kPassiveTakeoverStepCount = 100;
 // All checks go to node 0. Larger clusters have more clients, so each of them checks less often.
 constexpr uint32_t kNodeCountPerTakeoverInterval = 16;
 constexpr size_t kGroupsPerSlice = 16;
@@ -178,9 +178,9 @@ Task<bool> run_sweeper_step(Volume& volume, Bytes& heartbeat, Cycle& cycle) {
 }
 
 int get_takeover_step_count(const Volume& volume) {
+  const bool is_passive = !volume.state.is_registered() && volume.state.inode_uses.empty();
   const uint64_t factor = divide_up(volume.channel.get_node_count(), kNodeCountPerTakeoverInterval);
-  return static_cast<int>(factor) *
-         (volume.state.is_registered() ? kTakeoverStepCount : kUnregisteredTakeoverStepCount);
+  return static_cast<int>(factor) * (is_passive ? kPassiveTakeoverStepCount : kTakeoverStepCount);
 }
 
 Task<> run_sweeper(Volume& volume, Bytes heartbeat) {

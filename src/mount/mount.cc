@@ -96,6 +96,9 @@ Status run_mount(Client& client, const MountOptions& options) {
                                                    .use_background_thread = false,
                                                    .format = fs::FormatOptions(),
                                                    .on_rollback = handle_rollback})));
+  // With a pin, even an idle mount soon notices when the process that reclaims space has died.
+  MINITX_RETURN_IF_ERROR(
+      make_status(file_system->wait(file_system->pin(file_system->get_root())).error()));
   server.emplace(client, *file_system, options);
 
   const Status status = mount_and_serve(client, *server, options);

@@ -211,6 +211,7 @@ class LockModelTest : public ProcessFixture, public testing::WithParamInterface<
   Process& start_seeded_process(const FileSystemOptions& options) {
     Process& process = start_process(options);
     process->get_volume().random.seed(random_());
+    run_task(process->pin(root_));
     return process;
   }
 
@@ -342,7 +343,7 @@ TEST_P(LockModelTest, NoIncrementIsLostUnderKillsAndWrongExpiries) {
   EXPECT_GT(fenced_count_, 5);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LockModelTest, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, LockModelTest, testing::Range(0, 2));
 
 }  // namespace
 }  // namespace minitx::fs

@@ -287,6 +287,19 @@ TEST_F(LargeClusterTest, IdleClientsRarelyContactTheFirstNode) {
   processes_.clear();
 }
 
+TEST_F(FileSystemFixture, AClientThatUsesNoInodeReplacesADeadSweeper) {
+  const InodeId file = create_file(root_, "file");
+  FaultyClient client(cluster_);
+  const auto sweeper = *FileSystem::open(
+      client, {.client_timeout = kClientTimeout / 10, .use_background_thread = false});
+  run_task(sweeper->open_inode(file));
+  run_task(fs_->unlink(root_, "file"));
+  cluster_.run_for(kClientTimeout);
+  client.kill_after(0);
+  cluster_.run_for(21 * kClientTimeout);
+  EXPECT_EQ(expect_consistent().inode_count, 1);
+}
+
 class SmallNodeTest : public ProcessFixture {
  protected:
   SmallNodeTest() : ProcessFixture(1, 8 * kMebibyte) {}

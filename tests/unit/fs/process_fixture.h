@@ -9,7 +9,7 @@
 namespace minitx::fs {
 
 inline const Duration kClientTimeout = FileSystemOptions().client_timeout;
-// A takeover by a client without a record, an expiry and a sweep.
+// A takeover, an expiry and a sweep.
 inline const Duration kRecoveryTime = 4 * kClientTimeout;
 
 struct Process {
@@ -22,7 +22,11 @@ struct Process {
 
 class ProcessFixture : public FileSystemFixture {
  protected:
-  using FileSystemFixture::FileSystemFixture;
+  explicit ProcessFixture(uint32_t node_count = 3, uint64_t node_bytes = 64 * kMebibyte)
+      : FileSystemFixture(node_count, node_bytes) {
+    // As a mount does. A client that uses no inode takes longer to become the sweeper.
+    run_task(fs_->pin(root_));
+  }
 
   Process& start_process(FileSystemOptions options = {}) {
     options.use_background_thread = false;
