@@ -421,8 +421,10 @@ void AttemptRunner::handle_link_down(NodeId node_id, bool was_ready) {
   }
   if (!traffic.resolving_sequences.empty()) link.probe_primary();
   if (!is_permanent_failure(link.get_last_error())) return;
+  const bool is_loss = link.get_last_error().code() == StatusCode::kDataLoss;
+  const StatusCode code = is_loss ? StatusCode::kDataLoss : StatusCode::kAborted;
   for (const auto& [id, transaction] : gate_.take_link_waiters(node_id)) {
-    fail_transaction(*transaction, {StatusCode::kAborted, link.get_last_error().message()});
+    fail_transaction(*transaction, {code, link.get_last_error().message()});
   }
 }
 

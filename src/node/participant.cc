@@ -110,7 +110,7 @@ void Participant::send_welcome(InboundConnection& connection) {
   connection.reported_lsn = context_.get_persisted_lsn();
   connection.get_channel().send(Welcome{connection.get_token(),
                                         context_.state.get_failure_log().create_summary(),
-                                        connection.reported_lsn});
+                                        connection.reported_lsn, term_id_});
 }
 
 Status Participant::merge_failure_entries(const FailureEntries& message) {

@@ -78,6 +78,7 @@ class Participant final : private InboundObserver, private LinkObserver {
   // Welcome meanwhile, and their queries are postponed.
   bool is_serving_ = false;
   Token last_token_;
+  const uint64_t term_id_ = context_.scheduler.generate_random();
   Decision decision_;  // Reused for its capacity.
 };
 

@@ -27,9 +27,12 @@ void reset_origin_times(DependencyVector& vector) {
 void DurabilityTable::append_failure_entries(std::span<const FailureEntry> entries) {
   for (const FailureEntry& entry : entries) {
     failure_log_.append_entry(entry);
-    if (entry.node_id != kMarkerNodeId) {
-      check_for_data_loss(entry.node_id, get_persisted_lsn(entry.node_id));
-      advance_persisted_lsn(entry.node_id, make_lsn(entry.ballot, 0));
+    if (entry.node_id == kMarkerNodeId) continue;
+    check_for_data_loss(entry.node_id, get_persisted_lsn(entry.node_id));
+    if (advance_persisted_lsn(entry.node_id, make_lsn(entry.ballot, 0))) continue;
+    // A reverted manager may have used the ballot again. The end of each entry was persisted.
+    for (const FailureEntry& other : failure_log_.get_entries_after(0)) {
+      if (other.node_id == entry.node_id) check_for_data_loss(other.node_id, other.end_lsn);
     }
   }
   std::erase_if(data_losses_, [this](const auto& loss) {

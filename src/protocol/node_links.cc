@@ -29,7 +29,8 @@ constexpr Duration kFailoverOpeningDelay = 1s;
 
 bool is_permanent_failure(const Status& reason) {
   return reason.code() == StatusCode::kFailedPrecondition ||
-         reason.code() == StatusCode::kPermissionDenied || reason.code() == StatusCode::kCorruption;
+         reason.code() == StatusCode::kPermissionDenied ||
+         reason.code() == StatusCode::kCorruption || reason.code() == StatusCode::kDataLoss;
 }
 
 void prepare_routes(Network& network, const std::vector<NodeConfig>& nodes) {
@@ -303,6 +304,18 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
                             get_lsn_ballot(welcome.token)));
     return;
   }
+  const Ballot ballot = get_lsn_ballot(welcome.token);
+  is_ballot_reused_ |= ballot == welcome_ballot_ && welcome.term_id != term_id_ &&
+                       links_.hello_.purpose == ConnectionPurpose::kClient;
+  if (is_ballot_reused_) {
+    handle_close(make_error(StatusCode::kDataLoss,
+                            "data loss: the node and the managers restarted on old data "
+                            "directories; a new client accepts the loss: reused_ballot={}",
+                            welcome_ballot_));
+    return;
+  }
+  welcome_ballot_ = ballot;
+  term_id_ = welcome.term_id;
   token_ = welcome.token;
   links_.opening_queue_.finish_opening(node_id_);
   failure_count_ = 0;

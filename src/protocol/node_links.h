@@ -113,6 +113,10 @@ class NodeLink final : private ConnectionHandler {
   std::optional<Channel> channel_;
   std::string address_;
   Token token_ = 0;
+  // Those of the last accepted Welcome.
+  Ballot welcome_ballot_ = 0;
+  uint64_t term_id_ = 0;
+  bool is_ballot_reused_ = false;
   bool accepts_queries_ = false;
   // From a failure entry of the node until the next opening: an epoch that its primary has.
   FailureEpoch new_primary_epoch_ = 0;

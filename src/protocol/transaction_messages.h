@@ -85,7 +85,10 @@ struct Welcome {
   Token token = 0;
   FailureLogSummary failure_log;
   Lsn persisted_lsn = 0;
-  MINITX_FIELDS(token, failure_log, persisted_lsn)
+  // Random, and constant while the primary serves. Two values for one ballot show that the node and
+  // the managers were reverted together, and have used the ballot again (S14).
+  uint64_t term_id = 0;
+  MINITX_FIELDS(token, failure_log, persisted_lsn, term_id)
 };
 
 // Client to participant. Answered by one Reply.

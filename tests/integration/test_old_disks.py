@@ -10,13 +10,14 @@ from local_cluster import wait_until
 WRITE_COUNT = 20
 
 
-def copy_node(cluster, name):
-    """Copies the directories of node 0, which must be idle or stopped."""
-    for directory in cluster.directory.glob("node-0-?"):
-        shutil.copytree(directory, cluster.directory / name / directory.name)
+def copy_directories(cluster, name, *patterns):
+    """Copies data directories, whose servers must be idle or stopped."""
+    for pattern in patterns:
+        for directory in cluster.directory.glob(pattern):
+            shutil.copytree(directory, cluster.directory / name / directory.name)
 
 
-def restore_node(cluster, name):
+def restore_directories(cluster, name):
     for directory in (cluster.directory / name).iterdir():
         shutil.rmtree(cluster.directory / directory.name)
         shutil.copytree(directory, cluster.directory / directory.name)
@@ -29,7 +30,7 @@ def cluster(start_cluster, replica_count):
     cluster.run("exec", "add 0 0 1", "add 1 0 1")
     # A copy of a running node misses no ballot, so only a persisted LSN can expose it.
     wait_until(lambda: is_synced(cluster), "the syncs of node 0")
-    copy_node(cluster, "old")
+    copy_directories(cluster, "old", "node-0-?")
     return cluster
 
 
@@ -94,8 +95,8 @@ def wait_until_peer_has_asked_node(cluster):
 
 def replace_with_old_copy(cluster):
     cluster.stop("--kill", "--node", 0)
-    copy_node(cluster, "current")
-    restore_node(cluster, "old")
+    copy_directories(cluster, "current", "node-0-?")
+    restore_directories(cluster, "old")
 
 
 def start_processes(cluster, *arguments):
@@ -119,7 +120,7 @@ def expect_waiting_node(cluster, reason="the data directory is old"):
 
 def expect_recovery_on_current_copy(cluster):
     cluster.stop("--node", 0)
-    restore_node(cluster, "current")
+    restore_directories(cluster, "current")
     cluster.start()
     assert read_counter_as_new_client(cluster, 0) == 1 + WRITE_COUNT
 
@@ -235,6 +236,27 @@ def test_client_that_has_seen_more_gets_an_error_and_stops_nothing(cluster):
         cluster.wait_until_healthy()
         wait_until(lambda: is_readable(session), "the end of the client's errors")
         assert read_counter(session, 0) == 1
+
+
+@pytest.mark.parametrize("is_loss_in_first_ballot", [True, False])
+def test_client_detects_a_reverted_cluster_that_reuses_a_ballot(cluster, is_loss_in_first_ballot):
+    """Otherwise the copy is taken at the end of the first ballot, so the failure entries match."""
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+        if not is_loss_in_first_ballot:
+            cluster.stop("--kill")
+        copy_directories(cluster, "all", "node-?-?", "manager-?")
+        if is_loss_in_first_ballot:
+            increment_counters(session, 0)
+            cluster.stop("--kill")
+        cluster.start()
+        increment_counters(session, 0)
+        cluster.stop("--kill")
+        restore_directories(cluster, "all")
+        cluster.start()
+        with pytest.raises(minitx.DataLossError):
+            read_counter(session, 0)
+    assert read_counter_as_new_client(cluster, 0) == 1
 
 
 def is_readable(session):

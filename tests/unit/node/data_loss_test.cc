@@ -47,6 +47,13 @@ TEST_F(DataLossTest, LsnMayArriveAfterTheEntry) {
   EXPECT_EQ(get_losses(), (Losses{{1, kEndLsn + 1}}));
 }
 
+TEST_F(DataLossTest, ReusedBallotContradictsTheEndOfItsFirstEntry) {
+  for (const Ballot ballot : {3, 2}) append_entry({1, ballot, kEndLsn + 1});
+  EXPECT_EQ(get_losses(), Losses());
+  append_entry({1, 2, kEndLsn});
+  EXPECT_EQ(get_losses(), (Losses{{1, kEndLsn + 1}}));
+}
+
 TEST_F(DataLossTest, ProofOutlastsLaterLsnsAndACheckpoint) {
   apply_record(WatermarksRecord{{{1, kEndLsn + 1}}});
   append_entry({1, 2, kEndLsn});
