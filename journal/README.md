@@ -21,6 +21,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [graceful-stop](graceful-stop.md) | A replica keeps its role until the manager lets it exit. |
 | | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
+| | [old-disks](old-disks.md) | Which processes can expose a node on old disks, and when to ask them. |
 | | [manager-restart](manager-restart.md) | How long a starting manager waits, and how a manager moves. |
 | | [client-membership](client-membership.md) | How a client follows membership changes without its manager. |
 | Storage | [log-format](log-format.md) | One checksum per batch, in prewritten segments. |

@@ -46,14 +46,29 @@ Witnesses keep their proof, so a forced recovery must reach all of them, includi
 the failure entry would change a stored format, and could not accept a loss that is found after the entry. A marker entry
 does both with the existing format.
 
+## A reverted manager
+
+With the manager's directory reverted too, a surviving client still read old bytes on real processes: the cluster gave out ballot 2
+again, so no entry ended the client's LSN of that ballot. Two checks close this. An entry's `end_lsn` is itself a persisted LSN, so two
+different entries of one ballot contradict each other. And if the copy was taken while the cluster was stopped, the entries are equal, so
+each primary also sends a random id in its `Welcome`. A random value in the entry would be exact, but changes the stored logs.
+
 ## The cost of storing
 
 The file store rewrote the whole state, membership and failure log included, for each change. Small changes now go to a second
 mirrored file.
 
-MEASUREMENTS
+The figures are from 1,000 simulated nodes of one replica, all updated in turn.
+
+| | Bytes per write, to each of two copies | Writes in 10 s of load | Writes in 30 idle seconds |
+|---|---|---|---|
+| The whole state, with one failure entry per node | 112,267 | | |
+| The changes file | 12,073 | 10 | 0 |
+
+The first figure grows with the replica count and the failure log, and the second does not. Replicas still report once a second:
+faster reports would narrow the manager's window, but they are already its main idle cost (7% of a core at 1,000 nodes).
 
 ## Checkers
 
 `revert_node_disks` in the promise check gave history violations in 5 of 6 single-fault runs of 0.2.1: all three with three replicas, and
-two of three with one. SIMULATOR
+two of three with one.
