@@ -34,7 +34,7 @@ SharedClient::SharedClient(std::shared_ptr<LoopDriver> driver) : driver_(std::mo
 
 Status SharedClient::start_coordinator(const ClusterConfig& config, Duration timeout) {
   LoopDriver::Lock lock = driver_->lock();
-  auto network = create_client_network(driver_->get_loop(), config);
+  auto network = create_process_network(driver_->get_loop(), config, Credential::kClient);
   if (!network.ok()) return network.status();
   network_ = *std::move(network);
   driver_->get_loop().read_clock();

@@ -52,8 +52,13 @@ struct Settings {
   std::optional<uint32_t> in_memory_replica_count;
   std::optional<uint64_t> max_buffer_bytes;
   std::optional<bool> tls_resumption;
-  // False: clients connect directly even if a proxy runs on their host.
+  // False: processes connect directly even if a proxy runs on their host, and `up` starts none.
   bool use_proxy = true;
+  // The default is the port below the lowest one of the cluster.
+  std::optional<uint16_t> proxy_port;
+  // Above these rates, a proxy coalesces its output to other hosts and to local servers.
+  std::optional<uint32_t> proxy_packets_per_second;
+  std::optional<uint32_t> proxy_wake_ups_per_second;
 };
 
 inline bool is_size_setting(std::string_view key) {
@@ -75,6 +80,9 @@ void visit_settings(SettingsType& settings, Visitor visit) {
   visit("max_buffer_bytes", settings.max_buffer_bytes);
   visit("tls_resumption", settings.tls_resumption);
   visit("use_proxy", settings.use_proxy);
+  visit("proxy_port", settings.proxy_port);
+  visit("proxy_packets_per_second", settings.proxy_packets_per_second);
+  visit("proxy_wake_ups_per_second", settings.proxy_wake_ups_per_second);
 }
 
 struct ClusterConfig {

@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
+#include "config/address.h"
+
 namespace minitx {
 
 std::string ClusterProcess::get_name() const {
@@ -23,6 +27,17 @@ std::vector<ClusterProcess> list_processes(const ClusterConfig& config) {
     }
   }
   return processes;
+}
+
+uint16_t get_proxy_port(const ClusterConfig& config) {
+  if (config.settings.proxy_port) return *config.settings.proxy_port;
+  uint16_t lowest_port = UINT16_MAX;
+  for (const ClusterProcess& process : list_processes(config)) {
+    if (const auto address = split_address(process.address); address.ok()) {
+      lowest_port = std::min(lowest_port, address->port);
+    }
+  }
+  return lowest_port - 1;
 }
 
 }  // namespace minitx

@@ -25,4 +25,7 @@ struct ClusterProcess {
 // Returns the managers, then the replicas in node order.
 std::vector<ClusterProcess> list_processes(const ClusterConfig& config);
 
+// Returns the port at which the proxy of each server host accepts the links of other hosts.
+uint16_t get_proxy_port(const ClusterConfig& config);
+
 }  // namespace minitx

@@ -1,1 +1,1 @@
-minitx_add_module(proxy DEPENDS minitx_protocol minitx_runtime)
+minitx_add_module(proxy DEPENDS minitx_links minitx_runtime)

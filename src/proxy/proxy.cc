@@ -1,14 +1,12 @@
 #include "proxy/proxy.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
-#include <vector>
 
 #include "base/errors.h"
-#include "proxy/proxy_shard.h"
 #include "proxy/proxy_socket.h"
 #include "runtime/signal_watcher.h"
 #include "runtime/tcp_listener.h"
@@ -16,38 +14,10 @@
 namespace minitx {
 namespace {
 
-constexpr size_t kCoresPerThread = 2;
-
-struct ShardThread {
-  Status start_thread(const ClusterConfig& config) {
-    MINITX_ASSIGN_OR_RETURN(loop, EventLoop::create());
-    loop->enable_overload_handling();
-    MINITX_ASSIGN_OR_RETURN(shard, ProxyShard::create(*loop, config));
-    thread = std::thread([this] {
-      pthread_setname_np(pthread_self(), "minitx-proxy");
-      loop->run();
-    });
-    return {};
-  }
-
-  ~ShardThread() {
-    if (!thread.joinable()) return;
-    loop->post_task([this] { loop->stop(); });
-    thread.join();
-  }
-
-  std::unique_ptr<EventLoop> loop;
-  std::unique_ptr<ProxyShard> shard;
-  std::thread thread;
-};
-
-void assign_client(std::vector<ShardThread>& threads, FileDescriptor descriptor) {
-  std::vector<size_t> client_counts;
-  client_counts.reserve(threads.size());
-  for (const ShardThread& thread : threads)
-    client_counts.push_back(thread.shard->get_client_count());
-  threads[select_proxy_thread(client_counts)].shard->add_client(std::move(descriptor));
-}
+constexpr size_t kCoresPerThread = 4;
+constexpr size_t kMaxDefaultThreadCount = 8;
+// Every process of the host waits for the proxy, so it should not queue for a CPU behind them.
+constexpr int kNiceValue = -10;
 
 }  // namespace
 
@@ -61,26 +31,63 @@ size_t select_proxy_thread(std::span<const size_t> client_counts) {
 
 size_t get_default_proxy_thread_count() {
   return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1,
-                            kMaxProxyThreadCount);
+                            kMaxDefaultThreadCount);
+}
+
+StatusOr<std::unique_ptr<Proxy>> Proxy::start(EventLoop& loop, const ClusterConfig& config,
+                                              size_t thread_count) {
+  std::unique_ptr<Proxy> proxy(new Proxy(loop, config.settings));
+  const std::string cluster_path = find_credential_path(config, Credential::kCluster);
+  const bool serves_servers = cluster_path.empty() || access(cluster_path.c_str(), R_OK) == 0;
+  while (proxy->threads_.size() < thread_count) {
+    MINITX_ASSIGN_OR_RETURN(
+        proxy->threads_.emplace_back(),
+        RelayThread::start(config, serves_servers ? Credential::kCluster : Credential::kClient,
+                           proxy->pacers_));
+  }
+  // In descending order, because a server takes the first missing name for the end of the list. The
+  // name for clients comes last, so that it shows that the proxy is ready.
+  for (size_t index = serves_servers ? thread_count : 0; index-- > 0;) {
+    MINITX_RETURN_IF_ERROR(
+        proxy->add_listener(get_proxy_socket_name(config.cluster_id, index),
+                            [&thread = *proxy->threads_[index]](FileDescriptor socket) {
+                              thread.add_process(std::move(socket), TrafficClass::kServer);
+                            }));
+  }
+  MINITX_RETURN_IF_ERROR(proxy->add_listener(
+      get_proxy_socket_name(config.cluster_id), [&self = *proxy](FileDescriptor socket) {
+        self.threads_[select_proxy_thread(self.get_client_counts())]->add_process(
+            std::move(socket), TrafficClass::kClient);
+      }));
+  return proxy;
+}
+
+Status Proxy::add_listener(const std::string& socket_name,
+                           absl::AnyInvocable<void(FileDescriptor)> callback) {
+  MINITX_ASSIGN_OR_RETURN(FileDescriptor socket, create_proxy_listener(socket_name));
+  MINITX_ASSIGN_OR_RETURN(listeners_.emplace_back(),
+                          TcpListener::create(no_sockets_, std::move(socket), std::move(callback)));
+  return {};
+}
+
+std::vector<size_t> Proxy::get_client_counts() const {
+  std::vector<size_t> counts;
+  counts.reserve(threads_.size());
+  for (const auto& thread : threads_) counts.push_back(thread->get_client_count());
+  return counts;
 }
 
 Status run_proxy(const ClusterConfig& config, size_t thread_count) {
   raise_descriptor_limit();
+  // The threads inherit it. It fails without the privilege, which costs only latency under load.
+  setpriority(PRIO_PROCESS, 0, kNiceValue);
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   MINITX_ASSIGN_OR_RETURN(const auto signal_watcher,
                           SignalWatcher::create(*loop, {SIGTERM, SIGINT}, [&](int signal_number) {
                             spdlog::info("stopping on signal {}", signal_number);
                             loop->stop();
                           }));
-  std::vector<ShardThread> threads(thread_count);
-  for (ShardThread& thread : threads) MINITX_RETURN_IF_ERROR(thread.start_thread(config));
-  MINITX_ASSIGN_OR_RETURN(FileDescriptor socket, create_proxy_listener(config.cluster_id));
-  SocketSet no_connections(*loop, {});
-  MINITX_ASSIGN_OR_RETURN(
-      const auto listener,
-      TcpListener::create(no_connections, std::move(socket), [&](FileDescriptor descriptor) {
-        assign_client(threads, std::move(descriptor));
-      }));
+  MINITX_ASSIGN_OR_RETURN(const auto proxy, Proxy::start(*loop, config, thread_count));
   spdlog::info("started the proxy: pid={} cluster_id={:016x} thread_count={}", getpid(),
                config.cluster_id, thread_count);
   loop->run();

@@ -1,17 +1,18 @@
-// The process `minitx proxy`: carries the connections of a host's clients over one connection per
-// server. It keeps no state that matters; see docs/proxy.md.
+// The process `minitx proxy`: carries the connections of a host's clients and servers over a few
+// links to each other host. It keeps no state that matters; see docs/proxy.md.
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <span>
+#include <vector>
 
-#include "config/cluster_config.h"
-#include "minitx/status.h"
+#include "proxy/relay_thread.h"
 
 namespace minitx {
 
 inline constexpr size_t kMaxProxyThreadCount = 64;
-// Each thread has its own connections to the servers, and a busy connection needs fewer packets per
+// Each thread has its own links to the other hosts, and a busy link needs fewer packets per
 // message. So a thread takes this many clients before the next one takes any.
 inline constexpr size_t kMinClientsPerThread = 128;
 
@@ -20,7 +21,27 @@ size_t select_proxy_thread(std::span<const size_t> client_counts);
 
 size_t get_default_proxy_thread_count();
 
-// Serves until SIGTERM or SIGINT. Precondition: 1 <= thread_count <= kMaxProxyThreadCount.
+class Proxy {
+ public:
+  // Accepts processes on `loop`, which must outlive the proxy. Serves servers only if it can read
+  // the cluster credential. Precondition: 1 <= thread_count <= kMaxProxyThreadCount.
+  static StatusOr<std::unique_ptr<Proxy>> start(EventLoop& loop, const ClusterConfig& config,
+                                                size_t thread_count);
+
+  std::vector<size_t> get_client_counts() const;
+
+ private:
+  Proxy(EventLoop& loop, const Settings& settings) : pacers_(settings), no_sockets_(loop, {}) {}
+  Status add_listener(const std::string& socket_name,
+                      absl::AnyInvocable<void(FileDescriptor)> callback);
+
+  ProxyPacers pacers_;
+  std::vector<std::unique_ptr<RelayThread>> threads_;
+  SocketSet no_sockets_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+};
+
+// Serves until SIGTERM or SIGINT.
 Status run_proxy(const ClusterConfig& config, size_t thread_count);
 
 }  // namespace minitx

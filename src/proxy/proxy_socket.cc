@@ -25,22 +25,20 @@ FileDescriptor create_unix_socket() {
 }
 
 // Each of these users could already replace the certificate that the client trusts.
-bool is_trusted_user(const ClusterConfig& config, uid_t user_id) {
-  if (user_id == 0 || user_id == geteuid()) return true;
-  const std::string path = get_credential_path(config.credentials_directory, Credential::kClient);
+bool is_trusted_user(const std::string& credential_path, uid_t user_id) {
   struct stat file {};
-  return !config.credentials_directory.empty() && stat(path.c_str(), &file) == 0 &&
-         file.st_uid == user_id;
+  return user_id == 0 || user_id == geteuid() ||
+         (stat(credential_path.c_str(), &file) == 0 && file.st_uid == user_id);
 }
 
 }  // namespace
 
-std::string get_proxy_socket_name(ClusterId cluster_id) {
-  return fmt::format("@minitx-proxy-{:016x}", cluster_id);
+std::string get_proxy_socket_name(ClusterId cluster_id, std::optional<size_t> relay_index) {
+  return fmt::format("@minitx-proxy-{:016x}{}", cluster_id,
+                     relay_index ? fmt::format("-{}", *relay_index) : "");
 }
 
-StatusOr<FileDescriptor> create_proxy_listener(ClusterId cluster_id) {
-  const std::string name = get_proxy_socket_name(cluster_id);
+StatusOr<FileDescriptor> create_proxy_listener(const std::string& name) {
   const SocketAddress address = make_abstract_address(name);
   FileDescriptor descriptor = create_unix_socket();
   if (descriptor.is_open() && bind(descriptor.get(), address.get(), address.size) == 0 &&
@@ -52,8 +50,8 @@ StatusOr<FileDescriptor> create_proxy_listener(ClusterId cluster_id) {
                     "a proxy of this cluster is already running: socket={}", name);
 }
 
-StatusOr<ProxySocket> connect_to_proxy(const ClusterConfig& config) {
-  const std::string name = get_proxy_socket_name(config.cluster_id);
+StatusOr<ProxySocket> connect_to_proxy(const std::string& name,
+                                       const std::string& credential_path) {
   const SocketAddress address = make_abstract_address(name);
   ProxySocket socket{create_unix_socket()};
   socklen_t size = sizeof(socket.peer);
@@ -63,23 +61,22 @@ StatusOr<ProxySocket> connect_to_proxy(const ClusterConfig& config) {
     if (errno != ECONNREFUSED) return make_system_error("connect to", name);
     return make_error(StatusCode::kNotFound, "no proxy is running: socket={}", name);
   }
-  if (is_trusted_user(config, socket.peer.uid)) return socket;
+  if (is_trusted_user(credential_path, socket.peer.uid)) return socket;
   return make_error(StatusCode::kPermissionDenied,
                     "the proxy runs as an untrusted user: socket={} uid={}", name, socket.peer.uid);
 }
 
 std::optional<pid_t> find_proxy_process_id(const ClusterConfig& config) {
-  const StatusOr<ProxySocket> socket = connect_to_proxy(config);
+  const StatusOr<ProxySocket> socket = connect_to_proxy(
+      get_proxy_socket_name(config.cluster_id), find_credential_path(config, Credential::kClient));
   // The pid is 0 if the proxy is in another pid namespace.
   if (!socket.ok() || socket->peer.pid == 0) return std::nullopt;
   return socket->peer.pid;
 }
 
-StatusOr<Bytes> load_proxy_token(const ClusterConfig& config) {
-  if (config.credentials_directory.empty()) return Bytes();
-  MINITX_ASSIGN_OR_RETURN(Credentials credentials,
-                          load_credentials(config.credentials_directory, Credential::kClient));
-  return std::move(credentials.client_token);
+std::string find_credential_path(const ClusterConfig& config, Credential credential) {
+  const std::string& directory = config.credentials_directory;
+  return directory.empty() ? "" : get_credential_path(directory, credential);
 }
 
 }  // namespace minitx

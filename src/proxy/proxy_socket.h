@@ -1,7 +1,7 @@
-// The Unix socket at which the clients of one cluster find their host's proxy.
+// The Unix sockets at which the processes of one cluster find their host's proxy.
 //
-// The name is in the abstract namespace, so it needs no configuration, vanishes with the process,
-// and belongs to one network namespace. Any user can bind it, so a client checks the peer's user.
+// The names are in the abstract namespace, so they need no configuration, vanish with the process,
+// and belong to one network namespace. Any user can bind them, so a process checks the peer's user.
 #pragma once
 
 #include <sys/socket.h>
@@ -10,16 +10,18 @@
 #include <string>
 
 #include "config/cluster_config.h"
+#include "env/network.h"
 #include "minitx/status.h"
 #include "runtime/file_descriptor.h"
 
 namespace minitx {
 
-// Such as "@minitx-proxy-00c0ffee00c0ffee".
-std::string get_proxy_socket_name(ClusterId cluster_id);
+// Such as "@minitx-proxy-00c0ffee00c0ffee" for clients, whom the proxy assigns to a relay. A server
+// connects to every relay, at that name with the suffix "-0", "-1" and so on.
+std::string get_proxy_socket_name(ClusterId cluster_id, std::optional<size_t> relay_index = {});
 
 // Fails with kFailedPrecondition if another process listens there.
-StatusOr<FileDescriptor> create_proxy_listener(ClusterId cluster_id);
+StatusOr<FileDescriptor> create_proxy_listener(const std::string& name);
 
 struct ProxySocket {
   FileDescriptor descriptor;  // Connected and non-blocking.
@@ -27,14 +29,14 @@ struct ProxySocket {
 };
 
 // Never blocks, and succeeds even if the proxy is stopped. Fails with kNotFound if no process
-// listens, and with kPermissionDenied unless its user is root, this process's, or the owner of the
-// client credential file.
-StatusOr<ProxySocket> connect_to_proxy(const ClusterConfig& config);
+// listens, and with kPermissionDenied unless its user is root, this process's, or the owner of
+// `credential_path`, which may be empty.
+StatusOr<ProxySocket> connect_to_proxy(const std::string& name, const std::string& credential_path);
 
-// Returns std::nullopt if connect_to_proxy fails.
+// Returns an empty string without TLS.
+std::string find_credential_path(const ClusterConfig& config, Credential credential);
+
+// Returns std::nullopt if no trusted proxy runs.
 std::optional<pid_t> find_proxy_process_id(const ClusterConfig& config);
-
-// Returns the token with which a client proves itself to the proxy; empty without TLS.
-StatusOr<Bytes> load_proxy_token(const ClusterConfig& config);
 
 }  // namespace minitx

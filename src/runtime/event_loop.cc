@@ -91,18 +91,15 @@ void EventLoop::run_pass(Duration timeout) {
   do {
     is_in_pass_ = true;
     dispatch_events(remaining_events);
-    if (pacer_ && (has_backlog || !remaining_events.empty())) dispatch_prioritized_events();
+    if (max_dispatch_time_ && (has_backlog || !remaining_events.empty()))
+      dispatch_prioritized_events();
     timers_.run_expired_timers(time_);
     finish_pass();
   } while (!remaining_events.empty());
-  if (pacer_ && !has_unread_input_ && timers_.get_earliest_deadline() > time_ + kNextPassDelay) {
-    pacer_->delay_next_pass(last_pass_time_);
-  }
 }
 
-void EventLoop::enable_overload_handling(Duration max_pass_interval, const char* load_path) {
-  pacer_.emplace(max_pass_interval, load_path);
-  max_dispatch_time_ = 2 * max_pass_interval;
+void EventLoop::enable_overload_handling(Duration max_dispatch_time) {
+  max_dispatch_time_ = max_dispatch_time;
   priority_epoll_descriptor_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
   // A log write that a worker has finished would otherwise wait like a stalled one.
   control_epoll(priority_epoll_descriptor_.get(), EPOLL_CTL_ADD, wake_descriptor_.get(),
@@ -110,11 +107,12 @@ void EventLoop::enable_overload_handling(Duration max_pass_interval, const char*
 }
 
 void EventLoop::dispatch_events(std::span<const epoll_event>& events) {
-  const TimePoint start_time = events.size() > 1 && pacer_ ? read_clock() : time_;
+  const TimePoint start_time = events.size() > 1 && max_dispatch_time_ ? read_clock() : time_;
   while (!events.empty()) {
     dispatch_event(events.front().data.u64, events.front().events);
     events = events.subspan(1);
-    if (pacer_ && !events.empty() && read_clock() - start_time >= max_dispatch_time_) return;
+    if (max_dispatch_time_ && !events.empty() && read_clock() - start_time >= *max_dispatch_time_)
+      return;
   }
 }
 

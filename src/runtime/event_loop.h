@@ -22,7 +22,6 @@
 #include "env/scheduler.h"
 #include "minitx/status.h"
 #include "runtime/file_descriptor.h"
-#include "runtime/pass_pacer.h"
 #include "runtime/timer_queue.h"
 
 namespace minitx {
@@ -64,13 +63,13 @@ class EventLoop final : public Scheduler {
   // Makes the current or next call of run return after its pass.
   void stop();
   // For the only thread that uses the loop, before it creates a disk or a network. Enables
-  // prioritize_descriptor, and delays passes while the CPUs are oversubscribed. Events that take
-  // longer than twice `max_pass_interval` are split into several passes, because timers and output,
-  // and so heartbeats, wait for the end of a pass; see journal/failure-detection.md.
-  void enable_overload_handling(Duration max_pass_interval = kMaxPassInterval,
-                                const char* load_path = "/proc/loadavg");
+  // prioritize_descriptor. Events that take longer than `max_dispatch_time` are split into several
+  // passes, because timers and output, and so heartbeats, wait for the end of a pass; see
+  // journal/failure-detection.md.
+  void enable_overload_handling(Duration max_dispatch_time = 20ms);
   // Declares that this pass has left input unread, so a delay would not lengthen the next batch.
   void report_unread_input() { has_unread_input_ = true; }
+  bool has_unread_input() const { return has_unread_input_; }
 
   // `mutex` must outlive the loop.
   void set_mutex(std::mutex& mutex) { mutex_ = &mutex; }
@@ -130,8 +129,7 @@ class EventLoop final : public Scheduler {
   std::vector<Registration> registrations_;  // Indexed by descriptor.
   std::vector<OutputQueue*> output_queues_;
   TimerQueue timers_;
-  std::optional<PassPacer> pacer_;
-  Duration max_dispatch_time_{};
+  std::optional<Duration> max_dispatch_time_;
   TimePoint time_;
   TimePoint armed_deadline_ = TimePoint::max();
   TimePoint last_pass_time_;

@@ -1,9 +1,10 @@
 #include "runtime/socket.h"
 
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/errors.h"
@@ -29,17 +30,24 @@ constexpr std::array<SocketOption, 6> kSocketOptions = {{
     {IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000},
 }};
 
+constexpr std::array<SocketOption, 2> kLinkSocketOptions = {{
+    {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 << 10},
+    {SOL_SOCKET, SO_REUSEPORT, 1},
+}};
+
 // The kernel lowers it to net.core.somaxconn.
 constexpr int kListenBacklog = 65535;
 
-StatusOr<FileDescriptor> create_socket(const SocketAddress& address) {
+StatusOr<FileDescriptor> create_socket(const SocketAddress& address, SocketUse use) {
   FileDescriptor descriptor(
       socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_open()) return make_system_error("create", "a socket");
-  for (const SocketOption& option : kSocketOptions) {
-    if (setsockopt(descriptor.get(), option.level, option.name, &option.value, sizeof(int)) != 0) {
-      return make_system_error("set", "a socket option");
-    }
+  const auto set_option = [&](const SocketOption& option) {
+    return setsockopt(descriptor.get(), option.level, option.name, &option.value, sizeof(int)) == 0;
+  };
+  if (!std::ranges::all_of(kSocketOptions, set_option) ||
+      (use == SocketUse::kLink && !std::ranges::all_of(kLinkSocketOptions, set_option))) {
+    return make_system_error("set", "a socket option");
   }
   return descriptor;
 }
@@ -60,8 +68,8 @@ std::string format_endpoint(int descriptor, int (*get_name)(int, sockaddr*, sock
 
 }  // namespace
 
-StatusOr<FileDescriptor> create_listening_socket(const SocketAddress& address) {
-  auto descriptor = create_socket(address);
+StatusOr<FileDescriptor> create_listening_socket(const SocketAddress& address, SocketUse use) {
+  auto descriptor = create_socket(address, use);
   if (descriptor.ok() && (bind(descriptor->get(), address.get(), address.size) != 0 ||
                           listen(descriptor->get(), kListenBacklog) != 0)) {
     return make_system_error("listen", "on the socket");
@@ -69,8 +77,8 @@ StatusOr<FileDescriptor> create_listening_socket(const SocketAddress& address) {
   return descriptor;
 }
 
-StatusOr<FileDescriptor> create_connecting_socket(const SocketAddress& address) {
-  auto descriptor = create_socket(address);
+StatusOr<FileDescriptor> create_connecting_socket(const SocketAddress& address, SocketUse use) {
+  auto descriptor = create_socket(address, use);
   if (descriptor.ok() && connect(descriptor->get(), address.get(), address.size) != 0 &&
       errno != EINPROGRESS) {
     return make_system_error("connect", "the socket");
@@ -89,6 +97,14 @@ Status finish_connect(int descriptor) {
   }
   errno = error_number;
   return error_number == 0 ? Status() : make_system_error("connect", "the socket");
+}
+
+std::optional<Duration> find_min_round_trip_time(int descriptor) {
+  tcp_info info{.tcpi_min_rtt = UINT32_MAX};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  if (info.tcpi_min_rtt == UINT32_MAX) return std::nullopt;
+  return std::chrono::microseconds(info.tcpi_min_rtt);
 }
 
 std::string get_peer_address(int descriptor) { return format_endpoint(descriptor, getpeername); }

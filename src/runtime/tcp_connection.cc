@@ -12,6 +12,7 @@ namespace minitx {
 namespace {
 
 constexpr size_t kMaxVectorsPerWrite = 128;
+constexpr uint32_t kWritesPerRoundTripSample = 256;
 // Edge-triggered, which saves the kernel from polling each socket again in the next pass.
 constexpr uint32_t kReadEvents = EPOLLET | EPOLLIN | EPOLLRDHUP;
 constexpr uint32_t kWriteEvents = EPOLLET | EPOLLOUT;
@@ -51,22 +52,20 @@ std::string TcpConnection::get_peer_name() const {
   return is_accepted() ? get_peer_address(descriptor_.get()) : address_;
 }
 
-void TcpConnection::start_connect(const SocketAddress& address) {
+void TcpConnection::start_connect(const SocketAddress& address, SocketUse use) {
   if (is_closed()) return;
-  auto descriptor = create_connecting_socket(address);
+  auto descriptor = create_connecting_socket(address, use);
   if (!descriptor.ok()) return fail({StatusCode::kUnavailable, descriptor.status().message()});
   watch_socket(*std::move(descriptor), kWriteEvents);
-}
-
-void TcpConnection::adopt_socket(FileDescriptor descriptor) {
-  is_open_ = true;
-  watch_socket(std::move(descriptor), kReadEvents);
-  if (is_open_) start_stream();
 }
 
 void TcpConnection::write_output() {
   if (!is_write_blocked_) write_socket();
   update_events();
+  if (get_pacer() == nullptr || !is_open_ || write_count_++ % kWritesPerRoundTripSample != 0)
+    return;
+  if (const auto time = find_min_round_trip_time(descriptor_.get()))
+    get_pacer()->record_round_trip(*time);
 }
 
 void TcpConnection::close_transport() {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "runtime/address.h"
+#include "runtime/socket.h"
 #include "runtime/socket_set.h"
 #include "transport/framed_connection.h"
 
@@ -11,7 +11,7 @@ namespace minitx {
 
 class TcpConnection : public FramedConnection, private EventLoop::Watcher {
  public:
-  // An outgoing connection. Call start_connect, adopt_socket or fail next.
+  // An outgoing connection. Call start_connect or fail next.
   TcpConnection(SocketSet& set, std::string address);
   // An accepted connection.
   TcpConnection(SocketSet& set, FileDescriptor descriptor);
@@ -20,9 +20,7 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
   Credential get_peer_credential() const override { return Credential::kCluster; }
   std::string get_peer_name() const override;
 
-  void start_connect(const SocketAddress& address);
-  // `descriptor` is connected and non-blocking. It may be a Unix socket.
-  void adopt_socket(FileDescriptor descriptor);
+  void start_connect(const SocketAddress& address, SocketUse use);
 
  protected:
   // These four, and release_buffers, let a subclass transform the byte stream.
@@ -54,6 +52,7 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
 
   FileDescriptor descriptor_;
   uint32_t watched_events_ = 0;
+  uint32_t write_count_ = 0;
   bool is_open_;  // Connected and not closed.
   bool is_write_blocked_ = false;
   const std::string address_;  // Empty if accepted.

@@ -10,7 +10,6 @@
 #include "base/errors.h"
 #include "runtime/host_resolver.h"
 #include "runtime/socket.h"
-#include "runtime/stream_acceptor.h"
 #include "runtime/tcp_connection.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tls_connection.h"
@@ -29,15 +28,18 @@ class LinuxTcpNetwork final : public TcpNetwork {
         connections_(loop, options.limits),
         resolver_(loop) {}
 
-  std::unique_ptr<Connection> connect(const std::string& address,
-                                      ConnectionHandler& handler) override {
-    return open_connection(address, handler);
-  }
-
   SocketSet& get_socket_set() override { return connections_; }
 
-  std::unique_ptr<FramedConnection> open_connection(const std::string& address,
-                                                    ConnectionHandler& handler) override {
+  ByteView get_token() const override {
+    return tls_context_ ? tls_context_->get_token() : ByteView();
+  }
+
+  std::optional<Credential> check_token(ByteView token) const override {
+    return tls_context_ ? tls_context_->check_token(token) : Credential::kCluster;
+  }
+
+  std::unique_ptr<Connection> connect(const std::string& address,
+                                      ConnectionHandler& handler) override {
     auto connection = create_connection(address);
     connection->set_handler(handler);
     const auto parsed_address = check_address(address);
@@ -64,15 +66,6 @@ class LinuxTcpNetwork final : public TcpNetwork {
       return make_error(descriptor.status().code(), "{}: address={}", descriptor.status().message(),
                         address);
     }
-    if (options_.accepts_streams) {
-      return TcpListener::create(
-          connections_, *std::move(descriptor),
-          [this, shared_callback = std::make_shared<AcceptCallback>(std::move(callback))](
-              FileDescriptor accepted_descriptor) {
-            stream_acceptor_.add_connection(create_connection(std::move(accepted_descriptor)),
-                                            shared_callback);
-          });
-    }
     return TcpListener::create(
         connections_, *std::move(descriptor),
         [this, callback = std::move(callback)](FileDescriptor accepted_descriptor) mutable {
@@ -84,9 +77,16 @@ class LinuxTcpNetwork final : public TcpNetwork {
   // `origin` is an address or an accepted descriptor.
   template <typename Origin>
   std::unique_ptr<TcpConnection> create_connection(Origin origin) {
-    if (tls_context_ == nullptr)
-      return std::make_unique<TcpConnection>(connections_, std::move(origin));
-    return std::make_unique<TlsConnection>(*tls_context_, connections_, std::move(origin));
+    std::unique_ptr<TcpConnection> connection =
+        tls_context_
+            ? std::make_unique<TlsConnection>(*tls_context_, connections_, std::move(origin))
+            : std::make_unique<TcpConnection>(connections_, std::move(origin));
+    connection->set_pacer(options_.link_pacer);
+    return connection;
+  }
+
+  SocketUse get_socket_use() const {
+    return options_.link_pacer == nullptr ? SocketUse::kConnection : SocketUse::kLink;
   }
 
   StatusOr<HostAndPort> check_address(const std::string& address) const {
@@ -105,15 +105,15 @@ class LinuxTcpNetwork final : public TcpNetwork {
     }
     MINITX_ASSIGN_OR_RETURN(const auto parsed_address, check_address(address));
     MINITX_ASSIGN_OR_RETURN(const auto socket_address, resolve_address(parsed_address));
-    return create_listening_socket(socket_address);
+    return create_listening_socket(socket_address, get_socket_use());
   }
 
   void finish_lookup(ConnectionId connection_id, const StatusOr<SocketAddress>& socket_address) {
-    // Ids are never reused, so this is the connection that open_connection created.
+    // Ids are never reused, so this is the connection that connect created.
     auto* connection = static_cast<TcpConnection*>(connections_.find_connection(connection_id));
     if (connection == nullptr) return;
     if (socket_address.ok()) {
-      connection->start_connect(*socket_address);
+      connection->start_connect(*socket_address, get_socket_use());
     } else {
       connection->fail(socket_address.status());
     }
@@ -122,7 +122,6 @@ class LinuxTcpNetwork final : public TcpNetwork {
   std::unique_ptr<TlsContext> tls_context_;  // Null without TLS.
   const NetworkOptions options_;
   SocketSet connections_;
-  StreamAcceptor stream_acceptor_{connections_};
   HostResolver resolver_;
 };
 

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "env/network.h"
 #include "env/scheduler.h"
 #include "runtime/socket_set.h"
+#include "transport/output_pacer.h"
 
 namespace minitx {
 
@@ -21,17 +23,19 @@ struct NetworkOptions {
   ConnectionLimits limits;
   // Whether a server issues and accepts session tickets.
   bool tls_resumption = true;
-  // Whether listeners also accept the streams of proxies; see runtime/stream_acceptor.h.
-  bool accepts_streams = false;
+  // Set for a proxy's links between hosts. It paces every connection, the kernel queues few unsent
+  // bytes, and several networks can listen on one port. Must outlive the network.
+  OutputPacer* link_pacer = nullptr;
 };
 
-// Adds what the two ends of a proxy need.
+// Adds what a proxy and its processes need.
 class TcpNetwork : public Network {
  public:
   virtual SocketSet& get_socket_set() = 0;
-  // Like connect.
-  virtual std::unique_ptr<FramedConnection> open_connection(const std::string& address,
-                                                            ConnectionHandler& handler) = 0;
+  // Returns the proof of this process's credential; empty without TLS.
+  virtual ByteView get_token() const = 0;
+  // Returns what another process's token proves. Without TLS, any token proves kCluster.
+  virtual std::optional<Credential> check_token(ByteView token) const = 0;
 };
 
 // Fails if the credentials cannot be loaded. `loop` must outlive the network, and the network its

@@ -64,10 +64,7 @@ bool TlsConnection::finish_handshake_step(const Status& status) {
 
   is_handshake_finished_ = true;
   if (!is_accepted()) {
-    const Credentials& credentials = context_.get_credentials();
-    const StatusOr<size_t> size = stream_->encrypt_record(
-        credentials.cluster_token.empty() ? credentials.client_token : credentials.cluster_token,
-        wire_queue_);
+    const StatusOr<size_t> size = stream_->encrypt_record(context_.get_token(), wire_queue_);
     if (!size.ok()) {
       fail(size.status());
       return false;
@@ -120,13 +117,9 @@ void TlsConnection::finish_worker_step(const Status& status) {
 }
 
 Status TlsConnection::check_token(ByteView token) {
-  if (is_same_token(token, context_.get_credentials().cluster_token)) {
-    peer_credential_ = Credential::kCluster;
-  } else if (is_same_token(token, context_.get_credentials().client_token)) {
-    peer_credential_ = Credential::kClient;
-  } else {
+  peer_credential_ = context_.check_token(token);
+  if (!peer_credential_)
     return {StatusCode::kPermissionDenied, "the peer presented an unknown token"};
-  }
   schedule_flush();
   return {};
 }

@@ -34,6 +34,17 @@ TlsContext::TlsContext(EventLoop& loop, Credentials credentials, bool is_resumpt
   if (is_resumption_enabled) SSL_CTX_sess_set_new_cb(ssl_context_.get(), store_ticket);
 }
 
+ByteView TlsContext::get_token() const {
+  return credentials_.cluster_token.empty() ? credentials_.client_token
+                                            : credentials_.cluster_token;
+}
+
+std::optional<Credential> TlsContext::check_token(ByteView token) const {
+  if (is_same_token(token, credentials_.cluster_token)) return Credential::kCluster;
+  if (is_same_token(token, credentials_.client_token)) return Credential::kClient;
+  return std::nullopt;
+}
+
 std::shared_ptr<TlsStream> TlsContext::create_stream(bool is_accepted) const {
   return is_accepted ? std::make_shared<TlsStream>(ssl_context_.get())
                      : std::make_shared<TlsStream>(ssl_context_.get(), ticket_.get());

@@ -1,6 +1,8 @@
 // What the TLS connections of one network share: credentials, a ticket and the handshake threads.
 #pragma once
 
+#include <optional>
+
 #include "runtime/credentials.h"
 #include "runtime/tls_stream.h"
 #include "runtime/worker_pool.h"
@@ -11,7 +13,10 @@ class TlsContext {
  public:
   TlsContext(EventLoop& loop, Credentials credentials, bool is_resumption_enabled);
 
-  const Credentials& get_credentials() const { return credentials_; }
+  // Returns the proof of this process's credential.
+  ByteView get_token() const;
+  // Returns what a peer's token proves.
+  std::optional<Credential> check_token(ByteView token) const;
   std::shared_ptr<TlsStream> create_stream(bool is_accepted) const;
   // Its contents last until the next record is decrypted.
   TlsStream::RecordBuffer get_record_buffer() {

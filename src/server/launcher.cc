@@ -14,10 +14,12 @@
 #include <deque>
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "base/errors.h"
 #include "config/files.h"
 #include "config/units.h"
+#include "proxy/proxy_socket.h"
 #include "runtime/tcp_network.h"
 #include "server/process_lock.h"
 
@@ -29,24 +31,18 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kQuotedLogLineCount = 3;
 constexpr size_t kMaxReportedFailureCount = 5;
 constexpr Duration kKillTimeout = 30s;
+constexpr Duration kProxyStartTimeout = 10s;
+constexpr Duration kProxyPollInterval = 5ms;
 
-std::string get_log_path(const ClusterProcess& process) { return process.data_directory + ".log"; }
-
-std::vector<std::string> build_arguments(const std::string& cluster_file,
-                                         const ClusterProcess& process) {
-  const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
+std::vector<std::string> build_arguments(const ClusterProcess& process) {
   const std::string index = std::to_string(process.index);
-  if (process.is_manager()) {
-    return {executable,  "manager", "--cluster",  cluster_file,
-            "--manager", index,     "--log-file", get_log_path(process)};
-  }
-  const std::string node_id = std::to_string(*process.node_id);
-  return {executable, "node",      "--cluster", cluster_file, "--node",
-          node_id,    "--replica", index,       "--log-file", get_log_path(process)};
+  if (process.is_manager()) return {"manager", "--manager", index};
+  return {"node", "--node", std::to_string(*process.node_id), "--replica", index};
 }
 
-std::string describe_exit(const ClusterProcess& process, int wait_status, uint64_t log_offset) {
-  std::ifstream log(get_log_path(process), std::ios::ate);
+std::string describe_exit(const std::string& name, const std::string& log_path, int wait_status,
+                          uint64_t log_offset) {
+  std::ifstream log(log_path, std::ios::ate);
   const auto start_offset = static_cast<std::streamoff>(log_offset);
   const bool was_rotated = log.tellg() < start_offset;
   log.seekg(was_rotated ? 0 : start_offset);
@@ -58,8 +54,7 @@ std::string describe_exit(const ClusterProcess& process, int wait_status, uint64
   const std::string cause = WIFSIGNALED(wait_status)
                                 ? fmt::format("received SIG{}", sigabbrev_np(WTERMSIG(wait_status)))
                                 : fmt::format("exited with code {}", WEXITSTATUS(wait_status));
-  return fmt::format("{} {}; {} ends with:\n  {}", process.get_name(), cause, get_log_path(process),
-                     fmt::join(lines, "\n  "));
+  return fmt::format("{} {}; {} ends with:\n  {}", name, cause, log_path, fmt::join(lines, "\n  "));
 }
 
 // Succeeds if the process has already exited.
@@ -74,25 +69,68 @@ bool wait_for_exit(const FileDescriptor& process, Clock::time_point deadline) {
   return poll(&request, 1, std::clamp<int64_t>(timeout.count(), 0, INT32_MAX)) == 1;
 }
 
+// Names and pidfds.
+using Targets = std::vector<std::pair<std::string, FileDescriptor>>;
+
+StatusOr<size_t> stop_targets(const Targets& targets, int signal_number, Duration timeout) {
+  for (const auto& [name, descriptor] : targets) {
+    // A paused process handles the signal only after SIGCONT.
+    if (!send_signal(descriptor, signal_number) || !send_signal(descriptor, SIGCONT)) {
+      return make_system_error("signal", name);
+    }
+  }
+  const Clock::time_point deadline = Clock::now() + timeout;
+  std::vector<std::string> killed_names;
+  for (const auto& [name, descriptor] : targets) {
+    if (wait_for_exit(descriptor, deadline)) continue;
+    send_signal(descriptor, SIGKILL);
+    wait_for_exit(descriptor, deadline + kKillTimeout);
+    killed_names.push_back(name);
+  }
+  if (killed_names.empty()) return targets.size();
+  return make_error(StatusCode::kTimeout, "sent SIGKILL after timeout={} to {}",
+                    format_duration(timeout), fmt::join(killed_names, ", "));
+}
+
 }  // namespace
 
-ProcessLauncher::ProcessLauncher(std::string cluster_file,
+ProcessLauncher::ProcessLauncher(std::string cluster_file, const ClusterConfig& config,
                                  std::span<const ClusterProcess> processes)
-    : cluster_file_(std::move(cluster_file)) {
-  for (const ClusterProcess& process : processes) children_.push_back({process});
+    : cluster_file_(std::move(cluster_file)),
+      config_(config),
+      processes_(processes.begin(), processes.end()),
+      proxy_{"the proxy",
+             get_parent_directory(processes.front().data_directory) + "/proxy.log",
+             {"proxy"}} {
+  for (const ClusterProcess& process : processes) {
+    children_.push_back(
+        {process.get_name(), process.data_directory + ".log", build_arguments(process)});
+  }
 }
 
 Status ProcessLauncher::start_stopped_processes() {
-  for (Child& child : children_) {
-    if (child.pid == 0 && !find_process_id(child.process)) {
-      MINITX_RETURN_IF_ERROR(spawn_child(child));
+  if (config_.settings.use_proxy && proxy_.pid == 0) MINITX_RETURN_IF_ERROR(start_proxy());
+  for (size_t index = 0; index < children_.size(); ++index) {
+    if (children_[index].pid == 0 && !find_process_id(processes_[index])) {
+      MINITX_RETURN_IF_ERROR(spawn_child(children_[index]));
     }
   }
   return {};
 }
 
+// Servers that started before the proxy would open direct connections, and replace them later.
+Status ProcessLauncher::start_proxy() {
+  const Clock::time_point deadline = Clock::now() + kProxyStartTimeout;
+  while (!find_proxy_process_id(config_) && proxy_.failure.empty() && Clock::now() < deadline) {
+    if (proxy_.pid == 0) MINITX_RETURN_IF_ERROR(spawn_child(proxy_));
+    std::this_thread::sleep_for(kProxyPollInterval);
+    check_child(proxy_);
+  }
+  return {};
+}
+
 Status ProcessLauncher::spawn_child(Child& child) const {
-  const std::string log_path = get_log_path(child.process);
+  const std::string& log_path = child.log_path;
   MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(log_path)));
   const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!log.is_open()) return make_system_error("open", log_path);
@@ -112,22 +150,33 @@ Status ProcessLauncher::spawn_child(Child& child) const {
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
 
-  std::vector<std::string> arguments = build_arguments(cluster_file_, child.process);
+  std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"),
+                                        child.arguments.front(), "--cluster", cluster_file_};
+  arguments.insert(arguments.end(), child.arguments.begin() + 1, child.arguments.end());
+  arguments.insert(arguments.end(), {"--log-file", log_path});
   std::vector<char*> pointers(arguments.size() + 1);
   std::transform(arguments.begin(), arguments.end(), pointers.begin(),
                  [](std::string& argument) { return argument.data(); });
   errno = posix_spawn(&child.pid, pointers[0], &actions, &attributes, pointers.data(), environ);
-  return errno == 0 ? Status() : make_system_error("start", child.process.get_name());
+  return errno == 0 ? Status() : make_system_error("start", child.name);
+}
+
+void ProcessLauncher::check_child(Child& child) {
+  int wait_status = 0;
+  if (child.pid != 0 && child.failure.empty() && waitpid(child.pid, &wait_status, WNOHANG) > 0) {
+    child.failure = describe_exit(child.name, child.log_path, wait_status, child.log_offset);
+  }
 }
 
 Status ProcessLauncher::check_started_processes() {
   std::vector<std::string> failures;
   for (Child& child : children_) {
-    int wait_status = 0;
-    if (child.pid != 0 && child.failure.empty() && waitpid(child.pid, &wait_status, WNOHANG) > 0) {
-      child.failure = describe_exit(child.process, wait_status, child.log_offset);
-    }
+    check_child(child);
     if (!child.failure.empty()) failures.push_back(child.failure);
+  }
+  // Another command may have started a proxy at the same time.
+  if (failures.empty() && !proxy_.failure.empty() && !find_proxy_process_id(config_)) {
+    return {StatusCode::kUnavailable, proxy_.failure};
   }
   if (failures.empty()) return {};
   const size_t failure_count = failures.size();
@@ -143,8 +192,8 @@ size_t ProcessLauncher::get_started_count() const {
 
 std::vector<ClusterProcess> ProcessLauncher::get_remaining_processes() const {
   std::vector<ClusterProcess> processes;
-  for (const Child& child : children_) {
-    if (child.failure.empty()) processes.push_back(child.process);
+  for (size_t index = 0; index < children_.size(); ++index) {
+    if (children_[index].failure.empty()) processes.push_back(processes_[index]);
   }
   return processes;
 }
@@ -152,28 +201,22 @@ std::vector<ClusterProcess> ProcessLauncher::get_remaining_processes() const {
 StatusOr<size_t> stop_processes(std::span<const ClusterProcess> processes, int signal_number,
                                 Duration timeout) {
   raise_descriptor_limit();
-  std::vector<std::pair<std::string, FileDescriptor>> targets;
+  Targets targets;
   for (const ClusterProcess& process : processes) {
     MINITX_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_process(process));
     if (descriptor.is_open()) targets.emplace_back(process.get_name(), std::move(descriptor));
   }
-  for (const auto& [name, descriptor] : targets) {
-    // A paused process handles the signal only after SIGCONT.
-    if (!send_signal(descriptor, signal_number) || !send_signal(descriptor, SIGCONT)) {
-      return make_system_error("signal", name);
-    }
-  }
-  const Clock::time_point deadline = Clock::now() + timeout;
-  std::vector<std::string> killed_names;
-  for (const auto& [name, descriptor] : targets) {
-    if (wait_for_exit(descriptor, deadline)) continue;
-    send_signal(descriptor, SIGKILL);
-    wait_for_exit(descriptor, deadline + kKillTimeout);
-    killed_names.push_back(name);
-  }
-  if (killed_names.empty()) return targets.size();
-  return make_error(StatusCode::kTimeout, "sent SIGKILL after timeout={} to {}",
-                    format_duration(timeout), fmt::join(killed_names, ", "));
+  return stop_targets(targets, signal_number, timeout);
+}
+
+Status stop_proxy(const ClusterConfig& config, int signal_number, Duration timeout) {
+  const std::optional<pid_t> pid = find_proxy_process_id(config);
+  if (!pid) return {};
+  Targets targets;
+  targets.emplace_back("the proxy", static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));
+  // The pid may have been reused before the descriptor was opened.
+  if (!targets[0].second.is_open() || find_proxy_process_id(config) != pid) return {};
+  return stop_targets(targets, signal_number, timeout).status();
 }
 
 }  // namespace minitx

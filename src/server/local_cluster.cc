@@ -8,6 +8,7 @@
 #include "administration/health.h"
 #include "config/units.h"
 #include "server/launcher.h"
+#include "server/process_lock.h"
 #include "server/server.h"
 
 namespace minitx {
@@ -146,7 +147,7 @@ StatusOr<size_t> start_local_processes(const std::string& cluster_file, const Cl
                                        std::span<const ClusterProcess> processes,
                                        Duration timeout) {
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
-  ProcessLauncher launcher(cluster_file, processes);
+  ProcessLauncher launcher(cluster_file, config, processes);
   StartMonitor monitor(*client);
   const Clock::time_point deadline = Clock::now() + timeout;
   Clock::time_point progress_time = Clock::now() + kProgressInterval;
@@ -186,6 +187,11 @@ StatusOr<size_t> stop_local_processes(const ClusterConfig& config,
   const StatusOr<size_t> first_count = stop_processes(first_group, signal_number, timeout);
   MINITX_ASSIGN_OR_RETURN(const size_t second_count,
                           stop_processes(second_group, signal_number, timeout));
+  if (std::ranges::none_of(list_processes(config), [](const ClusterProcess& process) {
+        return find_process_id(process).has_value();
+      })) {
+    MINITX_RETURN_IF_ERROR(stop_proxy(config, signal_number, timeout));
+  }
   MINITX_RETURN_IF_ERROR(first_count.status());
   return *first_count + second_count;
 }

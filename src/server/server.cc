@@ -10,10 +10,10 @@
 #include "etcd/etcd_state_store.h"
 #include "manager/file_state_store.h"
 #include "manager/manager.h"
+#include "proxy/proxy_network.h"
 #include "replica/replica.h"
 #include "runtime/linux_disk.h"
 #include "runtime/signal_watcher.h"
-#include "runtime/tcp_network.h"
 #include "server/heap_trimmer.h"
 #include "server/process_lock.h"
 
@@ -21,16 +21,6 @@ namespace minitx {
 namespace {
 
 constexpr size_t kFormatBatchSize = 32;
-
-NetworkOptions get_network_options(const ClusterConfig& config) {
-  NetworkOptions options{.credentials_directory = config.credentials_directory,
-                         .credential = Credential::kCluster,
-                         .accepts_streams = true};
-  options.limits.max_buffer_bytes =
-      config.settings.max_buffer_bytes.value_or(options.limits.max_buffer_bytes);
-  options.tls_resumption = config.settings.tls_resumption.value_or(options.tls_resumption);
-  return options;
-}
 
 ReplicaOptions get_replica_options(const Settings& settings) {
   ReplicaOptions options;
@@ -53,14 +43,6 @@ ReplicaOptions get_replica_options(const Settings& settings) {
   return options;
 }
 
-// A heartbeat and its answer wait for several passes. Longer ones cause needless failovers.
-Duration get_max_pass_interval(const ClusterConfig& config, const ClusterProcess& process) {
-  constexpr int kMinPassesPerHeartbeat = 5;
-  if (process.node_id && config.nodes[*process.node_id].replicas.size() == 1)
-    return kMaxPassInterval;
-  return get_replica_options(config.settings).heartbeat_interval / kMinPassesPerHeartbeat;
-}
-
 class Server {
  public:
   Server(const ClusterConfig& config, const ClusterProcess& process)
@@ -69,7 +51,7 @@ class Server {
   Status run() {
     raise_descriptor_limit();
     MINITX_ASSIGN_OR_RETURN(loop_, EventLoop::create());
-    loop_->enable_overload_handling(get_max_pass_interval(config_, process_));
+    loop_->enable_overload_handling();
     const HeapTrimmer heap_trimmer(*loop_);
     MINITX_ASSIGN_OR_RETURN(signal_watcher_,
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
@@ -77,9 +59,8 @@ class Server {
     MINITX_ASSIGN_OR_RETURN(lock_, acquire_process_lock(process_));
     MINITX_ASSIGN_OR_RETURN(disk_,
                             open_disk(*loop_, process_.data_directory, OpenMode::kCreateIfMissing));
-    MINITX_ASSIGN_OR_RETURN(network_, create_tcp_network(*loop_, get_network_options(config_)));
-    for (const ClusterProcess& peer : list_processes(config_))
-      network_->prepare_route(peer.address);
+    MINITX_ASSIGN_OR_RETURN(network_,
+                            create_process_network(*loop_, config_, Credential::kCluster));
     MINITX_RETURN_IF_ERROR(process_.is_manager() ? start_manager() : start_replica());
     spdlog::info("started {}: pid={} cluster_id={:016x} data_directory={}", process_.get_name(),
                  getpid(), config_.cluster_id, process_.data_directory);

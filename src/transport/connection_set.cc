@@ -66,10 +66,18 @@ void ConnectionSet::request_flush() {
 }
 
 void ConnectionSet::flush_connections() {
-  // Flushing calls no handler, and adds only to the lists of later phases.
+  TimePoint next_write_time = TimePoint::max();
+  // Flushing calls no handler, and writes to no other connection of this set.
   for (std::vector<FramedConnection*>& flush_list : flush_lists_) {
-    for (FramedConnection* connection : flush_list) connection->flush_output();
-    flush_list.clear();
+    std::erase_if(flush_list, [&](FramedConnection* connection) {
+      const std::optional<TimePoint> write_time = connection->flush_output();
+      if (write_time) next_write_time = std::min(next_write_time, *write_time);
+      return !write_time;
+    });
+  }
+  if (next_write_time != TimePoint::max() &&
+      (!pacing_timer_.is_pending() || next_write_time < pacing_timer_.get_deadline())) {
+    pacing_timer_.start_at(next_write_time, [this] { request_flush(); });
   }
   schedule_cache_expiry();
   if ((!input_waiter_ids_.empty() && has_input_memory()) ||

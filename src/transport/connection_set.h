@@ -18,9 +18,9 @@ class FramedConnection;
 
 using ConnectionId = uint64_t;  // Ascends with the time of creation.
 
-// The order of the output at the end of a pass. Streams write into other connections. Outgoing
+// The order of the output at the end of a pass. Outgoing
 // connections precede accepted ones, so a primary's followers work while it answers its clients.
-enum class FlushPhase : uint8_t { kStream, kOutgoing, kAccepted };
+enum class FlushPhase : uint8_t { kOutgoing, kAccepted };
 
 // The limit of the first message that an accepted connection receives.
 inline constexpr size_t kMaxFirstMessageBytes = size_t{64} << 10;
@@ -106,6 +106,7 @@ class ConnectionSet {
   Scheduler& scheduler_;
   const ConnectionLimits limits_;
   Timer flush_timer_{scheduler_};
+  Timer pacing_timer_{scheduler_};
   ChunkPool chunk_pool_;
   Timer cache_timer_{scheduler_};
   size_t frame_bytes_ = 0;
@@ -115,7 +116,7 @@ class ConnectionSet {
   std::vector<ConnectionId> drained_ids_;
   Timer resumption_timer_{scheduler_};
   Timer stall_timer_{scheduler_};
-  std::array<std::vector<FramedConnection*>, 3> flush_lists_;  // Indexed by FlushPhase.
+  std::array<std::vector<FramedConnection*>, 2> flush_lists_;  // Indexed by FlushPhase.
   absl::btree_map<ConnectionId, FramedConnection*> connections_;
   absl::btree_set<ConnectionId> unidentified_ids_;
   ConnectionId next_connection_id_ = 0;

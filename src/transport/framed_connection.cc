@@ -36,7 +36,12 @@ char* FramedConnection::append_message(size_t size) {
                     get_queued_bytes(), size, limit));
   }
   set_.enforce_memory_limit();
-  return append_without_limits(size);
+  if (is_closed_) send_queue_.clear();
+  schedule_flush();
+  char* frame = send_queue_.append_bytes(sizeof(FrameLength) + size);
+  const auto length = static_cast<FrameLength>(size);
+  std::memcpy(frame, &length, sizeof(length));
+  return frame + sizeof(length);
 }
 
 bool FramedConnection::check_send_capacity(size_t message_bytes, size_t max_queued_bytes) {
@@ -83,15 +88,6 @@ bool FramedConnection::check_for_stall() {
   return (awaits_input && !had_input_progress) || (awaits_output && !had_output_progress);
 }
 
-char* FramedConnection::append_without_limits(size_t size) {
-  if (is_closed_) send_queue_.clear();
-  schedule_flush();
-  char* frame = send_queue_.append_bytes(sizeof(FrameLength) + size);
-  const auto length = static_cast<FrameLength>(size);
-  std::memcpy(frame, &length, sizeof(length));
-  return frame + sizeof(length);
-}
-
 void FramedConnection::fail(const Status& reason) {
   if (is_closed_) return;
   Status status = make_error(reason.code(), "{}: address={}", reason.message(), get_peer_name());
@@ -101,13 +97,19 @@ void FramedConnection::fail(const Status& reason) {
       TimePoint::min(), [this, status = std::move(status)] { handler_->handle_close(status); });
 }
 
-void FramedConnection::flush_output() {
+std::optional<TimePoint> FramedConnection::flush_output() {
+  if (pacer_ != nullptr && !is_closed_ && get_queued_bytes() < OutputPacer::kMaxHeldBytes) {
+    const TimePoint now = set_.get_scheduler().get_time();
+    if (now < next_write_time_) return next_write_time_;
+    next_write_time_ = pacer_->record_write(now);
+  }
   is_flush_scheduled_ = false;
   if (is_closed_) {
     send_queue_.clear();
   } else {
     write_output();
   }
+  return std::nullopt;
 }
 
 void FramedConnection::release_buffers() {

@@ -2,11 +2,13 @@
 // messages, the send queue, the limits of the ConnectionSet, and the report of a failure.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "env/network.h"
 #include "transport/connection_set.h"
 #include "transport/frame_reader.h"
+#include "transport/output_pacer.h"
 
 namespace minitx {
 
@@ -19,13 +21,13 @@ class FramedConnection : public Connection {
   size_t get_queued_bytes() const override { return send_queue_.get_size(); }
   bool check_send_capacity(size_t message_bytes, size_t max_queued_bytes) final;
 
-  // Like append_message, but closes no connection. The caller bounds the queue, and only
-  // max_buffer_bytes applies to it, after the next read.
-  char* append_without_limits(size_t size);
+  // `pacer` must outlive the connection.
+  void set_pacer(OutputPacer* pacer) { pacer_ = pacer; }
   // Closes the transport and frees the buffers now, and calls handle_close at the end of the pass.
   void fail(const Status& reason);
-  // Only ConnectionSet calls this. It calls no handler.
-  void flush_output();
+  // Only ConnectionSet calls this. It calls no handler. Returns a time if the pacer holds the
+  // output until then.
+  std::optional<TimePoint> flush_output();
   // These two are also for ConnectionSet.
   // Reserves the memory for the message that paused the input, and continues to read.
   void admit_input();
@@ -57,6 +59,7 @@ class FramedConnection : public Connection {
   virtual void resume_input() = 0;
 
   ConnectionSet& get_set() { return set_; }
+  OutputPacer* get_pacer() const { return pacer_; }
   ByteQueue& get_send_queue() { return send_queue_; }
   void start_handshake_timer();
   void finish_handshake();
@@ -95,6 +98,8 @@ class FramedConnection : public Connection {
   uint32_t reserved_input_bytes_ = 0;
   FrameReader frame_reader_;
   ByteQueue send_queue_;
+  OutputPacer* pacer_ = nullptr;
+  TimePoint next_write_time_;
 
   const ConnectionId id_;
   Scheduler::TimerId timer_id_ = 0;  // The handshake timeout, or the call of handle_close.

@@ -5,8 +5,10 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -107,6 +109,16 @@ class LocalCluster:
 
     def run_json(self, *arguments, **options):
         return json.loads(self.run(*arguments, "--json", **options).stdout)
+
+    def get_proxy_socket_name(self):
+        return f"minitx-proxy-{tomllib.loads(self.cluster_file.read_text())['cluster_id']}"
+
+    def find_proxy_pid(self):
+        """Returns None if no proxy runs."""
+        with socket.socket(socket.AF_UNIX) as peer:
+            if peer.connect_ex("\0" + self.get_proxy_socket_name()) != 0:
+                return None
+            return peer.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
 
     def get_status(self):
         return self.run_json("status", check=False)

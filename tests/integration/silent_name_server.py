@@ -40,6 +40,8 @@ def check_failover(cluster, hosts_file):
 
 
 def check_connect_timeout(cluster):
+    # The proxy still knows the addresses.
+    cluster.add_settings("use_proxy = false")
     start_time = time.monotonic()
     try:
         minitx.connect(cluster.cluster_file, timeout=0.2)

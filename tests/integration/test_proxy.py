@@ -7,12 +7,13 @@ import signal
 import socket
 import subprocess
 import sys
-import tomllib
 from pathlib import Path
 
 import pytest
 from counter_load import CounterLoad
-from local_cluster import MINITX, kill_process, run_in_background, run_minitx, wait_until
+from local_cluster import (
+    MINITX, kill_process, list_pids, run_in_background, run_minitx, wait_until,
+)
 from loopback_hosts import reserve_hosts
 
 import minitx
@@ -21,26 +22,35 @@ from promises.network import has_unix_listener
 NOBODY_USER_ID = 65534
 
 
-def get_socket_name(cluster):
-    cluster_id = tomllib.loads(cluster.cluster_file.read_text())["cluster_id"]
-    return f"minitx-proxy-{cluster_id}"
-
-
-def count_own_tcp_sockets():
+def count_tcp_sockets(pid="self"):
     socket_count = 0
-    for link in Path("/proc/self/fd").iterdir():
+    for link in Path(f"/proc/{pid}/fd").iterdir():
         # Only an open socket has this attribute.
         with contextlib.suppress(OSError):
             socket_count += os.getxattr(link, "system.sockprotoname").startswith(b"TCP")
     return socket_count
 
 
+def is_every_server_routed(cluster):
+    """A server then has no TCP socket but its listener."""
+    pids = list_pids(cluster.get_status())
+    return all(pid and count_tcp_sockets(pid) == 1 and count_rings(pid) > 0 for pid in pids)
+
+
+def count_rings(pid):
+    return Path(f"/proc/{pid}/maps").read_text().count("minitx-rings")
+
+
 @contextlib.contextmanager
 def run_proxy(cluster):
+    """Replaces the proxy that `minitx up` has started."""
+    if pid := cluster.find_proxy_pid():
+        kill_process(pid)
     command = [MINITX, "proxy", "--cluster", cluster.directory, "--threads", 2]
     with run_in_background(*command) as proxy:
-        name = get_socket_name(cluster)
+        name = cluster.get_proxy_socket_name()
         wait_until(lambda: has_unix_listener(proxy.pid, name), "the proxy's socket")
+        wait_until(lambda: is_every_server_routed(cluster), "the servers' move to the proxy")
         yield proxy
 
 
@@ -55,12 +65,12 @@ def tls_cluster(allocate_cluster):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
 def test_clients_continue_directly_when_the_proxy_fails(tls_cluster, signal_number):
-    initial_socket_count = count_own_tcp_sockets()
+    initial_socket_count = count_tcp_sockets()
     with run_proxy(tls_cluster) as proxy, CounterLoad(tls_cluster) as load:
         load.wait_for_commits()
-        assert count_own_tcp_sockets() <= initial_socket_count
+        assert count_tcp_sockets() <= initial_socket_count
         proxy.send_signal(signal_number)
-        wait_until(lambda: count_own_tcp_sockets() >= initial_socket_count + 3, "direct sockets")
+        wait_until(lambda: count_tcp_sockets() >= initial_socket_count + 3, "direct sockets")
         load.wait_for_commits()
         # A resumed proxy delivers old requests, which must not commit again.
         proxy.send_signal(signal.SIGCONT)
@@ -69,16 +79,26 @@ def test_clients_continue_directly_when_the_proxy_fails(tls_cluster, signal_numb
             assert proxy.wait(timeout=60) == 0
 
 
+def test_up_starts_the_proxy_and_down_stops_it_with_the_last_server(tls_cluster):
+    pid = tls_cluster.find_proxy_pid()
+    wait_until(lambda: is_every_server_routed(tls_cluster), "only streams between the servers")
+    tls_cluster.stop("--node", 0)
+    tls_cluster.start()
+    assert tls_cluster.find_proxy_pid() == pid is not None
+    tls_cluster.stop()
+    assert tls_cluster.find_proxy_pid() is None
+
+
 def test_clients_return_to_a_restarted_proxy(tls_cluster):
-    initial_socket_count = count_own_tcp_sockets()
+    initial_socket_count = count_tcp_sockets()
     with run_proxy(tls_cluster) as proxy, CounterLoad(tls_cluster) as load:
         load.wait_for_commits()
         kill_process(proxy.pid)
-        wait_until(lambda: count_own_tcp_sockets() >= initial_socket_count + 3, "direct sockets")
+        wait_until(lambda: count_tcp_sockets() >= initial_socket_count + 3, "direct sockets")
         with run_proxy(tls_cluster):
-            wait_until(lambda: count_own_tcp_sockets() <= initial_socket_count, "the return")
+            wait_until(lambda: count_tcp_sockets() <= initial_socket_count, "the return")
             load.wait_for_commits()
-            assert count_own_tcp_sockets() <= initial_socket_count
+            assert count_tcp_sockets() <= initial_socket_count
 
 
 def test_new_client_connects_although_the_proxy_is_stopped(start_cluster):
@@ -91,14 +111,14 @@ def test_new_client_connects_although_the_proxy_is_stopped(start_cluster):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 def test_failover_keeps_clients_on_the_proxy(tls_cluster, signal_number):
-    initial_socket_count = count_own_tcp_sockets()
+    initial_socket_count = count_tcp_sockets()
     with run_proxy(tls_cluster), CounterLoad(tls_cluster) as load:
         load.wait_for_commits()
         old_pid = tls_cluster.get_primary(0)["pid"]
         os.kill(old_pid, signal_number)
         wait_until(lambda: tls_cluster.get_primary(0)["pid"] != old_pid, "a new primary")
         load.wait_for_commits()
-        assert count_own_tcp_sockets() <= initial_socket_count
+        assert count_tcp_sockets() <= initial_socket_count
 
 
 def test_killed_clients_leave_no_locks(start_cluster):
@@ -127,10 +147,12 @@ def test_random_bytes_close_only_their_connection(tls_cluster):
         for seed in range(20):
             with socket.socket(socket.AF_UNIX) as peer:
                 peer.settimeout(60)
-                peer.connect("\0" + get_socket_name(tls_cluster))
+                peer.connect("\0" + tls_cluster.get_proxy_socket_name())
                 peer.sendall((100).to_bytes(4, "little") + random.Random(seed).randbytes(100))
-                while peer.recv(4096):
-                    pass
+                peer.shutdown(socket.SHUT_WR)
+                with contextlib.suppress(ConnectionResetError):
+                    while peer.recv(4096):
+                        pass
         load.wait_for_commits()
         assert proxy.poll() is None
 
@@ -147,11 +169,12 @@ def test_second_proxy_is_refused(start_cluster):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
 def test_client_sends_nothing_to_a_socket_of_another_user(tls_cluster):
+    kill_process(tls_cluster.find_proxy_pid())
     program = f"""
 import os, socket
 os.setuid({NOBODY_USER_ID})
 listener = socket.socket(socket.AF_UNIX)
-listener.bind("\\0{get_socket_name(tls_cluster)}")
+listener.bind("\\0{tls_cluster.get_proxy_socket_name()}")
 listener.listen()
 print("listening", flush=True)
 listener.settimeout(60)

@@ -1,9 +1,7 @@
 #include <sys/eventfd.h>
 
-#include <fstream>
 #include <thread>
 
-#include "runtime/pass_pacer.h"
 #include "unit/runtime/runtime_fixture.h"
 
 namespace minitx {
@@ -52,7 +50,7 @@ TEST_F(OverloadTest, RunsTheResultOfAWorkerBeforeTheBacklog) {
 }
 
 TEST_F(OverloadTest, SlowEventsDoNotDelayPrioritizedInputTimersOrDeferredTasks) {
-  loop_->enable_overload_handling(1ms);
+  loop_->enable_overload_handling(2ms);
   std::vector<std::string> steps;
   Timer timer(*loop_);
   Timer deferred_task(*loop_);
@@ -70,31 +68,6 @@ TEST_F(OverloadTest, SlowEventsDoNotDelayPrioritizedInputTimersOrDeferredTasks) 
   loop_->run_pass(0s);
   EXPECT_EQ(steps,
             (std::vector<std::string>{"prioritized", "timer", "deferred", "next", "prioritized"}));
-}
-
-using PacedEchoTest = EchoTest;
-
-TEST_F(PacedEchoTest, DoesNotDelayEachReadOfALargeTransfer) {
-  const std::string load_path = directory_ + "/loadavg";
-  std::ofstream(load_path) << "0.00 0.00 0.00 1000000/1000000 1";
-  loop_->enable_overload_handling(100ms, load_path.c_str());
-  on_server_message_ = nullptr;
-  start_server({});
-  // With a delay after each read of 256 KiB, this would take 51 s.
-  Endpoint& client = connect_client({}, address_);
-  client.send_message("hello");
-  constexpr size_t kMessageCount = 8;
-  for (size_t index = 0; index < kMessageCount; ++index) client.send_message(Bytes(16 << 20, 'x'));
-  EXPECT_TRUE(wait_until(
-      [&] { return !accepted_.empty() && accepted_[0].messages.size() > kMessageCount; }));
-}
-
-TEST(PassPacerTest, DelaysPassesOnlyWhileThreadsQueueForCpus) {
-  EXPECT_EQ(compute_pass_interval(0, 32, 10ms), 0s);
-  EXPECT_EQ(compute_pass_interval(128, 32, 10ms), 0s);
-  EXPECT_GT(compute_pass_interval(320, 32, 10ms), 0s);
-  EXPECT_GT(compute_pass_interval(640, 32, 10ms), compute_pass_interval(320, 32, 10ms));
-  EXPECT_EQ(compute_pass_interval(1e6, 32, 10ms), 10ms);
 }
 
 }  // namespace

@@ -94,6 +94,10 @@ class EchoTest : public RuntimeTest {
  protected:
   void start_server(const NetworkOptions& options) {
     server_network_ = unwrap(create_tcp_network(*loop_, options));
+    listen_for_clients();
+  }
+
+  void listen_for_clients() {
     listener_ = unwrap(server_network_->listen(address_, [this](auto connection) {
       Endpoint& endpoint = accepted_.emplace_back();
       endpoint.connection = std::move(connection);

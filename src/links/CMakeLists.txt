@@ -1,0 +1,2 @@
+minitx_add_module(links DEPENDS minitx_config minitx_protocol minitx_transport
+  TEST_DEPENDS minitx_simulated_env)

@@ -1,0 +1,249 @@
+#include "links/link.h"
+
+#include <utility>
+
+#include "base/errors.h"
+#include "base/sorted_keys.h"
+
+namespace minitx {
+namespace {
+
+// Above this many queued bytes, streams take turns. A small message therefore waits for this much,
+// plus one frame of each busy stream.
+constexpr size_t kMaxQueuedBytes = size_t{128} << 10;
+constexpr size_t kFrameHeaderSize = sizeof(FrameType) + sizeof(StreamId);
+
+}  // namespace
+
+Link::Link(Scheduler& scheduler, Side side, std::optional<LinkTimeouts> timeouts)
+    : timeouts_(timeouts),
+      silence_timer_(scheduler),
+      side_(side),
+      last_opened_id_(side == Side::kConnecting ? 1 : 0) {}
+
+Link::~Link() {
+  MINITX_CHECK(streams_.empty(), "a link must end its streams: stream_count={}", streams_.size());
+}
+
+void Link::set_connection(std::unique_ptr<Connection> connection, ClusterId cluster_id,
+                          ByteView token) {
+  connection_ = std::move(connection);
+  connection_->set_handler(*this);
+  cluster_id_ = cluster_id;
+  if (side_ == Side::kAccepting) return;
+  send_hello(token);
+  // The hello counts as a ping.
+  awaits_frame_ = true;
+  check_silence();
+}
+
+void Link::send_hello(ByteView token) {
+  const LinkHello hello{.cluster_id = cluster_id_, .token = token};
+  encode_to(connection_->append_message(get_encoded_size(hello)), hello);
+}
+
+void Link::send_frame(FrameHeader header, ByteView payload) {
+  if (!is_established_) [[unlikely]] {
+    pending_frames_.emplace_back(header, payload);
+    return;
+  }
+  char* output = connection_->append_message(kFrameHeaderSize + payload.size());
+  encode_to(output, header);
+  payload.copy(output + kFrameHeaderSize, payload.size());
+  if (header.type == FrameType::kPong || std::exchange(awaits_frame_, true)) return;
+  if (timeouts_ && !silence_timer_.is_pending()) {
+    silence_timer_.start_after(timeouts_->ping_interval, [this] { check_silence(); });
+  }
+}
+
+void Link::check_silence() {
+  if (!awaits_frame_ || !timeouts_) return;
+  if (++silent_interval_count_ == 1 && is_established_) send_frame({FrameType::kPing});
+  if (has_timed_out()) {
+    return handle_close(
+        make_error(StatusCode::kUnavailable, "the peer does not answer: timeout_ms={}",
+                   timeouts_->ping_interval * timeouts_->max_silent_interval_count / 1ms));
+  }
+  silence_timer_.start_after(timeouts_->ping_interval, [this] { check_silence(); });
+}
+
+void Link::open_stream(LinkStream& stream, const StreamRequest& request) {
+  do {
+    last_opened_id_ += 2;
+  } while (last_opened_id_ == 0 || streams_.contains(last_opened_id_));
+  add_stream(stream, last_opened_id_, request.traffic_class);
+  send_frame({FrameType::kOpen, stream.id_}, encode(request));
+}
+
+void Link::accept_stream(LinkStream& stream, StreamId stream_id, TrafficClass traffic_class) {
+  add_stream(stream, stream_id, traffic_class);
+}
+
+void Link::add_stream(LinkStream& stream, StreamId stream_id, TrafficClass traffic_class) {
+  stream.link_ = this;
+  stream.id_ = stream_id;
+  stream.traffic_class_ = traffic_class;
+  streams_.emplace(stream_id, &stream);
+}
+
+void Link::remove_stream(LinkStream& stream) {
+  streams_.erase(stream.id_);
+  waiting_count_ -= std::exchange(stream.is_waiting_, false);
+  stream.link_ = nullptr;
+}
+
+void Link::refuse_stream(StreamId stream_id, const Status& reason) {
+  const ByteView message = ByteView(reason.message()).substr(0, kMaxFramePayloadBytes / 2);
+  send_frame({FrameType::kClose, stream_id}, encode(CloseReason{reason.code(), message}));
+}
+
+void Link::close_stream(LinkStream& stream, const Status& reason) {
+  while (is_established_ && send_data_frame(stream)) {
+  }
+  remove_stream(stream);
+  refuse_stream(stream.id_, reason);
+}
+
+void Link::send_credit(LinkStream& stream, uint32_t credit_bytes) {
+  send_frame({FrameType::kCredit, stream.id_}, encode(credit_bytes));
+}
+
+bool Link::has_capacity() {
+  return is_established_ && connection_->check_send_capacity(0, kMaxQueuedBytes);
+}
+
+bool Link::try_send_data(LinkStream& stream, ByteView payload) {
+  if (!may_send_now()) return false;
+  send_frame({FrameType::kData, stream.id_}, payload);
+  return true;
+}
+
+void Link::send_output(LinkStream& stream) {
+  while (may_send_now()) {
+    if (!send_data_frame(stream)) return;
+  }
+  add_waiter(stream);
+}
+
+bool Link::send_data_frame(LinkStream& stream) {
+  const ByteView payload = stream.peek_output().substr(0, kMaxFramePayloadBytes);
+  if (payload.empty()) return false;
+  send_frame({FrameType::kData, stream.id_}, payload);
+  stream.consume_output(payload.size());
+  return true;
+}
+
+void Link::add_waiter(LinkStream& stream) {
+  if (stream.peek_output().empty() || std::exchange(stream.is_waiting_, true)) return;
+  ++waiting_count_;
+  waiting_ids_[static_cast<size_t>(stream.traffic_class_)].push_back(stream.id_);
+}
+
+void Link::handle_drain() {
+  while (waiting_count_ > 0 && has_capacity()) {
+    std::deque<StreamId>& stream_ids = waiting_ids_[next_class_index_++ % waiting_ids_.size()];
+    if (stream_ids.empty()) continue;
+    const auto entry = streams_.find(stream_ids.front());
+    stream_ids.pop_front();
+    if (entry == streams_.end() || !std::exchange(entry->second->is_waiting_, false)) continue;
+    --waiting_count_;
+    send_data_frame(*entry->second);
+    add_waiter(*entry->second);
+  }
+}
+
+void Link::handle_message(ByteView message) {
+  awaits_frame_ = false;
+  silent_interval_count_ = 0;
+  if (!is_established_) [[unlikely]] {
+    if (const Status status = handle_hello(message); !status.ok()) handle_close(status);
+    return;
+  }
+  FrameHeader header;
+  Decoder decoder(message);
+  if (!decoder.read(header) || decoder.get_remainder().size() > kMaxFramePayloadBytes ||
+      !dispatch_frame(header, decoder.get_remainder())) {
+    handle_close(make_error(StatusCode::kInvalidArgument,
+                            "invalid link frame: type={} stream_id={} message_bytes={}",
+                            static_cast<int>(header.type), header.stream_id, message.size()));
+  }
+}
+
+Status Link::handle_hello(ByteView message) {
+  const std::optional<LinkHello> hello = decode<LinkHello>(message);
+  if (!hello || hello->magic != kLinkMagic || hello->version != kLinkVersion ||
+      hello->cluster_id != cluster_id_) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the peer is not a link of this cluster and version: "
+                      "expected_cluster_id={:016x} expected_version={} message_bytes={}",
+                      cluster_id_, kLinkVersion, message.size());
+  }
+  MINITX_RETURN_IF_ERROR(check_hello(*hello));
+  if (side_ == Side::kAccepting) send_hello({});
+  is_established_ = true;
+  handle_establishment();
+  for (const auto& [header, payload] : std::exchange(pending_frames_, {})) {
+    send_frame(header, payload);
+  }
+  handle_drain();
+  return {};
+}
+
+bool Link::dispatch_frame(FrameHeader header, ByteView payload) {
+  const auto entry = streams_.find(header.stream_id);
+  LinkStream* stream = entry == streams_.end() ? nullptr : entry->second;
+  switch (header.type) {
+    case FrameType::kData:
+      return stream == nullptr || stream->handle_data(payload);
+    case FrameType::kOpen:
+      return stream == nullptr && handle_open_frame(header.stream_id, payload);
+    case FrameType::kCredit: {
+      const std::optional<uint32_t> credit_bytes = decode<uint32_t>(payload);
+      return credit_bytes && (stream == nullptr || stream->handle_credit(*credit_bytes));
+    }
+    case FrameType::kClose: {
+      const std::optional<CloseReason> reason = decode<CloseReason>(payload);
+      if (reason && stream != nullptr) {
+        remove_stream(*stream);
+        stream->handle_end({reason->code, std::string(reason->message)});
+      }
+      return reason.has_value();
+    }
+    case FrameType::kPing:
+      send_frame({FrameType::kPong});
+      return true;
+    case FrameType::kPong:
+      return true;
+    case FrameType::kListen:
+    case FrameType::kRoute:
+      return handle_announcement(header.type, payload);
+  }
+  return false;
+}
+
+bool Link::handle_open_frame(StreamId stream_id, ByteView payload) {
+  const std::optional<StreamRequest> request = decode<StreamRequest>(payload);
+  return request && stream_id % 2 != last_opened_id_ % 2 &&
+         request->credential <= Credential::kCluster &&
+         request->traffic_class <= TrafficClass::kServer && handle_open(stream_id, *request);
+}
+
+void Link::handle_close(const Status& reason) {
+  end_streams(reason);
+  handle_failure(reason);
+}
+
+void Link::end_streams(const Status& reason) {
+  // Whatever the cause, another connection may succeed.
+  const Status status = make_error(is_established_ ? StatusCode::kUnavailable : kNoRouteCode,
+                                   "the link failed ({})", reason.message());
+  for (const StreamId stream_id : get_sorted_keys(streams_)) {
+    const auto entry = streams_.find(stream_id);
+    if (entry == streams_.end()) continue;
+    LinkStream& stream = *entry->second;
+    remove_stream(stream);
+    stream.handle_end(status);
+  }
+}
+
+}  // namespace minitx

@@ -1,0 +1,147 @@
+// One end of a link, in a process or in a proxy: the handshake, the table of streams, their fair
+// shares of a congested connection, and the detection of a silent peer.
+//
+// Flow control is per stream and from end to end. So a link always reads, and a stream whose
+// receiver has stopped never delays another.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "env/scheduler.h"
+#include "links/link_frames.h"
+
+namespace minitx {
+
+class Link;
+
+// A stream's end on one link. It owns the bytes that the link has not taken yet.
+class LinkStream {
+ public:
+  LinkStream() = default;
+  LinkStream(const LinkStream&) = delete;
+  LinkStream& operator=(const LinkStream&) = delete;
+  // Precondition: get_link() == nullptr.
+  virtual ~LinkStream() = default;
+
+  // Null before the stream is opened or accepted, and after it has closed.
+  Link* get_link() const { return link_; }
+
+ private:
+  friend class Link;
+
+  // These two return false if the peer has violated flow control, which closes the link.
+  virtual bool handle_data(ByteView payload) = 0;
+  virtual bool handle_credit(uint32_t credit_bytes) = 0;
+  // The peer has closed the stream, or the link has failed. May destroy the stream.
+  virtual void handle_end(const Status& reason) = 0;
+  // Returns the next bytes that may be sent; empty if there are none.
+  virtual ByteView peek_output() = 0;
+  virtual void consume_output(size_t size) = 0;
+
+  Link* link_ = nullptr;
+  StreamId id_ = 0;
+  TrafficClass traffic_class_ = TrafficClass::kClient;
+  bool is_waiting_ = false;  // For its share of the link.
+};
+
+struct LinkTimeouts {
+  // A link that has sent a frame and received none in this interval sends a ping.
+  Duration ping_interval = 500ms;
+  // It fails after this many further intervals without a frame. Counting intervals, not time,
+  // ignores a pause of the process itself.
+  uint32_t max_silent_interval_count = 2;
+};
+
+class Link : private ConnectionHandler {
+ public:
+  enum class Side : uint8_t { kConnecting, kAccepting };
+
+  // Without `timeouts`, a silent peer never fails the link. Call set_connection next.
+  Link(Scheduler& scheduler, Side side, std::optional<LinkTimeouts> timeouts);
+  // Precondition: the link has no streams; see end_streams.
+  ~Link() override;
+
+  // True once the peer's hello has arrived. Until then the link sends no frame.
+  bool is_established() const { return is_established_; }
+  size_t get_stream_count() const { return streams_.size(); }
+
+  void open_stream(LinkStream& stream, const StreamRequest& request);
+  // Sends as much of the stream's output as its share allows now, and the rest later.
+  void send_output(LinkStream& stream);
+  // Sends `payload` and returns true, unless it would have to wait. Precondition: the stream has no
+  // output, and payload.size() <= kMaxFramePayloadBytes.
+  bool try_send_data(LinkStream& stream, ByteView payload);
+  void send_credit(LinkStream& stream, uint32_t credit_bytes);
+  // Sends the stream's output regardless of congestion, and then the close. Calls no handle_end.
+  void close_stream(LinkStream& stream, const Status& reason);
+
+ protected:
+  // An error fails the link.
+  virtual Status check_hello(const LinkHello& /*hello*/) { return {}; }
+  virtual void handle_establishment() {}
+  // Must call accept_stream or refuse_stream, or return false, which fails the link.
+  virtual bool handle_open(StreamId stream_id, const StreamRequest& request) = 0;
+  // For kListen and kRoute. False fails the link.
+  virtual bool handle_announcement(FrameType /*type*/, ByteView /*address*/) { return false; }
+  // The last call, after the streams have ended. Must destroy the link.
+  virtual void handle_failure(const Status& reason) = 0;
+
+  ConnectionHandler& get_handler() { return *this; }
+  void set_connection(std::unique_ptr<Connection> connection, ClusterId cluster_id,
+                      ByteView token = {});
+  const Connection& get_connection() const { return *connection_; }
+  // True if the link has failed, or is about to, because of its timeouts.
+  bool has_timed_out() const {
+    return timeouts_ && silent_interval_count_ > timeouts_->max_silent_interval_count;
+  }
+
+  void accept_stream(LinkStream& stream, StreamId stream_id, TrafficClass traffic_class);
+  void refuse_stream(StreamId stream_id, const Status& reason);
+  void send_frame(FrameHeader header, ByteView payload = {});
+  // Calls handle_end of every stream: with kNoRouteCode if the link was never established.
+  void end_streams(const Status& reason);
+
+ private:
+  void handle_message(ByteView message) final;
+  void handle_close(const Status& reason) final;
+  void handle_drain() final;
+
+  Status handle_hello(ByteView message);
+  void send_hello(ByteView token);
+  bool dispatch_frame(FrameHeader header, ByteView payload);
+  bool handle_open_frame(StreamId stream_id, ByteView payload);
+  void add_stream(LinkStream& stream, StreamId stream_id, TrafficClass traffic_class);
+  void remove_stream(LinkStream& stream);
+  bool has_capacity();
+  bool may_send_now() { return waiting_count_ == 0 && has_capacity(); }
+  // Returns false if the stream has no output.
+  bool send_data_frame(LinkStream& stream);
+  void add_waiter(LinkStream& stream);
+  void check_silence();
+
+  // The members that every frame touches come first.
+  std::unique_ptr<Connection> connection_;
+  absl::flat_hash_map<StreamId, LinkStream*> streams_;
+  size_t waiting_count_ = 0;
+  bool is_established_ = false;
+  bool awaits_frame_ = false;  // Has sent a frame since it last received one.
+  uint32_t silent_interval_count_ = 0;
+  const std::optional<LinkTimeouts> timeouts_;
+  Timer silence_timer_;
+
+  const Side side_;
+  ClusterId cluster_id_ = 0;
+  StreamId last_opened_id_;
+  // By TrafficClass, in round-robin order. May contain the ids of closed streams.
+  std::array<std::deque<StreamId>, 2> waiting_ids_;
+  size_t next_class_index_ = 0;
+  // The frames that precede the establishment.
+  std::vector<std::pair<FrameHeader, Bytes>> pending_frames_;
+};
+
+}  // namespace minitx

@@ -1,0 +1,202 @@
+#include "links/relay.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "config/address.h"
+
+namespace minitx {
+
+class Relay::RelayLink : public Link {
+ public:
+  RelayLink(Relay& relay, Side side, std::optional<LinkTimeouts> timeouts)
+      : Link(relay.scheduler_, side, timeouts), relay_(relay), link_id_(++relay.last_link_id_) {}
+
+  using Link::end_streams;
+
+ protected:
+  // `credential` is what the peer has proven. The result of `find_host_link`, if any, takes the
+  // stream unless a local server has its address.
+  void route_stream(StreamId stream_id, StreamRequest request, Credential credential,
+                    absl::FunctionRef<Link*()> find_host_link);
+
+  void handle_failure(const Status& /*reason*/) override { relay_.links_.erase(link_id_); }
+
+  Relay& relay_;
+
+ private:
+  const uint64_t link_id_;
+};
+
+class Relay::ProcessLink final : public RelayLink {
+ public:
+  // A paused process keeps its streams, as it would keep its sockets.
+  ProcessLink(Relay& relay, std::unique_ptr<Connection> connection, Task on_close)
+      : RelayLink(relay, Side::kAccepting, std::nullopt), on_close_(std::move(on_close)) {
+    set_connection(std::move(connection), relay.options_.cluster_id);
+  }
+
+ private:
+  Status check_hello(const LinkHello& hello) override {
+    const std::optional<Credential> credential = relay_.authenticate_(hello.token);
+    if (!credential) return {StatusCode::kPermissionDenied, "the process has an unknown token"};
+    credential_ = *credential;
+    return {};
+  }
+
+  bool handle_open(StreamId stream_id, const StreamRequest& request) override {
+    route_stream(stream_id, request, credential_,
+                 [&] { return relay_.connect_to_host(request.address); });
+    return true;
+  }
+
+  bool handle_announcement(FrameType type, ByteView address) override {
+    if (type == FrameType::kRoute) {
+      relay_.connect_to_host(address);
+      return true;
+    }
+    if (credential_ != Credential::kCluster || !split_address(address).ok()) return false;
+    relay_.add_server(*this, addresses_.emplace_back(address));
+    return true;
+  }
+
+  void handle_failure(const Status& reason) override {
+    spdlog::debug("a process has left: {}", reason.message());
+    for (const std::string& address : addresses_) {
+      const auto entry = relay_.servers_.find(address);
+      if (entry != relay_.servers_.end() && entry->second == this) relay_.servers_.erase(entry);
+    }
+    if (on_close_) on_close_();
+    RelayLink::handle_failure(reason);
+  }
+
+  Credential credential_ = Credential::kClient;
+  std::vector<std::string> addresses_;  // At which the process listens.
+  Task on_close_;
+};
+
+class Relay::OutgoingHostLink final : public RelayLink {
+ public:
+  OutgoingHostLink(Relay& relay, std::string host)
+      : RelayLink(relay, Side::kConnecting, relay.options_.timeouts), host_(std::move(host)) {
+    set_connection(relay.network_.connect(join_address(host_, relay.options_.port), get_handler()),
+                   relay.options_.cluster_id);
+  }
+
+ private:
+  void handle_establishment() override {
+    spdlog::info("opened a link: host={}", host_);
+    relay_.hosts_.at(host_).is_silent = false;
+  }
+
+  bool handle_open(StreamId /*stream_id*/, const StreamRequest& /*request*/) override {
+    return false;
+  }
+
+  void handle_failure(const Status& reason) override {
+    Host& host = relay_.hosts_.at(host_);
+    const bool is_silent = has_timed_out() && !is_established();
+    const bool is_new_problem = is_established() || (is_silent && !host.is_silent);
+    spdlog::log(is_new_problem ? spdlog::level::warn : spdlog::level::debug,
+                "the link to host={} port={} failed: {}", host_, relay_.options_.port,
+                reason.message());
+    host.link = nullptr;
+    host.is_silent = is_silent;
+    RelayLink::handle_failure(reason);
+  }
+
+  const std::string host_;
+};
+
+class Relay::IncomingHostLink final : public RelayLink {
+ public:
+  IncomingHostLink(Relay& relay, std::unique_ptr<Connection> connection)
+      : RelayLink(relay, Side::kAccepting, relay.options_.timeouts) {
+    set_connection(std::move(connection), relay.options_.cluster_id);
+  }
+
+ private:
+  bool handle_open(StreamId stream_id, const StreamRequest& request) override {
+    route_stream(stream_id, request, get_connection().get_peer_credential(),
+                 []() -> Link* { return nullptr; });
+    return true;
+  }
+};
+
+void Relay::RelayLink::route_stream(StreamId stream_id, StreamRequest request,
+                                    Credential credential,
+                                    absl::FunctionRef<Link*()> find_host_link) {
+  request.credential = std::min(request.credential, credential);
+  if (request.credential != Credential::kCluster) request.traffic_class = TrafficClass::kClient;
+  const auto server = relay_.servers_.find(std::string(request.address));
+  const bool is_local = server != relay_.servers_.end();
+  Link* target = is_local ? server->second : find_host_link();
+  if (target == nullptr ||
+      std::max(get_stream_count(), target->get_stream_count()) >= kMaxStreamsPerLink) {
+    return refuse_stream(stream_id, {kNoRouteCode, "no route"});
+  }
+  if (is_local && request.is_probe) return refuse_stream(stream_id, {});
+  const auto [incoming_end, outgoing_end] = relay_.streams_.create_stream();
+  accept_stream(incoming_end, stream_id, request.traffic_class);
+  target->open_stream(outgoing_end, request);
+}
+
+Relay::Relay(Scheduler& scheduler, Network& network, Authenticator authenticate,
+             const RelayOptions& options)
+    : scheduler_(scheduler),
+      network_(network),
+      authenticate_(std::move(authenticate)),
+      options_(options),
+      streams_(options.max_backlog_bytes) {}
+
+Relay::~Relay() {
+  for (const auto& [link_id, link] : links_) {
+    link->end_streams({StatusCode::kUnavailable, "the proxy has stopped"});
+  }
+}
+
+template <typename LinkType, typename... Arguments>
+LinkType& Relay::create_link(Arguments&&... arguments) {
+  auto link = std::make_unique<LinkType>(*this, std::forward<Arguments>(arguments)...);
+  LinkType& reference = *link;
+  links_.emplace(last_link_id_, std::move(link));
+  return reference;
+}
+
+void Relay::add_process(std::unique_ptr<Connection> connection, Task on_close) {
+  create_link<ProcessLink>(std::move(connection), std::move(on_close));
+}
+
+void Relay::add_server(ProcessLink& link, const std::string& address) {
+  // The process has bound the address, so an earlier owner has exited.
+  servers_[address] = &link;
+  const std::string host_name = get_address_host(address);
+  Host& host = hosts_[host_name];
+  host.is_local = true;
+  if (host.listener || is_loopback_host(host_name)) return;
+  auto listener = network_.listen(join_address(host_name, options_.port), [this](auto connection) {
+    create_link<IncomingHostLink>(std::move(connection));
+  });
+  if (listener.ok()) {
+    host.listener = *std::move(listener);
+  } else {
+    spdlog::error("other hosts must connect directly: {}", listener.status().message());
+  }
+}
+
+Link* Relay::connect_to_host(std::string_view address) {
+  const auto parsed_address = split_address(address);
+  if (!parsed_address.ok() || is_loopback_host(parsed_address->host) ||
+      (hosts_.size() >= kMaxHostCount && !hosts_.contains(parsed_address->host))) {
+    return nullptr;
+  }
+  Host& host = hosts_[parsed_address->host];
+  if (host.is_local) return nullptr;
+  if (host.link == nullptr) host.link = &create_link<OutgoingHostLink>(parsed_address->host);
+  return host.is_silent ? nullptr : host.link;
+}
+
+}  // namespace minitx

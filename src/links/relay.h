@@ -1,0 +1,81 @@
+// The logic of one thread of a proxy: it joins the streams of local processes to each other and to
+// the proxies of other hosts. The relays of one proxy share nothing.
+//
+// A relay opens one link to each host that its processes use. It accepts links at the hosts of its
+// servers' addresses. A stream from another host can only reach a local server.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "links/link.h"
+#include "links/relayed_stream.h"
+
+namespace minitx {
+
+struct RelayOptions {
+  ClusterId cluster_id = 0;
+  uint16_t port = 0;  // Of the proxy on every server host.
+  // Bounds the bytes that wait for congested links. Above it, a stream with a long backlog closes.
+  size_t max_backlog_bytes = 16 * kMaxMessageBytes;
+  LinkTimeouts timeouts;  // Of the links between hosts.
+};
+
+class Relay {
+ public:
+  // Returns what a process's token proves.
+  using Authenticator = absl::AnyInvocable<std::optional<Credential>(ByteView token)>;
+
+  // A stream above this limit of either of its links has no route.
+  static constexpr size_t kMaxStreamsPerLink = size_t{1} << 18;
+  static constexpr size_t kMaxHostCount = 8192;
+
+  // Both references must outlive the relay.
+  Relay(Scheduler& scheduler, Network& network, Authenticator authenticate,
+        const RelayOptions& options);
+  ~Relay();
+
+  // `on_close` runs when the relay has closed the connection.
+  void add_process(std::unique_ptr<Connection> connection, Task on_close = nullptr);
+
+  size_t get_link_count() const { return links_.size(); }
+  size_t get_backlog_bytes() const { return streams_.get_backlog_bytes(); }
+
+ private:
+  class RelayLink;
+  class ProcessLink;
+  class OutgoingHostLink;
+  class IncomingHostLink;
+
+  struct Host {
+    OutgoingHostLink* link = nullptr;
+    // The last link timed out before it was established, as behind a firewall. Streams do not wait
+    // for the next one.
+    bool is_silent = false;
+    // Set if the host is this one.
+    bool is_local = false;
+    std::unique_ptr<Listener> listener;
+  };
+
+  template <typename LinkType, typename... Arguments>
+  LinkType& create_link(Arguments&&... arguments);
+  void add_server(ProcessLink& link, const std::string& address);
+  // Starts to connect if there is no link. Returns nullptr if a stream must not wait for it.
+  Link* connect_to_host(std::string_view address);
+
+  Scheduler& scheduler_;
+  Network& network_;
+  Authenticator authenticate_;
+  const RelayOptions options_;
+  RelayedStreams streams_;
+  absl::btree_map<uint64_t, std::unique_ptr<RelayLink>> links_;  // By time of creation.
+  uint64_t last_link_id_ = 0;
+  absl::flat_hash_map<std::string, ProcessLink*> servers_;  // By address.
+  absl::flat_hash_map<std::string, Host> hosts_;
+};
+
+}  // namespace minitx

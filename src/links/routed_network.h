@@ -1,0 +1,81 @@
+// The Network of a client or a server: a connection is a stream through the proxies if they have a
+// route to its address, and a direct connection otherwise.
+//
+// A missing route is invisible to the caller. A proxy that exits or stops answering fails the
+// connections that it carries. A direct connection fails once a probe finds a route, so that its
+// owner replaces it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "links/link.h"
+#include "transport/connection_set.h"
+
+namespace minitx {
+
+struct RoutingOptions {
+  ClusterId cluster_id = 0;
+  Bytes token;
+  Credential credential = Credential::kClient;
+  TrafficClass traffic_class = TrafficClass::kClient;
+  ConnectionLimits limits;
+  LinkTimeouts timeouts;
+  // A process with direct connections looks for routes after a random half to all of this time. The
+  // time doubles while a proxy runs and no route appears, and when a proxy in use falls silent.
+  Duration search_interval = 2s;
+};
+
+class RoutedNetwork final : public Network {
+ public:
+  // Returns connections to the proxy of this host, or none if there is no proxy. A server needs one
+  // to each of the proxy's relays, and a client one to any. Their handlers need not be set.
+  using ProxyConnector = absl::AnyInvocable<std::vector<std::unique_ptr<Connection>>()>;
+
+  // `scheduler` must outlive the network, and the network its connections and listeners.
+  RoutedNetwork(Scheduler& scheduler, std::shared_ptr<Network> direct_network,
+                ProxyConnector connect_to_proxy, RoutingOptions options);
+  ~RoutedNetwork() override;
+
+  std::unique_ptr<Connection> connect(const std::string& address,
+                                      ConnectionHandler& handler) override;
+  StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
+                                             AcceptCallback callback) override;
+  void prepare_route(const std::string& address) override;
+
+  size_t get_direct_connection_count() const { return direct_connections_.size(); }
+
+ private:
+  class ProxyLink;
+  class RoutedConnection;
+  class RoutedListener;
+
+  void attach_to_proxy();
+  void detach_from_proxy(const Status& reason);
+  // Precondition: !links_.empty().
+  ProxyLink& select_link(const std::string& host);
+  void open_stream(LinkStream& stream, const std::string& address, bool is_probe);
+  void schedule_search();
+  void search_routes();
+
+  Scheduler& scheduler_;
+  const std::shared_ptr<Network> direct_network_;
+  ProxyConnector connect_to_proxy_;
+  const RoutingOptions options_;
+  ConnectionSet streams_;
+  std::vector<std::unique_ptr<ProxyLink>> links_;  // Empty without a proxy.
+  // False from the failure of a proxy until the next one has answered. New connections are direct
+  // meanwhile, because a stopped proxy still accepts links.
+  bool is_proxy_trusted_ = true;
+  absl::btree_map<std::string, std::shared_ptr<AcceptCallback>, std::less<>> listeners_;
+  absl::btree_map<std::string, std::string> prepared_addresses_;     // One for each host.
+  absl::btree_map<uint64_t, RoutedConnection*> direct_connections_;  // By time of creation.
+  uint64_t last_direct_id_ = 0;
+  uint32_t search_backoff_count_ = 0;
+  Timer search_timer_{scheduler_};
+};
+
+}  // namespace minitx

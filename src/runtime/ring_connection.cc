@@ -1,0 +1,162 @@
+#include "runtime/ring_connection.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace minitx {
+namespace {
+
+// Leaves the other rings their turn in a pass.
+constexpr size_t kMaxReadBytes = size_t{64} << 10;
+// Each byte causes an edge-triggered event even if earlier ones are unread, so the socket is
+// drained only at every so many events. Its buffer holds over a hundred one-byte messages.
+constexpr uint32_t kEventsPerDrain = 16;
+
+Status make_position_error() {
+  return {StatusCode::kInvalidArgument, "the peer's position is outside the ring"};
+}
+
+}  // namespace
+
+void RingPoller::poll_rings() {
+  // A handler may close connections, and add others.
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    RingConnection* connection = connections_[index];
+    if (connection == nullptr) continue;
+    if (connection->reader_->has_bytes() && connection->may_read()) {
+      connection->read_ring();
+    } else if (connection->loop_.get_time() - connection->activity_time_ >= idle_limit_ &&
+               (connection->reader_->request_wake_up() || !connection->may_read())) {
+      connection->is_polled_ = false;
+      connections_[index] = nullptr;
+    }
+  }
+  std::erase(connections_, nullptr);
+}
+
+RingConnection::RingConnection(SocketSet& set, FileDescriptor socket, bool is_accepted,
+                               RingPoller* poller)
+    : FramedConnection(set, is_accepted, FlushPhase::kOutgoing),
+      loop_(set.get_loop()),
+      poller_(poller),
+      socket_(std::move(socket)),
+      read_timer_(loop_) {
+  const Status status =
+      loop_.watch_descriptor(socket_.get(), EPOLLET | EPOLLIN | EPOLLRDHUP, *this);
+  if (!status.ok()) {
+    fail(status);
+  } else if (is_accepted) {
+    attach_rings(send_ring_memory(socket_.get()));
+  }
+}
+
+RingConnection::~RingConnection() {
+  if (writer_) write_ring();
+  close_connection();
+}
+
+void RingConnection::attach_rings(StatusOr<RingMapping> rings) {
+  if (!rings.ok()) return fail(rings.status());
+  rings_ = *std::move(rings);
+  if (rings_ == nullptr) return;
+  reader_.emplace(is_accepted() ? rings_->to_creator : rings_->from_creator);
+  writer_.emplace(is_accepted() ? rings_->from_creator : rings_->to_creator);
+}
+
+void RingConnection::close_transport() {
+  if (std::exchange(is_polled_, false)) std::ranges::replace(poller_->connections_, this, nullptr);
+  read_timer_.cancel();
+  loop_.unwatch_descriptor(socket_.get());
+  socket_ = {};
+  reader_.reset();
+  writer_.reset();
+  rings_.reset();
+}
+
+void RingConnection::handle_events(uint32_t events) {
+  if (rings_ == nullptr) {
+    attach_rings(receive_ring_memory(socket_.get()));
+    if (rings_ == nullptr) return;
+  }
+  is_peer_closed_ = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  if (++event_count_ % kEventsPerDrain == 0) {
+    std::array<char, 512> bytes;
+    recv(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+  }
+  read_ring();
+}
+
+void RingConnection::read_ring() {
+  // The wake-up may announce space in the other ring.
+  if (get_queued_bytes() > 0) schedule_flush();
+  if (!may_read()) return;
+  auto& set = static_cast<SocketSet&>(get_set());
+  const std::span<char> buffer = set.get_read_buffer().first(kMaxReadBytes);
+  const std::optional<size_t> size = reader_->read_bytes(buffer);
+  if (!size) return fail(make_position_error());
+  if (*size == 0 && is_peer_closed_) {
+    return fail({StatusCode::kUnavailable, "connection closed by the peer"});
+  }
+  if (reader_->take_wake_up_request()) wake_peer();
+  if (*size == buffer.size()) loop_.report_unread_input();
+  // A message's time must not precede its arrival.
+  loop_.read_clock();
+  if (!deliver_messages({buffer.data(), *size})) return;
+  await_input();
+  set.enforce_memory_limit();
+}
+
+void RingConnection::await_input() {
+  if (is_peer_closed_ || (!start_polling() && !reader_->request_wake_up())) schedule_read();
+}
+
+bool RingConnection::start_polling() {
+  if (poller_ == nullptr || poller_->idle_limit_ == Duration::zero()) return is_polled_;
+  activity_time_ = loop_.get_time();
+  if (std::exchange(is_polled_, true)) return true;
+  reader_->cancel_wake_up();
+  poller_->connections_.push_back(this);
+  return true;
+}
+
+void RingConnection::schedule_read() {
+  if (!read_timer_.is_pending()) read_timer_.start_after(kNextPassDelay, [this] { read_ring(); });
+}
+
+void RingConnection::write_output() {
+  if (!writer_) return;
+  const bool was_readable = may_read();
+  write_ring();
+  if (is_closed()) return;
+  if (!was_readable && may_read()) schedule_read();
+  // An answer is likely.
+  start_polling();
+}
+
+void RingConnection::write_ring() {
+  ByteQueue& queue = get_send_queue();
+  while (!queue.is_empty()) {
+    std::optional<size_t> free_size = writer_->begin_write();
+    if (!free_size) return fail(make_position_error());
+    if (*free_size == 0) {
+      if (writer_->request_wake_up()) return;
+      // Not at once: a peer that keeps changing its position must not hold this thread.
+      return schedule_read();
+    }
+    while (*free_size > 0 && !queue.is_empty()) {
+      const ByteView bytes = queue.get_front().substr(0, *free_size);
+      writer_->write_bytes(bytes);
+      *free_size -= bytes.size();
+      queue.remove_prefix(bytes.size());
+    }
+    if (writer_->publish_bytes()) wake_peer();
+    record_output_progress();
+  }
+}
+
+void RingConnection::wake_peer() { send(socket_.get(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT); }
+
+}  // namespace minitx
