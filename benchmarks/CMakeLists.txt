@@ -8,8 +8,11 @@ function(minitx_add_benchmark name)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)
 endfunction()
 
-minitx_add_benchmark(floor_probe
-  floor_probe/client.cc floor_probe/main.cc floor_probe/server.cc floor_probe/stream.cc)
+minitx_add_benchmark(echo_probe
+  echo_probe/client.cc echo_probe/main.cc echo_probe/server.cc echo_probe/stream.cc)
+minitx_add_benchmark(floor_probe floor_probe/client.cc floor_probe/host_log.cc floor_probe/link.cc
+  floor_probe/main.cc floor_probe/relay.cc floor_probe/server.cc)
+target_link_libraries(floor_probe PRIVATE minitx_bench)
 minitx_add_benchmark(packet_delay replication/packet_delay.cc)
 minitx_add_benchmark(sync_cost sync_cost.cc)
 minitx_add_benchmark(tls_cost tls_cost.cc)

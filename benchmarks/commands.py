@@ -10,6 +10,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = Path(os.environ.get("MINITX_BUILD_DIRECTORY", REPOSITORY / "build"))
 MINITX = os.environ.get("MINITX", str(BUILD_DIRECTORY / "bin" / "minitx"))
+ECHO_PROBE = str(BUILD_DIRECTORY / "benchmarks" / "echo_probe")
 FLOOR_PROBE = str(BUILD_DIRECTORY / "benchmarks" / "floor_probe")
 
 

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from peers.etcd import Etcd
-from peers.programs import FloorProbe, Minitx
+from peers.programs import EchoProbe, Minitx
 from peers.system import Load, System
 from peers.valkey import Valkey
 from peers.workload import KEYS_PER_CLIENT
@@ -21,9 +21,9 @@ PEERS: dict[str, tuple[Callable[[Path], System], int]] = {
     "redis": (lambda directory: Valkey(directory, "redis-server"), 1),
     "etcd": (Etcd, 3),
     "zookeeper": (ZooKeeper, 3),
-    "echo": (lambda directory: FloorProbe(directory, 0), 1),
-    "floor1": (lambda directory: FloorProbe(directory, 1), 1),
-    "floor3": (lambda directory: FloorProbe(directory, 3), 3),
+    "echo": (lambda directory: EchoProbe(directory, 0), 1),
+    "floor1": (lambda directory: EchoProbe(directory, 1), 1),
+    "floor3": (lambda directory: EchoProbe(directory, 3), 3),
 }
 
 

@@ -1,254 +1,206 @@
-#include <sys/mman.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
+// A client host. An update sends one request to each of its nodes, and waits for all replies.
+#include <absl/container/flat_hash_map.h>
 
-#include <atomic>
-#include <csignal>
-#include <deque>
-#include <future>
-#include <nlohmann/json.hpp>
-#include <optional>
 #include <thread>
 
-#include "floor_probe/probe.h"
-#include "floor_probe/stream.h"
+#include "bench/process_group.h"
+#include "bench/report.h"
+#include "bench/sample_collector.h"
+#include "bench/zipf.h"
+#include "floor_probe/relay.h"
 #include "measurement.h"
 
-namespace minitx::probe {
+namespace minitx::floor_probe {
 namespace {
 
-constexpr Duration kDrainTimeout = 30s;
+// An operation without an answer this long after the end has failed.
+constexpr Duration kDrainTimeout = 3s;
+// The exit of a process would delay the last operations of the others.
+constexpr Duration kExitDelay = 300ms;
+constexpr Duration kCollectionInterval = 20ms;
+constexpr Duration kDefaultStartDelay = 200ms;
 
-// Returns the fraction of the open-loop requests that each connection gets.
-std::vector<double> compute_connection_shares(const ClientOptions& options) {
-  std::vector<double> weights(options.connection_count);
-  for (size_t rank = 0; rank < weights.size() * options.ranks_per_connection; ++rank) {
-    weights[rank % weights.size()] += std::pow(rank + 1, -options.zipf_exponent);
+class FloorDescription final : public bench::WorkloadDescription {
+ public:
+  std::string get_name() const override { return "floor"; }
+  // In the order of MessageKind.
+  std::vector<bench::OperationKind> get_operation_kinds() const override {
+    return {{"update", true}, {"read", false}};
   }
-  return std::discrete_distribution<size_t>(weights.begin(), weights.end()).probabilities();
-}
+};
 
-// The connections of one thread. A request is its sequence number's low byte, repeated.
+// Relay r of n has the links to the servers r, r + n, r + 2n and so on.
+class ServerRelay final : public Relay {
+ public:
+  ServerRelay(Host& host, uint32_t relay_index, const ClusterOptions& options)
+      : Relay(host, relay_index, options.send_interval), options_(options) {}
+
+ private:
+  void handle_link_message(uint16_t /*link_index*/, Message message) override {
+    send_to_process(message.client_index, message);
+  }
+  void handle_process_message(const Message& message) override {
+    send_to_link(message.node_id % options_.servers.size() / options_.relay_count, message);
+  }
+
+  const ClusterOptions& options_;
+};
+
 class LoadGenerator {
  public:
-  LoadGenerator(const ClientOptions& options, size_t thread_index) : options_(options) {
-    const std::vector<double> all_shares = compute_connection_shares(options);
-    std::vector<double> shares;
-    for (size_t index = thread_index; index < options.connection_count;
-         index += options.thread_count) {
-      Channel& channel = channels_.emplace_back();
-      const auto& addresses = options.server_addresses;
-      channel.stream.emplace(*loop_,
-                             connect_socket(addresses[index % addresses.size()], Purpose::kEcho),
-                             [this, &channel](ByteView input) { handle_input(channel, input); });
-      shares.push_back(all_shares[index]);
-      rate_ += options.rate * all_shares[index];
-    }
-    channel_distribution_ = {shares.begin(), shares.end()};
-  }
+  LoadGenerator(const ClusterOptions& options, const bench::BenchOptions& load, Host& host,
+                bench::ClientChannel& channel, uint16_t client_index)
+      : options_(options),
+        load_(load),
+        channel_(channel),
+        client_index_(client_index),
+        endpoint_(host, client_index),
+        ranks_(uint64_t{options.node_count} * options.directories_per_node, options.zipf_exponent),
+        node_mix_(options.node_mix.begin(), options.node_mix.end()),
+        is_read_(options.reads_per_update / (1 + options.reads_per_update)),
+        gap_seconds_(load.rate * (1 + options.reads_per_update) / load.total_client_count) {}
 
-  // Returns the latency of each request, from its scheduled start.
-  std::vector<Duration> run_load(Duration duration) {
-    const auto warm_up = std::chrono::duration_cast<Duration>(options_.warm_up_seconds * 1s);
-    start_time_ = loop_->read_clock() + warm_up;
-    end_time_ = start_time_ + duration;
-    if (options_.rate > 0) {
-      schedule_arrival(loop_->get_time());
-    } else if (options_.process_count > 0) {
-      fill_window();
-    } else {
-      for (Channel& channel : channels_) send_requests(channel);
+  void generate_load() {
+    const std::atomic<Clock::rep>& start_ticks = channel_.get_run_state().start_ticks;
+    while (start_ticks == 0) std::this_thread::sleep_for(kCollectionInterval);
+    const Clock::time_point start_time{Clock::duration(start_ticks)};
+    measurement_start_time_ = start_time + load_.warm_up;
+    const Clock::time_point end_time = measurement_start_time_ + load_.duration;
+    const Clock::time_point drain_deadline = end_time + kDrainTimeout;
+    const auto handle_reply = [this](const Message& reply) { count_reply(reply); };
+    for (Clock::time_point arrival_time = start_time + draw_gap(); arrival_time < end_time;
+         arrival_time += draw_gap()) {
+      while (Clock::now() < arrival_time) endpoint_.exchange_messages(arrival_time, handle_reply);
+      start_operation(arrival_time);
     }
-    if (!loop_->run_until([this] { return loop_->get_time() >= end_time_ && open_count_ == 0; },
-                          warm_up + duration + kDrainTimeout)) {
-      require_ok(make_error(StatusCode::kTimeout, "unanswered requests: count={}", open_count_));
+    while (!operations_.empty() && Clock::now() < drain_deadline) {
+      endpoint_.exchange_messages(drain_deadline, handle_reply);
     }
-    return std::move(latencies_);
+    for (const auto& [position, operation] : operations_) record_sample(operation);
+    std::this_thread::sleep_until(end_time + kExitDelay);
   }
 
  private:
-  struct Channel {
-    std::optional<Stream> stream;
-    std::deque<TimePoint> start_times;  // Of the requests in flight, then of the waiting ones.
-    uint64_t sent_count = 0;
-    uint64_t answered_count = 0;
-    size_t partial_reply_bytes = 0;
+  struct Operation {
+    Clock::time_point start_time;
+    MessageKind kind;
+    absl::InlinedVector<NodeId, 4> unanswered_node_ids;
+    uint16_t node_count;
   };
 
-  void schedule_arrival(TimePoint previous_time) {
-    const TimePoint time = previous_time + std::chrono::duration_cast<Duration>(
-                                               std::exponential_distribution(rate_)(random_) * 1s);
-    loop_->start_timer(std::min(time, end_time_), [this, time] {
-      if (time >= end_time_) return;
-      start_random_request(time);
-      schedule_arrival(time);
-    });
-  }
+  Duration draw_gap() { return std::chrono::duration_cast<Duration>(gap_seconds_(random_) * 1s); }
 
-  void start_random_request(TimePoint start_time) {
-    Channel& channel = channels_[options_.rate > 0 ? channel_distribution_(random_)
-                                                   : random_() % channels_.size()];
-    add_request(channel, start_time);
-    send_requests(channel);
-  }
-
-  void fill_window() {
-    while (open_count_ < options_.depth && loop_->get_time() < end_time_) {
-      start_random_request(loop_->get_time());
+  void start_operation(Clock::time_point start_time) {
+    const bool is_read = is_read_(random_);
+    Operation& operation = operations_[++operation_count_];
+    operation.start_time = start_time;
+    operation.kind = is_read ? MessageKind::kRead : MessageKind::kUpdate;
+    operation.node_count = is_read ? 1 : std::min(1 + node_mix_(random_), options_.node_count);
+    auto& node_ids = operation.unanswered_node_ids;
+    while (node_ids.size() < operation.node_count) {
+      const NodeId node_id = ranks_.generate_rank(random_) % options_.node_count;
+      if (std::count(node_ids.begin(), node_ids.end(), node_id) > 0) continue;
+      node_ids.push_back(node_id);
+      endpoint_.send_message(node_id % options_.servers.size() % options_.relay_count,
+                             {.position = operation_count_,
+                              .node_id = node_id,
+                              .size = is_read ? options_.read_bytes : options_.update_bytes,
+                              .client_index = client_index_,
+                              .kind = operation.kind});
     }
   }
 
-  void add_request(Channel& channel, TimePoint start_time) {
-    channel.start_times.push_back(start_time);
-    ++open_count_;
-  }
-
-  void send_requests(Channel& channel) {
-    while (options_.rate == 0 && options_.process_count == 0 &&
-           channel.start_times.size() < options_.depth && loop_->get_time() < end_time_) {
-      add_request(channel, loop_->get_time());
-    }
-    output_.clear();
-    while (channel.sent_count - channel.answered_count <
-           std::min(options_.depth, channel.start_times.size())) {
-      output_.append(options_.message_bytes, static_cast<char>(channel.sent_count++));
-    }
-    if (!output_.empty()) channel.stream->send_bytes(output_);
-  }
-
-  void handle_input(Channel& channel, ByteView input) {
-    if (input.empty()) require_ok({StatusCode::kUnavailable, "the server closed a connection"});
-    const TimePoint now = loop_->read_clock();
-    while (!input.empty()) {
-      const ByteView part = input.substr(0, options_.message_bytes - channel.partial_reply_bytes);
-      // Equal to itself shifted by one byte means that all bytes are equal.
-      MINITX_CHECK(channel.answered_count < channel.sent_count &&
-                       part.front() == static_cast<char>(channel.answered_count) &&
-                       part.starts_with(part.substr(1)),
-                   "wrong reply: request_index={}", channel.answered_count);
-      input.remove_prefix(part.size());
-      channel.partial_reply_bytes += part.size();
-      if (channel.partial_reply_bytes < options_.message_bytes) break;
-      channel.partial_reply_bytes = 0;
-      if (const TimePoint time = channel.start_times.front(); time >= start_time_) {
-        latencies_.push_back(now - time);
+  void count_reply(const Message& reply) {
+    const auto entry = operations_.find(reply.position);
+    if (entry != operations_.end() && entry->second.kind == reply.kind) {
+      auto& node_ids = entry->second.unanswered_node_ids;
+      if (auto* const node = std::find(node_ids.begin(), node_ids.end(), reply.node_id);
+          node != node_ids.end()) {
+        node_ids.erase(node);
+        if (node_ids.empty()) record_sample(operations_.extract(entry).mapped());
+        return;
       }
-      channel.start_times.pop_front();
-      ++channel.answered_count;
-      --open_count_;
     }
-    send_requests(channel);
-    if (options_.process_count > 0) fill_window();
+    ++channel_.get_run_state().wrong_answer_count;
   }
 
-  const ClientOptions& options_;
-  std::unique_ptr<EventLoop> loop_ = require_value(EventLoop::create());
-  std::mt19937_64 random_{loop_->generate_random()};
-  std::deque<Channel> channels_;
-  std::vector<Duration> latencies_;
-  Bytes output_;
-  std::discrete_distribution<size_t> channel_distribution_;
-  double rate_ = 0;
-  TimePoint start_time_;
-  TimePoint end_time_;
-  size_t open_count_ = 0;
+  void record_sample(const Operation& operation) {
+    const bench::Sample sample{
+        .start_us = (operation.start_time - measurement_start_time_) / 1us,
+        .latency_us = static_cast<uint32_t>((Clock::now() - operation.start_time) / 1us + 1),
+        .attempt_count = 1,
+        .node_count = operation.node_count,
+        .kind_index = static_cast<uint8_t>(operation.kind),
+        .failed = !operation.unanswered_node_ids.empty()};
+    while (!channel_.append_sample(client_index_, sample)) std::this_thread::sleep_for(1ms);
+  }
+
+  const ClusterOptions& options_;
+  const bench::BenchOptions& load_;
+  bench::ClientChannel& channel_;
+  const uint16_t client_index_;
+  ProcessEndpoint endpoint_;
+  bench::RandomEngine random_{std::random_device()()};
+  bench::ZipfDistribution ranks_;
+  std::discrete_distribution<uint32_t> node_mix_;
+  std::bernoulli_distribution is_read_;
+  std::exponential_distribution<double> gap_seconds_;
+  Clock::time_point measurement_start_time_;
+  uint64_t operation_count_ = 0;
+  absl::flat_hash_map<uint64_t, Operation> operations_;
 };
 
-double query_total_cpu_seconds(const ClientOptions& options) {
-  Duration total_time{};
-  for (const auto* addresses : {&options.server_addresses, &options.follower_addresses}) {
-    for (const std::string& address : *addresses) total_time += query_cpu_time(address);
+Clock::time_point choose_start_time(const bench::BenchOptions& load) {
+  if (!load.start_time) return Clock::now() + kDefaultStartDelay;
+  const Duration delay = *load.start_time - std::chrono::system_clock::now().time_since_epoch();
+  if (delay < 0s) {
+    require_ok(make_error(StatusCode::kTimeout, "connected after the start time: late_ms={}",
+                          -delay / 1ms));
   }
-  return total_time / 1.0s;
-}
-
-// In memory that the processes share.
-struct ProcessTotals {
-  std::atomic<size_t> connected_count;
-  std::atomic<size_t> request_count;
-  std::atomic<std::chrono::steady_clock::time_point> start_time;
-};
-
-[[noreturn]] void run_child_process(const ClientOptions& options, ProcessTotals& totals) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  LoadGenerator generator(options, 0);
-  if (++totals.connected_count == options.process_count) {
-    totals.start_time = std::chrono::steady_clock::now() + 2s;
-  }
-  while (totals.start_time.load().time_since_epoch() == 0s) std::this_thread::sleep_for(500ms);
-  const auto end_time = totals.start_time.load() +
-                        std::chrono::duration_cast<Duration>(options.duration_seconds * 1s);
-  std::this_thread::sleep_until(totals.start_time.load());
-  totals.request_count += generator.run_load(end_time - std::chrono::steady_clock::now()).size();
-  // Closing the connections would delay the last requests of the other processes.
-  std::this_thread::sleep_until(end_time + 1s);
-  _exit(EXIT_SUCCESS);
-}
-
-void run_client_processes(ClientOptions options) {
-  options.thread_count = 1;
-  void* memory = mmap(nullptr, sizeof(ProcessTotals), PROT_READ | PROT_WRITE,
-                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  MINITX_CHECK(memory != MAP_FAILED, "mmap failed: errno={}", errno);
-  auto* totals = new (memory) ProcessTotals{};
-  for (size_t index = 0; index < options.process_count; ++index) {
-    const pid_t pid = fork();
-    MINITX_CHECK(pid >= 0, "fork failed: process_index={} errno={}", index, errno);
-    if (pid == 0) run_child_process(options, *totals);
-  }
-  for (int status = 0; wait(&status) > 0;) {
-    MINITX_CHECK(status == 0, "a client process failed: wait_status={}", status);
-  }
-  const double rate = static_cast<double>(totals->request_count) / options.duration_seconds;
-  fmt::print("{}\n", nlohmann::json{{"requests_per_second", std::lround(rate)}}.dump());
+  return Clock::now() + delay;
 }
 
 }  // namespace
 
-void run_client(const ClientOptions& options) {
-  if (options.process_count > 0) return run_client_processes(options);
-  std::deque<LoadGenerator> generators;
-  while (generators.size() < std::min(options.thread_count, options.connection_count)) {
-    generators.emplace_back(options, generators.size());
+void run_clients(const ClusterOptions& options, const bench::BenchOptions& load, bool prints_json) {
+  Host host(load.client_count, options.relay_count);
+  bench::ClientChannel channel(load.client_count);
+  bench::ProcessGroup clients;
+  for (uint32_t index = 0; index < load.client_count; ++index) {
+    require_ok(clients.start_child([&] {
+      set_process_role("client");
+      LoadGenerator(options, load, host, channel, static_cast<uint16_t>(index)).generate_load();
+      return EXIT_SUCCESS;
+    }));
   }
-  const double start_cpu_seconds = query_total_cpu_seconds(options);
-  const auto start_time = std::chrono::steady_clock::now();
-  const auto duration = std::chrono::duration_cast<Duration>(options.duration_seconds * 1s);
-  std::vector<std::future<std::vector<Duration>>> results;
-  results.reserve(generators.size());
-  for (LoadGenerator& generator : generators) {
-    results.push_back(
-        std::async(std::launch::async, &LoadGenerator::run_load, &generator, duration));
-  }
-  for (const auto& result : results) result.wait();
-  const double elapsed_seconds =
-      (std::chrono::steady_clock::now() - start_time) / 1.0s - options.warm_up_seconds;
-  const double cpu_seconds = query_total_cpu_seconds(options) - start_cpu_seconds;
 
-  std::vector<Duration> latencies;
-  for (auto& result : results) {
-    const std::vector<Duration> samples = result.get();
-    latencies.insert(latencies.end(), samples.begin(), samples.end());
+  set_process_role("proxy");
+  std::deque<ServerRelay> relays;
+  for (uint32_t index = 0; index < options.relay_count; ++index) {
+    relays.emplace_back(host, index, options);
   }
-  if (latencies.empty()) require_ok({StatusCode::kInvalidArgument, "no request was scheduled"});
-  const auto request_count = static_cast<double>(latencies.size());
-  nlohmann::ordered_json report = {
-      {"request_count", latencies.size()},
-      {"requests_per_second", std::lround(request_count / elapsed_seconds)},
-      {"server_cpu_seconds", cpu_seconds},
-      {"requests_per_server_cpu_second", std::lround(request_count / cpu_seconds)}};
-  for (const auto& [name, fraction] :
-       {std::pair("p50", 0.5), {"p99", 0.99}, {"p999", 0.999}, {"max", 1.0}}) {
-    report["latency_us"][name] = select_quantile(latencies, fraction) / 1us;
+  const uint32_t host_index = (load.first_client_index + load.client_count / 2) / load.client_count;
+  for (size_t index = 0; index < options.servers.size(); ++index) {
+    relays[index % options.relay_count].add_link(connect_to_port(
+        options.servers[index], options.port + 1 + host_index % options.relay_count));
   }
-  // Equally likely samples, so that the reports of several hosts can be pooled.
-  constexpr int kQuantileCount = 2000;
-  std::sort(latencies.begin(), latencies.end());
-  for (int index = 0; index < kQuantileCount; ++index) {
-    report["latency_quantiles_us"].push_back(
-        latencies[latencies.size() * (2 * index + 1) / (2 * kQuantileCount)] / 1us);
+  for (ServerRelay& relay : relays) relay.start_thread();
+
+  const FloorDescription description;
+  bench::SampleCollector collector(description, load, channel);
+  channel.get_run_state().start_ticks = choose_start_time(load).time_since_epoch().count();
+  while (clients.get_running_count() > 0) {
+    std::this_thread::sleep_for(kCollectionInterval);
+    collector.collect_samples();
+    while (const auto exit = clients.reap_child()) {
+      MINITX_CHECK(exit->wait_status == 0, "a client failed: wait_status={}", exit->wait_status);
+    }
   }
-  fmt::print("{}\n", report.dump());
+  const bench::Measurements measurements = collector.take_measurements();
+  fmt::print("{}", prints_json ? bench::build_json_report(measurements).dump() + "\n"
+                               : bench::format_text_report(measurements));
+  const bool is_printed = std::fflush(stdout) == 0;
+  std::_Exit(is_printed && measurements.wrong_answer_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
-}  // namespace minitx::probe
+}  // namespace minitx::floor_probe

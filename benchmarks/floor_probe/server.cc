@@ -1,201 +1,194 @@
-#include <sys/socket.h>
+// A server host. A primary's process sees each request once, and its reply waits in the relays for
+// a majority of the logs. A follower's process receives each record, but nothing waits for it.
+#include <thread>
 
-#include <array>
-#include <deque>
-#include <optional>
-
-#include "base/codec.h"
-#include "floor_probe/probe.h"
-#include "floor_probe/stream.h"
+#include "bench/process_group.h"
+#include "floor_probe/host_log.h"
+#include "floor_probe/relay.h"
 #include "measurement.h"
-#include "runtime/linux_disk.h"
 
-namespace minitx::probe {
+namespace minitx::floor_probe {
 namespace {
 
-// A circular file with one synced write in flight.
-class Log {
- public:
-  Log(EventLoop& loop, const std::string& directory, Task progress_callback)
-      : disk_(require_value(open_disk(loop, directory, OpenMode::kCreateIfMissing))),
-        file_(require_value(disk_->open_file("floor_probe.log", OpenMode::kCreateIfMissing))),
-        write_timer_(loop),
-        progress_callback_(std::move(progress_callback)) {
-    require_ok(disk_->remove_file("floor_probe.log"));
-    for (uint64_t offset = 0; offset < kFileBytes; offset += kMaxWriteBytes) {
-      file_->write_and_sync(offset, {buffer_.data(), buffer_.size()}, require_ok);
-      loop.run_until([&] { return file_->get_size() > offset; });
-    }
+// Process `replica_index * primary_count + node_id / server_count` is that replica of the node.
+struct Placement {
+  size_t get_process_index(uint32_t node_id) const {
+    const size_t replica_index =
+        (server_index + server_count - node_id % server_count) % server_count;
+    return replica_index * primary_count + node_id / server_count;
   }
 
-  void append_bytes(ByteView data) {
-    pending_bytes_ += data;
-    schedule_write();
-  }
-
-  uint64_t get_synced_count() const { return synced_count_; }
-
- private:
-  static constexpr size_t kMaxWriteBytes = size_t{1} << 20;
-  static constexpr uint64_t kFileBytes = 16 * kMaxWriteBytes;
-
-  void schedule_write() {
-    if (is_writing_ || pending_bytes_.empty()) return;
-    is_writing_ = true;
-    write_timer_.defer([this] { start_write(); });
-  }
-
-  void start_write() {
-    const size_t size = pending_bytes_.copy(buffer_.data(), buffer_.size());
-    pending_bytes_.erase(0, size);
-    const size_t write_size = (size + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
-    if (file_offset_ + write_size > kFileBytes) file_offset_ = 0;
-    file_->write_and_sync(std::exchange(file_offset_, file_offset_ + write_size),
-                          {buffer_.data(), write_size}, [this, size](const Status& status) {
-                            require_ok(status);
-                            is_writing_ = false;
-                            synced_count_ += size;
-                            if (!pending_bytes_.empty()) {
-                              is_writing_ = true;
-                              start_write();
-                            }
-                            progress_callback_();
-                          });
-  }
-
-  alignas(kDiskBlockBytes) std::array<char, kMaxWriteBytes> buffer_{};
-  std::unique_ptr<Disk> disk_;
-  std::unique_ptr<File> file_;
-  Timer write_timer_;
-  Task progress_callback_;
-  Bytes pending_bytes_;
-  uint64_t file_offset_ = 0;
-  uint64_t synced_count_ = 0;
-  bool is_writing_ = false;
+  size_t server_index;
+  size_t server_count;
+  size_t primary_count;  // Of the host with the most.
 };
 
-class Server final : private EventLoop::Watcher {
+class ClientRelay final : public Relay {
  public:
-  Server(EventLoop& loop, const ServerOptions& options) : loop_(loop), replication_timer_(loop) {
-    if (!options.directory.empty()) {
-      log_ = std::make_unique<Log>(loop, options.directory, [this] { send_replies(); });
-    }
-    for (const std::string& address : options.follower_addresses) {
-      Follower& follower = followers_.emplace_back();
-      follower.stream.emplace(loop, connect_socket(address, Purpose::kReplication),
-                              [this, &follower](ByteView input) { handle_count(follower, input); });
-    }
-    listener_ = listen_on_address(options.address);
-    require_ok(loop.watch_descriptor(listener_.get(), EPOLLIN, *this));
+  ClientRelay(Host& host, uint32_t relay_index, Duration send_interval, const Placement& placement)
+      : Relay(host, relay_index, send_interval), placement_(placement) {}
+
+  Ring& get_reply_ring() { return *replies_; }
+
+ private:
+  void handle_link_message(uint16_t link_index, Message message) override {
+    message.link_index = link_index;
+    message.relay_index = get_relay_index();
+    send_to_process(placement_.get_process_index(message.node_id), message);
+  }
+
+  void handle_process_message(const Message& message) override {
+    send_to_link(message.link_index, message);
+  }
+
+  Clock::time_point finish_iteration() override {
+    replies_->consume_messages([this](const Message& reply) { handle_process_message(reply); });
+    return Clock::time_point::max();
+  }
+
+  const Placement placement_;
+  const std::unique_ptr<Ring> replies_ = std::make_unique<Ring>();  // To persisted updates.
+};
+
+// Its first links lead to the followers' hosts, and the others come from the primaries' hosts.
+class ReplicationRelay final : public Relay {
+ public:
+  ReplicationRelay(Host& host, const ClusterOptions& options, const Placement& placement,
+                   std::deque<ClientRelay>& client_relays)
+      : Relay(host, options.relay_count, options.send_interval),
+        signals_(host.signals),
+        placement_(placement),
+        log_(options.directory, host.signals[options.relay_count]),
+        follower_positions_(options.replica_count - 1) {
+    for (ClientRelay& relay : client_relays) reply_writers_.emplace_back(relay.get_reply_ring());
   }
 
  private:
-  struct Session {
-    std::optional<Stream> stream;
-    std::optional<Purpose> purpose;
-    uint64_t received_count = 0;
-  };
-  struct Follower {
-    std::optional<Stream> stream;
-    Bytes input;
-    uint64_t synced_count = 0;
-  };
-  struct HeldReply {
-    std::shared_ptr<Session> session;
-    uint64_t required_count;
-    Bytes data;
+  struct HeldMessage {
+    uint64_t log_position;
+    Message message;
   };
 
-  void handle_events(uint32_t /*events*/) override {
-    FileDescriptor descriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK));
-    if (!descriptor.is_open()) return;
-    auto session = std::make_shared<Session>();
-    // The callback's reference keeps the session alive until the stream is reset.
-    session->stream.emplace(loop_, std::move(descriptor),
-                            [this, session](ByteView input) { handle_input(session, input); });
+  void handle_process_message(const Message& update) override {
+    const uint64_t position = log_.append_bytes(update.size);
+    for (size_t index = 0; index < follower_positions_.size(); ++index) {
+      send_to_link(index, {.position = position,
+                           .node_id = update.node_id,
+                           .size = update.size,
+                           .kind = MessageKind::kRecord});
+    }
+    held_replies_.push_back({position, update});
+    held_replies_.back().message.size = sizeof(Message);
   }
 
-  void handle_input(const std::shared_ptr<Session>& session, ByteView input) {
-    if (input.empty()) {
-      loop_.start_timer(TimePoint::min(), [session] { session->stream.reset(); });
+  void handle_link_message(uint16_t link_index, Message message) override {
+    if (message.kind == MessageKind::kAcknowledgment) {
+      follower_positions_.at(link_index) = message.position;
       return;
     }
-    if (!session->purpose) {
-      session->purpose = static_cast<Purpose>(input.front());
-      input.remove_prefix(1);
-      if (session->purpose == Purpose::kCpuTime)
-        session->stream->send_bytes(encode(read_cpu_time()));
-      if (input.empty()) return;
-    }
-    session->received_count += input.size();
-    Bytes count;
-    if (session->purpose == Purpose::kReplication) count = encode(session->received_count);
-    const ByteView reply = count.empty() ? input : count;
-    if (log_ == nullptr && followers_.empty()) return session->stream->send_bytes(reply);
-
-    appended_count_ += input.size();
-    held_replies_.push_back({session, appended_count_, Bytes(reply)});
-    if (!followers_.empty()) replicate_bytes(input);
-    if (log_ != nullptr) log_->append_bytes(input);
+    send_to_process(placement_.get_process_index(message.node_id), message);
+    held_acknowledgments_.push_back({log_.append_bytes(message.size),
+                                     {.position = message.position,
+                                      .link_index = link_index,
+                                      .kind = MessageKind::kAcknowledgment}});
   }
 
-  void replicate_bytes(ByteView data) {
-    unreplicated_bytes_ += data;
-    if (replication_timer_.is_pending()) return;
-    replication_timer_.defer([this] {
-      for (Follower& follower : followers_) follower.stream->send_bytes(unreplicated_bytes_);
-      unreplicated_bytes_.clear();
+  Clock::time_point finish_iteration() override {
+    log_.request_sync();
+    send_acknowledgments();
+    return send_replies();
+  }
+
+  // An acknowledgment covers all earlier records of its link.
+  void send_acknowledgments() {
+    const uint64_t synced_position = log_.get_synced_position();
+    absl::InlinedVector<std::optional<Message>, 8> latest_by_link;
+    for (auto& held = held_acknowledgments_;
+         !held.empty() && held.front().log_position <= synced_position; held.pop_front()) {
+      const Message& message = held.front().message;
+      if (message.link_index >= latest_by_link.size())
+        latest_by_link.resize(message.link_index + 1);
+      latest_by_link[message.link_index] = message;
+    }
+    for (const std::optional<Message>& message : latest_by_link) {
+      if (message) send_to_link(message->link_index, *message);
+    }
+  }
+
+  Clock::time_point send_replies() {
+    absl::InlinedVector<uint64_t, 8> positions(follower_positions_.begin(),
+                                               follower_positions_.end());
+    positions.push_back(log_.get_synced_position());
+    std::sort(positions.begin(), positions.end(), std::greater());
+    const uint64_t majority_position = positions[positions.size() / 2];
+    for (; !held_replies_.empty() && held_replies_.front().log_position <= majority_position;
+         held_replies_.pop_front()) {
+      const Message& reply = held_replies_.front().message;
+      reply_writers_[reply.relay_index].push_message(reply);
+    }
+    Clock::time_point deadline = Clock::time_point::max();
+    for (size_t index = 0; index < reply_writers_.size(); ++index) {
+      if (reply_writers_[index].flush_backlog()) signals_[index].wake_relay();
+      if (reply_writers_[index].has_backlog()) deadline = Clock::now() + RingWriter::kRetryInterval;
+    }
+    return deadline;
+  }
+
+  std::vector<RelaySignal>& signals_;
+  const Placement placement_;
+  HostLog log_;
+  // How much of this host's log each follower's host has synced.
+  std::vector<uint64_t> follower_positions_;
+  std::vector<RingWriter> reply_writers_;
+  std::deque<HeldMessage> held_replies_;
+  std::deque<HeldMessage> held_acknowledgments_;
+};
+
+[[noreturn]] void run_replica(Host& host, size_t process_index) {
+  set_process_role("replica");
+  ProcessEndpoint endpoint(host, process_index);
+  const size_t replication_relay_index = host.signals.size() - 1;
+  while (true) {
+    endpoint.exchange_messages(Clock::time_point::max(), [&](const Message& message) {
+      if (message.kind == MessageKind::kRecord) return;
+      const bool is_read = message.kind == MessageKind::kRead;
+      endpoint.send_message(is_read ? message.relay_index : replication_relay_index, message);
     });
   }
-
-  void handle_count(Follower& follower, ByteView input) {
-    if (input.empty()) require_ok({StatusCode::kUnavailable, "a follower closed its connection"});
-    follower.input += input;
-    Decoder decoder(follower.input);
-    while (decoder.read(follower.synced_count)) {
-    }
-    follower.input.erase(0, follower.input.size() - decoder.get_remainder().size());
-    send_replies();
-  }
-
-  bool has_majority(uint64_t count) const {
-    size_t copy_count = log_ == nullptr || log_->get_synced_count() >= count ? 1 : 0;
-    for (const Follower& follower : followers_)
-      copy_count += follower.synced_count >= count ? 1 : 0;
-    return 2 * copy_count > followers_.size() + 1;
-  }
-
-  void send_replies() {
-    for (; !held_replies_.empty() && has_majority(held_replies_.front().required_count);
-         held_replies_.pop_front()) {
-      const HeldReply& reply = held_replies_.front();
-      // Consecutive replies to one session share a write.
-      if (held_replies_.size() > 1 && held_replies_[1].session == reply.session &&
-          has_majority(held_replies_[1].required_count)) {
-        held_replies_[1].data.insert(0, reply.data);
-      } else if (reply.session->stream) {
-        reply.session->stream->send_bytes(reply.data);
-      }
-    }
-  }
-
-  EventLoop& loop_;
-  FileDescriptor listener_;
-  std::unique_ptr<Log> log_;
-  std::deque<Follower> followers_;
-  Timer replication_timer_;
-  Bytes unreplicated_bytes_;
-  uint64_t appended_count_ = 0;
-  std::deque<HeldReply> held_replies_;
-};
+}
 
 }  // namespace
 
-void run_server(const ServerOptions& options) {
-  const auto loop = require_value(EventLoop::create());
-  const Server server(*loop, options);
-  loop->run_until([] { return false; },
-                  std::chrono::duration_cast<Duration>(options.lifetime_seconds * 1s));
+void run_server(const ClusterOptions& options, uint32_t server_index, Duration lifetime) {
+  const Clock::time_point exit_time = Clock::now() + lifetime;
+  const size_t server_count = options.servers.size();
+  const Placement placement{server_index, server_count,
+                            (options.node_count + server_count - 1) / server_count};
+  Host host(placement.primary_count * options.replica_count, options.relay_count + 1);
+  bench::ProcessGroup replicas;
+  for (size_t index = 0; index < host.mailboxes.size(); ++index) {
+    require_ok(replicas.start_child([&]() -> int { run_replica(host, index); }));
+  }
+
+  set_process_role("proxy");
+  const std::string& own_host = options.servers[server_index];
+  std::deque<ClientRelay> client_relays;
+  for (uint32_t index = 0; index < options.relay_count; ++index) {
+    client_relays.emplace_back(host, index, options.send_interval, placement);
+  }
+  ReplicationRelay replication_relay(host, options, placement, client_relays);
+  replication_relay.set_listener(listen_on_port(own_host, options.port));
+  for (uint32_t index = 1; index < options.replica_count; ++index) {
+    replication_relay.add_link(
+        connect_to_port(options.servers[(server_index + index) % server_count], options.port));
+  }
+  replication_relay.start_thread();
+  for (uint32_t index = 0; index < options.relay_count; ++index) {
+    client_relays[index].set_listener(listen_on_port(own_host, options.port + 1 + index));
+    client_relays[index].start_thread();
+  }
+  std::this_thread::sleep_until(exit_time);
+  std::_Exit(EXIT_SUCCESS);
 }
 
-}  // namespace minitx::probe
+}  // namespace minitx::floor_probe

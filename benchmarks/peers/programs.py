@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from commands import FLOOR_PROBE, MINITX, run_minitx, run_program
+from commands import ECHO_PROBE, MINITX, run_minitx, run_program
 from peers.system import Load, Result, System, find_free_ports, wait_until_listening
 
 
@@ -36,7 +36,7 @@ class Minitx(System):
         return Result(report["updates_per_second"], report["updates_per_server_cpu_second"])
 
 
-class FloorProbe(System):
+class EchoProbe(System):
     """An echo server. With replica_count > 0, it syncs each request on a majority first."""
 
     def __init__(self, directory: Path, replica_count: int) -> None:
@@ -51,13 +51,13 @@ class FloorProbe(System):
             if port == self.ports[-1]:
                 options += self.follower_options
             self.start_process(
-                FLOOR_PROBE, "server", f"--listen=127.0.0.1:{port}", "--lifetime=86400", *options
+                ECHO_PROBE, "server", f"--listen=127.0.0.1:{port}", "--lifetime=86400", *options
             )
             wait_until_listening(port)
 
     def run_load(self, load: Load) -> Result:
         output = run_program(
-            FLOOR_PROBE, "client", f"--servers=127.0.0.1:{self.ports[-1]}", *self.follower_options,
+            ECHO_PROBE, "client", f"--servers=127.0.0.1:{self.ports[-1]}", *self.follower_options,
             "--connections", load.client_count, "--threads", load.client_count,
             "--depth", load.depth, "--duration", load.duration_seconds,
         )

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import subprocess
 import time
 from collections import defaultdict
 from collections.abc import Iterator
@@ -86,6 +87,13 @@ def read_machine_counters() -> dict[str, float]:
         "disk_bytes": sum(int(row[9]) for row in disks) * SECTOR_BYTES,
         "disk_flushes": sum(int(row[18]) for row in disks),
     }
+
+
+def measure_system_call_rate(seconds: float) -> float:
+    """Returns the machine's system calls per second. Needs root, and slows each call a little."""
+    command = ["perf", "stat", "--all-cpus", "--field-separator=,", "--log-fd=1",
+               "--event=raw_syscalls:sys_enter", "sleep", str(seconds)]
+    return int(subprocess.check_output(command, text=True).split(",")[0]) / seconds
 
 
 def take_snapshot() -> Snapshot:

@@ -37,7 +37,8 @@ SNAPSHOT_LEAD_SECONDS = 0.1
 # The status queries every replica, so it runs this long before the load.
 STATUS_MARGIN_SECONDS = 1
 PROXY_START_TIMEOUT_SECONDS = 10
-FLOOR_DRAIN_SECONDS = 5
+FLOOR_DRAIN_SECONDS = 4
+SYSTEM_CALL_SAMPLE_SECONDS = 2
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -56,6 +57,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cluster", help="cluster.toml; required except for `floor`")
     parser.add_argument("--no-proxy", action="store_true",
                         help="do not start `minitx proxy` on a client machine that has none")
+    parser.add_argument("--count-system-calls", action="store_true",
+                        help="with `perf`, at the start of the measured time; needs root")
     parser.add_argument("benchmark", choices=["fs", "kv", "hot", "floor"])
     parser.add_argument("benchmark_arguments", nargs=argparse.REMAINDER)
     arguments = parser.parse_args()
@@ -83,8 +86,14 @@ def measure_usage(arguments: argparse.Namespace) -> dict[str, dict[str, float]]:
         os.setpriority(os.PRIO_PROCESS, 0, -20)
     sleep_until(arguments.measure_at)
     first = machine_usage.take_snapshot()
+    system_call_rates = {}
+    if arguments.count_system_calls:
+        system_call_rates["system_calls"] = machine_usage.measure_system_call_rate(
+            min(SYSTEM_CALL_SAMPLE_SECONDS, arguments.duration / 2))
     sleep_until(arguments.end_at - SNAPSHOT_LEAD_SECONDS)
-    return machine_usage.compute_rates(first, machine_usage.take_snapshot())
+    usage = machine_usage.compute_rates(first, machine_usage.take_snapshot())
+    usage["machine"] |= system_call_rates
+    return usage
 
 
 def read_cluster_state(cluster: str) -> dict[str, Any]:
@@ -102,7 +111,7 @@ def run_server(arguments: argparse.Namespace) -> dict[str, Any]:
     if arguments.benchmark == "floor":
         lifetime = arguments.end_at + FLOOR_DRAIN_SECONDS - time.time()
         subprocess.run([FLOOR_PROBE, "server", "--index", str(arguments.index), "--lifetime",
-                        str(lifetime), *arguments.benchmark_arguments], check=True)
+                        f"{1000 * lifetime:.0f}ms", *arguments.benchmark_arguments], check=True)
     elif arguments.index == 0:
         states = [read_cluster_state(arguments.cluster)]
         for unix_seconds in (arguments.start_at - STATUS_MARGIN_SECONDS, arguments.end_at):
@@ -159,10 +168,10 @@ def main() -> None:
         try:
             is_server = arguments.index < arguments.server_machines
             result |= run_server(arguments) if is_server else run_clients(arguments)
+            result["usage"] = usage.result()
         except (OSError, subprocess.CalledProcessError) as error:
             result["error"] = str(error)
             print(error, file=sys.stderr)
-        result["usage"] = usage.result()
     path = arguments.output_directory / f"machine-{arguments.index}.json.gz"
     path.write_bytes(gzip.compress(json.dumps(result, separators=(",", ":")).encode()))
     sys.exit(1 if "error" in result else 0)

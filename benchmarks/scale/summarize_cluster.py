@@ -19,7 +19,7 @@ INFINITE_LATENCY_US = 1e308
 INTERVALS_PER_SECOND = 10
 PER_UPDATE_NAMES = ["sent_packets", "sent_bytes", "received_packets", "received_bytes",
                     "tcp_segments", "tcp_retransmissions", "disk_flushes", "disk_writes",
-                    "disk_bytes"]
+                    "disk_bytes", "system_calls"]
 
 
 def read_results(directories: list[Path]) -> list[Any]:
@@ -110,7 +110,8 @@ def print_usage(side: str, machines: list[Any], report: Any) -> None:
           f"stolen_cores={format_busiest('machine', 'steal_seconds', 1)}",
           f"sent_mbit/s={format_busiest('machine', 'sent_bytes', 8e-6)}")
     print("  per update:", *(f"{name}={sum_rates('machine', name) / update_rate:.3f}"
-                             for name in PER_UPDATE_NAMES))
+                             for name in PER_UPDATE_NAMES
+                             if name in machines[0]["usage"]["machine"]))
     print("  role     processes  cores  us/update  us/operation  kernel%  switches/update"
           "  top_thread%")
     for role in sorted({role for machine in machines for role in machine["usage"]}):

@@ -23,7 +23,7 @@ void record_latency(const Sample& sample, SplitLatencies& latencies) {
 
 }  // namespace
 
-SampleCollector::SampleCollector(const Workload& workload, const BenchOptions& options,
+SampleCollector::SampleCollector(const WorkloadDescription& workload, const BenchOptions& options,
                                  ClientChannel& channel)
     : workload_(workload),
       options_(options),

@@ -11,7 +11,8 @@ namespace minitx::bench {
 
 class SampleCollector {
  public:
-  SampleCollector(const Workload& workload, const BenchOptions& options, ClientChannel& channel);
+  SampleCollector(const WorkloadDescription& workload, const BenchOptions& options,
+                  ClientChannel& channel);
 
   // Empties every client's ring buffer.
   void collect_samples();
@@ -25,7 +26,7 @@ class SampleCollector {
   void record_update(uint32_t local_index, const Sample& sample);
   TimelineInterval* find_interval(int64_t time_us);
 
-  const Workload& workload_;
+  const WorkloadDescription& workload_;
   const BenchOptions& options_;
   ClientChannel& channel_;
   const std::vector<OperationKind> kinds_;

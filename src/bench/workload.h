@@ -108,16 +108,21 @@ class Worker {
   virtual Status finish() { return {}; }
 };
 
-// State that set_up stores reaches the clients through fork. See base/shared_array.h for state
-// that must come back.
-class Workload {
+// The names in a workload's report.
+class WorkloadDescription {
  public:
-  virtual ~Workload() = default;
+  virtual ~WorkloadDescription() = default;
 
   virtual std::string get_name() const = 0;
   virtual std::vector<OperationKind> get_operation_kinds() const = 0;
   // At most 32 names.
   virtual std::vector<std::string> get_counter_names() const { return {}; }
+};
+
+// State that set_up stores reaches the clients through fork. See base/shared_array.h for state
+// that must come back.
+class Workload : public WorkloadDescription {
+ public:
   // An open loop starts options.rate times this many operations per second.
   virtual double get_operations_per_update() const { return 1; }
   // The nodes to which each client connects before the warm-up. Default: all.

@@ -1,4 +1,4 @@
-#include "floor_probe/stream.h"
+#include "echo_probe/stream.h"
 
 #include <poll.h>
 
