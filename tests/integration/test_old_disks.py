@@ -1,11 +1,12 @@
 """A node whose replicas all return with old copies of their data directories."""
 
 import shutil
+import subprocess
 import time
 
 import minitx
 import pytest
-from local_cluster import wait_until
+from local_cluster import MINITX, wait_until
 
 WRITE_COUNT = 20
 
@@ -27,7 +28,9 @@ def restore_directories(cluster, name):
 def cluster(start_cluster, replica_count):
     """Two nodes whose counters are 1, and the copy "old" of node 0 from its current ballot."""
     cluster = start_cluster(node_count=2, replica_count=replica_count, node_size="8MiB")
-    cluster.run("exec", "add 0 0 1", "add 1 0 1")
+    # Separately, so that node 1 has no reason to ask node 0 for its persisted LSN later.
+    for node_id in (0, 1):
+        cluster.run("exec", f"add {node_id} 0 1")
     # A copy of a running node misses no ballot, so only a persisted LSN can expose it.
     wait_until(lambda: is_synced(cluster), "the syncs of node 0")
     copy_directories(cluster, "old", "node-0-?")
@@ -60,18 +63,16 @@ def read_counter_as_new_client(cluster, node_id):
         return read_counter(client.create_session(), node_id)
 
 
-def write_without_manager(cluster, session, *node_ids):
-    """No manager learns of these updates."""
-    for node_id in node_ids:
-        read_counter(session, node_id)
+def connect_without_manager(cluster):
+    """No manager learns of any record that the client causes."""
     cluster.stop("--kill", "--manager", 0)
-    increment_counters(session, *node_ids)
+    return minitx.connect(cluster.cluster_file)
 
 
 def write_both_nodes_without_manager(cluster):
     """Afterwards only node 1 knows that node 0 has persisted the updates."""
-    with minitx.connect(cluster.cluster_file) as client:
-        write_without_manager(cluster, client.create_session(), 0, 1)
+    with connect_without_manager(cluster) as client:
+        increment_counters(client.create_session(), 0, 1)
     wait_until(
         lambda: cluster.get_primary(1)["statistics"]["speculative_commit_count"] == 0,
         "node 1 to see that the updates are persisted",
@@ -211,9 +212,9 @@ def test_forced_recovery_overrides_manager_peer_and_client(cluster):
 
 
 def test_client_that_has_seen_more_gets_an_error_and_stops_nothing(cluster):
-    with minitx.connect(cluster.cluster_file) as client:
+    with connect_without_manager(cluster) as client:
         session = client.create_session()
-        write_without_manager(cluster, session, 0)
+        increment_counters(session, 0)
         replace_with_old_copy(cluster)
         cluster.start()
         for transaction in (
@@ -236,6 +237,23 @@ def test_client_that_has_seen_more_gets_an_error_and_stops_nothing(cluster):
         cluster.wait_until_healthy()
         wait_until(lambda: is_readable(session), "the end of the client's errors")
         assert read_counter(session, 0) == 1
+
+
+def test_running_command_reports_the_loss(cluster):
+    cluster.stop("--kill", "--manager", 0)
+    command = [
+        MINITX, "load", "0", "64", "-", "--chunk-size", "4", "--depth", "1",
+        "--cluster", cluster.cluster_file,
+    ]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        # The second chunk is sent after the first one's result.
+        process.stdin.write(b"one two ")
+        process.stdin.flush()
+        wait_until(lambda: cluster.run("read", 0, 68, 4, "--raw").stdout == "two ", "two chunks")
+        replace_with_old_copy(cluster)
+        cluster.start()
+        _, errors = process.communicate(b"more", timeout=60)
+    assert process.returncode == 1 and b"data loss" in errors
 
 
 @pytest.mark.parametrize("is_loss_in_first_ballot", [True, False])
