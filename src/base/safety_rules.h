@@ -30,6 +30,9 @@ enum class SafetyRule : uint8_t {
   kCatchUpBeforeQuorum,         // S14
   kPeerConsultation,            // S14
   kStoredPersistedLsn,          // S14
+  kBallotConfirmation,          // S14
+  kFailureLogMerge,             // Copies of the failure log merge although their orders differ.
+  kStoredMembership,            // Replicas keep the membership on disk.
   kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.
   kRestoredAborts,              // A restore aborts the votes that were aborted after the cut.
 };

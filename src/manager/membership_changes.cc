@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 
 #include "base/errors.h"
 
@@ -51,21 +52,32 @@ Status check_membership(const Membership& membership) {
 }
 
 // By node id and replica index.
-using ReplacementVersions = std::map<std::pair<NodeId, uint32_t>, uint64_t>;
+using Replacements = std::map<std::pair<NodeId, uint32_t>, Replacement>;
 
-ReplacementVersions get_replacement_versions(const Membership& membership) {
-  ReplacementVersions versions;
+Replacements get_replacements(const Membership& membership) {
+  Replacements replacements;
   for (const Replacement& replacement : membership.replacements) {
-    versions[{replacement.node_id, replacement.replica_index}] = replacement.version;
+    replacements[{replacement.node_id, replacement.replica_index}] = replacement;
   }
-  return versions;
+  return replacements;
 }
 
-void set_replacement_versions(const ReplacementVersions& versions, Membership& membership) {
+void set_replacements(Replacements replacements, Membership& membership) {
   membership.replacements.clear();
-  for (const auto& [key, version] : versions) {
-    if (version != 0) membership.replacements.push_back({key.first, key.second, version});
+  for (auto& [key, replacement] : replacements) {
+    if (replacement.version == 0) continue;
+    std::tie(replacement.node_id, replacement.replica_index) = key;
+    std::vector<std::string>& addresses = replacement.former_addresses;
+    std::ranges::sort(addresses);
+    addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
+    membership.replacements.push_back(std::move(replacement));
   }
+}
+
+// Of two copies of a replica's configuration, the later one has the higher rank.
+auto get_rank(const Replacement& moves, const ReplicaConfig& rival, uint64_t membership_version) {
+  return std::tuple(std::ranges::count(moves.former_addresses, rival.address) != 0, moves.version,
+                    membership_version);
 }
 
 bool have_same_nodes(const Membership& first, const Membership& second) {
@@ -77,8 +89,8 @@ bool have_same_nodes(const Membership& first, const Membership& second) {
 StatusOr<Membership> merge_memberships(const Membership& own, const Membership& other) {
   MINITX_RETURN_IF_ERROR(check_membership(other));
   Membership merged = own;
-  ReplacementVersions versions = get_replacement_versions(own);
-  ReplacementVersions other_versions = get_replacement_versions(other);
+  Replacements replacements = get_replacements(own);
+  Replacements other_replacements = get_replacements(other);
   for (NodeId node_id = 0; node_id < other.nodes.size(); ++node_id) {
     const NodeConfig& other_node = other.nodes[node_id];
     if (node_id == merged.nodes.size()) merged.nodes.push_back(other_node);
@@ -91,14 +103,17 @@ StatusOr<Membership> merge_memberships(const Membership& own, const Membership& 
     }
     node.size_bytes = std::max(node.size_bytes, other_node.size_bytes);
     for (uint32_t index = 0; index < node.replicas.size(); ++index) {
-      uint64_t& version = versions[{node_id, index}];
-      const uint64_t other_version = other_versions[{node_id, index}];
-      if (std::pair(other_version, other.version) <= std::pair(version, own.version)) continue;
-      node.replicas[index] = other_node.replicas[index];
-      version = other_version;
+      Replacement& moves = replacements[{node_id, index}];
+      const Replacement& other_moves = other_replacements[{node_id, index}];
+      if (get_rank(other_moves, node.replicas[index], other.version) >
+          get_rank(moves, other_node.replicas[index], own.version)) {
+        node.replicas[index] = other_node.replicas[index];
+      }
+      moves.version = std::max(moves.version, other_moves.version);
+      std::ranges::copy(other_moves.former_addresses, std::back_inserter(moves.former_addresses));
     }
   }
-  set_replacement_versions(versions, merged);
+  set_replacements(std::move(replacements), merged);
   MINITX_RETURN_IF_ERROR(check_membership(merged));
   const auto get_min_version = [&](const Membership& source) {
     return source.version + (have_same_nodes(source, merged) ? 0 : 1);
@@ -120,9 +135,11 @@ Status change_membership(const ReplaceReplica& request, Membership& membership) 
     if (replica.address != request.old_address) continue;
     if (encode(replica) == encode(request.new_replica)) return {};
     replica = request.new_replica;
-    ReplacementVersions versions = get_replacement_versions(membership);
-    versions[{request.node_id, &replica - replicas.data()}] = membership.version + 1;
-    set_replacement_versions(versions, membership);
+    Replacements replacements = get_replacements(membership);
+    Replacement& moves = replacements[{request.node_id, &replica - replicas.data()}];
+    moves.version = membership.version + 1;
+    moves.former_addresses.push_back(request.old_address);
+    set_replacements(std::move(replacements), membership);
     return check_membership(membership);
   }
   const bool is_repeated = std::any_of(replicas.begin(), replicas.end(), [&](const auto& replica) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
 #include "control/quorum.h"
 #include "protocol/backoff.h"
 
@@ -40,7 +41,7 @@ NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Sc
       host_(host),
       replicas_(get_config().replicas.size()),
       announced_ballot_(get_stored_ballot()),
-      is_state_confirmed_(!may_be_old),
+      is_state_confirmed_(!may_be_old || !is_rule_enabled(SafetyRule::kBallotConfirmation)),
       election_timer_(scheduler),
       failback_timer_(scheduler) {}
 

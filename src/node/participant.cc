@@ -20,6 +20,10 @@ bool receive_message(InboundConnection& connection, ByteView input, Message&& me
   }
 }
 
+bool has_client_credential(InboundConnection& connection) {
+  return connection.get_channel().get_connection().get_peer_credential() == Credential::kClient;
+}
+
 }  // namespace
 
 Participant::Participant(NodeId node_id, const ClusterConfig& config, const FailureLog& failure_log,
@@ -179,7 +183,7 @@ void Participant::handle_message(InboundConnection& connection, ByteView message
       (!is_serving_ && get_message_type(message) == Query::kType)) {
     status = postpone_message(token, message, entries);
   } else if (entries) {
-    status = merge_failure_entries(*entries);
+    if (!has_client_credential(connection)) status = merge_failure_entries(*entries);
     // The entries may have deposed this primary, which closes its connections.
     if (InboundConnection* sender = find_connection(connections_, token)) {
       sender->get_channel().record_peer_entries(*entries);
@@ -201,13 +205,16 @@ void Participant::refuse_connection(Token token, const Status& reason) {
 bool Participant::must_postpone(InboundConnection& connection,
                                 const std::optional<FailureEntries>& entries) {
   if (postponed_.has_messages(connection.get_token())) return true;
-  if (!entries ||
-      connection.get_channel().get_connection().get_peer_credential() != Credential::kClient) {
-    return false;
-  }
-  const auto missing_entries =
-      context_.state.get_failure_log().find_missing_entries(entries->start_epoch, entries->entries);
-  return !missing_entries.ok() || !missing_entries->empty();
+  if (!entries || !has_client_credential(connection)) return false;
+  const FailureLog& failure_log = context_.state.get_failure_log();
+  const auto missing_entries = failure_log.find_missing_entries(0, entries->entries);
+  // After a loss of the managers' state, a client may hold an entry that no server will ever have.
+  // Its primary then logged nothing, so the node's next entry implies it.
+  const auto is_superseded = [&](const FailureEntry& entry) {
+    const FailureEntry* latest = failure_log.find_latest_entry(entry.node_id);
+    return latest != nullptr && latest->ballot > entry.ballot;
+  };
+  return !missing_entries.ok() || !std::ranges::all_of(*missing_entries, is_superseded);
 }
 
 Status Participant::postpone_message(Token token, ByteView message,

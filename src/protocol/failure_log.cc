@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
 
 namespace minitx {
 namespace {
@@ -94,6 +95,10 @@ StatusOr<std::vector<FailureEntry>> FailureLog::find_missing_entries(
                         kMaxNodeCount);
     }
     if (!entry_hashes_.contains(compute_entry_hash(entry))) missing_entries.push_back(entry);
+  }
+  if (!is_rule_enabled(SafetyRule::kFailureLogMerge) && !missing_entries.empty() &&
+      start_epoch + entries.size() != get_epoch() + missing_entries.size()) {
+    return Status(StatusCode::kCorruption, "failure logs diverge");
   }
   return missing_entries;
 }

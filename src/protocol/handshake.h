@@ -61,12 +61,15 @@ struct FailureEntries {
   MINITX_FIELDS(start_epoch, entries)
 };
 
-// The membership version in which a replica of a node last moved.
+// The moves of one replica of a node.
 struct Replacement {
   NodeId node_id = 0;
   uint32_t replica_index = 0;
+  // The membership version of the last move.
   uint64_t version = 0;
-  MINITX_FIELDS(node_id, replica_index, version)
+  // Sorted. They order two moves even if a manager with an old state made the second.
+  std::vector<std::string> former_addresses;
+  MINITX_FIELDS(node_id, replica_index, version, former_addresses)
 };
 
 // The current nodes, indexed by node id.

@@ -44,7 +44,9 @@ Status ReplicaCore::start() {
   if (config_.managers.empty()) {
     return {StatusCode::kInvalidArgument, "the cluster has no manager: manager_count=0"};
   }
-  MINITX_ASSIGN_OR_RETURN(membership_, membership_file_.load_membership());
+  if (is_rule_enabled(SafetyRule::kStoredMembership)) {
+    MINITX_ASSIGN_OR_RETURN(membership_, membership_file_.load_membership());
+  }
   if (membership_.version == 0) membership_.nodes = config_.nodes;
   config_.nodes = membership_.nodes;
   MINITX_RETURN_IF_ERROR(acceptor_.listen(network_, address_));

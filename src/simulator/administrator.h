@@ -17,6 +17,7 @@ class Administrator final : private ConnectionHandler {
   // Sends the encoded `request` until a manager confirms it, and then runs `on_done` outside every
   // pass. Requests are sent one at a time.
   void submit_request(Bytes request, Task on_done);
+  bool is_idle() const { return requests_.empty(); }
   // Sends the managers' addresses to every replica, and runs the world until each has answered or
   // has refused the connection.
   void announce_managers();

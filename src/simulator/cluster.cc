@@ -50,6 +50,11 @@ SimulatedCluster::SimulatedCluster(SimulationState& state,
   for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
     add_node(node_id, initialize_directory);
   }
+  state.initial_nodes = state.config.nodes;
+  if (state.scenario.has_added_node) {
+    state.initial_nodes.pop_back();
+    for (const auto& host : nodes_.back().replicas) host->is_held = true;
+  }
   for (Host* host : hosts_) host->start();
   poll_impairments();
 }
@@ -63,6 +68,23 @@ ReplicaHost* SimulatedCluster::find_primary(NodeId node_id) const {
     if (host->is_serving()) return host.get();
   }
   return nullptr;
+}
+
+void SimulatedCluster::save_manager_state() {
+  shared_store_.old_state = shared_store_.state;
+  for (const auto& host : managers_) host->old_disk = host->get_disk().take_snapshot();
+}
+
+Status SimulatedCluster::check_membership() const {
+  for (const auto& host : managers_) {
+    if (host->get_leader() == nullptr) continue;
+    std::vector<NodeConfig> nodes;
+    for (const NodeStatus& node : host->get_leader()->get_cluster_status().nodes) {
+      nodes.push_back(node.config);
+    }
+    if (encode(nodes) == encode(state_.config.nodes)) return {};
+  }
+  return make_violation("membership_lost", "no leader has the confirmed membership");
 }
 
 void SimulatedCluster::update_impairments() {

@@ -32,6 +32,8 @@ class SimulatedCluster {
   // Returns a replica that believes it is the serving primary, or nullptr.
   ReplicaHost* find_primary(NodeId node_id) const;
 
+  // Copies the managers' state to their old_disk, and to the shared store's old_state.
+  void save_manager_state();
   // Call after each change of a host's active_fault_count.
   void update_impairments();
   // Returns whether a manager leads, and every node has a primary and only healthy replicas.
@@ -40,6 +42,7 @@ class SimulatedCluster {
 
   // These return what is not yet true of an idle cluster.
   Status check_health() const;
+  Status check_membership() const;
   Status check_tables_drained(std::span<const char* const> statistic_names) const;
   Status check_replicas_identical() const;
 

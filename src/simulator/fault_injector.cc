@@ -30,6 +30,7 @@ FaultInjector::FaultInjector(SimulationState& state, SimulatedCluster& cluster,
 
 void FaultInjector::run_faults() {
   const Scenario& scenario = state_.scenario;
+  if (scenario.has_added_node) add_last_node();
   // Most runs begin with a serving cluster; the others interrupt its first elections.
   if (random_.draw_chance(0.9)) {
     state_.world.run_until([&] { return cluster_.find_primary(0) != nullptr; }, 5s);
@@ -131,6 +132,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return pause_host(draw_host(cluster_.get_managers()));
     case FaultKind::kOldManagerState:
       return restore_old_manager_state();
+    case FaultKind::kRevertMachine:
+      return revert_machine_behind_partition();
     case FaultKind::kMoveManager:
       return move_manager();
     case FaultKind::kStoreOutage:

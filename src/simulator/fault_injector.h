@@ -2,8 +2,8 @@
 // ends by itself.
 //
 // It stays within what the system promises to survive: at most one replica of a node has lost
-// synced data, a node with one replica never has, except during revert_node_disks, and a manager
-// gets an old state only while it can reach every replica.
+// synced data, a node with one replica never has, except during revert_node_disks, and the
+// managers lose their state only once some node has stored the membership.
 #pragma once
 
 #include <optional>
@@ -54,7 +54,16 @@ class FaultInjector {
   void restart_machine();
   bool is_undisturbed();
   void stop_servers(const std::vector<ServerHost*>& hosts);
+  // In fault_injector_manager_state.cc.
+  void add_last_node();
+  bool is_membership_recoverable();
+  // Returns false while the managers may lack a confirmed membership change.
+  bool has_recovered_membership();
+  void revert_managers(Duration downtime);
   void restore_old_manager_state();
+  void revert_machine_behind_partition();
+  void isolate_completely(Host& host, Duration duration);
+
   void move_manager();
   void interrupt_shared_store();
   void block_links(const std::vector<Host*>& side, const std::vector<Host*>& other_side,
@@ -86,6 +95,7 @@ class FaultInjector {
   std::vector<ReplicaHost*> replicas_;
   FaultTrigger trigger_;
   bool is_injecting_ = true;
+  bool is_manager_state_old_ = false;
   uint32_t active_fault_count_ = 0;
   // Between begin_lasting_fault and end_lasting_fault: the tasks that end the fault.
   std::optional<std::vector<Task>> lasting_fault_ends_;

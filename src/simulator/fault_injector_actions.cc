@@ -8,8 +8,6 @@
 namespace minitx::simulator {
 namespace {
 
-// A manager with an old state learns every replica's copy within this time.
-constexpr Duration kManagerAdoptionTime = 500ms;
 constexpr DurationRange kSlowSyncLatency{10ms, 300ms};
 
 }  // namespace
@@ -48,25 +46,6 @@ void FaultInjector::freeze_primary() {
   for (Host* host : hosts) freeze_host(*host, duration);
   isolate_hosts(hosts, duration + draw_fault_duration());
   state_.world.run_for(duration);
-}
-
-// The first such fault only saves the state that a later one restores.
-void FaultInjector::restore_old_manager_state() {
-  if (cluster_.get_managers().size() > 1) return;
-  ManagerHost& host = *cluster_.get_managers().front();
-  if (!host.old_disk) {
-    host.old_disk =
-        random_.draw_chance(0.3) ? SimulatedDisk::Snapshot() : host.get_disk().take_snapshot();
-    return;
-  }
-  wait_until_faults_end();
-  state_.world.run_for(kManagerAdoptionTime);
-  if (!cluster_.is_healthy()) return;
-  spdlog::debug("restore old state of {}", host.get_name());
-  host.crash(CrashKind::kKill);
-  host.get_disk().restore_snapshot(*host.old_disk);
-  host.start();
-  state_.world.run_for(kManagerAdoptionTime);
 }
 
 // An operator would restart a replica that misses the announcement, so no other fault is active.
@@ -227,6 +206,7 @@ void FaultInjector::damage_disk(FaultKind kind) {
 
 // The old replica may run on until the change is confirmed, as when it was only believed dead.
 void FaultInjector::replace_replica() {
+  if (!has_recovered_membership()) return;
   ReplicaHost& host = draw_replica();
   if (std::exchange(host.is_out_of_service, true)) return;
   const bool loses_disk = may_lose_disk(host);
@@ -254,6 +234,7 @@ void FaultInjector::replace_replica() {
 }
 
 void FaultInjector::enlarge_node() {
+  if (!has_recovered_membership()) return;
   const uint64_t size_bytes = state_.layout.get_node_bytes() + ++enlargement_count_ * 10'000;
   ++active_fault_count_;
   administrator_.submit_request(

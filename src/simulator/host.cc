@@ -12,7 +12,7 @@ Host::Host(SimulationState& state, std::string name)
 }
 
 void Host::start() {
-  if (is_running() || is_out_of_service) return;
+  if (is_running() || is_out_of_service || is_held) return;
   spdlog::debug("start {}", name_);
   ++start_count_;
   process_ = std::make_unique<SimulatedProcess>(state_.world, name_);

@@ -41,6 +41,8 @@ class Host {
   uint32_t port = 1;
   // It is being replaced: start does nothing, and the program may be refused as a non-member.
   bool is_out_of_service = false;
+  // While set, start does nothing.
+  bool is_held = false;
 
  protected:
   virtual void start_program() = 0;

@@ -161,6 +161,17 @@ void stress_membership(Scenario& scenario, Random& random) {
                           kCutManagers, kCrashReplica,   kPauseClient};
 }
 
+// The managers lose their state, after membership changes and among restarts in any order.
+void stress_manager_state(Scenario& scenario, Random& random) {
+  scenario.node_count = random.draw_choice({1, 2, 2, 3});
+  scenario.has_added_node = scenario.node_count > 1 && random.draw_chance(0.5);
+  scenario.backup_interval.reset();
+  scenario.mix.early_probability = random.draw_choice({0.5, 0.9});
+  scenario.fault_count = 8;
+  scenario.fault_kinds = {kOldManagerState, kOldManagerState, kOldManagerState, kRevertMachine,
+                          kEnlargeNode,     kReplaceReplica,  kLoseLogTail,     kCutManagers};
+}
+
 // Dependency vectors exceed the limit of 64 points.
 void stress_many_nodes(Scenario& scenario, Random& /*random*/) {
   scenario.node_count = 72;
@@ -189,6 +200,7 @@ const std::map<std::string, Profile>& get_profiles() {
       {"rollback", stress_rollback},
       {"old_disks", stress_old_disks},
       {"many_nodes", stress_many_nodes},
+      {"manager_state", stress_manager_state},
       {"membership", stress_membership},
       {"stopped_clocks", stress_stopped_clocks},
       {"rolling_restart", stress_rolling_restart},

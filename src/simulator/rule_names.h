@@ -29,6 +29,9 @@ inline const std::map<std::string, SafetyRule> kSafetyRulesByName = {
     {"lease_expiry_before_failover", SafetyRule::kLeaseExpiryBeforeFailover},
     {"best_log_election", SafetyRule::kBestLogElection},
     {"catch_up_before_quorum", SafetyRule::kCatchUpBeforeQuorum},
+    {"ballot_confirmation", SafetyRule::kBallotConfirmation},
+    {"failure_log_merge", SafetyRule::kFailureLogMerge},
+    {"stored_membership", SafetyRule::kStoredMembership},
     {"persist_log_before_checkpoint", SafetyRule::kPersistLogBeforeCheckpoint},
     {"restored_aborts", SafetyRule::kRestoredAborts},
 };

@@ -24,11 +24,12 @@ enum class FaultKind : uint8_t {
   kPauseClient,
   kCrashManager,
   kPauseManager,
-  kMoveManager,  // To an address that the running clients do not know.
-  kOldManagerState,
-  kStoreOutage,  // Of the store that several managers share.
-  kIsolateHost,  // In one or both directions.
-  kCutLink,      // Likewise.
+  kMoveManager,      // To an address that the running clients do not know.
+  kOldManagerState,  // Or an empty one, while nodes stop and start one by one.
+  kRevertMachine,    // The managers and a follower, while the best replica is cut off.
+  kStoreOutage,      // Of the store that several managers share.
+  kIsolateHost,      // In one or both directions.
+  kCutLink,          // Likewise.
   kSplitNetwork,
   kIsolatePrimary,  // With one client.
   kFreezePrimary,   // With one client. Their clocks stop, and they resume isolated.
@@ -54,6 +55,8 @@ struct Scenario {
   uint32_t replica_count = 3;
   // More than one manager share a compare-and-swap store.
   uint32_t manager_count = 1;
+  // The last node joins the running cluster, before the faults. Requires node_count > 1.
+  bool has_added_node = false;
   uint32_t client_count = 3;
   uint32_t sessions_per_client = 2;
   uint32_t max_pipeline_depth = 1;

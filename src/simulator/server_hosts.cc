@@ -58,9 +58,10 @@ void ManagerHost::start_program() {
   store_ = state_.scenario.manager_count > 1
                ? connect_shared_store(state_.world, get_process(), shared_store_)
                : create_file_state_store(get_process(), get_mount());
-  manager_ =
-      std::make_unique<Manager>(state_.config, get_address(), get_start_count(), get_process(),
-                                get_process(), *store_, state_.scenario.manager);
+  ClusterConfig config = state_.config;
+  if (has_initial_cluster_file) config.nodes = state_.initial_nodes;
+  manager_ = std::make_unique<Manager>(config, get_address(), get_start_count(), get_process(),
+                                       get_process(), *store_, state_.scenario.manager);
   const Status status = manager_->start([this](const Status& error) { handle_fatal_error(error); });
   if (!status.ok()) handle_fatal_error(status);
 }

@@ -71,7 +71,9 @@ class ManagerHost final : public ServerHost {
     return manager_ && manager_->is_leader() ? manager_.get() : nullptr;
   }
 
-  std::optional<SimulatedDisk::Snapshot> old_disk;
+  SimulatedDisk::Snapshot old_disk;
+  // Its cluster.toml lacks every membership change.
+  bool has_initial_cluster_file = true;
 
  private:
   void start_program() override;

@@ -10,6 +10,7 @@ namespace minitx::simulator {
 
 struct SharedStore {
   StoredState state;
+  StoredState old_state;
   // While not 0, operations fail with kUnavailable, and some changes still apply, late.
   uint32_t outage_count = 0;
 };

@@ -109,6 +109,7 @@ class Simulation {
   Status finish_workload() {
     // A write that found the disk full is repeated only after this delay.
     state_.world.run_for(state_.scenario.replica.storage.full_disk_retry_delay);
+    MINITX_RETURN_IF_ERROR(wait_for_success([&] { return cluster_.check_membership(); }));
     MINITX_RETURN_IF_ERROR(wait_until_healthy());
     spdlog::debug("healed");
     clients_.declare_healed();

@@ -26,8 +26,9 @@ struct SimulationState {
   Random& random = world.get_random();
   const Scenario scenario;
   const Layout layout;
-  // SimulatedCluster fills it in.
+  // SimulatedCluster fills these in. `config` has every confirmed membership change.
   ClusterConfig config;
+  std::vector<NodeConfig> initial_nodes;
   History history;
   Status violation;
 };
