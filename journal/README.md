@@ -44,6 +44,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | File system | [filesystem-directory-index](filesystem-directory-index.md) | A hash index that inserts in one exchange. |
 | | [filesystem-free-space](filesystem-free-space.md) | Guessing free inodes, cells and blocks. |
 | | [mount-coherence](mount-coherence.md) | Page cache, removal races, `fsync` after a rollback and interrupts in the mount, and their cost. |
+| | [filesystem-client-records](filesystem-client-records.md) | Open files, locks, fencing and the release of what dead clients held. |
 | | [filesystem-coroutines](filesystem-coroutines.md) | Operations as coroutines, and a g++ 12 miscompilation. |
 | Operations | [process-management](process-management.md) | Process locks, port selection and explicit formatting. |
 | | [metrics-exporter](metrics-exporter.md) | One exporter, not an HTTP server in each replica. |
