@@ -72,3 +72,6 @@ faster reports would narrow the manager's window, but they are already its main 
 
 `revert_node_disks` in the promise check gave history violations in 5 of 6 single-fault runs of 0.2.1: all three with three replicas, and
 two of three with one.
+
+The simulator's `old_disks` profile fails 717 of 1,000 seeds without the consultation of peers, and 581 without the stored LSNs.
+In most of them a client's data-loss error comes first; `old_disk_serves` reports 308 and 105.

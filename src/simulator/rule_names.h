@@ -32,6 +32,8 @@ inline const std::map<std::string, SafetyRule> kSafetyRulesByName = {
     {"ballot_confirmation", SafetyRule::kBallotConfirmation},
     {"failure_log_merge", SafetyRule::kFailureLogMerge},
     {"stored_membership", SafetyRule::kStoredMembership},
+    {"peer_consultation", SafetyRule::kPeerConsultation},
+    {"stored_persisted_lsn", SafetyRule::kStoredPersistedLsn},
     {"persist_log_before_checkpoint", SafetyRule::kPersistLogBeforeCheckpoint},
     {"restored_aborts", SafetyRule::kRestoredAborts},
 };
