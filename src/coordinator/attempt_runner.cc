@@ -363,7 +363,7 @@ void AttemptRunner::handle_blocking(uint64_t sequence) {
   if (transaction.stage != Stage::kVoting || transaction.stage_timer.is_pending()) return;
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
     if (transaction.ack == Acknowledgment::kDurable && !transaction.tally.has_vote(index)) {
-      links_.get_link(transaction.participants[index].node_id).send(Hurry{sequence});
+      links_.get_link(transaction.participants[index].node_id).send(ExpediteVote{sequence});
     }
   }
   transaction.stage_timer.start_after(

@@ -36,8 +36,10 @@ Participant::Participant(NodeId node_id, const ClusterConfig& config, const Fail
              {}, state.get_durability(), scheduler, network, *this),
       replies_(context_, connections_),
       writer_(context_, links_),
+      executor_(context_, links_, replies_, writer_,
+                [this] { request_scheduler_.handle_resumption(); }),
       resolver_(context_, links_, connections_, replies_, writer_, executor_),
-      executor_(context_, links_, replies_, writer_, resolver_),
+      request_scheduler_(context_, executor_, resolver_),
       collector_(context_, links_),
       last_token_(make_lsn(log.get_ballot(), 0)) {
   const Status status = merge_failure_entries(copy_entries_after(
@@ -81,7 +83,7 @@ void Participant::start_serving() {
     if (is_rule_enabled(SafetyRule::kRecoveredVoteSealing)) {
       resolver_.resolve_orphan(attempt_id);
     } else {
-      resolver_.handle_open_vote(*executor_.get_requests().find_request(attempt_id));
+      resolver_.handle_vote_event({.vote = executor_.get_requests().find_request(attempt_id)});
     }
   }
   for (const Token token : get_sorted_keys(connections_)) send_welcome(*connections_.at(token));
@@ -90,6 +92,7 @@ void Participant::start_serving() {
 
 void Participant::roll_back_lost_work() {
   writer_.undo_lost_commits();
+  resolver_.abort_lost_votes();
   executor_.handle_failure_entries();
 }
 
@@ -193,6 +196,7 @@ void Participant::handle_message(InboundConnection& connection, ByteView message
                         get_message_type(message), message.size());
   }
   if (!status.ok()) refuse_connection(token, status);
+  request_scheduler_.run_resumed_requests();
 }
 
 void Participant::refuse_connection(Token token, const Status& reason) {
@@ -287,10 +291,10 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
   const ClientId client_id = connection.get_client_id();
   switch (get_message_type(message)) {
     case Prepare::kType:
-      return executor_.handle_prepare(connection, message);
-    case Hurry::kType:
-      return receive_message(connection, message, Hurry{}, [&](const Hurry& hurry) {
-        Request* request = executor_.get_requests().find_request({client_id, hurry.sequence});
+      return handle_prepare(connection, message);
+    case ExpediteVote::kType:
+      return receive_message(connection, message, ExpediteVote{}, [&](const ExpediteVote& body) {
+        Request* request = executor_.get_requests().find_request({client_id, body.sequence});
         if (request == nullptr) return;
         request->prepare.await_persistence = false;
         replies_.expedite_vote(request->get_id(),
@@ -318,6 +322,13 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
     default:
       return false;
   }
+}
+
+bool Participant::handle_prepare(InboundConnection& connection, ByteView message) {
+  Request* request = nullptr;
+  if (!executor_.admit_prepare(connection, message, request)) return false;
+  if (request != nullptr) request_scheduler_.submit_request(*request);
+  return true;
 }
 
 void Participant::handle_close(InboundConnection& connection) {

@@ -7,7 +7,7 @@
 #include "node/serving/executor.h"
 #include "node/serving/outcome_collector.h"
 #include "node/serving/postponed_messages.h"
-#include "node/serving/resolver.h"
+#include "node/serving/request_scheduler.h"
 
 namespace minitx {
 
@@ -62,14 +62,16 @@ class Participant final : private InboundObserver, private LinkObserver {
   void refuse_connection(Token token, const Status& reason);
   bool dispatch_message(InboundConnection& connection, ByteView message);
   bool dispatch_client_message(InboundConnection& connection, ByteView message);
+  bool handle_prepare(InboundConnection& connection, ByteView message);
 
   PrimaryContext context_;
   NodeLinks links_;
   InboundConnections connections_;
   ReplyQueue replies_;
   StateWriter writer_;
-  Resolver resolver_;
   Executor executor_;
+  Resolver resolver_;
+  RequestScheduler request_scheduler_;
   OutcomeCollector collector_;
   PostponedMessages postponed_;
   Timer replay_timer_{context_.scheduler};

@@ -99,7 +99,7 @@ struct Prepare {
   Duration start_time{};
   // Whether any participant has an item that modifies bytes.
   bool is_update = false;
-  // Delays the reply until the participant's own point is persisted, or until Hurry.
+  // Delays the reply until the participant's own point is persisted, or until ExpediteVote.
   bool await_persistence = false;
   // How long a younger waiter lets the other prepares take to arrive before it forces an abort.
   uint32_t arrival_timeout_us = 0;
@@ -208,7 +208,7 @@ struct Blocking {
 };
 
 // Client to participant: cancels Prepare::await_persistence.
-struct Hurry {
+struct ExpediteVote {
   static constexpr MessageType kType = 25;
   uint64_t sequence = 0;
   MINITX_FIELDS(sequence)

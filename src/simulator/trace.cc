@@ -83,12 +83,13 @@ std::string format_message_of(ByteView data) {
 }
 
 std::string format_message(ByteView data) {
-  return format_message_of<
-      Hello, Refusal, FailureEntries, Membership, ManagerAddresses, SubscriptionProbe, Confirmation,
-      Welcome, Prepare, Reply, Decision, Query, Watch, Watermark, Blocking, Hurry, DurableNotice,
-      ProgressRequest, Progress, Disconnect, RollbackReport, Registration, Report, CurrentBallot,
-      Promote, HandOver, Poll, PollReply, DataLossReport, DataLossClaim, GetReplicaState,
-      ReplicaState, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose>(data);
+  return format_message_of<Hello, Refusal, FailureEntries, Membership, ManagerAddresses,
+                           SubscriptionProbe, Confirmation, Welcome, Prepare, Reply, Decision,
+                           Query, Watch, Watermark, Blocking, ExpediteVote, DurableNotice,
+                           ProgressRequest, Progress, Disconnect, RollbackReport, Registration,
+                           Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
+                           DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, Lead,
+                           Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose>(data);
 }
 
 }  // namespace

@@ -55,8 +55,8 @@ const MessageFormats& get_formats() {
                        ForceRecovery, AppendMarker, SetManagers, ReadCheckpointPiece,
                        ReadPersistedLog>();
     result.merge(create_formats<TransactionMessage, Confirmation, Welcome, Prepare, Reply, Decision,
-                                Query, Watch, Watermark, Blocking, Hurry, ProgressRequest, Progress,
-                                Disconnect, RollbackReport, DurableNotice>());
+                                Query, Watch, Watermark, Blocking, ExpediteVote, ProgressRequest,
+                                Progress, Disconnect, RollbackReport, DurableNotice>());
     return result;
   }();
   return formats;

@@ -28,7 +28,7 @@ uint64_t get_group(const Access& access, uint64_t bucket) {
 }
 
 std::pair<bool, QueuePosition> get_ready_key(const LockOwner& owner) {
-  return {!owner.is_observer, owner.get_position()};
+  return {!owner.is_lock_free_read, owner.get_position()};
 }
 
 }  // namespace

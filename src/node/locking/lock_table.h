@@ -28,8 +28,8 @@ struct LockOwner {
   // A reservation only delays other requests; it protects no undecided change.
   bool is_reservation = false;
   // It changes nothing and keeps no lock, so it delays nobody when it runs ahead of older waiters.
-  bool is_observer = false;
-  // It is in a batch of waiters for an exhausted bitmap; see Evaluator::evaluate_shortage.
+  bool is_lock_free_read = false;
+  // It is in a batch of waiters for an exhausted bitmap; see QueuePolicy::find_shortage_blocker.
   bool is_batched = false;
   std::optional<Duration> leader_start_time;  // Set once it has joined the batch of another.
 
@@ -66,9 +66,10 @@ class LockTable {
   void enqueue_waiter(LockOwner& owner, LockOwner& blocker);
   // Makes `owner` kIdle, whatever its state, and makes the waiters that it blocks ready.
   void release_locks(LockOwner& owner);
-  // Returns the earliest ready waiter, observers first, now kIdle, or nullptr. The caller must pass
-  // it to one of the three methods above.
+  // Returns the earliest ready waiter, lock-free reads first, now kIdle, or nullptr. The caller
+  // must pass it to one of the three methods above.
   LockOwner* pop_ready_waiter();
+  bool has_ready_waiters() const { return !ready_waiters_.empty(); }
   // Also makes the waiters that `holder` blocks ready.
   void mark_stalled(LockOwner& holder);
 

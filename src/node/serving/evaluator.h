@@ -1,4 +1,4 @@
-// Decides what a request can do now: wait for a lock, fail, or succeed.
+// Evaluates the compare and allocate items of a request.
 #pragma once
 
 #include <vector>
@@ -9,27 +9,31 @@
 
 namespace minitx {
 
-// Changes neither the image nor the lock table.
+struct Evaluation {
+  enum class Result : uint8_t { kSuccess, kFailedCompare, kBitShortage };
+
+  Result result = Result::kSuccess;
+  // The positions of the failed items, ascending.
+  std::vector<uint32_t> failed_positions;
+};
+
+// Changes neither the image nor the lock table. An evaluation is final only if the QueuePolicy then
+// finds no blocker, since an open vote may still change the evaluated bytes.
 class Evaluator {
  public:
   Evaluator(PrimaryContext& context, const LockTable& locks) : context_(context), locks_(locks) {}
 
-  // Sets the accesses and the allocations of `request`, and returns the owner that it must wait
-  // for. If that is nullptr, get_failed_positions() is its result. With `has_turn`, the request
-  // does not queue behind waiters. Precondition: its ranges are loaded.
-  LockOwner* evaluate_request(Request& request, bool has_turn);
-  // The items that failed in the last evaluation.
-  const std::vector<uint32_t>& get_failed_positions() const { return failed_positions_; }
+  // Sets `request.allocations`. With `respects_waiters`, it prefers bits that no earlier waiter
+  // needs. The result is valid until the next call. Precondition: the request's ranges are loaded.
+  const Evaluation& evaluate_items(Request& request, bool respects_waiters);
 
  private:
-  void collect_failure_accesses(Request& request) const;
-  LockOwner* evaluate_shortage(Request& request) const;
   bool choose_allocations(Request& request, bool respects_waiters);
 
   PrimaryContext& context_;
   const LockTable& locks_;
   BitAllocator allocator_;
-  std::vector<uint32_t> failed_positions_;
+  Evaluation evaluation_;
 };
 
 }  // namespace minitx

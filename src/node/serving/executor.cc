@@ -1,27 +1,9 @@
 #include "node/serving/executor.h"
 
-#include <algorithm>
-
-#include "base/errors.h"
 #include "node/serving/data_map_builder.h"
-#include "node/state/prepare_validation.h"
 
 namespace minitx {
 namespace {
-
-// A request does not inherit a point older than this many recent sync latencies, within
-// [kMinInheritanceLimit, kSpeculationLimit], or more points than kMaxInheritedPointCount.
-constexpr int kInheritanceSyncCount = 3;
-constexpr Duration kMinInheritanceLimit = 4ms;
-constexpr size_t kMaxInheritedPointCount = 64;
-// After this many waits for old points a request runs regardless, so that it cannot starve.
-constexpr uint32_t kMaxPointWaitCount = 3;
-constexpr Duration kMinPeerSilence = 50ms;
-constexpr Duration kPointWaitReservation = 10ms;
-
-Reservations::Key get_session_key(const Request& request) {
-  return {request.get_id().client_id, request.prepare.session_id};
-}
 
 // Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
 // member directly follows its leader's.
@@ -36,25 +18,29 @@ ReplyTiming get_reply_timing(const Request& request, ParticipantStatistics& stat
       request.arrival_time};
 }
 
+ReplyCondition get_success_condition(const Request& request, ParticipantStatistics& statistics) {
+  return {.await_persistence = request.prepare.await_persistence,
+          .await_confirmation = !request.prepare.is_update,
+          .timing = get_reply_timing(request, statistics)};
+}
+
 }  // namespace
 
 Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies,
-                   StateWriter& writer, VoteObserver& observer)
+                   StateWriter& writer, Task on_resumption)
     : context_(context),
       links_(links),
       replies_(replies),
       writer_(writer),
-      observer_(observer),
-      reservations_(locks_, context.get_durability(), context.scheduler,
-                    [this] { run_ready_waiters(); }),
+      on_resumption_(std::move(on_resumption)),
+      admission_(context, links),
+      output_gate_(context, replies),
       evaluator_(context, locks_),
-      backlog_(context.scheduler, context.settings.max_requests_per_pass,
-               [this](const AttemptId& id) { resume_request(id, Request::Stage::kInBacklog); }),
-      output_gate_(context, replies, [this](const AttemptId& id) {
-        resume_request(id, Request::Stage::kAwaitingOutput);
-      }) {}
+      queue_policy_(context, locks_, [this] { report_resumed_requests(); }),
+      dependency_gate_(context, links, writer) {}
 
-bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
+bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
+                             Request*& admitted_request) {
   Request& request = requests_.start_request();
   Prepare& prepare = request.prepare;
   if (!connection.get_channel().receive(message, prepare)) return false;
@@ -71,155 +57,136 @@ bool Executor::handle_prepare(InboundConnection& connection, ByteView message) {
     return false;
   }
 
-  const Reservations::Key session = get_session_key(request);
-  const bool has_turn = !prepare.is_turn_request && reservations_.has_reservation(session);
-  if (!connection.admit_sequence(prepare.sequence) || !check_client_points(prepare.vector)) {
+  const size_t queued_bytes = requests_.get_memory_bytes() + replies_.get_held_bytes();
+  if (!connection.admit_sequence(prepare.sequence) ||
+      !admission_.check_client_points(prepare.vector)) {
     reply_abort(request);
-  } else if (const Status status = check_admission(request); !status.ok()) {
+  } else if (const Status status = admission_.check_arrival(request, queued_bytes); !status.ok()) {
     reply_abort(request, status);
   } else {
-    // A read between two attempts keeps the turn. An update ends it, even if it fails again.
-    if (has_turn) prepare.reservation_us = 0;
-    if ((has_turn && prepare.is_update) || prepare.is_turn_request)
-      reservations_.release_reservation(session);
-    if (!request.is_distributed() && !has_turn &&
-        backlog_.defer_request(request.get_id(), locks_.get_holder_count() > 0)) {
-      enter_stage(request, Request::Stage::kInBacklog);
-    } else {
-      examine_request(request, has_turn);
-    }
+    queue_policy_.handle_arrival(request);
+    admitted_request = &request;
   }
-  run_ready_waiters();
   return true;
 }
 
-bool Executor::check_client_points(const DependencyVector& vector) {
-  bool is_plausible = true;
-  for (const Point& point : vector) {
-    const Lsn known_lsn = context_.get_durability().get_persisted_lsn(point.node_id);
-    if (point.lsn > known_lsn + kMaxUnconfirmedRecordCount && point.node_id != context_.node_id &&
-        get_lsn_ballot(point.lsn) == get_lsn_ballot(known_lsn)) {
-      links_.get_link(point.node_id).probe_primary();
-      is_plausible = false;
-    }
+Request* Executor::pop_resumed_request() {
+  if (LockOwner* waiter = locks_.pop_ready_waiter()) return static_cast<Request*>(waiter);
+  while (!resumed_requests_.empty()) {
+    const auto [attempt_id, stage] = resumed_requests_.front();
+    resumed_requests_.pop_front();
+    Request* request = requests_.find_request(attempt_id);
+    if (request != nullptr && request->stage == stage) return request;
   }
-  return is_plausible;
+  while (const auto attempt_id = output_gate_.pop_waiter()) {
+    Request* request = requests_.find_request(*attempt_id);
+    if (request != nullptr && request->stage == Request::Stage::kAwaitingOutput) return request;
+  }
+  return nullptr;
 }
 
-Status Executor::check_admission(const Request& request) const {
-  const size_t queued_bytes = requests_.get_memory_bytes() + replies_.get_held_bytes();
-  if (queued_bytes > context_.settings.max_queued_request_bytes) {
-    return make_error(StatusCode::kUnavailable,
-                      "node overloaded: node_id={} queued_bytes={} max_queued_request_bytes={}",
-                      context_.node_id, queued_bytes, context_.settings.max_queued_request_bytes);
+VoteEvent Executor::run_request(Request& request) {
+  if (request.stage != Request::Stage::kRunning) {
+    queue_policy_.handle_resumption(request);
+    leave_stage(request);
   }
-  return validate_prepare(request.prepare, context_.node_id, request.token,
-                          context_.state.get_image().get_size(), context_.get_durability());
-}
+  if (!check_preconditions(request) || !acquire_resources(request)) return {};
 
-// Locks are not taken for an attempt that could not be resolved now.
-Status Executor::check_peers(const Request& request) {
-  for (const ParticipantToken& participant : request.prepare.participants) {
-    if (participant.node_id == context_.node_id) continue;
-    NodeLink& link = links_.get_link(participant.node_id);
-    link.open_if_closed();
-    if (link.is_unresponsive(kMinPeerSilence)) {
-      return make_error(StatusCode::kUnavailable, "node_id={} cannot reach node_id={}",
-                        context_.node_id, participant.node_id);
-    }
+  const Evaluation& evaluation =
+      evaluator_.evaluate_items(request, QueuePolicy::respects_waiters(request));
+  if (LockOwner* blocker = queue_policy_.find_blocker(request, evaluation)) {
+    return await_locks(request, *blocker);
+  }
+  const bool is_success = evaluation.result == Evaluation::Result::kSuccess;
+  if (!dependency_gate_.collect_dependencies(request, request.prepare.is_update && is_success)) {
+    await_points(request);
+  } else if (!is_success) {
+    reply_failure(request, evaluation);
+  } else if (request.is_distributed()) {
+    cast_vote(request);
+    return {.vote = &request};
+  } else {
+    commit_request(request);
   }
   return {};
 }
 
-void Executor::resume_request(const AttemptId& attempt_id, Request::Stage stage) {
-  Request* request = requests_.find_request(attempt_id);
-  if (request == nullptr || request->stage != stage) return;
-  examine_request(*request);
-  run_ready_waiters();
+// Returns false if it has aborted `request`.
+bool Executor::check_preconditions(Request& request) {
+  if (context_.get_durability().is_lost(request.prepare.vector)) {
+    reply_abort(request);
+    return false;
+  }
+  const Status status = request.is_distributed() ? admission_.check_peers(request) : Status();
+  if (!status.ok()) reply_abort(request, status);
+  return status.ok();
 }
 
-void Executor::examine_request(Request& request, bool has_turn) {
-  const Prepare& prepare = request.prepare;
-  request.stage = Request::Stage::kExamining;
-  if (context_.get_durability().is_lost(prepare.vector)) return reply_abort(request);
-
-  Status status = request.is_distributed() ? check_peers(request) : Status();
-  if (!status.ok()) return reply_abort(request, status);
-  if (prepare.is_update) status = context_.log.get_write_status();
+// Returns false if `request` waits, or is aborted because the disk is full.
+bool Executor::acquire_resources(Request& request) {
+  const Status status = request.prepare.is_update ? context_.log.get_write_status() : Status();
   if (!status.ok() && status.code() != StatusCode::kUnavailable) {
-    return reply_abort(request, status);
+    reply_abort(request, status);
+    return false;
   }
-  if (!load_items(prepare, context_.state.get_image()) || !status.ok()) {
+  if (!load_items(request.prepare, context_.state.get_image()) || !status.ok()) {
     enter_stage(request, Request::Stage::kAwaitingResource);
     resource_waiters_.insert(request.priority);
-    return locks_.release_locks(request);
-  }
-  if (!output_gate_.admit_request(request)) {
+  } else if (!output_gate_.admit_request(request)) {
     enter_stage(request, Request::Stage::kAwaitingOutput);
-    return locks_.release_locks(request);
-  }
-
-  const bool was_batched = request.is_batched;
-  if (LockOwner* blocker = evaluator_.evaluate_request(request, has_turn)) {
-    // The waiters behind it can now join its batch, or pass it.
-    if (request.is_batched != was_batched) locks_.release_locks(request);
-    return await_locks(request, *blocker);
-  }
-  const bool has_failed = !evaluator_.get_failed_positions().empty();
-  if (!collect_dependencies(request, prepare.is_update && !has_failed)) {
-    ++request.point_wait_count;
-    ++context_.statistics.dependency_wait_count;
-    enter_stage(request, Request::Stage::kAwaitingPoints);
-    // Otherwise the whole queue of a contended range would follow, and lose its order.
-    if (prepare.reservation_us != 0 || (has_turn && prepare.is_update)) {
-      reserve_compares(request, kPointWaitReservation);
-    }
-    locks_.release_locks(request);
-    links_.watch_points(request.vector, context_.node_id);
-    return point_waiters_.add_waiter(request.vector.front(), request.get_id());
-  }
-  return has_failed ? reply_failure(request) : execute_request(request);
-}
-
-// Sets `request.vector` to the dependencies (S7), except a new record's own point. Returns false,
-// with the points to wait for in that vector, if the request must not inherit them yet.
-bool Executor::collect_dependencies(Request& request, bool has_new_record) {
-  const DurabilityTable& durability = context_.get_durability();
-  DependencyVector& vector = request.vector;
-  vector.clear();
-  durability.merge_vector(request.prepare.vector, vector);
-  if (is_rule_enabled(SafetyRule::kDependencyInheritance)) {
-    context_.state.get_speculative_commits().inherit_points(request.accesses, vector);
-    if (!has_new_record) writer_.inherit_local_point(request.accesses, vector);
-  }
-  const bool exports_new_point = has_new_record && request.is_distributed();
-  // The client of a durable read waits for these points before anything can depend on the result.
-  const bool passes_on_points = !(request.is_observer && request.prepare.await_persistence);
-  if ((vector.empty() && !exports_new_point) || !passes_on_points ||
-      request.point_wait_count >= kMaxPointWaitCount) {
+  } else {
     return true;
   }
-  if (vector.size() > kMaxInheritedPointCount && request.point_wait_count == 0) return false;
-
-  const TimePoint origin_limit = context_.scheduler.get_time() -
-                                 std::clamp(kInheritanceSyncCount * context_.log.get_sync_latency(),
-                                            kMinInheritanceLimit, kSpeculationLimit);
-  DependencyVector old_points;
-  for (const Point& point : vector) {
-    if (point.node_id != context_.node_id && point.origin_time < origin_limit) {
-      old_points.push_back(point);
-    }
-  }
-  // A vote on a stalled log would hand an old point to the other participants.
-  if (exports_new_point && context_.log.get_oldest_unpersisted_time() < origin_limit) {
-    durability.merge_point({context_.node_id, context_.get_persisted_lsn() + 1}, old_points);
-  }
-  if (old_points.empty()) return true;
-  vector = std::move(old_points);
+  release_locks(request);
   return false;
 }
 
-void Executor::execute_request(Request& request) {
+VoteEvent Executor::await_locks(Request& request, LockOwner& blocker) {
+  ++context_.statistics.lock_wait_count;
+  conflicts_.count_lock_wait(request, blocker, context_.scheduler.get_time());
+  enter_stage(request, Request::Stage::kAwaitingLocks);
+  locks_.enqueue_waiter(request, blocker);
+  report_resumed_requests();
+  if (blocker.state != LockOwner::State::kHolding || blocker.is_reservation) return {};
+  return {&static_cast<Request&>(blocker), get_queue_priority(request)};
+}
+
+void Executor::await_points(Request& request) {
+  ++request.point_wait_count;
+  ++context_.statistics.dependency_wait_count;
+  enter_stage(request, Request::Stage::kAwaitingPoints);
+  queue_policy_.handle_point_wait(request);
+  release_locks(request);
+  dependency_gate_.add_waiter(request);
+}
+
+void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
+  const Prepare& prepare = request.prepare;
+  auto reply = replies_.create_reply(request.get_id(), Verdict::kFailed);
+  reply->vector = request.vector;
+  reply->failed_positions = evaluation.failed_positions;
+  for (const uint32_t position : reply->failed_positions) {
+    const PrepareItem& item = prepare.items[position];
+    conflicts_.count_conflict(item.offset, item.length, context_.scheduler.get_time());
+    if (item.kind == ItemKind::kCompare) {
+      reply->data.append(context_.state.get_image().read(item.offset, item.length));
+    }
+  }
+  reply->contention = queue_policy_.handle_failure(request, evaluation);
+  if (reply->contention == Contention::kReserved) {
+    links_.watch_points(request.vector, context_.node_id);
+  }
+  // The other participants hold their locks until the client has this reply.
+  const bool is_urgent = request.is_distributed();
+  replies_.send_reply(request.token, std::move(reply),
+                      {.await_persistence = prepare.await_persistence && !is_urgent,
+                       .await_confirmation = true,
+                       .timing = get_reply_timing(request, context_.statistics)});
+  ++context_.statistics.failed_compare_count;
+  finish_request(request);
+}
+
+void Executor::read_items(Request& request) {
   const Prepare& prepare = request.prepare;
   read_parts_.clear();
   Bytes data_map;
@@ -237,72 +204,34 @@ void Executor::execute_request(Request& request) {
       read_parts_.push_back(data);
     }
   }
-  const ReplyCondition condition{.await_persistence = prepare.await_persistence,
-                                 .await_confirmation = !prepare.is_update,
-                                 .timing = get_reply_timing(request, context_.statistics)};
   if (!prepare.is_update) ++context_.statistics.read_only_count;
-  if (request.is_distributed()) {
-    if (prepare.is_update) writer_.log_vote(request);
-    enter_stage(request, Request::Stage::kVoted);
-    locks_.acquire_locks(request, context_.scheduler.get_time());
-    auto vote = replies_.create_reply(request.get_id(), Verdict::kYes);
-    fill_vote_reply(request, context_.node_id, true, *vote);
-    replies_.send_reply(request.token, std::move(vote), condition);
-    return observer_.handle_open_vote(request);
-  }
+}
 
+void Executor::cast_vote(Request& request) {
+  read_items(request);
+  if (request.prepare.is_update) writer_.log_vote(request);
+  enter_stage(request, Request::Stage::kVoted);
+  locks_.acquire_locks(request, context_.scheduler.get_time());
+  report_resumed_requests();
+  auto vote = replies_.create_reply(request.get_id(), Verdict::kYes);
+  fill_vote_reply(request, context_.node_id, true, *vote);
+  replies_.send_reply(request.token, std::move(vote),
+                      get_success_condition(request, context_.statistics));
+}
+
+// Precondition: `request` has one participant.
+void Executor::commit_request(Request& request) {
+  read_items(request);
   std::vector<VoteSummary> votes;
   if (!request.allocations.empty()) votes.push_back({context_.node_id, 0, request.allocations});
   if (!substitute_allocations(request, votes)) {
     return reply_abort(request, {StatusCode::kInvalidArgument, "malformed allocation reference"});
   }
-  if (prepare.is_update) writer_.commit_request(request, votes);
-  if (prepare.is_turn_request) reserve_compares(request, 1us * prepare.reservation_us);
-  replies_.send_commit(request, std::move(votes), condition, read_parts_);
+  if (request.prepare.is_update) writer_.commit_request(request, votes);
+  queue_policy_.handle_success(request);
+  replies_.send_commit(request, std::move(votes),
+                       get_success_condition(request, context_.statistics), read_parts_);
   finish_request(request);
-}
-
-void Executor::reply_failure(Request& request) {
-  const Prepare& prepare = request.prepare;
-  auto reply = replies_.create_reply(request.get_id(), Verdict::kFailed);
-  reply->vector = request.vector;
-  reply->failed_positions = evaluator_.get_failed_positions();
-  for (const uint32_t position : reply->failed_positions) {
-    const PrepareItem& item = prepare.items[position];
-    conflicts_.count_conflict(item.offset, item.length, context_.scheduler.get_time());
-    if (item.kind == ItemKind::kCompare) {
-      reply->data.append(context_.state.get_image().read(item.offset, item.length));
-    }
-  }
-  const bool reserves = prepare.reservation_us != 0 && !reply->data.empty();
-  if (reserves) {
-    reserve_compares(request, 1us * prepare.reservation_us, request.vector);
-    links_.watch_points(request.vector, context_.node_id);
-    reply->contention = Contention::kReserved;
-  } else if (request.is_distributed() && locks_.is_reserved(request.accesses)) {
-    reply->contention = Contention::kQueued;
-  }
-  // The other participants hold their locks until the client has this reply.
-  const bool is_urgent = request.is_distributed();
-  replies_.send_reply(request.token, std::move(reply),
-                      {.await_persistence = prepare.await_persistence && !is_urgent,
-                       .await_confirmation = true,
-                       .timing = get_reply_timing(request, context_.statistics)});
-  ++context_.statistics.failed_compare_count;
-  finish_request(request);
-}
-
-bool Executor::has_reservation(const Request& request) const {
-  return reservations_.has_reservation(get_session_key(request));
-}
-
-void Executor::reserve_compares(const Request& request, Duration duration,
-                                const DependencyVector& vector) {
-  AccessList accesses;
-  for (const PrepareItem& item : request.prepare.items) {
-    if (item.kind == ItemKind::kCompare) accesses.push_back(get_item_access(item));
-  }
-  reservations_.reserve_ranges(get_session_key(request), accesses, duration, vector);
 }
 
 void Executor::reply_abort(Request& request, const Status& refusal) {
@@ -322,48 +251,33 @@ void Executor::enter_stage(Request& request, Request::Stage stage) {
   request.stage_time = context_.scheduler.get_time();
 }
 
-void Executor::await_locks(Request& request, LockOwner& blocker) {
-  ++context_.statistics.lock_wait_count;
-  conflicts_.count_lock_wait(request, blocker, context_.scheduler.get_time());
-  enter_stage(request, Request::Stage::kAwaitingLocks);
-  locks_.enqueue_waiter(request, blocker);
-  if (blocker.state == LockOwner::State::kHolding && !blocker.is_reservation) {
-    observer_.handle_blocked_waiter(static_cast<Request&>(blocker), get_queue_priority(request));
-  }
-}
-
-// Precondition: `request` is in kAwaitingPoints, but not in point_waiters_.
-void Executor::await_next_point(Request& request) {
-  context_.get_durability().prune_vector(request.vector);
-  if (request.vector.empty() || context_.get_durability().is_lost(request.vector)) {
-    examine_request(request, reservations_.release_reservation(get_session_key(request)));
-    run_ready_waiters();
-  } else {
-    point_waiters_.add_waiter(request.vector.front(), request.get_id());
-  }
-}
-
-void Executor::finish_request(Request& request) {
-  if (request.stage == Request::Stage::kVoted) {
-    observer_.handle_closed_vote(request);
-  } else if (request.stage == Request::Stage::kAwaitingPoints) {
-    point_waiters_.remove_waiter(request.vector.front(), request.get_id());
+void Executor::leave_stage(Request& request) {
+  if (request.stage == Request::Stage::kAwaitingPoints) {
+    dependency_gate_.remove_waiter(request);
   } else if (request.stage == Request::Stage::kAwaitingResource) {
     resource_waiters_.erase(request.priority);
   }
+  request.stage = Request::Stage::kRunning;
+}
+
+void Executor::resume_request(const Request& request) {
+  resumed_requests_.emplace_back(request.get_id(), request.stage);
+  on_resumption_();
+}
+
+void Executor::release_locks(Request& request) {
   locks_.release_locks(request);
+  report_resumed_requests();
+}
+
+void Executor::finish_request(Request& request) {
+  leave_stage(request);
+  release_locks(request);
   requests_.remove_request(request);
 }
 
-// One decision can unblock thousands of waiters, and heartbeats must not wait for them all.
-void Executor::run_ready_waiters() {
-  if (waiter_timer_.is_pending()) return;
-  for (uint64_t count = 0; count < context_.settings.max_requests_per_pass; ++count) {
-    LockOwner* waiter = locks_.pop_ready_waiter();
-    if (waiter == nullptr) return;
-    examine_request(static_cast<Request&>(*waiter));
-  }
-  waiter_timer_.start_after(kNextPassDelay, [this] { run_ready_waiters(); });
+void Executor::report_resumed_requests() {
+  if (locks_.has_ready_waiters() || output_gate_.has_resumed_connections()) on_resumption_();
 }
 
 bool Executor::apply_decision(Request& vote, const Decision& decision) {
@@ -385,40 +299,33 @@ bool Executor::apply_decision(Request& vote, const Decision& decision) {
   durability.merge_vector(decision.vector, vote.vector);
   writer_.commit_request(vote, std::move(votes));
   finish_request(vote);
-  run_ready_waiters();
   return true;
 }
 
-void Executor::cancel_request(Request& request, bool is_revocation) {
+void Executor::abort_request(Request& request, bool is_revocation) {
   if (request.stage != Request::Stage::kVoted) return reply_abort(request);
   if (request.prepare.is_update) writer_.abort_vote(request, is_revocation);
   finish_request(request);
 }
 
-void Executor::abort_request(Request& request, bool is_revocation) {
-  cancel_request(request, is_revocation);
-  run_ready_waiters();
-}
-
 void Executor::handle_stalled_vote(Request& vote) {
   locks_.mark_stalled(vote);
-  run_ready_waiters();
+  report_resumed_requests();
 }
 
 std::vector<AttemptId> Executor::close_connection(ClientId client_id, Token token) {
   std::vector<AttemptId> vote_ids;
   for (const AttemptId& attempt_id : requests_.get_attempt_ids(client_id, token)) {
     Request& request = *requests_.find_request(attempt_id);
-    if (request.stage == Request::Stage::kVoted &&
-        (request.prepare.is_update || is_rule_enabled(SafetyRule::kReadLockResolution))) {
+    if (request.stage == Request::Stage::kVoted) {
       vote_ids.push_back(attempt_id);
     } else {
       finish_request(request);
     }
   }
   output_gate_.remove_connection(token);
-  reservations_.release_client_reservations(client_id);
-  run_ready_waiters();
+  queue_policy_.remove_client(client_id);
+  report_resumed_requests();
   return vote_ids;
 }
 
@@ -434,39 +341,33 @@ void Executor::restore_votes() {
 }
 
 void Executor::handle_failure_entries() {
-  const std::vector<AttemptId> attempt_ids = requests_.get_attempt_ids();
-  for (const AttemptId& attempt_id : attempt_ids) {
-    Request& request = *requests_.find_request(attempt_id);
-    if (request.stage == Request::Stage::kVoted &&
-        context_.get_durability().is_lost(request.vector)) {
-      cancel_request(request, false);
-    }
-  }
-  run_ready_waiters();
-  for (const AttemptId& attempt_id : attempt_ids) {
-    Request* request = requests_.find_request(attempt_id);
-    if (request != nullptr && request->stage == Request::Stage::kAwaitingPoints) {
-      point_waiters_.remove_waiter(request->vector.front(), attempt_id);
-      await_next_point(*request);
+  for (const auto& [attempt_id, request] : requests_.get_index()) {
+    if (request->stage == Request::Stage::kAwaitingPoints &&
+        dependency_gate_.recheck_waiter(*request)) {
+      resume_request(*request);
     }
   }
 }
 
 void Executor::handle_persisted_lsn(NodeId node_id) {
-  reservations_.handle_persisted_lsn(node_id);
-  const Lsn persisted_lsn = context_.get_durability().get_persisted_lsn(node_id);
-  while (const auto attempt_id = point_waiters_.pop_waiter(node_id, persisted_lsn)) {
-    await_next_point(*requests_.find_request(*attempt_id));
+  queue_policy_.handle_persisted_lsn(node_id);
+  while (const Request* request = dependency_gate_.pop_waiter(node_id, requests_)) {
+    resume_request(*request);
   }
 }
 
 void Executor::handle_resource_progress() {
-  output_gate_.resume_all_connections();
-  if (resource_waiters_.empty()) return;
-  for (const Priority& priority : std::exchange(resource_waiters_, {})) {
-    examine_request(*requests_.find_request(priority.attempt_id));
-    run_ready_waiters();
+  for (const Priority& priority : resource_waiters_) {
+    resume_request(*requests_.find_request(priority.attempt_id));
   }
+  resource_waiters_.clear();
+  output_gate_.resume_all_connections();
+  report_resumed_requests();
+}
+
+void Executor::handle_drain(Token token) {
+  output_gate_.resume_connection(token);
+  report_resumed_requests();
 }
 
 }  // namespace minitx

@@ -1,38 +1,53 @@
 // Takes each prepare from its arrival to its reply, and each vote to its outcome.
 #pragma once
 
+#include <deque>
 #include <vector>
 
-#include "node/locking/reservations.h"
+#include "node/serving/admission.h"
 #include "node/serving/contention_monitor.h"
-#include "node/serving/evaluator.h"
+#include "node/serving/dependency_gate.h"
 #include "node/serving/output_gate.h"
+#include "node/serving/queue_policy.h"
 #include "node/serving/reply_queue.h"
-#include "node/serving/request_backlog.h"
-#include "node/serving/request_table.h"
-#include "node/serving/state_writer.h"
-#include "protocol/point_waiters.h"
 
 namespace minitx {
 
-// No method may call back into the Executor.
-class VoteObserver {
- public:
-  virtual ~VoteObserver() = default;
-  virtual void handle_open_vote(Request& vote) = 0;
-  virtual void handle_blocked_waiter(Request& vote, const Priority& waiter_priority) = 0;
-  virtual void handle_closed_vote(const Request& vote) = 0;
+// What a run of a request means for the Resolver.
+struct VoteEvent {
+  // The request itself if it has voted, the vote that blocks it, or nullptr.
+  Request* vote = nullptr;
+  // Set if `vote` blocks the request.
+  std::optional<Priority> waiter_priority;
 };
 
-// Each public method may run the waiters that it unblocks before it returns, and so invalidate any
-// Request that has not voted.
+// A run takes a request through these stages, each once and in this order:
+//
+//   1. Admission       rejects it if it could not be logged or resolved now
+//   2. resources       image pages, space in the log, and the OutputGate
+//   3. Evaluator       evaluates its compare and allocate items
+//   4. QueuePolicy     finds the lock owner that it must wait for
+//   5. DependencyGate  collects the points that it depends on
+//   6. execution       fails it, commits it, or votes
+//
+// A request that must wait ends its run, holds no locks, and later gets a new run. Only the
+// RequestScheduler starts runs, so no other method here changes a request that it does not name.
 class Executor {
  public:
+  // `on_resumption` is called when pop_resumed_request may have a request. It must not run one.
   Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies, StateWriter& writer,
-           VoteObserver& observer);
+           Task on_resumption);
 
-  // Returns false if `message` is not a Prepare.
-  bool handle_prepare(InboundConnection& connection, ByteView message);
+  // Returns false if `message` is not a valid Prepare. Otherwise sets `admitted_request`, unless it
+  // has rejected the prepare. Pass that to run_request or queue_request before `message` expires.
+  bool admit_prepare(InboundConnection& connection, ByteView message, Request*& admitted_request);
+  // Keeps a new request for a later run.
+  void queue_request(Request& request) { enter_stage(request, Request::Stage::kQueued); }
+  // Returns a request whose wait has ended, or nullptr. The caller must run it at once.
+  Request* pop_resumed_request();
+  // Invalidates `request` unless it waits or votes.
+  VoteEvent run_request(Request& request);
+
   // Applies the outcome of a vote. Returns false, and changes nothing, if `decision` is malformed.
   bool apply_decision(Request& vote, const Decision& decision);
   // Aborts a request at any stage, and tells its client if it has not voted.
@@ -43,57 +58,55 @@ class Executor {
 
   // Retakes the locks of the votes in the log (S4).
   void restore_votes();
-  // Aborts the votes that have a lost point, and wakes the requests that await one.
+  // Resumes the requests that await a lost point.
   void handle_failure_entries();
   void handle_persisted_lsn(NodeId node_id);
-  // Wakes the requests that await image pages, space in the log, or the departure of held replies.
+  // Resumes the requests that await image pages, space in the log, or the departure of held
+  // replies.
   void handle_resource_progress();
-  void handle_drain(Token token) { output_gate_.resume_connection(token); }
+  void handle_drain(Token token);
 
   const RequestTable& get_requests() const { return requests_; }
-  bool has_reservation(const Request& request) const;
   const LockTable& get_locks() const { return locks_; }
+  const QueuePolicy& get_queue_policy() const { return queue_policy_; }
   const ConflictCounter& get_conflicts() const { return conflicts_; }
-
-  // Returns whether each remote point of a client's `vector` is within kMaxUnconfirmedRecordCount.
-  // Asks the nodes of the others for their persisted LSNs.
-  bool check_client_points(const DependencyVector& vector);
+  Admission& get_admission() { return admission_; }
 
  private:
-  Status check_admission(const Request& request) const;
-  Status check_peers(const Request& request);
-  void resume_request(const AttemptId& attempt_id, Request::Stage stage);
-  void examine_request(Request& request, bool has_turn = false);
-  bool collect_dependencies(Request& request, bool has_new_record);
-  void execute_request(Request& request);
-  void reply_failure(Request& request);
-  void reserve_compares(const Request& request, Duration duration,
-                        const DependencyVector& vector = {});
+  bool check_preconditions(Request& request);
+  bool acquire_resources(Request& request);
+  VoteEvent await_locks(Request& request, LockOwner& blocker);
+  void await_points(Request& request);
+  void reply_failure(Request& request, const Evaluation& evaluation);
+  void read_items(Request& request);
+  void cast_vote(Request& request);
+  void commit_request(Request& request);
   void reply_abort(Request& request, const Status& refusal = {});
 
   void enter_stage(Request& request, Request::Stage stage);
-  void await_locks(Request& request, LockOwner& blocker);
-  void await_next_point(Request& request);
-  void cancel_request(Request& request, bool is_revocation);
+  void leave_stage(Request& request);
+  void resume_request(const Request& request);
+  void release_locks(Request& request);
   void finish_request(Request& request);
-  void run_ready_waiters();
+  void report_resumed_requests();
 
   PrimaryContext& context_;
   NodeLinks& links_;
   ReplyQueue& replies_;
   StateWriter& writer_;
-  VoteObserver& observer_;
+  Task on_resumption_;
   LockTable locks_;
-  ConflictCounter conflicts_;
-  Reservations reservations_;
-  Evaluator evaluator_;
-  std::vector<ByteView> read_parts_;  // Views of the image, in execute_request.
   RequestTable requests_;
-  RequestBacklog backlog_;
+  ConflictCounter conflicts_;
+  Admission admission_;
   OutputGate output_gate_;
-  PointWaiters<AttemptId> point_waiters_;
+  Evaluator evaluator_;
+  QueuePolicy queue_policy_;
+  DependencyGate dependency_gate_;
   absl::btree_set<Priority> resource_waiters_;
-  Timer waiter_timer_{context_.scheduler};  // Pending while ready waiters await the next pass.
+  // The requests whose points or resources have arrived, with the stage in which they waited.
+  std::deque<std::pair<AttemptId, Request::Stage>> resumed_requests_;
+  std::vector<ByteView> read_parts_;  // Views of the image, from read_items to commit_request.
 };
 
 }  // namespace minitx

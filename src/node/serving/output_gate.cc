@@ -25,22 +25,30 @@ bool OutputGate::has_capacity(Token token, size_t reply_bytes) const {
          connection->get_channel().get_connection().check_send_capacity(reply_bytes);
 }
 
-void OutputGate::resume_connection(Token token) {
-  for (auto entry = waiters_.find(token); entry != waiters_.end(); entry = waiters_.find(token)) {
-    const Waiter waiter = entry->second.front();
-    if (!has_capacity(token, waiter.reply_bytes)) return;
+std::optional<AttemptId> OutputGate::pop_waiter() {
+  while (!resumed_tokens_.empty()) {
+    auto token = resumed_tokens_.upper_bound(last_token_);
+    if (token == resumed_tokens_.end()) token = resumed_tokens_.begin();
+    const auto entry = waiters_.find(*token);
+    if (entry == waiters_.end() || !has_capacity(*token, entry->second.front().reply_bytes)) {
+      resumed_tokens_.erase(token);
+      continue;
+    }
+    last_token_ = *token;
+    const AttemptId attempt_id = entry->second.front().attempt_id;
     entry->second.pop_front();
     if (entry->second.empty()) waiters_.erase(entry);
-    on_ready_(waiter.attempt_id);
+    return attempt_id;
   }
+  return std::nullopt;
+}
+
+void OutputGate::resume_connection(Token token) {
+  if (waiters_.contains(token)) resumed_tokens_.insert(token);
 }
 
 void OutputGate::resume_all_connections() {
-  for (auto entry = waiters_.begin(); entry != waiters_.end();) {
-    const Token token = entry->first;
-    resume_connection(token);
-    entry = waiters_.upper_bound(token);
-  }
+  for (const auto& [token, queue] : waiters_) resumed_tokens_.insert(token);
 }
 
 }  // namespace minitx

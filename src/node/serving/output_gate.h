@@ -13,13 +13,15 @@ namespace minitx {
 // arrive could not bound its output. The waiting requests hold no locks and no reply data.
 class OutputGate {
  public:
-  // `on_ready` also gets the ids of requests that were aborted while they waited.
-  OutputGate(const PrimaryContext& context, const ReplyQueue& replies,
-             absl::AnyInvocable<void(const AttemptId&)> on_ready)
-      : context_(context), replies_(replies), on_ready_(std::move(on_ready)) {}
+  OutputGate(const PrimaryContext& context, const ReplyQueue& replies)
+      : context_(context), replies_(replies) {}
 
-  // Returns whether `request` may run now. Otherwise it is queued for `on_ready`.
+  // Returns whether `request` may run now. Otherwise it is queued for pop_waiter.
   bool admit_request(const Request& request);
+  // Removes and returns a waiter of a resumed connection that has capacity for its reply. The
+  // connections alternate. The request may have been aborted while it waited.
+  std::optional<AttemptId> pop_waiter();
+  bool has_resumed_connections() const { return !resumed_tokens_.empty(); }
   // Call this when the connection has drained.
   void resume_connection(Token token);
   // Call this when held replies have left.
@@ -36,8 +38,9 @@ class OutputGate {
 
   const PrimaryContext& context_;
   const ReplyQueue& replies_;
-  absl::AnyInvocable<void(const AttemptId&)> on_ready_;
   absl::btree_map<Token, std::deque<Waiter>> waiters_;  // No queue is empty.
+  absl::btree_set<Token> resumed_tokens_;
+  Token last_token_ = 0;  // Of the last popped waiter.
 };
 
 }  // namespace minitx

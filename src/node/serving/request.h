@@ -10,8 +10,8 @@ namespace minitx {
 
 struct Request : LockOwner {
   enum class Stage : uint8_t {
-    kExamining,
-    kInBacklog,
+    kRunning,
+    kQueued,  // New, in the RequestScheduler.
     kAwaitingLocks,
     kAwaitingPoints,    // It would inherit points that are too old or too many.
     kAwaitingResource,  // Image pages, or space in the log.
@@ -28,10 +28,12 @@ struct Request : LockOwner {
   ByteView encoded_prepare;
   Prepare prepare;
 
-  Stage stage = Stage::kExamining;
+  Stage stage = Stage::kRunning;
   TimePoint arrival_time;
   TimePoint stage_time;
   uint32_t point_wait_count = 0;
+  // In this run its session has a reservation, so it does not queue behind waiters.
+  bool uses_reservation = false;
   // The awaited points in kAwaitingPoints; otherwise the dependencies.
   DependencyVector vector;
   std::vector<uint64_t> allocations;

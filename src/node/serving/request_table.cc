@@ -17,7 +17,7 @@ size_t get_buffer_bytes(const Request& request) {
 Request& RequestTable::start_request() {
   if (!scratch_request_) scratch_request_ = pool_.take_object();
   Request& request = *scratch_request_;
-  request.stage = Request::Stage::kExamining;
+  request.stage = Request::Stage::kRunning;
   request.point_wait_count = 0;
   request.message.clear();
   request.allocations.clear();

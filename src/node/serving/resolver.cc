@@ -56,11 +56,23 @@ Resolver::Resolution& Resolver::get_resolution(Request& vote) {
 }
 
 void Resolver::resolve_orphan(const AttemptId& attempt_id) {
-  Resolution& resolution = get_resolution(*executor_.get_requests().find_request(attempt_id));
+  Request& vote = *executor_.get_requests().find_request(attempt_id);
+  if (!vote.prepare.is_update && !is_rule_enabled(SafetyRule::kReadLockResolution)) {
+    return abort_request(vote);
+  }
+  Resolution& resolution = get_resolution(vote);
   if (resolution.mode == QueryMode::kPoll) start_sealing(resolution);
 }
 
-void Resolver::handle_open_vote(Request& /*vote*/) {
+void Resolver::handle_vote_event(const VoteEvent& event) {
+  if (event.waiter_priority) {
+    handle_blocked_waiter(*event.vote, *event.waiter_priority);
+  } else if (event.vote != nullptr) {
+    schedule_sweep();
+  }
+}
+
+void Resolver::schedule_sweep() {
   if (!sweep_timer_.is_pending())
     sweep_timer_.start_after(kSweepInterval, [this] { sweep_votes(); });
 }
@@ -80,8 +92,31 @@ void Resolver::handle_blocked_waiter(Request& vote, const Priority& waiter_prior
   }
 }
 
-void Resolver::handle_closed_vote(const Request& vote) {
-  if (resolutions_.erase(vote.get_id()) > 0) replication_waiters_.erase(vote.vote_lsn);
+bool Resolver::apply_decision(Request& vote, const Decision& decision) {
+  const AttemptId attempt_id = vote.get_id();
+  const Lsn vote_lsn = vote.vote_lsn;
+  if (!executor_.apply_decision(vote, decision)) return false;
+  remove_resolution(attempt_id, vote_lsn);
+  return true;
+}
+
+void Resolver::abort_request(Request& request, bool is_revocation) {
+  remove_resolution(request.get_id(), request.vote_lsn);
+  executor_.abort_request(request, is_revocation);
+}
+
+void Resolver::remove_resolution(const AttemptId& attempt_id, Lsn vote_lsn) {
+  if (resolutions_.erase(attempt_id) > 0) replication_waiters_.erase(vote_lsn);
+}
+
+void Resolver::abort_lost_votes() {
+  for (const AttemptId& attempt_id : executor_.get_requests().get_attempt_ids()) {
+    Request& request = *executor_.get_requests().find_request(attempt_id);
+    if (request.stage == Request::Stage::kVoted &&
+        context_.get_durability().is_lost(request.vector)) {
+      abort_request(request);
+    }
+  }
 }
 
 void Resolver::handle_log_progress() {
@@ -98,7 +133,7 @@ void Resolver::sweep_votes() {
   for (const auto& [attempt_id, entry] : executor_.get_requests().get_index()) {
     Request& request = *entry;
     if (request.stage != Request::Stage::kVoted || resolutions_.contains(attempt_id)) continue;
-    handle_open_vote(request);
+    schedule_sweep();
     if (now >= get_arrival_deadline(request) + kSweepInterval +
                    kSweepDecisionTimeCount * decision_time_.get_value()) {
       // One resolver is enough, and all at once would send a quadratic number of queries.
@@ -250,10 +285,10 @@ void Resolver::finish_resolution(Resolution& resolution, const Decision& decisio
   ++context_.statistics.resolution_count;
   const TimePoint now = context_.scheduler.get_time();
   context_.statistics.resolution_latency.add_sample(now - resolution.start_time.value_or(now));
-  if (!executor_.apply_decision(resolution.vote, decision)) {
+  if (!apply_decision(resolution.vote, decision)) {
     // The prepares refer to allocations that no vote has. Every participant that holds such a
     // reference aborts; only a client that bypasses the library can send one.
-    executor_.abort_request(resolution.vote);
+    abort_request(resolution.vote);
   }
 }
 
@@ -264,11 +299,11 @@ bool Resolver::handle_decision(InboundConnection& connection, const Decision& de
   Request* request = executor_.get_requests().find_request(decision.attempt_id);
   if (request == nullptr) return true;
   if (request->stage != Request::Stage::kVoted) {
-    executor_.abort_request(*request);
+    abort_request(*request);
     return true;
   }
   if (connection.is_client()) {
-    if (!executor_.check_client_points(decision.vector)) {
+    if (!executor_.get_admission().check_client_points(decision.vector)) {
       resolve_orphan(decision.attempt_id);
       return true;
     }
@@ -276,7 +311,7 @@ bool Resolver::handle_decision(InboundConnection& connection, const Decision& de
                                      4 * decision_time_.get_value());
     decision_time_.add_sample(std::clamp(sample, kMinRoundTripTime, kMaxDecisionTime));
   }
-  return executor_.apply_decision(*request, decision);
+  return apply_decision(*request, decision);
 }
 
 bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
@@ -298,7 +333,7 @@ bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
       return true;
     }
     ++(has_voted ? context_.statistics.revocation_count : context_.statistics.forced_abort_count);
-    executor_.abort_request(*request, has_voted);
+    abort_request(*request, has_voted);
   }
   answer_for_outcome(connection, query);
   return true;
@@ -313,7 +348,8 @@ bool Resolver::may_keep_waiting(const Request& request, const Query& query) cons
   if (query.mode != QueryMode::kPoll || request.priority > query.waiter_priority) return false;
   // The client can wait for the points instead, without the locks that block the waiter. This
   // starves no attempt: a younger waiter polls only after the arrival timeout, which doubles.
-  if (request.stage == Request::Stage::kAwaitingPoints && !executor_.has_reservation(request)) {
+  if (request.stage == Request::Stage::kAwaitingPoints &&
+      !executor_.get_queue_policy().has_reservation(request)) {
     return false;
   }
   const LockOwner* holder = find_root_holder(request);

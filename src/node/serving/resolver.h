@@ -18,9 +18,10 @@ namespace minitx {
 //
 // A forced recovery may have lost the revocation of a vote that it recovered. Such a vote counts
 // for no other resolver, and its own aborts the attempt unless a participant reports the commit.
-class Resolver final : public VoteObserver {
+//
+// Only the Resolver closes votes. It calls the Executor, which never calls it.
+class Resolver {
  public:
-  // `executor` is not used before the constructor returns.
   Resolver(PrimaryContext& context, NodeLinks& links, const InboundConnections& connections,
            ReplyQueue& replies, StateWriter& writer, Executor& executor);
 
@@ -36,9 +37,9 @@ class Resolver final : public VoteObserver {
   void probe_for_sealing();
   void handle_log_progress();
 
-  void handle_open_vote(Request& vote) override;
-  void handle_blocked_waiter(Request& vote, const Priority& waiter_priority) override;
-  void handle_closed_vote(const Request& vote) override;
+  void handle_vote_event(const VoteEvent& event);
+  // Aborts the votes that have a lost point.
+  void abort_lost_votes();
 
  private:
   static constexpr Priority kNoWaiterPriority{Duration::max(), {}};
@@ -61,6 +62,12 @@ class Resolver final : public VoteObserver {
 
   Duration get_round_trip_time() const;
   Resolution& get_resolution(Request& vote);
+  void schedule_sweep();
+  void handle_blocked_waiter(Request& vote, const Priority& waiter_priority);
+  // Like the methods of the Executor. Both destroy the request's Resolution.
+  bool apply_decision(Request& vote, const Decision& decision);
+  void abort_request(Request& request, bool is_revocation = false);
+  void remove_resolution(const AttemptId& attempt_id, Lsn vote_lsn);
   void schedule_round(Resolution& resolution, TimePoint deadline);
   void run_round(Resolution& resolution);
   void check_for_stall(Request& vote);
