@@ -62,9 +62,9 @@ Replacements get_replacements(const Membership& membership) {
   return replacements;
 }
 
-void set_replacements(Replacements replacements, Membership& membership) {
+void set_replacements(const Replacements& replacements, Membership& membership) {
   membership.replacements.clear();
-  for (auto& [key, replacement] : replacements) {
+  for (auto [key, replacement] : replacements) {
     if (replacement.version == 0) continue;
     std::tie(replacement.node_id, replacement.replica_index) = key;
     std::vector<std::string>& addresses = replacement.former_addresses;
@@ -113,7 +113,7 @@ StatusOr<Membership> merge_memberships(const Membership& own, const Membership& 
       std::ranges::copy(other_moves.former_addresses, std::back_inserter(moves.former_addresses));
     }
   }
-  set_replacements(std::move(replacements), merged);
+  set_replacements(replacements, merged);
   MINITX_RETURN_IF_ERROR(check_membership(merged));
   const auto get_min_version = [&](const Membership& source) {
     return source.version + (have_same_nodes(source, merged) ? 0 : 1);
@@ -139,7 +139,7 @@ Status change_membership(const ReplaceReplica& request, Membership& membership) 
     Replacement& moves = replacements[{request.node_id, &replica - replicas.data()}];
     moves.version = membership.version + 1;
     moves.former_addresses.push_back(request.old_address);
-    set_replacements(std::move(replacements), membership);
+    set_replacements(replacements, membership);
     return check_membership(membership);
   }
   const bool is_repeated = std::any_of(replicas.begin(), replicas.end(), [&](const auto& replica) {

@@ -26,6 +26,7 @@ from promises.server import Server, power_off_servers
 Steps = Iterator[str]
 # The documented 1.5 s until a manager has stored a persisted LSN, and a margin.
 MANAGER_STORE_SECONDS = 3.0
+ENLARGEMENT_BYTES = 4096
 
 
 @dataclass
@@ -606,6 +607,49 @@ def revert_node_disks(context: FaultContext) -> Steps:
     yield f"{get_names(replicas)} witness={witness}"
 
 
+def is_node_available(cluster: Cluster, node_id: int) -> bool:
+    nodes = cluster.get_status()["nodes"]
+    return node_id < len(nodes) and bool(nodes[node_id]["available"])
+
+
+def lose_manager_state(context: FaultContext) -> Steps:
+    """The managers' disks, unused with etcd, are emptied or reverted after an enlargement.
+
+    The nodes stop one by one, so that each lacks the failure entries of the later ones. The first
+    to stop starts first, and must serve before the others return.
+    """
+    cluster = context.cluster
+    managers = [server for server in cluster.managers if server.port]
+    node_ids = context.generator.sample(range(CLUSTER_SIZE), CLUSTER_SIZE)
+    is_empty = context.generator.random() < 0.5
+    context.record_failure()
+    for server in managers:
+        copy_disk(server, ".old")
+    size_bytes = cluster.get_status()["nodes"][node_ids[-1]]["size_bytes"] + ENLARGEMENT_BYTES
+    cluster.run_command("enlarge", "--node", node_ids[-1], "--size", size_bytes)
+    for node_id, next_node_id in itertools.pairwise(node_ids):
+        kill_servers(context, cluster.get_replicas(node_id))
+        primary = next(server for server in context.primaries if server.node_id == next_node_id)
+        kill_servers(context, [primary])
+        primary.start_process()
+        item = f"add {next_node_id} {layout.UNUSED_OFFSET} 1"
+        cluster.run_command("exec", "--timeout", "20s", item)
+    kill_servers(context, managers + cluster.get_replicas(node_ids[-1]))
+    for server in managers:
+        stop_for_damage(context, server)
+        install_copy(server, ".old")
+        if is_empty:
+            erase_disk(server)
+    start_servers(context, managers + cluster.get_replicas(node_ids[0]))
+    wait_until(lambda: is_node_available(cluster, node_ids[0]), "the first node after the loss")
+    for node_id in context.generator.sample(node_ids[1:], CLUSTER_SIZE - 1):
+        start_servers(context, cluster.get_replicas(node_id))
+    cluster.wait_until_healthy()
+    if (actual_bytes := cluster.get_status()["nodes"][node_ids[-1]]["size_bytes"]) != size_bytes:
+        raise TimeoutError(f"enlargement lost: size_bytes={actual_bytes} expected={size_bytes}")
+    yield f"node_ids={node_ids} is_empty={is_empty}"
+
+
 def step_wall_clock(context: FaultContext) -> Steps:
     """The offset stays until a later step replaces it."""
     server = context.generator.choice(context.cluster.get_servers())
@@ -670,4 +714,5 @@ FAULTS = [
     Fault(restart_host_gracefully, must_be_first=True),
     Fault(freeze_primary_with_client, ("network",), must_be_first=True),
     Fault(revert_node_disks, ("disk",), must_be_first=True),
+    Fault(lose_manager_state, ("disk",), must_be_first=True),
 ]
