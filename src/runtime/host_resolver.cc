@@ -55,8 +55,8 @@ void HostResolver::resolve_address(const HostAndPort& address, Callback callback
   if (entry.address) return callback(entry.address->copy_with_port(address.port));
   // A connection waits for this lookup, so it precedes the prefetches.
   const std::lock_guard lock(queue_->mutex);
-  std::ranges::stable_partition(queue_->hosts,
-                                [&](const std::string& host) { return host == address.host; });
+  std::stable_partition(queue_->hosts.begin(), queue_->hosts.end(),
+                        [&](const std::string& host) { return host == address.host; });
 }
 
 void HostResolver::prefetch_host(const std::string& host) {
