@@ -55,6 +55,16 @@ The reread and `flock` rows include the start of Python. Coherence adds up to 15
 range of the runs: an open is now an update, and a close sends a flush. The new servers add 40% to 90%, probably through confirmed reads:
 each path component takes a lookup and a `getattr`. Fewer reads per path are the next thing to gain.
 
+The worst case found is a program that locks a file which it also maps. Each lock call is now a durable update, and writes
+back and drops the mapped pages. SQLite in WAL mode, on one mount and one replica, in three runs each:
+
+| 300 commits per process | 0.2.1 | Now |
+|---|---|---|
+| One process | 0.62 to 0.65 s | 2.9 to 3.8 s |
+| Three processes, which sleep when a lock is busy | 0.63 to 1.1 s | 6.4 to 15 s |
+
+A mount could keep a released lock until another mount asks for it. That is not built.
+
 ## Races with a removal
 
 A path-based call is a lookup and then more requests. The kernel repeats it once after `ESTALE`, which is not enough
