@@ -1,5 +1,9 @@
 #include "control/hello_acceptor.h"
 
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
 #include "base/errors.h"
 
 namespace minitx {
@@ -31,7 +35,16 @@ void HelloAcceptor::handle_hello(uint64_t connection_id, ByteView message) {
   pending_channels_.erase(connection_id);
   const StatusOr<Hello> hello = check_hello(message, *connection, cluster_id_);
   if (!hello.ok()) return send_refusal(*connection, hello.status());
-  callback_(std::move(connection), *hello);
+  const bool is_client = hello->purpose == ConnectionPurpose::kClient ||
+                         hello->purpose == ConnectionPurpose::kSubscriber;
+  const Status capacity = is_client && listener_ && connection->has_own_socket()
+                              ? listener_->check_capacity(0)
+                              : Status();
+  if (capacity.ok()) return callback_(std::move(connection), *hello);
+  if (std::has_single_bit(++refused_count_)) {
+    spdlog::warn("{}; refused_count={}", capacity.message(), refused_count_);
+  }
+  send_refusal(*connection, capacity);
 }
 
 }  // namespace minitx

@@ -19,6 +19,8 @@ class HelloAcceptor {
 
   Status listen(Network& network, const std::string& address);
   void close();
+  // Fails if the next client with a socket of its own would be refused.
+  Status check_capacity() { return listener_ ? listener_->check_capacity(1) : Status(); }
 
  private:
   void accept_connection(std::unique_ptr<Connection> connection);
@@ -28,6 +30,7 @@ class HelloAcceptor {
   Callback callback_;
   std::unique_ptr<Listener> listener_;
   uint64_t next_connection_id_ = 0;
+  uint64_t refused_count_ = 0;
   std::map<uint64_t, MessageChannel> pending_channels_;
 };
 

@@ -51,12 +51,17 @@ class Connection {
                                    size_t max_queued_bytes = kSendBacklogBytes) = 0;
   // Valid once a message has arrived.
   virtual Credential get_peer_credential() const = 0;
+  // False if it shares its transport with other connections.
+  virtual bool has_own_socket() const { return false; }
 };
 
 // The destructor stops accepting connections.
 class Listener {
  public:
   virtual ~Listener() = default;
+  // Fails with kResourceExhausted if the identified connections, plus `extra_count`, exceed what
+  // the descriptor limit allows. A server still accepts a few more, for tools and other servers.
+  virtual Status check_capacity(int /*extra_count*/) { return {}; }
 };
 
 class Network {

@@ -172,6 +172,10 @@ class RoutedNetwork::RoutedListener final : public Listener {
       : network_(network), address_(std::move(address)), direct_listener_(std::move(listener)) {}
   ~RoutedListener() override { network_.listeners_.erase(address_); }
 
+  Status check_capacity(int extra_count) override {
+    return direct_listener_ ? direct_listener_->check_capacity(extra_count) : Status();
+  }
+
  private:
   RoutedNetwork& network_;
   const std::string address_;

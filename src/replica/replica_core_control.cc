@@ -205,6 +205,7 @@ std::string ReplicaCore::describe_problem() {
     return status.code() == StatusCode::kResourceExhausted ? status.message()
                                                            : "the disk is stalled";
   }
+  if (const Status capacity = acceptor_.check_capacity(); !capacity.ok()) return capacity.message();
   if (primary_) return participant_ ? "" : "the primary waits for its followers or the manager";
   if (follower_.is_catching_up()) return "catching up with the primary";
   return follower_.has_primary() ? "" : "no contact with a primary";

@@ -18,6 +18,7 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
   ~TcpConnection() override;
 
   Credential get_peer_credential() const override { return Credential::kCluster; }
+  bool has_own_socket() const override { return true; }
   std::string get_peer_name() const override;
 
   void start_connect(const SocketAddress& address, SocketUse use);

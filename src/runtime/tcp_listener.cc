@@ -1,9 +1,11 @@
 #include "runtime/tcp_listener.h"
 
 #include <fcntl.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "base/errors.h"
@@ -15,6 +17,10 @@ namespace {
 constexpr int kMaxAcceptsPerPass = 32;
 // For one connection to each other node, and for files.
 constexpr int kMaxReservedDescriptorCount = 2048;
+constexpr size_t kSpareDescriptorCount = 4;
+// A server that is full lets this many connections send their first message before it closes the
+// oldest.
+constexpr size_t kMinUnidentifiedCount = 16;
 constexpr Duration kAcceptRetryDelay = 50ms;
 
 int get_first_reserved_descriptor() {
@@ -25,20 +31,24 @@ int get_first_reserved_descriptor() {
 }  // namespace
 
 StatusOr<std::unique_ptr<Listener>> TcpListener::create(SocketSet& set, FileDescriptor descriptor,
-                                                        SocketCallback callback) {
+                                                        SocketCallback callback, bool is_server) {
   std::unique_ptr<TcpListener> listener(
-      new TcpListener(set, std::move(descriptor), std::move(callback)));
+      new TcpListener(set, std::move(descriptor), std::move(callback), is_server));
   MINITX_RETURN_IF_ERROR(
       set.get_loop().watch_descriptor(listener->descriptor_.get(), EPOLLIN, *listener));
   return std::unique_ptr<Listener>(std::move(listener));
 }
 
-TcpListener::TcpListener(SocketSet& set, FileDescriptor descriptor, SocketCallback callback)
+TcpListener::TcpListener(SocketSet& set, FileDescriptor descriptor, SocketCallback callback,
+                         bool is_server)
     : set_(set),
       descriptor_(std::move(descriptor)),
       callback_(std::move(callback)),
+      is_server_(is_server),
       first_reserved_descriptor_(get_first_reserved_descriptor()),
-      resume_timer_(set.get_loop()) {}
+      resume_timer_(set.get_loop()) {
+  refill_spare_descriptors();
+}
 
 TcpListener::~TcpListener() { set_.get_loop().unwatch_descriptor(descriptor_.get()); }
 
@@ -49,13 +59,43 @@ void TcpListener::handle_events(uint32_t /*events*/) {
   }
 }
 
+Status TcpListener::check_capacity(int extra_count) {
+  refill_spare_descriptors();
+  const FileDescriptor lowest_free(fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0));
+  const int identified_count = lowest_free.get() - static_cast<int>(set_.get_unidentified_count());
+  if (lowest_free.is_open() && identified_count + extra_count <= first_reserved_descriptor_)
+    return {};
+  return make_error(
+      StatusCode::kResourceExhausted,
+      "the server refuses new clients at its descriptor limit: pid={} limit={}; raise "
+      "`ulimit -n` or LimitNOFILE and restart it, or use `minitx proxy`",
+      getpid(), getdtablesize());
+}
+
+void TcpListener::refill_spare_descriptors() {
+  while (is_server_ && spare_descriptors_.size() < kSpareDescriptorCount) {
+    FileDescriptor spare(eventfd(0, EFD_CLOEXEC));
+    if (!spare.is_open()) return;
+    spare_descriptors_.push_back(std::move(spare));
+  }
+}
+
 bool TcpListener::accept_connection() {
-  FileDescriptor descriptor(
-      accept4(descriptor_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  const auto accept_socket = [this] {
+    return FileDescriptor(
+        accept4(descriptor_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  };
+  refill_spare_descriptors();
+  FileDescriptor descriptor = accept_socket();
+  if (!descriptor.is_open() && errno == EMFILE && !spare_descriptors_.empty()) {
+    spare_descriptors_.pop_back();
+    descriptor = accept_socket();
+  }
   if (!descriptor.is_open()) {
     if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) {
       pause_accepting();
     }
+    refill_spare_descriptors();
     return false;
   }
   descriptor = move_below_reserve(std::move(descriptor));
@@ -72,6 +112,10 @@ void TcpListener::pause_accepting() {
 FileDescriptor TcpListener::move_below_reserve(FileDescriptor descriptor) {
   // The kernel returns the lowest free descriptor, so its value measures how many are in use.
   if (descriptor.get() < first_reserved_descriptor_) return descriptor;
+  if (is_server_ && set_.get_unidentified_count() < kMinUnidentifiedCount &&
+      descriptor.get() < std::midpoint(first_reserved_descriptor_, getdtablesize())) {
+    return descriptor;
+  }
   if (!set_.close_oldest_unidentified()) return {};
   return FileDescriptor(fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0));
 }

@@ -70,7 +70,8 @@ class LinuxTcpNetwork final : public TcpNetwork {
         connections_, *std::move(descriptor),
         [this, callback = std::move(callback)](FileDescriptor accepted_descriptor) mutable {
           callback(create_connection(std::move(accepted_descriptor)));
-        });
+        },
+        /*is_server=*/options_.link_pacer == nullptr);
   }
 
  private:

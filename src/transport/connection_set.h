@@ -55,6 +55,7 @@ class ConnectionSet {
   // number, adding one closes the oldest.
   void add_unidentified(ConnectionId connection_id);
   void remove_unidentified(ConnectionId connection_id) { unidentified_ids_.erase(connection_id); }
+  size_t get_unidentified_count() const { return unidentified_ids_.size(); }
   // Returns false if there is none.
   bool close_oldest_unidentified();
 

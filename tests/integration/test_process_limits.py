@@ -1,10 +1,13 @@
 """A command refuses what a replica could not run, and a retry may help only after exit code 1."""
 
+import contextlib
+import os
 import resource
 import subprocess
 
+import minitx
 import pytest
-from local_cluster import MINITX, list_pids, run_minitx
+from local_cluster import MINITX, list_pids, run_minitx, run_program, wait_until
 
 ADDRESS_SPACE_BYTES = 4_000_000_000
 
@@ -20,9 +23,9 @@ def assert_refused(result):
 
 
 @pytest.fixture(autouse=True)
-def require_address_space_limit():
+def require_no_sanitizer():
     if run_limited("--version").returncode != 0:
-        pytest.skip("a sanitizer's shadow memory exceeds the limit")
+        pytest.skip("a sanitizer needs more address space, and free descriptors")
 
 
 def test_enlarge_asks_every_replica(cluster):
@@ -87,3 +90,49 @@ def test_server_without_its_address_can_be_retried(tmp_path, arguments):
     command = [*namespace, *map(str, [MINITX, *arguments, "--cluster", tmp_path])]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert result.returncode == 1 and "address" in result.stderr, result.stderr
+
+
+def is_limit_named(cluster, limit):
+    """Also asserts that every process answers."""
+    status = cluster.get_status()
+    assert status["nodes"][0]["available"] and None not in list_pids(status)
+    assert "replace" not in cluster.run("status").stdout
+    return any(f"limit={limit}" in problem["cause"] for problem in status["problems"])
+
+
+def test_status_answers_at_the_descriptor_limit(allocate_cluster):
+    cluster = allocate_cluster()
+    cluster.start("--nodes", 1, "--replicas", 1)
+    cluster.stop()
+    cluster.add_settings("use_proxy = false")
+    run_program("prlimit", "--nofile=128", MINITX, "up", "--dir", cluster.directory)
+    with contextlib.ExitStack() as stack:
+        sessions = []
+        with pytest.raises(minitx.Error, match="descriptor limit"):
+            for _ in range(128):
+                client = stack.enter_context(minitx.connect(cluster.cluster_file))
+                sessions.append(client.create_session())
+                sessions[-1].execute(minitx.Minitransaction().add(0, 0, 1), timeout=2)
+        assert is_limit_named(cluster, 128)
+        assert sessions[0].execute(minitx.Minitransaction().add(0, 0, 1)).committed
+    cluster.wait_until_healthy()
+    cluster.run("write", 0, 0, "x")
+
+
+def test_status_answers_without_a_free_descriptor(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    pids = list_pids(cluster.get_status())
+    limits = resource.prlimit(pids[0], resource.RLIMIT_NOFILE)
+
+    def exhaust_descriptors():
+        """A connection that is still closing may free a descriptor afterwards."""
+        for pid in pids:
+            numbers = set(map(int, os.listdir(f"/proc/{pid}/fd")))
+            limit = min(set(range(len(numbers) + 1)) - numbers)
+            resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limits[1]))
+        return is_limit_named(cluster, limit)
+
+    wait_until(exhaust_descriptors, "the replica's report of its limit")
+    for pid in pids:
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    cluster.wait_until_healthy()
