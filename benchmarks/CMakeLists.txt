@@ -19,11 +19,14 @@ minitx_add_benchmark(tls_cost tls_cost.cc)
 minitx_add_benchmark(storage_benchmark storage_benchmark.cc)
 target_link_libraries(storage_benchmark PRIVATE minitx_storage)
 
-minitx_add_benchmark(simulated_rollback
-  simulated_rollback.cc ${PROJECT_SOURCE_DIR}/tests/unit/replica/test_cluster.cc)
-target_include_directories(simulated_rollback PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(simulated_rollback PRIVATE
-  minitx_bench minitx_manager minitx_replica minitx_simulated_env GTest::gtest)
+set(test_directory ${PROJECT_SOURCE_DIR}/tests)
+foreach(name simulated_contention simulated_rollback)
+  minitx_add_benchmark(${name} ${name}.cc ${test_directory}/unit/replica/test_cluster.cc)
+  target_include_directories(${name} PRIVATE ${test_directory})
+  target_link_libraries(${name} PRIVATE
+    minitx_bench minitx_manager minitx_replica minitx_simulated_env GTest::gtest)
+endforeach()
+target_sources(simulated_contention PRIVATE ${test_directory}/unit/replica/contention_load.cc)
 
 # Links only libminitx.so, as an application does.
 add_executable(time_interfaces interfaces/time_interfaces.cc)
