@@ -6,10 +6,11 @@
 namespace minitx {
 namespace {
 
-void add_duration_option(CLI::App& app, const std::string& name, Duration& duration, Duration unit) {
-  app.add_option_function<int64_t>(name, [&duration, unit](int64_t count) {
-       duration = count * unit;
-     })->default_str(std::to_string(duration / unit));
+void add_duration_option(CLI::App& app, const std::string& name, Duration& duration,
+                         Duration unit) {
+  app.add_option_function<int64_t>(name,
+                                   [&duration, unit](int64_t count) { duration = count * unit; })
+      ->default_str(std::to_string(duration / unit));
 }
 
 void add_options(CLI::App& app, ContentionOptions& options) {
@@ -22,6 +23,7 @@ void add_options(CLI::App& app, ContentionOptions& options) {
   app.add_flag("--read-first", options.reads_first, "Reads before the first attempt");
   app.add_flag("--reread", options.reads_before_retry, "Reads before each retry");
   app.add_flag("--new-session", options.replaces_session, "Retries in a new session");
+  app.add_flag("!--no-bystander", options.has_bystander, "Leaves the other words alone");
   app.add_flag_callback("--durable", [&options] { options.ack = Acknowledgment::kDurable; });
   app.add_option("--sessions", options.session_count)->check(CLI::Range(0, 100'000));
   app.add_option("--clients", options.client_count)->check(CLI::Range(1, 4000));

@@ -52,9 +52,17 @@ Lsn Primary::append_record(size_t size, Urgency urgency, absl::FunctionRef<void(
   if (urgency == Urgency::kImmediate) {
     expedite_records();
   } else if (!flush_timer_.is_pending() && !lazy_flush_timer_.is_pending()) {
-    lazy_flush_timer_.start_after(options_.lazy_record_delay, [this] { flush_log(); });
+    schedule_lazy_flush();
   }
   return last_lsn_;
+}
+
+// The delay counts from the end of the last awaited sync. A sync that directly followed it would
+// delay the requests that its replies cause.
+void Primary::schedule_lazy_flush() {
+  lazy_flush_timer_.start_after(options_.lazy_record_delay, [this] {
+    commit_groups_.empty() ? flush_log() : schedule_lazy_flush();
+  });
 }
 
 void Primary::expedite_records() {
@@ -107,6 +115,7 @@ void Primary::update_positions() {
     while (!commit_groups_.empty() && commit_groups_.front().last_lsn <= synced_lsn) {
       sync_latency_.add_sample(scheduler_.get_time() - commit_groups_.front().start_time);
       commit_groups_.pop_front();
+      if (lazy_flush_timer_.is_pending()) schedule_lazy_flush();
     }
   }
   if (is_handing_over_) check_hand_over();

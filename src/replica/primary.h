@@ -80,6 +80,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   // Returns the highest value that a majority of the replicas has reached.
   template <typename Value>
   Value get_majority_value(Value own_value, Value FollowerProgress::*field) const;
+  void schedule_lazy_flush();
   void flush_log();
   void update_positions();
   void check_hand_over();

@@ -31,7 +31,7 @@ struct ReplicaOptions {
   // A follower acknowledges a batch only after its sync, or after this delay if the sync is late,
   // unless a reply waits for the receipt and syncs are slower than a round trip.
   Duration acknowledgment_delay = 1ms;
-  // Lazy records wait this long for an immediate one.
+  // Lazy records wait this long for an immediate one, after the last of those is persisted.
   Duration lazy_record_delay = 5ms;
   // Limits how long a resigning primary waits for its followers.
   Duration hand_over_timeout = 100ms;

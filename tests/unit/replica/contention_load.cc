@@ -24,7 +24,7 @@ ContentionResult ContentionLoad::measure_contention(const ContentionOptions& opt
 
 void ContentionLoad::TestBody() {
   start_clients();
-  run_bystander();
+  if (options_.has_bystander) run_bystander();
   for (size_t index = 0; options_.rate == 0 && index < options_.session_count; ++index) {
     start_operation(add_worker());
   }
@@ -142,12 +142,12 @@ void ContentionLoad::execute_step(Worker& worker, const Minitransaction& transac
         if (result.status.code() != StatusCode::kOutcomeUnknown) {
           return finish_operation(worker, false);
         }
-        worker.coordinator.get_outcome(
-            worker.session_id, result.transaction_id, kTimeout,
-            [this, &worker](const TransactionResult& outcome) {
-              if (outcome.committed) increment_count_ += worker.node_ids.size();
-              finish_operation(worker, false);
-            });
+        worker.coordinator.get_outcome(worker.session_id, result.transaction_id, kTimeout,
+                                       [this, &worker](const TransactionResult& outcome) {
+                                         if (outcome.committed)
+                                           increment_count_ += worker.node_ids.size();
+                                         finish_operation(worker, false);
+                                       });
       });
 }
 

@@ -36,6 +36,8 @@ struct ContentionOptions {
   Duration duration = 200ms;
   Duration recovery_duration{};
   Duration sync_latency = 250us;
+  // Another session updates other words of the hot nodes. Its syncs delay a durable loop.
+  bool has_bystander = true;
 };
 
 // Of the operations that ended within ContentionOptions::duration, unless stated.
@@ -44,9 +46,8 @@ struct ContentionResult {
   double attempts_per_commit = 0;
   double dependency_waits_per_commit = 0;
   uint64_t timeout_count = 0;
-  Duration max_latency{};  // Includes the operations that were unfinished at the end.
-  // The p99 of a session that updates other words of the hot nodes.
-  Duration bystander_latency{};
+  Duration max_latency{};        // Includes the operations that were unfinished at the end.
+  Duration bystander_latency{};  // Its p99.
   // From the end of the overload to the start of the last operation that took over 20 ms.
   Duration recovery_time{};
 };
