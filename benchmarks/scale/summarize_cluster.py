@@ -64,6 +64,10 @@ def print_latencies(report: Any) -> None:
                   *(f"{name}_ms={format_milliseconds(latencies[name])}"
                     for name in ["p50", "p99", "p999", "max"]),
                   f"errors={latencies['error_count']}")
+    if first_create := report["operation_latency_us"].get("first_create"):
+        print("a cold client's first update:",
+              *(f"{name}_ms={format_milliseconds(first_create[name])}"
+                for name in ["p50", "p99", "max"]))
     for name in ["p99", "max"]:
         values = [interval["update_latency_us"][name] for interval in report["timeline"]]
         print(f"per second, highest update {name}_ms of its 100 ms intervals:",

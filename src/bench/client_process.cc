@@ -4,7 +4,9 @@
 #include <deque>
 #include <limits>
 #include <numeric>
+#include <thread>
 
+#include "base/errors.h"
 #include "base/node_ids.h"
 
 namespace minitx::bench {
@@ -23,13 +25,12 @@ constexpr Duration kExitDelay = 300ms;
 class LoadGenerator final : public ClientContext {
  public:
   LoadGenerator(Workload& workload, const BenchOptions& options, ClientChannel& channel,
-                uint32_t local_index, Client& client)
+                uint32_t local_index)
       : workload_(workload),
         options_(options),
         channel_(channel),
         state_(channel.get_client_state(local_index)),
         local_index_(local_index),
-        client_(client),
         random_(options.seed + get_client_index()),
         slot_start_times_(options.depth),
         free_slots_(options.depth) {
@@ -41,25 +42,20 @@ class LoadGenerator final : public ClientContext {
   }
 
   Status run() {
-    open_connections();
-    auto worker = workload_.create_worker(*this);
-    if (!worker.ok()) return worker.status();
-    worker_ = *std::move(worker);
-    state_.phase = ClientPhase::kRunning;
-    wait_for_start();
+    const std::optional<Duration> cold_start_window = workload_.get_cold_start_window();
+    MINITX_RETURN_IF_ERROR(cold_start_window ? start_cold(*cold_start_window) : start_warm());
     Status status = generate_load();
     // A final check, or the close of thousands of connections, would delay the last operations of
     // the other clients.
-    const Clock::time_point exit_time = end_time_ + kExitDelay;
-    while (Clock::now() < exit_time) client_.poll(exit_time - Clock::now());
+    wait_until(end_time_ + kExitDelay);
     if (status.ok()) status = worker_->finish();
     worker_.reset();
-    while (!flush_overflow_samples()) client_.poll(1ms);
+    while (!flush_overflow_samples()) client_->poll(1ms);
     return status;
   }
 
   const BenchOptions& get_options() const override { return options_; }
-  Client& get_client() override { return client_; }
+  Client& get_client() override { return *client_; }
   uint32_t get_client_index() const override { return options_.first_client_index + local_index_; }
   RandomEngine& get_random() override { return random_; }
   Clock::time_point get_start_time(uint32_t slot_index) const override {
@@ -90,12 +86,40 @@ class LoadGenerator final : public ClientContext {
  private:
   bool is_open_loop() const { return options_.rate > 0; }
 
+  Status start_warm() {
+    MINITX_RETURN_IF_ERROR(connect_client());
+    open_connections();
+    MINITX_ASSIGN_OR_RETURN(worker_, workload_.create_worker(*this));
+    next_arrival_time_ = receive_start_time();
+    wait_until(next_arrival_time_);
+    advance_arrival_time();
+    return {};
+  }
+
+  Status start_cold(Duration window) {
+    receive_start_time();
+    const Duration delay(random_() % std::min(window, options_.duration).count());
+    next_arrival_time_ = measurement_start_time_ + delay;
+    wait_until(next_arrival_time_);
+    MINITX_RETURN_IF_ERROR(connect_client());
+    MINITX_ASSIGN_OR_RETURN(worker_, workload_.create_worker(*this));
+    start_next_operation();
+    return {};
+  }
+
+  Status connect_client() {
+    MINITX_ASSIGN_OR_RETURN(
+        client_, Client::connect(options_.cluster_file, {.connect_timeout = kConnectTimeout,
+                                                         .use_background_thread = false}));
+    return {};
+  }
+
   // A node that is down fails its read; the run then shows the effect.
   void open_connections() {
     std::vector<NodeId> node_ids =
-        workload_.get_used_node_ids().value_or(list_node_ids(client_.get_node_count()));
+        workload_.get_used_node_ids().value_or(list_node_ids(client_->get_node_count()));
     std::shuffle(node_ids.begin(), node_ids.end(), random_);
-    const std::unique_ptr<Session> session = client_.create_session();
+    const std::unique_ptr<Session> session = client_->create_session();
     size_t pending_count = 0;
     while (!node_ids.empty() || pending_count > 0) {
       for (; !node_ids.empty() && pending_count < kMaxConcurrentConnectionCount; ++pending_count) {
@@ -104,19 +128,24 @@ class LoadGenerator final : public ClientContext {
                                [&](const TransactionResult&) { --pending_count; });
         node_ids.pop_back();
       }
-      client_.poll(1s);
+      client_->poll(1s);
     }
   }
 
-  void wait_for_start() {
+  void wait_until(Clock::time_point time) {
+    if (client_ == nullptr) return std::this_thread::sleep_until(time);
+    while (Clock::now() < time) client_->poll(time - Clock::now());
+  }
+
+  // Tells the parent that this client is ready. Returns the start of the warm-up.
+  Clock::time_point receive_start_time() {
+    state_.phase = ClientPhase::kRunning;
     const std::atomic<Clock::rep>& start_ticks = channel_.get_run_state().start_ticks;
-    while (start_ticks == 0) client_.poll(kStartPollInterval);
+    while (start_ticks == 0) wait_until(Clock::now() + kStartPollInterval);
     const Clock::time_point start_time{Clock::duration(start_ticks)};
-    while (Clock::now() < start_time) client_.poll(start_time - Clock::now());
     measurement_start_time_ = start_time + options_.warm_up;
     end_time_ = measurement_start_time_ + options_.duration;
-    next_arrival_time_ = start_time;
-    advance_arrival_time();
+    return start_time;
   }
 
   Status generate_load() {
@@ -126,7 +155,7 @@ class LoadGenerator final : public ClientContext {
       const bool has_arrivals = next_arrival_time_ < end_time_;
       if (!has_arrivals && free_slots_.size() == options_.depth) return {};
       const bool can_start = has_arrivals && !free_slots_.empty();
-      client_.poll((can_start ? next_arrival_time_ : drain_deadline) - Clock::now());
+      client_->poll((can_start ? next_arrival_time_ : drain_deadline) - Clock::now());
     }
     return record_abandoned_operations();
   }
@@ -146,13 +175,17 @@ class LoadGenerator final : public ClientContext {
         record_unstarted_arrivals();
         break;
       }
-      const uint32_t slot_index = free_slots_.back();
-      free_slots_.pop_back();
-      slot_start_times_[slot_index] = next_arrival_time_;
-      advance_arrival_time();
-      worker_->start_operation(slot_index);
+      start_next_operation();
     }
     is_starting_ = false;
+  }
+
+  void start_next_operation() {
+    const uint32_t slot_index = free_slots_.back();
+    free_slots_.pop_back();
+    slot_start_times_[slot_index] = next_arrival_time_;
+    advance_arrival_time();
+    worker_->start_operation(slot_index);
   }
 
   void advance_arrival_time() {
@@ -221,7 +254,7 @@ class LoadGenerator final : public ClientContext {
   ClientChannel& channel_;
   ClientState& state_;
   const uint32_t local_index_;
-  Client& client_;
+  std::unique_ptr<Client> client_;
   RandomEngine random_;
   std::unique_ptr<Worker> worker_;
 
@@ -241,10 +274,7 @@ class LoadGenerator final : public ClientContext {
 
 Status run_client_process(Workload& workload, const BenchOptions& options, ClientChannel& channel,
                           uint32_t local_index) {
-  auto client = Client::connect(
-      options.cluster_file, {.connect_timeout = kConnectTimeout, .use_background_thread = false});
-  if (!client.ok()) return client.status();
-  return LoadGenerator(workload, options, channel, local_index, **client).run();
+  return LoadGenerator(workload, options, channel, local_index).run();
 }
 
 Duration get_drain_timeout(const BenchOptions& options) {

@@ -127,6 +127,9 @@ class Workload : public WorkloadDescription {
   virtual double get_operations_per_update() const { return 1; }
   // The nodes to which each client connects before the warm-up. Default: all.
   virtual std::optional<std::vector<NodeId>> get_used_node_ids() const { return std::nullopt; }
+  // If set, each client connects and creates its worker only at a random time within this window of
+  // the measured duration. That time is the scheduled start of its first operation.
+  virtual std::optional<Duration> get_cold_start_window() const { return std::nullopt; }
 
   // Runs in the parent process on every host. Must not keep `client` or a session, or leave a
   // thread running. `options` has its defaults resolved and outlives the run.

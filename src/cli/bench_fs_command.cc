@@ -8,6 +8,7 @@ void register_fs_benchmark(CLI::App& bench) {
   using fs_bench::Scenario;
   static const std::map<std::string, Scenario> kScenarios = {
       {"mixed", Scenario::kMixed},
+      {"job-start", Scenario::kJobStart},
       {"shared-directory", Scenario::kSharedDirectory},
       {"separate-directories", Scenario::kSeparateDirectories}};
   auto options = std::make_shared<fs_bench::FsOptions>();
@@ -18,7 +19,8 @@ void register_fs_benchmark(CLI::App& bench) {
       .add_option_function<std::string>(
           "--scenario",
           [options](const std::string& name) { options->scenario = kScenarios.at(name); },
-          "The directory scenarios only create and unlink files, on node 0")
+          "The directory scenarios only create and unlink files, on node 0; job-start begins with "
+          "cold clients")
       ->check(CLI::IsMember(kScenarios))
       ->default_str("mixed");
   command.add_option("--read-ratio", options->reads_per_update, "Reads per update")

@@ -9,6 +9,7 @@
 #include "fs/directory.h"
 #include "fs/holds.h"
 #include "fs/locks.h"
+#include "fs/lookup.h"
 #include "fs/names.h"
 #include "fs/sweeper.h"
 

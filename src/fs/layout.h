@@ -100,7 +100,10 @@ struct Inode {
   // The modification time that set_attributes stored when it cleared `write_time`.
   Timestamp explicit_modification_time = 0;
   Timestamp access_time = 0;
-  uint64_t device = 0;
+  union {
+    uint64_t device = 0;
+    uint64_t name_version;  // Of a directory. Each rename stores a random value; see lookup.h.
+  };
   uint16_t permissions = 0;
   // A hint: an owner has waited long for a lock since the last unlock.
   uint16_t has_lock_waiter = 0;

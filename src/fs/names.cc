@@ -110,12 +110,6 @@ Task<> expect_outside_subtree(Transaction& transaction, InodeId directory, Inode
 
 }  // namespace
 
-Task<Attributes> look_up_name(Transaction& transaction, Name name) {
-  const Probe probe = co_await find_entry(transaction, name.directory, name.name);
-  const Inode inode = co_await commit_and_read_inode(transaction, *probe.target);
-  co_return make_attributes(get_inode_address(*probe.target), inode);
-}
-
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
                               const CreateOptions& options, std::string_view link_target) {
   Volume& volume = transaction.get_volume();
@@ -188,6 +182,10 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
   }
   if (!transaction.is_valid_address(Table::kInodes, get_inode_address(moved))) {
     co_return make_errno(EIO, "entry names an invalid inode: number={}", moved.number);
+  }
+  if (is_directory(moved)) {
+    const uint64_t name_version = transaction.get_volume().random();
+    transaction.write(MINITX_INODE_FIELD(moved, name_version), view_bytes(name_version));
   }
   const bool changes_directory = old_name.directory != new_name.directory;
   if (is_directory(moved) && changes_directory) {

@@ -1,4 +1,4 @@
-// One attempt of each operation on names. FileSystem documents them.
+// One attempt of each update of names. FileSystem documents them.
 #pragma once
 
 #include <optional>
@@ -20,7 +20,6 @@ struct HeldInode {
 };
 using UnlinkedInode = std::optional<HeldInode>;
 
-Task<Attributes> look_up_name(Transaction& transaction, Name name);
 // `link_target` is empty unless `type` is S_IFLNK.
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
                               const CreateOptions& options, std::string_view link_target);

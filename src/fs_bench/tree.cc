@@ -6,6 +6,8 @@
 #include <map>
 #include <random>
 
+#include "bench/words.h"
+#include "fs/status.h"
 #include "minitx/fs/parallel.h"
 
 namespace minitx::fs_bench {
@@ -17,16 +19,6 @@ constexpr size_t kMaxRunningRemovalCount = 32;
 using Entries = std::vector<fs::DirectoryEntry>;
 // By run prefix.
 using EndTimes = std::map<std::string, fs::Timestamp>;
-
-Task<InodeId> open_directory(fs::FileSystem& file_system, InodeId parent, std::string name,
-                             NodeId node_id = 0) {
-  const fs::CreateOptions options = {.permissions = 0755, .node_id = node_id};
-  const auto created = co_await file_system.make_directory(parent, name, options).capture();
-  if (created.ok()) co_return created->inode;
-  if (created.error().number != EEXIST) co_return created.error();
-  const fs::Attributes found = co_await file_system.lookup(parent, name);
-  co_return found.inode;
-}
 
 Task<InodeId> open_top_directory(fs::FileSystem& file_system) {
   return open_directory(file_system, file_system.get_root(), "bench");
@@ -42,16 +34,6 @@ Task<> prepare_directory(fs::FileSystem& file_system, InodeId top, const Directo
   if (directory.number == 0)
     directory = co_await open_directory(file_system, top, spec.name, spec.node_id);
   co_return co_await file_system.reserve_entries(directory, spec.reserved_entry_count);
-}
-
-Task<Entries> list_directory(fs::FileSystem& file_system, InodeId directory) {
-  Entries entries;
-  while (true) {
-    const uint64_t cursor = entries.empty() ? 0 : entries.back().next_cursor;
-    const Entries page = co_await file_system.read_directory(directory, cursor);
-    if (page.empty()) co_return entries;
-    entries.insert(entries.end(), page.begin(), page.end());
-  }
 }
 
 // Another host may remove the entry first, and a user may have put files into a directory.
@@ -88,6 +70,35 @@ Task<> remove_run_entries(fs::FileSystem& file_system, InodeId directory,
 }
 
 }  // namespace
+
+StatusOr<std::unique_ptr<fs::FileSystem>> open_for_set_up(Client& client,
+                                                          const bench::BenchOptions& options) {
+  const fs::FormatOptions format = {.may_overwrite = [&options](ByteView data) {
+    return options.overwrites_data || bench::find_other_data(data) == ByteView::npos;
+  }};
+  return make_status_or(
+      fs::FileSystem::open(client, {.use_background_thread = false, .format = format}));
+}
+
+Task<InodeId> open_directory(fs::FileSystem& file_system, InodeId parent, std::string name,
+                             std::optional<NodeId> node_id) {
+  const fs::CreateOptions options = {.permissions = 0755, .node_id = node_id};
+  const auto created = co_await file_system.make_directory(parent, name, options).capture();
+  if (created.ok()) co_return created->inode;
+  if (created.error().number != EEXIST) co_return created.error();
+  const fs::Attributes found = co_await file_system.lookup(parent, name);
+  co_return found.inode;
+}
+
+Task<Entries> list_directory(fs::FileSystem& file_system, InodeId directory) {
+  Entries entries;
+  while (true) {
+    const uint64_t cursor = entries.empty() ? 0 : entries.back().next_cursor;
+    const Entries page = co_await file_system.read_directory(directory, cursor);
+    if (page.empty()) co_return entries;
+    entries.insert(entries.end(), page.begin(), page.end());
+  }
+}
 
 Task<std::vector<InodeId>> open_directories(fs::FileSystem& file_system,
                                             std::span<const DirectorySpec> specs) {

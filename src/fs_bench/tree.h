@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/workload.h"
 #include "fs_bench/file_state.h"
 
 namespace minitx::fs_bench {
@@ -18,6 +19,17 @@ struct DirectorySpec {
   NodeId node_id = 0;
   uint64_t reserved_entry_count = 0;
 };
+
+// Formats an empty cluster. Set-up and verification wait out a failure for longer than a measured
+// operation does. `options` must outlive the result.
+StatusOr<std::unique_ptr<fs::FileSystem>> open_for_set_up(Client& client,
+                                                          const bench::BenchOptions& options);
+
+// Creates the directory if it is missing.
+Task<InodeId> open_directory(fs::FileSystem& file_system, InodeId parent, std::string name,
+                             std::optional<NodeId> node_id = 0);
+Task<std::vector<fs::DirectoryEntry>> list_directory(fs::FileSystem& file_system,
+                                                     InodeId directory);
 
 // Returns the directories. Creates those that are missing, and reserves their entries.
 Task<std::vector<InodeId>> open_directories(fs::FileSystem& file_system,

@@ -5,8 +5,8 @@
 #include <numeric>
 
 #include "base/errors.h"
-#include "bench/words.h"
 #include "fs/status.h"
+#include "fs_bench/job_start.h"
 #include "fs_bench/operations.h"
 #include "fs_bench/tree.h"
 #include "fs_bench/worker.h"
@@ -59,7 +59,7 @@ class FsWorkload : public bench::Workload {
     if (!options.overwrites_data) {
       MINITX_RETURN_IF_ERROR(Journal::check_replaceable(options_.journal_path));
     }
-    MINITX_ASSIGN_OR_RETURN(const auto file_system, open_file_system(client));
+    MINITX_ASSIGN_OR_RETURN(const auto file_system, open_for_set_up(client, *bench_options_));
     MINITX_RETURN_IF_ERROR(
         make_status(file_system->wait(remove_finished_runs(*file_system)).error()));
     MINITX_ASSIGN_OR_RETURN(fs::Usage usage,
@@ -85,22 +85,13 @@ class FsWorkload : public bench::Workload {
   }
 
   Status verify(Client& client, uint32_t, bench::Counters& counters) override {
-    MINITX_ASSIGN_OR_RETURN(const auto file_system, open_file_system(client));
+    MINITX_ASSIGN_OR_RETURN(const auto file_system, open_for_set_up(client, *bench_options_));
     MINITX_ASSIGN_OR_RETURN(counters["files_verified"], journal_->verify(*file_system));
     if (!options_.journal_path.empty() || options_.creates_only) return {};
     return make_status(file_system->wait(mark_run_finished(*file_system, run_id_)).error());
   }
 
  private:
-  // Set-up and verification wait out a failure for longer than a measured operation does.
-  StatusOr<std::unique_ptr<fs::FileSystem>> open_file_system(Client& client) const {
-    const fs::FormatOptions format = {.may_overwrite = [this](ByteView data) {
-      return bench_options_->overwrites_data || bench::find_other_data(data) == ByteView::npos;
-    }};
-    return make_status_or(
-        fs::FileSystem::open(client, {.use_background_thread = false, .format = format}));
-  }
-
   // For kMixed, in the order of their Zipf ranks.
   std::vector<DirectorySpec> list_directories(uint32_t node_count) const {
     if (options_.scenario == Scenario::kSharedDirectory) return {{"shared", 0}};
@@ -225,6 +216,7 @@ class FsWorkload : public bench::Workload {
 }  // namespace
 
 std::unique_ptr<bench::Workload> create_workload(FsOptions options) {
+  if (options.scenario == Scenario::kJobStart) return create_job_start_workload(std::move(options));
   return std::make_unique<FsWorkload>(std::move(options));
 }
 

@@ -14,6 +14,7 @@ enum class Scenario : uint8_t {
   // Only create and unlink, on node 0: in one directory, or in one for each client.
   kSharedDirectory,
   kSeparateDirectories,
+  kJobStart,  // See job_start.h.
 };
 
 struct FsOptions {

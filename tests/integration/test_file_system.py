@@ -39,6 +39,14 @@ def kill_servers(pids):
         kill_process(pid)
 
 
+def test_each_cold_client_of_job_start_commits_a_first_update(cluster):
+    report = cluster.run_json("bench", "fs", "--scenario", "job-start", "--clients", 16,
+                              "--warm-up", "0s", "--duration", "1200ms", "--rate", 500)
+    assert report["verified"] and report["error_count"] == 0
+    assert report["operation_latency_us"]["first_create"]["count"] == 16
+    assert cluster.run_json("fs", "check")["consistent"]
+
+
 def test_repeated_runs_are_verified_and_remove_earlier_files(cluster):
     run_benchmark(cluster, "--files-per-client", 200, "--read-ratio", 1)
     first_check = cluster.run_json("fs", "check")

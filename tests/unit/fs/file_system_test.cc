@@ -67,6 +67,38 @@ TEST_F(FileSystemTest, UpdatesTakeOneExchange) {
   expect_consistent();
 }
 
+TEST_F(FileSystemTest, ARepeatedLookupOfADirectoryReadsOnlyItsNode) {
+  const InodeId shot = run_task(fs_->make_directory(root_, "shot", {.node_id = 1})).inode;
+  run_task(fs_->lookup(root_, "shot"));
+  const auto other = open_file_system();
+  run_task(other->create(shot, "frame"));
+
+  Trace trace;
+  EXPECT_EQ(run_task(fs_->lookup(root_, "shot").record_trace(trace)).size, 1);
+  EXPECT_EQ(trace.exchange_count, 1);
+  EXPECT_THAT(trace.node_ids, ElementsAre(1));
+}
+
+TEST_F(FileSystemTest, ALookupOfADirectorySeesEachChangeOfItsNameByAnotherClient) {
+  const auto other = open_file_system();
+  const auto make_directory = [&](const std::string& name) {
+    return run_task(other->make_directory(root_, name, {.node_id = 1})).inode;
+  };
+  const InodeId first = make_directory("shot");
+  EXPECT_EQ(run_task(fs_->lookup(root_, "shot")).inode, first);
+  run_task(other->rename(root_, "shot", root_, "renamed"));
+  EXPECT_EQ(get_errno(fs_->lookup(root_, "shot")), ENOENT);
+  EXPECT_EQ(run_task(fs_->lookup(root_, "renamed")).inode, first);
+
+  const InodeId second = make_directory("shot");
+  run_task(other->rename(root_, "shot", root_, "renamed"));
+  EXPECT_EQ(run_task(fs_->lookup(root_, "renamed")).inode, second);
+
+  run_task(other->open_inode(second));
+  run_task(other->remove_directory(root_, "renamed"));
+  EXPECT_EQ(get_errno(fs_->lookup(root_, "renamed")), ENOENT);
+}
+
 TEST_F(FileSystemTest, StoresAttributes) {
   const CreateOptions options = {
       .permissions = 0640, .user_id = 7, .group_id = 8, .type = S_IFCHR, .device = 99};

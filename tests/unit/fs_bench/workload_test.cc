@@ -113,5 +113,22 @@ TEST_F(WorkloadTest, AcceptsAnnouncedLossesOfEarlyUpdates) {
   EXPECT_EQ(totals_.wrong_answer_count, 0);
 }
 
+TEST_F(WorkloadTest, JobStartAcceptsListingsOfGrowingDirectories) {
+  workload_ = create_workload({.scenario = Scenario::kJobStart});
+  start_clients(Acknowledgment::kDurable);
+  run_rounds(400);
+  EXPECT_EQ(totals_.wrong_answer_count, 0);
+  EXPECT_TRUE(finish_and_verify().ok());
+}
+
+TEST_F(WorkloadTest, JobStartReportsListingsThatLackAcknowledgedFiles) {
+  workload_ = create_workload({.scenario = Scenario::kJobStart});
+  start_clients(Acknowledgment::kDurable);
+  run_rounds_and_roll_back();
+  run_rounds(10);
+  EXPECT_GT(totals_.wrong_answer_count, 0);
+  EXPECT_EQ(finish_and_verify().code(), StatusCode::kCorruption);
+}
+
 }  // namespace
 }  // namespace minitx::fs_bench
