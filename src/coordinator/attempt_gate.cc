@@ -37,7 +37,7 @@ bool AttemptGate::await_links(Transaction& transaction) {
 void AttemptGate::await_points(Transaction& transaction) {
   durability_.prune_vector(transaction.vector);
   if (transaction.vector.empty() || durability_.is_lost(transaction.vector)) {
-    return on_ready_(transaction);
+    return end_wait(transaction);
   }
   transaction.stage = Stage::kAwaitingPoints;
   transaction.awaited_node_id = transaction.vector.front().node_id;
@@ -46,7 +46,22 @@ void AttemptGate::await_points(Transaction& transaction) {
 
 void AttemptGate::await_backoff(Transaction& transaction, Duration backoff) {
   transaction.stage = Stage::kBackoff;
-  transaction.stage_timer.start_after(backoff, [this, &transaction] { on_ready_(transaction); });
+  transaction.stage_timer.start_after(backoff, [this, &transaction] {
+    end_wait(transaction);
+    on_wakeup_();
+  });
+}
+
+void AttemptGate::end_wait(Transaction& transaction) {
+  transaction.stage = Stage::kIdle;
+  ready_transactions_.push_back(&transaction);
+}
+
+Transaction* AttemptGate::pop_ready_transaction() {
+  if (ready_transactions_.empty()) return window_.pop_waiter();
+  Transaction* transaction = ready_transactions_.front();
+  ready_transactions_.pop_front();
+  return transaction;
 }
 
 bool AttemptGate::cancel_wait(Transaction& transaction) {

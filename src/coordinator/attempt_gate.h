@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 
 #include "coordinator/attempt_window.h"
@@ -15,10 +16,10 @@ class AttemptGate {
  public:
   using Waiters = absl::btree_map<TransactionId, Transaction*>;
 
-  // `on_ready` gets a transaction whose wait has ended. It may destroy that one but no other.
+  // `on_wakeup` is called from a timer, when pop_ready_transaction may have a transaction.
   AttemptGate(const DurabilityTable& durability, NodeLinks& links, Scheduler& scheduler,
-              const std::function<void(Transaction&)>& on_ready)
-      : durability_(durability), links_(links), on_ready_(on_ready), window_(scheduler, on_ready) {}
+              const std::function<void()>& on_wakeup)
+      : durability_(durability), links_(links), on_wakeup_(on_wakeup), window_(scheduler, on_wakeup) {}
 
   // Returns whether the prepares must be sent now. Otherwise the transaction waits for a node or
   // for room in the window.
@@ -26,24 +27,28 @@ class AttemptGate {
   // Waits until the points in `transaction.vector` are persisted, or one is lost.
   void await_points(Transaction& transaction);
   void await_backoff(Transaction& transaction, Duration backoff);
-  // Ends any wait without `on_ready`, and names its cause in `transaction.last_error`. Returns
-  // whether there was one.
+  // Ends any wait, and names its cause in `transaction.last_error`. Returns whether there was one.
   bool cancel_wait(Transaction& transaction);
 
+  // Returns a transaction whose wait has ended, or nullptr.
+  Transaction* pop_ready_transaction();
+
   void handle_persisted_lsn(NodeId node_id);
-  // Ends the waits for a link to `node_id` without `on_ready`.
+  // Ends the waits for a link to `node_id`.
   Waiters take_link_waiters(NodeId node_id) { return std::exchange(link_waiters_[node_id], {}); }
   AttemptWindow& get_window() { return window_; }
 
  private:
   bool await_links(Transaction& transaction);
+  void end_wait(Transaction& transaction);
 
   const DurabilityTable& durability_;
   NodeLinks& links_;
-  const std::function<void(Transaction&)> on_ready_;
+  const std::function<void()> on_wakeup_;
   AttemptWindow window_;
   absl::flat_hash_map<NodeId, Waiters> link_waiters_;
   absl::flat_hash_map<NodeId, Waiters> point_waiters_;
+  std::deque<Transaction*> ready_transactions_;
 };
 
 }  // namespace minitx

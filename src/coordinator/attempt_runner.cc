@@ -42,15 +42,25 @@ Status check_data_loss(const Transaction& transaction, const DurabilityTable& du
 
 AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durability,
                              NodeLinks& links, DurabilityAnnouncer& announcer, Scheduler& scheduler,
-                             OutcomeCallback on_outcome)
+                             const std::function<void()>& on_wakeup)
     : client_id_(client_id),
       durability_(durability),
       links_(links),
       announcer_(announcer),
       scheduler_(scheduler),
-      on_outcome_(std::move(on_outcome)),
-      gate_(durability, links, scheduler,
-            [this](Transaction& transaction) { start_attempt(transaction); }) {}
+      on_wakeup_(on_wakeup),
+      gate_(durability, links, scheduler, on_wakeup) {}
+
+Transaction* AttemptRunner::pop_finished_transaction() {
+  while (finished_transactions_.empty()) {
+    Transaction* transaction = gate_.pop_ready_transaction();
+    if (transaction == nullptr) return nullptr;
+    start_attempt(*transaction);
+  }
+  Transaction* transaction = finished_transactions_.front();
+  finished_transactions_.pop_front();
+  return transaction;
+}
 
 void AttemptRunner::start_attempt(Transaction& transaction) {
   transaction.stage = Stage::kIdle;
@@ -142,9 +152,6 @@ void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
       abort_attempt(transaction, *index);
       return handle_failure(transaction, *index, reply);
     case Verdict::kRefused:
-      if (is_refusal_congested(transaction, scheduler_.get_time())) {
-        gate_.get_window().record_abort(transaction);
-      }
       abort_attempt(transaction, *index);
       return handle_refusal(transaction, reply);
     case Verdict::kAborted:
@@ -205,7 +212,7 @@ void AttemptRunner::conclude_if_decided(Transaction& transaction) {
     return fail_transaction(transaction,
                             make_malformed_reply_error(transaction, StatusCode::kOutcomeUnknown));
   }
-  on_outcome_(transaction);
+  finish_transaction(transaction);
 }
 
 // A new primary does not have the read locks of the old one (S6).
@@ -231,7 +238,7 @@ void AttemptRunner::handle_failure(Transaction& transaction, size_t participant_
     return fail_transaction(transaction,
                             make_malformed_reply_error(transaction, StatusCode::kAborted));
   }
-  on_outcome_(transaction);
+  finish_transaction(transaction);
 }
 
 void AttemptRunner::handle_abort(Transaction& transaction, NodeId node_id, const Reply& reply) {
@@ -313,7 +320,11 @@ void AttemptRunner::retry_transaction(Transaction& transaction, Status reason, D
 void AttemptRunner::fail_transaction(Transaction& transaction, Status status) {
   transaction.stage = Stage::kIdle;
   transaction.result = {.status = std::move(status)};
-  on_outcome_(transaction);
+  finish_transaction(transaction);
+}
+
+void AttemptRunner::finish_transaction(Transaction& transaction) {
+  finished_transactions_.push_back(&transaction);
 }
 
 void AttemptRunner::expire_transaction(Transaction& transaction) {
@@ -366,8 +377,14 @@ void AttemptRunner::handle_blocking(uint64_t sequence) {
       links_.get_link(transaction.participants[index].node_id).send(ExpediteVote{sequence});
     }
   }
-  transaction.stage_timer.start_after(
-      kSilenceCheckInterval, [this, &transaction] { check_silent_participants(transaction); });
+  schedule_silence_check(transaction, kSilenceCheckInterval);
+}
+
+void AttemptRunner::schedule_silence_check(Transaction& transaction, Duration delay) {
+  transaction.stage_timer.start_after(delay, [this, &transaction] {
+    check_silent_participants(transaction);
+    on_wakeup_();
+  });
 }
 
 void AttemptRunner::check_silent_participants(Transaction& transaction) {
@@ -380,9 +397,8 @@ void AttemptRunner::check_silent_participants(Transaction& transaction) {
   }
   probe_missing_participants(transaction);
   const Duration age = scheduler_.get_time() - transaction.send_time;
-  transaction.stage_timer.start_after(
-      std::clamp(age / 4, kSilenceCheckInterval, kMaxSilenceCheckInterval),
-      [this, &transaction] { check_silent_participants(transaction); });
+  schedule_silence_check(transaction,
+                         std::clamp(age / 4, kSilenceCheckInterval, kMaxSilenceCheckInterval));
 }
 
 void AttemptRunner::probe_missing_participants(const Transaction& transaction) {

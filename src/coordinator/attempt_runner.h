@@ -14,14 +14,19 @@ namespace minitx {
 
 // Sends attempts of a transaction until one commits or fails a compare, or none may start. Another
 // attempt starts only after the last one is certainly aborted.
+//
+// The caller owns the transactions. At the end of each event in which it called the runner, and in
+// `on_wakeup`, it calls pop_finished_transaction until that returns nullptr.
 class AttemptRunner {
  public:
-  // Called with the transaction in Stage::kIdle, and its `result` and `vector` set. It may be
-  // called inside any method, and may destroy that transaction but no other.
-  using OutcomeCallback = absl::AnyInvocable<void(Transaction&)>;
-
+  // `on_wakeup` is called only from timers, never inside a method.
   AttemptRunner(ClientId client_id, const DurabilityTable& durability, NodeLinks& links,
-                DurabilityAnnouncer& announcer, Scheduler& scheduler, OutcomeCallback on_outcome);
+                DurabilityAnnouncer& announcer, Scheduler& scheduler,
+                const std::function<void()>& on_wakeup);
+
+  // Starts the attempts whose wait has ended. Returns nullptr, or a transaction in Stage::kIdle
+  // whose `result` and `vector` are set, and to which the runner keeps no reference.
+  Transaction* pop_finished_transaction();
 
   // Precondition: the transaction has no open attempt.
   void start_attempt(Transaction& transaction);
@@ -49,6 +54,7 @@ class AttemptRunner {
   void fill_confirmation(NodeId node_id, Confirmation& confirmation);
   void start_resolution(Transaction& transaction);
   void send_revocation(const Transaction& transaction, size_t participant_index);
+  void schedule_silence_check(Transaction& transaction, Duration delay);
   void check_silent_participants(Transaction& transaction);
   void probe_missing_participants(const Transaction& transaction);
 
@@ -66,6 +72,7 @@ class AttemptRunner {
   void abort_attempt(Transaction& transaction, size_t skipped_index = kNoParticipant);
   void retry_transaction(Transaction& transaction, Status reason, Duration backoff = {});
   void fail_transaction(Transaction& transaction, Status status);
+  void finish_transaction(Transaction& transaction);
 
   static constexpr size_t kNoParticipant = ~size_t{0};
 
@@ -74,8 +81,9 @@ class AttemptRunner {
   NodeLinks& links_;
   DurabilityAnnouncer& announcer_;
   Scheduler& scheduler_;
-  OutcomeCallback on_outcome_;
+  const std::function<void()> on_wakeup_;
   AttemptGate gate_;
+  std::deque<Transaction*> finished_transactions_;
   uint64_t next_sequence_ = 1;
   absl::flat_hash_map<uint64_t, Transaction*> attempts_;  // By sequence.
   absl::node_hash_map<NodeId, NodeTraffic> traffic_;

@@ -14,7 +14,6 @@ constexpr Duration kInitialRefusalBackoff = 1ms;
 // a retry little, and a long overload is not fed by ten retries per second and transaction.
 constexpr Duration kRefusalBackoffStep = 100ms;
 constexpr uint32_t kRefusalDoublingCount = 7;
-constexpr Duration kMinCongestedRefusalTime = 20ms;
 
 }  // namespace
 
@@ -36,10 +35,6 @@ Duration draw_refusal_backoff(const Transaction& transaction, Scheduler& schedul
       1 + (std::max(transaction.attempt_count, kRefusalDoublingCount) - kRefusalDoublingCount) / 2;
   return draw_backoff(scheduler, kInitialRefusalBackoff, transaction.attempt_count,
                       std::min(step_count * kRefusalBackoffStep, kMaxBackoff));
-}
-
-bool is_refusal_congested(const Transaction& transaction, TimePoint now) {
-  return now - transaction.send_time >= kMinCongestedRefusalTime;
 }
 
 }  // namespace minitx

@@ -19,8 +19,5 @@ Duration get_arrival_timeout(const Transaction& transaction);
 Duration draw_abort_backoff(const Transaction& transaction, Scheduler& scheduler);
 // Returns the delay after a participant has refused the current attempt.
 Duration draw_refusal_backoff(const Transaction& transaction, Scheduler& scheduler);
-// A node refuses at once if a peer has failed. Returns whether the refusal of the current attempt
-// was so slow that congestion is the likelier cause.
-bool is_refusal_congested(const Transaction& transaction, TimePoint now);
 
 }  // namespace minitx

@@ -26,7 +26,7 @@ bool AttemptWindow::admit_transaction(Transaction& transaction) {
     return true;
   }
   waiters_.emplace(transaction.id, &transaction);
-  if (!turn_timer_.is_pending()) start_stall_timer();
+  if (!stall_timer_.is_pending()) start_stall_timer();
   return false;
 }
 
@@ -45,24 +45,22 @@ void AttemptWindow::record_abort(Transaction& transaction) {
 void AttemptWindow::release_attempt(Transaction& transaction) {
   if (!std::exchange(transaction.is_in_window, false)) return;
   --open_count_;
-  if (!waiters_.empty()) turn_timer_.defer([this] { start_waiters(); });
-}
-
-void AttemptWindow::start_waiters() {
-  while (!waiters_.empty() && has_room()) {
-    Transaction& transaction = *waiters_.begin()->second;
-    waiters_.erase(waiters_.begin());
-    on_turn_(transaction);
-  }
   if (!waiters_.empty()) start_stall_timer();
 }
 
+Transaction* AttemptWindow::pop_waiter() {
+  if (waiters_.empty() || !has_room()) return nullptr;
+  return waiters_.extract(waiters_.begin()).mapped();
+}
+
 void AttemptWindow::start_stall_timer() {
-  turn_timer_.start_after(std::max(kMinStallTime, kStallCommitTimeCount * commit_time_.get_value()),
-                          [this] {
-                            limit_ *= 2;
-                            start_waiters();
-                          });
+  const Duration delay = std::max(kMinStallTime, kStallCommitTimeCount * commit_time_.get_value());
+  stall_timer_.start_after(delay, [this] {
+    if (waiters_.empty()) return;
+    limit_ *= 2;
+    start_stall_timer();
+    on_wakeup_();
+  });
 }
 
 }  // namespace minitx

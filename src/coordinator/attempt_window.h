@@ -16,12 +16,14 @@ namespace minitx {
 // failed node. The transactions above the limit wait without locks, oldest first.
 class AttemptWindow {
  public:
-  // `on_turn` gets a waiting transaction, which admit_transaction then accepts.
-  AttemptWindow(Scheduler& scheduler, absl::AnyInvocable<void(Transaction&)> on_turn)
-      : scheduler_(scheduler), on_turn_(std::move(on_turn)), turn_timer_(scheduler) {}
+  // `on_wakeup` is called from a timer, when pop_waiter may have a transaction.
+  AttemptWindow(Scheduler& scheduler, Task on_wakeup)
+      : scheduler_(scheduler), on_wakeup_(std::move(on_wakeup)), stall_timer_(scheduler) {}
 
-  // Returns whether `transaction` must send an attempt now. Otherwise it waits for `on_turn`.
+  // Returns whether `transaction` must send an attempt now. Otherwise it waits for pop_waiter.
   bool admit_transaction(Transaction& transaction);
+  // Returns a waiting transaction that admit_transaction now accepts, or nullptr.
+  Transaction* pop_waiter();
   void remove_waiter(const Transaction& transaction) { waiters_.erase(transaction.id); }
 
   // Call these two, if they apply, before release_attempt.
@@ -33,17 +35,16 @@ class AttemptWindow {
 
  private:
   bool has_room() const { return static_cast<double>(open_count_) + 1 <= limit_; }
-  void start_waiters();
   void start_stall_timer();
 
   Scheduler& scheduler_;
-  absl::AnyInvocable<void(Transaction&)> on_turn_;
+  Task on_wakeup_;
   double limit_ = std::numeric_limits<double>::infinity();
   size_t open_count_ = 0;
   TimePoint decrease_time_;
   SmoothedDuration commit_time_;  // From the prepares to the last vote.
   absl::btree_map<TransactionId, Transaction*> waiters_;
-  Timer turn_timer_;
+  Timer stall_timer_;
 };
 
 }  // namespace minitx

@@ -11,7 +11,7 @@ namespace minitx {
 
 class CallbackQueue {
  public:
-  // A callback is dropped if `is_session_open` rejects its session when its turn comes.
+  // A callback is dropped if `is_session_open` rejects its session just before the call.
   CallbackQueue(Scheduler& scheduler, absl::AnyInvocable<bool(SessionId)> is_session_open)
       : is_session_open_(std::move(is_session_open)), timer_(scheduler) {}
 

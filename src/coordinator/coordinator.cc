@@ -49,8 +49,7 @@ Coordinator::Coordinator(const ClusterConfig& config, Scheduler& scheduler, Netw
               .purpose = ConnectionPurpose::kClient,
               .sender_id = client_id_},
              config.nodes, durability_, scheduler, network, *this),
-      runner_(client_id_, durability_, links_, announcer_, scheduler,
-              [this](Transaction& transaction) { handle_outcome(transaction); }),
+      runner_(client_id_, durability_, links_, announcer_, scheduler, [this] { handle_outcomes(); }),
       callbacks_(scheduler,
                  [this](SessionId id) { return id == kNoSession || sessions_.contains(id); }),
       session_context_{durability_, scheduler, callbacks_, {}},
@@ -115,6 +114,17 @@ void Coordinator::handle_link_up(NodeId node_id) {
   NodeLink& link = links_.get_link(node_id);
   if (link.is_ready() && unreported_node_ids_.erase(node_id) > 0) link.send(RollbackReport{});
   runner_.handle_link_up(node_id);
+  handle_outcomes();
+}
+
+void Coordinator::handle_link_down(NodeId node_id, bool was_ready) {
+  runner_.handle_link_down(node_id, was_ready);
+  handle_outcomes();
+}
+
+void Coordinator::handle_reply(NodeId node_id, Reply& reply) {
+  runner_.handle_reply(node_id, reply);
+  handle_outcomes();
 }
 
 void Coordinator::handle_blocking(NodeId /*node_id*/, const Blocking& message) {
@@ -259,6 +269,7 @@ void Coordinator::start_transaction(Transaction& transaction,
         std::exchange(transaction.plan, streak.create_turn_request(transaction.plan)));
   }
   runner_.start_attempt(transaction);
+  handle_outcomes();
 }
 
 void Coordinator::start_deadline_timer(Transaction& transaction, TimePoint deadline) {
@@ -269,6 +280,7 @@ void Coordinator::start_deadline_timer(Transaction& transaction, TimePoint deadl
     transaction.deadline_timer.start_at(deadline,
                                         [this, &transaction] { handle_deadline(transaction); });
     runner_.expire_transaction(transaction);
+    handle_outcomes();
   });
 }
 
@@ -292,6 +304,10 @@ void Coordinator::handle_deadline(Transaction& transaction) {
     callbacks_.post_result(transaction.session_id, std::exchange(transaction.callback, nullptr),
                            std::move(result));
   }
+}
+
+void Coordinator::handle_outcomes() {
+  while (Transaction* transaction = runner_.pop_finished_transaction()) handle_outcome(*transaction);
 }
 
 void Coordinator::handle_outcome(Transaction& transaction) {
@@ -386,6 +402,7 @@ void Coordinator::handle_persisted_lsn(NodeId node_id, Lsn lsn) {
   while (const auto transaction_id = durability_waiters_.pop_waiter(node_id, lsn)) {
     await_durability(*transactions_.at(*transaction_id));
   }
+  handle_outcomes();
 }
 
 Status Coordinator::merge_failure_entries(const FailureEntries& message) {
@@ -411,6 +428,7 @@ Status Coordinator::merge_failure_entries(const FailureEntries& message) {
       runner_.check_for_loss(transaction);
     }
   }
+  handle_outcomes();
   return {};
 }
 

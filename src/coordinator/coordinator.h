@@ -50,14 +50,12 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
  private:
   Status merge_failure_entries(const FailureEntries& message) override;
   void handle_persisted_lsn(NodeId node_id, Lsn lsn) override;
-  void handle_reply(NodeId node_id, Reply& reply) override { runner_.handle_reply(node_id, reply); }
+  void handle_reply(NodeId node_id, Reply& reply) override;
   void handle_blocking(NodeId node_id, const Blocking& message) override;
   void handle_new_connection(NodeId node_id) override { runner_.handle_new_connection(node_id); }
   void handle_suspected_primary() override { subscription_.announce_wait(); }
   void handle_link_up(NodeId node_id) override;
-  void handle_link_down(NodeId node_id, bool was_ready) override {
-    runner_.handle_link_down(node_id, was_ready);
-  }
+  void handle_link_down(NodeId node_id, bool was_ready) override;
   Status merge_membership(Membership&& membership) override;
   void handle_server_answer(bool is_manager) override;
   void handle_subscription_failure(const Status& reason) override;
@@ -78,6 +76,8 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void end_membership_wait(TransactionId transaction_id);
   void start_deadline_timer(Transaction& transaction, TimePoint deadline);
   void handle_deadline(Transaction& transaction);
+  // Ends each event that has called the runner.
+  void handle_outcomes();
   void handle_outcome(Transaction& transaction);
   bool may_acknowledge_early(const Transaction& transaction) const;
   void await_durability(Transaction& transaction);

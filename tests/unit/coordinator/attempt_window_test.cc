@@ -34,15 +34,18 @@ class AttemptWindowTest : public testing::Test {
     window_.record_abort(aborted);
     window_.release_attempt(aborted);
   }
+  void start_waiters() {
+    while (Transaction* transaction = window_.pop_waiter()) {
+      EXPECT_TRUE(window_.admit_transaction(*transaction));
+      started_ids_.push_back(transaction->id);
+    }
+  }
 
   SimulatedWorld world_{1};
   SimulatedProcess process_{world_, "client"};
   std::deque<Transaction> transactions_;
   std::vector<TransactionId> started_ids_;
-  AttemptWindow window_{process_, [this](Transaction& transaction) {
-                          EXPECT_TRUE(window_.admit_transaction(transaction));
-                          started_ids_.push_back(transaction.id);
-                        }};
+  AttemptWindow window_{process_, [this] { start_waiters(); }};
 };
 
 TEST_F(AttemptWindowTest, FirstAbortSetsNoLimit) {
@@ -58,7 +61,7 @@ TEST_F(AttemptWindowTest, RepeatedAbortQueuesMultiNodeTransactionsOldestFirst) {
   EXPECT_FALSE(window_.admit_transaction(transactions_[1]));
   EXPECT_TRUE(window_.admit_transaction(create_transaction(1)));
   window_.release_attempt(transactions_[0]);
-  world_.run_for(1ms);
+  start_waiters();
   EXPECT_THAT(started_ids_, ElementsAre(2));
 }
 
