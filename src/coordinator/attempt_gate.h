@@ -19,7 +19,10 @@ class AttemptGate {
   // `on_wakeup` is called from a timer, when pop_ready_transaction may have a transaction.
   AttemptGate(const DurabilityTable& durability, NodeLinks& links, Scheduler& scheduler,
               const std::function<void()>& on_wakeup)
-      : durability_(durability), links_(links), on_wakeup_(on_wakeup), window_(scheduler, on_wakeup) {}
+      : durability_(durability),
+        links_(links),
+        on_wakeup_(on_wakeup),
+        window_(scheduler, on_wakeup) {}
 
   // Returns whether the prepares must be sent now. Otherwise the transaction waits for a node or
   // for room in the window.

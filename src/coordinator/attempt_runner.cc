@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "coordinator/attempt_timing.h"
+#include "coordinator/reservation_steps.h"
 
 namespace minitx {
 namespace {
@@ -20,6 +21,18 @@ constexpr uint64_t kEagerConfirmationBytes = 16384;
 
 Status make_malformed_reply_error(const Transaction& transaction, StatusCode code) {
   return make_error(code, "a reply does not match the items: transaction_id={}", transaction.id);
+}
+
+// Precondition: `transaction.send_time` is the current time.
+uint32_t get_remaining_microseconds(const Transaction& transaction) {
+  const int64_t count = (transaction.expiry_time - transaction.send_time) / 1us;
+  return count > UINT32_MAX ? 0 : std::max<int64_t>(count, 1);
+}
+
+Status make_contention_error(const Transaction& transaction) {
+  const NodeAddress& queue = transaction.reservation.queue;
+  return make_error(StatusCode::kTimeout, "waiting for a contended range: node_id={} offset={}",
+                    queue.node_id, queue.offset);
 }
 
 // A failure entry precedes the Welcome of its primary, so no prepare reaches an old disk that this
@@ -85,7 +98,9 @@ void AttemptRunner::start_attempt(Transaction& transaction) {
 void AttemptRunner::send_prepares(Transaction& transaction) {
   const std::span<const TransactionPlan::Share> shares = transaction.plan.get_shares();
   transaction.stage = Stage::kVoting;
-  ++transaction.attempt_count;
+  // A step without items only waits in a queue.
+  if (!transaction.deferred_plan || transaction.plan.get_total_bytes() > 0)
+    ++transaction.attempt_count;
   transaction.sequence = next_sequence_++;
   transaction.send_time = scheduler_.get_time();
   transaction.tally.reset({client_id_, transaction.sequence}, shares.size());
@@ -99,17 +114,18 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   attempts_.emplace(transaction.sequence, &transaction);
 
   prepare_.sequence = transaction.sequence;
-  prepare_.session_id = transaction.session_id;
-  prepare_.start_time = transaction.retry.start_time;
+  prepare_.start_time = transaction.start_time;
   prepare_.is_update = transaction.plan.is_update();
   // Read locks and contended locks are not worth holding across a sync: the client can wait for it
   // afterwards.
-  prepare_.is_turn_request = transaction.deferred_plan != nullptr;
+  const ReservationStep step = transaction.reservation.step;
   prepare_.await_persistence =
-      transaction.ack == Acknowledgment::kDurable && !prepare_.is_turn_request &&
-      ((prepare_.is_update && !transaction.retry.has_turn) || shares.size() == 1);
+      transaction.ack == Acknowledgment::kDurable && !transaction.deferred_plan &&
+      ((prepare_.is_update && step == ReservationStep::kNone) || shares.size() == 1);
   prepare_.arrival_timeout_us = get_arrival_timeout(transaction) / 1us;
-  prepare_.reservation_us = transaction.retry.reservation_duration / 1us;
+  prepare_.reservation_step = step;
+  prepare_.reservation_offset = transaction.reservation.queue.offset;
+  prepare_.timeout_us = get_remaining_microseconds(transaction);
   prepare_.participants = transaction.participants;
   prepare_.vector = transaction.session_vector;
   for (const TransactionPlan::Share& share : shares) {
@@ -158,6 +174,9 @@ void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
       gate_.get_window().record_abort(transaction);
       abort_attempt(transaction, *index);
       return handle_abort(transaction, node_id, reply);
+    case Verdict::kReserved:
+      abort_attempt(transaction, *index);
+      return handle_reserved_range(transaction, node_id, reply);
     case Verdict::kUnknown:
       transaction.share_states[*index].has_expired = true;
       return conclude_if_decided(transaction);
@@ -232,13 +251,24 @@ void AttemptRunner::handle_failure(Transaction& transaction, size_t participant_
                                    const Reply& reply) {
   transaction.result = {};
   transaction.vector = reply.vector;
-  transaction.contention = reply.contention;
+  transaction.reservation.is_range_reserved = reply.is_range_reserved;
   if (!transaction.plan.fill_failure(transaction.plan.get_shares()[participant_index], reply,
                                      transaction.result)) {
     return fail_transaction(transaction,
                             make_malformed_reply_error(transaction, StatusCode::kAborted));
   }
   finish_transaction(transaction);
+}
+
+void AttemptRunner::handle_reserved_range(Transaction& transaction, NodeId node_id,
+                                          const Reply& reply) {
+  const std::optional<uint64_t> offset = decode<uint64_t>(reply.data);
+  if (!offset || !transaction.plan.is_update()) {
+    return fail_transaction(transaction,
+                            make_malformed_reply_error(transaction, StatusCode::kAborted));
+  }
+  request_reservation(transaction, {node_id, *offset});
+  retry_transaction(transaction, make_contention_error(transaction));
 }
 
 void AttemptRunner::handle_abort(Transaction& transaction, NodeId node_id, const Reply& reply) {
@@ -324,6 +354,7 @@ void AttemptRunner::fail_transaction(Transaction& transaction, Status status) {
 }
 
 void AttemptRunner::finish_transaction(Transaction& transaction) {
+  if (advance_reservation(transaction)) return start_attempt(transaction);
   finished_transactions_.push_back(&transaction);
 }
 
@@ -335,6 +366,9 @@ void AttemptRunner::expire_transaction(Transaction& transaction) {
     while (missing_index > 0 && transaction.tally.has_vote(missing_index)) --missing_index;
     transaction.last_error = make_error(StatusCode::kTimeout, "no reply from node_id={}",
                                         transaction.participants[missing_index].node_id);
+    if (is_queued_step(transaction.reservation.step)) {
+      transaction.last_error = make_contention_error(transaction);
+    }
     return start_resolution(transaction);
   }
   if (gate_.cancel_wait(transaction)) start_attempt(transaction);

@@ -60,6 +60,7 @@ class AttemptRunner {
 
   void handle_vote(Transaction& transaction, size_t participant_index, Reply& reply);
   void handle_failure(Transaction& transaction, size_t participant_index, const Reply& reply);
+  void handle_reserved_range(Transaction& transaction, NodeId node_id, const Reply& reply);
   void handle_abort(Transaction& transaction, NodeId node_id, const Reply& reply);
   void handle_refusal(Transaction& transaction, const Reply& reply);
   void conclude_if_decided(Transaction& transaction);

@@ -20,7 +20,7 @@ constexpr uint32_t kRefusalDoublingCount = 7;
 Duration get_arrival_timeout(const Transaction& transaction) {
   const Duration estimate =
       1ms + 50us * transaction.plan.get_shares().size() + 10ns * transaction.plan.get_total_bytes();
-  return double_duration(estimate, transaction.attempt_count - 1, 2s);
+  return double_duration(estimate, std::max(transaction.attempt_count, 1U) - 1, 2s);
 }
 
 Duration draw_abort_backoff(const Transaction& transaction, Scheduler& scheduler) {

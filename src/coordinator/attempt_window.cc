@@ -15,8 +15,11 @@ constexpr int kStallCommitTimeCount = 4;
 }  // namespace
 
 bool AttemptWindow::admit_transaction(Transaction& transaction) {
-  // A session that has its turn at a contended range must use it before it expires.
-  if (transaction.plan.get_shares().size() <= 1 || transaction.retry.has_turn) return true;
+  // A transaction with a reservation must use it before it expires.
+  if (transaction.plan.get_shares().size() <= 1 ||
+      transaction.reservation.step != ReservationStep::kNone) {
+    return true;
+  }
   if (waiters_.empty() && scheduler_.get_time() > decrease_time_ + kLimitLifetime) {
     limit_ = std::numeric_limits<double>::infinity();
   }

@@ -5,6 +5,7 @@
 #include "base/durations.h"
 #include "base/errors.h"
 #include "base/sorted_keys.h"
+#include "coordinator/reservation_steps.h"
 
 namespace minitx {
 namespace {
@@ -49,7 +50,8 @@ Coordinator::Coordinator(const ClusterConfig& config, Scheduler& scheduler, Netw
               .purpose = ConnectionPurpose::kClient,
               .sender_id = client_id_},
              config.nodes, durability_, scheduler, network, *this),
-      runner_(client_id_, durability_, links_, announcer_, scheduler, [this] { handle_outcomes(); }),
+      runner_(client_id_, durability_, links_, announcer_, scheduler,
+              [this] { handle_outcomes(); }),
       callbacks_(scheduler,
                  [this](SessionId id) { return id == kNoSession || sessions_.contains(id); }),
       session_context_{durability_, scheduler, callbacks_, {}},
@@ -174,6 +176,7 @@ Transaction& Coordinator::create_transaction(const Minitransaction& minitransact
   transaction->attempt_count = 0;
   transaction->abort_count = 0;
   transaction->last_error = {};
+  transaction->reservation = {};
   transaction->vector.clear();
   if (!stall_timer_.is_pending()) schedule_stall_check();
   return *transaction;
@@ -257,16 +260,15 @@ void Coordinator::start_transaction(Transaction& transaction,
   if (transaction.plan.is_update() && transaction.plan.get_shares().size() > kMaxEarlyPointCount) {
     transaction.ack = Acknowledgment::kDurable;
   }
-  // The session may have closed during a wait for the membership.
-  SessionState* session = find_session(transaction.session_id);
-  const CompareStreak no_streak;
-  const CompareStreak& streak = session != nullptr ? session->get_compare_streak() : no_streak;
-  transaction.retry = streak.classify_transaction(transaction.plan, scheduler_.get_time(),
-                                                  scheduler_.get_wall_time());
   start_deadline_timer(transaction, deadline);
-  if (transaction.retry.needs_turn_request) {
-    transaction.deferred_plan = std::make_unique<TransactionPlan>(
-        std::exchange(transaction.plan, streak.create_turn_request(transaction.plan)));
+  const Duration wall_time = scheduler_.get_wall_time();
+  // The wall time repeats within a pass, and can also step back.
+  const bool is_repeated = wall_time <= last_start_time_ && wall_time > last_start_time_ - 1s;
+  transaction.start_time = last_start_time_ = is_repeated ? last_start_time_ + 1ns : wall_time;
+  // The session may have closed during a wait for the membership.
+  if (SessionState* session = find_session(transaction.session_id)) {
+    retry_tracker_.classify_transaction(transaction, session->get_failed_compare_hash(),
+                                        scheduler_.get_time());
   }
   runner_.start_attempt(transaction);
   handle_outcomes();
@@ -276,7 +278,8 @@ void Coordinator::start_deadline_timer(Transaction& transaction, TimePoint deadl
   const Duration timeout = std::max(deadline - scheduler_.get_time(), Duration::zero());
   const Duration lead =
       transaction.plan.is_update() ? std::min(timeout / 8, kMaxRevocationLead) : Duration::zero();
-  transaction.deadline_timer.start_at(deadline - lead, [this, &transaction, deadline] {
+  transaction.expiry_time = deadline - lead;
+  transaction.deadline_timer.start_at(transaction.expiry_time, [this, &transaction, deadline] {
     transaction.deadline_timer.start_at(deadline,
                                         [this, &transaction] { handle_deadline(transaction); });
     runner_.expire_transaction(transaction);
@@ -307,18 +310,11 @@ void Coordinator::handle_deadline(Transaction& transaction) {
 }
 
 void Coordinator::handle_outcomes() {
-  while (Transaction* transaction = runner_.pop_finished_transaction()) handle_outcome(*transaction);
+  while (Transaction* transaction = runner_.pop_finished_transaction())
+    handle_outcome(*transaction);
 }
 
 void Coordinator::handle_outcome(Transaction& transaction) {
-  if (const std::unique_ptr<TransactionPlan> plan = std::move(transaction.deferred_plan)) {
-    transaction.plan = std::move(*plan);
-    // A compare that failed in the turn request is a valid result of the whole transaction.
-    if (transaction.result.committed) {
-      transaction.retry.has_turn = true;
-      return runner_.start_attempt(transaction);
-    }
-  }
   if (!transaction.result.status.ok()) return finish_transaction(transaction);
   durability_.merge_vector(transaction.session_vector, transaction.vector);
   durability_.prune_vector(transaction.vector);
@@ -330,10 +326,10 @@ void Coordinator::handle_outcome(Transaction& transaction) {
 }
 
 bool Coordinator::may_acknowledge_early(const Transaction& transaction) const {
-  const bool is_early_allowed = transaction.ack == Acknowledgment::kEarly ||
-                                (!transaction.result.failed_compares.empty() &&
-                                 transaction.contention == Contention::kReserved &&
-                                 !is_rule_enabled(SafetyRule::kDurableFailures));
+  const bool is_early_allowed =
+      transaction.ack == Acknowledgment::kEarly ||
+      (!transaction.result.failed_compares.empty() && holds_reservation(transaction) &&
+       !is_rule_enabled(SafetyRule::kDurableFailures));
   if (!is_early_allowed || transaction.is_overdue ||
       transaction.vector.size() > kMaxEarlyPointCount) {
     return false;
@@ -381,9 +377,8 @@ void Coordinator::deliver_result(Transaction& transaction, SessionState& session
   }
   if (result.status.ok()) {
     if (!result.durable) session.add_early_result(transaction.id, transaction.vector);
-    session.get_compare_streak().record_result(transaction.plan.get_transaction(), result,
-                                               transaction.retry, transaction.contention,
-                                               scheduler_.get_time());
+    retry_tracker_.record_result(transaction, session.get_failed_compare_hash(),
+                                 scheduler_.get_time());
   } else if (result.status.code() == StatusCode::kOutcomeUnknown) {
     session.add_unknown_outcome(transaction.id);
     session.set_outcome(result);

@@ -10,6 +10,7 @@
 
 #include "base/object_pool.h"
 #include "coordinator/attempt_runner.h"
+#include "coordinator/compare_retry_tracker.h"
 #include "coordinator/manager_subscription.h"
 #include "coordinator/session_state.h"
 #include "env/spare_object.h"
@@ -101,7 +102,9 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   ObjectPool<Transaction> transaction_pool_;
   SpareObject<std::unique_ptr<Transaction>> large_transaction_{scheduler_};
   TransactionId last_transaction_id_ = 0;
+  Duration last_start_time_{};
   PointWaiters<TransactionId> durability_waiters_;
+  CompareRetryTracker retry_tracker_;
 
   ManagerSubscription subscription_;
   struct MembershipWaiter {

@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "coordinator/callback_queue.h"
-#include "coordinator/compare_streak.h"
+#include "env/scheduler.h"
 #include "protocol/point_waiters.h"
 
 namespace minitx {
@@ -33,7 +33,8 @@ class SessionState {
 
   // Returns the unpersisted points of everything that the session has been shown (S8).
   const DependencyVector& get_vector();
-  CompareStreak& get_compare_streak() { return compare_streak_; }
+  // For the CompareRetryTracker.
+  uint64_t& get_failed_compare_hash() { return failed_compare_hash_; }
 
   // Precondition: `vector` is pruned, not empty, not lost, and watched.
   void add_early_result(TransactionId transaction_id, const DependencyVector& vector);
@@ -80,7 +81,7 @@ class SessionState {
   const SessionId id_;
   const SessionOptions options_;
   Context& context_;
-  CompareStreak compare_streak_;
+  uint64_t failed_compare_hash_ = 0;
 
   std::deque<EarlyResult> early_results_;
   uint64_t last_serial_ = 0;

@@ -3,12 +3,25 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "coordinator/compare_streak.h"
 #include "coordinator/transaction_plan.h"
+#include "env/scheduler.h"
 #include "minitx/session_options.h"
 #include "protocol/vote_tally.h"
 
 namespace minitx {
+
+// See reservation_steps.h.
+struct ReservationState {
+  ReservationStep step = ReservationStep::kNone;  // Of the next or current attempt.
+  NodeAddress queue;                              // Where the reservation is or was requested.
+  // The transaction compares a range that has recently failed.
+  bool is_retry = false;
+  // It expects the bytes that the failure with its reservation showed.
+  bool has_current_bytes = false;
+  // A step that kept the reservation has ended the transaction.
+  bool is_granted = false;
+  bool is_range_reserved = false;  // That of the last Reply with a failure.
+};
 
 struct Transaction {
   enum class Stage : uint8_t {
@@ -35,11 +48,15 @@ struct Transaction {
   TransactionPlan plan;
   bool has_large_data = false;      // Too large for an ObjectPool.
   DependencyVector session_vector;  // At submission (S8).
-  CompareStreak::Retry retry;
-  // Set while `plan` is a turn request: the transaction's real plan.
+  // The wall time that orders the transaction in all queues. Unique within the client, except that
+  // the retry which uses a reservation takes it over.
+  Duration start_time{};
+  ReservationState reservation;
+  // The transaction's own plan, while `plan` is that of a reservation step.
   std::unique_ptr<TransactionPlan> deferred_plan;
   ResultCallback callback;
   Timer deadline_timer;
+  TimePoint expiry_time;  // When `is_expiring` is set.
   // No further attempt starts.
   bool is_expiring = false;
   // The caller has been told that the outcome is unknown.
@@ -63,7 +80,6 @@ struct Transaction {
 
   // The outcome, and the points that it depends on.
   TransactionResult result;
-  Contention contention = Contention::kNone;
   DependencyVector vector;
 };
 

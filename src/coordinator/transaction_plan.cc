@@ -37,21 +37,32 @@ Status TransactionPlan::assign_transaction(const Minitransaction& transaction,
   return {};
 }
 
-TransactionPlan TransactionPlan::select_compares(
-    absl::FunctionRef<bool(const Minitransaction::Item&)> is_selected) const {
+TransactionPlan TransactionPlan::create_empty_plan(NodeId node_id) {
   TransactionPlan plan;
-  std::vector<uint32_t> compare_indexes;
-  const std::vector<Minitransaction::Item>& items = transaction_.get_items();
-  for (size_t index = 0; index < items.size(); ++index) {
-    const Minitransaction::Item& item = items[index];
-    if (item.kind != ItemKind::kCompare || !is_selected(item)) continue;
-    plan.transaction_.compare(item.node_id, item.offset, transaction_.get_data(item),
-                              transaction_.get_mask(item));
-    compare_indexes.push_back(kind_indexes_[index]);
+  plan.shares_.push_back({.node_id = node_id});
+  return plan;
+}
+
+TransactionPlan TransactionPlan::convert_compares(ItemKind kind) const {
+  TransactionPlan plan;
+  for (const Minitransaction::Item& item : transaction_.get_items()) {
+    if (item.kind != ItemKind::kCompare) continue;
+    if (kind == ItemKind::kRead) {
+      plan.transaction_.read(item.node_id, item.offset, item.length);
+    } else {
+      plan.transaction_.compare(item.node_id, item.offset, transaction_.get_data(item),
+                                transaction_.get_mask(item));
+    }
   }
   plan.assign_shares();
-  plan.kind_indexes_ = std::move(compare_indexes);
   return plan;
+}
+
+const Minitransaction::Item& TransactionPlan::get_compare(uint32_t compare_index) const {
+  const std::vector<Minitransaction::Item>& items = transaction_.get_items();
+  size_t index = compare_index;
+  while (items[index].kind != ItemKind::kCompare || kind_indexes_[index] != compare_index) ++index;
+  return items[index];
 }
 
 void TransactionPlan::assign_shares() {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
-#include <absl/functional/function_ref.h>
 
 #include <span>
 #include <vector>
@@ -10,6 +9,17 @@
 #include "protocol/transaction_messages.h"
 
 namespace minitx {
+
+struct NodeAddress {
+  NodeId node_id = 0;
+  uint64_t offset = 0;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
+  auto operator<=>(const NodeAddress&) const = default;
+};
+
+inline NodeAddress get_item_address(const Minitransaction::Item& item) {
+  return {item.node_id, item.offset};
+}
 
 class TransactionPlan {
  public:
@@ -25,12 +35,15 @@ class TransactionPlan {
 
   // Copies `transaction`. Fails with kInvalidArgument, naming the first invalid item.
   Status assign_transaction(const Minitransaction& transaction, std::span<const NodeConfig> nodes);
-  // Returns a plan of the compare items that `is_selected` accepts, whose results keep this plan's
-  // indexes.
-  TransactionPlan select_compares(
-      absl::FunctionRef<bool(const Minitransaction::Item&)> is_selected) const;
+  // Returns a plan with one participant and no items.
+  static TransactionPlan create_empty_plan(NodeId node_id);
+  // These return a plan with one item per compare item of this plan: the same, or a read.
+  TransactionPlan select_compares() const { return convert_compares(ItemKind::kCompare); }
+  TransactionPlan read_compared_ranges() const { return convert_compares(ItemKind::kRead); }
 
   const Minitransaction& get_transaction() const { return transaction_; }
+  // Precondition: the plan has more than `compare_index` compare items.
+  const Minitransaction::Item& get_compare(uint32_t compare_index) const;
   // By node id.
   std::span<const Share> get_shares() const { return {shares_.data(), shares_.size()}; }
   bool is_update() const { return is_update_; }
@@ -52,6 +65,7 @@ class TransactionPlan {
     uint32_t count = 0;
   };
 
+  TransactionPlan convert_compares(ItemKind kind) const;
   void assign_shares();
   Status validate_references(size_t item_index) const;
 

@@ -9,6 +9,16 @@ constexpr bool is_modification(ItemKind kind) {
   return kind != ItemKind::kCompare && kind != ItemKind::kRead;
 }
 
+// Precondition: `mask` is empty, or as long as the other two.
+inline bool is_compare_satisfied(ByteView expected, ByteView mask, ByteView actual) {
+  if (mask.empty()) return actual == expected;
+  char difference = 0;
+  for (size_t index = 0; index < actual.size(); ++index) {
+    difference |= (actual[index] ^ expected[index]) & mask[index];
+  }
+  return difference == 0;
+}
+
 // Validates the items of one minitransaction in turn. Every error is kInvalidArgument.
 class ItemValidator {
  public:

@@ -91,11 +91,26 @@ struct Welcome {
   MINITX_FIELDS(token, failure_log, persisted_lsn, term_id)
 };
 
-// Client to participant. Answered by one Reply.
+// What a Prepare does to the reservation that its client and its start time name.
+enum class ReservationStep : uint8_t {
+  kNone,
+  // These three have one participant, and run after a wait in the queue of `reservation_offset`.
+  kWait,
+  kAcquire,        // Reserves the byte at that offset, and the compare items.
+  kAcquireAndUse,  // Likewise, but the reservation ends unless a compare fails.
+  kExtend,         // Reserves the read items at once.
+  kUse,            // Ends the reservation.
+};
+
+constexpr bool is_queued_step(ReservationStep step) {
+  return step == ReservationStep::kWait || step == ReservationStep::kAcquire ||
+         step == ReservationStep::kAcquireAndUse;
+}
+
+// Client to participant. Answered by one Reply. Vote records store this encoding.
 struct Prepare {
   static constexpr MessageType kType = 18;
   uint64_t sequence = 0;
-  SessionId session_id = 0;
   Duration start_time{};
   // Whether any participant has an item that modifies bytes.
   bool is_update = false;
@@ -103,18 +118,20 @@ struct Prepare {
   bool await_persistence = false;
   // How long a younger waiter lets the other prepares take to arrive before it forces an abort.
   uint32_t arrival_timeout_us = 0;
-  // If not 0, a failed compare reserves its range for the session for this long.
-  uint32_t reservation_us = 0;
-  // The items are compares of an update with other participants. Reserves them even if they match.
-  bool is_turn_request = false;
+  ReservationStep reservation_step = ReservationStep::kNone;
+  uint64_t reservation_offset = 0;
+  // The time that the caller still waits, or 0 if that is longer than this field can hold.
+  uint32_t timeout_us = 0;
   Confirmation confirmation;
   ParticipantList participants;  // By node id.
   DependencyVector vector;       // The session's.
   std::vector<PrepareItem> items;
   std::vector<Substitution> substitutions;
-  MINITX_FIELDS(sequence, session_id, start_time, is_update, await_persistence, arrival_timeout_us,
-                reservation_us, is_turn_request, confirmation, participants, vector, items,
-                substitutions)
+  MINITX_FIELDS(sequence, reservation_offset, start_time, is_update, await_persistence,
+                arrival_timeout_us, timeout_us, reservation_step, confirmation, participants,
+                vector, items, substitutions)
+
+  bool has_queued_step() const { return is_queued_step(reservation_step); }
 };
 
 // What the other participants must know of one yes vote.
@@ -134,13 +151,8 @@ enum class Verdict : uint8_t {
   kRefused,  // Aborted, for the reason in `refusal_code` and `data`.
   kWaiting,  // To QueryMode::kPoll: the prepare is queued.
   kUnknown,  // The client expired, and its outcomes were dropped (S5).
-};
-
-// The state of the ranges of a failed compare.
-enum class Contention : uint8_t {
-  kNone,
-  kQueued,    // Other sessions take turns at them.
-  kReserved,  // The session has its turn now.
+  // Aborted, because an older transaction has reserved the range whose offset `data` encodes.
+  kReserved,
 };
 
 // Participant to client or resolver: the answer to Prepare and Query.
@@ -149,7 +161,7 @@ struct Reply {
   AttemptId attempt_id;
   Verdict verdict = Verdict::kAborted;
   StatusCode refusal_code = StatusCode::kOk;
-  Contention contention = Contention::kNone;
+  bool is_range_reserved = false;  // For kFailed: a reservation overlaps the first failed item.
   // If `vector` has a higher point of the sender, a Watermark follows once that is persisted.
   Lsn persisted_lsn = 0;
   // For kAborted: the old points that the prepare was waiting for, if any.
@@ -161,7 +173,7 @@ struct Reply {
   // The bytes of the read items, or of the failed compare items, concatenated. Channel::send_reply
   // requires that this is the last field.
   Bytes data;
-  MINITX_FIELDS(attempt_id, verdict, refusal_code, contention, persisted_lsn, vector, votes,
+  MINITX_FIELDS(attempt_id, verdict, refusal_code, is_range_reserved, persisted_lsn, vector, votes,
                 failed_positions, data)
 };
 

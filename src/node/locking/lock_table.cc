@@ -44,16 +44,8 @@ void LockTable::visit_waiter_keys(const LockOwner& owner, Visitor visitor) {
   }
 }
 
-LockOwner* LockTable::find_holder(std::span<const Access> accesses,
-                                  bool include_reservations) const {
-  return holders_.find_conflict(accesses, [&](const LockOwner& holder) {
-    return include_reservations || !holder.is_reservation;
-  });
-}
-
-bool LockTable::is_reserved(AccessList accesses) const {
-  for (Access& access : accesses) access.mode = AccessMode::kWrite;
-  return holders_.find_conflict(accesses, std::mem_fn(&LockOwner::is_reservation)) != nullptr;
+LockOwner* LockTable::find_holder(std::span<const Access> accesses) const {
+  return holders_.find_conflict(accesses, [](const LockOwner&) { return true; });
 }
 
 bool LockTable::has_stalled_holder(std::span<const Access> accesses) const {
@@ -131,7 +123,7 @@ void LockTable::mark_awaited_bits(const QueuePosition& end_position, uint64_t wi
 void LockTable::acquire_locks(LockOwner& owner, TimePoint now) {
   for (const Access& access : owner.accesses) holders_.insert_access(access, &owner);
   lock_count_ += owner.accesses.size();
-  holder_count_ += owner.is_reservation ? 0 : 1;
+  ++holder_count_;
   owner.state = LockOwner::State::kHolding;
   owner.is_stalled = false;
   owner.hold_time = now;
@@ -152,7 +144,7 @@ void LockTable::release_locks(LockOwner& owner) {
   if (owner.state == LockOwner::State::kHolding) {
     for (const Access& access : owner.accesses) holders_.remove_access(access, &owner);
     lock_count_ -= owner.accesses.size();
-    holder_count_ -= owner.is_reservation ? 0 : 1;
+    --holder_count_;
     owner.state = LockOwner::State::kIdle;
   } else if (owner.state == LockOwner::State::kWaiting) {
     dequeue_waiter(owner);

@@ -25,8 +25,6 @@ struct LockOwner {
 
   Priority priority;
   AccessList accesses;
-  // A reservation only delays other requests; it protects no undecided change.
-  bool is_reservation = false;
   // It changes nothing and keeps no lock, so it delays nobody when it runs ahead of older waiters.
   bool is_lock_free_read = false;
   // It is in a batch of waiters for an exhausted bitmap; see QueuePolicy::find_shortage_blocker.
@@ -46,9 +44,7 @@ struct LockOwner {
 class LockTable {
  public:
   // Returns a holder that conflicts with `accesses`, or nullptr.
-  LockOwner* find_holder(std::span<const Access> accesses, bool include_reservations) const;
-  // Returns whether a reservation overlaps `accesses`.
-  bool is_reserved(AccessList accesses) const;
+  LockOwner* find_holder(std::span<const Access> accesses) const;
   bool has_stalled_holder(std::span<const Access> accesses) const;
   // These return a waiter before `owner` that conflicts with it, or nullptr.
   LockOwner* find_earlier_waiter(const LockOwner& owner) const;
@@ -74,7 +70,6 @@ class LockTable {
   void mark_stalled(LockOwner& holder);
 
   size_t get_lock_count() const { return lock_count_; }
-  // Excludes reservations.
   size_t get_holder_count() const { return holder_count_; }
 
  private:

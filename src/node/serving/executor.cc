@@ -33,10 +33,11 @@ Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replie
       replies_(replies),
       writer_(writer),
       on_resumption_(std::move(on_resumption)),
+      reservations_(context.scheduler, [this] { on_resumption_(); }),
       admission_(context, links),
       output_gate_(context, replies),
       evaluator_(context, locks_),
-      queue_policy_(context, locks_, [this] { report_resumed_requests(); }),
+      queue_policy_(locks_),
       dependency_gate_(context, links, writer) {}
 
 bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
@@ -51,6 +52,8 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
   request.encoded_prepare = Channel::get_body(message);
   request.token = connection.get_token();
   request.arrival_time = context_.scheduler.get_time();
+  request.deadline =
+      prepare.timeout_us == 0 ? TimePoint::max() : request.arrival_time + 1us * prepare.timeout_us;
   request.priority = {prepare.start_time, {connection.get_client_id(), prepare.sequence}};
   if (requests_.find_request(request.get_id()) != nullptr ||
       find_point_lsn(prepare.vector, context_.node_id) > context_.log.get_last_lsn()) {
@@ -63,11 +66,36 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
     reply_abort(request);
   } else if (const Status status = admission_.check_arrival(request, queued_bytes); !status.ok()) {
     reply_abort(request, status);
-  } else {
-    queue_policy_.handle_arrival(request);
+  } else if (apply_reservation_step(request)) {
     admitted_request = &request;
   }
   return true;
+}
+
+// Returns false if the new `request` waits for a reservation.
+bool Executor::apply_reservation_step(Request& request) {
+  const Prepare& prepare = request.prepare;
+  if (prepare.reservation_step == ReservationStep::kExtend) reserve_items(request, ItemKind::kRead);
+  if (prepare.reservation_step == ReservationStep::kUse) {
+    reservations_.use_reservation(request.priority);
+  }
+  if (!prepare.has_queued_step()) return true;
+  enter_stage(request, Request::Stage::kAwaitingReservation);
+  reservations_.enqueue_request(
+      {.priority = request.priority,
+       .offset = prepare.reservation_offset,
+       .reserves_offset = prepare.reservation_step != ReservationStep::kWait,
+       .arrival_time = request.arrival_time,
+       .timeout = 1us * (prepare.timeout_us == 0 ? UINT32_MAX : prepare.timeout_us)});
+  return false;
+}
+
+void Executor::reserve_items(const Request& request, ItemKind kind) {
+  AccessList accesses;
+  for (const PrepareItem& item : request.prepare.items) {
+    if (item.kind == kind) accesses.push_back(get_item_access(item));
+  }
+  reservations_.reserve_ranges(request.priority, accesses);
 }
 
 Request* Executor::pop_resumed_request() {
@@ -82,22 +110,29 @@ Request* Executor::pop_resumed_request() {
     Request* request = requests_.find_request(*attempt_id);
     if (request != nullptr && request->stage == Request::Stage::kAwaitingOutput) return request;
   }
-  return nullptr;
+  const std::optional<AttemptId> granted_id = reservations_.pop_granted_request();
+  if (!granted_id) return nullptr;
+  Request* request = requests_.find_request(*granted_id);
+  if (request->prepare.reservation_step != ReservationStep::kWait)
+    reserve_items(*request, ItemKind::kCompare);
+  return request;
 }
 
 VoteEvent Executor::run_request(Request& request) {
-  if (request.stage != Request::Stage::kRunning) {
-    queue_policy_.handle_resumption(request);
-    leave_stage(request);
-  }
+  leave_stage(request);
   if (!check_preconditions(request) || !acquire_resources(request)) return {};
 
   const Evaluation& evaluation =
       evaluator_.evaluate_items(request, QueuePolicy::respects_waiters(request));
-  if (LockOwner* blocker = queue_policy_.find_blocker(request, evaluation)) {
-    return await_locks(request, *blocker);
-  }
+  LockOwner* blocker = queue_policy_.find_blocker(request, evaluation);
   const bool is_success = evaluation.result == Evaluation::Result::kSuccess;
+  if (const auto offset =
+          is_success ? reservations_.find_older_reservation(request.priority, request.accesses)
+                     : std::nullopt) {
+    reply_reserved(request, *offset);
+    return {};
+  }
+  if (blocker != nullptr) return await_locks(request, *blocker);
   if (!dependency_gate_.collect_dependencies(request, request.prepare.is_update && is_success)) {
     await_points(request);
   } else if (!is_success) {
@@ -147,7 +182,7 @@ VoteEvent Executor::await_locks(Request& request, LockOwner& blocker) {
   enter_stage(request, Request::Stage::kAwaitingLocks);
   locks_.enqueue_waiter(request, blocker);
   report_resumed_requests();
-  if (blocker.state != LockOwner::State::kHolding || blocker.is_reservation) return {};
+  if (blocker.state != LockOwner::State::kHolding) return {};
   return {&static_cast<Request&>(blocker), get_queue_priority(request)};
 }
 
@@ -155,7 +190,6 @@ void Executor::await_points(Request& request) {
   ++request.point_wait_count;
   ++context_.statistics.dependency_wait_count;
   enter_stage(request, Request::Stage::kAwaitingPoints);
-  queue_policy_.handle_point_wait(request);
   release_locks(request);
   dependency_gate_.add_waiter(request);
 }
@@ -172,10 +206,10 @@ void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
       reply->data.append(context_.state.get_image().read(item.offset, item.length));
     }
   }
-  reply->contention = queue_policy_.handle_failure(request, evaluation);
-  if (reply->contention == Contention::kReserved) {
-    links_.watch_points(request.vector, context_.node_id);
-  }
+  const PrepareItem& failed_item = prepare.items[reply->failed_positions.front()];
+  reply->is_range_reserved = reservations_.is_reserved(failed_item.offset, failed_item.length);
+  // The session retries only a failed compare.
+  if (failed_item.kind != ItemKind::kCompare) cancel_reservation(request);
   // The other participants hold their locks until the client has this reply.
   const bool is_urgent = request.is_distributed();
   replies_.send_reply(request.token, std::move(reply),
@@ -186,16 +220,28 @@ void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
   finish_request(request);
 }
 
+void Executor::reply_reserved(Request& request, uint64_t offset) {
+  auto reply = replies_.create_reply(request.get_id(), Verdict::kReserved);
+  reply->data = encode(offset);
+  replies_.send_reply(request.token, std::move(reply));
+  cancel_reservation(request);
+  finish_request(request);
+}
+
+void Executor::cancel_reservation(const Request& request) {
+  if (request.prepare.has_queued_step()) reservations_.cancel_reservation(request.priority);
+}
+
 void Executor::read_items(Request& request) {
   const Prepare& prepare = request.prepare;
   read_parts_.clear();
-  Bytes data_map;
+  data_map_.clear();
   for (const PrepareItem& item : prepare.items) {
     if (item.kind != ItemKind::kRead) continue;
     Image& image = context_.state.get_image();
     const bool reads_map = is_data_map_read(item);
-    if (reads_map && data_map.empty()) data_map = build_data_map(image, requests_);
-    const ByteView data = reads_map ? ByteView(data_map).substr(0, item.length)
+    if (reads_map && data_map_.empty()) data_map_ = build_data_map(image, requests_);
+    const ByteView data = reads_map ? ByteView(data_map_).substr(0, item.length)
                                     : image.read(item.offset, item.length);
     // An update changes the image before it replies, and a vote keeps its reads.
     if (prepare.is_update || request.is_distributed()) {
@@ -228,7 +274,8 @@ void Executor::commit_request(Request& request) {
     return reply_abort(request, {StatusCode::kInvalidArgument, "malformed allocation reference"});
   }
   if (request.prepare.is_update) writer_.commit_request(request, votes);
-  queue_policy_.handle_success(request);
+  if (request.prepare.reservation_step == ReservationStep::kAcquireAndUse)
+    cancel_reservation(request);
   replies_.send_commit(request, std::move(votes),
                        get_success_condition(request, context_.statistics), read_parts_);
   finish_request(request);
@@ -242,6 +289,7 @@ void Executor::reply_abort(Request& request, const Status& refusal) {
   reply->data = refusal.message();
   if (request.stage == Request::Stage::kAwaitingPoints) reply->vector = request.vector;
   replies_.send_reply(request.token, std::move(reply));
+  cancel_reservation(request);
   finish_request(request);
 }
 
@@ -256,6 +304,8 @@ void Executor::leave_stage(Request& request) {
     dependency_gate_.remove_waiter(request);
   } else if (request.stage == Request::Stage::kAwaitingResource) {
     resource_waiters_.erase(request.priority);
+  } else if (request.stage == Request::Stage::kAwaitingReservation) {
+    reservations_.remove_request(request.priority, request.prepare.reservation_offset);
   }
   request.stage = Request::Stage::kRunning;
 }
@@ -324,7 +374,7 @@ std::vector<AttemptId> Executor::close_connection(ClientId client_id, Token toke
     }
   }
   output_gate_.remove_connection(token);
-  queue_policy_.remove_client(client_id);
+  reservations_.cancel_client_reservations(client_id);
   report_resumed_requests();
   return vote_ids;
 }
@@ -350,7 +400,6 @@ void Executor::handle_failure_entries() {
 }
 
 void Executor::handle_persisted_lsn(NodeId node_id) {
-  queue_policy_.handle_persisted_lsn(node_id);
   while (const Request* request = dependency_gate_.pop_waiter(node_id, requests_)) {
     resume_request(*request);
   }

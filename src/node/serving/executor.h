@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "node/locking/reservation_table.h"
 #include "node/serving/admission.h"
 #include "node/serving/contention_monitor.h"
 #include "node/serving/dependency_gate.h"
@@ -27,9 +28,11 @@ struct VoteEvent {
 //   2. resources       image pages, space in the log, and the OutputGate
 //   3. Evaluator       evaluates its compare and allocate items
 //   4. QueuePolicy     finds the lock owner that it must wait for
-//   5. DependencyGate  collects the points that it depends on
-//   6. execution       fails it, commits it, or votes
+//   5. reservations    abort an update of a range that an older request has reserved
+//   6. DependencyGate  collects the points that it depends on
+//   7. execution       fails it, commits it, or votes
 //
+// A request that acquires a reservation gets its first run only when that is granted.
 // A request that must wait ends its run, holds no locks, and later gets a new run. Only the
 // RequestScheduler starts runs, so no other method here changes a request that it does not name.
 class Executor {
@@ -68,16 +71,19 @@ class Executor {
 
   const RequestTable& get_requests() const { return requests_; }
   const LockTable& get_locks() const { return locks_; }
-  const QueuePolicy& get_queue_policy() const { return queue_policy_; }
   const ConflictCounter& get_conflicts() const { return conflicts_; }
   Admission& get_admission() { return admission_; }
 
  private:
+  bool apply_reservation_step(Request& request);
+  void reserve_items(const Request& request, ItemKind kind);
+  void cancel_reservation(const Request& request);
   bool check_preconditions(Request& request);
   bool acquire_resources(Request& request);
   VoteEvent await_locks(Request& request, LockOwner& blocker);
   void await_points(Request& request);
   void reply_failure(Request& request, const Evaluation& evaluation);
+  void reply_reserved(Request& request, uint64_t offset);
   void read_items(Request& request);
   void cast_vote(Request& request);
   void commit_request(Request& request);
@@ -96,6 +102,7 @@ class Executor {
   StateWriter& writer_;
   Task on_resumption_;
   LockTable locks_;
+  ReservationTable reservations_;
   RequestTable requests_;
   ConflictCounter conflicts_;
   Admission admission_;
@@ -106,7 +113,9 @@ class Executor {
   absl::btree_set<Priority> resource_waiters_;
   // The requests whose points or resources have arrived, with the stage in which they waited.
   std::deque<std::pair<AttemptId, Request::Stage>> resumed_requests_;
-  std::vector<ByteView> read_parts_;  // Views of the image, from read_items to commit_request.
+  // Views of the image and of data_map_, from read_items to commit_request.
+  std::vector<ByteView> read_parts_;
+  Bytes data_map_;
 };
 
 }  // namespace minitx

@@ -28,16 +28,6 @@ void visit_accesses(const Request& request, Visitor visitor) {
   }
 }
 
-bool is_compare_satisfied(const PrepareItem& item, Image& image) {
-  const ByteView current = image.read(item.offset, item.length);
-  if (item.mask.empty()) return current == item.data;
-  char difference = 0;
-  for (size_t index = 0; index < current.size(); ++index) {
-    difference |= (current[index] ^ item.data[index]) & item.mask[index];
-  }
-  return difference == 0;
-}
-
 void write_bits(char* target, const char* data, const Access& access) {
   if (access.mask == nullptr) {
     std::memcpy(target, data, access.length);
@@ -139,7 +129,8 @@ void collect_accesses(Request& request) {
 void find_failed_compares(const Prepare& prepare, Image& image, std::vector<uint32_t>& positions) {
   for (uint32_t position = 0; position < prepare.items.size(); ++position) {
     const PrepareItem& item = prepare.items[position];
-    if (item.kind == ItemKind::kCompare && !is_compare_satisfied(item, image)) {
+    if (item.kind == ItemKind::kCompare &&
+        !is_compare_satisfied(item.data, item.mask, image.read(item.offset, item.length))) {
       positions.push_back(position);
     }
   }

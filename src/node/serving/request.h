@@ -12,6 +12,7 @@ struct Request : LockOwner {
   enum class Stage : uint8_t {
     kRunning,
     kQueued,  // New, in the RequestScheduler.
+    kAwaitingReservation,
     kAwaitingLocks,
     kAwaitingPoints,    // It would inherit points that are too old or too many.
     kAwaitingResource,  // Image pages, or space in the log.
@@ -30,10 +31,9 @@ struct Request : LockOwner {
 
   Stage stage = Stage::kRunning;
   TimePoint arrival_time;
+  TimePoint deadline = TimePoint::max();  // After it, the client revokes or abandons the attempt.
   TimePoint stage_time;
   uint32_t point_wait_count = 0;
-  // In this run its session has a reservation, so it does not queue behind waiters.
-  bool uses_reservation = false;
   // The awaited points in kAwaitingPoints; otherwise the dependencies.
   DependencyVector vector;
   std::vector<uint64_t> allocations;

@@ -3,7 +3,7 @@
 namespace minitx {
 
 void RequestScheduler::submit_request(Request& request) {
-  if (request.is_distributed() || request.uses_reservation ||
+  if (request.is_distributed() || request.prepare.reservation_step == ReservationStep::kUse ||
       (queued_ids_.empty() && has_budget())) {
     return run_request(request);
   }

@@ -349,7 +349,7 @@ bool Resolver::may_keep_waiting(const Request& request, const Query& query) cons
   // The client can wait for the points instead, without the locks that block the waiter. This
   // starves no attempt: a younger waiter polls only after the arrival timeout, which doubles.
   if (request.stage == Request::Stage::kAwaitingPoints &&
-      !executor_.get_queue_policy().has_reservation(request)) {
+      request.prepare.reservation_step != ReservationStep::kUse) {
     return false;
   }
   const LockOwner* holder = find_root_holder(request);

@@ -20,6 +20,11 @@ bool has_valid_participants(const Prepare& prepare, NodeId node_id, Token token,
   return own_index && participants[*own_index].token == token;
 }
 
+bool has_valid_reservation(const Prepare& prepare, uint64_t node_bytes) {
+  if (!prepare.has_queued_step()) return prepare.reservation_step <= ReservationStep::kUse;
+  return prepare.participants.size() == 1 && prepare.reservation_offset < node_bytes;
+}
+
 bool has_valid_layout(const PrepareItem& item, bool is_update) {
   const bool has_data = item.kind == ItemKind::kCompare || item.kind == ItemKind::kWrite;
   const bool is_integer = item.kind == ItemKind::kAdd || item.kind == ItemKind::kMaximize;
@@ -51,10 +56,8 @@ bool has_valid_allocations(const Prepare& prepare, const std::vector<uint64_t>& 
 
 Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uint64_t node_bytes,
                         const DurabilityTable& durability) {
-  bool is_well_formed = has_valid_participants(prepare, node_id, token, durability);
-  if (prepare.is_turn_request && (prepare.is_update || prepare.participants.size() > 1)) {
-    is_well_formed = false;
-  }
+  bool is_well_formed = has_valid_participants(prepare, node_id, token, durability) &&
+                        has_valid_reservation(prepare, node_bytes);
   ItemValidator validator;
   for (const PrepareItem& item : prepare.items) {
     MINITX_RETURN_IF_ERROR(validator.validate_item({.kind = item.kind,

@@ -1,4 +1,4 @@
-// Lock queues, reservations and allocation.
+// Lock queues and allocation.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -29,12 +29,6 @@ class ContentionTest : public testing::Test {
     attempt.prepare.arrival_timeout_us = arrival_timeout / 1us;
     EXPECT_EQ(other_client_.deliver_prepare(attempt, 0), Verdict::kYes);
     return attempt;
-  }
-  void reserve_first_byte() {
-    ScriptedClient::Attempt attempt =
-        other_client_.create_attempt(Minitransaction().compare(0, 0, "x").write(0, 0, "y"));
-    attempt.prepare.reservation_us = 5000;
-    ASSERT_EQ(other_client_.deliver_prepare(attempt, 0), Verdict::kFailed);
   }
 
   ScriptedCluster cluster_{2};
@@ -73,19 +67,6 @@ TEST_F(ContentionTest, QueuedReadsRunTogetherAheadOfTheVotersBetweenThem) {
   EXPECT_EQ(client_.get_reply(first_read, 0).data, "a");
   ASSERT_EQ(client_.get_verdict(second_read, 0), Verdict::kCommitted);
   EXPECT_EQ(client_.get_reply(second_read, 0).data, "a");
-}
-
-TEST_F(ContentionTest, RetryThatAwaitsAnOldPointReservesOnlyItsCompares) {
-  ScriptedClient::Attempt holder = hold_locks(Minitransaction().write(0, 0, "a"));
-  finish_attempt(holder);
-  cluster_.run_for(2 * kSpeculationLimit);
-  ScriptedClient::Attempt retry =
-      other_client_.create_attempt(Minitransaction().compare(0, 0, "a").add(0, 8, 1));
-  retry.prepare.reservation_us = 5000;
-  ASSERT_EQ(other_client_.deliver_prepare(retry, 0), std::nullopt);
-  const auto adder = start_attempt(Minitransaction().add(0, 8, 1));
-  EXPECT_EQ(client_.get_verdict(adder, 0), Verdict::kCommitted);
-  EXPECT_EQ(cluster_.get_statistics(0).lock_count, 1);
 }
 
 TEST_F(ContentionTest, VoterPassesTheBacklogOfSingleParticipantRequests) {
@@ -274,72 +255,6 @@ TEST_F(ContentionTest, AllocationResultIsStoredOnAnotherParticipant) {
   client_.execute_transaction(
       Minitransaction().allocate(0, 0, 1).write(1, 0, "<?>", {}, {&reference, 1}));
   EXPECT_EQ(cluster_.read_image(1, 0, 3), "<k>");
-}
-
-TEST_F(ContentionTest, ReservationDelaysWritersButNotReadsOrFirstFailures) {
-  reserve_first_byte();
-  const auto writer = start_attempt(Minitransaction().write(0, 0, "w"));
-  const auto reader = start_attempt(Minitransaction().read(0, 0, 1));
-  const auto failed_compare = start_attempt(Minitransaction().compare(0, 0, "z").write(0, 0, "z"));
-  EXPECT_EQ(client_.get_verdict(writer, 0), std::nullopt);
-  EXPECT_EQ(client_.get_verdict(reader, 0), Verdict::kCommitted);
-  EXPECT_EQ(client_.get_verdict(failed_compare, 0), Verdict::kFailed);
-  EXPECT_EQ(other_client_.execute_transaction(
-                Minitransaction().compare(0, 0, Bytes(1, 0)).write(0, 0, "y")),
-            Verdict::kCommitted);
-  EXPECT_EQ(cluster_.read_image(0, 0, 1), "w");
-}
-
-TEST_F(ContentionTest, RetryWithOtherParticipantsFailsInsteadOfQueuingForATurn) {
-  reserve_first_byte();
-  ScriptedClient::Attempt retry =
-      client_.create_attempt(Minitransaction().compare(0, 0, "z").write(0, 0, "z").add(1, 0, 1));
-  retry.prepare.reservation_us = 5000;
-  ASSERT_EQ(client_.deliver_prepare(retry, 0), Verdict::kFailed);
-  EXPECT_EQ(client_.get_reply(retry, 0).contention, Contention::kQueued);
-}
-
-TEST_F(ContentionTest, MatchingTurnRequestWaitsForItsTurnAndReserves) {
-  reserve_first_byte();
-  ScriptedClient::Attempt request =
-      client_.create_attempt(Minitransaction().compare(0, 0, Bytes(1, 0)));
-  request.prepare.reservation_us = 5000;
-  request.prepare.is_turn_request = true;
-  EXPECT_EQ(client_.deliver_prepare(request, 0), std::nullopt);
-  cluster_.run_for(6ms);
-  EXPECT_EQ(client_.get_verdict(request, 0), Verdict::kCommitted);
-  ScriptedClient::Attempt writer = other_client_.create_attempt(Minitransaction().write(0, 0, "w"));
-  EXPECT_EQ(other_client_.deliver_prepare(writer, 0), std::nullopt);
-}
-
-TEST_F(ContentionTest, AbandonedReservationExpires) {
-  reserve_first_byte();
-  const auto writer = start_attempt(Minitransaction().write(0, 0, "w"));
-  cluster_.run_for(6ms);
-  EXPECT_EQ(client_.get_verdict(writer, 0), Verdict::kCommitted);
-  EXPECT_EQ(cluster_.get_statistics(0).lock_count, 0);
-}
-
-TEST_F(ContentionTest, ReservationTimeStartsWhenTheShownBytesAreDurable) {
-  ASSERT_EQ(client_.execute_transaction(Minitransaction().write(0, 0, "a")), Verdict::kCommitted);
-  reserve_first_byte();
-  const auto writer = start_attempt(Minitransaction().write(0, 0, "w"));
-  cluster_.run_for(20ms);
-  cluster_.persist_log(0);
-  cluster_.run_for(4ms);
-  EXPECT_EQ(client_.get_verdict(writer, 0), std::nullopt);
-  cluster_.run_for(2ms);
-  EXPECT_EQ(client_.get_verdict(writer, 0), Verdict::kCommitted);
-}
-
-TEST_F(ContentionTest, ReservationExpiresIfTheShownBytesNeverBecomeDurable) {
-  ASSERT_EQ(client_.execute_transaction(Minitransaction().write(0, 0, "a")), Verdict::kCommitted);
-  reserve_first_byte();
-  const auto writer = start_attempt(Minitransaction().write(0, 0, "w"));
-  cluster_.run_for(101ms);
-  EXPECT_EQ(client_.get_verdict(writer, 0), Verdict::kCommitted);
-  cluster_.persist_log(0);
-  EXPECT_EQ(cluster_.get_statistics(0).lock_count, 0);
 }
 
 TEST_F(ContentionTest, WaiterReleasesAVoteThatAwaitsPersistence) {

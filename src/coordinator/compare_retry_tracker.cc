@@ -1,0 +1,123 @@
+#include "coordinator/compare_retry_tracker.h"
+
+#include <xxhash.h>
+
+#include "coordinator/reservation_steps.h"
+
+namespace minitx {
+namespace {
+
+using Item = Minitransaction::Item;
+
+// A reservation for a slower retry would idle the range for too long.
+constexpr Duration kMaxRetryDelay = 25ms;
+constexpr size_t kMaxFailedRangeCount = 8;
+
+uint64_t hash_compare(const Item& item, ByteView data) {
+  return XXH3_64bits_withSeed(data.data(), data.size(), item.offset * kMaxNodeCount + item.node_id);
+}
+
+}  // namespace
+
+CompareRetryTracker::RangeState* CompareRetryTracker::find_range(const Transaction& transaction,
+                                                                 const Item& item, TimePoint now) {
+  if (item.kind != ItemKind::kCompare) return nullptr;
+  const auto found = ranges_.find({item.node_id, item.offset, transaction.plan.is_update()});
+  const bool is_recent = found != ranges_.end() && now - found->second.time <= kMaxRetryDelay;
+  return is_recent ? &found->second : nullptr;
+}
+
+void CompareRetryTracker::classify_transaction(Transaction& transaction,
+                                               uint64_t failed_compare_hash, TimePoint now) {
+  if (ranges_.empty()) return;
+  if (now - sweep_time_ > kMaxRetryDelay) {
+    sweep_time_ = now;
+    absl::erase_if(ranges_, [&](auto& entry) { return now - entry.second.time > kMaxRetryDelay; });
+  }
+  const Minitransaction& items = transaction.plan.get_transaction();
+  std::optional<NodeAddress> queue;
+  for (const Item& item : items.get_items()) {
+    RangeState* range = find_range(transaction, item, now);
+    if (range == nullptr) continue;
+    const uint64_t expected_hash = hash_compare(item, items.get_data(item));
+    if (take_grant(transaction, *range, expected_hash, now)) return;
+    if (expected_hash == failed_compare_hash || expected_hash == range->failed_hash) continue;
+    transaction.reservation.is_retry = true;
+    // With several participants a reservation costs round trips, so one conflict is not enough.
+    if (!range->is_contended && transaction.plan.get_shares().size() > 1) continue;
+    // All clients choose the lowest range, so that transactions with the same ones share a queue.
+    if (!queue || get_item_address(item) < *queue) queue = get_item_address(item);
+  }
+  if (queue) request_reservation(transaction, *queue);
+}
+
+// Another session may take the reservation if it knows the bytes. The one that wrote them knows
+// them before the failed session does, and would take every reservation.
+bool CompareRetryTracker::take_grant(Transaction& transaction, RangeState& range,
+                                     uint64_t expected_hash, TimePoint now) {
+  if (!range.grant || now - range.grant->time > kMaxRetryDelay) return false;
+  const bool expects_actual = expected_hash == range.grant->actual_hash;
+  if (transaction.session_id != range.grant->session_id &&
+      (!expects_actual || transaction.session_id == range.committed_session_id)) {
+    return false;
+  }
+  transaction.start_time = range.grant->start_time;
+  transaction.reservation = {.step = ReservationStep::kUse,
+                             .queue = range.grant->queue,
+                             .is_retry = true,
+                             .has_current_bytes = expects_actual};
+  range.grant.reset();
+  return true;
+}
+
+void CompareRetryTracker::record_result(const Transaction& transaction,
+                                        uint64_t& failed_compare_hash, TimePoint now) {
+  if (!transaction.result.failed_compares.empty()) {
+    record_failure(transaction, failed_compare_hash, now);
+  } else if (transaction.reservation.is_retry) {
+    failed_compare_hash = 0;
+    record_commit(transaction, now);
+  }
+}
+
+void CompareRetryTracker::record_failure(const Transaction& transaction,
+                                         uint64_t& failed_compare_hash, TimePoint now) {
+  const Minitransaction& items = transaction.plan.get_transaction();
+  const ReservationState& reservation = transaction.reservation;
+  const std::vector<FailedCompare>& failures = transaction.result.failed_compares;
+  for (size_t index = 0; index < std::min(failures.size(), kMaxFailedRangeCount); ++index) {
+    const Item& item = transaction.plan.get_compare(failures[index].index);
+    RangeState& range = ranges_[{item.node_id, item.offset, transaction.plan.is_update()}];
+    if (now - range.time > kMaxRetryDelay) range.is_contended = false;
+    range.time = now;
+    range.failed_hash = hash_compare(item, items.get_data(item));
+    range.is_contended |= reservation.is_retry || reservation.is_range_reserved;
+    if (index > 0) continue;
+    failed_compare_hash = range.failed_hash;
+    if (holds_reservation(transaction)) {
+      range.grant = {transaction.start_time, reservation.queue, transaction.session_id,
+                     hash_compare(item, failures[index].actual), now};
+    }
+  }
+}
+
+// An update that needed a reservation keeps its ranges contended. Any other success ends that, so
+// that the transactions that only compare a range do not keep each other in its queue.
+void CompareRetryTracker::record_commit(const Transaction& transaction, TimePoint now) {
+  const bool is_update = transaction.plan.is_update();
+  const bool was_contended = is_update && transaction.reservation.has_current_bytes;
+  for (const Item& item : transaction.plan.get_transaction().get_items()) {
+    const auto found = ranges_.find({item.node_id, item.offset, is_update});
+    if (item.kind != ItemKind::kCompare) continue;
+    if (was_contended && get_item_address(item) == transaction.reservation.queue) {
+      RangeState& range = ranges_[{item.node_id, item.offset, is_update}];
+      range.time = now;
+      range.is_contended = true;
+      range.committed_session_id = transaction.session_id;
+    } else if (found != ranges_.end() && !found->second.grant) {
+      ranges_.erase(found);
+    }
+  }
+}
+
+}  // namespace minitx

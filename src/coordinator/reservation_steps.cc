@@ -1,0 +1,100 @@
+#include "coordinator/reservation_steps.h"
+
+#include <algorithm>
+
+#include "protocol/item_validation.h"
+
+namespace minitx {
+namespace {
+
+using Item = Minitransaction::Item;
+
+bool is_compared(const Minitransaction& items, const NodeAddress& queue) {
+  return std::ranges::any_of(items.get_items(), [&](const Item& item) {
+    return item.kind == ItemKind::kCompare && item.node_id == queue.node_id &&
+           item.offset <= queue.offset && queue.offset < item.offset + item.length;
+  });
+}
+
+bool has_compare_elsewhere(const Minitransaction& items, NodeId node_id) {
+  return std::ranges::any_of(items.get_items(), [&](const Item& item) {
+    return item.kind == ItemKind::kCompare && item.node_id != node_id;
+  });
+}
+
+// `result` has the reads of TransactionPlan::read_compared_ranges.
+TransactionResult evaluate_compares(const Minitransaction& items, TransactionResult&& result) {
+  std::vector<FailedCompare> failures;
+  uint32_t compare_index = 0;
+  for (const Item& item : items.get_items()) {
+    if (item.kind != ItemKind::kCompare) continue;
+    Bytes& actual = result.reads[compare_index];
+    if (!is_compare_satisfied(items.get_data(item), items.get_mask(item), actual)) {
+      failures.push_back({compare_index, std::move(actual)});
+    }
+    ++compare_index;
+  }
+  return {.committed = failures.empty(), .failed_compares = std::move(failures)};
+}
+
+// A retry that had the current bytes has lost them to an older transaction, or to the expiry of its
+// reservation. It keeps its start time, so that it is the oldest in the end.
+bool repeat_request(Transaction& transaction) {
+  const ReservationState& reservation = transaction.reservation;
+  if (reservation.step != ReservationStep::kUse || !reservation.has_current_bytes ||
+      transaction.result.failed_compares.empty() || transaction.is_expiring) {
+    return false;
+  }
+  const NodeAddress failed_address =
+      get_item_address(transaction.plan.get_compare(transaction.result.failed_compares[0].index));
+  if (!reservation.is_range_reserved && failed_address != reservation.queue) return false;
+  request_reservation(transaction, failed_address);
+  return true;
+}
+
+}  // namespace
+
+void request_reservation(Transaction& transaction, const NodeAddress& queue) {
+  ReservationState& reservation = transaction.reservation;
+  reservation.queue = queue;
+  reservation.has_current_bytes = false;
+  const Minitransaction& items = transaction.plan.get_transaction();
+  // Updates that do not compare the range need no reservation, and may commute with each other.
+  const bool reserves_range = is_compared(items, queue);
+  const bool is_distributed = transaction.plan.get_shares().size() > 1;
+  reservation.step = !reserves_range  ? ReservationStep::kWait
+                     : is_distributed ? ReservationStep::kAcquire
+                                      : ReservationStep::kAcquireAndUse;
+  if (!is_distributed) return;
+  TransactionPlan request = reserves_range && !has_compare_elsewhere(items, queue.node_id)
+                                ? transaction.plan.select_compares()
+                                : TransactionPlan::create_empty_plan(queue.node_id);
+  transaction.deferred_plan =
+      std::make_unique<TransactionPlan>(std::exchange(transaction.plan, std::move(request)));
+}
+
+bool advance_reservation(Transaction& transaction) {
+  if (!transaction.deferred_plan) return repeat_request(transaction);
+  ReservationState& reservation = transaction.reservation;
+  TransactionResult& result = transaction.result;
+  if (result.committed && reservation.step == ReservationStep::kExtend) {
+    result = evaluate_compares(transaction.deferred_plan->get_transaction(), std::move(result));
+  } else if (result.committed && reservation.step == ReservationStep::kAcquire &&
+             transaction.plan.get_transaction().get_items().empty()) {
+    reservation.step = ReservationStep::kExtend;
+    transaction.plan = transaction.deferred_plan->read_compared_ranges();
+    return true;
+  }
+  transaction.plan = std::move(*std::exchange(transaction.deferred_plan, nullptr));
+  // A compare that failed in a step is a valid result of the whole transaction.
+  reservation.is_granted = !result.committed;
+  reservation.step = ReservationStep::kUse;
+  return result.committed;
+}
+
+bool holds_reservation(const Transaction& transaction) {
+  const ReservationState& reservation = transaction.reservation;
+  return reservation.is_granted || reservation.step == ReservationStep::kAcquireAndUse;
+}
+
+}  // namespace minitx

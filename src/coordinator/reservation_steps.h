@@ -1,0 +1,19 @@
+// The attempts by which a transaction gets a reservation. docs/protocol.md explains the exchanges.
+#pragma once
+
+#include "coordinator/transaction.h"
+
+namespace minitx {
+
+// Makes the next attempt wait in the queue of `queue`, without locks. A transaction with other
+// participants is set aside in `deferred_plan` meanwhile.
+void request_reservation(Transaction& transaction, const NodeAddress& queue);
+
+// Call when an attempt has set `transaction.result`. Returns true if that was only a step, and the
+// next attempt must start. Otherwise the plan and the result are those of the whole transaction.
+bool advance_reservation(Transaction& transaction);
+
+// Returns whether the failed compares of a finished transaction come with a reservation.
+bool holds_reservation(const Transaction& transaction);
+
+}  // namespace minitx

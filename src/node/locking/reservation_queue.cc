@@ -1,0 +1,53 @@
+#include "node/locking/reservation_queue.h"
+
+#include <algorithm>
+
+namespace minitx {
+namespace {
+
+// New requests have their normal latency this long after the end of an overload.
+constexpr Duration kMaxRecentWait = 500ms;
+
+}  // namespace
+
+void ReservationQueue::add_waiter(const Waiter& waiter) {
+  waiters_.emplace(waiter.priority, waiter);
+  arrivals_.emplace(waiter.arrival_time, waiter.priority);
+}
+
+void ReservationQueue::remove_waiter(const Priority& priority) {
+  const auto found = waiters_.find(priority);
+  if (found == waiters_.end()) return;
+  arrivals_.erase({found->second.arrival_time, priority});
+  waiters_.erase(found);
+}
+
+const ReservationQueue::Waiter& ReservationQueue::choose_waiter(TimePoint now) {
+  detect_overload(now);
+  if (now >= overload_end_time_) return waiters_.begin()->second;
+  auto arrival = arrivals_.lower_bound({now - max_recent_wait_, {Duration::min(), {}}});
+  // Without a recent arrival, the last one has the most time left.
+  if (arrival == arrivals_.end()) --arrival;
+  return waiters_.at(arrival->second);
+}
+
+// The wait of the oldest request alone would not do: under overload it always reaches the timeout,
+// so the overload of a fixed number of sessions would never end.
+void ReservationQueue::detect_overload(TimePoint now) {
+  const Waiter& oldest = waiters_.begin()->second;
+  const Duration drain_time = std::ssize(waiters_) * grant_interval_.get_value();
+  if (now - oldest.arrival_time < oldest.timeout / 2 || drain_time < oldest.timeout * 3 / 4) return;
+  // By then, all the current waiters have left.
+  overload_end_time_ = now + oldest.timeout;
+  max_recent_wait_ = std::min(oldest.timeout / 2, kMaxRecentWait);
+}
+
+void ReservationQueue::record_grant(TimePoint now) {
+  if (const std::optional<TimePoint> previous_time = std::exchange(grant_time_, now)) {
+    // One pause, such as a failover of another participant, must not look like an overload.
+    const Duration interval = grant_interval_.get_value();
+    grant_interval_.add_sample(std::min(now - *previous_time, 4 * interval + 1ms));
+  }
+}
+
+}  // namespace minitx

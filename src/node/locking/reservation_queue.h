@@ -1,0 +1,45 @@
+// The order in which the waiters for one range get their reservations.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "base/smoothed_duration.h"
+#include "protocol/transaction_messages.h"
+
+namespace minitx {
+
+// The oldest waiter goes first, so that none starves. If the queue is too long to serve within its
+// waiters' timeouts, that order would give each reservation to a request that is about to expire.
+// The queue is then overloaded, and serves the recent arrivals first.
+class ReservationQueue {
+ public:
+  struct Waiter {
+    Priority priority;
+    uint64_t offset = 0;
+    bool reserves_offset = false;
+    TimePoint arrival_time;
+    Duration timeout;  // From `arrival_time`.
+  };
+
+  bool is_empty() const { return waiters_.empty(); }
+  void add_waiter(const Waiter& waiter);
+  // Does nothing if no waiter has `priority`.
+  void remove_waiter(const Priority& priority);
+  // Precondition: !is_empty().
+  const Waiter& choose_waiter(TimePoint now);
+  void record_grant(TimePoint now);
+
+ private:
+  void detect_overload(TimePoint now);
+
+  absl::btree_map<Priority, Waiter> waiters_;
+  absl::btree_set<std::pair<TimePoint, Priority>> arrivals_;
+  std::optional<TimePoint> grant_time_;
+  SmoothedDuration grant_interval_{{}, 32};
+  TimePoint overload_end_time_ = TimePoint::min();
+  // Under overload, an arrival counts as recent for this long.
+  Duration max_recent_wait_{};
+};
+
+}  // namespace minitx

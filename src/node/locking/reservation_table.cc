@@ -1,0 +1,134 @@
+#include "node/locking/reservation_table.h"
+
+#include <algorithm>
+#include <array>
+
+namespace minitx {
+namespace {
+
+// A reservation that is not used expires after the first duration plus twice the recent delay of a
+// use, which includes round trips, the session's own time, and the sync that a durable one awaits.
+constexpr Duration kMinReservationDuration = 5ms;
+constexpr Duration kMaxReservationDuration = 100ms;
+
+}  // namespace
+
+void ReservationTable::enqueue_request(const ReservationQueue::Waiter& waiter) {
+  cancel_reservation(waiter.priority);
+  queues_[waiter.offset].add_waiter(waiter);
+  ready_queue_offsets_.insert(waiter.offset);
+  on_release_();
+}
+
+void ReservationTable::remove_request(const Priority& priority, uint64_t offset) {
+  const auto found = queues_.find(offset);
+  if (found == queues_.end()) return;
+  found->second.remove_waiter(priority);
+  if (found->second.is_empty()) queues_.erase(found);
+}
+
+std::optional<AttemptId> ReservationTable::pop_granted_request() {
+  while (!ready_queue_offsets_.empty()) {
+    const uint64_t offset = *ready_queue_offsets_.begin();
+    if (const auto found = queues_.find(offset); found != queues_.end()) {
+      const ReservationQueue::Waiter waiter = found->second.choose_waiter(scheduler_.get_time());
+      Reservation* blocker = find_blocker(waiter);
+      if (blocker == nullptr) {
+        found->second.record_grant(scheduler_.get_time());
+        remove_request(waiter.priority, offset);
+        if (waiter.reserves_offset) {
+          reserve_ranges(waiter.priority, std::array{Access{offset, 1}});
+          reservations_.at(get_key(waiter.priority))->queue_offset = offset;
+        }
+        return waiter.priority.attempt_id;
+      }
+      blocker->blocked_queue_offsets.insert(offset);
+    }
+    ready_queue_offsets_.erase(offset);
+  }
+  return std::nullopt;
+}
+
+ReservationTable::Reservation* ReservationTable::find_blocker(
+    const ReservationQueue::Waiter& waiter) const {
+  const Access access{waiter.offset, 1, AccessMode::kWrite};
+  return index_.find_conflict({&access, 1}, [&](const Reservation& reservation) {
+    return reservation.queue_offset == access.offset || reservation.key < get_key(waiter.priority);
+  });
+}
+
+void ReservationTable::reserve_ranges(const Priority& priority, std::span<const Access> accesses) {
+  const Key key = get_key(priority);
+  std::unique_ptr<Reservation>& entry = reservations_[key];
+  if (!entry) entry = std::make_unique<Reservation>(key, scheduler_);
+  Reservation& reservation = *entry;
+  for (const Access& access : accesses) {
+    reservation.accesses.push_back({access.offset, access.length, AccessMode::kRead});
+    index_.insert_access(reservation.accesses.back(), &reservation);
+  }
+  reservation.start_time = scheduler_.get_time();
+  const Duration duration =
+      std::min(kMinReservationDuration + 2 * use_delay_, kMaxReservationDuration);
+  reservation.timer.start_after(duration, [this, &reservation] {
+    release_ranges(reservation);
+    // The entry remains for a while, so that a late use lengthens the next reservations.
+    reservation.timer.start_after(kMaxReservationDuration,
+                                  [this, key = reservation.key] { remove_reservation(key); });
+  });
+}
+
+void ReservationTable::use_reservation(const Priority& priority) {
+  const auto found = reservations_.find(get_key(priority));
+  if (found == reservations_.end()) return;
+  use_delay_ = std::max(scheduler_.get_time() - found->second->start_time, use_delay_ * 7 / 8);
+  remove_reservation(found->first);
+}
+
+void ReservationTable::cancel_reservation(const Priority& priority) {
+  remove_reservation(get_key(priority));
+}
+
+void ReservationTable::cancel_client_reservations(ClientId client_id) {
+  std::vector<Key> keys;
+  for (const auto& [key, reservation] : reservations_) {
+    if (key.second == client_id) keys.push_back(key);
+  }
+  for (const Key& key : keys) remove_reservation(key);
+}
+
+void ReservationTable::remove_reservation(Key key) {
+  const auto found = reservations_.find(key);
+  if (found == reservations_.end()) return;
+  release_ranges(*found->second);
+  reservations_.erase(found);
+}
+
+void ReservationTable::release_ranges(Reservation& reservation) {
+  for (const Access& access : reservation.accesses) index_.remove_access(access, &reservation);
+  reservation.accesses.clear();
+  reservation.queue_offset.reset();
+  if (reservation.blocked_queue_offsets.empty()) return;
+  ready_queue_offsets_.merge(std::exchange(reservation.blocked_queue_offsets, {}));
+  on_release_();
+}
+
+std::optional<uint64_t> ReservationTable::find_older_reservation(
+    const Priority& priority, std::span<const Access> accesses) const {
+  if (index_.is_empty()) return std::nullopt;
+  for (const Access& access : accesses) {
+    const Reservation* older = index_.find_conflict(
+        {&access, 1}, [&](const Reservation& other) { return other.key < get_key(priority); });
+    if (older == nullptr) continue;
+    const Access& reserved = *std::ranges::find_if(
+        older->accesses, [&](const Access& other) { return has_conflict(access, other); });
+    return reserved.offset;
+  }
+  return std::nullopt;
+}
+
+bool ReservationTable::is_reserved(uint64_t offset, uint32_t length) const {
+  const Access access{offset, length, AccessMode::kWrite};
+  return index_.find_conflict({&access, 1}, [](const Reservation&) { return true; }) != nullptr;
+}
+
+}  // namespace minitx

@@ -1,0 +1,81 @@
+// The reservations of one memory node, and the requests that wait for one.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <memory>
+#include <optional>
+
+#include "env/scheduler.h"
+#include "node/locking/range_index.h"
+#include "node/locking/reservation_queue.h"
+
+namespace minitx {
+
+// A reservation keeps younger updates from modifying some ranges, so that a client can show their
+// bytes to a session and then commit the session's retry. It only schedules, and protects no data.
+//
+// The Priority of a request, without its sequence, names its reservations on all nodes and orders
+// them. Reservations may overlap, and an update yields only to older ones. It then leaves the node
+// with all its locks, and waits in a queue here without any. So nothing waits while it holds a
+// reservation or a lock that an older request needs, and the oldest request always proceeds.
+class ReservationTable {
+ public:
+  // `on_release` is called when pop_granted_request may have a request. It must not call back.
+  ReservationTable(Scheduler& scheduler, Task on_release)
+      : scheduler_(scheduler), on_release_(std::move(on_release)) {}
+
+  // Adds a request to the queue of `waiter.offset`. Ends any reservation of the same name.
+  void enqueue_request(const ReservationQueue::Waiter& waiter);
+  // Does nothing if the request is not in the queue of `offset`.
+  void remove_request(const Priority& priority, uint64_t offset);
+  // Removes a request from its queue, and reserves the byte at its offset if it asks for that.
+  // The queue then waits until that reservation ends.
+  std::optional<AttemptId> pop_granted_request();
+
+  // Creates the reservation if necessary, adds the whole ranges of `accesses`, and restarts its
+  // timeout.
+  void reserve_ranges(const Priority& priority, std::span<const Access> accesses);
+  // Both end the reservation, if any. The first means that its retry has arrived.
+  void use_reservation(const Priority& priority);
+  void cancel_reservation(const Priority& priority);
+  void cancel_client_reservations(ClientId client_id);
+
+  // Returns the offset of a range that an older request has reserved and `accesses` modify.
+  std::optional<uint64_t> find_older_reservation(const Priority& priority,
+                                                 std::span<const Access> accesses) const;
+  bool is_reserved(uint64_t offset, uint32_t length) const;
+
+ private:
+  using Key = std::pair<Duration, ClientId>;
+
+  struct Reservation {
+    Reservation(Key name, Scheduler& scheduler) : key(name), timer(scheduler) {}
+    const Key key;
+    AccessList accesses;                   // Reads. Empty once the reservation has expired.
+    std::optional<uint64_t> queue_offset;  // Of the queue that granted it.
+    absl::btree_set<uint64_t> blocked_queue_offsets;
+    TimePoint start_time;
+    Timer timer;
+  };
+
+  static Key get_key(const Priority& priority) {
+    return {priority.start_time, priority.attempt_id.client_id};
+  }
+  Reservation* find_blocker(const ReservationQueue::Waiter& waiter) const;
+  void release_ranges(Reservation& reservation);
+  void remove_reservation(Key key);
+
+  Scheduler& scheduler_;
+  Task on_release_;
+  absl::btree_map<Key, std::unique_ptr<Reservation>> reservations_;
+  RangeIndex<Reservation> index_;
+  absl::btree_map<uint64_t, ReservationQueue> queues_;  // By offset. None is empty.
+  // The queues that no reservation is known to block.
+  absl::btree_set<uint64_t> ready_queue_offsets_;
+  // A decaying maximum of the time from the start of a reservation to its use.
+  Duration use_delay_{};
+};
+
+}  // namespace minitx
