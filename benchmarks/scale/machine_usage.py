@@ -1,7 +1,9 @@
 """What this machine and its processes consume during an interval, from /proc."""
 
 import contextlib
+import json
 import os
+import socket
 import subprocess
 import time
 from collections import defaultdict
@@ -62,11 +64,18 @@ def read_rows(path: str) -> list[list[str]]:
     return [line.replace(":", " ").split() for line in Path(path).read_text().splitlines()]
 
 
-def read_machine_counters() -> dict[str, float]:
+def find_interfaces(hosts: set[str]) -> set[str]:
+    """Returns the interfaces that lead to `hosts`. Others may carry the same packets in tunnels."""
+    routes = (subprocess.check_output(["ip", "-json", "route", "get", socket.gethostbyname(host)])
+              for host in hosts)
+    return {json.loads(route)[0]["dev"] for route in routes} - {"lo"}
+
+
+def read_machine_counters(interface_names: set[str]) -> dict[str, float]:
     statistics = {name: values for name, *values in read_rows("/proc/stat")}
     user, nice, system, _, _, interrupt, soft_interrupt, steal = (
         int(ticks) / TICKS_PER_SECOND for ticks in statistics["cpu"][:8])
-    interfaces = [row for row in read_rows("/proc/net/dev")[2:] if row[0] != "lo"]
+    interfaces = [row for row in read_rows("/proc/net/dev")[2:] if row[0] in interface_names]
     tcp_names, tcp_values = (row for row in read_rows("/proc/net/snmp") if row[0] == "Tcp")
     tcp = dict(zip(tcp_names, tcp_values))
     # Partitions and virtual devices have no `device`, and would count a write twice.
@@ -96,8 +105,8 @@ def measure_system_call_rate(seconds: float) -> float:
     return int(subprocess.check_output(command, text=True).split(",")[0]) / seconds
 
 
-def take_snapshot() -> Snapshot:
-    snapshot = Snapshot(time.monotonic(), read_machine_counters())
+def take_snapshot(interface_names: set[str]) -> Snapshot:
+    snapshot = Snapshot(time.monotonic(), read_machine_counters(interface_names))
     for role, process in list_processes():
         with contextlib.suppress(OSError):  # The process has exited.
             snapshot.processes[role, int(process.name)] = read_cpu_times(process)

@@ -14,6 +14,7 @@ import contextlib
 import gzip
 import json
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -80,18 +81,29 @@ def sleep_until(unix_seconds: float) -> None:
     time.sleep(max(0, unix_seconds - time.time()))
 
 
+def list_server_hosts(arguments: argparse.Namespace) -> set[str]:
+    if arguments.benchmark == "floor":
+        parser = argparse.ArgumentParser(allow_abbrev=False)
+        parser.add_argument("--servers", default="localhost")
+        return set(parser.parse_known_args(arguments.benchmark_arguments)[0].servers.split(","))
+    path = Path(arguments.cluster)
+    text = (path / "cluster.toml" if path.is_dir() else path).read_text()
+    return set(re.findall(r'address = "([^"]+):\d+"', text))
+
+
 def measure_usage(arguments: argparse.Namespace) -> dict[str, dict[str, float]]:
+    interface_names = machine_usage.find_interfaces(list_server_hosts(arguments))
     # On Linux this raises only the calling thread, so the clients do not inherit it.
     with contextlib.suppress(PermissionError):
         os.setpriority(os.PRIO_PROCESS, 0, -20)
     sleep_until(arguments.measure_at)
-    first = machine_usage.take_snapshot()
+    first = machine_usage.take_snapshot(interface_names)
     system_call_rates = {}
     if arguments.count_system_calls:
         system_call_rates["system_calls"] = machine_usage.measure_system_call_rate(
             min(SYSTEM_CALL_SAMPLE_SECONDS, arguments.duration / 2))
     sleep_until(arguments.end_at - SNAPSHOT_LEAD_SECONDS)
-    usage = machine_usage.compute_rates(first, machine_usage.take_snapshot())
+    usage = machine_usage.compute_rates(first, machine_usage.take_snapshot(interface_names))
     usage["machine"] |= system_call_rates
     return usage
 

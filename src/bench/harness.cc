@@ -82,6 +82,7 @@ class Run {
   StatusOr<Measurements> measure(const ServerPidSource& list_server_pids,
                                  Clock::time_point launch_time) {
     const std::vector<pid_t> server_pids = list_server_pids();
+    const Duration parent_set_up_time = Clock::now() - launch_time;
     MINITX_RETURN_IF_ERROR(start_clients());
     const Duration set_up_time = Clock::now() - launch_time;
     raise_priority();
@@ -106,7 +107,10 @@ class Run {
     Measurements measurements = collector_.take_measurements();
     measurements.killed_client_count = killed_count_ + clients_.get_running_count();
     measurements.wrong_answer_count += failed_count_;
-    if (options_.start_time) measurements.counters["max_set_up_ms"] = set_up_time / 1ms;
+    if (options_.start_time) {
+      measurements.counters["max_set_up_ms"] = set_up_time / 1ms;
+      measurements.counters["max_set_up_before_clients_ms"] = parent_set_up_time / 1ms;
+    }
     measurements.server_cpu_seconds =
         server_meter.get_cpu_seconds() + measure_restarted_servers(server_pids, list_server_pids());
     measurements.client_cpu_seconds = client_meter.get_cpu_seconds();

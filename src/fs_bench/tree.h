@@ -1,4 +1,4 @@
-// The directories of the benchmark, under /bench. Any number of runs may use them at once.
+// The directories of the benchmark, under /bench/node<id>. Any number of runs may use them at once.
 //
 // A run leaves its files, so that `fs check` has something to check, and records in /bench/finished
 // that the next run may remove them. That run leaves every other name, and files written since.
@@ -31,10 +31,16 @@ Task<InodeId> open_directory(fs::FileSystem& file_system, InodeId parent, std::s
 Task<std::vector<fs::DirectoryEntry>> list_directory(fs::FileSystem& file_system,
                                                      InodeId directory);
 
-// Returns the directories. Creates those that are missing, and reserves their entries.
-Task<std::vector<InodeId>> open_directories(fs::FileSystem& file_system,
-                                            std::span<const DirectorySpec> specs);
-Task<> mark_run_finished(fs::FileSystem& file_system, uint32_t run_id);
-Task<> remove_finished_runs(fs::FileSystem& file_system);
+// The hosts of a run with a start time divide the work of these two, and wait for each other.
+Task<> remove_finished_runs(fs::FileSystem& file_system, const bench::BenchOptions& options);
+// Returns the directories. Creates those that are missing, and reserves their entries. If
+// `are_specs_common` is false, `specs` differs between hosts, and each prepares all of its own.
+Task<std::vector<InodeId>> prepare_directories(fs::FileSystem& file_system,
+                                               const bench::BenchOptions& options,
+                                               std::vector<DirectorySpec> specs,
+                                               bool are_specs_common);
+
+Task<> mark_run_finished(fs::FileSystem& file_system, const bench::BenchOptions& options,
+                         uint32_t run_id);
 
 }  // namespace minitx::fs_bench

@@ -61,7 +61,7 @@ class FsWorkload : public bench::Workload {
     }
     MINITX_ASSIGN_OR_RETURN(const auto file_system, open_for_set_up(client, *bench_options_));
     MINITX_RETURN_IF_ERROR(
-        make_status(file_system->wait(remove_finished_runs(*file_system)).error()));
+        make_status(file_system->wait(remove_finished_runs(*file_system, options)).error()));
     MINITX_ASSIGN_OR_RETURN(fs::Usage usage,
                             make_status_or(file_system->wait(file_system->get_usage())));
     if (options_.scenario != Scenario::kMixed) {
@@ -71,9 +71,10 @@ class FsWorkload : public bench::Workload {
     MINITX_ASSIGN_OR_RETURN(files_per_client_, choose_files_per_client(usage.free_inode_count));
     std::vector<DirectorySpec> specs = list_directories(client.get_node_count());
     choose_reservations(specs, usage.block_count / client.get_node_count());
-    MINITX_ASSIGN_OR_RETURN(
-        const std::vector<InodeId> directories,
-        make_status_or(file_system->wait(open_directories(*file_system, specs))));
+    MINITX_ASSIGN_OR_RETURN(const std::vector<InodeId> directories,
+                            make_status_or(file_system->wait(prepare_directories(
+                                *file_system, options, std::move(specs),
+                                options_.scenario != Scenario::kSeparateDirectories))));
     MINITX_RETURN_IF_ERROR(create_shares(directories, usage.free_block_count));
     return make_status(
         file_system->wait(create_files(*file_system, client.get_node_count())).error());
@@ -88,7 +89,8 @@ class FsWorkload : public bench::Workload {
     MINITX_ASSIGN_OR_RETURN(const auto file_system, open_for_set_up(client, *bench_options_));
     MINITX_ASSIGN_OR_RETURN(counters["files_verified"], journal_->verify(*file_system));
     if (!options_.journal_path.empty() || options_.creates_only) return {};
-    return make_status(file_system->wait(mark_run_finished(*file_system, run_id_)).error());
+    return make_status(
+        file_system->wait(mark_run_finished(*file_system, *bench_options_, run_id_)).error());
   }
 
  private:
@@ -103,8 +105,7 @@ class FsWorkload : public bench::Workload {
       return specs;
     }
     for (uint32_t rank = 0; rank < node_count * options_.directories_per_node; ++rank) {
-      specs.push_back(
-          {fmt::format("node{}.{}", rank % node_count, rank / node_count), rank % node_count});
+      specs.push_back({std::to_string(rank / node_count), rank % node_count});
     }
     return specs;
   }

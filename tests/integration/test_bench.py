@@ -99,7 +99,10 @@ def test_network_cut_needs_namespaces(start_cluster, options):
     assert process.returncode != 0
 
 
-@pytest.mark.parametrize("scenario", ["kv", "hot --scenario rollback --ack early --downtime 50ms"])
+@pytest.mark.parametrize("scenario", [
+    "kv", "fs --files-per-client 4", "fs --scenario job-start",
+    "hot --scenario rollback --ack early --downtime 50ms",
+])
 def test_hosts_share_a_run_and_their_reports_merge(start_cluster, tmp_path, scenario):
     cluster = start_cluster(replica_count=1)
     arguments = [*SHORT_RUN, "--total-clients", "8", "--start-at", str(time.time() + 3)]

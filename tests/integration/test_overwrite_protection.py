@@ -172,7 +172,7 @@ def test_fs_benchmark_removes_only_its_own_files(cluster, tmp_path):
     run_benchmark(cluster, arguments)
     with mount_file_system(cluster, tmp_path / "mount"):
         top = tmp_path / "mount/bench"
-        rewritten, *untouched = sorted((top / "shared").iterdir())
+        rewritten, *untouched = sorted((top / "node0/shared").iterdir())
         (top / "mine").mkdir()
         paths = [rewritten, rewritten.with_suffix(".exr.copy"), top / "finished/a", top / "mine/ab"]
         for path in paths:
