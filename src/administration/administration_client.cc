@@ -215,10 +215,28 @@ Status AdministrationClient::check_node_size(const std::vector<NodeId>& node_ids
   return {};
 }
 
+std::vector<std::string> AdministrationClient::reconfigure_managers(size_t moved_index) {
+  if (!config_.etcd_endpoints.empty()) return {};
+  const SetManagers request{list_manager_addresses(config_.managers)};
+  std::vector<std::string> addresses = request.addresses;
+  addresses.erase(addresses.begin() + static_cast<ptrdiff_t>(moved_index));
+  loop_->read_clock();
+  const Hello hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kConsensus};
+  Exchanges exchanges;
+  for (const std::string& address : addresses) {
+    exchanges.push_back(std::make_unique<Exchange>(
+        *network_, address, hello, encode(SetManagers::kType, request), ManagerAddresses::kType));
+  }
+  wait_for_exchanges(exchanges);
+  std::vector<std::string> unconfirmed_addresses;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (!exchanges[index]->get_status().ok()) unconfirmed_addresses.push_back(addresses[index]);
+  }
+  return unconfirmed_addresses;
+}
+
 size_t AdministrationClient::announce_managers() {
-  SetManagers request;
-  for (const ManagerConfig& manager : config_.managers)
-    request.addresses.push_back(manager.address);
+  const SetManagers request{list_manager_addresses(config_.managers)};
   const std::vector<ReplicaStatus> replicas =
       call_replicas(list_replica_addresses(config_), encode(SetManagers::kType, request));
   return std::count_if(replicas.begin(), replicas.end(), [](const ReplicaStatus& replica) {

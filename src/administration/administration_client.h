@@ -66,6 +66,9 @@ class AdministrationClient {
   // Fails if a replica of `node_ids` could not grow to `size_bytes`, or if only a minority of a
   // node's replicas answers.
   Status check_node_size(const std::vector<NodeId>& node_ids, uint64_t size_bytes);
+  // Tells the other managers that one has moved, unless they use etcd. Returns the addresses of
+  // those that did not confirm it.
+  std::vector<std::string> reconfigure_managers(size_t moved_index);
   // Tells every replica the managers of get_config(). Returns how many did not confirm it.
   size_t announce_managers();
 

@@ -46,7 +46,12 @@ void find_manager_problems(const ClusterReport& report, std::vector<Problem>& pr
                                       get_address_host(manager.address), index)});
     } else if (!report.has_leader()) {
       problems.push_back({name, fmt::format("not leading: {}", manager.problem),
-                          "wait a few seconds; then check the manager's log and its state store"});
+                          "start the other managers; if they run, wait a few seconds, and then "
+                          "check the manager's log and its state store"});
+    } else if (std::ranges::count(report.status.lagging_managers, manager.address) != 0) {
+      problems.push_back({name, "does not have the leader's state",
+                          "wait a few seconds; then check the manager's log, its disk, and that "
+                          "its cluster.toml lists the current managers"});
     }
   }
 }

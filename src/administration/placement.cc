@@ -7,6 +7,7 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
+#include <map>
 #include <random>
 #include <tuple>
 
@@ -174,17 +175,41 @@ Status place_nodes(const PlacementOptions& options, const AddressAllocator& allo
   return {};
 }
 
+std::vector<std::string> choose_manager_hosts(const std::vector<Host>& hosts, size_t count) {
+  absl::flat_hash_map<std::string, size_t> counts_by_zone;
+  std::multimap<size_t, std::string> names_by_rank;
+  for (const Host& host : hosts) names_by_rank.emplace(counts_by_zone[host.zone]++, host.name);
+  std::vector<std::string> names;
+  for (const auto& [rank, name] : names_by_rank) {
+    if (names.size() < count) names.push_back(name);
+  }
+  return names;
+}
+
+Status place_managers(const std::vector<std::string>& hosts, const std::string& data_root,
+                      const AddressAllocator& allocate_address, ClusterConfig& config) {
+  for (const std::string& host : hosts) {
+    MINITX_RETURN_IF_ERROR(validate_server_host(host));
+    const bool has_manager = std::ranges::any_of(config.managers, [&](const ManagerConfig& other) {
+      return get_address_host(other.address) == host;
+    });
+    if (has_manager && !is_loopback_host(host)) {
+      return make_error(StatusCode::kInvalidArgument, "host {} already has a manager", host);
+    }
+    MINITX_ASSIGN_OR_RETURN(std::string address, allocate_address(host));
+    config.managers.push_back(
+        {std::move(address), fmt::format("{}/manager-{}", data_root, config.managers.size())});
+  }
+  return {};
+}
+
 StatusOr<ClusterConfig> plan_cluster(const PlacementOptions& options,
                                      const std::vector<std::string>& manager_hosts,
                                      const AddressAllocator& allocate_address) {
   std::random_device entropy;
   ClusterConfig config{.cluster_id = std::uniform_int_distribution<ClusterId>(1)(entropy)};
-  for (const std::string& host : manager_hosts) {
-    MINITX_RETURN_IF_ERROR(validate_server_host(host));
-    MINITX_ASSIGN_OR_RETURN(std::string address, allocate_address(host));
-    config.managers.push_back({std::move(address), fmt::format("{}/manager-{}", options.data_root,
-                                                               config.managers.size())});
-  }
+  MINITX_RETURN_IF_ERROR(
+      place_managers(manager_hosts, options.data_root, allocate_address, config));
   MINITX_RETURN_IF_ERROR(place_nodes(options, allocate_address, config));
   return config;
 }

@@ -32,6 +32,7 @@ struct PlacementOptions {
 };
 
 inline constexpr uint16_t kDefaultBasePort = 7400;
+inline constexpr size_t kDefaultManagerCount = 3;
 
 // Returns an unused "host:port" address on the host.
 using AddressAllocator = std::function<StatusOr<std::string>(const std::string& host)>;
@@ -44,6 +45,12 @@ AddressAllocator create_sequential_allocator(const ClusterConfig& config, uint16
 // have the fewest.
 Status place_nodes(const PlacementOptions& options, const AddressAllocator& allocate_address,
                    ClusterConfig& config);
+
+// Returns at most `count` names. Takes the first host of each zone before a second host of any.
+std::vector<std::string> choose_manager_hosts(const std::vector<Host>& hosts, size_t count);
+// Appends a manager on each of `hosts` to `config`.
+Status place_managers(const std::vector<std::string>& hosts, const std::string& data_root,
+                      const AddressAllocator& allocate_address, ClusterConfig& config);
 
 // Returns a configuration with a random cluster id and a manager on each of `manager_hosts`.
 StatusOr<ClusterConfig> plan_cluster(const PlacementOptions& options,

@@ -17,8 +17,6 @@
 namespace minitx::cli {
 namespace {
 
-constexpr size_t kDefaultEtcdManagerCount = 3;
-
 struct InitOptions {
   std::string directory;
   PlacementOptions placement{.data_root = "/var/lib/minitx"};
@@ -28,18 +26,6 @@ struct InitOptions {
   bool uses_tls = false;
   bool is_for_restore = false;
 };
-
-// Takes the first host of each zone before a second host of any.
-std::vector<std::string> choose_manager_hosts(const std::vector<Host>& hosts, size_t count) {
-  std::map<std::string, size_t> counts_by_zone;
-  std::multimap<size_t, std::string> names_by_rank;
-  for (const Host& host : hosts) names_by_rank.emplace(counts_by_zone[host.zone]++, host.name);
-  std::vector<std::string> names;
-  for (const auto& [rank, name] : names_by_rank) {
-    if (names.size() < count) names.push_back(name);
-  }
-  return names;
-}
 
 void print_next_steps(const ClusterConfig& config, const std::string& cluster_file) {
   fmt::print("wrote {}: {} of {}, {}\n", escape_text(cluster_file),
@@ -67,9 +53,7 @@ Status run_init(InitOptions options) {
   }
   if (options.manager_hosts.empty()) {
     options.manager_hosts = choose_manager_hosts(
-        options.placement.hosts, options.etcd_endpoints.empty() ? 1 : kDefaultEtcdManagerCount);
-  } else if (options.manager_hosts.size() > 1 && options.etcd_endpoints.empty()) {
-    return {StatusCode::kInvalidArgument, "several --manager-hosts require --etcd"};
+        options.placement.hosts, options.etcd_endpoints.empty() ? 1 : kDefaultManagerCount);
   }
   MINITX_ASSIGN_OR_RETURN(ClusterConfig config,
                           plan_cluster(options.placement, options.manager_hosts,

@@ -1,4 +1,4 @@
-// minitx add-nodes, enlarge and force-recovery: changes that the manager stores.
+// minitx add-nodes, add-managers, enlarge and force-recovery: changes of a running cluster.
 #include <map>
 
 #include "cli/cluster_options.h"
@@ -7,6 +7,7 @@
 #include "config/address.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
+#include "config/text.h"
 #include "config/units.h"
 #include "server/address_space.h"
 #include "server/local_cluster.h"
@@ -17,6 +18,7 @@ namespace {
 struct MembershipOptions {
   std::string cluster_file;
   PlacementOptions placement{.replica_count = 0, .node_size_bytes = 0};
+  std::vector<std::string> manager_hosts;
   std::optional<NodeId> node_id;
   uint64_t size_bytes = 0;
   bool skips_start = false;
@@ -56,6 +58,61 @@ Status add_nodes(const MembershipOptions& options, MembershipEditor& editor) {
   fmt::print("added node ids {} to {}\n", first_node_id, config.nodes.size() - 1);
   MINITX_RETURN_IF_ERROR(format_new_replicas(config, keep_local_processes(added)).status());
   return editor.start_replicas(added, " --format");
+}
+
+// Returns two hosts of replicas, in other zones than the manager if possible.
+StatusOr<std::vector<std::string>> choose_added_manager_hosts(const ClusterConfig& config) {
+  const std::string first_host = get_address_host(config.managers.front().address);
+  std::vector<Host> hosts = list_replica_hosts(config);
+  std::stable_partition(hosts.begin(), hosts.end(),
+                        [&](const Host& host) { return host.name == first_host; });
+  std::vector<std::string> names = choose_manager_hosts(hosts, kDefaultManagerCount);
+  std::erase(names, first_host);
+  if (names.size() < kDefaultManagerCount - 1 && !is_loopback_host(first_host)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the replicas have too few other hosts; pass --hosts: host_count={} "
+                      "required_count={}",
+                      names.size(), kDefaultManagerCount - 1);
+  }
+  names.resize(kDefaultManagerCount - 1, first_host);
+  return names;
+}
+
+// The running manager learns of the others when the first of them connects, and leads alone until
+// then. They elect nobody without it, because they have no state.
+Status add_managers(const MembershipOptions& options, MembershipEditor& editor) {
+  ClusterConfig config = editor.get_config();
+  if (config.managers.size() > 1) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the cluster already has several managers: manager_count={}",
+                      config.managers.size());
+  }
+  if (!config.etcd_endpoints.empty()) {
+    return {StatusCode::kFailedPrecondition,
+            "the cluster uses etcd; add the managers to cluster.toml and restart the old one"};
+  }
+  std::vector<std::string> hosts = options.manager_hosts;
+  if (hosts.empty()) {
+    MINITX_ASSIGN_OR_RETURN(hosts, choose_added_manager_hosts(config));
+  }
+  if (hosts.size() % 2 != 0) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--hosts requires an even number of hosts, so that the total is odd: "
+                      "host_count={}",
+                      hosts.size());
+  }
+  MINITX_RETURN_IF_ERROR(
+      place_managers(hosts, get_parent_directory(config.managers.front().data_directory),
+                     editor.create_allocator(), config));
+  MINITX_RETURN_IF_ERROR(editor.save_managers(config.managers));
+  std::vector<ClusterProcess> added = list_processes(config);
+  std::erase_if(added, [](const auto& process) { return !process.is_manager() || !process.index; });
+  for (const ClusterProcess& manager : added) fmt::print("added {}\n", manager.get_name());
+  MINITX_ASSIGN_OR_RETURN(const size_t other_count, editor.start_processes(added));
+  fmt::print("next: copy {} to every server and client host\n",
+             escape_text(editor.get_cluster_file()));
+  if (other_count > 0) fmt::print("then: run `minitx up` on the hosts of the new managers\n");
+  return {};
 }
 
 Status enlarge_nodes(const MembershipOptions& options, MembershipEditor& editor) {
@@ -125,6 +182,14 @@ void register_membership_commands(CLI::App& app) {
   add_host_options(add, options->placement);
   add.add_flag("--no-start", options->skips_start, "Do not start this machine's new replicas");
   add.footer("By default, new nodes are like the last node and go to the least loaded hosts.");
+
+  CLI::App& managers =
+      add_membership_command(app, "add-managers", "Replicate the only manager of a running cluster",
+                             options, add_managers);
+  managers.add_option("--hosts", options->manager_hosts, "Default: two hosts of replicas")
+      ->delimiter(',')
+      ->type_name("HOST,");
+  managers.add_flag("--no-start", options->skips_start, "Do not start this machine's new managers");
 
   CLI::App& enlarge = add_membership_command(app, "enlarge", "Enlarge the address space of nodes",
                                              options, enlarge_nodes);

@@ -154,7 +154,7 @@ class Replacer {
     process.data_directory = destination.data_directory;
   }
 
-  // Returns whether the new manager has started. It adopts its state from the replicas or etcd.
+  // Returns whether the new manager has started. It needs no copy of the old one's directory.
   StatusOr<bool> replace_manager(ClusterProcess manager) {
     MINITX_ASSIGN_OR_RETURN(const ReplicaConfig destination,
                             plan_replacement(manager, editor_.create_allocator()));
@@ -162,6 +162,10 @@ class Replacer {
     managers[manager.index] = {destination.address, destination.data_directory};
     MINITX_RETURN_IF_ERROR(editor_.save_managers(std::move(managers)));
     record_move(manager, destination);
+    for (const std::string& address : editor_.get_client().reconfigure_managers(manager.index)) {
+      fmt::print("the manager at {} did not confirm the change; restart it with the new file\n",
+                 address);
+    }
     const size_t unreached_count = editor_.get_client().announce_managers();
     MINITX_ASSIGN_OR_RETURN(const size_t other_count, editor_.start_processes({manager}));
     fmt::print("next: copy {} to every server and client host\n",

@@ -15,6 +15,7 @@ namespace minitx {
 using ClusterId = uint64_t;
 
 inline constexpr size_t kMaxReplicaCount = 7;
+inline constexpr size_t kMaxManagerCount = 16;
 
 struct ReplicaConfig {
   std::string address;  // "host:port"
@@ -34,6 +35,13 @@ struct ManagerConfig {
   std::string address;
   std::string data_directory;
 };
+
+inline std::vector<std::string> list_manager_addresses(const std::vector<ManagerConfig>& managers) {
+  std::vector<std::string> addresses;
+  addresses.reserve(managers.size());
+  for (const ManagerConfig& manager : managers) addresses.push_back(manager.address);
+  return addresses;
+}
 
 // The [settings] table.
 struct Settings {
@@ -88,7 +96,7 @@ void visit_settings(SettingsType& settings, Visitor visit) {
 struct ClusterConfig {
   ClusterId cluster_id = 0;
   std::vector<ManagerConfig> managers;
-  // If empty, the only manager keeps its state in its data directory.
+  // If empty, the managers replicate their state in their data directories.
   std::vector<std::string> etcd_endpoints;
   // The initial membership, indexed by node id. The manager holds the current one.
   std::vector<NodeConfig> nodes;

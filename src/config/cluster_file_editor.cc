@@ -20,7 +20,7 @@ bool has_same_shape(const ClusterConfig& old_config, const ClusterConfig& new_co
   const auto has_same_count = [](const NodeConfig& first, const NodeConfig& second) {
     return first.replicas.size() == second.replicas.size();
   };
-  return old_config.managers.size() == new_config.managers.size() &&
+  return old_config.managers.size() <= new_config.managers.size() &&
          old_config.nodes.size() <= new_config.nodes.size() &&
          std::equal(old_config.nodes.begin(), old_config.nodes.end(), new_config.nodes.begin(),
                     has_same_count);
@@ -41,6 +41,9 @@ class ClusterFileEditor {
   std::string apply_changes(const ClusterConfig& old_config, const ClusterConfig& new_config) {
     edit_processes(*root_["managers"].as_array(), convert_managers(old_config.managers),
                    convert_managers(new_config.managers));
+    for (size_t index = old_config.managers.size(); index < new_config.managers.size(); ++index) {
+      append_manager(new_config.managers[index]);
+    }
     for (size_t node_id = 0; node_id < new_config.nodes.size(); ++node_id) {
       if (node_id < old_config.nodes.size()) {
         edit_node(*root_["nodes"][node_id].as_table(), old_config.nodes[node_id],
@@ -98,7 +101,7 @@ class ClusterFileEditor {
 
   void edit_processes(const toml::array& tables, const std::vector<ReplicaConfig>& old_processes,
                       const std::vector<ReplicaConfig>& new_processes) {
-    for (size_t index = 0; index < new_processes.size(); ++index) {
+    for (size_t index = 0; index < old_processes.size(); ++index) {
       const toml::table& table = *tables[index].as_table();
       const ReplicaConfig& process = new_processes[index];
       if (process.address != old_processes[index].address) {
@@ -116,6 +119,21 @@ class ClusterFileEditor {
       replace_value(table, "size", quote_string(format_size(new_node.size_bytes)));
     }
     edit_processes(*table["replicas"].as_array(), old_node.replicas, new_node.replicas);
+  }
+
+  void append_manager(const ManagerConfig& manager) {
+    const toml::table& last_table = *root_["managers"].as_array()->back().as_table();
+    const std::string address = "address = " + quote_string(manager.address);
+    const std::string directory =
+        "data_directory = " + quote_path(manager.data_directory, directory_);
+    if (last_table.is_inline()) {
+      return insert_text(get_offset(last_table.source().end),
+                         fmt::format(",\n  {{ {}, {} }}", address, directory));
+    }
+    const uint32_t last_line = std::max(last_table.at("address").source().end.line,
+                                        last_table.at("data_directory").source().end.line);
+    insert_text(last_line < line_offsets_.size() ? line_offsets_[last_line] : text_.size(),
+                fmt::format("\n[[managers]]\n{}\n{}\n", address, directory));
   }
 
   void append_node(size_t node_id, const NodeConfig& node) {

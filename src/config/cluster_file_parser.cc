@@ -45,9 +45,6 @@ class ClusterFileParser {
       }
     }
     for (const toml::node& manager : get_array(root, "managers", 1, kMaxManagerCount)) {
-      if (!config.managers.empty() && config.etcd_endpoints.empty()) {
-        fail(manager, "several managers require etcd_endpoints");
-      }
       const ReplicaConfig process =
           parse_process(get_table(manager, {"address", "data_directory"}));
       config.managers.push_back({process.address, process.data_directory});
@@ -65,7 +62,6 @@ class ClusterFileParser {
   }
 
  private:
-  static constexpr size_t kMaxManagerCount = 16;
   static constexpr Duration kMinDurationSetting = std::chrono::milliseconds(10);
   static constexpr uint64_t kMinSizeSetting = uint64_t{64} << 10;
 

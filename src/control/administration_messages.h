@@ -24,8 +24,8 @@ struct ReplicaStatusReply {
   MINITX_FIELDS(status)
 };
 
-// To a replica, which uses these addresses in place of its file's until it exits. Their number does
-// not change. Answered by ReplicaStatusReply.
+// To a replica, which uses these addresses in place of its file's until it exits. Answered by
+// ReplicaStatusReply. See consensus_messages.h for its use with a manager.
 struct SetManagers {
   static constexpr MessageType kType = 202;
   std::vector<std::string> addresses;
@@ -72,7 +72,10 @@ struct ClusterStatus {
   uint32_t manager_pid = 0;
   // Indexed by node id.
   std::vector<NodeStatus> nodes;
-  MINITX_FIELDS(failure_epoch, membership_version, manager_address, manager_pid, nodes)
+  // The addresses of the managers that do not count toward the leader's majority.
+  std::vector<std::string> lagging_managers;
+  MINITX_FIELDS(failure_epoch, membership_version, manager_address, manager_pid, nodes,
+                lagging_managers)
 };
 
 // Answers each of the requests below, which go to the manager, once its change is stored.

@@ -27,20 +27,41 @@ ManagerSubscription::ManagerSubscription(const ClusterConfig& config, const Memb
                                          Network& network, Observer& observer)
     : cluster_id_(config.cluster_id),
       configured_managers_(config.managers),
+      membership_(membership),
       failure_log_(failure_log),
       scheduler_(scheduler),
       network_(network),
       observer_(observer),
       timer_(scheduler),
+      watcher_(config.cluster_id, WatcherKind::kClient, scheduler, network,
+               [this](size_t index) { follow_leader(index); }),
       inquiry_(config.cluster_id, membership, failure_log, scheduler, network, *this) {
-  for (const ManagerConfig& manager : configured_managers_) addresses_.push_back(manager.address);
-  if (!addresses_.empty()) open_connection();
+  update_addresses({});
+}
+
+void ManagerSubscription::follow_leader(size_t index) {
+  is_leader_announced_ = index == manager_index_ && connection_;
+  if (is_leader_announced_) return;
+  manager_index_ = index;
+  open_connection();
+}
+
+void ManagerSubscription::handle_manager_answer() {
+  is_leader_announced_ = false;
+  timer_.cancel();
+  inquiry_.cancel_inquiry();
+  min_inquiry_time_ = TimePoint::min();
+  reload_timer_.cancel();
+  failure_count_ = timeout_count_ = 0;
+  observer_.handle_server_answer(true);
 }
 
 void ManagerSubscription::open_connection() {
+  is_leader_announced_ = false;
   connection_ = network_.connect(addresses_[manager_index_], *this);
   send_message(*connection_, Hello{.cluster_id = cluster_id_,
                                    .purpose = ConnectionPurpose::kSubscriber,
+                                   .sender_id = membership_.version,
                                    .failure_log = failure_log_.create_summary()});
   start_answer_timer();
 }
@@ -83,15 +104,15 @@ void ManagerSubscription::handle_message(ByteView message) {
     if (const Status status = merge_membership(*std::move(membership)); !status.ok()) {
       return handle_close(status);
     }
-    timer_.cancel();
-    inquiry_.cancel_inquiry();
-    min_inquiry_time_ = TimePoint::min();
-    reload_timer_.cancel();
-    failure_count_ = timeout_count_ = 0;
-    observer_.handle_server_answer(true);
-  } else if (decode_message<SubscriptionProbe>(message)) {
-    timer_.cancel();
-    observer_.handle_server_answer(true);
+    handle_manager_answer();
+  } else if (decode_message<SubscriptionProbe>(message) ||
+             decode_message<MembershipUnchanged>(message)) {
+    handle_manager_answer();
+  } else if (auto list = decode_message<ManagerAddresses>(message)) {
+    const std::string current_address = addresses_[manager_index_];
+    if (std::ranges::count(list->addresses, current_address) == 0) return;
+    set_addresses(std::move(list->addresses));
+    manager_index_ = std::ranges::find(addresses_, current_address) - addresses_.begin();
   } else if (const auto refusal = decode_message<Refusal>(message)) {
     handle_close({refusal->code, refusal->message});
   } else {
@@ -101,6 +122,7 @@ void ManagerSubscription::handle_message(ByteView message) {
 }
 
 void ManagerSubscription::handle_close(const Status& reason) {
+  if (is_leader_announced_) return open_connection();
   const Status error = make_error(reason.code(), "manager address={}: {}",
                                   addresses_[manager_index_], reason.message());
   connection_.reset();
@@ -119,13 +141,19 @@ void ManagerSubscription::handle_manager_addresses(std::vector<std::string> addr
   observer_.handle_server_answer(false);
 }
 
-void ManagerSubscription::update_addresses(std::vector<std::string> preferred_addresses) {
+bool ManagerSubscription::set_addresses(std::vector<std::string> preferred_addresses) {
   std::vector<std::string> addresses = std::move(preferred_addresses);
   for (const ManagerConfig& manager : configured_managers_) {
     if (std::ranges::count(addresses, manager.address) == 0) addresses.push_back(manager.address);
   }
-  if (addresses == addresses_ || addresses.empty()) return;
+  if (addresses == addresses_ || addresses.empty()) return false;
   addresses_ = std::move(addresses);
+  watcher_.set_addresses(addresses_);
+  return true;
+}
+
+void ManagerSubscription::update_addresses(std::vector<std::string> preferred_addresses) {
+  if (!set_addresses(std::move(preferred_addresses))) return;
   manager_index_ = 0;
   timeout_count_ = 0;
   open_connection();

@@ -9,6 +9,7 @@
 #include "env/scheduler.h"
 #include "protocol/data_loss.h"
 #include "protocol/handshake.h"
+#include "protocol/leader_watcher.h"
 
 namespace minitx {
 
@@ -55,6 +56,8 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   // Returns false from a failure until a manager answers.
   bool is_subscription_intact() const { return connection_ && failure_count_ == 0; }
   void open_connection();
+  void follow_leader(size_t index);
+  void handle_manager_answer();
   void start_answer_timer();
   void handle_message(ByteView message) override;
   void handle_close(const Status& reason) override;
@@ -66,7 +69,9 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   }
   void handle_manager_addresses(std::vector<std::string> addresses) override;
   void handle_inquiry_failure(const Status& reason) override;
-  // Sets addresses_, and connects to the first if they have changed.
+  // Sets addresses_, and returns whether they have changed.
+  bool set_addresses(std::vector<std::string> preferred_addresses);
+  // Also connects to the first address if they have changed.
   void update_addresses(std::vector<std::string> preferred_addresses);
   void reload_cluster_file();
 
@@ -74,6 +79,7 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   std::vector<ManagerConfig> configured_managers_;
   // Those that a replica named last, and then the configured ones, since a replica can be outdated.
   std::vector<std::string> addresses_;
+  const Membership& membership_;
   const FailureLog& failure_log_;
   Scheduler& scheduler_;
   Network& network_;
@@ -86,6 +92,9 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   TimePoint min_announcement_time_ = TimePoint::min();
   // The backoff, or the timeout of an answer.
   Timer timer_;
+  // The manager has announced its leadership, but may have refused this connection just before.
+  bool is_leader_announced_ = false;
+  LeaderWatcher watcher_;
   ReplicaInquiry inquiry_;
   // Until this time, a failure of the subscription starts no inquiry.
   TimePoint min_inquiry_time_ = TimePoint::min();

@@ -1,4 +1,4 @@
-// The state store of a cluster with one manager: synced files in its data directory. A small change
+// A manager's own copy of the state: synced files in its data directory. A small change
 // to a large state goes to a second file, so that frequent changes stay cheap.
 #pragma once
 

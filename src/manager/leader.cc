@@ -12,10 +12,11 @@ Leader::Tool::Tool(Leader& leader, ChannelId id)
               [&leader, id] { leader.tools_.erase(ChannelId{id}); }) {}
 
 Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
-               Scheduler& scheduler, StateKeeper& keeper)
+               Scheduler& scheduler, StateKeeper& keeper, const Consensus* consensus)
     : address_(std::move(address)),
       pid_(pid),
       keeper_(keeper),
+      consensus_(consensus),
       replicas_(options, scheduler, keeper),
       subscribers_(scheduler, replicas_.get_old_disk_detector()) {}
 
@@ -50,8 +51,12 @@ void Leader::handle_stored_change(const StateChange& change) {
 
 ClusterStatus Leader::get_cluster_status() const {
   const ClusterState& state = keeper_.get_stored_state();
-  return {state.failure_log.get_epoch(), state.membership.version, address_, pid_,
-          replicas_.get_node_statuses()};
+  return {state.failure_log.get_epoch(),
+          state.membership.version,
+          address_,
+          pid_,
+          replicas_.get_node_statuses(),
+          consensus_ ? consensus_->list_lagging_managers() : std::vector<std::string>()};
 }
 
 template <typename Reply>

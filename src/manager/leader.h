@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "manager/consensus.h"
 #include "manager/replica_directory.h"
 #include "manager/subscriber_set.h"
 
@@ -10,9 +11,9 @@ namespace minitx {
 
 class Leader {
  public:
-  // The references must outlive the leader.
+  // `consensus` is null with etcd. It and the references must outlive the leader.
   Leader(std::string address, uint32_t pid, const ManagerOptions& options, Scheduler& scheduler,
-         StateKeeper& keeper);
+         StateKeeper& keeper, const Consensus* consensus);
 
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   void handle_stored_change(const StateChange& change);
@@ -43,6 +44,7 @@ class Leader {
   std::string address_;
   uint32_t pid_;
   StateKeeper& keeper_;
+  const Consensus* consensus_;
   ReplicaDirectory replicas_;
   SubscriberSet subscribers_;
   ChannelId next_channel_id_ = 0;

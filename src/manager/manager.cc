@@ -8,10 +8,13 @@
 #include "control/hello_acceptor.h"
 #include "manager/graceful_stop.h"
 #include "manager/leader.h"
+#include "manager/replicated_state_store.h"
+#include "manager/watcher_set.h"
 
 namespace minitx {
 
-class Manager::Implementation final : public StateKeeper::Observer {
+class Manager::Implementation final : public StateKeeper::Observer,
+                                      public ReplicatedStateStore::Observer {
  public:
   Implementation(ClusterConfig config, std::string address, uint32_t pid, Scheduler& scheduler,
                  Network& network, StateStore& store, const ManagerOptions& options)
@@ -21,7 +24,12 @@ class Manager::Implementation final : public StateKeeper::Observer {
         options_(options),
         scheduler_(scheduler),
         network_(network),
-        keeper_(config_, options_, scheduler, store, *this),
+        replicated_store_(config_.etcd_endpoints.empty()
+                              ? std::make_unique<ReplicatedStateStore>(
+                                    config_, address_, options_, scheduler, network, store, *this)
+                              : nullptr),
+        keeper_(config_, options_, scheduler, replicated_store_ ? *replicated_store_ : store,
+                *this),
         acceptor_(config_.cluster_id,
                   [this](std::unique_ptr<Connection> connection, const Hello& hello) {
                     accept_connection(std::move(connection), hello);
@@ -33,14 +41,15 @@ class Manager::Implementation final : public StateKeeper::Observer {
   Status start(FatalErrorCallback on_fatal_error) {
     on_fatal_error_ = std::move(on_fatal_error);
     MINITX_RETURN_IF_ERROR(acceptor_.listen(network_, address_));
+    if (replicated_store_) replicated_store_->start();
     keeper_.start();
     return {};
   }
 
   void stop(Task on_stopped) {
     on_stopped_ = std::move(on_stopped);
-    if (!leader_) return finish_stop();
-    leader_->get_replicas().prepare_stop();
+    if (Consensus* consensus = get_consensus()) consensus->prepare_stop();
+    if (leader_) leader_->get_replicas().prepare_stop();
     stop_timer_.start_after(options_.stop_timeout, [this] { finish_stop(); });
     schedule_stop_poll();
   }
@@ -49,9 +58,18 @@ class Manager::Implementation final : public StateKeeper::Observer {
   const ClusterState& get_stored_state() const { return keeper_.get_stored_state(); }
 
  private:
+  // Returns nullptr with etcd, and until the state is loaded.
+  Consensus* get_consensus() {
+    return replicated_store_ ? replicated_store_->get_consensus() : nullptr;
+  }
+
   void schedule_stop_poll() {
     stop_poll_timer_.start_after(options_.stop_poll_interval, [this] {
-      if (!leader_) return finish_stop();
+      if (!leader_) {
+        // A leader that stops too needs its majority until it has finished.
+        const PeerStatus* leader = get_consensus() ? get_consensus()->find_leader() : nullptr;
+        return leader && leader->is_stopping ? schedule_stop_poll() : finish_stop();
+      }
       leader_->get_replicas().poll_replicas([this] {
         const bool is_needed =
             std::ranges::any_of(leader_->get_replicas().get_node_statuses(), needs_manager);
@@ -67,15 +85,34 @@ class Manager::Implementation final : public StateKeeper::Observer {
   }
 
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
+    if (hello.purpose == ConnectionPurpose::kLeaderWatch) {
+      return watchers_.accept_connection(std::move(connection), hello, leader_ != nullptr);
+    }
+    if (hello.purpose == ConnectionPurpose::kConsensus && replicated_store_) {
+      return replicated_store_->accept_connection(std::move(connection), hello);
+    }
+    if (hello.purpose != ConnectionPurpose::kAdministration) send_addresses(*connection);
     if (leader_) return leader_->accept_connection(std::move(connection), hello);
     send_refusal(*connection, make_error(StatusCode::kUnavailable,
                                          "the manager is not the leader: address={}", address_));
   }
 
+  void send_addresses(Connection& connection) {
+    Consensus* consensus = get_consensus();
+    if (consensus == nullptr || !(consensus->is_leader() || consensus->find_leader())) return;
+    const std::vector<std::string>& addresses = consensus->get_peers().get_addresses();
+    if (addresses.size() > 1) send_message(connection, ManagerAddresses{addresses});
+  }
+
+  void handle_term_end() override { keeper_.restart(); }
+
   void handle_leadership_gain() override {
     spdlog::info("the manager leads: address={} failure_epoch={}", address_,
                  get_stored_state().failure_log.get_epoch());
-    leader_ = std::make_unique<Leader>(address_, pid_, options_, scheduler_, keeper_);
+    leader_ =
+        std::make_unique<Leader>(address_, pid_, options_, scheduler_, keeper_, get_consensus());
+    if (on_stopped_) leader_->get_replicas().prepare_stop();
+    watchers_.announce_leadership();
   }
 
   void handle_leadership_loss() override {
@@ -93,6 +130,7 @@ class Manager::Implementation final : public StateKeeper::Observer {
     fatal_error_timer_.defer([this, error = std::move(error)] {
       acceptor_.close();
       leader_.reset();
+      replicated_store_.reset();
       on_fatal_error_(error);
     });
   }
@@ -104,7 +142,10 @@ class Manager::Implementation final : public StateKeeper::Observer {
   Scheduler& scheduler_;
   Network& network_;
   FatalErrorCallback on_fatal_error_;
+  // Null with etcd.
+  std::unique_ptr<ReplicatedStateStore> replicated_store_;
   StateKeeper keeper_;
+  WatcherSet watchers_;
   std::unique_ptr<Leader> leader_;
   HelloAcceptor acceptor_;
   Timer fatal_error_timer_;

@@ -1,7 +1,6 @@
 // The manager: keeps the membership, the ballots and the failure log, and elects primaries. It is
-// never on the commit path. Of several managers on one store, one leads and the others refuse
-// connections. See env/scheduler.h for the threading model and docs/replication.md for the
-// protocol.
+// never on the commit path. Of several managers, one leads and the others refuse connections.
+// See env/scheduler.h for the threading model and docs/managers.md for the protocol.
 #pragma once
 
 #include <memory>
@@ -20,6 +19,7 @@ class Manager {
  public:
   using FatalErrorCallback = absl::AnyInvocable<void(Status)>;
 
+  // `store` is the etcd of `config`, or otherwise this manager's own disk.
   // The references, except `config`, must outlive the manager. Destroy
   // it outside its own callback, and then `store` before the next event.
   Manager(const ClusterConfig& config, std::string address, uint32_t pid, Scheduler& scheduler,

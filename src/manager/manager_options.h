@@ -31,8 +31,14 @@ struct ManagerOptions {
   // stop_timeout. The first interval lets replicas report a signal that was sent with its own.
   Duration stop_poll_interval = 100ms;
   Duration stop_timeout = 10s;
-  // With several managers, the leader writes to the store at this interval, and a standby takes
-  // over after it has seen no write for leader_timeout.
+  // Managers without etcd exchange heartbeats at this interval. One that has run for peer_timeout
+  // without a heartbeat of the leader takes part in an election.
+  Duration heartbeat_interval = 20ms;
+  Duration peer_timeout = 80ms;
+  // A majority that includes a restarted manager waits this long for the absent managers.
+  Duration settle_time = 2s;
+  // With several managers on etcd, the leader writes to the store at this interval, and a standby
+  // takes over after it has seen no write for leader_timeout.
   Duration leader_renewal_interval = 250ms;
   Duration leader_timeout = 1500ms;
 };

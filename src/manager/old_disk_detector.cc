@@ -94,6 +94,7 @@ void OldDiskDetector::record_presence(NodeId node_id, bool is_present) {
     start_time.reset();
   } else if (!start_time) {
     start_time = scheduler_.get_time();
+    ++departure_count_;
   }
 }
 
@@ -116,11 +117,23 @@ void OldDiskDetector::start_due_consultations() {
     } else if (!is_rule_enabled(SafetyRule::kPeerConsultation)) {
       consultation.on_done();
     } else {
-      poll_replicas_(consultation.node_id, std::move(consultation.on_done));
+      poll_peers(std::move(consultation));
     }
   }
   if (consultations_.empty()) return;
   consultation_timer_.start_after(kPresenceCheckInterval, [this] { start_due_consultations(); });
+}
+
+// A node that disconnects during the poll may not have answered.
+void OldDiskDetector::poll_peers(Consultation consultation) {
+  const NodeId node_id = consultation.node_id;
+  poll_replicas_(node_id,
+                 [this, count = departure_count_, polled = std::move(consultation)]() mutable {
+                   if (count == departure_count_ || scheduler_.get_time() >= polled.deadline) {
+                     return polled.on_done();
+                   }
+                   consult_peers(polled.node_id, polled.deadline, std::move(polled.on_done));
+                 });
 }
 
 bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {

@@ -72,12 +72,15 @@ class OldDiskDetector {
 
   const FailureLog& get_failure_log() const { return keeper_.get_state().failure_log; }
   void start_due_consultations();
+  void poll_peers(Consultation consultation);
 
   const ManagerOptions& options_;
   Scheduler& scheduler_;
   StateKeeper& keeper_;
   PollFunction poll_replicas_;
   std::vector<NodeEvidence> nodes_;
+  // How often a present node has become absent.
+  uint64_t departure_count_ = 0;
   // Those that wait for an absent node.
   std::vector<Consultation> consultations_;
   Timer consultation_timer_;

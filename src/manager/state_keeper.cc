@@ -15,7 +15,14 @@ StateKeeper::StateKeeper(const ClusterConfig& config, const ManagerOptions& opti
       observer_(observer),
       timer_(scheduler) {}
 
-void StateKeeper::start() { has_standby() ? watch_leader() : load_state(); }
+void StateKeeper::start() { polls_store() ? watch_leader() : load_state(); }
+
+void StateKeeper::restart() {
+  if (is_stopped_) return;
+  timer_.cancel();
+  drop_leadership();
+  start();
+}
 
 void StateKeeper::stop() {
   is_stopped_ = true;
@@ -49,7 +56,7 @@ void StateKeeper::watch_leader() {
 void StateKeeper::load_state() {
   store_.load([this](StatusOr<StoredState> stored) {
     if (!stored.ok()) return retry_after_error(stored.status());
-    if (has_standby() && stored->version != version_) return watch_leader();
+    if (polls_store() && stored->version != version_) return watch_leader();
     handle_loaded_state(*stored);
   });
 }
@@ -70,13 +77,17 @@ void StateKeeper::handle_loaded_state(const StoredState& stored) {
 void StateKeeper::retry_after_error(const Status& error) {
   if (error.code() == StatusCode::kCorruption) return observer_.handle_fatal_error(error);
   spdlog::warn("manager state store failed: {}", error.message());
+  drop_leadership();
+  timer_.start_after(options_.leader_renewal_interval, [this] { start(); });
+}
+
+void StateKeeper::drop_leadership() {
   is_writing_ = false;
   is_write_requested_ = false;
   waiting_tasks_.clear();
   write_tasks_.clear();
   version_time_ = scheduler_.get_time();
   if (std::exchange(is_leader_, false)) observer_.handle_leadership_loss();
-  timer_.start_after(options_.leader_renewal_interval, [this] { start(); });
 }
 
 void StateKeeper::schedule_write() {
@@ -89,8 +100,6 @@ void StateKeeper::start_write() {
   is_writing_ = true;
   write_tasks_ = std::exchange(waiting_tasks_, {});
   change_ = compute_change(stored_state_, state_);
-  // Without a standby, no write is needed to confirm leadership.
-  if (is_leader_ && !has_standby() && change_.is_empty()) return finish_write();
   operations_ = encode_change(config_.cluster_id, stored_state_, state_);
   run_next_operation();
 }
@@ -120,7 +129,7 @@ void StateKeeper::finish_write() {
   if (is_stopped_) return;
   if (is_write_requested_) {
     timer_.defer([this] { start_write(); });
-  } else if (has_standby()) {
+  } else if (polls_store()) {
     timer_.start_after(options_.leader_renewal_interval, [this] { start_write(); });
   }
 }

@@ -1,7 +1,8 @@
 // Leadership among the managers, and batched writes of the leader's state.
 //
 // The leader is the manager whose compare-and-swap succeeded last. It acts only on stored changes,
-// so a deposed leader can do no harm; timing only decides when a standby tries to take over.
+// so a deposed leader can do no harm. On etcd, timing decides when a standby tries to take over; a
+// ReplicatedStateStore holds its own elections.
 #pragma once
 
 #include <vector>
@@ -30,6 +31,8 @@ class StateKeeper {
               StateStore& store, Observer& observer);
 
   void start();
+  // Gives up the leadership and the store's operation in progress, and starts again.
+  void restart();
   // Makes no further call to the observer or the store.
   void stop();
 
@@ -52,7 +55,10 @@ class StateKeeper {
   void start_write();
   void run_next_operation();
   void finish_write();
-  bool has_standby() const { return config_.managers.size() > 1; }
+  void drop_leadership();
+  bool polls_store() const {
+    return !config_.etcd_endpoints.empty() && config_.managers.size() > 1;
+  }
 
   const ClusterConfig& config_;
   const ManagerOptions& options_;

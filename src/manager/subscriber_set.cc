@@ -11,7 +11,12 @@ constexpr Duration kProbeLifetime = 2s;
 void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
                                       const ClusterState& state) {
   send_failure_entries(*connection, state.failure_log, hello.failure_log);
-  send_message(*connection, state.membership);
+  // Thousands of subscribers move to a new leader at once.
+  if (hello.sender_id == state.membership.version) {
+    send_message(*connection, MembershipUnchanged{});
+  } else {
+    send_message(*connection, state.membership);
+  }
   const auto subscriber = subscribers_.emplace(subscribers_.begin());
   const auto on_message = [this, subscriber](ByteView message) {
     if (const auto claim = decode_message<DataLossClaim>(message)) {

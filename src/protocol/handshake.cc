@@ -17,8 +17,7 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
                       kProtocolVersion);
   }
   const std::optional<Hello> hello = decode_message<Hello>(message);
-  if (!hello || hello->magic != kProtocolMagic ||
-      hello->purpose > ConnectionPurpose::kAdministration) {
+  if (!hello || hello->magic != kProtocolMagic || hello->purpose > ConnectionPurpose::kConsensus) {
     return make_error(StatusCode::kInvalidArgument, "malformed hello: message_bytes={}",
                       message.size());
   }
@@ -29,7 +28,8 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
                       hello->cluster_id, cluster_id);
   }
   const bool is_open_to_clients = hello->purpose == ConnectionPurpose::kClient ||
-                                  hello->purpose == ConnectionPurpose::kSubscriber;
+                                  hello->purpose == ConnectionPurpose::kSubscriber ||
+                                  hello->purpose == ConnectionPurpose::kLeaderWatch;
   if (!is_open_to_clients && connection.get_peer_credential() != Credential::kCluster) {
     return make_error(StatusCode::kPermissionDenied,
                       "the connection requires the cluster credential: purpose={}",

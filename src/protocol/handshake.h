@@ -21,7 +21,7 @@ using MessageType = uint8_t;
 inline constexpr uint32_t kProtocolMagic = 0x58544e4d;  // "MNTX"
 inline constexpr uint16_t kProtocolVersion = 2;
 
-// Only kClient and kSubscriber are open to Credential::kClient.
+// Only kClient, kSubscriber and kLeaderWatch are open to Credential::kClient.
 enum class ConnectionPurpose : uint8_t {
   kClient,          // Client to primary.
   kPeer,            // Primary to another node's primary.
@@ -29,6 +29,8 @@ enum class ConnectionPurpose : uint8_t {
   kReplication,     // Between the replicas of one node.
   kControl,         // Replica to manager.
   kAdministration,  // Command-line tool to manager or replica.
+  kLeaderWatch,     // Client or replica to every manager.
+  kConsensus,       // Between managers.
 };
 
 struct Hello {
@@ -40,7 +42,7 @@ struct Hello {
   // The node that the connection concerns.
   NodeId node_id = 0;
   // The client id for kClient, the sender's node id for kPeer, and the version of the sender's
-  // membership for kSubscriber to a replica.
+  // membership for kSubscriber.
   uint64_t sender_id = 0;
   FailureLogSummary failure_log;
   MINITX_FIELDS(magic, version, cluster_id, purpose, node_id, sender_id, failure_log)
@@ -82,6 +84,12 @@ struct Membership {
   MINITX_FIELDS(version, nodes, replacements)
 };
 
+// Replaces the Membership for a new subscriber that already has its version.
+struct MembershipUnchanged {
+  static constexpr MessageType kType = 13;
+  MINITX_FIELDS()
+};
+
 // From a subscriber that waits for a failure entry. The manager sends it back, and sends the next
 // entries first to the subscribers with a recent probe, in the order of the probes.
 struct SubscriptionProbe {
@@ -90,7 +98,8 @@ struct SubscriptionProbe {
 };
 
 // A replica answers a kSubscriber connection once: with the FailureEntries and the Membership that
-// the subscriber lacks, and then with this message.
+// the subscriber lacks, and then with this message. One of several managers without etcd sends it
+// first to each replica and subscriber, unless it has no leader and may thus be outdated.
 struct ManagerAddresses {
   static constexpr MessageType kType = 9;
   std::vector<std::string> addresses;

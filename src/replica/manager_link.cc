@@ -1,5 +1,7 @@
 #include "replica/manager_link.h"
 
+#include <algorithm>
+
 #include "protocol/backoff.h"
 
 namespace minitx {
@@ -9,46 +11,66 @@ constexpr int kMaxReconnectFactor = 6;
 
 }  // namespace
 
-ManagerLink::ManagerLink(std::vector<ManagerConfig> managers, const ReplicaOptions& options,
+ManagerLink::ManagerLink(const ClusterConfig& config, const ReplicaOptions& options,
                          Scheduler& scheduler, Network& network, Observer& observer)
-    : managers_(std::move(managers)),
+    : addresses_(list_manager_addresses(config.managers)),
       options_(options),
       scheduler_(scheduler),
       network_(network),
       observer_(observer),
-      channel_(
-          [this](ByteView message) {
-            unanswered_report_count_ = 0;
-            silent_indexes_.erase(manager_index_);
-            if (get_message_type(message) == CurrentBallot::kType) {
-              retry_count_ = 0;
-              is_registered_ = true;
-            }
-            return observer_.handle_manager_message(message);
-          },
-          [this] { try_next_manager(); }),
+      channel_([this](ByteView message) { return handle_message(message); },
+               [this] { try_next_manager(); }),
+      watcher_(config.cluster_id, WatcherKind::kReplica, scheduler, network,
+               [this](size_t index) { follow_leader(index); }),
       timer_(scheduler),
       report_timer_(scheduler) {}
 
 void ManagerLink::start() {
-  if (!timer_.is_pending()) connect();
+  if (timer_.is_pending()) return;
+  connect();
+  watcher_.set_addresses(addresses_);
+}
+
+bool ManagerLink::handle_message(ByteView message) {
+  unanswered_report_count_ = 0;
+  silent_indexes_.erase(manager_index_);
+  if (const auto list = decode_message<ManagerAddresses>(message)) {
+    return std::ranges::count(list->addresses, addresses_[manager_index_]) == 0 ||
+           set_addresses(list->addresses);
+  }
+  if (get_message_type(message) == CurrentBallot::kType) {
+    retry_count_ = 0;
+    is_registered_ = true;
+    is_leader_announced_ = false;
+  }
+  return observer_.handle_manager_message(message);
+}
+
+void ManagerLink::follow_leader(size_t index) {
+  if (index == manager_index_ && channel_.is_open()) {
+    is_leader_announced_ = !is_registered_;
+    return;
+  }
+  manager_index_ = index;
+  is_registered_ = false;
+  retry_count_ = 0;
+  connect();
 }
 
 bool ManagerLink::set_addresses(const std::vector<std::string>& addresses) {
-  if (addresses.size() != managers_.size()) return false;
-  const bool has_moved = addresses[manager_index_] != managers_[manager_index_].address;
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    managers_[index].address = addresses[index];
+  if (addresses.empty() || addresses.size() > kMaxManagerCount) return false;
+  if (addresses == addresses_) return true;
+  const auto current = std::ranges::find(addresses, addresses_[manager_index_]);
+  addresses_ = addresses;
+  manager_index_ = (current - addresses.begin()) % addresses.size();
+  silent_indexes_.clear();
+  if (!timer_.is_pending()) return true;
+  watcher_.set_addresses(addresses_);
+  if (current == addresses.end()) {
+    is_registered_ = false;
+    connect();
   }
-  if (has_moved && timer_.is_pending()) try_next_manager();
   return true;
-}
-
-std::vector<std::string> ManagerLink::get_addresses() const {
-  std::vector<std::string> addresses;
-  addresses.reserve(managers_.size());
-  for (const ManagerConfig& manager : managers_) addresses.push_back(manager.address);
-  return addresses;
 }
 
 void ManagerLink::retry_managers() {
@@ -58,21 +80,23 @@ void ManagerLink::retry_managers() {
 }
 
 void ManagerLink::connect() {
-  channel_.connect(network_, managers_[manager_index_].address);
+  is_leader_announced_ = false;
+  channel_.connect(network_, addresses_[manager_index_]);
   unanswered_report_count_ = 0;
   observer_.send_registration(channel_);
   send_periodic_report();
 }
 
 void ManagerLink::try_next_manager() {
+  if (is_leader_announced_) return connect();
   channel_.close();
   is_registered_ = false;
   if (unanswered_report_count_ > 0) silent_indexes_.insert(manager_index_);
-  manager_index_ = (manager_index_ + 1) % managers_.size();
+  manager_index_ = (manager_index_ + 1) % addresses_.size();
   const Duration interval = options_.reconnect_interval;
-  const Duration delay = draw_backoff(scheduler_, interval, retry_count_++ / managers_.size(),
+  const Duration delay = draw_backoff(scheduler_, interval, retry_count_++ / addresses_.size(),
                                       interval * kMaxReconnectFactor);
-  timer_.start_after(delay / managers_.size(), [this] { connect(); });
+  timer_.start_after(delay / addresses_.size(), [this] { connect(); });
 }
 
 void ManagerLink::send_periodic_report() {

@@ -1,10 +1,12 @@
-// A replica's connection to the leading manager, which it finds by trying the managers in turn.
+// A replica's connection to the leading manager, which it finds by trying the managers in turn, or
+// from a new leader's notice.
 #pragma once
 
 #include <set>
 
 #include "control/control_messages.h"
 #include "control/message_channel.h"
+#include "protocol/leader_watcher.h"
 #include "replica/replica_options.h"
 
 namespace minitx {
@@ -22,14 +24,14 @@ class ManagerLink {
   };
 
   // The references must outlive the link.
-  ManagerLink(std::vector<ManagerConfig> managers, const ReplicaOptions& options,
-              Scheduler& scheduler, Network& network, Observer& observer);
+  ManagerLink(const ClusterConfig& config, const ReplicaOptions& options, Scheduler& scheduler,
+              Network& network, Observer& observer);
 
   // Does nothing if the link has been started.
   void start();
-  // Returns false, and changes nothing, unless there is one address per manager.
+  // Returns false, and changes nothing, if `addresses` is empty or too long.
   bool set_addresses(const std::vector<std::string>& addresses);
-  std::vector<std::string> get_addresses() const;
+  const std::vector<std::string>& get_addresses() const { return addresses_; }
   // Sends a report at the end of this pass.
   void schedule_report();
   MessageChannel& get_channel() { return channel_; }
@@ -38,25 +40,30 @@ class ManagerLink {
   bool is_registered() const { return is_registered_; }
   // Leaves out the managers whose last connection ended unanswered. A standby's refusal is an
   // answer.
-  size_t get_reachable_count() const { return managers_.size() - silent_indexes_.size(); }
+  size_t get_reachable_count() const { return addresses_.size() - silent_indexes_.size(); }
   // Ends the backoff, and makes every manager count as reachable until it has been tried again.
   void retry_managers();
 
  private:
+  bool handle_message(ByteView message);
+  void follow_leader(size_t index);
   void connect();
   void try_next_manager();
   void send_periodic_report();
 
-  std::vector<ManagerConfig> managers_;
+  std::vector<std::string> addresses_;
   const ReplicaOptions& options_;
   Scheduler& scheduler_;
   Network& network_;
   Observer& observer_;
   MessageChannel channel_;
+  LeaderWatcher watcher_;
   size_t manager_index_ = 0;
   uint32_t retry_count_ = 0;
   uint32_t unanswered_report_count_ = 0;
   bool is_registered_ = false;
+  // The manager has announced its leadership, but may have refused this connection just before.
+  bool is_leader_announced_ = false;
   std::set<size_t> silent_indexes_;
   // Sends the next periodic report, or reconnects.
   Timer timer_;

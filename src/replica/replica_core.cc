@@ -32,7 +32,7 @@ ReplicaCore::ReplicaCore(ClusterConfig config, NodeId node_id, std::string addre
                        [this](Status error) { handle_fatal_error(std::move(error)); }),
       copy_(config_.cluster_id, node_id, options_, scheduler, disk, *this),
       follower_(options_, scheduler, copy_, *this),
-      manager_(config_.managers, options_, scheduler, network, *this),
+      manager_(config_, options_, scheduler, network, *this),
       acceptor_(config_.cluster_id,
                 [this](std::unique_ptr<Connection> connection, const Hello& hello) {
                   accept_connection(std::move(connection), hello);
@@ -73,7 +73,7 @@ bool ReplicaCore::may_get_exit_permission() const {
       primary_ ? primary_->get_connected_count() + 1 >= get_majority_count(replica_count)
                : follower_.has_primary();
   const size_t required_manager_count =
-      config_.etcd_endpoints.empty() ? get_majority_count(config_.managers.size()) : 1;
+      config_.etcd_endpoints.empty() ? get_majority_count(manager_.get_addresses().size()) : 1;
   return is_node_working && manager_.get_reachable_count() >= required_manager_count;
 }
 
@@ -136,7 +136,8 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
     }
     return send_message(*connection, ManagerAddresses{manager_.get_addresses()});
   }
-  if (hello.node_id != node_id_ || hello.purpose == ConnectionPurpose::kControl) {
+  if (hello.node_id != node_id_ || hello.purpose == ConnectionPurpose::kControl ||
+      hello.purpose >= ConnectionPurpose::kLeaderWatch) {
     return send_refusal(
         *connection,
         make_error(StatusCode::kFailedPrecondition,

@@ -62,10 +62,14 @@ class StartMonitor {
 
  private:
   Readiness get_manager_readiness() const {
+    // Without etcd, an election may have to wait for a manager on another host.
+    const bool expects_leader =
+        !client_.get_config().etcd_endpoints.empty() ||
+        std::ranges::count(report_.managers, ManagerRole::kDown, &ManagerStatus::role) == 0;
     for (const ManagerStatus& manager : report_.managers) {
       const bool is_starting = manager.role == ManagerRole::kDown
                                    ? local_addresses_.contains(manager.address)
-                                   : !report_.has_leader();
+                                   : expects_leader && !report_.has_leader();
       if (is_starting) return Readiness::kStarting;
     }
     return Readiness::kReady;

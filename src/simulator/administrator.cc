@@ -18,22 +18,24 @@ void Administrator::submit_request(Bytes request, Task on_done) {
 }
 
 void Administrator::announce_managers() {
-  SetManagers request;
-  for (const ManagerConfig& manager : state_.config.managers) {
-    request.addresses.push_back(manager.address);
-  }
+  const SetManagers request{list_manager_addresses(state_.config.managers)};
   std::deque<MessageChannel> channels;
   size_t finished_count = 0;
+  const auto send_to = [&](const std::string& address, ConnectionPurpose purpose, NodeId node_id) {
+    // Returning false closes the channel.
+    MessageChannel& channel =
+        channels.emplace_back([](ByteView) { return false; }, [&] { ++finished_count; });
+    channel.connect(process_, address);
+    channel.send(
+        Hello{.cluster_id = state_.config.cluster_id, .purpose = purpose, .node_id = node_id});
+    channel.send(request);
+  };
+  for (const std::string& address : request.addresses) {
+    if (!state_.scenario.uses_shared_store) send_to(address, ConnectionPurpose::kConsensus, 0);
+  }
   for (NodeId node_id = 0; node_id < state_.config.nodes.size(); ++node_id) {
     for (const ReplicaConfig& replica : state_.config.nodes[node_id].replicas) {
-      // Returning false closes the channel.
-      MessageChannel& channel =
-          channels.emplace_back([](ByteView) { return false; }, [&] { ++finished_count; });
-      channel.connect(process_, replica.address);
-      channel.send(Hello{.cluster_id = state_.config.cluster_id,
-                         .purpose = ConnectionPurpose::kAdministration,
-                         .node_id = node_id});
-      channel.send(request);
+      send_to(replica.address, ConnectionPurpose::kAdministration, node_id);
     }
   }
   state_.world.run_until([&] { return finished_count == channels.size(); }, 5s);

@@ -18,7 +18,7 @@ class Administrator final : private ConnectionHandler {
   // pass. Requests are sent one at a time.
   void submit_request(Bytes request, Task on_done);
   bool is_idle() const { return requests_.empty(); }
-  // Sends the managers' addresses to every replica, and runs the world until each has answered or
+  // Sends the managers' addresses to every server, and runs the world until each has answered or
   // has refused the connection.
   void announce_managers();
 

@@ -46,7 +46,7 @@ SimulatedCluster::SimulatedCluster(SimulationState& state,
     state.config.managers.push_back({host->get_address()});
     hosts_.push_back(host.get());
   }
-  if (managers_.size() > 1) state.config.etcd_endpoints = {"store:1"};
+  if (state.scenario.uses_shared_store) state.config.etcd_endpoints = {"store:1"};
   for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
     add_node(node_id, initialize_directory);
   }

@@ -132,6 +132,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return pause_host(draw_host(cluster_.get_managers()));
     case FaultKind::kOldManagerState:
       return restore_old_manager_state();
+    case FaultKind::kOldManagerDisk:
+      return revert_manager_disk();
     case FaultKind::kRevertMachine:
       return revert_machine_behind_partition();
     case FaultKind::kMoveManager:

@@ -60,6 +60,7 @@ class FaultInjector {
   // Returns false while the managers may lack a confirmed membership change.
   bool has_recovered_membership();
   void revert_managers(Duration downtime);
+  void revert_manager_disk();
   void restore_old_manager_state();
   void revert_machine_behind_partition();
   void isolate_completely(Host& host, Duration duration);

@@ -75,6 +75,19 @@ void FaultInjector::revert_managers(Duration downtime) {
   store.state = is_empty ? StoredState() : store.old_state;
 }
 
+void FaultInjector::revert_manager_disk() {
+  if (state_.scenario.manager_count == 1 || state_.scenario.uses_shared_store) return;
+  if (random_.draw_chance(0.2)) return cluster_.save_manager_state();
+  // The other copy of a change may be on a manager that is down, or that is reverted next.
+  if (state_.scenario.backup_interval || !is_membership_recoverable()) return;
+  is_manager_state_old_ = true;
+  ManagerHost& host = draw_host(cluster_.get_managers());
+  spdlog::debug("revert disk of {}", host.get_name());
+  crash_hosts({&host}, draw_crash_kind());
+  host.get_disk().restore_snapshot(random_.draw_chance(0.5) ? SimulatedDisk::Snapshot()
+                                                            : host.old_disk);
+}
+
 // The nodes stop one by one, so each misses the failure entries of the later ones. They start in
 // another order, with pauses in which the manager elects primaries for those that are present.
 void FaultInjector::restore_old_manager_state() {

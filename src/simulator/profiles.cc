@@ -155,7 +155,7 @@ void stress_backup(Scenario& scenario, Random& random) {
 
 // The membership changes while clients know only the former address of the manager.
 void stress_membership(Scenario& scenario, Random& random) {
-  scenario.manager_count = random.draw_choice({1, 1, 2});
+  if (!scenario.uses_shared_store) scenario.manager_count = random.draw_choice({1, 1, 3});
   scenario.fault_kinds = {kMoveManager, kMoveManager,    kEnlargeNode,
                           kEnlargeNode, kReplaceReplica, kReplaceReplica,
                           kCutManagers, kCrashReplica,   kPauseClient};
@@ -170,6 +170,19 @@ void stress_manager_state(Scenario& scenario, Random& random) {
   scenario.fault_count = 8;
   scenario.fault_kinds = {kOldManagerState, kOldManagerState, kOldManagerState, kRevertMachine,
                           kEnlargeNode,     kReplaceReplica,  kLoseLogTail,     kCutManagers};
+}
+
+// The managers' own elections overlap with failovers, partitions and the loss of their disks.
+void stress_consensus(Scenario& scenario, Random& random) {
+  scenario.uses_shared_store = false;
+  scenario.manager_count = random.draw_choice({3, 3, 3, 5});
+  scenario.node_count = random.draw_choice({1, 2});
+  scenario.fault_count = 24;
+  scenario.burst_operation_count = 10;
+  scenario.fault_kinds = {kCrashManager, kCrashManager, kPauseManager,   kOldManagerDisk,
+                          kCrashReplica, kCrashNode,    kIsolatePrimary, kSplitNetwork,
+                          kIsolateHost,  kCutLink,      kFailSync,       kOldManagerDisk,
+                          kEnlargeNode,  kOldDisk,      kReplaceReplica, kResetConnections};
 }
 
 // Dependency vectors exceed the limit of 64 points.
@@ -200,6 +213,7 @@ const std::map<std::string, Profile>& get_profiles() {
       {"rollback", stress_rollback},
       {"old_disks", stress_old_disks},
       {"many_nodes", stress_many_nodes},
+      {"consensus", stress_consensus},
       {"manager_state", stress_manager_state},
       {"membership", stress_membership},
       {"stopped_clocks", stress_stopped_clocks},

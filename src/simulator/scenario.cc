@@ -95,9 +95,15 @@ ManagerOptions generate_manager_options(Random& random) {
   options.election_timeout = random.draw_choice<Duration>({150ms, 500ms});
   options.election_grace_period = random.draw_choice<Duration>({100us, 20ms});
   options.failback_delay = random.draw_choice<Duration>({100ms, 1s, 5s});
+  // Heartbeats at the default interval would be most of the messages of all runs.
+  if (random.draw_chance(0.7)) {
+    options.heartbeat_interval = 100ms;
+    options.peer_timeout = 200ms;
+  }
   if (random.draw_chance(0.7)) {
     options.leader_renewal_interval = 40ms;
     options.leader_timeout = 150ms;
+    options.settle_time = 200ms;
   }
   return options;
 }
@@ -115,7 +121,9 @@ Scenario generate_scenario(Random& random) {
   scenario.replica_count = random.draw_choice({1, 3});
   scenario.node_count = scenario.replica_count == 1 ? random.draw_choice({1, 2, 3, 3, 5})
                                                     : random.draw_choice({1, 2, 2, 3});
-  scenario.manager_count = random.draw_choice({1, 1, 2, 3});
+  scenario.uses_shared_store = random.draw_chance(0.2);
+  scenario.manager_count = scenario.uses_shared_store ? random.draw_choice({2, 3})
+                                                      : random.draw_choice({1, 1, 3, 3, 3, 5});
   scenario.client_count = random.draw_integer(2, 4);
   scenario.sessions_per_client = random.draw_integer(1, 3);
   scenario.max_pipeline_depth = random.draw_choice({1, 1, 4});

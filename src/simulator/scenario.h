@@ -26,6 +26,7 @@ enum class FaultKind : uint8_t {
   kPauseManager,
   kMoveManager,      // To an address that the running clients do not know.
   kOldManagerState,  // Or an empty one, while nodes stop and start one by one.
+  kOldManagerDisk,   // Or an empty one, on one of the managers that replicate their state.
   kRevertMachine,    // The managers and a follower, while the best replica is cut off.
   kStoreOutage,      // Of the store that several managers share.
   kIsolateHost,      // In one or both directions.
@@ -53,8 +54,9 @@ inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kStepWa
 struct Scenario {
   uint32_t node_count = 3;
   uint32_t replica_count = 3;
-  // More than one manager share a compare-and-swap store.
   uint32_t manager_count = 1;
+  // Several managers share a store that stands in for etcd, in place of replicating their state.
+  bool uses_shared_store = false;
   // The last node joins the running cluster, before the faults. Requires node_count > 1.
   bool has_added_node = false;
   uint32_t client_count = 3;

@@ -55,7 +55,7 @@ void ReplicaHost::start_program() {
 void ReplicaHost::destroy_program() { replica_.reset(); }
 
 void ManagerHost::start_program() {
-  store_ = state_.scenario.manager_count > 1
+  store_ = state_.scenario.uses_shared_store
                ? connect_shared_store(state_.world, get_process(), shared_store_)
                : create_file_state_store(get_process(), get_mount());
   ClusterConfig config = state_.config;

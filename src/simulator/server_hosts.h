@@ -62,7 +62,7 @@ class ReplicaHost final : public ServerHost {
 
 class ManagerHost final : public ServerHost {
  public:
-  // Uses `shared_store` if the cluster has several managers, and otherwise its disk.
+  // Uses `shared_store` if the scenario says so, and otherwise its disk.
   ManagerHost(SimulationState& state, std::string name, SharedStore& shared_store)
       : ServerHost(state, std::move(name)), shared_store_(shared_store) {}
 

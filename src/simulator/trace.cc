@@ -9,9 +9,11 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "control/consensus_messages.h"
 #include "control/control_messages.h"
 #include "protocol/channel.h"
 #include "protocol/data_loss.h"
+#include "protocol/leader_watcher.h"
 #include "replica/replication_messages.h"
 
 namespace minitx::simulator {
@@ -83,13 +85,13 @@ std::string format_message_of(ByteView data) {
 }
 
 std::string format_message(ByteView data) {
-  return format_message_of<Hello, Refusal, FailureEntries, Membership, ManagerAddresses,
-                           SubscriptionProbe, Confirmation, Welcome, Prepare, Reply, Decision,
-                           Query, Watch, Watermark, Blocking, ExpediteVote, DurableNotice,
-                           ProgressRequest, Progress, Disconnect, RollbackReport, Registration,
-                           Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
-                           DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, Lead,
-                           Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, Depose>(data);
+  return format_message_of<
+      Hello, Refusal, FailureEntries, Membership, ManagerAddresses, SubscriptionProbe, Confirmation,
+      Welcome, Prepare, Reply, Decision, Query, Watch, Watermark, Blocking, ExpediteVote,
+      DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport, Registration, Report,
+      CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport, DataLossClaim,
+      GetReplicaState, ReplicaState, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign,
+      Depose, LeaderNotice, MembershipUnchanged, PeerStatus, StateUpdate>(data);
 }
 
 }  // namespace

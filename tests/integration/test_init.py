@@ -31,7 +31,7 @@ def test_init_spreads_replicas_and_managers_over_zones(tmp_path):
     [
         (["--hosts", "a,b"], "replica_count=3 requires as many hosts"),
         (["--hosts", "a,b:7000,c"], 'invalid host "b:7000"'),
-        (["--hosts", "a,b,c", "--manager-hosts", "a,b"], "require --etcd"),
+        (["--hosts", "a,b,c", "--manager-hosts", "a,a"], "already has a manager"),
         (["--hosts", "a,b,c", "--node-size", "1000"], "invalid node size"),
         (["--hosts", "a,b,c", "--etcd", "a:2379"], "invalid etcd endpoint"),
         ([], "--hosts"),

@@ -81,11 +81,6 @@ TEST(ClusterFileTest, OtherHostsRequireCredentials) {
   EXPECT_FALSE(is_loopback_host("127.example.org"));
 }
 
-TEST(ClusterFileTest, SeveralManagersRequireEtcd) {
-  EXPECT_THAT(get_error("\"manager\" }", R"("m" }, {address = "[::1]:1", data_directory = "n"})"),
-              HasSubstr("require etcd_endpoints"));
-}
-
 // Applies one change of each kind, and expects that the result describes it.
 std::string edit_text(const std::string& text) {
   ClusterConfig config = *parse_cluster_config(text, kPath);

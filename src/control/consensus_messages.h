@@ -1,0 +1,82 @@
+// Messages of ConnectionPurpose::kConsensus, with which the managers replicate their state.
+//
+// Each manager connects to each other one, and sends Hello with its index as sender_id,
+// ManagerAddresses, and then PeerStatus and StateUpdate. Only a Refusal travels the other way.
+//
+// A tool sends SetManagers after its Hello instead. The manager answers with ManagerAddresses once
+// it has stored them.
+#pragma once
+
+#include <compare>
+#include <string>
+#include <vector>
+
+#include "protocol/handshake.h"
+
+namespace minitx {
+
+// Identifies one run of a manager process. Never 0.
+using Incarnation = uint64_t;
+
+// Has at most one leader, even if a manager forgets the terms that it has used.
+struct Term {
+  uint64_t number = 0;
+  Incarnation leader = 0;
+  auto operator<=>(const Term&) const = default;  // NOLINT(modernize-use-nullptr)
+  MINITX_FIELDS(number, leader)
+};
+
+// Orders the copies of the state.
+struct StatePosition {
+  Term term;
+  uint64_t version = 0;
+  auto operator<=>(const StatePosition&) const = default;  // NOLINT(modernize-use-nullptr)
+  MINITX_FIELDS(term, version)
+};
+
+enum class ConsensusRole : uint8_t { kLeaderless, kCandidate, kFollower, kLeader };
+
+// Sent at every heartbeat and after every change.
+struct PeerStatus {
+  static constexpr MessageType kType = 170;
+  Incarnation incarnation = 0;
+  // Bit i: the sender receives the heartbeats of manager i.
+  uint32_t heard_mask = 0;
+  ConsensusRole role = ConsensusRole::kLeaderless;
+  // The sender accepts no update of a lower term. This is also its vote for the term's leader.
+  Term promised_term;
+  // Of the state in memory and on disk.
+  StatePosition accepted_position;
+  StatePosition stored_position;
+  // A leader's latest confirmation round, which its followers repeat.
+  uint64_t round = 0;
+  // The sender has stored a leader's state since it started, so its disk is not old.
+  bool is_voter = false;
+  // The sender has been in contact with a majority for settle_time.
+  bool is_settled = false;
+  // The sender and the leaderless managers that it reaches can hold an election.
+  bool has_quorum = false;
+  bool is_stopping = false;
+  bool operator==(const PeerStatus&) const = default;
+  MINITX_FIELDS(incarnation, heard_mask, role, promised_term, accepted_position, stored_position,
+                round, is_voter, is_settled, has_quorum, is_stopping)
+};
+
+struct NamedValue {
+  std::string key;
+  Bytes value;
+  MINITX_FIELDS(key, value)
+};
+
+// From the leader. The first update of a term on a connection is a snapshot of all values. Each
+// later one has the values that changed in the next version.
+struct StateUpdate {
+  static constexpr MessageType kType = 171;
+  Incarnation receiver = 0;
+  StatePosition position;
+  bool is_snapshot = false;
+  std::vector<NamedValue> values;
+  MINITX_FIELDS(receiver, position, is_snapshot, values)
+};
+
+}  // namespace minitx

@@ -1,0 +1,61 @@
+// Idle connections to all managers, on which a new leader announces itself. Without them, a replica
+// or client would leave a frozen leader only after a long timeout.
+#pragma once
+
+#include <list>
+
+#include "env/scheduler.h"
+#include "protocol/handshake.h"
+
+namespace minitx {
+
+// The sender_id of a Hello with ConnectionPurpose::kLeaderWatch. Afterwards the watcher sends
+// SubscriptionProbe, which the manager returns.
+enum class WatcherKind : uint8_t { kClient, kReplica };
+
+// The manager has started to lead, or was leading when the connection opened.
+struct LeaderNotice {
+  static constexpr MessageType kType = 12;
+  MINITX_FIELDS()
+};
+
+class LeaderWatcher {
+ public:
+  // Receives the leader's index in the addresses. It must not call set_addresses.
+  using Callback = absl::AnyInvocable<void(size_t)>;
+
+  // The references must outlive the watcher.
+  LeaderWatcher(ClusterId cluster_id, WatcherKind kind, Scheduler& scheduler, Network& network,
+                Callback on_leader);
+
+  // Watches nothing if there is only one manager.
+  void set_addresses(const std::vector<std::string>& addresses);
+
+ private:
+  class Watch final : private ConnectionHandler {
+   public:
+    Watch(LeaderWatcher& watcher, size_t index, std::string address);
+
+   private:
+    void open_connection();
+    void send_probe();
+    void handle_message(ByteView message) override;
+    void handle_close(const Status& reason) override;
+
+    LeaderWatcher& watcher_;
+    const size_t index_;
+    const std::string address_;
+    std::unique_ptr<Connection> connection_;
+    bool awaits_answer_ = false;
+    Timer timer_;
+  };
+
+  const ClusterId cluster_id_;
+  const WatcherKind kind_;
+  Scheduler& scheduler_;
+  Network& network_;
+  Callback on_leader_;
+  std::list<Watch> watches_;
+};
+
+}  // namespace minitx

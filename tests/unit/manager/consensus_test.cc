@@ -1,0 +1,245 @@
+// Managers that replicate their state, without any replica to recover it from.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "control/message_channel.h"
+#include "manager/file_state_store.h"
+#include "manager/manager.h"
+#include "simulated_env/disk.h"
+
+namespace minitx {
+namespace {
+
+struct ManagerMachine {
+  ManagerMachine(SimulatedWorld& world, const std::string& address)
+      : address(address), disk(world, "/" + address) {}
+
+  void kill() {
+    if (process && process->is_alive()) process->kill();
+    manager.reset();
+    store.reset();
+    mount.reset();
+    process.reset();
+  }
+  void lose_power() {
+    process->lose_power();
+    kill();
+    disk.lose_power(0);
+  }
+  bool is_leader() const { return manager && manager->is_leader(); }
+
+  const std::string address;
+  SimulatedDisk disk;
+  Status fatal_error;
+  std::unique_ptr<SimulatedProcess> process;
+  std::unique_ptr<Disk> mount;
+  std::unique_ptr<StateStore> store;
+  std::unique_ptr<Manager> manager;
+};
+
+// The size of node 0 stands for the state.
+class ConsensusTest : public testing::Test {
+ protected:
+  ConsensusTest() {
+    spdlog::set_level(spdlog::level::off);
+    options_.adoption_timeout = 0s;
+    for (const char* address : {"first:1", "second:1", "third:1"}) {
+      machines_.emplace_back(world_, address);
+      config_.managers.push_back({address});
+    }
+  }
+  ~ConsensusTest() override {
+    for (ManagerMachine& machine : machines_) machine.kill();
+  }
+
+  void start_manager(size_t index) { start_manager(index, config_); }
+  void start_manager(size_t index, const ClusterConfig& config) {
+    ManagerMachine& machine = machines_[index];
+    machine.process = std::make_unique<SimulatedProcess>(world_, machine.address);
+    SimulatedProcess& process = *machine.process;
+    machine.mount = machine.disk.mount(process);
+    machine.store = create_file_state_store(process, *machine.mount);
+    machine.manager = std::make_unique<Manager>(config, machine.address, 1, process, process,
+                                                *machine.store, options_);
+    ASSERT_TRUE(
+        machine.manager->start([&](const Status& error) { machine.fatal_error = error; }).ok());
+  }
+  // Manager 0 leads afterwards.
+  void start_all() {
+    for (const size_t index : {0, 1, 2}) start_manager(index);
+    world_.run_for(2 * options_.settle_time);
+    ASSERT_TRUE(machines_[0].is_leader());
+  }
+  void isolate_manager(size_t index) {
+    for (const ManagerMachine& other : machines_) {
+      if (&other == &machines_[index]) continue;
+      world_.get_network().partition_hosts(machines_[index].address, other.address);
+    }
+  }
+  bool wait_for_leader(std::initializer_list<size_t> indexes, Duration timeout = 10s) {
+    return world_.run_until(
+        [&] {
+          const auto* found = std::ranges::find_if(
+              indexes, [&](size_t index) { return machines_[index].is_leader(); });
+          if (found != indexes.end()) leader_index_ = *found;
+          return found != indexes.end();
+        },
+        timeout);
+  }
+  // Returns whether the manager confirms the change.
+  bool set_size(size_t index, uint64_t size_bytes) {
+    bool is_confirmed = false;
+    MessageChannel channel(
+        [&](ByteView message) {
+          is_confirmed = decode_message<ChangeReply>(message).has_value();
+          return false;
+        },
+        [] {});
+    channel.connect(tool_, machines_[index].address);
+    channel.send(
+        Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+    channel.send(EnlargeNode{0, size_bytes});
+    world_.run_until([&] { return !channel.is_open(); }, 1s);
+    return is_confirmed;
+  }
+  ClusterStatus get_status() { return machines_[leader_index_].manager->get_cluster_status(); }
+  uint64_t get_size() { return get_status().nodes[0].config.size_bytes; }
+
+  SimulatedWorld world_{1};
+  ClusterConfig config_{.cluster_id = 7, .nodes = {{1, {{"replica:1"}}}}};
+  ManagerOptions options_;
+  std::deque<ManagerMachine> machines_;
+  SimulatedProcess tool_{world_, "tool"};
+  size_t leader_index_ = 0;
+};
+
+TEST_F(ConsensusTest, KilledLeaderIsReplacedWithoutATimeout) {
+  start_all();
+  ASSERT_TRUE(set_size(0, 2));
+  machines_[0].kill();
+  ASSERT_TRUE(wait_for_leader({1, 2}, options_.peer_timeout / 2));
+  EXPECT_EQ(get_size(), 2);
+  EXPECT_EQ(get_status().lagging_managers, std::vector<std::string>{"first:1"});
+}
+
+TEST_F(ConsensusTest, FrozenLeaderIsReplacedAndConfirmsNothingAfterwards) {
+  start_all();
+  machines_[0].process->freeze();
+  isolate_manager(0);
+  ASSERT_TRUE(wait_for_leader({1, 2}, 2 * options_.peer_timeout));
+  ASSERT_TRUE(set_size(leader_index_, 2));
+  machines_[0].process->resume();
+  EXPECT_FALSE(set_size(0, 3));
+  world_.get_network().heal_partitions();
+  world_.run_for(5s);
+  ASSERT_TRUE(machines_[leader_index_].is_leader());
+  EXPECT_EQ(get_size(), 2);
+  EXPECT_TRUE(get_status().lagging_managers.empty());
+}
+
+TEST_F(ConsensusTest, FollowerThatIsCutOffFromTheLeaderDoesNotDeposeIt) {
+  start_all();
+  world_.get_network().partition_hosts(machines_[0].address, machines_[1].address);
+  const auto has_lost_leader = [&] { return !machines_[0].is_leader(); };
+  EXPECT_FALSE(world_.run_until(has_lost_leader, 5s));
+  world_.get_network().heal_partitions();
+  EXPECT_FALSE(world_.run_until(has_lost_leader, 5s));
+}
+
+TEST_F(ConsensusTest, ConfirmedChangeSurvivesAPowerLossOfAllAndTheLossOfOneDisk) {
+  start_all();
+  uint64_t size_bytes = 1;
+  for (const size_t lost_index : {0, 1, 2, 2, 1, 0}) {
+    ASSERT_TRUE(set_size(leader_index_, ++size_bytes));
+    for (ManagerMachine& machine : machines_) machine.lose_power();
+    machines_[lost_index].disk.restore_snapshot();
+    for (const size_t index : {0, 1, 2}) start_manager(index);
+    ASSERT_TRUE(wait_for_leader({0, 1, 2}, options_.settle_time / 2));
+    EXPECT_EQ(get_size(), size_bytes);
+    world_.run_for(1s);
+  }
+}
+
+TEST_F(ConsensusTest, StalledDiskOfTheLeaderDelaysNoChange) {
+  start_all();
+  machines_[0].disk.set_stalled(true);
+  EXPECT_TRUE(set_size(0, 2));
+  machines_[1].disk.set_stalled(true);
+  EXPECT_FALSE(set_size(0, 3));
+}
+
+TEST_F(ConsensusTest, RevertedManagerWaitsForTheOneThatHasTheChange) {
+  start_all();
+  const SimulatedDisk::Snapshot old_disk = machines_[1].disk.take_snapshot();
+  isolate_manager(2);
+  ASSERT_TRUE(set_size(0, 2));
+  for (const size_t index : {0, 1}) machines_[index].kill();
+  machines_[1].disk.restore_snapshot(old_disk);
+  world_.get_network().heal_partitions();
+  start_manager(1);
+  EXPECT_FALSE(wait_for_leader({1, 2}, options_.settle_time - 100ms));
+  start_manager(0);
+  ASSERT_TRUE(wait_for_leader({0, 1, 2}));
+  EXPECT_EQ(get_size(), 2);
+}
+
+TEST_F(ConsensusTest, RestartWhileAnotherManagerIsDownOnlyDelaysTheElection) {
+  start_all();
+  machines_[2].lose_power();
+  ASSERT_TRUE(set_size(0, 2));
+  machines_[0].kill();
+  start_manager(0);
+  ASSERT_TRUE(wait_for_leader({0, 1}));
+  EXPECT_EQ(get_size(), 2);
+}
+
+TEST_F(ConsensusTest, RevertedManagerGivesADeposedLeaderNoMajority) {
+  start_all();
+  const SimulatedDisk::Snapshot old_disk = machines_[1].disk.take_snapshot();
+  machines_[0].process->freeze();
+  isolate_manager(0);
+  ASSERT_TRUE(wait_for_leader({1, 2}));
+  // Manager 0 learns nothing of its successor, and does not notice its isolation.
+  machines_[1].kill();
+  machines_[1].disk.restore_snapshot(old_disk);
+  world_.get_network().unblock_link(machines_[0].address, machines_[1].address);
+  world_.get_network().unblock_link(machines_[1].address, machines_[0].address);
+  world_.get_network().partition_hosts(machines_[1].address, machines_[2].address);
+  start_manager(1);
+  machines_[0].process->resume();
+  EXPECT_FALSE(set_size(0, 2));
+}
+
+TEST_F(ConsensusTest, AddedManagersJoinTheRunningOneAndNeverLeadWithoutIt) {
+  ClusterConfig old_config = config_;
+  old_config.managers.resize(1);
+  start_manager(0, old_config);
+  ASSERT_TRUE(wait_for_leader({0}));
+  isolate_manager(0);
+  for (const size_t index : {1, 2}) start_manager(index);
+  EXPECT_FALSE(wait_for_leader({1, 2}));
+  ASSERT_TRUE(set_size(0, 2));
+
+  world_.get_network().heal_partitions();
+  world_.run_for(5s);
+  machines_[0].kill();
+  ASSERT_TRUE(wait_for_leader({1, 2}));
+  EXPECT_EQ(get_size(), 2);
+  isolate_manager(0);
+  start_manager(0, old_config);
+  EXPECT_FALSE(wait_for_leader({0}));
+}
+
+TEST_F(ConsensusTest, DirectoryOfAnotherClusterIsRefused) {
+  start_all();
+  machines_[1].kill();
+  ++config_.cluster_id;
+  start_manager(1);
+  world_.run_for(1s);
+  EXPECT_EQ(machines_[1].fatal_error.code(), StatusCode::kFailedPrecondition);
+}
+
+}  // namespace
+}  // namespace minitx
