@@ -62,6 +62,9 @@ struct Settings {
   std::optional<bool> tls_resumption;
   // False: processes connect directly even if a proxy runs on their host, and `up` starts none.
   bool use_proxy = true;
+  // True: a proxy relays between the clients and servers of its own host even if the clients are
+  // few.
+  bool always_relay_local_clients = false;
   // The default is the port below the lowest one of the cluster.
   std::optional<uint16_t> proxy_port;
   // Above these rates, a proxy coalesces its output to other hosts and to local servers.
@@ -88,6 +91,7 @@ void visit_settings(SettingsType& settings, Visitor visit) {
   visit("max_buffer_bytes", settings.max_buffer_bytes);
   visit("tls_resumption", settings.tls_resumption);
   visit("use_proxy", settings.use_proxy);
+  visit("always_relay_local_clients", settings.always_relay_local_clients);
   visit("proxy_port", settings.proxy_port);
   visit("proxy_packets_per_second", settings.proxy_packets_per_second);
   visit("proxy_wake_ups_per_second", settings.proxy_wake_ups_per_second);

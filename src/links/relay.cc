@@ -18,10 +18,9 @@ class Relay::RelayLink : public Link {
   using Link::end_streams;
 
  protected:
-  // `credential` is what the peer has proven. The result of `find_host_link`, if any, takes the
-  // stream unless a local server has its address.
-  void route_stream(StreamId stream_id, StreamRequest request, Credential credential,
-                    absl::FunctionRef<Link*()> find_host_link);
+  // `credential` is what the peer has proven. `target` is null if there is no route.
+  void route_stream(StreamId stream_id, StreamRequest request, Credential credential, Link* target,
+                    bool is_last_hop);
 
   void handle_failure(const Status& /*reason*/) override { relay_.links_.erase(link_id_); }
 
@@ -34,8 +33,12 @@ class Relay::RelayLink : public Link {
 class Relay::ProcessLink final : public RelayLink {
  public:
   // A paused process keeps its streams, as it would keep its sockets.
-  ProcessLink(Relay& relay, std::unique_ptr<Connection> connection, Task on_close)
-      : RelayLink(relay, Side::kAccepting, std::nullopt), on_close_(std::move(on_close)) {
+  ProcessLink(Relay& relay, std::unique_ptr<Connection> connection, TrafficClass traffic_class,
+              Task on_close)
+      : RelayLink(relay, Side::kAccepting, std::nullopt),
+        is_client_(traffic_class == TrafficClass::kClient),
+        on_close_(std::move(on_close)) {
+    relay.client_count_ += is_client_;
     set_connection(std::move(connection), relay.options_.cluster_id);
   }
 
@@ -48,8 +51,14 @@ class Relay::ProcessLink final : public RelayLink {
   }
 
   bool handle_open(StreamId stream_id, const StreamRequest& request) override {
-    route_stream(stream_id, request, credential_,
-                 [&] { return relay_.connect_to_host(request.address); });
+    Link* target = relay_.find_server(request.address);
+    const bool is_last_hop = target != nullptr;
+    if (!is_last_hop) {
+      target = relay_.connect_to_host(request.address);
+    } else if (relay_.client_count_ < relay_.options_.min_local_client_count) {
+      target = nullptr;
+    }
+    route_stream(stream_id, request, credential_, target, is_last_hop);
     return true;
   }
 
@@ -69,10 +78,12 @@ class Relay::ProcessLink final : public RelayLink {
       const auto entry = relay_.servers_.find(address);
       if (entry != relay_.servers_.end() && entry->second == this) relay_.servers_.erase(entry);
     }
+    relay_.client_count_ -= is_client_;
     if (on_close_) on_close_();
     RelayLink::handle_failure(reason);
   }
 
+  const bool is_client_;
   Credential credential_ = Credential::kClient;
   std::vector<std::string> addresses_;  // At which the process listens.
   Task on_close_;
@@ -121,24 +132,20 @@ class Relay::IncomingHostLink final : public RelayLink {
  private:
   bool handle_open(StreamId stream_id, const StreamRequest& request) override {
     route_stream(stream_id, request, get_connection().get_peer_credential(),
-                 []() -> Link* { return nullptr; });
+                 relay_.find_server(request.address), true);
     return true;
   }
 };
 
 void Relay::RelayLink::route_stream(StreamId stream_id, StreamRequest request,
-                                    Credential credential,
-                                    absl::FunctionRef<Link*()> find_host_link) {
+                                    Credential credential, Link* target, bool is_last_hop) {
   request.credential = std::min(request.credential, credential);
   if (request.credential != Credential::kCluster) request.traffic_class = TrafficClass::kClient;
-  const auto server = relay_.servers_.find(std::string(request.address));
-  const bool is_local = server != relay_.servers_.end();
-  Link* target = is_local ? server->second : find_host_link();
   if (target == nullptr ||
       std::max(get_stream_count(), target->get_stream_count()) >= kMaxStreamsPerLink) {
     return refuse_stream(stream_id, {kNoRouteCode, "no route"});
   }
-  if (is_local && request.is_probe) return refuse_stream(stream_id, {});
+  if (is_last_hop && request.is_probe) return refuse_stream(stream_id, {});
   const auto [incoming_end, outgoing_end] = relay_.streams_.create_stream();
   accept_stream(incoming_end, stream_id, request.traffic_class);
   target->open_stream(outgoing_end, request);
@@ -166,8 +173,14 @@ LinkType& Relay::create_link(Arguments&&... arguments) {
   return reference;
 }
 
-void Relay::add_process(std::unique_ptr<Connection> connection, Task on_close) {
-  create_link<ProcessLink>(std::move(connection), std::move(on_close));
+void Relay::add_process(std::unique_ptr<Connection> connection, TrafficClass traffic_class,
+                        Task on_close) {
+  create_link<ProcessLink>(std::move(connection), traffic_class, std::move(on_close));
+}
+
+Link* Relay::find_server(std::string_view address) const {
+  const auto entry = servers_.find(std::string(address));
+  return entry == servers_.end() ? nullptr : entry->second;
 }
 
 void Relay::add_server(ProcessLink& link, const std::string& address) {

@@ -22,6 +22,9 @@ struct RelayOptions {
   uint16_t port = 0;  // Of the proxy on every server host.
   // Bounds the bytes that wait for congested links. Above it, a stream with a long backlog closes.
   size_t max_backlog_bytes = 16 * kMaxMessageBytes;
+  // With fewer clients than this, they get no route to the servers of their own host. The relay
+  // would add two wake-ups to each exchange, and find few messages to coalesce.
+  size_t min_local_client_count = 0;
   LinkTimeouts timeouts;  // Of the links between hosts.
 };
 
@@ -40,7 +43,8 @@ class Relay {
   ~Relay();
 
   // `on_close` runs when the relay has closed the connection.
-  void add_process(std::unique_ptr<Connection> connection, Task on_close = nullptr);
+  void add_process(std::unique_ptr<Connection> connection, TrafficClass traffic_class,
+                   Task on_close = nullptr);
 
   size_t get_link_count() const { return links_.size(); }
   size_t get_backlog_bytes() const { return streams_.get_backlog_bytes(); }
@@ -64,6 +68,8 @@ class Relay {
   template <typename LinkType, typename... Arguments>
   LinkType& create_link(Arguments&&... arguments);
   void add_server(ProcessLink& link, const std::string& address);
+  // Returns nullptr unless a local process listens at `address`.
+  Link* find_server(std::string_view address) const;
   // Starts to connect if there is no link. Returns nullptr if a stream must not wait for it.
   Link* connect_to_host(std::string_view address);
 
@@ -74,6 +80,7 @@ class Relay {
   RelayedStreams streams_;
   absl::btree_map<uint64_t, std::unique_ptr<RelayLink>> links_;  // By time of creation.
   uint64_t last_link_id_ = 0;
+  size_t client_count_ = 0;
   absl::flat_hash_map<std::string, ProcessLink*> servers_;  // By address.
   absl::flat_hash_map<std::string, Host> hosts_;
 };

@@ -1,5 +1,6 @@
 #include "links/routed_network.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
@@ -198,7 +199,16 @@ RoutedNetwork::~RoutedNetwork() = default;
 
 std::unique_ptr<Connection> RoutedNetwork::connect(const std::string& address,
                                                    ConnectionHandler& handler) {
+  if (is_neighbor(address)) return direct_network_->connect(address, handler);
   return std::make_unique<RoutedConnection>(*this, address, handler);
+}
+
+bool RoutedNetwork::is_neighbor(const std::string& address) const {
+  if (options_.traffic_class != TrafficClass::kServer) return false;
+  const std::string host = find_host(address);
+  return is_loopback_host(host) || std::ranges::any_of(listeners_, [&](const auto& listener) {
+           return find_host(listener.first) == host;
+         });
 }
 
 StatusOr<std::unique_ptr<Listener>> RoutedNetwork::listen(const std::string& address,
@@ -247,7 +257,7 @@ void RoutedNetwork::detach_from_proxy(const Status& reason) {
 RoutedNetwork::ProxyLink& RoutedNetwork::select_link(const std::string& host) {
   size_t hash = 0;
   for (const char character : host) hash = hash * 31 + static_cast<uint8_t>(character);
-  return *links_[is_loopback_host(host) ? 0 : hash % links_.size()];
+  return *links_[hash % links_.size()];
 }
 
 void RoutedNetwork::open_stream(LinkStream& stream, const std::string& address, bool is_probe) {

@@ -53,6 +53,9 @@ class RoutedNetwork final : public Network {
   class RoutedConnection;
   class RoutedListener;
 
+  // Returns whether this is a server and `address` is on its host. Such a connection is always
+  // direct: it needs no packet, and the input of its sender is already coalesced.
+  bool is_neighbor(const std::string& address) const;
   void attach_to_proxy();
   void detach_from_proxy(const Status& reason);
   // Precondition: !links_.empty().

@@ -16,6 +16,9 @@ namespace {
 
 constexpr size_t kCoresPerThread = 4;
 constexpr size_t kMaxDefaultThreadCount = 8;
+// Below this, direct connections within a host are faster; see journal/host-links.md.
+constexpr size_t kMinRelayedLocalClientCount = 100;
+static_assert(kMinRelayedLocalClientCount <= kMinClientsPerThread);
 // Every process of the host waits for the proxy, so it should not queue for a CPU behind them.
 constexpr int kNiceValue = -10;
 
@@ -40,10 +43,13 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::start(EventLoop& loop, const ClusterConf
   const std::string cluster_path = find_credential_path(config, Credential::kCluster);
   const bool serves_servers = cluster_path.empty() || access(cluster_path.c_str(), R_OK) == 0;
   while (proxy->threads_.size() < thread_count) {
+    // The other threads get clients only once the first has many.
+    const bool may_have_few_clients =
+        proxy->threads_.empty() && !config.settings.always_relay_local_clients;
     MINITX_ASSIGN_OR_RETURN(
         proxy->threads_.emplace_back(),
         RelayThread::start(config, serves_servers ? Credential::kCluster : Credential::kClient,
-                           proxy->pacers_));
+                           may_have_few_clients ? kMinRelayedLocalClientCount : 0, proxy->pacers_));
   }
   // In descending order, because a server takes the first missing name for the end of the list. The
   // name for clients comes last, so that it shows that the proxy is ready.

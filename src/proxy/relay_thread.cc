@@ -40,6 +40,7 @@ ProxyPacers::ProxyPacers(const Settings& settings)
 
 StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(const ClusterConfig& config,
                                                           Credential credential,
+                                                          size_t min_local_client_count,
                                                           ProxyPacers& pacers) {
   std::unique_ptr<RelayThread> thread(new RelayThread(pacers));
   MINITX_ASSIGN_OR_RETURN(thread->loop_, EventLoop::create());
@@ -53,7 +54,8 @@ StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(const ClusterConfig& c
       RelayOptions{.cluster_id = config.cluster_id,
                    .port = get_proxy_port(config),
                    .max_backlog_bytes =
-                       config.settings.max_buffer_bytes.value_or(options.limits.max_buffer_bytes)});
+                       config.settings.max_buffer_bytes.value_or(options.limits.max_buffer_bytes),
+                   .min_local_client_count = min_local_client_count});
   MINITX_ASSIGN_OR_RETURN(
       thread->thread_,
       start_background_thread("minitx-relay", [pointer = thread.get()] { pointer->run_loop(); }));
@@ -70,11 +72,12 @@ void RelayThread::add_process(FileDescriptor socket, TrafficClass traffic_class)
   const bool is_client = traffic_class == TrafficClass::kClient;
   client_count_ += is_client;
   // The task is pending once per open descriptor.
-  loop_->post_task([this, socket = std::move(socket), is_client]() mutable {
+  loop_->post_task([this, socket = std::move(socket), traffic_class, is_client]() mutable {
     auto connection = std::make_unique<RingConnection>(network_->get_socket_set(),
                                                        std::move(socket), true, &poller_);
     if (!is_client) connection->set_pacer(&pacers_.server_rings);
-    relay_->add_process(std::move(connection), [this, is_client] { client_count_ -= is_client; });
+    relay_->add_process(std::move(connection), traffic_class,
+                        [this, is_client] { client_count_ -= is_client; });
   });
 }
 

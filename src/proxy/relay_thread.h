@@ -29,7 +29,9 @@ class RelayThread {
  public:
   // `pacers` must outlive the thread. `credential` is that of the proxy.
   static StatusOr<std::unique_ptr<RelayThread>> start(const ClusterConfig& config,
-                                                      Credential credential, ProxyPacers& pacers);
+                                                      Credential credential,
+                                                      size_t min_local_client_count,
+                                                      ProxyPacers& pacers);
   // Stops the thread, and closes its links.
   ~RelayThread();
 

@@ -142,8 +142,8 @@ class LinuxFile final : public File {
 
   void finish_ring_write(uint64_t offset, ByteView data, int result, DiskCallback callback) {
     if (result == std::ssize(data)) return callback({});
-    // A short or interrupted write has not failed, so repeating it hides no error.
-    if (result >= 0 || result == -EINTR) {
+    // A short, interrupted or postponed write has not failed, so repeating it hides no error.
+    if (result >= 0 || result == -EINTR || result == -EAGAIN) {
       return start_write(offset, data, RWF_DSYNC, std::move(callback));
     }
     errno = -result;

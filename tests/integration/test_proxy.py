@@ -31,10 +31,8 @@ def count_tcp_sockets(pid="self"):
     return socket_count
 
 
-def is_every_server_routed(cluster):
-    """A server then has no TCP socket but its listener."""
-    pids = list_pids(cluster.get_status())
-    return all(pid and count_tcp_sockets(pid) == 1 and count_rings(pid) > 0 for pid in pids)
+def is_every_server_attached(cluster):
+    return all(pid and count_rings(pid) > 0 for pid in list_pids(cluster.get_status()))
 
 
 def count_rings(pid):
@@ -46,11 +44,13 @@ def run_proxy(cluster):
     """Replaces the proxy that `minitx up` has started."""
     if pid := cluster.find_proxy_pid():
         kill_process(pid)
+    if "always_relay" not in cluster.cluster_file.read_text():
+        cluster.add_settings("always_relay_local_clients = true")
     command = [MINITX, "proxy", "--cluster", cluster.directory, "--threads", 2]
     with run_in_background(*command) as proxy:
         name = cluster.get_proxy_socket_name()
         wait_until(lambda: has_unix_listener(proxy.pid, name), "the proxy's socket")
-        wait_until(lambda: is_every_server_routed(cluster), "the servers' move to the proxy")
+        wait_until(lambda: is_every_server_attached(cluster), "the servers' move to the proxy")
         yield proxy
 
 
@@ -81,7 +81,7 @@ def test_clients_continue_directly_when_the_proxy_fails(tls_cluster, signal_numb
 
 def test_up_starts_the_proxy_and_down_stops_it_with_the_last_server(tls_cluster):
     pid = tls_cluster.find_proxy_pid()
-    wait_until(lambda: is_every_server_routed(tls_cluster), "only streams between the servers")
+    wait_until(lambda: is_every_server_attached(tls_cluster), "the servers' rings")
     tls_cluster.stop("--node", 0)
     tls_cluster.start()
     assert tls_cluster.find_proxy_pid() == pid is not None

@@ -45,7 +45,7 @@ struct SimulatedProxy {
   SimulatedProxy(SimulatedWorld& world, const std::string& host, RelayOptions options)
       : process(world, host), relay(process, process, check_token, options) {
     listener = *process.listen(host + ":0", [this](std::unique_ptr<Connection> connection) {
-      relay.add_process(std::move(connection));
+      relay.add_process(std::move(connection), TrafficClass::kClient);
     });
   }
   ~SimulatedProxy() { process.kill(); }

@@ -101,6 +101,29 @@ TEST_F(HostTest, ASilentServerOrAPausedClientKeepsItsStream) {
   EXPECT_FALSE(endpoint.is_closed());
 }
 
+TEST_F(HostTest, ClientsReachTheServersOfTheirHostDirectlyUntilTheyAreMany) {
+  // The fixture counts the server as a client.
+  relay_options_.min_local_client_count = 3;
+  start_hosts();
+  RoutedProcess& first_client = start_client("server");
+  Endpoint& direct = first_client.connect();
+  for (int count = 0; count < 20; ++count, run_for(1s)) ASSERT_TRUE(is_echoed(direct));
+  EXPECT_EQ(first_client.network.get_direct_connection_count(), 1);
+
+  RoutedProcess& second_client = start_client("server");
+  EXPECT_TRUE(is_echoed(second_client.connect()));
+  EXPECT_EQ(second_client.network.get_direct_connection_count(), 0);
+  EXPECT_TRUE(wait_until([&] { return direct.is_closed(); }));
+}
+
+TEST_F(HostTest, TheServersOfOneHostDoNotDependOnItsProxy) {
+  start_hosts();
+  Endpoint& endpoint = start_server("server:2").connect();
+  ASSERT_TRUE(is_echoed(endpoint));
+  proxies_.erase("server");
+  EXPECT_TRUE(is_echoed(endpoint));
+}
+
 TEST_F(HostTest, AProcessWithAnUnknownTokenConnectsDirectly) {
   start_hosts();
   RoutedProcess& client = start_process("client", {.token = "wrong"});

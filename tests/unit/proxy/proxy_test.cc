@@ -15,6 +15,7 @@ class ProxyTest : public EchoTest {
  protected:
   ProxyTest() {
     config_.cluster_id = loop_->generate_random();
+    config_.settings.always_relay_local_clients = true;
     config_.credentials_directory = directory_ + "/credentials";
     EXPECT_TRUE(generate_credentials(config_.credentials_directory).ok());
   }
@@ -31,8 +32,9 @@ class ProxyTest : public EchoTest {
         *loop_, config_, credential, {.timeouts = {.ping_interval = 1h}, .search_interval = 10ms}));
   }
 
-  RoutedNetwork& create_client(Credential credential = Credential::kClient) {
-    return static_cast<RoutedNetwork&>(*client_networks_.emplace_back(create_network(credential)));
+  RoutedNetwork& create_client() {
+    return static_cast<RoutedNetwork&>(
+        *client_networks_.emplace_back(create_network(Credential::kClient)));
   }
 
   // Replaces direct connections, as a client does, until one is a stream.
@@ -63,13 +65,11 @@ TEST_F(ProxyTest, ClientsOfEveryThreadReachTheServer) {
   EXPECT_THAT(proxy_->get_client_counts(), ElementsAre(kMinClientsPerThread, 1));
 }
 
-TEST_F(ProxyTest, AStreamHasTheCredentialOfItsProcess) {
+TEST_F(ProxyTest, AClientsStreamHasOnlyTheClientCredential) {
   start_proxy();
   start_routed_server();
-  for (const Credential credential : {Credential::kClient, Credential::kCluster}) {
-    open_stream(create_client(credential));
-    EXPECT_EQ(accepted_.back().connection->get_peer_credential(), credential);
-  }
+  open_stream(create_client());
+  EXPECT_EQ(accepted_.back().connection->get_peer_credential(), Credential::kClient);
 }
 
 TEST_F(ProxyTest, PacedOutputArrivesWholeAndInOrder) {
