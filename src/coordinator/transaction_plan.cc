@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/errors.h"
+#include "base/zero_runs.h"
 #include "protocol/item_validation.h"
 
 namespace minitx {
@@ -153,9 +154,11 @@ bool TransactionPlan::fill_success(std::span<Bytes> read_data, std::span<const V
   for (size_t share_index = 0; share_index < shares_.size(); ++share_index) {
     const Share& share = shares_[share_index];
     Bytes& data = read_data[share_index];
-    if (data.size() != share.read_bytes ||
-        votes[share_index].allocations.size() != share.allocated_bit_count) {
-      return false;
+    if (votes[share_index].allocations.size() != share.allocated_bit_count) return false;
+    if (data.size() != share.read_bytes) {
+      Bytes unpacked;
+      if (!unpack_zero_runs(data, share.read_bytes, unpacked)) return false;
+      data.swap(unpacked);
     }
     size_t data_position = 0;
     for (uint32_t position = share.begin; data_position < share.read_bytes; ++position) {
@@ -179,22 +182,35 @@ bool TransactionPlan::fill_success(std::span<Bytes> read_data, std::span<const V
 
 bool TransactionPlan::fill_failure(const Share& share, const Reply& reply,
                                    TransactionResult& result) const {
-  ByteView data = reply.data;
+  const auto get_item = [&](uint32_t position) -> const Minitransaction::Item& {
+    return transaction_.get_items()[sorted_indexes_[share.begin + position]];
+  };
+  uint64_t compare_bytes = 0;
   for (const uint32_t position : reply.failed_positions) {
     if (position >= share.end - share.begin) return false;
-    const uint32_t item_index = sorted_indexes_[share.begin + position];
-    const Minitransaction::Item& item = transaction_.get_items()[item_index];
-    if (item.kind == ItemKind::kAllocate) {
-      result.failed_allocations.push_back(kind_indexes_[item_index]);
-    } else if (item.kind == ItemKind::kCompare && item.length <= data.size()) {
-      result.failed_compares.push_back(
-          {kind_indexes_[item_index], Bytes(data.substr(0, item.length))});
-      data.remove_prefix(item.length);
-    } else {
+    if (get_item(position).kind == ItemKind::kCompare) {
+      compare_bytes += get_item(position).length;
+    } else if (get_item(position).kind != ItemKind::kAllocate) {
       return false;
     }
   }
-  return data.empty();
+  Bytes unpacked;
+  ByteView data = reply.data;
+  if (data.size() != compare_bytes) {
+    if (!unpack_zero_runs(data, compare_bytes, unpacked)) return false;
+    data = unpacked;
+  }
+  for (const uint32_t position : reply.failed_positions) {
+    const uint32_t kind_index = kind_indexes_[sorted_indexes_[share.begin + position]];
+    const Minitransaction::Item& item = get_item(position);
+    if (item.kind == ItemKind::kAllocate) {
+      result.failed_allocations.push_back(kind_index);
+    } else {
+      result.failed_compares.push_back({kind_index, Bytes(data.substr(0, item.length))});
+      data.remove_prefix(item.length);
+    }
+  }
+  return true;
 }
 
 }  // namespace minitx
