@@ -9,6 +9,7 @@
 #include "base/object_pool.h"
 #include "node/serving/inbound_connections.h"
 #include "node/serving/primary_context.h"
+#include "node/serving/reply_packer.h"
 #include "node/serving/request.h"
 
 namespace minitx {
@@ -85,6 +86,7 @@ class ReplyQueue {
   Queue awaiting_confirmation_;
   size_t held_bytes_ = 0;
   ObjectPool<Reply> pool_;
+  ReplyPacker packer_;
   absl::btree_set<std::pair<Lsn, Token>> watches_;
 };
 
