@@ -30,7 +30,7 @@ ClientSession::ClientSession(std::shared_ptr<SharedClient> client, SessionOption
 void ClientSession::close() {
   if (client_->is_inherited()) return;
   // Declared before the lock, so destroyed after it.
-  std::vector<Task> queued_callbacks;
+  std::vector<LoopDriver::QueuedCallback> queued_callbacks;
   decltype(pending_requests_) pending_requests;
   LoopDriver::Lock lock = client_->get_driver().lock();
   if (session_id_) {
@@ -44,7 +44,7 @@ void ClientSession::close() {
 
 void ClientSession::detach() {
   client_->get_coordinator().close_session(*std::exchange(session_id_, std::nullopt));
-  for (auto& [request_number, pending] : pending_requests_) {
+  for (const PendingRequest& pending : pending_requests_) {
     if (pending.future == nullptr) continue;
     pending.future->result.status = {StatusCode::kOutcomeUnknown,
                                      "the session was closed while the request was in flight"};
@@ -61,10 +61,15 @@ StatusOr<LoopDriver::Lock> ClientSession::lock_if_open() {
 }
 
 TransactionId ClientSession::submit_request(const Request& request, PendingRequest&& pending) {
-  const uint64_t number = next_request_number_++;
-  pending_requests_.emplace(number, std::move(pending));
-  auto complete = [this, number](TransactionResult result) {
-    complete_request(number, std::move(result));
+  if (free_request_indexes_.empty()) {
+    free_request_indexes_.push_back(pending_requests_.size());
+    pending_requests_.emplace_back();
+  }
+  const size_t index = free_request_indexes_.back();
+  free_request_indexes_.pop_back();
+  pending_requests_[index] = std::move(pending);
+  auto complete = [this, index](TransactionResult&& result) {
+    complete_request(index, std::move(result));
   };
   Coordinator& coordinator = client_->get_coordinator();
   const Duration timeout = clamp_timeout(request.timeout);
@@ -81,16 +86,14 @@ TransactionId ClientSession::submit_request(const Request& request, PendingReque
   return 0;
 }
 
-void ClientSession::complete_request(uint64_t request_number, TransactionResult result) {
-  PendingRequest pending = std::move(pending_requests_.extract(request_number).mapped());
+void ClientSession::complete_request(size_t request_index, TransactionResult&& result) {
+  PendingRequest pending = std::exchange(pending_requests_[request_index], {});
+  free_request_indexes_.push_back(request_index);
   if (pending.future != nullptr) {
     pending.future->result = std::move(result);
     client_->get_driver().set_flag(pending.future->is_done);
   } else if (pending.callback) {
-    client_->get_driver().queue_callback(
-        this, [callback = std::move(pending.callback), result = std::move(result)]() mutable {
-          callback(std::move(result));
-        });
+    client_->get_driver().queue_result(this, std::move(pending.callback), std::move(result));
   }
 }
 

@@ -1,10 +1,9 @@
 // The implementation of minitx::Session.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <variant>
+#include <vector>
 
 #include "client/shared_client.h"
 
@@ -74,15 +73,16 @@ class ClientSession final : public Session {
 
   StatusOr<LoopDriver::Lock> lock_if_open();
   TransactionId submit_request(const Request& request, PendingRequest&& pending);
-  void complete_request(uint64_t request_number, TransactionResult result);
+  void complete_request(size_t request_index, TransactionResult&& result);
   TransactionId start_or_log(const Request& request, ResultCallback callback);
 
   const std::shared_ptr<SharedClient> client_;
   // Shared with queued callbacks, one of which may destroy the session.
   const std::shared_ptr<const SessionOptions> options_;
   std::optional<SessionId> session_id_;  // Empty once closed.
-  absl::flat_hash_map<uint64_t, PendingRequest> pending_requests_;
-  uint64_t next_request_number_ = 0;
+  // The elements at `free_request_indexes_` are empty.
+  std::vector<PendingRequest> pending_requests_;
+  std::vector<size_t> free_request_indexes_;
 };
 
 }  // namespace minitx

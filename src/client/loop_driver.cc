@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <iterator>
 
 #include "base/errors.h"
 #include "runtime/background_thread.h"
@@ -40,7 +41,6 @@ void LoopDriver::flush() {
 void LoopDriver::wait_for_flag(Lock& lock, const bool& flag, Duration timeout) {
   const TimePoint deadline =
       timeout == Duration::max() ? TimePoint::max() : loop_->read_clock() + timeout;
-  Waiter waiter{.flag = &flag};
   do {
     if (leader_thread_id_ == std::thread::id()) {
       run_loop_until(flag, deadline);
@@ -48,6 +48,7 @@ void LoopDriver::wait_for_flag(Lock& lock, const bool& flag, Duration timeout) {
     }
     loop_->flush();
     if (flag) break;
+    Waiter waiter{.flag = &flag};
     followers_.push_back(&waiter);
     waiter.condition.wait_for(lock, std::min<Duration>(deadline - loop_->read_clock(), 1h));
     std::erase(followers_, &waiter);
@@ -104,6 +105,12 @@ void LoopDriver::queue_callback(const void* owner, Task callback) {
   schedule_callbacks();
 }
 
+void LoopDriver::queue_result(const void* owner, ResultCallback&& callback,
+                              TransactionResult&& result) {
+  callbacks_.push_back({owner, nullptr, std::move(callback), std::move(result)});
+  schedule_callbacks();
+}
+
 void LoopDriver::schedule_callbacks() {
   if (has_background_thread()) return wake_background_thread();
   if (callback_timer_.is_pending()) return;
@@ -119,35 +126,49 @@ void LoopDriver::schedule_callbacks() {
 
 void LoopDriver::run_callbacks() {
   callback_thread_id_ = std::this_thread::get_id();
-  for (size_t count = callbacks_.size(); count > 0 && !callbacks_.empty(); --count) {
-    QueuedCallback callback = std::move(callbacks_.front());
-    callbacks_.pop_front();
+  running_callbacks_.swap(callbacks_);
+  while (next_running_index_ < running_callbacks_.size()) {
+    // cancel_callbacks changes only the later elements.
+    QueuedCallback& callback = running_callbacks_[next_running_index_++];
     running_owner_ = callback.owner;
     const bool is_dropped = is_stopped_;
     mutex_.unlock();
     [&]() noexcept {
-      if (!is_dropped) callback.task();
-      callback.task = nullptr;
+      if (callback.task) {
+        Task task = std::move(callback.task);
+        if (!is_dropped) task();
+      } else {
+        const ResultCallback function = std::exchange(callback.callback, nullptr);
+        if (!is_dropped) function(std::move(callback.result));
+      }
     }();
     mutex_.lock();
     running_owner_ = nullptr;
     callback_finished_.notify_all();
   }
+  running_callbacks_.clear();
+  next_running_index_ = 0;
   callback_thread_id_ = {};
   set_flag(has_run_callback_);
 }
 
-std::vector<Task> LoopDriver::cancel_callbacks(Lock& lock, const void* owner) {
+std::vector<LoopDriver::QueuedCallback> LoopDriver::cancel_callbacks(Lock& lock,
+                                                                     const void* owner) {
   const auto matches = [&](const void* other) { return owner == kEveryOwner || other == owner; };
-  std::vector<Task> tasks;
-  for (QueuedCallback& callback : callbacks_) {
-    if (matches(callback.owner)) tasks.push_back(std::move(callback.task));
-  }
-  std::erase_if(callbacks_, [&](const auto& callback) { return matches(callback.owner); });
+  std::vector<QueuedCallback> cancelled;
+  const auto remove_matches = [&](std::vector<QueuedCallback>& queue, size_t first_index) {
+    const auto first_match = std::stable_partition(
+        queue.begin() + first_index, queue.end(),
+        [&](const QueuedCallback& callback) { return !matches(callback.owner); });
+    std::move(first_match, queue.end(), std::back_inserter(cancelled));
+    queue.erase(first_match, queue.end());
+  };
+  remove_matches(running_callbacks_, next_running_index_);
+  remove_matches(callbacks_, 0);
   callback_finished_.wait(lock, [&] {
     return running_owner_ == nullptr || !matches(running_owner_) || is_in_callback();
   });
-  return tasks;
+  return cancelled;
 }
 
 void LoopDriver::stop(Lock lock) {

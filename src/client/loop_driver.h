@@ -9,13 +9,13 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <memory>
 #include <mutex>
 #include <thread>
 #include <vector>
 
 #include "client/fork_guard.h"
+#include "minitx/session_options.h"
 #include "runtime/event_loop.h"
 
 namespace minitx {
@@ -24,6 +24,15 @@ namespace minitx {
 class LoopDriver {
  public:
   using Lock = std::unique_lock<std::mutex>;
+
+  // Has a task, or a callback with its argument, which would not fit in a task without an
+  // allocation.
+  struct QueuedCallback {
+    const void* owner = nullptr;
+    Task task;
+    ResultCallback callback;
+    TransactionResult result;
+  };
 
   static constexpr const void* kEveryOwner = nullptr;
 
@@ -49,9 +58,10 @@ class LoopDriver {
   void poll(Lock& lock, Duration timeout);
 
   void queue_callback(const void* owner, Task callback);
+  void queue_result(const void* owner, ResultCallback&& callback, TransactionResult&& result);
   // Removes the queued callbacks of `owner` and waits for one that runs on another thread. The
   // caller destroys the result after it unlocks, because the destructors are the application's.
-  [[nodiscard]] std::vector<Task> cancel_callbacks(Lock& lock, const void* owner);
+  [[nodiscard]] std::vector<QueuedCallback> cancel_callbacks(Lock& lock, const void* owner);
 
   // Unlocks, and ends the background thread.
   void stop(Lock lock);
@@ -60,10 +70,6 @@ class LoopDriver {
   struct Waiter {
     const bool* flag;
     std::condition_variable condition;
-  };
-  struct QueuedCallback {
-    const void* owner;
-    Task task;
   };
 
   explicit LoopDriver(std::unique_ptr<EventLoop> loop);
@@ -87,7 +93,10 @@ class LoopDriver {
   const bool* leader_flag_ = nullptr;
   std::vector<Waiter*> followers_;
 
-  std::deque<QueuedCallback> callbacks_;
+  std::vector<QueuedCallback> callbacks_;
+  // The batch that run_callbacks has taken from callbacks_. Those before the index have started.
+  std::vector<QueuedCallback> running_callbacks_;
+  size_t next_running_index_ = 0;
   Timer callback_timer_;
   std::thread::id callback_thread_id_;
   const void* running_owner_ = nullptr;

@@ -51,7 +51,7 @@ Status SharedClient::start_coordinator(const ClusterConfig& config, Duration tim
 
 void SharedClient::close() {
   if (is_inherited()) return;
-  std::vector<Task> dropped_callbacks;
+  std::vector<LoopDriver::QueuedCallback> dropped_callbacks;
   LoopDriver::Lock lock = driver_->lock();
   if (coordinator_ != nullptr) {
     for (ClientSession* session : std::exchange(sessions_, {})) session->detach();

@@ -19,6 +19,11 @@ Bytes* Cache::find(uint64_t key) {
 }
 
 Bytes& Cache::insert(uint64_t key, Bytes&& moved_value) {
+  if (const auto entry = young_.find(key);
+      entry != young_.end() && entry->second.size() == moved_value.size()) {
+    entry->second.swap(moved_value);
+    return entry->second;
+  }
   // It may be the old value of `key`.
   Bytes value = std::move(moved_value);
   erase(key);

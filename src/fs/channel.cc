@@ -12,8 +12,7 @@ constexpr size_t kMaxBackgroundTaskCount = 64;
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
 
-void record_exchange(const Minitransaction& items, uint32_t attempt_count, Trace& trace) {
-  trace.exchange_count += attempt_count;
+void record_participants(const Minitransaction& items, Trace& trace) {
   trace.node_ids.clear();
   for (const Minitransaction::Item& item : items.get_items()) {
     if (std::count(trace.node_ids.begin(), trace.node_ids.end(), item.node_id) == 0) {
@@ -23,6 +22,25 @@ void record_exchange(const Minitransaction& items, uint32_t attempt_count, Trace
 }
 
 }  // namespace
+
+bool Channel::Exchange::send_items(std::coroutine_handle<> awaiting, Trace* trace) {
+  const ExecuteOptions options = {ack_, deadline_ - std::chrono::steady_clock::now()};
+  if (options.timeout <= Duration::zero()) {
+    result_.status = {StatusCode::kTimeout, {}};
+    return false;
+  }
+  awaiting_ = awaiting;
+  trace_ = trace;
+  if (trace != nullptr) record_participants(items_, *trace);
+  channel_.session_->execute_async(
+      items_, options, [this, is_closed = channel_.is_closed_.get()](TransactionResult&& result) {
+        if (*is_closed) return;
+        if (trace_ != nullptr) trace_->exchange_count += result.attempt_count;
+        result_ = std::move(result);
+        awaiting_.resume();
+      });
+  return true;
+}
 
 template <typename Value, typename Start>
 auto Channel::await_callback(Start start) {
@@ -61,19 +79,21 @@ void Channel::close() {
 
 Task<TransactionResult> Channel::execute(const Minitransaction& items, Deadline deadline,
                                          std::optional<Acknowledgment> ack) {
-  Trace* trace = co_await TraceAwaiter();
+  Exchange exchange = send(items, deadline, ack);
+  TransactionResult result = co_await exchange;
+  if (!result.status.ok()) result = co_await recover_result(result, items, deadline, ack);
+  co_return result;
+}
+
+Task<TransactionResult> Channel::recover_result(TransactionResult result,
+                                                const Minitransaction& items, Deadline deadline,
+                                                std::optional<Acknowledgment> ack) {
   std::string reason = "compare items kept failing";
   for (Duration delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
-    const ExecuteOptions options = {ack.value_or(options_.ack),
-                                    deadline - std::chrono::steady_clock::now()};
-    if (options.timeout <= Duration::zero()) {
+    if (result.status.code() == StatusCode::kTimeout) {
       co_return make_errno(ETIMEDOUT, "operation timed out: timeout_ms={}: {}",
                            options_.timeout / std::chrono::milliseconds(1), reason);
     }
-    auto execution = await_callback<TransactionResult>(
-        [&](auto callback) { session_->execute_async(items, options, callback); });
-    TransactionResult result = co_await execution;
-    if (trace != nullptr) record_exchange(items, result.attempt_count, *trace);
     if (result.status.code() == StatusCode::kOutcomeUnknown) {
       auto outcome = await_callback<TransactionResult>([&](auto callback) {
         session_->get_outcome_async(result.transaction_id, options_.outcome_timeout, callback);
@@ -93,6 +113,8 @@ Task<TransactionResult> Channel::execute(const Minitransaction& items, Deadline 
     } else {
       co_return make_errno(EIO, "minitransaction refused: {}", reason);
     }
+    Exchange exchange = send(items, deadline, ack);
+    result = co_await exchange;
   }
 }
 

@@ -31,6 +31,32 @@ struct TraceAwaiter : std::suspend_always {
 
 class Channel {
  public:
+  // Sends one minitransaction when it is awaited, and yields its result with any status. The status
+  // is kTimeout, and nothing is sent, if the deadline has passed.
+  class [[nodiscard]] Exchange : public std::suspend_always {
+   public:
+    Exchange(Channel& channel, const Minitransaction& items, Deadline deadline, Acknowledgment ack)
+        : channel_(channel), items_(items), deadline_(deadline), ack_(ack) {}
+
+    template <typename Promise>
+    bool await_suspend(std::coroutine_handle<Promise> awaiting) {
+      return send_items(awaiting, awaiting.promise().trace);
+    }
+    TransactionResult await_resume() { return std::move(result_); }
+
+   private:
+    // Returns false if `awaiting` continues at once.
+    bool send_items(std::coroutine_handle<> awaiting, Trace* trace);
+
+    Channel& channel_;
+    const Minitransaction& items_;
+    Deadline deadline_;
+    Acknowledgment ack_;
+    std::coroutine_handle<> awaiting_;
+    Trace* trace_ = nullptr;
+    TransactionResult result_;
+  };
+
   // `on_rollback` must drop all cached state. `options` must outlive the channel.
   Channel(Client& client, const FileSystemOptions& options, std::function<void()> on_rollback);
   // Stops resuming coroutines, so that the channel can be destroyed from another thread.
@@ -41,6 +67,13 @@ class Channel {
   // that certainly had no effect until `deadline`. `ack` overrides that of the options.
   Task<TransactionResult> execute(const Minitransaction& items, Deadline deadline,
                                   std::optional<Acknowledgment> ack = std::nullopt);
+  // The two steps of execute. The second is for a `result` of the first whose status is not ok.
+  Exchange send(const Minitransaction& items, Deadline deadline,
+                std::optional<Acknowledgment> ack) {
+    return {*this, items, deadline, ack.value_or(options_.ack)};
+  }
+  Task<TransactionResult> recover_result(TransactionResult result, const Minitransaction& items,
+                                         Deadline deadline, std::optional<Acknowledgment> ack);
   Task<Bytes> read(Address address, size_t length, Deadline deadline);
   Task<> sync();
   Task<> sleep_for(Duration delay);

@@ -125,7 +125,7 @@ Task<Probe> probe_name(Transaction& transaction, InodeId directory, std::string_
   if (const Bytes* cached = volume.cache.find(key)) {
     probe.window = parse_bytes<Window>(*cached);
   } else {
-    volume.cache.insert(key, Bytes(view_bytes(probe.window)));
+    transaction.guess_zeros(key, sizeof(Window));
   }
   if (transaction.get_attempt_index() >= kMaxGuessingAttemptCount) {
     Bytes bytes = co_await volume.channel.read(probe.window_address, sizeof(Window),

@@ -27,6 +27,21 @@ Task<> refresh_object(Volume& volume, Address object, Bytes cached) {
   co_return kDone;
 }
 
+Minitransaction take_spare_items(Volume& volume) {
+  if (volume.spare_items.empty()) return {};
+  Minitransaction items = std::move(volume.spare_items.back());
+  volume.spare_items.pop_back();
+  return items;
+}
+
+void recycle_items(Volume& volume, Minitransaction&& items) {
+  // A large write must not keep its buffer.
+  constexpr size_t kMaxSpareItemCount = 32;
+  if (items.get_items().size() > kMaxSpareItemCount) return;
+  items.clear();
+  volume.spare_items.push_back(std::move(items));
+}
+
 }  // namespace
 
 Timestamp get_current_time() {
@@ -39,11 +54,7 @@ ByteView get_zero_block() {
 }
 
 Transaction::Transaction(Volume& volume, Deadline deadline, AttemptHistory& history)
-    : volume_(volume), deadline_(deadline), history_(history) {
-  if (volume_.spare_items.empty()) return;
-  items_ = std::move(volume_.spare_items.back());
-  volume_.spare_items.pop_back();
-}
+    : volume_(volume), deadline_(deadline), history_(history), items_(take_spare_items(volume)) {}
 
 Transaction::~Transaction() {
   for (const TableBits& claim : claims_) {
@@ -51,11 +62,12 @@ Transaction::~Transaction() {
     volume_.free_space.end_claim(claim.bits);
     volume_.free_space.add_candidate_bits(claim.table, claim.bits);
   }
-  // A large write must not keep its buffer.
-  constexpr size_t kMaxSpareItemCount = 32;
-  if (items_.get_items().size() > kMaxSpareItemCount) return;
-  items_.clear();
-  volume_.spare_items.push_back(std::move(items_));
+  recycle_items(volume_, std::move(items_));
+}
+
+Timestamp Transaction::get_time() {
+  if (time_ == 0) time_ = get_current_time();
+  return time_;
 }
 
 const Bytes* Transaction::find(Address object, size_t length) {
@@ -204,7 +216,11 @@ Task<> Transaction::append_fence_compare() {
 Task<TransactionResult> Transaction::commit() {
   append_bitmap_items();
   if (is_fence_missing()) co_await append_fence_compare();
-  TransactionResult result = co_await volume_.channel.execute(items_, deadline_, ack_);
+  Channel::Exchange exchange = volume_.channel.send(items_, deadline_, ack_);
+  TransactionResult result = co_await exchange;
+  if (!result.status.ok()) {
+    result = co_await volume_.channel.recover_result(result, items_, deadline_, ack_);
+  }
   if (!result.committed) co_await handle_failure(result);
   confirmed_guard_count_ = guards_.size();
   handle_commit(result);
@@ -225,12 +241,14 @@ Task<> Transaction::confirm_error(Error error) {
 }
 
 void Transaction::keep_only_compares() {
-  Minitransaction kept;
+  const auto is_compare = [](const auto& item) { return item.kind == ItemKind::kCompare; };
+  if (std::ranges::all_of(items_.get_items(), is_compare)) return;
+  Minitransaction kept = take_spare_items(volume_);
   for (const Minitransaction::Item& item : items_.get_items()) {
-    if (item.kind != ItemKind::kCompare) continue;
+    if (!is_compare(item)) continue;
     kept.compare(item.node_id, item.offset, items_.get_data(item), items_.get_mask(item));
   }
-  items_ = std::move(kept);
+  recycle_items(volume_, std::exchange(items_, std::move(kept)));
   read_count_ = 0;
 }
 
@@ -284,6 +302,11 @@ void Transaction::correct_guess(const Guard& guard, ByteView actual) {
     claim.bits.mask &= ~used_bits.mask;
     volume_.free_space.end_claim(used_bits);
     return volume_.free_space.handle_wrong_guess(claim.table, used_bits);
+  }
+  for (const auto& [key, length] : zero_guesses_) {
+    if (key == guard.key && find(key, length) == nullptr) {
+      volume_.cache.insert(key, Bytes(length, '\0'));
+    }
   }
   record_cache_update(CacheUpdate::Kind::kWrite, {guard.key, guard.offset}, actual);
   apply_to_cache(cache_updates_.back());

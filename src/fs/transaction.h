@@ -48,7 +48,8 @@ class Transaction {
   Volume& get_volume() const { return volume_; }
   Deadline get_deadline() const { return deadline_; }
   uint32_t get_attempt_index() const { return history_.attempt_count; }
-  Timestamp get_time() const { return time_; }
+  // Returns the same wall time in each call.
+  Timestamp get_time();
 
   // Returns the cached object, or null. The results of find, fetch and load are valid until the
   // next use of the cache.
@@ -67,6 +68,9 @@ class Transaction {
   void expect_identity(Field field, ByteView expected);
   // Like expect, for an object that is cached under `key` and needs no refresh.
   void expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask = {});
+  // Declares that expect_guess takes the uncached object under `key` for `length` zeros. It enters
+  // the cache only if that is wrong.
+  void guess_zeros(uint64_t key, size_t length) { zero_guesses_.emplace_back(key, length); }
 
   // The commit applies these three to the cached object too.
   void write(Field field, ByteView data);
@@ -138,13 +142,14 @@ class Transaction {
   Volume& volume_;
   Deadline deadline_;
   AttemptHistory& history_;
-  Timestamp time_ = get_current_time();
+  Timestamp time_ = 0;
   std::optional<Acknowledgment> ack_;
   bool needs_fence_ = true;
   Minitransaction items_;
   size_t read_count_ = 0;
   size_t confirmed_guard_count_ = 0;
   absl::InlinedVector<Guard, 12> guards_;  // One for each compare item.
+  absl::InlinedVector<std::pair<uint64_t, size_t>, 2> zero_guesses_;
   absl::InlinedVector<CacheUpdate, 8> cache_updates_;
   absl::InlinedVector<char, 512> cache_data_;
   absl::InlinedVector<TableBits, 3> claims_;

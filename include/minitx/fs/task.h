@@ -6,6 +6,7 @@
 #pragma once
 
 #include <coroutine>
+#include <cstddef>
 #include <cstdint>
 #include <exception>
 #include <optional>
@@ -32,7 +33,15 @@ struct Trace {
 
 namespace internal {
 
+void* allocate_frame(size_t size);
+// Any thread may free a frame. `size` is that of the allocation.
+void free_frame(void* frame, size_t size) noexcept;
+
 struct PromiseBase {
+  // NOLINTNEXTLINE(misc-new-delete-overloads): the matching operator delete takes the size.
+  static void* operator new(size_t size) { return allocate_frame(size); }
+  static void operator delete(void* frame, size_t size) noexcept { free_frame(frame, size); }
+
   // Passes control, or the error, to the awaiting coroutine, which may destroy this promise.
   void finish() {
     is_finished = true;
