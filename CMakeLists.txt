@@ -50,7 +50,7 @@ if(MINITX_BUILD_TESTS)
 endif()
 
 # What users install: everything but the tests and the simulator.
-add_custom_target(product DEPENDS minitx_program minitx)
+add_custom_target(product DEPENDS minitx_program minitx_bench_program minitx)
 
 if(MINITX_BUILD_TESTS)
   add_subdirectory(tests/promises)

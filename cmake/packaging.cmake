@@ -6,7 +6,7 @@ set(generated_directory ${PROJECT_BINARY_DIR}/packaging)
 set(cmake_package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/minitx)
 set(MINITX_INSTALL_PYTHONDIR lib/python3/dist-packages CACHE STRING "Where the Python package goes")
 
-install(TARGETS minitx_program)
+install(TARGETS minitx_program minitx_bench_program)
 install(TARGETS minitx EXPORT minitx INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/minitx TYPE INCLUDE)
 install(DIRECTORY python/minitx DESTINATION ${MINITX_INSTALL_PYTHONDIR} PATTERN __pycache__ EXCLUDE)

@@ -3,9 +3,8 @@ find_package(nlohmann_json REQUIRED)
 minitx_add_module(cli DEPENDS
   CLI11::CLI11
   minitx_backup
-  minitx_bench
   minitx_client
-  minitx_fs_bench
+  minitx_fs_journal
   minitx_monitoring
   minitx_mount
   minitx_server

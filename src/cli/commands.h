@@ -5,7 +5,6 @@
 
 namespace minitx::cli {
 
-void register_bench_command(CLI::App& app);
 void register_backup_commands(CLI::App& app);
 void register_config_command(CLI::App& app);
 void register_fs_command(CLI::App& app);

@@ -7,7 +7,7 @@
 #include "cli/commands.h"
 #include "fs/status.h"
 #include "fs/volume.h"
-#include "fs_bench/journal.h"
+#include "fs_journal/journal.h"
 #include "minitx/fs/check.h"
 #include "mount/mount.h"
 #include "mount/mount_point.h"

@@ -1,14 +1,32 @@
 // The `minitx` program.
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <array>
 
 #include "cli/commands.h"
 #include "cli/logging.h"
+#include "cli/program.h"
+#include "config/files.h"
 #include "config/text.h"
+#include "server/program_paths.h"
 
 namespace minitx::cli {
 namespace {
+
+// Only for --help: run_program does not parse the arguments of `bench`.
+void register_bench_command(CLI::App& app) {
+  app.add_subcommand("bench", "Measure a cluster, checking every answer");
+}
+
+// Replaces this process. `arguments` starts with "bench". Returns the exit code of a failure.
+int execute_bench_program(char** arguments) {
+  std::string path = get_bench_program_path();
+  arguments[0] = path.data();
+  execv(path.c_str(), arguments);
+  fmt::print(stderr, "minitx: {}\n", escape_text(make_system_error("start", path).message()));
+  return static_cast<int>(ExitCode::kFailure);
+}
 
 // In the order of --help.
 constexpr std::array kRegistrationFunctions = {
@@ -29,26 +47,14 @@ void register_commands(CLI::App& app, const std::string& name) {
 }
 
 int run_program(int argument_count, char** arguments) {
+  const std::string command_name = argument_count > 1 ? arguments[1] : "";
+  if (command_name == "bench") return execute_bench_program(arguments + 1);
   log_to_stderr();
 
   CLI::App app("A distributed memory store with minitransactions", "minitx");
   app.set_version_flag("--version", "minitx " MINITX_VERSION);
-  app.require_subcommand(0, 1);
-  register_commands(app, argument_count > 1 ? arguments[1] : "");
-  configure_options(app);
-  try {
-    app.parse(argument_count, arguments);
-  } catch (const CLI::RuntimeError& error) {
-    return error.get_exit_code();
-  } catch (const CLI::ParseError& error) {
-    return static_cast<int>(app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kInvalidArgument);
-  } catch (const std::system_error& error) {
-    fmt::print(stderr, "minitx: {}\n", escape_text(error.what()));
-    return static_cast<int>(ExitCode::kFailure);
-  }
-  if (!app.get_subcommands().empty()) return static_cast<int>(ExitCode::kSuccess);
-  fmt::print(stderr, "{}", app.help());
-  return static_cast<int>(ExitCode::kInvalidArgument);
+  register_commands(app, command_name);
+  return run_command_line(app, argument_count, arguments);
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "bench/zipf.h"
-#include "fs_bench/journal.h"
+#include "fs_journal/journal.h"
 
 namespace minitx::fs_bench {
 

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "bench/workload.h"
-#include "fs_bench/file_state.h"
+#include "fs_journal/file_state.h"
 
 namespace minitx::fs_bench {
 

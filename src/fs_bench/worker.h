@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "fs_bench/journal.h"
 #include "fs_bench/workload.h"
+#include "fs_journal/journal.h"
 
 namespace minitx::fs_bench {
 

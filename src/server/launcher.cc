@@ -22,6 +22,7 @@
 #include "proxy/proxy_socket.h"
 #include "runtime/tcp_network.h"
 #include "server/process_lock.h"
+#include "server/program_paths.h"
 
 namespace minitx {
 namespace {
@@ -150,8 +151,8 @@ Status ProcessLauncher::spawn_child(Child& child) const {
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
 
-  std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"),
-                                        child.arguments.front(), "--cluster", cluster_file_};
+  std::vector<std::string> arguments = {get_server_program_path(), child.arguments.front(),
+                                        "--cluster", cluster_file_};
   arguments.insert(arguments.end(), child.arguments.begin() + 1, child.arguments.end());
   arguments.insert(arguments.end(), {"--log-file", log_path});
   std::vector<char*> pointers(arguments.size() + 1);

@@ -62,6 +62,15 @@ def test_pkg_config_client_builds_against_the_package(cluster, source_directory,
     assert read_counter(prefix, cluster) == "01\n"
 
 
+def test_bench_runs_a_separate_program_of_the_package(cluster, package_root, tmp_path):
+    program = package_root / "usr/bin/minitx"
+    arguments = ["bench", "kv", "--cluster", cluster.cluster_file, "--duration", "100ms"]
+    assert "updates/s" in run_program(program, *arguments, "--warm-up", "0s")
+    copy = shutil.copy(program, tmp_path)
+    result = subprocess.run([copy, *arguments], capture_output=True, text=True)
+    assert result.returncode == 1 and f"{copy}-bench" in result.stderr
+
+
 def test_python_client_runs_from_the_package_and_from_pip(cluster, package_root, tmp_path):
     prefix, source_directory = package_root / "usr", tmp_path / "source"
     shutil.copytree(REPOSITORY / "python", source_directory / "python")

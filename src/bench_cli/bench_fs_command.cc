@@ -1,5 +1,5 @@
 // minitx bench fs.
-#include "cli/bench_command.h"
+#include "bench_cli/bench_command.h"
 #include "fs_bench/workload.h"
 
 namespace minitx::cli {

@@ -1,5 +1,5 @@
 // minitx bench: the common options, `kv` and `merge`.
-#include "cli/bench_command.h"
+#include "bench_cli/bench_command.h"
 
 #include <absl/strings/numbers.h>
 
@@ -7,7 +7,6 @@
 #include "bench/harness.h"
 #include "bench/kv_workload.h"
 #include "bench/report.h"
-#include "cli/commands.h"
 #include "config/cluster_file.h"
 #include "proxy/proxy_socket.h"
 #include "runtime/tcp_network.h"
@@ -158,9 +157,7 @@ CLI::Validator create_range_validator(double min, double max) {
   return {validate, fmt::format("[{} - {}]", min, max)};
 }
 
-void register_bench_command(CLI::App& app) {
-  CLI::App& bench = *app.add_subcommand("bench", "Measure a cluster, checking every answer");
-  bench.require_subcommand(1);
+void register_benchmarks(CLI::App& bench) {
   register_fs_benchmark(bench);
   register_kv_benchmark(bench);
   register_hot_benchmark(bench);

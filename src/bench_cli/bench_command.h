@@ -26,6 +26,8 @@ StatusOr<bench::Measurements> run_workload(bench::Workload& workload,
 // Accepts a number from `min` to `max`. Unlike CLI::Range, it rejects NaN.
 CLI::Validator create_range_validator(double min, double max);
 
+// Adds every subcommand.
+void register_benchmarks(CLI::App& bench);
 void register_fs_benchmark(CLI::App& bench);
 void register_hot_benchmark(CLI::App& bench);
 

@@ -1,4 +1,4 @@
-#include "fs_bench/file_state.h"
+#include "fs_journal/file_state.h"
 
 #include <fmt/compile.h>
 #include <sys/stat.h>

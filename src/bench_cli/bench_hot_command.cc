@@ -2,7 +2,7 @@
 #include <csignal>
 
 #include "bench/hot_workloads.h"
-#include "cli/bench_command.h"
+#include "bench_cli/bench_command.h"
 #include "config/cluster_file.h"
 #include "server/local_cluster.h"
 #include "server/process_lock.h"

@@ -7,7 +7,7 @@
 #include <span>
 #include <string>
 
-#include "fs_bench/file_state.h"
+#include "fs_journal/file_state.h"
 
 namespace minitx::fs_bench {
 

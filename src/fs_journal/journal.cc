@@ -1,4 +1,4 @@
-#include "fs_bench/journal.h"
+#include "fs_journal/journal.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>

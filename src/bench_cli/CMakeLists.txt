@@ -1,0 +1,7 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+minitx_add_module(bench_cli DEPENDS minitx_bench minitx_cli minitx_fs_bench minitx_server)
+
+add_executable(minitx_bench_program main.cc)
+set_target_properties(minitx_bench_program PROPERTIES OUTPUT_NAME minitx-bench)
+target_link_libraries(minitx_bench_program PRIVATE minitx_bench_cli)
