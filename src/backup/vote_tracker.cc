@@ -10,18 +10,19 @@ namespace {
 struct AttemptRecord {
   RecordType type{};
   AttemptId attempt_id;
-  MINITX_FIELDS(type, attempt_id)
 };
 
-// Returns the fields with which a VoteRecord, a CommitRecord and an AbortRecord start.
+// Returns std::nullopt unless `payload` is a VoteRecord, a CommitRecord or an AbortRecord.
 std::optional<AttemptRecord> decode_attempt_record(ByteView payload) {
-  AttemptRecord record;
-  if (!Decoder(payload).read(record) ||
-      (record.type != RecordType::kVote && record.type != RecordType::kCommit &&
-       record.type != RecordType::kAbort)) {
-    return std::nullopt;
-  }
-  return record;
+  RecordPacker packer;
+  payload = packer.unpack_record(payload);
+  std::optional<AttemptRecord> result;
+  const auto decode_as = [&](auto record) {
+    if (decode_record(payload, record)) result = {record.kType, record.attempt_id};
+    return result.has_value();
+  };
+  std::ignore = decode_as(CommitRecord{}) || decode_as(VoteRecord{}) || decode_as(AbortRecord{});
+  return result;
 }
 
 }  // namespace

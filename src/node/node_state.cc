@@ -5,12 +5,13 @@
 #include "base/errors.h"
 #include "base/sorted_keys.h"
 #include "node/state/prepare_validation.h"
+#include "node/state/version1_votes.h"
 
 namespace minitx {
 namespace {
 
-// Covers the snapshot and the record payloads that follow it.
-constexpr uint16_t kStateFormatVersion = 1;
+// Of the snapshot. Version 1 differs only in the encoding of the open votes.
+constexpr uint16_t kStateFormatVersion = 2;
 
 struct Snapshot {
   uint64_t image_bytes = 0;
@@ -158,8 +159,8 @@ bool NodeState::is_valid_record(const Record& record) const {
 }
 
 template <typename Record>
-bool NodeState::replay_record(Lsn lsn, ByteView body, Record&& record) {
-  if (!decode_into(body, record) || !is_valid_record(record)) return false;
+bool NodeState::replay_record(Lsn lsn, ByteView payload, Record&& record) {
+  if (!decode_record(payload, record) || !is_valid_record(record)) return false;
   if constexpr (requires { record.writes; }) {
     for (const ImageWrite& write : record.writes) image_.write(write.offset, write.data);
   }
@@ -173,23 +174,24 @@ bool NodeState::replay_record(Lsn lsn, ByteView body, Record&& record) {
 }
 
 Status NodeState::apply_record(Lsn lsn, ByteView payload) {
-  Decoder decoder(payload);
-  RecordType type{};
-  const bool has_type = decoder.read(type);
-  const auto replay_as = [&](auto&& record) {
-    return type == record.kType && replay_record(lsn, decoder.get_remainder(), record);
-  };
-  if (has_type &&
-      (replay_as(replayed_commit_) || replay_as(VoteRecord{}) || replay_as(AbortRecord{}) ||
-       replay_as(WatermarksRecord{}) || replay_as(PeerProgressRecord{}) ||
-       replay_as(UndoRecord{}) || replay_as(FailuresRecord{}) || replay_as(ClientArrivalRecord{}) ||
-       replay_as(ClientConfirmationRecord{}) || replay_as(ClientExpiryRecord{}) ||
-       replay_as(ResizeRecord{}) || replay_as(RetirementRecord{}))) {
+  payload = packer_.unpack_record(payload);
+  const auto replay_as = [&](auto&& record) { return replay_record(lsn, payload, record); };
+  const int type = payload.empty() ? 0 : static_cast<uint8_t>(payload.front());
+  if (type == (static_cast<int>(RecordType::kVote) & ~kCompactRecordFlag)) {
+    if (const std::optional<Bytes> vote = convert_version1_vote(payload.substr(1))) {
+      return apply_record(lsn, encode(VoteRecord::kType) + *vote);
+    }
+  } else if (replay_as(replayed_commit_) || replay_as(VoteRecord{}) || replay_as(AbortRecord{}) ||
+             replay_as(WatermarksRecord{}) || replay_as(PeerProgressRecord{}) ||
+             replay_as(UndoRecord{}) || replay_as(FailuresRecord{}) ||
+             replay_as(ClientArrivalRecord{}) || replay_as(ClientConfirmationRecord{}) ||
+             replay_as(ClientExpiryRecord{}) || replay_as(ResizeRecord{}) ||
+             replay_as(RetirementRecord{})) {
     return {};
   }
-  return make_error(
-      StatusCode::kCorruption, "malformed log record: ballot={} index={} type={} payload_bytes={}",
-      get_lsn_ballot(lsn), get_lsn_index(lsn), static_cast<int>(type), payload.size());
+  return make_error(StatusCode::kCorruption,
+                    "malformed log record: ballot={} index={} type={} payload_bytes={}",
+                    get_lsn_ballot(lsn), get_lsn_index(lsn), type, payload.size());
 }
 
 Bytes NodeState::serialize_snapshot() const {
@@ -212,9 +214,9 @@ Bytes NodeState::serialize_snapshot() const {
 Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
   Decoder decoder(encoded_snapshot);
   uint16_t version = 0;
-  if (decoder.read(version) && version != kStateFormatVersion) {
+  if (decoder.read(version) && version != 1 && version != kStateFormatVersion) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "unsupported node state format: version={} supported_version={}", version,
+                      "unsupported node state format: version={} max_supported_version={}", version,
                       kStateFormatVersion);
   }
   Status malformed = make_error(StatusCode::kCorruption, "malformed node state: snapshot_bytes={}",
@@ -232,6 +234,7 @@ Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
     durability_.advance_persisted_lsn(node_id, snapshot->persisted_lsns[node_id]);
   }
   for (OpenVote& vote : snapshot->open_votes) {
+    if (version == 1) vote.record = convert_version1_vote(vote.record).value_or(Bytes());
     const std::optional<VoteRecord> record = decode<VoteRecord>(vote.record);
     if (!record || !is_valid_record(*record)) return malformed;
     open_votes_[record->attempt_id] = std::move(vote);

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "node/state/outcome_table.h"
+#include "node/state/record_packer.h"
 #include "node/state/records.h"
 #include "node/state/speculative_commits.h"
 #include "storage/image.h"
@@ -64,7 +65,7 @@ class NodeState {
 
  private:
   template <typename Record>
-  bool replay_record(Lsn lsn, ByteView body, Record&& record);
+  bool replay_record(Lsn lsn, ByteView payload, Record&& record);
   bool is_valid_range(uint64_t offset, uint64_t length) const;
   bool is_valid_commit(const DependencyVector& remote_points,
                        const std::vector<UndoItem>& undo_items) const;
@@ -78,6 +79,7 @@ class NodeState {
   SpeculativeCommits speculative_commits_;
   OutcomeTable outcomes_;
   CommitRecord replayed_commit_;  // Reused for its capacity.
+  RecordPacker packer_;
 };
 
 }  // namespace minitx

@@ -14,15 +14,35 @@ Duration clamp_duration(Duration value) {
   return std::clamp(value, -limit, limit);
 }
 
+// Has the encoding of `reply` with `data_parts` in place of Reply::data.
+struct GatheredReply {
+  static constexpr bool kIsCompact = true;
+
+  template <typename Field>
+  const Field& select_field(const Field& field) const {
+    return field;
+  }
+  const codec::ByteParts& select_field(const Bytes& /*data*/) const { return data_parts; }
+  auto get_fields() const {
+    return std::apply([this](const auto&... fields) { return std::tie(select_field(fields)...); },
+                      reply.get_fields());
+  }
+
+  const Reply& reply;
+  codec::ByteParts data_parts;
+};
+
 }  // namespace
 
 void Channel::send_reply(const Reply& reply, std::span<const ByteView> data_parts) {
-  uint32_t data_bytes = 0;
-  for (const ByteView part : data_parts) data_bytes += part.size();
-  char* output = append_message(reply, data_bytes);
-  // The encoding ends with the length of Reply::data.
-  encode_to(output - sizeof(data_bytes), data_bytes);
-  for (const ByteView part : data_parts) output += part.copy(output, part.size());
+  append_message(Reply::kType, GatheredReply{reply, data_parts});
+}
+
+ByteView Channel::get_body(ByteView input) {
+  Decoder decoder(input);
+  MessageType type = 0;
+  Envelope envelope;
+  return decoder.read(type) && decoder.read(envelope) ? decoder.get_remainder() : ByteView();
 }
 
 void Channel::send_missing_entries() {
@@ -41,9 +61,7 @@ void Channel::send_newer_membership() {
   peer_membership_version_ = shared_membership_->version;
 }
 
-bool Channel::apply_envelope(ByteView input, DependencyVector* vector) {
-  Envelope envelope;
-  if (!Decoder(input.substr(sizeof(MessageType))).read(envelope)) return false;
+bool Channel::apply_envelope(const Envelope& envelope, DependencyVector* vector) {
   peer_membership_version_ =
       std::max(peer_membership_version_.value_or(0), envelope.membership_version);
 

@@ -20,7 +20,7 @@ struct Envelope {
   Duration clock_offset{};
   // Of the sender's membership, on a connection that the sender opened.
   uint64_t membership_version = 0;
-  MINITX_FIELDS(send_time, clock_offset, membership_version)
+  MINITX_COMPACT_FIELDS(send_time, clock_offset, membership_version)
 };
 
 // Precedes each message by the failure entries that the peer lacks (S9), and translates origin
@@ -51,7 +51,7 @@ class Channel {
 
   template <typename Message>
   void send(const Message& message) {
-    append_message(message, 0);
+    append_message(Message::kType, message);
   }
   // Sends `reply`, whose data is empty, as if that were the concatenation of `data_parts`.
   void send_reply(const Reply& reply, std::span<const ByteView> data_parts);
@@ -59,37 +59,38 @@ class Channel {
   // Decodes a message of type Message::kType. Returns false if it is malformed.
   template <typename Message>
   [[nodiscard]] bool receive(ByteView input, Message& message) {
-    if (!decode_into(get_body(input), message)) return false;
+    Decoder decoder(input);
+    MessageType type = 0;
+    Envelope envelope;
+    if (!decoder.read(type) || !decoder.read(envelope) ||
+        !decode_into(decoder.get_remainder(), message)) {
+      return false;
+    }
     DependencyVector* vector = nullptr;
     if constexpr (requires { message.vector; }) vector = &message.vector;
-    return apply_envelope(input, vector);
+    return apply_envelope(envelope, vector);
   }
 
-  // Returns the encoding of the message struct; empty if `input` is too short.
-  static ByteView get_body(ByteView input) {
-    return input.substr(std::min(input.size(), get_encoded_size(MessageType{}, Envelope{})));
-  }
+  // Returns the encoding of the message struct; empty if the envelope is malformed.
+  static ByteView get_body(ByteView input);
 
  private:
-  // Returns `extra_bytes` after the message, for the caller to fill.
-  template <typename Message>
-  char* append_message(const Message& message, size_t extra_bytes) {
-    if (is_rule_enabled(SafetyRule::kFailureLogFirst) || Message::kType == Welcome::kType) {
+  template <typename Body>
+  void append_message(MessageType type, const Body& body) {
+    if (is_rule_enabled(SafetyRule::kFailureLogFirst) || type == Welcome::kType) {
       send_missing_entries();
     }
     send_newer_membership();
     const TimePoint now = scheduler_.get_time();
     const Envelope envelope{now, get_clock_offset(now),
                             reported_membership_ != nullptr ? reported_membership_->version : 0};
-    const size_t size = get_encoded_size(Message::kType, envelope, message);
-    char* output = connection_->append_message(size + extra_bytes);
-    encode_to(output, Message::kType, envelope, message);
-    return output + size;
+    encode_to(connection_->append_message(get_encoded_size(type, envelope, body)), type, envelope,
+              body);
   }
 
   void send_missing_entries();
   void send_newer_membership();
-  bool apply_envelope(ByteView input, DependencyVector* vector);
+  bool apply_envelope(const Envelope& envelope, DependencyVector* vector);
   Duration get_clock_offset(TimePoint now) const;
 
   std::unique_ptr<Connection> connection_;

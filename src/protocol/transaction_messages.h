@@ -76,7 +76,7 @@ struct Confirmation {
   static constexpr MessageType kType = 16;
   uint64_t end_sequence = 0;
   std::vector<uint64_t> open_sequences;  // Ascending.
-  MINITX_FIELDS(end_sequence, open_sequences)
+  MINITX_COMPACT_FIELDS(end_sequence, open_sequences)
 };
 
 // Primary to client or peer: the answer to Hello.
@@ -88,7 +88,7 @@ struct Welcome {
   // Random, and constant while the primary serves. Two values for one ballot show that the node and
   // the managers were reverted together, and have used the ballot again (S14).
   uint64_t term_id = 0;
-  MINITX_FIELDS(token, failure_log, persisted_lsn, term_id)
+  MINITX_COMPACT_FIELDS(token, failure_log, persisted_lsn, term_id)
 };
 
 // What a Prepare does to the reservation that its client and its start time name.
@@ -127,9 +127,9 @@ struct Prepare {
   DependencyVector vector;       // The session's.
   std::vector<PrepareItem> items;
   std::vector<Substitution> substitutions;
-  MINITX_FIELDS(sequence, reservation_offset, start_time, is_update, await_persistence,
-                arrival_timeout_us, timeout_us, reservation_step, confirmation, participants,
-                vector, items, substitutions)
+  MINITX_COMPACT_FIELDS(sequence, start_time, timeout_us, await_persistence, confirmation,
+                        participants, items, is_update, arrival_timeout_us, vector, substitutions,
+                        reservation_step, reservation_offset)
 
   bool has_queued_step() const { return is_queued_step(reservation_step); }
 };
@@ -170,11 +170,10 @@ struct Reply {
   std::vector<VoteSummary> votes;
   // For kFailed: the positions of the failed items in the Prepare.
   std::vector<uint32_t> failed_positions;
-  // The bytes of the read items, or of the failed compare items, concatenated. Channel::send_reply
-  // requires that this is the last field.
+  // The bytes of the read items, or of the failed compare items, concatenated.
   Bytes data;
-  MINITX_FIELDS(attempt_id, verdict, refusal_code, is_range_reserved, persisted_lsn, vector, votes,
-                failed_positions, data)
+  MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, vector, votes, data, failed_positions,
+                        refusal_code, is_range_reserved)
 };
 
 // Client or resolver to participant. Not answered.
@@ -184,7 +183,7 @@ struct Decision {
   bool is_commit = false;
   DependencyVector vector;
   std::vector<VoteSummary> votes;  // In participant order.
-  MINITX_FIELDS(attempt_id, is_commit, vector, votes)
+  MINITX_COMPACT_FIELDS(attempt_id, is_commit, vector, votes)
 };
 
 enum class QueryMode : uint8_t { kPoll, kSeal, kRevoke };
@@ -196,39 +195,39 @@ struct Query {
   Token token = 0;  // Of the connection on which the receiver gets the prepare.
   QueryMode mode = QueryMode::kPoll;
   Priority waiter_priority;  // For kPoll: the oldest request that the attempt blocks.
-  MINITX_FIELDS(attempt_id, token, mode, waiter_priority)
+  MINITX_COMPACT_FIELDS(attempt_id, token, mode, waiter_priority)
 };
 
 // Asks for a Watermark once `lsn` is persisted. With LSN 0 it is a liveness probe.
 struct Watch {
   static constexpr MessageType kType = 22;
   Lsn lsn = 0;
-  MINITX_FIELDS(lsn)
+  MINITX_COMPACT_FIELDS(lsn)
 };
 
 struct Watermark {
   static constexpr MessageType kType = 23;
   Lsn persisted_lsn = 0;
-  MINITX_FIELDS(persisted_lsn)
+  MINITX_COMPACT_FIELDS(persisted_lsn)
 };
 
 // Participant to client: the attempt's locks block another request.
 struct Blocking {
   static constexpr MessageType kType = 24;
   uint64_t sequence = 0;
-  MINITX_FIELDS(sequence)
+  MINITX_COMPACT_FIELDS(sequence)
 };
 
 // Client to participant: cancels Prepare::await_persistence.
 struct ExpediteVote {
   static constexpr MessageType kType = 25;
   uint64_t sequence = 0;
-  MINITX_FIELDS(sequence)
+  MINITX_COMPACT_FIELDS(sequence)
 };
 
 struct ProgressRequest {
   static constexpr MessageType kType = 26;
-  MINITX_FIELDS()
+  MINITX_COMPACT_FIELDS()
 };
 
 // Between primaries (S5): each vote of the sender up to `persisted_lsn` has a persisted outcome
@@ -237,20 +236,20 @@ struct Progress {
   static constexpr MessageType kType = 27;
   Lsn persisted_lsn = 0;
   std::vector<Lsn> unresolved_lsns;  // Ascending.
-  MINITX_FIELDS(persisted_lsn, unresolved_lsns)
+  MINITX_COMPACT_FIELDS(persisted_lsn, unresolved_lsns)
 };
 
 // The client has closed and will ask for no outcome.
 struct Disconnect {
   static constexpr MessageType kType = 28;
-  MINITX_FIELDS()
+  MINITX_COMPACT_FIELDS()
 };
 
 // Client to primary, for monitoring: a session got a rollback notice because this node lost the end
 // of its log. The node cannot know that by itself.
 struct RollbackReport {
   static constexpr MessageType kType = 39;
-  MINITX_FIELDS()
+  MINITX_COMPACT_FIELDS()
 };
 
 // With fewer participants, they watch each other's points at once, which is a round trip faster.
@@ -261,7 +260,7 @@ inline constexpr size_t kMinAnnouncedParticipantCount = 4;
 struct DurableNotice {
   static constexpr MessageType kType = 29;
   uint64_t sequence = 0;
-  MINITX_FIELDS(sequence)
+  MINITX_COMPACT_FIELDS(sequence)
 };
 
 }  // namespace minitx

@@ -71,8 +71,8 @@ struct Append {
   // Some follower needs the log after this LSN, also from the next primary.
   Lsn retained_lsn = 0;
   ByteView data;
-  MINITX_FIELDS(kind, awaits_receipt, send_time, lease_duration, received_count, read_round,
-                round_trip_time, persisted_lsn, retained_lsn, data)
+  MINITX_COMPACT_FIELDS(kind, awaits_receipt, send_time, lease_duration, received_count, read_round,
+                        round_trip_time, persisted_lsn, retained_lsn, data)
 };
 
 struct AppendReply {
@@ -87,8 +87,8 @@ struct AppendReply {
   uint64_t written_piece_count = 0;
   bool is_voter = false;
   bool is_disk_healthy = false;
-  MINITX_FIELDS(append_send_time, hold_time, read_round, received_lsn, synced_lsn,
-                written_piece_count, is_voter, is_disk_healthy)
+  MINITX_COMPACT_FIELDS(append_send_time, hold_time, read_round, received_lsn, synced_lsn,
+                        written_piece_count, is_voter, is_disk_healthy)
 };
 
 // The primary has stopped serving for good, so its leases are void.

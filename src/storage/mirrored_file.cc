@@ -9,8 +9,10 @@ namespace minitx {
 namespace {
 
 constexpr uint32_t kMirroredMagic = 0x4d58544d;  // "MTXM"
-// The version of the whole data directory, because these files are read first.
-constexpr uint32_t kFormatVersion = 1;
+// The version of the whole data directory, because these files are read first. Version 2 adds
+// the compact log records, which a release that writes version 1 would take for damage.
+constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kMinFormatVersion = 1;
 
 struct CopyHeader {
   uint64_t checksum = 0;  // Of the rest of the header and the payload.
@@ -34,12 +36,14 @@ StatusOr<MirroredValue> decode_copy(ByteView contents) {
   if (header.magic != kMirroredMagic || header.checksum != compute_leading_checksum(contents)) {
     return damage;
   }
-  if (header.version != kFormatVersion) {
+  if (header.version < kMinFormatVersion || header.version > kFormatVersion) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "unsupported data directory format: version={} supported_version={}",
+                      "unsupported data directory format: version={} max_supported_version={}",
                       header.version, kFormatVersion);
   }
-  return MirroredValue{header.generation, Bytes(contents.substr(sizeof(header)))};
+  return MirroredValue{.generation = header.generation,
+                       .payload = Bytes(contents.substr(sizeof(header))),
+                       .has_old_version = header.version < kFormatVersion};
 }
 
 // Fails with kNotFound if the file is missing or empty.
@@ -101,6 +105,7 @@ MirroredFile::MirroredFile(StorageContext& context, std::string name, const Mirr
     push_encode(generation_, current.payload);
     push_write(*current.stale_copy_index);
   }
+  if (current.has_old_version) store(current.payload);
 }
 
 void MirroredFile::store(Bytes payload) {

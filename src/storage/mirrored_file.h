@@ -17,6 +17,8 @@ struct MirroredValue {
   Bytes payload;
   // The copy that is invalid or older, if there is one.
   std::optional<size_t> stale_copy_index;
+  // An earlier release has written the newest copy.
+  bool has_old_version = false;
 };
 
 // Returns the newest valid copy. Fails with kNotFound if no value was ever stored completely.
@@ -27,7 +29,7 @@ StatusOr<MirroredValue> read_value_to_overwrite(Disk& disk, const std::string& n
 class MirroredFile {
  public:
   // Makes `current`, the result of read_mirrored_value or else an empty value, durable in both
-  // copies.
+  // copies, with the current format version.
   MirroredFile(StorageContext& context, std::string name, const MirroredValue& current);
 
   bool has_value() const { return generation_ > 0; }

@@ -34,16 +34,20 @@ class FieldEditor {
   // A trusted source's durations stay below 2^56 ns, so that sums of a few do not overflow.
   FieldEditor(const Edit& edit, bool is_trusted) : edit_(edit), is_trusted_(is_trusted) {}
 
-  // Returns false, and leaves `data` unchanged, if it does not encode one T.
-  template <typename T>
+  // Returns false, and leaves `data` unchanged, if it does not encode one of each of Values.
+  template <typename... Values>
   bool edit_encoding(Bytes& data) {
-    std::optional<T> value = decode<T>(data);
-    if (!value) return false;
-    actions_.clear();
-    collect_actions(*value);
-    if (!actions_.empty()) actions_[edit_.position % actions_.size()]();
-    data = encode(*value);
-    return true;
+    return std::apply(
+        [&](Values... values) {
+          Decoder decoder(data);
+          if (!(decoder.read(values) && ...) || !decoder.get_remainder().empty()) return false;
+          actions_.clear();
+          (collect_actions(values), ...);
+          if (!actions_.empty()) actions_[edit_.position % actions_.size()]();
+          data = encode(values...);
+          return true;
+        },
+        std::tuple<Values...>());
   }
 
  private:

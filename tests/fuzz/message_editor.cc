@@ -17,46 +17,40 @@ namespace {
 constexpr uint8_t kMinRepeatedGroup = 192;
 constexpr size_t kRepeatCount = 32;
 
-template <typename Message>
-struct PlainMessage {
-  MessageType type = Message::kType;
-  Message body;
-  MINITX_FIELDS(type, body)
-};
-
-template <typename Message>
-struct TransactionMessage {
-  MessageType type = Message::kType;
-  Envelope envelope;
-  Message body;
-  MINITX_FIELDS(type, envelope, body)
-};
-
 struct MessageFormat {
   Bytes default_message;
   bool (FieldEditor::*edit_encoding)(Bytes&);
 };
 using MessageFormats = std::map<MessageType, MessageFormat>;
 
-template <template <typename> typename Wrapper, typename... Messages>
-MessageFormats create_formats() {
+template <typename... Messages>
+MessageFormats create_plain_formats() {
   return {{Messages::kType,
-           {encode(Wrapper<Messages>{}), &FieldEditor::edit_encoding<Wrapper<Messages>>}}...};
+           {encode(Messages::kType, Messages{}),
+            &FieldEditor::edit_encoding<MessageType, Messages>}}...};
+}
+
+template <typename... Messages>
+MessageFormats create_transaction_formats() {
+  return {{Messages::kType,
+           {encode(Messages::kType, Envelope{}, Messages{}),
+            &FieldEditor::edit_encoding<MessageType, Envelope, Messages>}}...};
 }
 
 const MessageFormats& get_formats() {
   static const MessageFormats formats = [] {
     MessageFormats result =
-        create_formats<PlainMessage, Hello, SubscriptionProbe, Refusal, FailureEntries, Membership,
-                       ManagerAddresses, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply,
-                       Resign, Depose, Registration, Report, CurrentBallot, Promote, HandOver, Poll,
-                       PollReply, DataLossReport, DataLossClaim, GetReplicaState, ReplicaState,
-                       GetReplicaStatus, GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode,
-                       ForceRecovery, AppendMarker, SetManagers, ReadCheckpointPiece,
-                       ReadPersistedLog>();
-    result.merge(create_formats<TransactionMessage, Confirmation, Welcome, Prepare, Reply, Decision,
-                                Query, Watch, Watermark, Blocking, ExpediteVote, ProgressRequest,
-                                Progress, Disconnect, RollbackReport, DurableNotice>());
+        create_plain_formats<Hello, SubscriptionProbe, Refusal, FailureEntries, Membership,
+                             ManagerAddresses, Lead, Follow, BeginCopy, BeginLog, Append,
+                             AppendReply, Resign, Depose, Registration, Report, CurrentBallot,
+                             Promote, HandOver, Poll, PollReply, DataLossReport, DataLossClaim,
+                             GetReplicaState, ReplicaState, GetReplicaStatus, GetClusterStatus,
+                             ReplaceReplica, AddNodes, EnlargeNode, ForceRecovery, AppendMarker,
+                             SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
+    result.merge(
+        create_transaction_formats<Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch,
+                                   Watermark, Blocking, ExpediteVote, ProgressRequest, Progress,
+                                   Disconnect, RollbackReport, DurableNotice>());
     return result;
   }();
   return formats;

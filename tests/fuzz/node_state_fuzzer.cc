@@ -55,6 +55,7 @@ void edit_prepare(const Edit& edit, Bytes& payload) {
 
 void apply_edit(const Edit& edit, NodeLog& log) {
   Bytes& payload = log.records[edit.occurrence % log.records.size()].second;
+  if (edit.operation % 8 <= 4) payload = Bytes(RecordPacker().unpack_record(payload));
   switch (edit.operation % 8) {
     case 7:
       return edit_bytes(edit, log.snapshot);

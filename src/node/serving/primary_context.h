@@ -5,6 +5,7 @@
 #include "node/node_state.h"
 #include "node/participant_statistics.h"
 #include "node/replicated_log.h"
+#include "node/state/record_packer.h"
 
 namespace minitx {
 
@@ -18,7 +19,13 @@ struct PrimaryContext {
 
   template <typename Record>
   Lsn append_record(const Record& record, Urgency urgency) {
-    return log.append_record(get_encoded_size(Record::kType, record), urgency,
+    const size_t payload_bytes = get_encoded_size(Record::kType, record);
+    if (RecordPacker::is_packable<Record>(payload_bytes)) {
+      const ByteView payload = packer.pack_record(record, payload_bytes);
+      return log.append_record(payload.size(), urgency,
+                               [&](char* output) { payload.copy(output, payload.size()); });
+    }
+    return log.append_record(payload_bytes, urgency,
                              [&](char* output) { encode_to(output, Record::kType, record); });
   }
   // Appends `record` and applies it to the state's tables.
@@ -35,6 +42,7 @@ struct PrimaryContext {
   ReplicatedLog& log;
   Scheduler& scheduler;
   ParticipantStatistics statistics;
+  RecordPacker packer{};
 };
 
 }  // namespace minitx

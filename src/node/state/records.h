@@ -9,19 +9,24 @@
 
 namespace minitx {
 
+// Marks the types of the compact records. Releases up to 0.2.1 wrote the same structs in the fixed
+// encoding, under the type without this flag.
+inline constexpr uint8_t kCompactRecordFlag = 0x80;
+
 enum class RecordType : uint8_t {
-  kVote = 1,
-  kCommit,
-  kAbort,
-  kUndo,
-  kFailures,
-  kWatermarks,
-  kPeerProgress,
-  kClientArrival,
-  kClientConfirmation,
-  kClientExpiry,
-  kResize,
-  kRetirement,
+  kVote = 1 | kCompactRecordFlag,
+  kCommit = 2 | kCompactRecordFlag,
+  kAbort = 3,
+  kUndo = 4,
+  kFailures = 5,
+  kWatermarks = 6 | kCompactRecordFlag,
+  kPeerProgress = 7 | kCompactRecordFlag,
+  kClientArrival = 8,
+  kClientConfirmation = 9 | kCompactRecordFlag,
+  kClientExpiry = 10,
+  kResize = 11,
+  kRetirement = 12,
+  kPacked = 13 | kCompactRecordFlag,
 };
 
 struct ImageWrite {
@@ -51,7 +56,7 @@ struct VoteRecord {
   DependencyVector vector;
   ByteView reads;
   std::vector<uint64_t> allocations;
-  MINITX_FIELDS(attempt_id, prepare, vector, reads, allocations)
+  MINITX_COMPACT_FIELDS(attempt_id, prepare, vector, reads, allocations)
 };
 
 struct CommitRecord {
@@ -68,8 +73,8 @@ struct CommitRecord {
   std::vector<UndoItem> undo_items;
   ByteView reads;
   std::vector<VoteSummary> votes;  // As in Reply.
-  MINITX_FIELDS(attempt_id, token, confirmation, local_lsn, remote_points, writes, undo_items,
-                reads, votes)
+  MINITX_COMPACT_FIELDS(attempt_id, token, confirmation, local_lsn, remote_points, writes,
+                        undo_items, reads, votes)
 };
 
 // Closes a vote that was aborted, revoked or lost.
@@ -103,14 +108,14 @@ struct FailuresRecord {
 struct WatermarksRecord {
   static constexpr RecordType kType = RecordType::kWatermarks;
   std::vector<Point> points;
-  MINITX_FIELDS(points)
+  MINITX_COMPACT_FIELDS(points)
 };
 
 struct PeerProgressRecord {
   static constexpr RecordType kType = RecordType::kPeerProgress;
   NodeId node_id = 0;
   Progress progress;
-  MINITX_FIELDS(node_id, progress)
+  MINITX_COMPACT_FIELDS(node_id, progress)
 };
 
 struct ClientArrivalRecord {
@@ -124,7 +129,7 @@ struct ClientConfirmationRecord {
   static constexpr RecordType kType = RecordType::kClientConfirmation;
   ClientId client_id = 0;
   Confirmation confirmation;
-  MINITX_FIELDS(client_id, confirmation)
+  MINITX_COMPACT_FIELDS(client_id, confirmation)
 };
 
 struct ClientExpiryRecord {
@@ -138,5 +143,26 @@ struct ResizeRecord {
   uint64_t size_bytes = 0;
   MINITX_FIELDS(size_bytes)
 };
+
+// Stands for the payload of a vote or a commit that has runs of zeros; see RecordPacker.
+struct PackedRecord {
+  static constexpr RecordType kType = RecordType::kPacked;
+  uint32_t payload_bytes = 0;
+  ByteView packed_payload;
+  MINITX_COMPACT_FIELDS(payload_bytes, packed_payload)
+};
+
+// Returns false unless `payload` is a well-formed Record, in either encoding.
+template <typename Record>
+[[nodiscard]] bool decode_record(ByteView payload, Record& record) {
+  const auto type = static_cast<uint8_t>(Record::kType);
+  static_assert(codec::CompactStruct<Record> == ((type & kCompactRecordFlag) != 0));
+  if (payload.empty()) return false;
+  const auto stored_type = static_cast<uint8_t>(payload.front());
+  if (stored_type == type) return decode_into(payload.substr(1), record);
+  Decoder decoder(payload.substr(1));
+  return stored_type == (type & ~kCompactRecordFlag) && decoder.read_fixed(record) &&
+         decoder.get_remainder().empty();
+}
 
 }  // namespace minitx

@@ -34,5 +34,77 @@ TEST(CodecTest, RejectsACountBeyondTheInputBeforeAllocating) {
   EXPECT_EQ(values.capacity(), 0);
 }
 
+struct CompactSample {
+  bool flag = false;
+  uint64_t lsn = 0;
+  Duration duration{};
+  uint8_t byte = 0;
+  Sample nested;
+  std::vector<Sample> samples;
+  MINITX_COMPACT_FIELDS(flag, lsn, duration, byte, nested, samples)
+};
+
+const Bytes kEncodedCompactSample =
+    "\x17"             // Every field but `byte` and `samples`.
+    "\xd9\x04\x02"     // Index 300 and ballot 2.
+    "\x05"             // -3 ns.
+    "\x04\x01\x02xy";  // Only `names`.
+
+TEST(CompactCodecTest, LeavesOutZeroFieldsAndShortensIntegers) {
+  const CompactSample sample{true, make_lsn(2, 300), Duration(-3), 0, {.names = {"xy"}}};
+  EXPECT_EQ(encode(sample), kEncodedCompactSample);
+  EXPECT_EQ(encode(*decode<CompactSample>(kEncodedCompactSample)), kEncodedCompactSample);
+  EXPECT_EQ(encode(CompactSample{}), Bytes(1, '\0'));
+}
+
+TEST(CompactCodecTest, StoresOnlyTheDifferenceBetweenConsecutiveElements) {
+  const CompactSample sample{.samples = {{0x7f, true}, {0x7f, true}, {0x7e, false}}};
+  const Bytes expected("\x20\x03\x03\x7f\0\x03\x01", 7);
+  EXPECT_EQ(encode(sample), expected);
+  EXPECT_EQ(encode(decode<CompactSample>(expected)->samples), encode(sample.samples));
+}
+
+TEST(CompactCodecTest, PreservesIntegersOfEveryWidth) {
+  for (int shift = 0; shift < 64; ++shift) {
+    const uint64_t power = uint64_t{1} << shift;
+    for (const uint64_t value : {power - 1, power, ~power, -power}) {
+      const Duration duration(static_cast<int64_t>(value));
+      const auto decoded =
+          decode<CompactSample>(encode(CompactSample{.lsn = value, .duration = duration}));
+      ASSERT_TRUE(decoded) << value;
+      EXPECT_EQ(decoded->lsn, value);
+      EXPECT_EQ(decoded->duration, duration);
+    }
+  }
+}
+
+TEST(CompactCodecTest, ResetsTheAbsentFieldsOfAReusedValue) {
+  CompactSample sample{true, 1, Duration(1), 1, {1, true, {"a"}}, {{}}};
+  ASSERT_TRUE(decode_into(encode(CompactSample{}), sample));
+  EXPECT_EQ(encode(sample), encode(CompactSample{}));
+}
+
+TEST(CompactCodecTest, RejectsMalformedInput) {
+  for (size_t size = 0; size < kEncodedCompactSample.size(); ++size) {
+    EXPECT_FALSE(decode<CompactSample>(kEncodedCompactSample.substr(0, size)));
+  }
+  EXPECT_FALSE(decode<CompactSample>(kEncodedCompactSample + "c"));
+  EXPECT_FALSE(decode<CompactSample>("\x40")) << "an unknown field";
+  EXPECT_FALSE(decode<CompactSample>("\x08\x80\x02")) << "256 in a uint8_t";
+  EXPECT_FALSE(decode<CompactSample>("\x02\x01\x80\x80\x40")) << "21 high bits";
+  EXPECT_FALSE(decode<CompactSample>("\x04" + Bytes(9, '\xff') + "\x02")) << "65 bits";
+  EXPECT_FALSE(decode<CompactSample>("\x04" + Bytes(10, '\x80') + "\x01")) << "11 bytes";
+}
+
+TEST(CompactCodecTest, RejectsTooManyStructsBeforeAllocating) {
+  CompactSample sample{.samples = std::vector<Sample>(codec::kMaxCompactStructCount)};
+  EXPECT_TRUE(decode<CompactSample>(encode(sample)));
+  CompactSample decoded;
+  EXPECT_FALSE(decode_into(encode(sample).substr(0, 100), decoded));
+  sample.samples.emplace_back();
+  EXPECT_FALSE(decode_into(encode(sample), decoded));
+  EXPECT_EQ(decoded.samples.capacity(), 0);
+}
+
 }  // namespace
 }  // namespace minitx
