@@ -49,6 +49,9 @@ class Connection {
   // once half of that queue has left, or once memory is free.
   virtual bool check_send_capacity(size_t message_bytes,
                                    size_t max_queued_bytes = kSendBacklogBytes) = 0;
+  // While set, an accepted connection may stop reading at the next message of kLargeMessageBytes or
+  // more. Calls no handler.
+  virtual void set_large_input_paused(bool /*is_paused*/) {}
   // Valid once a message has arrived.
   virtual Credential get_peer_credential() const = 0;
   // False if it shares its transport with other connections.

@@ -27,6 +27,8 @@ using Task = absl::AnyInvocable<void()>;
 
 // A timer with this delay runs in the next pass, after that pass's events, and without a sleep.
 inline constexpr Duration kNextPassDelay = 1ns;
+// Work that can wait takes about this much of a pass, and continues in the next one.
+inline constexpr Duration kPassBudget = 1ms;
 
 class Scheduler {
  public:
@@ -47,6 +49,9 @@ class Scheduler {
   virtual TimerId start_timer(TimePoint deadline, Task task) = 0;
   // Does nothing if the timer has run or was cancelled.
   virtual void cancel_timer(TimerId timer_id) = 0;
+
+  // Announces work that a simulated clock cannot see: one request that touches `byte_count` bytes.
+  virtual void charge_request(size_t /*byte_count*/) {}
 };
 
 // A restartable timer that its destructor cancels. The task may destroy the timer.

@@ -39,7 +39,7 @@ Participant::Participant(NodeId node_id, const ClusterConfig& config, const Fail
       executor_(context_, links_, replies_, writer_,
                 [this] { request_scheduler_.handle_resumption(); }),
       resolver_(context_, links_, connections_, replies_, writer_, executor_),
-      request_scheduler_(context_, executor_, resolver_),
+      request_scheduler_(context_, connections_, executor_, resolver_),
       collector_(context_, links_),
       last_token_(make_lsn(log.get_ballot(), 0)) {
   const Status status = merge_failure_entries(copy_entries_after(
@@ -148,6 +148,7 @@ void Participant::handle_log_progress() {
   replies_.handle_log_progress();
   resolver_.handle_log_progress();
   executor_.handle_resource_progress();
+  request_scheduler_.handle_log_progress();
 }
 
 void Participant::handle_image_progress() {

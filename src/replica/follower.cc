@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/huge_pages.h"
 #include "base/safety_rules.h"
 
 namespace minitx {
@@ -12,6 +13,18 @@ namespace {
 
 // Bounds a value from the wire.
 constexpr size_t kMaxReassembledBytes = 2 * kMaxMessageBytes;
+
+// Grows by large steps, since each copies the earlier fragments. Unused capacity is not resident.
+void append_fragment(Bytes& fragments, ByteView data) {
+  if (fragments.size() + data.size() > fragments.capacity()) {
+    Bytes larger;
+    larger.reserve(8 * (fragments.size() + data.size()));
+    advise_huge_block(larger.data(), larger.capacity());
+    larger += fragments;
+    fragments.swap(larger);
+  }
+  fragments += data;
+}
 
 }  // namespace
 
@@ -151,12 +164,13 @@ bool Follower::handle_message(const Append& append) {
     schedule_acknowledgment(Duration::zero());
   } else if (append.kind == AppendKind::kFragment) {
     if (session_.fragments.empty()) session_.fragments = spare_fragments_.take_object();
-    session_.fragments += append.data;
+    append_fragment(session_.fragments, append.data);
     is_valid = session_.fragments.size() <= kMaxReassembledBytes;
     schedule_acknowledgment(Duration::zero());
   } else {
     Bytes reassembled = std::exchange(session_.fragments, {});
-    const ByteView data = reassembled.empty() ? append.data : reassembled.append(append.data);
+    if (!reassembled.empty()) append_fragment(reassembled, append.data);
+    const ByteView data = reassembled.empty() ? append.data : reassembled;
     is_valid = append.kind == AppendKind::kBatch ? handle_batch(data, append.awaits_receipt)
                                                  : handle_piece(data);
     if (!reassembled.empty()) {

@@ -5,8 +5,8 @@
 
 #include <optional>
 
+#include "base/byte_window.h"
 #include "control/message_channel.h"
-#include "replica/byte_window.h"
 #include "replica/local_copy.h"
 #include "replica/replication_messages.h"
 

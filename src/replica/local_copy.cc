@@ -103,6 +103,7 @@ void LocalCopy::import_piece(ByteView piece, Task on_written) {
 void LocalCopy::begin_operation() {
   is_busy_ = true;
   missing_reason_ = {};
+  applier_.reset();
   state_.reset();
   pending_sync_.reset();
   flushed_lsn_ = 0;
@@ -116,6 +117,7 @@ void LocalCopy::finish_operation(Status status) {
   is_busy_ = false;
   if (status.ok()) status = reload();
   if (!status.ok()) {
+    applier_.reset();
     state_.reset();
     missing_reason_ = status;
     if (status.code() != StatusCode::kNotFound && status.code() != StatusCode::kCorruption) {
@@ -128,6 +130,8 @@ void LocalCopy::finish_operation(Status status) {
 
 Status LocalCopy::reload() {
   state_ = std::make_unique<NodeState>(node_id_, storage_.get_image());
+  applier_.emplace(*state_, scheduler_,
+                   [this](Status status) { observer_.handle_fatal_error(std::move(status)); });
   MINITX_RETURN_IF_ERROR(
       storage_.reload([&](ByteView snapshot) { return state_->restore_snapshot(snapshot); },
                       [&](Lsn lsn, ByteView payload) { return apply_record(lsn, payload); }));
@@ -201,10 +205,13 @@ bool LocalCopy::is_disk_healthy() const {
 
 Status LocalCopy::append_batch(ByteView batch) {
   MINITX_RETURN_IF_ERROR(get_log().append_batch(batch));
-  Status status =
-      visit_records(batch, [&](Lsn lsn, ByteView payload) { return apply_record(lsn, payload); });
-  if (!status.ok()) observer_.handle_fatal_error(status);
-  return status;
+  applier_->add_batch(batch);
+  return {};
+}
+
+NodeState& LocalCopy::get_state() {
+  applier_->apply_all_records();
+  return *state_;
 }
 
 void LocalCopy::flush_log() {
@@ -237,7 +244,7 @@ void LocalCopy::handle_storage_progress() {
 }
 
 void LocalCopy::start_due_checkpoint() {
-  if (storage_.is_checkpoint_due() && is_consistent()) {
+  if (storage_.is_checkpoint_due() && is_consistent() && applier_->is_idle()) {
     storage_.begin_checkpoint(state_->serialize_snapshot());
     if (!background_io_timer_.is_pending()) watch_background_io();
   }

@@ -7,7 +7,7 @@
 
 #include "base/latency_histogram.h"
 #include "base/smoothed_duration.h"
-#include "node/node_state.h"
+#include "replica/batch_applier.h"
 #include "replica/replica_options.h"
 #include "storage/storage.h"
 
@@ -68,7 +68,9 @@ class LocalCopy final : private StorageHandler {
   bool is_consistent() { return get_log().get_last_lsn() >= storage_.get_consistent_lsn(); }
   Storage& get_storage() { return storage_; }
   Log& get_log() { return storage_.get_log(); }
-  NodeState& get_state() { return *state_; }
+  // Applies the rest of the log first.
+  NodeState& get_state();
+  const FailureLog& get_failure_log() const { return state_->get_failure_log(); }
   // Appends and applies a batch from the primary. Fails without effect if it is malformed or does
   // not continue the log.
   Status append_batch(ByteView batch);
@@ -100,6 +102,7 @@ class LocalCopy final : private StorageHandler {
   Observer& observer_;
   Storage storage_;
   std::unique_ptr<NodeState> state_;
+  std::optional<BatchApplier> applier_;  // Set with state_.
   bool is_busy_ = false;
   Status missing_reason_;
   // Set while the directory holds another node's files.

@@ -92,7 +92,7 @@ bool ReplicaCore::handle_message(const FailureEntries& entries) {
 
 void ReplicaCore::merge_logged_failures() {
   if (!copy_.is_loaded()) return;
-  const FailureLog& logged = copy_.get_state().get_failure_log();
+  const FailureLog& logged = copy_.get_failure_log();
   if (failure_log_.find_common_epoch(0, logged.get_entries_after(0)) == logged.get_epoch()) return;
   const FailureEpoch epoch = logged.find_common_epoch(failure_log_.create_summary());
   const Status status = failure_log_.merge_entries(epoch, logged.get_entries_after(epoch));
@@ -227,7 +227,7 @@ void ReplicaCore::add_statistics(ReplicaStatus& status) {
   add("disk_sync_latency_us", copy_.get_sync_latency() / 1us);
   status.histograms.push_back({"sync_latency", copy_.get_sync_histogram()});
   if (copy_.is_loaded()) {
-    add("failure_epoch", copy_.get_state().get_failure_log().get_epoch());
+    add("failure_epoch", copy_.get_failure_log().get_epoch());
     const StorageStatistics storage = copy_.get_storage().get_statistics();
     add("replay_log_bytes", storage.replay_log_bytes);
     add("log_written_bytes", storage.log_written_bytes);

@@ -60,6 +60,7 @@ class SimulatedNetwork::SocketConnection final : public Connection {
       socket_->process->post_send(
           [&network = network_, socket = socket_] { network.send_messages(*socket); });
     }
+    if (socket_->process != nullptr) socket_->process->charge_message(size);
     socket_->unsent_bytes += size;
     return socket_->unsent_messages.emplace_back(size, '\0').data();
   }
@@ -338,6 +339,7 @@ void SimulatedNetwork::deliver_messages(const SocketPointer& receiver, WorldTime
     receiver->inbound_bytes -= data.size();
     if (const SocketPointer sender = receiver->peer.lock()) report_drain(*sender);
     ++delivered_message_count_;
+    receiver->process->charge_message(data.size());
     world_.add_to_digest(data);
     notify_observers(*receiver, data, true);
     if (editor_) {

@@ -35,9 +35,16 @@ SimulatedProcess::~SimulatedProcess() {
   events_ = {};
 }
 
-TimePoint SimulatedProcess::get_time() {
-  if (!is_in_pass()) cached_time_ = read_clock();
-  return cached_time_;
+TimePoint SimulatedProcess::get_time() { return is_in_pass() ? cached_time_ : read_clock(); }
+
+TimePoint SimulatedProcess::read_clock() {
+  const TimePoint time = convert_to_local_time(std::max(world_.get_time(), work_end_time_));
+  return cached_time_ = std::max(cached_time_, time);
+}
+
+void SimulatedProcess::charge_time(Duration fixed_cost, size_t byte_count) {
+  if (!is_in_pass()) return;
+  work_end_time_ += fixed_cost + costs_.per_kibibyte * byte_count / 1024;
 }
 
 Scheduler::TimerId SimulatedProcess::start_timer(TimePoint deadline, Task task) {
@@ -125,20 +132,29 @@ void SimulatedProcess::update_wake_time() {
 }
 
 void SimulatedProcess::run_pass() {
-  busy_until_ = world_.get_time() + world_.get_random().draw_duration(pass_duration_);
+  if (std::exchange(has_delayed_sends_, false)) run_sends();
+  work_end_time_ = world_.get_time();
+  const Duration min_duration = world_.get_random().draw_duration(pass_duration_);
   run_ready_events();
-  cached_time_ = read_clock();
-  while (!timers_.empty() && timers_.top().first <= cached_time_) {
+  // As in an EventLoop, a timer that a task starts for the next pass must not run in this one.
+  const TimePoint expiry_time = read_clock();
+  while (!timers_.empty() && timers_.top().first <= expiry_time) {
     const TimerId timer_id = timers_.top().second;
     timers_.pop();
     run_timer(timer_id);
   }
   run_deferred_tasks();
+  busy_until_ = std::max(work_end_time_, world_.get_time() + min_duration);
+  has_delayed_sends_ = work_end_time_ > world_.get_time();
+  if (!has_delayed_sends_) run_sends();
+  update_wake_time();
+}
+
+void SimulatedProcess::run_sends() {
   if (is_alive_) {
     for (Task& send : sends_) send();
   }
   sends_.clear();
-  update_wake_time();
 }
 
 void SimulatedProcess::run_ready_events() {
@@ -147,6 +163,7 @@ void SimulatedProcess::run_ready_events() {
   while (is_alive_ && events_.get_next_time() <= world_.get_time()) {
     const WorldTime time = has_stale_time ? events_.get_next_time() : world_.get_time();
     cached_time_ = std::max(cached_time_, convert_to_local_time(time));
+    if (work_end_time_ > world_.get_time()) read_clock();
     events_.pop_event()();
   }
 }

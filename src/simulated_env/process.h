@@ -16,6 +16,14 @@
 
 namespace minitx {
 
+// The CPU time of a process. Its clock advances by these within a pass, and its messages leave when
+// the pass ends.
+struct CpuCosts {
+  Duration per_message{};  // Sent or received.
+  Duration per_request{};  // See Scheduler::charge_request.
+  Duration per_kibibyte{};
+};
+
 class SimulatedProcess final : public Scheduler, public Network {
  public:
   // `host_name` identifies the machine in partitions; addresses need not contain it. Starting a
@@ -27,13 +35,15 @@ class SimulatedProcess final : public Scheduler, public Network {
   ~SimulatedProcess() override;
 
   TimePoint get_time() override;
-  TimePoint read_clock() override { return convert_to_local_time(world_.get_time()); }
+  TimePoint read_clock() override;
   Duration get_wall_time() override {
     return wall_clock_origin_ + get_running_time(world_.get_time());
   }
   uint64_t generate_random() override { return world_.get_random().draw_bits(); }
   TimerId start_timer(TimePoint deadline, Task task) override;
   void cancel_timer(TimerId timer_id) override { timer_tasks_.erase(timer_id); }
+  void charge_request(size_t byte_count) override { charge_time(costs_.per_request, byte_count); }
+  void charge_message(size_t byte_count) { charge_time(costs_.per_message, byte_count); }
 
   std::unique_ptr<Connection> connect(const std::string& address,
                                       ConnectionHandler& handler) override;
@@ -52,6 +62,7 @@ class SimulatedProcess final : public Scheduler, public Network {
   void step_wall_clock(Duration step) { wall_clock_origin_ += step; }
   // Sets the time from one pass to the next, during which events accumulate.
   void set_pass_duration(DurationRange range) { pass_duration_ = range; }
+  void set_cpu_costs(const CpuCosts& costs) { costs_ = costs; }
 
   bool is_alive() const { return is_alive_; }
   bool is_paused() const { return is_paused_; }
@@ -76,7 +87,9 @@ class SimulatedProcess final : public Scheduler, public Network {
   void terminate(SimulatedNetwork::Termination termination);
   void request_wake(WorldTime time);
   void update_wake_time();
+  void charge_time(Duration fixed_cost, size_t byte_count);
   void run_pass();
+  void run_sends();
   void run_ready_events();
   void run_timer(TimerId timer_id);
   void run_deferred_tasks();
@@ -88,6 +101,7 @@ class SimulatedProcess final : public Scheduler, public Network {
   const double clock_rate_;
   Duration wall_clock_origin_;
   DurationRange pass_duration_{1us, 10us};
+  CpuCosts costs_;
   bool is_alive_ = true;
   bool is_paused_ = false;
   // kEndOfTime while the clocks run.
@@ -97,6 +111,8 @@ class SimulatedProcess final : public Scheduler, public Network {
 
   WorldTime wake_time_ = kEndOfTime;
   WorldTime busy_until_{0};
+  // The end of the charged work. It is ahead of the world's time until the pass has ended.
+  WorldTime work_end_time_{0};
   TimePoint cached_time_;
   EventQueue events_;
   // A cancelled timer leaves only timer_tasks_; its id is skipped later.
@@ -104,6 +120,7 @@ class SimulatedProcess final : public Scheduler, public Network {
   std::priority_queue<TimerKey, std::vector<TimerKey>, std::greater<>> timers_;
   std::vector<TimerId> deferred_timers_;
   std::vector<Task> sends_;
+  bool has_delayed_sends_ = false;  // They precede the next pass.
   TimerId last_timer_id_ = 0;
 };
 

@@ -17,6 +17,9 @@ void Host::start() {
   ++start_count_;
   process_ = std::make_unique<SimulatedProcess>(state_.world, name_);
   process_->set_pass_duration({1us, state_.random.draw_choice<Duration>({5us, 5us, 200us})});
+  // With the highest cost, one request uses the RequestScheduler's budget of a pass.
+  const auto request_cost = state_.random.draw_choice<Duration>({0us, 0us, 0us, 10us, 1ms});
+  process_->set_cpu_costs({request_cost / 100, request_cost, request_cost / 100});
   mount_ = disk_.mount(*process_);
   start_program();
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/huge_pages.h"
+
 namespace minitx {
 
 void AlignedBuffer::append(ByteView data) { std::ranges::copy(data, extend(data.size())); }
@@ -26,6 +28,7 @@ std::span<char> AlignedBuffer::reset(size_t size) {
 void AlignedBuffer::reserve(size_t min_capacity) {
   capacity_ = round_up_to_block(std::max(min_capacity, 2 * capacity_));
   auto allocation = std::make_unique_for_overwrite<char[]>(capacity_ + kDiskBlockBytes);
+  advise_huge_block(allocation.get(), capacity_);
   const auto address = reinterpret_cast<uintptr_t>(allocation.get());
   char* const data = allocation.get() + (round_up_to_block(address) - address);
   std::ranges::copy(get_view(), data);

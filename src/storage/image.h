@@ -21,6 +21,8 @@ class Image {
   virtual bool load_range(uint64_t offset, uint64_t length) = 0;
   // A hint that the range is about to be accessed. It need not lie inside the image.
   virtual void prefetch_range(uint64_t /*offset*/, uint64_t /*length*/) {}
+  // Takes the page fault of a later write at `offset`. Changes no byte, and loads nothing.
+  virtual void populate_page(uint64_t /*offset*/) {}
   // False only if every byte of the range is zero. Loads nothing.
   virtual bool may_have_data(uint64_t /*offset*/, uint64_t /*length*/) const { return true; }
   // Precondition: load_range has returned true for the range.

@@ -167,6 +167,10 @@ void MemoryImage::prefetch_range(uint64_t offset, uint64_t length) {
   __builtin_prefetch(get_changed_lines() + offset / kPageBytes);
 }
 
+void MemoryImage::populate_page(uint64_t offset) {
+  if (offset < size_ && is_chunk_loaded(offset >> chunk_shift_)) bytes_.populate_page(offset);
+}
+
 bool MemoryImage::may_have_data(uint64_t offset, uint64_t length) const {
   for (uint64_t index = offset >> chunk_shift_; index << chunk_shift_ < offset + length; ++index) {
     if (chunks_[index].was_ever_written) return true;
@@ -223,7 +227,19 @@ void MemoryImage::populate_ahead_of_run(uint64_t offset, uint64_t length) {
   bytes_.populate_huge_pages(start_offset, end_offset - start_offset);
 }
 
+// The whole huge pages of a write take one fault each in place of 512, on several threads.
+void MemoryImage::populate_covered_chunks(uint64_t offset, uint64_t length) {
+  const uint64_t start_offset = round_up_to_huge_page(offset);
+  const uint64_t end_offset = (offset + length) / kHugePageBytes * kHugePageBytes;
+  if (start_offset >= end_offset || unloaded_count_ > 0 || is_on_disk_ ||
+      chunks_[(end_offset - 1) >> chunk_shift_].was_ever_written) {
+    return;
+  }
+  bytes_.populate_huge_pages(start_offset, end_offset - start_offset, /*is_urgent=*/true);
+}
+
 void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
+  if (length >= kHugePageBytes) populate_covered_chunks(offset, length);
   if (length >= kMinSequentialWriteBytes) populate_ahead_of_run(offset, length);
   set_line_bits(get_changed_lines(), offset, length);
   const uint64_t last_index = (offset + length - 1) >> chunk_shift_;

@@ -46,6 +46,7 @@ class MemoryImage final : public Image {
   void grow(uint64_t size) override;
   bool load_range(uint64_t offset, uint64_t length) override;
   void prefetch_range(uint64_t offset, uint64_t length) override;
+  void populate_page(uint64_t offset) override;
   bool may_have_data(uint64_t offset, uint64_t length) const override;
   ByteView read(uint64_t offset, uint64_t length) override;
   char* modify(uint64_t offset, uint64_t length) override;
@@ -117,6 +118,7 @@ class MemoryImage final : public Image {
   void apply_runs(uint32_t chunk_index, ByteView runs, bool is_delta);
   void mark_changed(uint64_t offset, uint64_t length);
   void mark_chunk_changed(uint32_t chunk_index);
+  void populate_covered_chunks(uint64_t offset, uint64_t length);
   void populate_ahead_of_run(uint64_t offset, uint64_t length);
   uint64_t find_nonzero_lines(uint64_t page) const;
   uint64_t get_chunk_bytes() const { return uint64_t{1} << chunk_shift_; }

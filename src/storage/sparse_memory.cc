@@ -128,6 +128,8 @@ void SparseMemory::discard_range(size_t offset, size_t size) {
                "madvise failed: offset={} size={} errno={}", offset, size, errno);
 }
 
+void SparseMemory::populate_page(size_t offset) { touch_page(data_ + offset); }
+
 void SparseMemory::collapse_huge_page(size_t offset) {
   collapsing_worker_.submit_task([page = data_ + offset] {
     // Restoring the flag keeps the number of mappings constant. A refusal only costs speed.
@@ -137,11 +139,12 @@ void SparseMemory::collapse_huge_page(size_t offset) {
   });
 }
 
-void SparseMemory::populate_huge_pages(size_t offset, size_t size) {
+void SparseMemory::populate_huge_pages(size_t offset, size_t size, bool is_urgent) {
   const auto population = std::make_shared<HugePagePopulation>(data_ + offset, size);
   for (PageWorker& worker : populating_workers_) {
     worker.submit_task([population] { population->touch_pages(); });
   }
+  if (is_urgent) population->touch_pages();
 }
 
 void SparseMemory::advise_huge_pages(std::vector<size_t> offsets) {

@@ -5,11 +5,10 @@
 #include <cstddef>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "storage/page_worker.h"
 
 namespace minitx {
-
-inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 
 inline constexpr const char* kMappingLimitAdvice =
     "raise the limits of `ulimit -v` and `ulimit -d`, or set vm.overcommit_memory to 0";
@@ -36,12 +35,16 @@ class SparseMemory {
   // Zeroes a range of whole pages, and frees its memory.
   void discard_range(size_t offset, size_t size);
 
+  // Makes the page that contains `offset` resident.
+  void populate_page(size_t offset);
+
   // The remaining methods only affect speed. Their offsets are multiples of kHugePageBytes.
 
   // Moves the kHugePageBytes at `offset` to one huge page, in the background.
   void collapse_huge_page(size_t offset);
-  // Makes a range that is about to be written resident in huge pages, in the background.
-  void populate_huge_pages(size_t offset, size_t size);
+  // Makes a range that is about to be written resident in huge pages, in the background. With
+  // `is_urgent`, the calling thread takes part.
+  void populate_huge_pages(size_t offset, size_t size, bool is_urgent = false);
   // Makes the first write at each of the ascending `offsets` allocate a huge page.
   void advise_huge_pages(std::vector<size_t> offsets);
 

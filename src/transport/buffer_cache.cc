@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/huge_pages.h"
 
 namespace minitx {
 
@@ -10,6 +11,7 @@ void Buffer::resize(size_t new_capacity) {
   data.reset(static_cast<char*>(std::realloc(data.release(), new_capacity)));
   MINITX_CHECK(data != nullptr, "out of memory: capacity={}", new_capacity);
   capacity = new_capacity;
+  advise_huge_block(data.get(), capacity);
 }
 
 Buffer BufferCache::take_buffer(size_t min_capacity) {

@@ -62,10 +62,20 @@ void FramedConnection::record_output_progress() {
 void FramedConnection::reserve_input_memory() {
   const size_t length = frame_reader_.get_announced_length();
   if (length < kLargeMessageBytes || reserved_input_bytes_ != 0 || is_input_paused_) return;
+  awaits_handler_ = is_large_input_paused_;
+  if (awaits_handler_) return;
   is_input_paused_ = !set_.check_input_memory(id_);
   if (is_input_paused_) return;
   reserved_input_bytes_ = length;
   set_.update_reserved_bytes(0, length);
+}
+
+void FramedConnection::set_large_input_paused(bool is_paused) {
+  is_large_input_paused_ = is_paused;
+  if (is_paused || !std::exchange(awaits_handler_, false) || is_closed_) return;
+  has_input_progress_ = true;
+  reserve_input_memory();
+  if (!is_input_paused()) resume_input();
 }
 
 void FramedConnection::release_input_memory() {

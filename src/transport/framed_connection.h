@@ -20,6 +20,7 @@ class FramedConnection : public Connection {
   char* append_message(size_t size) override;
   size_t get_queued_bytes() const override { return send_queue_.get_size(); }
   bool check_send_capacity(size_t message_bytes, size_t max_queued_bytes) final;
+  void set_large_input_paused(bool is_paused) final;
 
   // `pacer` must outlive the connection.
   void set_pacer(OutputPacer* pacer) { pacer_ = pacer; }
@@ -69,8 +70,9 @@ class FramedConnection : public Connection {
   bool has_output_backlog() const {
     return is_accepted_ && get_queued_bytes() >= kSendBacklogBytes;
   }
-  // True while a large incoming message waits for memory. The transport must then limit its input.
-  bool is_input_paused() const { return is_input_paused_; }
+  // True while a large incoming message waits for memory or for the handler. The transport must
+  // then limit its input.
+  bool is_input_paused() const { return is_input_paused_ || awaits_handler_; }
   // Call this after the transport has taken output.
   void record_output_progress();
   // Returns false if the connection was closed or destroyed meanwhile.
@@ -91,7 +93,9 @@ class FramedConnection : public Connection {
   bool is_unidentified_;
   bool is_closed_ = false;
   bool is_flush_scheduled_ = false;
-  bool is_input_paused_ = false;
+  bool is_input_paused_ = false;  // For memory.
+  bool is_large_input_paused_ = false;
+  bool awaits_handler_ = false;  // A large message has begun while is_large_input_paused_.
   bool has_input_progress_ = true;
   bool has_output_progress_ = true;
   uint32_t drain_bytes_ = 0;  // If not 0, handle_drain is due once the send queue is shorter.

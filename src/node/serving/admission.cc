@@ -7,6 +7,8 @@ namespace minitx {
 namespace {
 
 constexpr Duration kMinPeerSilence = 50ms;
+// Each client may use this fraction of max_queued_request_bytes, whatever the others use.
+constexpr size_t kGuaranteedShareDivisor = 4096;
 
 }  // namespace
 
@@ -23,17 +25,26 @@ bool Admission::check_client_points(const DependencyVector& vector) {
   return is_plausible;
 }
 
-Status Admission::check_arrival(const Request& request, size_t queued_bytes) const {
-  if (queued_bytes > context_.settings.max_queued_request_bytes) {
+Status Admission::check_arrival(const Request& request, const MemoryUsage& usage) const {
+  // A client may use as much as remains free. One client thus gets half of the limit, and n clients
+  // leave 1/(n+1) of it to the others.
+  const size_t max_bytes = context_.settings.max_queued_request_bytes;
+  if (usage.node_bytes + usage.client_bytes > max_bytes &&
+      usage.client_bytes + request.encoded_prepare.size() > max_bytes / kGuaranteedShareDivisor) {
     return make_error(StatusCode::kUnavailable,
-                      "node overloaded: node_id={} queued_bytes={} max_queued_request_bytes={}",
-                      context_.node_id, queued_bytes, context_.settings.max_queued_request_bytes);
+                      "node overloaded: node_id={} queued_bytes={} client_queued_bytes={} "
+                      "max_queued_request_bytes={}",
+                      context_.node_id, usage.node_bytes, usage.client_bytes, max_bytes);
   }
   return validate_prepare(request.prepare, context_.node_id, request.token,
                           context_.state.get_image().get_size(), context_.get_durability());
 }
 
-Status Admission::check_peers(const Request& request) {
+Status Admission::check_run(const Request& request) {
+  if (context_.scheduler.get_time() > request.deadline) {
+    return make_error(StatusCode::kTimeout, "the request waited too long: node_id={} timeout_us={}",
+                      context_.node_id, (request.deadline - request.arrival_time) / 1us);
+  }
   for (const ParticipantToken& participant : request.prepare.participants) {
     if (participant.node_id == context_.node_id) continue;
     NodeLink& link = links_.get_link(participant.node_id);

@@ -7,6 +7,12 @@
 
 namespace minitx {
 
+// Of the requests that wait or hold locks, and of the held replies.
+struct MemoryUsage {
+  size_t node_bytes = 0;
+  size_t client_bytes = 0;
+};
+
 class Admission {
  public:
   Admission(const PrimaryContext& context, NodeLinks& links) : context_(context), links_(links) {}
@@ -14,10 +20,11 @@ class Admission {
   // Returns whether each remote point of a client's `vector` is within kMaxUnconfirmedRecordCount.
   // Asks the nodes of the others for their persisted LSNs.
   bool check_client_points(const DependencyVector& vector);
-  // Runs once per request. `queued_bytes` is the memory of the waiting requests and held replies.
-  Status check_arrival(const Request& request, size_t queued_bytes) const;
-  // Runs before each evaluation: a request takes no locks if it could not be resolved now.
-  Status check_peers(const Request& request);
+  // Runs once per request.
+  Status check_arrival(const Request& request, const MemoryUsage& usage) const;
+  // Runs before each evaluation. A request takes no locks after its deadline, or if it could not be
+  // resolved now.
+  Status check_run(const Request& request);
 
  private:
   const PrimaryContext& context_;

@@ -1,6 +1,7 @@
 #include "node/serving/executor.h"
 
 #include "node/serving/data_map_builder.h"
+#include "protocol/item_validation.h"
 
 namespace minitx {
 namespace {
@@ -60,11 +61,13 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
     return false;
   }
 
-  const size_t queued_bytes = requests_.get_memory_bytes() + replies_.get_held_bytes();
+  const MemoryUsage usage{.node_bytes = requests_.get_memory_bytes() + replies_.get_held_bytes(),
+                          .client_bytes = requests_.get_memory_bytes(connection.get_client_id()) +
+                                          connection.held_reply_bytes};
   if (!connection.admit_sequence(prepare.sequence) ||
       !admission_.check_client_points(prepare.vector)) {
     reply_abort(request);
-  } else if (const Status status = admission_.check_arrival(request, queued_bytes); !status.ok()) {
+  } else if (const Status status = admission_.check_arrival(request, usage); !status.ok()) {
     reply_abort(request, status);
   } else if (apply_reservation_step(request)) {
     admitted_request = &request;
@@ -118,8 +121,28 @@ Request* Executor::pop_resumed_request() {
   return request;
 }
 
+bool Executor::populate_pages(Request& request) {
+  if (request.prepare.items.size() < PagePopulator::kMinPageCount) return true;
+  if (!request.populator) {
+    request.populator.emplace();
+    // A resumed request would lose its position in the queue that it has waited in.
+    if (request.stage != Request::Stage::kRunning && request.stage != Request::Stage::kQueued) {
+      return true;
+    }
+    for (const PrepareItem& item : request.prepare.items) {
+      if (item.kind == ItemKind::kAllocate || !is_modification(item.kind)) continue;
+      request.populator->add_page(item.offset);
+    }
+  }
+  if (request.populator->is_finished()) return true;
+  request.populator->populate_pages(context_.state.get_image(), context_.scheduler,
+                                    context_.scheduler.get_time() + kPassBudget);
+  return false;
+}
+
 VoteEvent Executor::run_request(Request& request) {
   leave_stage(request);
+  context_.scheduler.charge_request(request.encoded_prepare.size());
   if (!check_preconditions(request) || !acquire_resources(request)) return {};
 
   const Evaluation& evaluation =
@@ -152,7 +175,7 @@ bool Executor::check_preconditions(Request& request) {
     reply_abort(request);
     return false;
   }
-  const Status status = request.is_distributed() ? admission_.check_peers(request) : Status();
+  const Status status = admission_.check_run(request);
   if (!status.ok()) reply_abort(request, status);
   return status.ok();
 }

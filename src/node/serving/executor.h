@@ -24,7 +24,7 @@ struct VoteEvent {
 
 // A run takes a request through these stages, each once and in this order:
 //
-//   1. Admission       rejects it if it could not be logged or resolved now
+//   1. Admission       rejects it after its deadline, or if it could not be resolved now
 //   2. resources       image pages, space in the log, and the OutputGate
 //   3. Evaluator       evaluates its compare and allocate items
 //   4. QueuePolicy     finds the lock owner that it must wait for
@@ -46,10 +46,17 @@ class Executor {
   bool admit_prepare(InboundConnection& connection, ByteView message, Request*& admitted_request);
   // Keeps a new request for a later run.
   void queue_request(Request& request) { enter_stage(request, Request::Stage::kQueued); }
+  // Ends the wait of a request that is not in a lock queue.
+  void resume_request(const Request& request);
   // Returns a request whose wait has ended, or nullptr. The caller must run it at once.
   Request* pop_resumed_request();
+  // Call this before run_request. For a scattered update it runs one slice of a PagePopulator, and
+  // returns false: the caller then queues `request` instead.
+  bool populate_pages(Request& request);
   // Invalidates `request` unless it waits or votes.
   VoteEvent run_request(Request& request);
+  // Precondition: `request` has not voted. The client gets `refusal` unless that is ok.
+  void reply_abort(Request& request, const Status& refusal = {});
 
   // Applies the outcome of a vote. Returns false, and changes nothing, if `decision` is malformed.
   bool apply_decision(Request& vote, const Decision& decision);
@@ -87,11 +94,9 @@ class Executor {
   void read_items(Request& request);
   void cast_vote(Request& request);
   void commit_request(Request& request);
-  void reply_abort(Request& request, const Status& refusal = {});
 
   void enter_stage(Request& request, Request::Stage stage);
   void leave_stage(Request& request);
-  void resume_request(const Request& request);
   void release_locks(Request& request);
   void finish_request(Request& request);
   void report_resumed_requests();

@@ -62,7 +62,7 @@ class InboundConnection final : private ConnectionHandler {
 
   // The highest persisted LSN that a message on this connection has carried.
   Lsn reported_lsn = 0;
-  // The data of its replies in the ReplyQueue, except those within kMaxUncountedReplyBytes.
+  // The memory of its replies in the ReplyQueue.
   size_t held_reply_bytes = 0;
 
  private:

@@ -5,11 +5,11 @@
 namespace minitx {
 
 void ReplyQueue::count_held_bytes(const HeldReply& held_reply, int sign) {
-  const size_t data_bytes = held_reply.reply ? held_reply.reply->data.size() : 0;
-  held_bytes_ += sign * (sizeof(held_reply) + (held_reply.reply ? sizeof(Reply) : 0) + data_bytes);
-  if (data_bytes <= kMaxUncountedReplyBytes) return;
+  const size_t byte_count =
+      sizeof(held_reply) + (held_reply.reply ? sizeof(Reply) + held_reply.reply->data.size() : 0);
+  held_bytes_ += sign * byte_count;
   if (InboundConnection* connection = find_connection(connections_, held_reply.token)) {
-    connection->held_reply_bytes += sign * data_bytes;
+    connection->held_reply_bytes += sign * byte_count;
   }
 }
 

@@ -28,12 +28,13 @@ void visit_accesses(const Request& request, Visitor visitor) {
   }
 }
 
-void write_bits(char* target, const char* data, const Access& access) {
+// `access` is a copy, so the compiler knows that no store changes it, and vectorizes the loop.
+void write_bits(char* target, const char* data, Access access) {
   if (access.mask == nullptr) {
     std::memcpy(target, data, access.length);
     return;
   }
-  for (uint32_t index = 0; index < access.length; ++index) {
+  for (size_t index = 0; index < access.length; ++index) {
     const char mask = access.mask[index];
     target[index] = static_cast<char>((target[index] & ~mask) | (data[index] & mask));
   }

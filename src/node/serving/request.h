@@ -5,13 +5,14 @@
 
 #include "node/locking/lock_table.h"
 #include "node/node_state.h"
+#include "node/state/page_populator.h"
 
 namespace minitx {
 
 struct Request : LockOwner {
   enum class Stage : uint8_t {
     kRunning,
-    kQueued,  // New, in the RequestScheduler.
+    kQueued,  // In the RequestScheduler.
     kAwaitingReservation,
     kAwaitingLocks,
     kAwaitingPoints,    // It would inherit points that are too old or too many.
@@ -34,6 +35,7 @@ struct Request : LockOwner {
   TimePoint deadline = TimePoint::max();  // After it, the client revokes or abandons the attempt.
   TimePoint stage_time;
   uint32_t point_wait_count = 0;
+  std::optional<PagePopulator> populator;  // Only of a request with many items.
   // The awaited points in kAwaitingPoints; otherwise the dependencies.
   DependencyVector vector;
   std::vector<uint64_t> allocations;

@@ -1,22 +1,113 @@
 #include "node/serving/request_scheduler.h"
 
+#include <algorithm>
+
+#include "base/errors.h"
+
 namespace minitx {
+namespace {
+
+// A queue gets this fraction of the budget even if the higher classes have used all of it.
+constexpr int kMinShareDivisor = 4;
+constexpr size_t kMinBulkBytes = size_t{16} << 10;
+// These limit the unpersisted large updates: the second for kSharingDuration after each small
+// request. The first is below ReplicaOptions::max_unpersisted_bytes, where every update waits.
+constexpr size_t kMaxBulkBytes = size_t{32} << 20;
+constexpr size_t kMaxSharedBulkBytes = size_t{4} << 20;
+constexpr Duration kSharingDuration = 10s;
+// Orders the requests with longer timeouts, so that those with short ones cannot starve them.
+constexpr Duration kMaxOrderingTimeout = 10s;
+
+bool is_bulk(const Request& request) {
+  return request.prepare.is_update && request.encoded_prepare.size() >= kMinBulkBytes;
+}
+
+// The last quarter of a timeout is left for the sync, and for the later steps of the operation.
+bool is_late(const Request& request, TimePoint now) {
+  return request.deadline != TimePoint::max() &&
+         request.deadline - now < (request.deadline - request.arrival_time) / 4;
+}
+
+}  // namespace
 
 void RequestScheduler::submit_request(Request& request) {
-  if (request.is_distributed() || request.prepare.reservation_step == ReservationStep::kUse ||
-      (queued_ids_.empty() && has_budget())) {
-    return run_request(request);
+  if (!is_bulk(request)) sharing_end_time_ = request.arrival_time + kSharingDuration;
+  const FairQueue& queue = select_queue(request);
+  if ((request.prepare.reservation_step == ReservationStep::kUse && !is_bulk(request)) ||
+      (queue.is_empty() && !is_blocked(queue) && has_budget())) {
+    run_request(request);
+  } else {
+    queue_request(request);
   }
+}
+
+FairQueue& RequestScheduler::select_queue(const Request& request) {
+  if (is_bulk(request)) return bulk_queue_;
+  return request.is_distributed() ? distributed_queue_ : local_queue_;
+}
+
+void RequestScheduler::queue_request(Request& request) {
   executor_.queue_request(request);
-  queued_ids_.push_back(request.get_id());
+  select_queue(request).push_request(
+      request.get_id(), std::min(request.deadline, request.arrival_time + kMaxOrderingTimeout));
+  if (is_bulk(request)) pause_large_input(request.get_id().client_id, request.token);
+  schedule_pass_end();
+}
+
+void RequestScheduler::pause_large_input(ClientId client_id, Token token) {
+  InboundConnection* connection = find_connection(connections_, token);
+  if (connection != nullptr && paused_tokens_.emplace(client_id, token).second) {
+    connection->get_channel().get_connection().set_large_input_paused(true);
+  }
+}
+
+void RequestScheduler::resume_large_input(ClientId client_id) {
+  const auto entry = paused_tokens_.extract(client_id);
+  if (entry.empty()) return;
+  if (InboundConnection* connection = find_connection(connections_, entry.mapped())) {
+    connection->get_channel().get_connection().set_large_input_paused(false);
+  }
 }
 
 void RequestScheduler::handle_resumption() {
   has_resumed_requests_ = true;
+  schedule_pass_end();
+}
+
+void RequestScheduler::handle_log_progress() {
+  bulk_window_.release_bytes(context_.get_persisted_lsn());
+  if (is_runnable(bulk_queue_)) schedule_pass_end();
+}
+
+bool RequestScheduler::is_blocked(const FairQueue& queue) const {
+  if (&queue != &bulk_queue_) return false;
+  const bool is_shared = context_.scheduler.get_time() < sharing_end_time_;
+  return bulk_window_.get_byte_count() >= (is_shared ? kMaxSharedBulkBytes : kMaxBulkBytes);
+}
+
+bool RequestScheduler::has_budget() const {
+  return usage_.time < kPassBudget && usage_.run_count < context_.settings.max_requests_per_pass;
+}
+
+void RequestScheduler::schedule_pass_end() {
   if (!pass_timer_.is_pending()) pass_timer_.defer([this] { finish_pass(); });
 }
 
+void RequestScheduler::finish_pass() {
+  run_resumed_requests();
+  const auto queues = {&distributed_queue_, &local_queue_, &bulk_queue_};
+  for (FairQueue* queue : queues) run_queue(*queue);
+  usage_ = {};
+  if (has_resumed_requests_ ||
+      std::ranges::any_of(queues, [this](const FairQueue* queue) { return is_runnable(*queue); })) {
+    pass_timer_.start_after(kNextPassDelay, [this] { finish_pass(); });
+  } else {
+    pass_timer_.cancel();
+  }
+}
+
 void RequestScheduler::run_resumed_requests() {
+  if (has_resumed_requests_) context_.scheduler.read_clock();
   while (has_resumed_requests_ && has_budget()) {
     Request* request = executor_.pop_resumed_request();
     has_resumed_requests_ = request != nullptr;
@@ -24,25 +115,51 @@ void RequestScheduler::run_resumed_requests() {
   }
 }
 
-void RequestScheduler::run_request(Request& request) {
-  ++run_count_;
-  resolver_.handle_vote_event(executor_.run_request(request));
-  if (!pass_timer_.is_pending()) pass_timer_.defer([this] { finish_pass(); });
+void RequestScheduler::run_queue(FairQueue& queue) {
+  if (!is_runnable(queue)) return;
+  const uint64_t max_count = context_.settings.max_requests_per_pass;
+  usage_ = {std::min(usage_.time, kPassBudget - kPassBudget / kMinShareDivisor),
+            std::min(usage_.run_count, max_count - 1 - (max_count - 1) / kMinShareDivisor)};
+  context_.scheduler.read_clock();
+  while (is_runnable(queue) && has_budget()) {
+    const AttemptId attempt_id = queue.pop_request();
+    if (&queue == &bulk_queue_ && !queue.has_requests(attempt_id.client_id)) {
+      resume_large_input(attempt_id.client_id);
+    }
+    Request* request = executor_.get_requests().find_request(attempt_id);
+    if (request == nullptr || request->stage != Request::Stage::kQueued) continue;
+    // The refusal waits until now because it makes the client send its next request.
+    if (const TimePoint now = context_.scheduler.get_time();
+        is_late(*request, now) && !queue.is_empty()) {
+      executor_.reply_abort(
+          *request, make_error(StatusCode::kTimeout,
+                               "node overloaded: node_id={} queue_delay_us={} timeout_us={}",
+                               context_.node_id, (now - request->arrival_time) / 1us,
+                               (request->deadline - request->arrival_time) / 1us));
+    } else {
+      queue.charge_client(run_request(*request));
+    }
+  }
 }
 
-void RequestScheduler::finish_pass() {
-  pass_timer_.start_after(kNextPassDelay, [this] { finish_pass(); });
-  run_resumed_requests();
-  // The queue advances even if the other requests have used the whole budget.
-  const uint64_t max_count = context_.settings.max_requests_per_pass;
-  run_count_ = std::min(run_count_, max_count - (max_count + 3) / 4);
-  while (!queued_ids_.empty() && has_budget()) {
-    Request* request = executor_.get_requests().find_request(queued_ids_.front());
-    queued_ids_.pop_front();
-    if (request != nullptr && request->stage == Request::Stage::kQueued) run_request(*request);
+Duration RequestScheduler::run_request(Request& request) {
+  const TimePoint start_time = context_.scheduler.get_time();
+  const Lsn previous_lsn = context_.log.get_last_lsn();
+  const size_t bulk_bytes = is_bulk(request) ? request.encoded_prepare.size() : 0;
+  if (executor_.populate_pages(request)) {
+    resolver_.handle_vote_event(executor_.run_request(request));
+  } else {
+    queue_request(request);
   }
-  run_count_ = 0;
-  if (queued_ids_.empty() && !has_resumed_requests_) pass_timer_.cancel();
+  if (bulk_bytes > 0 && context_.log.get_last_lsn() > previous_lsn) {
+    bulk_window_.add_bytes(context_.log.get_last_lsn(), bulk_bytes);
+  }
+  // The process may have been paused meanwhile, which is not the client's debt.
+  const Duration cost = std::min(context_.scheduler.read_clock() - start_time, 100 * kPassBudget);
+  usage_.time += cost;
+  ++usage_.run_count;
+  schedule_pass_end();
+  return cost;
 }
 
 }  // namespace minitx

@@ -1,18 +1,29 @@
 // Decides when each request of a primary runs.
 #pragma once
 
-#include <deque>
-
+#include "base/byte_window.h"
+#include "node/serving/fair_queue.h"
 #include "node/serving/resolver.h"
 
 namespace minitx {
 
-// Only so many requests run in one pass of the event loop, so that heartbeats, decisions and
-// watermarks, which are handled on arrival, never wait for a long queue.
+// Requests get a budget of CPU time per pass of the event loop. While it lasts, they run on
+// arrival. Afterwards they are queued, and the primary keeps reading its input. The classes, by
+// priority:
+//
+//   1. Heartbeats, acknowledgments, decisions, queries and watermarks. They are never queued.
+//   2. Requests whose wait has ended.
+//   3. New requests with several participants, which may hold locks on other nodes.
+//   4. New requests with one participant.
+//   5. Large updates. They also wait for the log, since every later record would wait for theirs.
+//      Their clients' further large messages stay in the network meanwhile.
+//
+// Each of the last three is a FairQueue, and gets a part of every pass. See journal/scheduler.md.
 class RequestScheduler {
  public:
-  RequestScheduler(PrimaryContext& context, Executor& executor, Resolver& resolver)
-      : context_(context), executor_(executor), resolver_(resolver) {}
+  RequestScheduler(PrimaryContext& context, const InboundConnections& connections,
+                   Executor& executor, Resolver& resolver)
+      : context_(context), connections_(connections), executor_(executor), resolver_(resolver) {}
 
   // Runs or queues a request that the Executor has just admitted.
   void submit_request(Request& request);
@@ -20,18 +31,43 @@ class RequestScheduler {
   void handle_resumption();
   // Runs them now, as far as the budget of this pass allows.
   void run_resumed_requests();
+  void handle_log_progress();
 
  private:
-  bool has_budget() const { return run_count_ < context_.settings.max_requests_per_pass; }
-  void run_request(Request& request);
+  struct Usage {
+    Duration time{};
+    uint64_t run_count = 0;
+  };
+
+  FairQueue& select_queue(const Request& request);
+  void queue_request(Request& request);
+  void pause_large_input(ClientId client_id, Token token);
+  void resume_large_input(ClientId client_id);
+  // Returns whether `queue` may not run now, whatever the budget.
+  bool is_blocked(const FairQueue& queue) const;
+  bool is_runnable(const FairQueue& queue) const { return !queue.is_empty() && !is_blocked(queue); }
+  bool has_budget() const;
+  void schedule_pass_end();
   void finish_pass();
+  void run_queue(FairQueue& queue);
+  // Returns its CPU time.
+  Duration run_request(Request& request);
 
   PrimaryContext& context_;
+  const InboundConnections& connections_;
   Executor& executor_;
   Resolver& resolver_;
-  std::deque<AttemptId> queued_ids_;
+  FairQueue distributed_queue_;
+  FairQueue local_queue_;
+  FairQueue bulk_queue_;
   bool has_resumed_requests_ = false;
-  uint64_t run_count_ = 0;  // In this pass.
+  // The connection of each client in bulk_queue_.
+  absl::flat_hash_map<ClientId, Token> paused_tokens_;
+  // The large updates that are not persisted yet.
+  ByteWindow bulk_window_;
+  // Until this time, the log is shared with small requests.
+  TimePoint sharing_end_time_ = TimePoint::min();
+  Usage usage_;  // In this pass.
   Timer pass_timer_{context_.scheduler};
 };
 

@@ -19,6 +19,7 @@ Request& RequestTable::start_request() {
   Request& request = *scratch_request_;
   request.stage = Request::Stage::kRunning;
   request.point_wait_count = 0;
+  request.populator.reset();
   request.message.clear();
   request.allocations.clear();
   request.reads.clear();
@@ -33,6 +34,7 @@ void RequestTable::retain_request(Request& request) {
   if (&request != scratch_request_.get()) return;
   copy_borrowed_message(request);
   memory_bytes_ += get_request_bytes(request);
+  client_bytes_[request.get_id().client_id] += get_request_bytes(request);
   requests_.emplace(request.get_id(), std::move(scratch_request_));
 }
 
@@ -42,9 +44,17 @@ void RequestTable::remove_request(Request& request) {
     return;
   }
   memory_bytes_ -= get_request_bytes(request);
+  const auto client = client_bytes_.find(request.get_id().client_id);
+  client->second -= get_request_bytes(request);
+  if (client->second == 0) client_bytes_.erase(client);
   const auto found = requests_.find(request.get_id());
   pool_.recycle_object(std::move(found->second), get_buffer_bytes(request));
   requests_.erase(found);
+}
+
+size_t RequestTable::get_memory_bytes(ClientId client_id) const {
+  const auto found = client_bytes_.find(client_id);
+  return found == client_bytes_.end() ? 0 : found->second;
 }
 
 Request* RequestTable::find_request(const AttemptId& attempt_id) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <memory>
 #include <vector>
@@ -32,12 +33,14 @@ class RequestTable {
   std::vector<AttemptId> get_attempt_ids(ClientId client_id, Token token) const;
   size_t get_request_count() const { return requests_.size(); }
   size_t get_memory_bytes() const { return memory_bytes_; }
+  size_t get_memory_bytes(ClientId client_id) const;
 
  private:
   Index requests_;
   std::unique_ptr<Request> scratch_request_;
   ObjectPool<Request> pool_;
   size_t memory_bytes_ = 0;
+  absl::flat_hash_map<ClientId, size_t> client_bytes_;  // No value is 0.
 };
 
 }  // namespace minitx

@@ -328,6 +328,10 @@ bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
       return true;
     }
     if (!has_voted && may_keep_waiting(*request, query)) {
+      // Its locks on another node block a request, so it leaves the RequestScheduler's queue.
+      if (request->stage == Request::Stage::kQueued && query.waiter_priority != kNoWaiterPriority) {
+        executor_.resume_request(*request);
+      }
       replies_.send_reply(connection.get_token(),
                           replies_.create_reply(query.attempt_id, Verdict::kWaiting));
       return true;
@@ -346,6 +350,7 @@ bool Resolver::may_have_lost_revocation(const Request& vote) const {
 
 bool Resolver::may_keep_waiting(const Request& request, const Query& query) const {
   if (query.mode != QueryMode::kPoll || request.priority > query.waiter_priority) return false;
+  if (request.stage == Request::Stage::kQueued) return true;
   // The client can wait for the points instead, without the locks that block the waiter. This
   // starves no attempt: a younger waiter polls only after the arrival timeout, which doubles.
   if (request.stage == Request::Stage::kAwaitingPoints &&

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kInitialRunCount = 256;
 constexpr size_t kMaxIdleRunCount = 65536;
 constexpr int kChainIndexBits = 12;
+// A request's further masks are ignored, since each of their bytes could need a run.
+constexpr size_t kMaxMaskBytes = size_t{16} << 10;
 
 }  // namespace
 
@@ -20,8 +22,11 @@ size_t UnpersistedWrites::get_chain_index(uint64_t bucket) {
 
 void UnpersistedWrites::add_writes(std::span<const Access> accesses, Lsn lsn) {
   highest_lsn_ = std::max(highest_lsn_, lsn);
-  for (const Access& access : accesses) {
+  size_t mask_bytes = 0;
+  for (Access access : accesses) {
     if (access.mode == AccessMode::kRead) continue;
+    if (access.mask != nullptr) mask_bytes += access.length;
+    if (mask_bytes > kMaxMaskBytes) access.mask = nullptr;
     for (uint64_t begin = access.offset; begin < access.get_end();) {
       const uint64_t limit = std::min(access.get_end(), (begin / kBucketBytes + 1) * kBucketBytes);
       const uint8_t mask_byte = access.get_mask_byte(begin);

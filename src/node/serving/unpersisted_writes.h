@@ -21,7 +21,7 @@ class UnpersistedWrites {
   void add_writes(std::span<const Access> accesses, Lsn lsn);
   void drop_persisted_writes(Lsn persisted_lsn);
   // Returns the highest LSN among the writes that share a bit with `accesses`, or 0. The LSN may
-  // be persisted.
+  // be persisted, or that of a large masked write that only shares a byte.
   Lsn find_highest_lsn(std::span<const Access> accesses);
 
  private:

@@ -1,0 +1,73 @@
+#include "replica/batch_applier.h"
+
+#include "storage/log_batch.h"
+
+namespace minitx {
+namespace {
+
+// Bounds the memory, and the delay of a checkpoint, which needs an idle applier.
+constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+
+PagePopulator list_scattered_pages(ByteView payload) {
+  PagePopulator populator;
+  if (payload.size() < PagePopulator::kMinPageCount * get_encoded_size(ImageWrite{})) {
+    return populator;
+  }
+  Decoder decoder(payload);
+  RecordType type{};
+  CommitRecord record;
+  if (decoder.read(type) && type == RecordType::kCommit && decoder.read(record) &&
+      record.writes.size() >= PagePopulator::kMinPageCount) {
+    for (const ImageWrite& write : record.writes) populator.add_page(write.offset);
+  }
+  return populator;
+}
+
+}  // namespace
+
+void BatchApplier::add_batch(ByteView batch) {
+  Status status =
+      visit_records(batch, [this](Lsn lsn, ByteView payload) { return add_record(lsn, payload); });
+  if (!status.ok()) return on_failure_(std::move(status));
+  if (queued_bytes_ > kMaxQueuedBytes) apply_all_records();
+  schedule_slice();
+}
+
+Status BatchApplier::add_record(Lsn lsn, ByteView payload) {
+  if (get_lsn_index(lsn) == 0) return {};
+  PagePopulator populator = list_scattered_pages(payload);
+  if (is_idle() && populator.is_finished()) return state_.apply_record(lsn, payload);
+  records_.push_back({lsn, Bytes(payload), std::move(populator)});
+  queued_bytes_ += sizeof(Record) + payload.size();
+  if (RecordType type{}; Decoder(payload).read(type) && type == RecordType::kFailures) {
+    apply_all_records();
+  }
+  return {};
+}
+
+void BatchApplier::apply_records(TimePoint end_time) {
+  while (!is_idle() && scheduler_.read_clock() < end_time) {
+    Record& record = records_.front();
+    if (end_time != TimePoint::max() && !record.populator.is_finished()) {
+      record.populator.populate_pages(state_.get_image(), scheduler_, end_time);
+      continue;
+    }
+    Status status = state_.apply_record(record.lsn, record.payload);
+    records_.pop_front();
+    if (!status.ok()) {
+      records_.clear();
+      on_failure_(std::move(status));
+    }
+  }
+  if (is_idle()) queued_bytes_ = 0;
+}
+
+void BatchApplier::schedule_slice() {
+  if (is_idle() || slice_timer_.is_pending()) return;
+  slice_timer_.start_after(kNextPassDelay, [this] {
+    apply_records(scheduler_.read_clock() + kPassBudget);
+    schedule_slice();
+  });
+}
+
+}  // namespace minitx
