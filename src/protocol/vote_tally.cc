@@ -41,6 +41,8 @@ bool VoteTally::add_reply(size_t participant_index, const Reply& reply,
   }
   durability.merge_vector(reply.vector, decision_.vector);
   decision_.is_commit = missing_count_ == 0;
+  // The points of an early vote may have been persisted while another prepare waited for locks.
+  if (decision_.is_commit) durability.prune_vector(decision_.vector);
   return true;
 }
 

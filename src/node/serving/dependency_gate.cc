@@ -33,22 +33,35 @@ bool DependencyGate::collect_dependencies(Request& request, bool has_new_record)
   }
   if (vector.size() > kMaxInheritedPointCount && request.point_wait_count == 0) return false;
 
-  const TimePoint origin_limit = context_.scheduler.get_time() -
-                                 std::clamp(kInheritanceSyncCount * context_.log.get_sync_latency(),
-                                            kMinInheritanceLimit, kSpeculationLimit);
+  const TimePoint now = context_.scheduler.get_time();
+  const Duration max_age = std::clamp(kInheritanceSyncCount * context_.log.get_sync_latency(),
+                                      kMinInheritanceLimit, kSpeculationLimit);
   DependencyVector old_points;
   for (const Point& point : vector) {
-    if (point.node_id != context_.node_id && point.origin_time < origin_limit) {
+    if (point.node_id == context_.node_id || point.origin_time >= now - max_age / 2) continue;
+    // Otherwise the next requests could wait for a point that has long been persisted.
+    links_.get_link(point.node_id).watch_lsn(point.lsn);
+    // A request for one node passes its session's points to no other, so only S11 limits their age.
+    const bool is_own_point = !request.is_distributed() &&
+                              find_point_lsn(request.prepare.vector, point.node_id) == point.lsn;
+    if (point.origin_time < now - (is_own_point ? kSpeculationLimit : max_age))
       old_points.push_back(point);
-    }
   }
   // A vote on a stalled log would hand an old point to the other participants.
-  if (exports_new_point && context_.log.get_oldest_unpersisted_time() < origin_limit) {
+  if (exports_new_point && context_.log.get_oldest_unpersisted_time() < now - max_age) {
     durability.merge_point({context_.node_id, context_.get_persisted_lsn() + 1}, old_points);
   }
   if (old_points.empty()) return true;
   vector = std::move(old_points);
   return false;
+}
+
+void DependencyGate::watch_session_points(const Request& request) {
+  for (const Point& point : request.prepare.vector) {
+    if (point.node_id == context_.node_id || context_.get_durability().is_persisted(point))
+      continue;
+    links_.get_link(point.node_id).watch_lsn(point.lsn);
+  }
 }
 
 void DependencyGate::add_waiter(const Request& request) {

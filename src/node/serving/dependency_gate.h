@@ -16,6 +16,8 @@ class DependencyGate {
   // Sets `request.vector` to the dependencies (S7), except a new record's own point. Returns false,
   // with the points to wait for in that vector, if the request must not inherit them yet.
   bool collect_dependencies(Request& request, bool has_new_record);
+  // For a request that waits for locks. Its points would otherwise seem old when it runs.
+  void watch_session_points(const Request& request);
   // Precondition: collect_dependencies returned false, and `request` is in the RequestTable.
   void add_waiter(const Request& request);
   // Does nothing if `request` has been released.
