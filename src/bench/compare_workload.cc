@@ -1,13 +1,10 @@
 // The word is at offset 0 of node 0. The other participants each count the commit: with an add,
-// or with a write, which conflicts there too.
+// or with a write, which conflicts there too, and may follow a compare of its own.
 #include "base/node_ids.h"
 #include "bench/hot_workloads.h"
 
 namespace minitx::bench {
 namespace {
-
-constexpr Duration kMinBackoff = std::chrono::microseconds(100);
-constexpr Duration kMaxBackoff = std::chrono::seconds(1);
 
 struct CommitTotals {
   std::atomic<uint64_t> commit_count;
@@ -21,60 +18,35 @@ struct CompareState {
   OutcomeTracker outcomes;
 };
 
-class CompareSlot final : public Slot {
+class CompareSlot final : public CompareLoopSlot {
  public:
   CompareSlot(ClientContext& context, uint32_t slot_index, CompareState& state)
-      : Slot(context, slot_index), state_(state) {}
+      : CompareLoopSlot(context, slot_index,
+                        state.options.compares_everywhere ? state.options.nodes_per_update : 1,
+                        state.options.policy),
+        state_(state) {}
 
  private:
-  void begin_operation() override {
-    backoff_limit_ = kMinBackoff;
-    execute_increment();
-  }
-
-  void execute_increment() {
-    transaction_.clear();
-    transaction_.compare(0, 0, encode_word(value_)).write(0, 0, encode_word(value_ + 1));
-    for (NodeId node_id = 1; node_id < state_.options.nodes_per_update; ++node_id) {
-      if (state_.options.conflicts_everywhere) {
-        transaction_.write(node_id, 0, encode_word(value_ + 1));
+  void add_update_items() override {
+    const CompareOptions& options = state_.options;
+    for (NodeId node_id = 0; node_id < options.nodes_per_update; ++node_id) {
+      if (node_id == 0 || options.conflicts_everywhere || options.compares_everywhere) {
+        transaction_.write(node_id, 0, encode_word(values_[0] + 1));
       } else {
         transaction_.add(node_id, 0, encode_delta(1));
       }
     }
-    execute();
   }
 
-  void handle_result(const TransactionResult& result) override {
-    if (!result.reads.empty()) {
-      // The read after a backoff is not an attempt to commit.
-      attempt_count_ -= result.attempt_count;
-      value_ = decode_word(result.reads[0]);
-      return execute_increment();
-    }
-    if (result.committed) {
-      ++state_.totals[0].commit_count;
-      state_.totals[0].replaced_value_sum += value_++;
-      return finish_operation();
-    }
-    value_ = decode_word(result.failed_compares.at(0).actual);
-    if (has_timed_out()) return finish_operation({StatusCode::kTimeout, "no attempt committed"});
-    if (state_.options.policy != RetryPolicy::kImmediate) replace_session();
-    if (state_.options.policy != RetryPolicy::kBackoff) return execute_increment();
-    const Duration delay(context_.get_random()() % backoff_limit_.count());
-    backoff_limit_ = std::min(2 * backoff_limit_, kMaxBackoff);
-    context_.get_client().schedule_callback(delay, [this] {
-      transaction_.clear();
-      transaction_.read(0, 0, kWordBytes);
-      execute();
-    });
+  void handle_commit(const TransactionResult& /*result*/) override {
+    ++state_.totals[0].commit_count;
+    state_.totals[0].replaced_value_sum += values_[0];
+    for (uint64_t& value : values_) ++value;
   }
 
   void handle_error(const Status& status) override { state_.outcomes.record_error(status); }
 
   CompareState& state_;
-  uint64_t value_ = 0;
-  Duration backoff_limit_{};
 };
 
 class CompareWorkload final : public Workload {

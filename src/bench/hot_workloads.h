@@ -3,8 +3,8 @@
 
 #include <functional>
 
+#include "bench/compare_loop.h"
 #include "bench/measurements.h"
-#include "bench/slot.h"
 
 namespace minitx::bench {
 
@@ -17,20 +17,17 @@ struct AllocateOptions {
 };
 std::unique_ptr<Workload> create_allocate_workload(const AllocateOptions& options);
 
-// The baselines use a new session for each attempt, so the node never queues them.
-enum class RetryPolicy : uint8_t {
-  kImmediate,  // Retries at once in the same session.
-  kUnqueued,   // Baseline: retries at once.
-  kBackoff,    // Baseline: sleeps for a random, exponentially growing time, and reads again.
-};
-
 // Increments one word with a plain compare and write.
 struct CompareOptions {
   uint32_t nodes_per_update = 1;
   RetryPolicy policy = RetryPolicy::kImmediate;
   bool conflicts_everywhere = false;
+  bool compares_everywhere = false;
 };
 std::unique_ptr<Workload> create_compare_workload(const CompareOptions& options);
+
+// Pushes to and pops from a queue whose tail and head are on different nodes.
+std::unique_ptr<Workload> create_queue_workload(RetryPolicy policy);
 
 // One slot reads and clears `range_bytes` on `node_count` nodes (0: all) in one minitransaction,
 // while the others transfer amounts between the words of those ranges.

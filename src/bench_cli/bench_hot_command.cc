@@ -23,6 +23,7 @@ struct HotOptions {
   bench::AllocateOptions allocate;
   std::string retry_policy = "immediate";
   bool conflicts_everywhere = false;
+  bool compares_everywhere = false;
   bench::RollbackOptions rollback;
   std::string crash_command;
   std::string restart_command;
@@ -31,7 +32,8 @@ struct HotOptions {
 
 const std::map<std::string, bench::RetryPolicy> kRetryPolicies = {
     {"immediate", bench::RetryPolicy::kImmediate},
-    {"unqueued", bench::RetryPolicy::kUnqueued},
+    {"new-session", bench::RetryPolicy::kNewSession},
+    {"reread", bench::RetryPolicy::kReread},
     {"backoff", bench::RetryPolicy::kBackoff}};
 
 const std::map<std::string, bench::CoordinatorFault> kCoordinatorFaults = {
@@ -94,8 +96,10 @@ std::unique_ptr<bench::Workload> create_workload(const HotOptions& hot) {
   if (hot.scenario == "compare") {
     return bench::create_compare_workload({hot.nodes_per_update.value_or(1),
                                            kRetryPolicies.at(hot.retry_policy),
-                                           hot.conflicts_everywhere});
+                                           hot.conflicts_everywhere, hot.compares_everywhere});
   }
+  if (hot.scenario == "queue")
+    return bench::create_queue_workload(kRetryPolicies.at(hot.retry_policy));
   if (hot.scenario == "all-nodes") return bench::create_large_workload(0, kWideRangeBytes);
   if (hot.scenario == "long-range") return bench::create_large_workload(2, kLongRangeBytes);
   if (hot.scenario == "deadlock") {
@@ -138,7 +142,7 @@ void register_hot_benchmark(CLI::App& bench) {
   command.option_defaults()->group("Scenarios");
   command
       .add_option("--scenario", hot->scenario, "`rollback` kills and restarts --watch-node, or 0")
-      ->check(CLI::IsMember({"allocate", "compare", "all-nodes", "long-range", "deadlock",
+      ->check(CLI::IsMember({"allocate", "compare", "queue", "all-nodes", "long-range", "deadlock",
                              "killed-coordinator", "stopped-coordinator", "cut-coordinator",
                              "rollback"}))
       ->capture_default_str();
@@ -151,11 +155,13 @@ void register_hot_benchmark(CLI::App& bench) {
       .add_option("--fill", hot->allocate.fill_fraction, "allocate: fraction of bits set at first")
       ->check(create_range_validator(0, 1));
   command.add_flag("--free", hot->allocate.frees_bits, "allocate: free as many bits as allocated");
-  command.add_option("--retry", hot->retry_policy, "compare: the last two bypass the node's queue")
-      ->check(CLI::IsMember({"immediate", "unqueued", "backoff"}))
+  command.add_option("--retry", hot->retry_policy, "compare, queue: what follows a failed compare")
+      ->check(CLI::IsMember({"immediate", "new-session", "reread", "backoff"}))
       ->capture_default_str();
   command.add_flag("--conflict-everywhere", hot->conflicts_everywhere,
                    "compare: also overwrite one word on each other participant");
+  command.add_flag("--compare-everywhere", hot->compares_everywhere,
+                   "compare: also compare and write one word on each other participant");
   command.add_option("--ranges", hot->rollback.range_count, "rollback: Zipf 0.8 ranges per node")
       ->check(CLI::Range(uint64_t{1}, bench::kScratchBytes / bench::kWordBytes - 1))
       ->capture_default_str();

@@ -54,6 +54,8 @@ def test_hot_scenarios(cluster):
         "compare --nodes-per-update 3",
         "compare --nodes-per-update 3 --conflict-everywhere",
         "compare --retry backoff",
+        "compare --nodes-per-update 3 --compare-everywhere --retry reread",
+        "queue --depth 4 --retry new-session",
         "all-nodes",
         "long-range",
         "deadlock --nodes-per-update 3",
