@@ -29,6 +29,11 @@ uint32_t get_remaining_microseconds(const Transaction& transaction) {
   return count > UINT32_MAX ? 0 : std::max<int64_t>(count, 1);
 }
 
+std::optional<NodeAddress> get_reservation_queue(const Reply& reply) {
+  if (reply.reservation_queues.empty()) return std::nullopt;
+  return reply.reservation_queues.front();
+}
+
 Status make_contention_error(const Transaction& transaction) {
   const NodeAddress& queue = transaction.reservation.queue;
   return make_error(StatusCode::kTimeout, "waiting for a contended range: node_id={} offset={}",
@@ -124,7 +129,7 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
       ((prepare_.is_update && step == ReservationStep::kNone) || shares.size() == 1);
   prepare_.arrival_timeout_us = get_arrival_timeout(transaction) / 1us;
   prepare_.reservation_step = step;
-  prepare_.reservation_offset = transaction.reservation.queue.offset;
+  prepare_.reservation_queue = transaction.reservation.queue;
   prepare_.timeout_us = get_remaining_microseconds(transaction);
   prepare_.participants = transaction.participants;
   prepare_.vector = transaction.session_vector;
@@ -251,7 +256,7 @@ void AttemptRunner::handle_failure(Transaction& transaction, size_t participant_
                                    const Reply& reply) {
   transaction.result = {};
   transaction.vector = reply.vector;
-  transaction.reservation.is_range_reserved = reply.is_range_reserved;
+  transaction.reservation.recent_queue = get_reservation_queue(reply);
   if (!transaction.plan.fill_failure(transaction.plan.get_shares()[participant_index], reply,
                                      transaction.result)) {
     return fail_transaction(transaction,
@@ -267,7 +272,8 @@ void AttemptRunner::handle_reserved_range(Transaction& transaction, NodeId node_
     return fail_transaction(transaction,
                             make_malformed_reply_error(transaction, StatusCode::kAborted));
   }
-  request_reservation(transaction, {node_id, *offset});
+  transaction.reservation.recent_queue = get_reservation_queue(reply);
+  request_reservation(transaction, choose_queue(transaction, {node_id, *offset}));
   retry_transaction(transaction, make_contention_error(transaction));
 }
 

@@ -11,6 +11,8 @@ using Item = Minitransaction::Item;
 
 // A reservation for a slower retry would idle the range for too long.
 constexpr Duration kMaxRetryDelay = 25ms;
+// The state of a range must outlast the commit of the retry.
+constexpr Duration kRetentionTime = 250ms;
 constexpr size_t kMaxFailedRangeCount = 8;
 
 uint64_t hash_compare(const Item& item, ByteView data) {
@@ -30,9 +32,9 @@ CompareRetryTracker::RangeState* CompareRetryTracker::find_range(const Transacti
 void CompareRetryTracker::classify_transaction(Transaction& transaction,
                                                uint64_t failed_compare_hash, TimePoint now) {
   if (ranges_.empty()) return;
-  if (now - sweep_time_ > kMaxRetryDelay) {
+  if (now - sweep_time_ > kRetentionTime) {
     sweep_time_ = now;
-    absl::erase_if(ranges_, [&](auto& entry) { return now - entry.second.time > kMaxRetryDelay; });
+    absl::erase_if(ranges_, [&](auto& entry) { return now - entry.second.time > kRetentionTime; });
   }
   const Minitransaction& items = transaction.plan.get_transaction();
   std::optional<NodeAddress> queue;
@@ -41,14 +43,17 @@ void CompareRetryTracker::classify_transaction(Transaction& transaction,
     if (range == nullptr) continue;
     const uint64_t expected_hash = hash_compare(item, items.get_data(item));
     if (take_grant(transaction, *range, expected_hash, now)) return;
-    if (expected_hash == failed_compare_hash || expected_hash == range->failed_hash) continue;
-    transaction.reservation.is_retry = true;
+    const bool is_polling =
+        expected_hash == failed_compare_hash || expected_hash == range->failed_hash;
+    transaction.reservation.is_retry |= !is_polling;
     // With several participants a reservation costs round trips, so one conflict is not enough.
     if (!range->is_contended && transaction.plan.get_shares().size() > 1) continue;
-    // All clients choose the lowest range, so that transactions with the same ones share a queue.
-    if (!queue || get_item_address(item) < *queue) queue = get_item_address(item);
+    // All clients choose the lowest queue, so that transactions with the same ranges share one.
+    const NodeAddress address =
+        is_compared(items, range->queue) ? range->queue : get_item_address(item);
+    queue = std::min(queue.value_or(address), address);
   }
-  if (queue) request_reservation(transaction, *queue);
+  if (queue && transaction.reservation.is_retry) request_reservation(transaction, *queue);
 }
 
 // Another session may take the reservation if it knows the bytes. The one that wrote them knows
@@ -90,8 +95,10 @@ void CompareRetryTracker::record_failure(const Transaction& transaction,
     RangeState& range = ranges_[{item.node_id, item.offset, transaction.plan.is_update()}];
     if (now - range.time > kMaxRetryDelay) range.is_contended = false;
     range.time = now;
+    range.failed_start_time = transaction.start_time;
     range.failed_hash = hash_compare(item, items.get_data(item));
-    range.is_contended |= reservation.is_retry || reservation.is_range_reserved;
+    range.is_contended |= reservation.is_retry || reservation.recent_queue.has_value();
+    range.queue = choose_queue(transaction, get_item_address(item));
     if (index > 0) continue;
     failed_compare_hash = range.failed_hash;
     if (holds_reservation(transaction)) {
@@ -101,21 +108,22 @@ void CompareRetryTracker::record_failure(const Transaction& transaction,
   }
 }
 
-// An update that needed a reservation keeps its ranges contended. Any other success ends that, so
-// that the transactions that only compare a range do not keep each other in its queue.
+// An update that needed a reservation keeps the ranges that failed contended. Any other success
+// ends that, so that the transactions that only compare a range do not keep each other in its
+// queue.
 void CompareRetryTracker::record_commit(const Transaction& transaction, TimePoint now) {
   const bool is_update = transaction.plan.is_update();
   const bool was_contended = is_update && transaction.reservation.has_current_bytes;
   for (const Item& item : transaction.plan.get_transaction().get_items()) {
-    const auto found = ranges_.find({item.node_id, item.offset, is_update});
     if (item.kind != ItemKind::kCompare) continue;
-    if (was_contended && get_item_address(item) == transaction.reservation.queue) {
-      RangeState& range = ranges_[{item.node_id, item.offset, is_update}];
-      range.time = now;
-      range.is_contended = true;
-      range.committed_session_id = transaction.session_id;
-    } else if (found != ranges_.end() && !found->second.grant) {
+    const auto found = ranges_.find({item.node_id, item.offset, is_update});
+    if (found == ranges_.end()) continue;
+    RangeState& range = found->second;
+    range.committed_session_id = transaction.session_id;
+    if (!was_contended && !range.grant) {
       ranges_.erase(found);
+    } else if (range.failed_start_time == transaction.start_time) {
+      range.time = now;
     }
   }
 }

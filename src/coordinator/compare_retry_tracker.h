@@ -32,7 +32,10 @@ class CompareRetryTracker {
   };
   struct RangeState {
     TimePoint time;  // Of the last failure, or of the last commit that needed a reservation.
+    // Of the last failure: its expected bytes, and its transaction.
     uint64_t failed_hash = 0;
+    Duration failed_start_time{};
+    NodeAddress queue;
     SessionId committed_session_id = 0;
     // Even a first attempt requests a reservation.
     bool is_contended = false;

@@ -9,13 +9,6 @@ namespace {
 
 using Item = Minitransaction::Item;
 
-bool is_compared(const Minitransaction& items, const NodeAddress& queue) {
-  return std::ranges::any_of(items.get_items(), [&](const Item& item) {
-    return item.kind == ItemKind::kCompare && item.node_id == queue.node_id &&
-           item.offset <= queue.offset && queue.offset < item.offset + item.length;
-  });
-}
-
 bool has_compare_elsewhere(const Minitransaction& items, NodeId node_id) {
   return std::ranges::any_of(items.get_items(), [&](const Item& item) {
     return item.kind == ItemKind::kCompare && item.node_id != node_id;
@@ -47,12 +40,26 @@ bool repeat_request(Transaction& transaction) {
   }
   const NodeAddress failed_address =
       get_item_address(transaction.plan.get_compare(transaction.result.failed_compares[0].index));
-  if (!reservation.is_range_reserved && failed_address != reservation.queue) return false;
-  request_reservation(transaction, failed_address);
+  if (!reservation.recent_queue && failed_address != reservation.queue) return false;
+  request_reservation(transaction, choose_queue(transaction, failed_address));
   return true;
 }
 
 }  // namespace
+
+bool is_compared(const Minitransaction& items, const NodeAddress& address) {
+  return std::ranges::any_of(items.get_items(), [&](const Item& item) {
+    return item.kind == ItemKind::kCompare && item.node_id == address.node_id &&
+           item.offset <= address.offset && address.offset < item.offset + item.length;
+  });
+}
+
+NodeAddress choose_queue(const Transaction& transaction, const NodeAddress& address) {
+  const std::optional<NodeAddress>& queue = transaction.reservation.recent_queue;
+  return queue && *queue < address && is_compared(transaction.plan.get_transaction(), *queue)
+             ? *queue
+             : address;
+}
 
 void request_reservation(Transaction& transaction, const NodeAddress& queue) {
   ReservationState& reservation = transaction.reservation;

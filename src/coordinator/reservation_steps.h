@@ -5,6 +5,13 @@
 
 namespace minitx {
 
+// Returns whether a compare item includes the byte at `address`.
+bool is_compared(const Minitransaction& items, const NodeAddress& address);
+
+// Returns the queue for a conflict at `address`: ReservationState::recent_queue if that is lower
+// and the transaction compares it too. Transactions with the same ranges thus meet in one queue.
+NodeAddress choose_queue(const Transaction& transaction, const NodeAddress& address);
+
 // Makes the next attempt wait in the queue of `queue`, without locks. A transaction with other
 // participants is set aside in `deferred_plan` meanwhile.
 void request_reservation(Transaction& transaction, const NodeAddress& queue);

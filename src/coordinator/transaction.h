@@ -20,7 +20,8 @@ struct ReservationState {
   bool has_current_bytes = false;
   // A step that kept the reservation has ended the transaction.
   bool is_granted = false;
-  bool is_range_reserved = false;  // That of the last Reply with a failure.
+  // From the last failure: where other transactions have queued for the failed range.
+  std::optional<NodeAddress> recent_queue;
 };
 
 struct Transaction {

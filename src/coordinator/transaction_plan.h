@@ -10,13 +10,6 @@
 
 namespace minitx {
 
-struct NodeAddress {
-  NodeId node_id = 0;
-  uint64_t offset = 0;
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
-  auto operator<=>(const NodeAddress&) const = default;
-};
-
 inline NodeAddress get_item_address(const Minitransaction::Item& item) {
   return {item.node_id, item.offset};
 }

@@ -91,12 +91,20 @@ struct Welcome {
   MINITX_COMPACT_FIELDS(token, failure_log, persisted_lsn, term_id)
 };
 
+struct NodeAddress {
+  NodeId node_id = 0;
+  uint64_t offset = 0;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
+  auto operator<=>(const NodeAddress&) const = default;
+  MINITX_FIELDS(node_id, offset)
+};
+
 // What a Prepare does to the reservation that its client and its start time name.
 enum class ReservationStep : uint8_t {
   kNone,
-  // These three have one participant, and run after a wait in the queue of `reservation_offset`.
+  // These three have one participant, and run after a wait in `reservation_queue`.
   kWait,
-  kAcquire,        // Reserves the byte at that offset, and the compare items.
+  kAcquire,        // Reserves the byte at that address, and the compare items.
   kAcquireAndUse,  // Likewise, but the reservation ends unless a compare fails.
   kExtend,         // Reserves the read items at once.
   kUse,            // Ends the reservation.
@@ -119,7 +127,7 @@ struct Prepare {
   // How long a younger waiter lets the other prepares take to arrive before it forces an abort.
   uint32_t arrival_timeout_us = 0;
   ReservationStep reservation_step = ReservationStep::kNone;
-  uint64_t reservation_offset = 0;
+  NodeAddress reservation_queue;  // Where the reservation is or was requested.
   // The time that the caller still waits, or 0 if that is longer than this field can hold.
   uint32_t timeout_us = 0;
   Confirmation confirmation;
@@ -129,7 +137,7 @@ struct Prepare {
   std::vector<Substitution> substitutions;
   MINITX_COMPACT_FIELDS(sequence, start_time, timeout_us, await_persistence, confirmation,
                         participants, items, is_update, arrival_timeout_us, vector, substitutions,
-                        reservation_step, reservation_offset)
+                        reservation_step, reservation_queue)
 
   bool has_queued_step() const { return is_queued_step(reservation_step); }
 };
@@ -161,7 +169,8 @@ struct Reply {
   AttemptId attempt_id;
   Verdict verdict = Verdict::kAborted;
   StatusCode refusal_code = StatusCode::kOk;
-  bool is_range_reserved = false;  // For kFailed: a reservation overlaps the first failed item.
+  // For kFailed and kReserved: the queue of a recent reservation of the range, if there was one.
+  absl::InlinedVector<NodeAddress, 1> reservation_queues;
   // If `vector` has a higher point of the sender, a Watermark follows once that is persisted.
   Lsn persisted_lsn = 0;
   // For kAborted: the old points that the prepare was waiting for, if any.
@@ -173,7 +182,7 @@ struct Reply {
   // The bytes of the read items, or of the failed compare items, concatenated.
   Bytes data;
   MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, vector, votes, data, failed_positions,
-                        refusal_code, is_range_reserved)
+                        refusal_code, reservation_queues)
 };
 
 // Client or resolver to participant. Not answered.

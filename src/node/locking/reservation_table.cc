@@ -37,8 +37,8 @@ std::optional<AttemptId> ReservationTable::pop_granted_request() {
         found->second.record_grant(scheduler_.get_time());
         remove_request(waiter.priority, offset);
         if (waiter.reserves_offset) {
-          reserve_ranges(waiter.priority, std::array{Access{offset, 1}});
-          reservations_.at(get_key(waiter.priority))->queue_offset = offset;
+          reserve_ranges(waiter.priority, {.offset = offset}, std::array{Access{offset, 1}});
+          reservations_.at(get_key(waiter.priority))->is_from_local_queue = true;
         }
         return waiter.priority.attempt_id;
       }
@@ -53,11 +53,14 @@ ReservationTable::Reservation* ReservationTable::find_blocker(
     const ReservationQueue::Waiter& waiter) const {
   const Access access{waiter.offset, 1, AccessMode::kWrite};
   return index_.find_conflict({&access, 1}, [&](const Reservation& reservation) {
-    return reservation.queue_offset == access.offset || reservation.key < get_key(waiter.priority);
+    const bool is_predecessor =
+        reservation.is_from_local_queue && reservation.queue.offset == waiter.offset;
+    return reservation.is_active && (is_predecessor || reservation.key < get_key(waiter.priority));
   });
 }
 
-void ReservationTable::reserve_ranges(const Priority& priority, std::span<const Access> accesses) {
+void ReservationTable::reserve_ranges(const Priority& priority, const NodeAddress& queue,
+                                      std::span<const Access> accesses) {
   const Key key = get_key(priority);
   std::unique_ptr<Reservation>& entry = reservations_[key];
   if (!entry) entry = std::make_unique<Reservation>(key, scheduler_);
@@ -66,22 +69,22 @@ void ReservationTable::reserve_ranges(const Priority& priority, std::span<const 
     reservation.accesses.push_back({access.offset, access.length, AccessMode::kRead});
     index_.insert_access(reservation.accesses.back(), &reservation);
   }
+  reservation.queue = queue;
+  reservation.is_active = true;
   reservation.start_time = scheduler_.get_time();
   const Duration duration =
       std::min(kMinReservationDuration + 2 * use_delay_, kMaxReservationDuration);
-  reservation.timer.start_after(duration, [this, &reservation] {
-    release_ranges(reservation);
-    // The entry remains for a while, so that a late use lengthens the next reservations.
-    reservation.timer.start_after(kMaxReservationDuration,
-                                  [this, key = reservation.key] { remove_reservation(key); });
-  });
+  // An expired entry remains for long, so that a late use lengthens the next reservations.
+  reservation.timer.start_after(
+      duration, [this, &reservation] { end_reservation(reservation, kMaxReservationDuration); });
 }
 
 void ReservationTable::use_reservation(const Priority& priority) {
   const auto found = reservations_.find(get_key(priority));
   if (found == reservations_.end()) return;
   use_delay_ = std::max(scheduler_.get_time() - found->second->start_time, use_delay_ * 7 / 8);
-  remove_reservation(found->first);
+  // The entry tells others of the queue until the next reservation from there has arrived.
+  end_reservation(*found->second, kMinReservationDuration);
 }
 
 void ReservationTable::cancel_reservation(const Priority& priority) {
@@ -99,14 +102,16 @@ void ReservationTable::cancel_client_reservations(ClientId client_id) {
 void ReservationTable::remove_reservation(Key key) {
   const auto found = reservations_.find(key);
   if (found == reservations_.end()) return;
-  release_ranges(*found->second);
+  Reservation& reservation = *found->second;
+  end_reservation(reservation, {});
+  for (const Access& access : reservation.accesses) index_.remove_access(access, &reservation);
   reservations_.erase(found);
 }
 
-void ReservationTable::release_ranges(Reservation& reservation) {
-  for (const Access& access : reservation.accesses) index_.remove_access(access, &reservation);
-  reservation.accesses.clear();
-  reservation.queue_offset.reset();
+void ReservationTable::end_reservation(Reservation& reservation, Duration retention_time) {
+  reservation.is_active = false;
+  reservation.timer.start_after(retention_time,
+                                [this, key = reservation.key] { remove_reservation(key); });
   if (reservation.blocked_queue_offsets.empty()) return;
   ready_queue_offsets_.merge(std::exchange(reservation.blocked_queue_offsets, {}));
   on_release_();
@@ -116,8 +121,9 @@ std::optional<uint64_t> ReservationTable::find_older_reservation(
     const Priority& priority, std::span<const Access> accesses) const {
   if (index_.is_empty()) return std::nullopt;
   for (const Access& access : accesses) {
-    const Reservation* older = index_.find_conflict(
-        {&access, 1}, [&](const Reservation& other) { return other.key < get_key(priority); });
+    const Reservation* older = index_.find_conflict({&access, 1}, [&](const Reservation& other) {
+      return other.is_active && other.key < get_key(priority);
+    });
     if (older == nullptr) continue;
     const Access& reserved = *std::ranges::find_if(
         older->accesses, [&](const Access& other) { return has_conflict(access, other); });
@@ -126,9 +132,15 @@ std::optional<uint64_t> ReservationTable::find_older_reservation(
   return std::nullopt;
 }
 
-bool ReservationTable::is_reserved(uint64_t offset, uint32_t length) const {
-  const Access access{offset, length, AccessMode::kWrite};
-  return index_.find_conflict({&access, 1}, [](const Reservation&) { return true; }) != nullptr;
+std::optional<NodeAddress> ReservationTable::find_recent_queue(uint64_t offset,
+                                                               uint32_t length) const {
+  std::optional<NodeAddress> lowest_queue;
+  index_.find_conflict(
+      std::array{Access{offset, length, AccessMode::kWrite}}, [&](const Reservation& reservation) {
+        lowest_queue = std::min(lowest_queue.value_or(reservation.queue), reservation.queue);
+        return false;
+      });
+  return lowest_queue;
 }
 
 }  // namespace minitx

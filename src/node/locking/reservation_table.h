@@ -36,7 +36,8 @@ class ReservationTable {
 
   // Creates the reservation if necessary, adds the whole ranges of `accesses`, and restarts its
   // timeout.
-  void reserve_ranges(const Priority& priority, std::span<const Access> accesses);
+  void reserve_ranges(const Priority& priority, const NodeAddress& queue,
+                      std::span<const Access> accesses);
   // Both end the reservation, if any. The first means that its retry has arrived.
   void use_reservation(const Priority& priority);
   void cancel_reservation(const Priority& priority);
@@ -45,7 +46,8 @@ class ReservationTable {
   // Returns the offset of a range that an older request has reserved and `accesses` modify.
   std::optional<uint64_t> find_older_reservation(const Priority& priority,
                                                  std::span<const Access> accesses) const;
-  bool is_reserved(uint64_t offset, uint32_t length) const;
+  // Returns where a current or recent reservation of the range was requested, on any node.
+  std::optional<NodeAddress> find_recent_queue(uint64_t offset, uint32_t length) const;
 
  private:
   using Key = std::pair<Duration, ClientId>;
@@ -53,8 +55,11 @@ class ReservationTable {
   struct Reservation {
     Reservation(Key name, Scheduler& scheduler) : key(name), timer(scheduler) {}
     const Key key;
-    AccessList accesses;                   // Reads. Empty once the reservation has expired.
-    std::optional<uint64_t> queue_offset;  // Of the queue that granted it.
+    AccessList accesses;  // Reads.
+    NodeAddress queue;
+    bool is_from_local_queue = false;
+    // False once it is used or has expired. The entry then remains for a while.
+    bool is_active = false;
     absl::btree_set<uint64_t> blocked_queue_offsets;
     TimePoint start_time;
     Timer timer;
@@ -64,7 +69,7 @@ class ReservationTable {
     return {priority.start_time, priority.attempt_id.client_id};
   }
   Reservation* find_blocker(const ReservationQueue::Waiter& waiter) const;
-  void release_ranges(Reservation& reservation);
+  void end_reservation(Reservation& reservation, Duration retention_time);
   void remove_reservation(Key key);
 
   Scheduler& scheduler_;

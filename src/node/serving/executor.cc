@@ -86,7 +86,7 @@ bool Executor::apply_reservation_step(Request& request) {
   enter_stage(request, Request::Stage::kAwaitingReservation);
   reservations_.enqueue_request(
       {.priority = request.priority,
-       .offset = prepare.reservation_offset,
+       .offset = prepare.reservation_queue.offset,
        .reserves_offset = prepare.reservation_step != ReservationStep::kWait,
        .arrival_time = request.arrival_time,
        .timeout = 1us * (prepare.timeout_us == 0 ? UINT32_MAX : prepare.timeout_us)});
@@ -98,7 +98,7 @@ void Executor::reserve_items(const Request& request, ItemKind kind) {
   for (const PrepareItem& item : request.prepare.items) {
     if (item.kind == kind) accesses.push_back(get_item_access(item));
   }
-  reservations_.reserve_ranges(request.priority, accesses);
+  reservations_.reserve_ranges(request.priority, request.prepare.reservation_queue, accesses);
 }
 
 Request* Executor::pop_resumed_request() {
@@ -203,6 +203,7 @@ VoteEvent Executor::await_locks(Request& request, LockOwner& blocker) {
   ++context_.statistics.lock_wait_count;
   conflicts_.count_lock_wait(request, blocker, context_.scheduler.get_time());
   enter_stage(request, Request::Stage::kAwaitingLocks);
+  dependency_gate_.watch_session_points(request);
   locks_.enqueue_waiter(request, blocker);
   report_resumed_requests();
   if (blocker.state != LockOwner::State::kHolding) return {};
@@ -230,7 +231,7 @@ void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
     }
   }
   const PrepareItem& failed_item = prepare.items[reply->failed_positions.front()];
-  reply->is_range_reserved = reservations_.is_reserved(failed_item.offset, failed_item.length);
+  add_reservation_queue(failed_item.offset, failed_item.length, *reply);
   // The session retries only a failed compare.
   if (failed_item.kind != ItemKind::kCompare) cancel_reservation(request);
   // The other participants hold their locks until the client has this reply.
@@ -246,9 +247,16 @@ void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
 void Executor::reply_reserved(Request& request, uint64_t offset) {
   auto reply = replies_.create_reply(request.get_id(), Verdict::kReserved);
   reply->data = encode(offset);
+  add_reservation_queue(offset, 1, *reply);
   replies_.send_reply(request.token, std::move(reply));
   cancel_reservation(request);
   finish_request(request);
+}
+
+void Executor::add_reservation_queue(uint64_t offset, uint32_t length, Reply& reply) const {
+  if (const std::optional<NodeAddress> queue = reservations_.find_recent_queue(offset, length)) {
+    reply.reservation_queues.push_back(*queue);
+  }
 }
 
 void Executor::cancel_reservation(const Request& request) {
@@ -328,7 +336,7 @@ void Executor::leave_stage(Request& request) {
   } else if (request.stage == Request::Stage::kAwaitingResource) {
     resource_waiters_.erase(request.priority);
   } else if (request.stage == Request::Stage::kAwaitingReservation) {
-    reservations_.remove_request(request.priority, request.prepare.reservation_offset);
+    reservations_.remove_request(request.priority, request.prepare.reservation_queue.offset);
   }
   request.stage = Request::Stage::kRunning;
 }

@@ -84,6 +84,7 @@ class Executor {
  private:
   bool apply_reservation_step(Request& request);
   void reserve_items(const Request& request, ItemKind kind);
+  void add_reservation_queue(uint64_t offset, uint32_t length, Reply& reply) const;
   void cancel_reservation(const Request& request);
   bool check_preconditions(Request& request);
   bool acquire_resources(Request& request);

@@ -18,7 +18,7 @@ std::unique_ptr<Reply> ReplyQueue::create_reply(const AttemptId& attempt_id, Ver
   reply->attempt_id = attempt_id;
   reply->verdict = verdict;
   reply->refusal_code = StatusCode::kOk;
-  reply->is_range_reserved = false;
+  reply->reservation_queues.clear();
   reply->vector.clear();
   reply->votes.clear();
   reply->failed_positions.clear();

@@ -22,7 +22,7 @@ bool has_valid_participants(const Prepare& prepare, NodeId node_id, Token token,
 
 bool has_valid_reservation(const Prepare& prepare, uint64_t node_bytes) {
   if (!prepare.has_queued_step()) return prepare.reservation_step <= ReservationStep::kUse;
-  return prepare.participants.size() == 1 && prepare.reservation_offset < node_bytes;
+  return prepare.participants.size() == 1 && prepare.reservation_queue.offset < node_bytes;
 }
 
 bool has_valid_layout(const PrepareItem& item, bool is_update) {

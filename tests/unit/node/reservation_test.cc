@@ -50,7 +50,7 @@ TEST_F(ReservationTest, RejectsYoungerUpdatesButNotReadsOrFailedCompares) {
   EXPECT_EQ(get_verdict(start_attempt(Minitransaction().read(0, 0, 1))), Verdict::kCommitted);
   const Attempt failure = start_attempt(Minitransaction().compare(0, 0, "z").write(0, 0, "z"));
   ASSERT_EQ(get_verdict(failure), Verdict::kFailed);
-  EXPECT_TRUE(client_.get_reply(failure, 0).is_range_reserved);
+  EXPECT_EQ(client_.get_reply(failure, 0).reservation_queues.size(), 1);
   EXPECT_EQ(use_reservation(request), Verdict::kCommitted);
   EXPECT_EQ(write_first_byte(), Verdict::kCommitted);
 }
@@ -133,7 +133,7 @@ TEST_F(ReservationTest, QueuedStepNeedsOneParticipantAndAnOffsetInsideTheNode) {
             Verdict::kRefused);
   Attempt attempt = client_.create_attempt(Minitransaction().read(0, 0, 1));
   attempt.prepare.reservation_step = ReservationStep::kAcquire;
-  attempt.prepare.reservation_offset = kScriptedNodeBytes;
+  attempt.prepare.reservation_queue.offset = kScriptedNodeBytes;
   EXPECT_EQ(client_.deliver_prepare(attempt, 0), Verdict::kRefused);
 }
 
