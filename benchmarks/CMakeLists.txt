@@ -28,7 +28,10 @@ foreach(name simulated_contention simulated_rollback)
 endforeach()
 target_sources(simulated_contention PRIVATE ${test_directory}/unit/replica/contention_load.cc)
 
-# Links only libminitx.so, as an application does.
+# These link only libminitx.so, as an application does.
+add_executable(heavy_client interfaces/heavy_client.cc)
 add_executable(time_interfaces interfaces/time_interfaces.cc)
+target_link_libraries(heavy_client PRIVATE minitx fmt::fmt)
 target_link_libraries(time_interfaces PRIVATE minitx fmt::fmt)
-set_target_properties(time_interfaces PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)
+set_target_properties(heavy_client time_interfaces
+  PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)

@@ -4,7 +4,6 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/errors.h"
 #include "config/files.h"
@@ -12,7 +11,7 @@
 namespace minitx {
 namespace {
 
-constexpr size_t kMaxEventsPerPass = 256;
+constexpr size_t kInitialEventCount = 256;
 // The epoll keys of the loop's own descriptors. No registration has such a descriptor number.
 constexpr uint64_t kTimerKey = UINT64_MAX;
 constexpr uint64_t kWakeKey = UINT64_MAX - 1;
@@ -38,7 +37,8 @@ uint64_t make_key(int descriptor, uint32_t generation) {
 EventLoop::EventLoop()
     : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
       timer_descriptor_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)),
-      wake_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+      wake_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      events_(kInitialEventCount) {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
   random_engine_.seed(seed);
@@ -80,49 +80,18 @@ void EventLoop::run_pass(Duration timeout) {
   if (timers_.has_deferred_tasks()) timeout = 0s;
   finish_pass();
 
-  std::array<epoll_event, kMaxEventsPerPass> events;
-  const int event_count = wait_for_events(events, add_saturating(read_clock(), timeout));
+  const int event_count = wait_for_events(events_, add_saturating(read_clock(), timeout));
   read_clock();
   mean_pass_interval_.add_sample(time_ - std::exchange(last_pass_time_, time_));
 
-  const bool has_backlog = event_count == std::ssize(events);
-  has_unread_input_ = has_backlog;
-  std::span<const epoll_event> remaining_events(events.data(), std::max(event_count, 0));
-  do {
-    is_in_pass_ = true;
-    dispatch_events(remaining_events);
-    if (max_dispatch_time_ && (has_backlog || !remaining_events.empty()))
-      dispatch_prioritized_events();
-    timers_.run_expired_timers(time_);
-    finish_pass();
-  } while (!remaining_events.empty());
-}
-
-void EventLoop::enable_overload_handling(Duration max_dispatch_time) {
-  max_dispatch_time_ = max_dispatch_time;
-  priority_epoll_descriptor_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
-  // A log write that a worker has finished would otherwise wait like a stalled one.
-  control_epoll(priority_epoll_descriptor_.get(), EPOLL_CTL_ADD, wake_descriptor_.get(),
-                EPOLLIN | EPOLLET, kWakeKey);
-}
-
-void EventLoop::dispatch_events(std::span<const epoll_event>& events) {
-  const TimePoint start_time = events.size() > 1 && max_dispatch_time_ ? read_clock() : time_;
-  while (!events.empty()) {
-    dispatch_event(events.front().data.u64, events.front().events);
-    events = events.subspan(1);
-    if (max_dispatch_time_ && !events.empty() && read_clock() - start_time >= *max_dispatch_time_)
-      return;
+  has_unread_input_ = event_count == std::ssize(events_);
+  if (has_unread_input_) events_.resize(4 * events_.size());
+  is_in_pass_ = true;
+  for (const epoll_event& event : std::span(events_).first(std::max(event_count, 0))) {
+    dispatch_event(event.data.u64, event.events);
   }
-}
-
-void EventLoop::dispatch_prioritized_events() {
-  std::array<epoll_event, kMaxEventsPerPass> events;
-  const int event_count =
-      epoll_wait(priority_epoll_descriptor_.get(), events.data(), kMaxEventsPerPass, 0);
-  for (int index = 0; index < event_count; ++index) {
-    dispatch_event(events[index].data.u64, events[index].events);
-  }
+  timers_.run_expired_timers(time_);
+  finish_pass();
 }
 
 bool EventLoop::run_until(absl::FunctionRef<bool()> is_done, Duration timeout) {
@@ -181,15 +150,6 @@ void EventLoop::change_events(int descriptor, uint32_t events) {
                "epoll_ctl failed: descriptor={} errno={}", descriptor, errno);
 }
 
-void EventLoop::prioritize_descriptor(int descriptor) {
-  if (!priority_epoll_descriptor_.is_open()) return;
-  Registration& registration = registrations_[descriptor];
-  // After a failure the descriptor is still served, in its turn.
-  registration.is_prioritized =
-      control_epoll(priority_epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, EPOLLIN | EPOLLET,
-                    make_key(descriptor, registration.generation));
-}
-
 void EventLoop::unwatch_descriptor(int descriptor) {
   if (static_cast<size_t>(descriptor) >= registrations_.size()) return;
   Registration& registration = registrations_[descriptor];
@@ -197,9 +157,6 @@ void EventLoop::unwatch_descriptor(int descriptor) {
   ++registration.generation;
   // Closing is not enough: a forked child may hold a copy of the descriptor.
   control_epoll(epoll_descriptor_.get(), EPOLL_CTL_DEL, descriptor, 0, 0);
-  if (std::exchange(registration.is_prioritized, false)) {
-    control_epoll(priority_epoll_descriptor_.get(), EPOLL_CTL_DEL, descriptor, 0, 0);
-  }
 }
 
 void EventLoop::close_inherited_descriptors() {

@@ -13,7 +13,6 @@
 
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <random>
 #include <span>
 #include <vector>
@@ -62,11 +61,6 @@ class EventLoop final : public Scheduler {
   void run();
   // Makes the current or next call of run return after its pass.
   void stop();
-  // For the only thread that uses the loop, before it creates a disk or a network. Enables
-  // prioritize_descriptor. Events that take longer than `max_dispatch_time` are split into several
-  // passes, because timers and output, and so heartbeats, wait for the end of a pass; see
-  // journal/failure-detection.md.
-  void enable_overload_handling(Duration max_dispatch_time = 20ms);
   // Declares that this pass has left input unread, so a delay would not lengthen the next batch.
   void report_unread_input() { has_unread_input_ = true; }
   bool has_unread_input() const { return has_unread_input_; }
@@ -93,9 +87,6 @@ class EventLoop final : public Scheduler {
   // call afterwards.
   Status watch_descriptor(int descriptor, uint32_t events, Watcher& watcher);
   void change_events(int descriptor, uint32_t events);
-  // Serves the input of a watched descriptor in every pass, even if thousands of others became
-  // ready before it. Its watcher may then get an EPOLLIN event although it has read everything.
-  void prioritize_descriptor(int descriptor);
   void unwatch_descriptor(int descriptor);
   // For the child of a fork: closes the watched descriptors and the loop's own, without a change to
   // the parent's epoll instance. The loop and its users must never be used or destroyed afterwards.
@@ -108,7 +99,6 @@ class EventLoop final : public Scheduler {
   struct Registration {
     Watcher* watcher = nullptr;
     uint32_t generation = 0;  // Distinguishes the events of an earlier user of the descriptor.
-    bool is_prioritized = false;
   };
 
   EventLoop();
@@ -116,20 +106,17 @@ class EventLoop final : public Scheduler {
   void arm_timer(TimePoint deadline);
   void update_timer(TimePoint deadline);
   int wait_for_events(std::span<epoll_event> events, TimePoint deadline);
-  // Removes the events that it has dispatched, which are at least one.
-  void dispatch_events(std::span<const epoll_event>& events);
-  void dispatch_prioritized_events();
   void dispatch_event(uint64_t key, uint32_t events);
   void run_posted_tasks();
 
   FileDescriptor epoll_descriptor_;
-  FileDescriptor priority_epoll_descriptor_;
   FileDescriptor timer_descriptor_;
   FileDescriptor wake_descriptor_;
   std::vector<Registration> registrations_;  // Indexed by descriptor.
   std::vector<OutputQueue*> output_queues_;
   TimerQueue timers_;
-  std::optional<Duration> max_dispatch_time_;
+  // Grows until one pass takes every ready descriptor, so that none waits behind a backlog.
+  std::vector<epoll_event> events_;
   TimePoint time_;
   TimePoint armed_deadline_ = TimePoint::max();
   TimePoint last_pass_time_;

@@ -9,8 +9,9 @@
 namespace minitx {
 namespace {
 
-// Leaves the other rings their turn in a pass.
-constexpr size_t kMaxReadBytes = size_t{64} << 10;
+// A proxy reads this much of a ring per pass, since it has many. A process reads all of its ring,
+// so that its queue forms where it can be ordered.
+constexpr size_t kMaxProxyReadBytes = size_t{64} << 10;
 // Each byte causes an edge-triggered event even if earlier ones are unread, so the socket is
 // drained only at every so many events. Its buffer holds over a hundred one-byte messages.
 constexpr uint32_t kEventsPerDrain = 16;
@@ -94,7 +95,8 @@ void RingConnection::read_ring() {
   if (get_queued_bytes() > 0) schedule_flush();
   if (!may_read()) return;
   auto& set = static_cast<SocketSet&>(get_set());
-  const std::span<char> buffer = set.get_read_buffer().first(kMaxReadBytes);
+  const std::span<char> buffer =
+      set.get_read_buffer().first(is_accepted() ? kMaxProxyReadBytes : SharedRing::kCapacity);
   const std::optional<size_t> size = reader_->read_bytes(buffer);
   if (!size) return fail(make_position_error());
   if (*size == 0 && is_peer_closed_) {

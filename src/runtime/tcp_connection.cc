@@ -80,8 +80,6 @@ void TcpConnection::handle_events(uint32_t events) {
       return fail({StatusCode::kUnavailable, status.message()});
     }
     is_open_ = true;
-    // A server's outgoing connections carry the answers that its open requests wait for.
-    get_set().get_loop().prioritize_descriptor(descriptor_.get());
     start_stream();
     if (is_closed()) return;
   }

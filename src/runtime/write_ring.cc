@@ -58,7 +58,6 @@ StatusOr<std::unique_ptr<WriteRing>> WriteRing::create(EventLoop& loop, int dire
   errno = -io_uring_register_files(&write_ring->ring_, &directory_descriptor, 1);
   if (errno != 0) return make_system_error("register", "a directory with io_uring");
   MINITX_RETURN_IF_ERROR(loop.watch_descriptor(ring.ring_fd, EPOLLIN, *write_ring));
-  loop.prioritize_descriptor(ring.ring_fd);
   return write_ring;
 }
 

@@ -51,7 +51,6 @@ class Server {
   Status run() {
     raise_descriptor_limit();
     MINITX_ASSIGN_OR_RETURN(loop_, EventLoop::create());
-    loop_->enable_overload_handling();
     const HeapTrimmer heap_trimmer(*loop_);
     MINITX_ASSIGN_OR_RETURN(signal_watcher_,
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
