@@ -45,6 +45,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [filesystem-free-space](filesystem-free-space.md) | Guessing free inodes, cells and blocks. |
 | | [mount-coherence](mount-coherence.md) | Page cache, removal races, `fsync` after a rollback and interrupts in the mount, and their cost. |
 | | [filesystem-client-records](filesystem-client-records.md) | Open files, locks, fencing and the release of what dead clients held. |
+| | [cold-start](cold-start.md) | Lookups that lock no busy directory, and thousands of clients that start at once. |
 | | [filesystem-coroutines](filesystem-coroutines.md) | Operations as coroutines, and a g++ 12 miscompilation. |
 | Operations | [process-management](process-management.md) | Process locks, port selection and explicit formatting. |
 | | [metrics-exporter](metrics-exporter.md) | One exporter, not an HTTP server in each replica. |
@@ -53,6 +54,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [simulator-findings](simulator-findings.md) | The defects that seeds found, and how sensitive the checkers are. |
 | | [fuzzing-findings](fuzzing-findings.md) | Fuzzing by editing valid data, and the defects found. |
 | Measurement | [peer-benchmarks](peer-benchmarks.md) | Comparing with Valkey, etcd and ZooKeeper under equal load. |
+| | [floor-probe](floor-probe.md) | What the floor of a dense cluster does, and what it leaves out. |
 | | [commit-path](commit-path.md) | The CPU cost of a commit, its floor, and the ratios to the peers. |
 | | [baseline](baseline.md) | The figures of the tag `baseline`. |
 | | [many-machines](many-machines.md) | What runs on 200 machines exposed. |
