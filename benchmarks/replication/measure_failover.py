@@ -23,10 +23,15 @@ from promises.server import Server
 
 FAULTS = ["kill", "stop", "pause", "cut", "cut_inbound", "cut_outbound"]
 DISK_FAULTS = ["stall_primary", "stall_follower"]
+# These hit every server of the primary's host, which also runs the leader of three managers.
+LEADER_FAULTS = ["kill_leader", "pause_leader", "cut_leader"]
+ALL_FAULTS = FAULTS + DISK_FAULTS + LEADER_FAULTS
 WARM_UP_SECONDS = 2.0
 BASELINE_SECONDS = 3.0
 FAULT_SECONDS = 2.0
 STALL_SECONDS = 10.0
+# A restarted manager is the last choice in an election for this long.
+SETTLE_SECONDS = 2.5
 COLUMNS = "fault longest_gap_ms affected_p99_ms other_p99_ms baseline_p99_ms elections undone load"
 
 Samples = list[list[float]]
@@ -37,16 +42,22 @@ def inject_fault(cluster: Cluster, fault: str, primary: Server) -> Iterator[None
     outbound = [(primary.host, host) for host in cluster.hosts if host != primary.host]
     inbound = [(target, source) for source, target in outbound]
     links = {"cut": inbound + outbound, "cut_inbound": inbound, "cut_outbound": outbound}
+    servers = [primary]
+    if fault in LEADER_FAULTS:
+        fault = fault.removesuffix("_leader")
+        servers = [server for server in cluster.get_servers() if server.host == primary.host]
     with contextlib.ExitStack() as repairs:
         if fault in links:
             repairs.enter_context(cluster.get_network().drop_packets(links[fault]))
         elif fault == "kill":
-            primary.kill_process()
+            for server in servers:
+                server.kill_process()
         elif fault == "stop":
             primary.request_stop()
         elif fault == "pause":
-            primary.send_signal(signal.SIGSTOP)
-            repairs.callback(primary.send_signal, signal.SIGCONT)
+            for server in servers:
+                server.send_signal(signal.SIGSTOP)
+                repairs.callback(server.send_signal, signal.SIGCONT)
         else:
             follower = next(server for server in cluster.get_replicas(0) if server is not primary)
             target = primary if fault == "stall_primary" else follower
@@ -72,8 +83,20 @@ def start_client(cluster: Cluster, host_index: int, command: list[str]) -> "subp
     )
 
 
+def move_leadership(cluster: Cluster, primary: Server) -> None:
+    """Restarts the leading manager until the one on the host of `primary` leads."""
+    while (leader := cluster.wait_for_leading_manager()).host != primary.host:
+        print(f"restarting {leader.name}", file=sys.stderr)
+        leader.kill_process()
+        leader.start_process()
+        time.sleep(SETTLE_SECONDS)
+
+
 def run_trial(cluster: Cluster, fault: str, workload: str, rate: int) -> list[object]:
     primary = cluster.wait_until_healthy()[0]
+    fault_name = fault
+    if fault in LEADER_FAULTS:
+        move_leadership(cluster, primary)
     fault_seconds = STALL_SECONDS if fault in DISK_FAULTS else FAULT_SECONDS
     duration = f"{WARM_UP_SECONDS + BASELINE_SECONDS + fault_seconds}s"
     cluster_file = str(cluster.cluster_file)
@@ -86,6 +109,9 @@ def run_trial(cluster: Cluster, fault: str, workload: str, rate: int) -> list[ob
     assert probe.stdout and probe.stdout.readline() == "ready\n", "the probe did not start"
     time.sleep(WARM_UP_SECONDS + BASELINE_SECONDS)
 
+    if fault in LEADER_FAULTS and cluster.wait_for_leading_manager().host != primary.host:
+        print("the leadership has moved without a fault", file=sys.stderr)
+        fault_name = f"{fault}(standby)"
     start_epoch = cluster.get_status()["failure_epoch"]
     start_time = time.monotonic()
     with inject_fault(cluster, fault, primary):
@@ -97,7 +123,7 @@ def run_trial(cluster: Cluster, fault: str, workload: str, rate: int) -> list[ob
     report = json.loads(load.communicate()[0])
     replicas = (replica for node in status["nodes"] for replica in node["replicas"])
     return [
-        fault,
+        fault_name,
         round(compute_longest_gap_ms(affected, start_time, end_time)),
         round(compute_p99_ms(affected, start_time, end_time), 1),
         round(compute_p99_ms(unaffected, start_time, end_time), 1),
@@ -110,20 +136,23 @@ def run_trial(cluster: Cluster, fault: str, workload: str, rate: int) -> list[ob
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("faults", nargs="*", help=f"default: {' '.join(FAULTS + DISK_FAULTS)}")
+    parser.add_argument("faults", nargs="*", help=f"default: {' '.join(ALL_FAULTS)}")
     parser.add_argument("--trials", type=int, default=3)
     parser.add_argument("--rate", type=int, default=5000, help="updates per second")
     parser.add_argument("--workload", choices=["fs", "kv"], default="fs")
     parser.add_argument("--lease-duration", default="0s")
     arguments = parser.parse_args()
-    if unknown_faults := set(arguments.faults) - set(FAULTS + DISK_FAULTS):
+    if unknown_faults := set(arguments.faults) - set(ALL_FAULTS):
         parser.error(f"unknown faults: {sorted(unknown_faults)}")
 
     print(*(f"{name:>16}" for name in COLUMNS.split()))
     settings = {"checkpoint_log_bytes": "128MiB", "lease_duration": arguments.lease_duration}
-    for fault in arguments.faults or FAULTS + DISK_FAULTS:
+    for fault in arguments.faults or ALL_FAULTS:
         use_fault_disks = fault in DISK_FAULTS
-        options = ClusterOptions(3, "256MiB", use_fault_disks=use_fault_disks, settings=settings)
+        options = ClusterOptions(
+            3, "256MiB", manager_count=3 if fault in LEADER_FAULTS else 1,
+            use_fault_disks=use_fault_disks, settings=settings,
+        )
         for _ in range(arguments.trials):
             with tempfile.TemporaryDirectory() as path, Cluster(Path(path), options) as cluster:
                 row = run_trial(cluster, fault, arguments.workload, arguments.rate)

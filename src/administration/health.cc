@@ -67,6 +67,9 @@ Problem describe_unavailable_node(NodeId node_id, const NodeStatus& node) {
         "bring back the missing replica or its disk; if that is impossible, `minitx force-recovery "
         "--node {}` resumes from the remaining replicas and may lose durable updates",
         node_id);
+    if (std::ranges::none_of(node.replicas, &ReplicaStatus::is_intact)) {
+      next_step += ". That needs one intact copy; without any, `minitx restore` a backup";
+    }
   }
   return {fmt::format("node {}", node_id), "unavailable: " + node.wait_reason, next_step};
 }

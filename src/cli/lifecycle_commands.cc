@@ -61,13 +61,16 @@ Status check_existing_shape(const CLI::App& command, const PlacementOptions& pla
   const NodeConfig& node = config.nodes.front();
   if ((command.count("--nodes") == 0 || placement.node_count == config.nodes.size()) &&
       (command.count("--replicas") == 0 || placement.replica_count == node.replicas.size()) &&
+      (command.count("--managers") == 0 || placement.manager_count == config.managers.size()) &&
       (command.count("--node-size") == 0 || placement.node_size_bytes == node.size_bytes)) {
     return {};
   }
   return make_error(StatusCode::kInvalidArgument,
-                    "the cluster exists with node_count={} replica_count={} node_size={}; omit "
+                    "the cluster exists with node_count={} replica_count={} node_size={} "
+                    "manager_count={}; omit "
                     "--nodes to start it, or grow it with `minitx add-nodes` and `minitx enlarge`",
-                    config.nodes.size(), node.replicas.size(), format_size(node.size_bytes));
+                    config.nodes.size(), node.replicas.size(), format_size(node.size_bytes),
+                    config.managers.size());
 }
 
 Status run_format(const LifecycleOptions& options) {
@@ -128,7 +131,11 @@ void register_lifecycle_commands(CLI::App& app) {
   CLI::App& up = *app.add_subcommand(
       "up", "Start this machine's processes in the background; with --nodes, create a cluster");
   add_directory_option(up, options->cluster_file);
-  add_node_options(up, options->placement);
+  CLI::Option* nodes = add_node_options(up, options->placement);
+  up.add_option("--managers", options->placement.manager_count, "Managers of the new cluster")
+      ->check(CLI::Range(size_t{1}, kMaxManagerCount))
+      ->capture_default_str()
+      ->needs(nodes);
   add_process_filter_options(up, options->filter);
   up.add_flag("--format", options->should_format, "First run `minitx format`");
   add_duration_option(up, "--timeout", options->timeout, "Limit on the wait until it serves");

@@ -73,7 +73,7 @@ StatusOr<std::string> PortReservations::reserve_address(const std::string& host)
 
 StatusOr<ClusterConfig> plan_loopback_cluster(PlacementOptions options, PortReservations& ports) {
   options.hosts = {{"127.0.0.1"}};
-  return plan_cluster(options, {options.hosts.front().name},
+  return plan_cluster(options, std::vector(options.manager_count, options.hosts.front().name),
                       [&](const std::string& host) { return ports.reserve_address(host); });
 }
 

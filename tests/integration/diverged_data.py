@@ -23,7 +23,7 @@ def create_cluster(replica_count: int) -> None:
     run_minitx(
         "init", "--dir", cluster.directory, "--data-root", cluster.directory, "--nodes", 2,
         "--node-size", "1MiB", "--replicas", replica_count, "--hosts", HOSTS,
-        "--base-port", 7400 + 100 * replica_count,
+        "--manager-hosts", HOSTS.partition(",")[0], "--base-port", 7400 + 100 * replica_count,
     )
     manager_directory = cluster.directory / "manager-0"
     try:

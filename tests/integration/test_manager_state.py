@@ -11,6 +11,20 @@ def damage_kind(request):
     return request.param
 
 
+@pytest.fixture
+def start_cluster(allocate_cluster, damage_kind):
+    """Three managers all lose their state in the cases with three replicas and a revert."""
+
+    def start(node_count, replica_count=3, node_size="64MiB"):
+        cluster = allocate_cluster()
+        manager_count = replica_count if damage_kind == "reverted" else 1
+        cluster.start("--nodes", node_count, "--replicas", replica_count, "--node-size", node_size,
+                      "--managers", manager_count)
+        return cluster
+
+    return start
+
+
 def list_manager_directories(cluster):
     return [path for path in cluster.directory.glob("manager-*") if path.is_dir()]
 
@@ -107,6 +121,7 @@ def test_replaced_replica_recovers(start_cluster, damage_kind):
     assert read_value(cluster, 0) == "new"
 
 
+@pytest.mark.parametrize("damage_kind", ["reverted"], ids=["intact"])
 def test_absent_node_blocks_no_election_of_another(start_cluster, replica_count):
     cluster = start_cluster(node_count=2, replica_count=replica_count)
     cluster.stop("--kill")
@@ -114,4 +129,7 @@ def test_absent_node_blocks_no_election_of_another(start_cluster, replica_count)
     cluster.start("--node", 0)
     cluster.run("write", 0, 0, "new")
     problems = wait_until(lambda: cluster.get_status()["problems"], "a problem")
-    assert any(problem["subject"] == "node 1" and problem["next_step"] for problem in problems)
+    assert any(
+        problem["subject"] == "node 1" and "minitx restore" in problem["next_step"]
+        for problem in problems
+    )

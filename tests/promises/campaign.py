@@ -78,7 +78,7 @@ class Run:
         for fault in FAULTS:
             missing = set(fault.requirements) - cluster.get_capabilities()
             is_selected = fault.name in self._options.fault_names or not self._options.fault_names
-            if "replicas" in missing or not is_selected:
+            if missing & {"replicas", "managers"} or not is_selected:
                 continue
             if missing:
                 report.skipped_faults.append(fault.name)
@@ -222,6 +222,7 @@ def choose_cluster_options(options: RunOptions) -> ClusterOptions:
     release = options.release_directory
     return ClusterOptions(
         options.replica_count, NODE_SIZE, options.use_etcd, use_proxies=True,
+        manager_count=1 if release or options.seed % 4 == 3 else 3,
         program=get_release_program(release) if release else MINITX,
         settings={} if release else settings,
     )

@@ -32,6 +32,8 @@ class ClusterOptions:
     replica_count: int
     node_size: str = "8MiB"
     use_etcd: bool = False
+    # Without etcd. One manager has a host of its own; three share those of the replicas.
+    manager_count: int = 1
     # Without namespaces the hosts are loopback addresses, which the calling process can reach.
     use_namespaces: bool = True
     use_fault_disks: bool = True
@@ -84,6 +86,7 @@ class Cluster:
             "network": self._use_namespaces,
             "disk": self._use_fault_disks,
             "replicas": self.options.replica_count > 1,
+            "managers": self.options.manager_count > 1 and not self.options.use_etcd,
         }
         return {name for name, is_available in available.items() if is_available}
 
@@ -135,6 +138,18 @@ class Cluster:
         address = f"{server.host.address}:{server.port}"
         replicas = (replica for node in self.get_status()["nodes"] for replica in node["replicas"])
         return next((replica for replica in replicas if replica["address"] == address), {})
+
+    def wait_for_leading_manager(self) -> Server:
+        servers = {f"{server.host.address}:{server.port}": server for server in self.managers}
+        leaders: list[Server] = []
+
+        def has_leader() -> bool:
+            managers = self.get_status().get("managers", [])
+            leaders[:] = [servers[each["address"]] for each in managers if each["role"] == "leader"]
+            return bool(leaders)
+
+        wait_until(has_leader, "a leading manager")
+        return leaders[0]
 
     def wait_until_unlocked(self) -> None:
         def is_unlocked() -> bool:
@@ -194,6 +209,8 @@ class Cluster:
         # One entry per client process. Two share the first host, and so its proxy.
         self.client_hosts = [*hosts, hosts[0]]
         self._manager_hosts = self.hosts[-3:-1] if self.options.use_etcd else [self.hosts[-3]]
+        if self.options.manager_count > 1 and not self.options.use_etcd:
+            self._manager_hosts = self.hosts[:self.options.manager_count]
         self.control_host = self.hosts[-1]
 
     def _create_cluster_file(self) -> dict[str, Any]:

@@ -139,7 +139,7 @@ def lose_cluster_power(context: FaultContext) -> Steps:
 def lose_host_silently(context: FaultContext) -> Steps:
     """No reset or close reaches the peers."""
     host = context.choose_replica().host
-    servers = [server for server in context.cluster.replicas if server.host == host]
+    servers = [server for server in context.cluster.get_servers() if server.host == host]
     context.record_crash(servers)
     with context.cluster.get_network().drop_packets(get_links(host, context.cluster.hosts)):
         cut_power(context, servers)
@@ -173,11 +173,13 @@ def stop_servers(servers: list[Server]) -> None:
 
 
 def restart_host_gracefully(context: FaultContext) -> Steps:
-    """The managers stop too, as if they ran on that host. Replicated nodes must keep serving."""
+    """The leading manager stops too, as if it ran there. Replicated nodes must keep serving."""
     cluster = context.cluster
     host = context.primaries[context.focus_node_id].host
     replicas = [server for server in cluster.replicas if server.host == host]
     managers = [server for server in cluster.managers if server.port]
+    if "managers" in cluster.get_capabilities():
+        managers = [cluster.wait_for_leading_manager()]
     # `minitx down` and systemd stop the manager last; a container runtime signals all at once.
     is_simultaneous = context.generator.random() < 0.5 and len(managers) == 1
     for group in [replicas + managers] if is_simultaneous else [replicas, managers]:
@@ -650,6 +652,39 @@ def lose_manager_state(context: FaultContext) -> Steps:
     yield f"node_ids={node_ids} is_empty={is_empty}"
 
 
+def lose_leading_manager_host(context: FaultContext) -> Steps:
+    """The host fails silently. Replicated nodes must commit while it is down."""
+    cluster = context.cluster
+    host = cluster.wait_for_leading_manager().host
+    servers = [server for server in cluster.get_servers() if server.host == host]
+    context.record_crash(servers)
+    with cluster.get_network().drop_packets(get_links(host, cluster.hosts)):
+        cut_power(context, servers)
+        if cluster.options.replica_count > 1:
+            for primary in context.primaries:
+                if primary.host == host:
+                    wait_for_successor(cluster, primary)
+            context.pool.wait_for_progress()
+        yield get_names(servers)
+    start_servers(context, servers)
+
+
+def lose_manager_disk(context: FaultContext) -> Steps:
+    """The disk of one of several managers is emptied, or reverted to before a failover."""
+    server = context.generator.choice(context.cluster.managers)
+    copy_disk(server, ".old")
+    primary = context.primaries[context.focus_node_id]
+    kill_servers(context, [primary])
+    primary.start_process()
+    context.cluster.wait_until_healthy()
+    stop_for_damage(context, server)
+    install_copy(server, ".old")
+    if context.generator.random() < 0.5:
+        erase_disk(server)
+    yield server.name
+    server.start_process()
+
+
 def step_wall_clock(context: FaultContext) -> Steps:
     """The offset stays until a later step replaces it."""
     server = context.generator.choice(context.cluster.get_servers())
@@ -661,7 +696,7 @@ def step_wall_clock(context: FaultContext) -> Steps:
 @dataclass(frozen=True)
 class Fault:
     function: Callable[[FaultContext], Steps]
-    # Any of "network", "disk" and "replicas".
+    # Any of "network", "disk", "replicas" and "managers".
     requirements: tuple[str, ...] = ()
     # Destroys a disk, or waits for the cluster. Only the first fault of an episode may.
     must_be_first: bool = False
@@ -715,4 +750,6 @@ FAULTS = [
     Fault(freeze_primary_with_client, ("network",), must_be_first=True),
     Fault(revert_node_disks, ("disk",), must_be_first=True),
     Fault(lose_manager_state, ("disk",), must_be_first=True),
+    Fault(lose_leading_manager_host, ("managers", "network", "disk"), must_be_first=True),
+    Fault(lose_manager_disk, ("managers", "disk"), must_be_first=True),
 ]
