@@ -12,10 +12,13 @@ struct AttemptRecord {
   AttemptId attempt_id;
 };
 
-// Returns std::nullopt unless `payload` is a VoteRecord, a CommitRecord or an AbortRecord.
+// Returns std::nullopt unless `payload` is the record of a vote, a commit or an abort.
 std::optional<AttemptRecord> decode_attempt_record(ByteView payload) {
   RecordPacker packer;
   payload = packer.unpack_record(payload);
+  if (VoteCommitRecord record; decode_record(payload, record)) {
+    return AttemptRecord{RecordType::kCommit, record.commit.attempt_id};
+  }
   std::optional<AttemptRecord> result;
   const auto decode_as = [&](auto record) {
     if (decode_record(payload, record)) result = {record.kType, record.attempt_id};

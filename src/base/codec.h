@@ -24,6 +24,7 @@
 #include <utility>
 
 #include "base/lsn.h"
+#include "base/varint.h"
 #include "minitx/types.h"
 
 #define MINITX_FIELDS(...)                            \
@@ -65,7 +66,7 @@ static_assert(kMaxCompactStructCount >= 2 * (kMaxItemCount + kMaxAllocatedBitCou
 // The two sinks of the encoders.
 struct SizeCounter {
   void write_bytes(const void* /*data*/, size_t byte_count) { size += byte_count; }
-  void write_varint(uint64_t value) { size += (std::bit_width(value | 1) * 9 + 64) / 64; }
+  void write_varint(uint64_t value) { size += get_varint_size(value); }
   size_t size = 0;
 };
 struct BufferWriter {
@@ -73,10 +74,7 @@ struct BufferWriter {
     std::memcpy(output, data, byte_count);
     output += byte_count;
   }
-  void write_varint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
-    *output++ = static_cast<char>(value);
-  }
+  void write_varint(uint64_t value) { output = encode_varint(value, output); }
   char* output;
 };
 
@@ -320,15 +318,10 @@ class Decoder {
 
   // Fails if the varint has more than `bit_count` bits.
   bool read_varint(int bit_count, uint64_t& value) {
-    value = 0;
-    for (int shift = 0; shift < 64 && !input_.empty(); shift += 7) {
-      const auto byte = static_cast<uint8_t>(input_.front());
-      input_.remove_prefix(1);
-      value |= uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80)
-        return (shift < 63 || byte <= 1) && (bit_count == 64 || value >> bit_count == 0);
-    }
-    return false;
+    const DecodedVarint varint = decode_varint(input_);
+    input_.remove_prefix(varint.size);
+    value = varint.value;
+    return varint.size != 0 && (bit_count == 64 || value >> bit_count == 0);
   }
 
   template <typename T>

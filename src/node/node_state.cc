@@ -6,6 +6,7 @@
 #include "base/sorted_keys.h"
 #include "node/state/prepare_validation.h"
 #include "node/state/version1_votes.h"
+#include "node/state/vote_writes.h"
 
 namespace minitx {
 namespace {
@@ -159,8 +160,26 @@ bool NodeState::is_valid_record(const Record& record) const {
 }
 
 template <typename Record>
-bool NodeState::replay_record(Lsn lsn, ByteView payload, Record&& record) {
-  if (!decode_record(payload, record) || !is_valid_record(record)) return false;
+bool NodeState::replay_record(Lsn lsn, ByteView payload, Record& record) {
+  return decode_record(payload, record) && replay_decoded_record(lsn, record);
+}
+
+bool NodeState::replay_vote_commit(Lsn lsn, ByteView payload) {
+  if (!decode_record(payload, replayed_commit_)) return false;
+  const auto vote = open_votes_.find(replayed_commit_.commit.attempt_id);
+  return vote != open_votes_.end() &&
+         restore_vote_writes(vote->second.record, replayed_prepare_, replayed_commit_) &&
+         replay_decoded_record(lsn, replayed_commit_.commit);
+}
+
+template <typename Record>
+bool NodeState::replay_decoded_record(Lsn lsn, Record& record) {
+  if constexpr (Record::kType == RecordType::kCommit) {
+    // The cache misses then overlap each other and the validation.
+    outcomes_.prefetch_client(record.attempt_id.client_id);
+    for (const ImageWrite& write : record.writes) image_.prefetch_range(write.offset, write.data.size());
+  }
+  if (!is_valid_record(record)) return false;
   if constexpr (requires { record.writes; }) {
     for (const ImageWrite& write : record.writes) image_.write(write.offset, write.data);
   }
@@ -181,7 +200,7 @@ Status NodeState::apply_record(Lsn lsn, ByteView payload) {
     if (const std::optional<Bytes> vote = convert_version1_vote(payload.substr(1))) {
       return apply_record(lsn, encode(VoteRecord::kType) + *vote);
     }
-  } else if (replay_as(replayed_commit_) || replay_as(VoteRecord{}) || replay_as(AbortRecord{}) ||
+  } else if (replay_as(replayed_commit_.commit) || replay_as(VoteRecord{}) || replay_vote_commit(lsn, payload) || replay_as(AbortRecord{}) ||
              replay_as(WatermarksRecord{}) || replay_as(PeerProgressRecord{}) ||
              replay_as(UndoRecord{}) || replay_as(FailuresRecord{}) ||
              replay_as(ClientArrivalRecord{}) || replay_as(ClientConfirmationRecord{}) ||

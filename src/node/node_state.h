@@ -65,7 +65,10 @@ class NodeState {
 
  private:
   template <typename Record>
-  bool replay_record(Lsn lsn, ByteView payload, Record&& record);
+  bool replay_record(Lsn lsn, ByteView payload, Record& record);
+  bool replay_vote_commit(Lsn lsn, ByteView payload);
+  template <typename Record>
+  bool replay_decoded_record(Lsn lsn, Record& record);
   bool is_valid_range(uint64_t offset, uint64_t length) const;
   bool is_valid_commit(const DependencyVector& remote_points,
                        const std::vector<UndoItem>& undo_items) const;
@@ -78,7 +81,9 @@ class NodeState {
   absl::flat_hash_map<AttemptId, OpenVote> open_votes_;
   SpeculativeCommits speculative_commits_;
   OutcomeTable outcomes_;
-  CommitRecord replayed_commit_;  // Reused for its capacity.
+  // Reused for their capacity.
+  VoteCommitRecord replayed_commit_;
+  Prepare replayed_prepare_;
   RecordPacker packer_;
 };
 

@@ -81,7 +81,9 @@ class Participant final : private InboundObserver, private LinkObserver {
   bool is_serving_ = false;
   Token last_token_;
   const uint64_t term_id_ = context_.scheduler.generate_random();
-  Decision decision_;  // Reused for its capacity.
+  // Reused for their capacity.
+  Decision decision_;
+  Bytes unpacked_message_;
 };
 
 }  // namespace minitx

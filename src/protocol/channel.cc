@@ -2,16 +2,28 @@
 
 #include <algorithm>
 
+#include "base/zero_runs.h"
+
 namespace minitx {
 namespace {
 
 // Two clocks drift apart by at most one part in this many.
 constexpr int64_t kDriftDivisor = 1000;
+// Only prepares of these sizes are packed. A smaller one has hardly any data, and bulk data is
+// rarely sparse.
+constexpr size_t kMinPackedPrepareBytes = 128;
+constexpr size_t kMaxPackedPrepareBytes = size_t{16} << 10;
+constexpr Duration kDurationLimit = -2 * kUnknownOriginTime.time_since_epoch();
 
 // Bounds a value from the wire so that sums of a few cannot overflow.
-Duration clamp_duration(Duration value) {
-  const Duration limit = -2 * kUnknownOriginTime.time_since_epoch();
-  return std::clamp(value, -limit, limit);
+Duration clamp_duration(Duration value) { return std::clamp(value, -kDurationLimit, kDurationLimit); }
+
+Duration decode_microseconds(int64_t count) {
+  return 1us * std::clamp(count, -kDurationLimit / 1us, kDurationLimit / 1us);
+}
+
+int64_t encode_microseconds(Duration value) {
+  return std::chrono::floor<std::chrono::microseconds>(value).count();
 }
 
 // Has the encoding of `reply` with `data_parts` in place of Reply::data.
@@ -34,8 +46,54 @@ struct GatheredReply {
 
 }  // namespace
 
+void Channel::send(const Prepare& prepare) {
+  const size_t body_bytes = get_encoded_size(prepare);
+  if (body_bytes < kMinPackedPrepareBytes || body_bytes > kMaxPackedPrepareBytes) {
+    return encode_to(append_header(Prepare::kType, body_bytes), prepare);
+  }
+  // Reused for their capacity. A client has a channel for each node.
+  thread_local Bytes body;
+  thread_local Bytes packed_body;
+  body.resize(body_bytes);
+  encode_to(body.data(), prepare);
+  const bool is_packed = pack_zero_runs(body, packed_body);
+  const Bytes& sent_body = is_packed ? packed_body : body;
+  sent_body.copy(append_header(Prepare::kType, sent_body.size(), is_packed ? body_bytes : 0), sent_body.size());
+}
+
 void Channel::send_reply(const Reply& reply, std::span<const ByteView> data_parts) {
   append_message(Reply::kType, GatheredReply{reply, data_parts});
+}
+
+char* Channel::append_header(MessageType type, size_t body_bytes, size_t unpacked_bytes) {
+  if (is_rule_enabled(SafetyRule::kFailureLogFirst) || type == Welcome::kType) {
+    send_missing_entries();
+  }
+  send_newer_membership();
+  const TimePoint now = scheduler_.get_time();
+  const Envelope envelope{encode_microseconds(now.time_since_epoch()),
+                          encode_microseconds(get_clock_offset(now)),
+                          reported_membership_ != nullptr ? reported_membership_->version : 0,
+                          static_cast<uint32_t>(unpacked_bytes)};
+  const size_t header_bytes = get_encoded_size(type, envelope);
+  char* output = connection_->append_message(header_bytes + body_bytes);
+  encode_to(output, type, envelope);
+  return output + header_bytes;
+}
+
+ByteView Channel::unpack_message(ByteView input, Bytes& buffer) {
+  Decoder decoder(input);
+  MessageType type = 0;
+  Envelope envelope;
+  if (!decoder.read(type) || !decoder.read(envelope) || envelope.unpacked_bytes == 0 ||
+      envelope.unpacked_bytes > kMaxPackedPrepareBytes ||
+      !unpack_zero_runs(decoder.get_remainder(), envelope.unpacked_bytes, buffer)) {
+    return input;
+  }
+  envelope.unpacked_bytes = 0;
+  buffer.insert(0, get_encoded_size(type, envelope), '\0');
+  encode_to(buffer.data(), type, envelope);
+  return buffer;
 }
 
 ByteView Channel::get_body(ByteView input) {
@@ -67,10 +125,11 @@ bool Channel::apply_envelope(const Envelope& envelope, DependencyVector* vector)
 
   const TimePoint now = scheduler_.get_time();
   const Duration sample =
-      clamp_duration(envelope.send_time.time_since_epoch()) - now.time_since_epoch();
+      decode_microseconds(envelope.send_time_us) - now.time_since_epoch();
   // Two valid lower bounds in opposite directions sum to at most zero. A clock that has stopped or
-  // run slowly invalidates the old ones, which would then make every point appear too young.
-  const Duration peer_offset = std::min(clamp_duration(envelope.clock_offset), -sample);
+  // run slowly invalidates the old ones, which would then make every point appear too young. The
+  // message left up to 1 us after its rounded send time.
+  const Duration peer_offset = std::min(decode_microseconds(envelope.clock_offset_us), -sample - 1us);
   clock_offset_ = std::min(std::max(sample, get_clock_offset(now)), -peer_offset);
   clock_offset_time_ = now;
 

@@ -12,15 +12,17 @@
 
 namespace minitx {
 
-// Follows the type byte of each transaction message.
+// Follows the type byte of each transaction message. The two times are rounded down.
 struct Envelope {
-  TimePoint send_time;
+  int64_t send_time_us = 0;
   // A lower bound on the receiver's clock minus the sender's. Adding it to an origin time therefore
   // overestimates the age, whatever the message's time in transit (S11).
-  Duration clock_offset{};
+  int64_t clock_offset_us = 0;
   // Of the sender's membership, on a connection that the sender opened.
   uint64_t membership_version = 0;
-  MINITX_COMPACT_FIELDS(send_time, clock_offset, membership_version)
+  // If not 0, the message struct has this size, and its runs of zeros are packed.
+  uint32_t unpacked_bytes = 0;
+  MINITX_COMPACT_FIELDS(send_time_us, clock_offset_us, membership_version, unpacked_bytes)
 };
 
 // Precedes each message by the failure entries that the peer lacks (S9), and translates origin
@@ -53,6 +55,8 @@ class Channel {
   void send(const Message& message) {
     append_message(Message::kType, message);
   }
+  // Packs the runs of zeros, if that pays. The receiver must call unpack_message.
+  void send(const Prepare& prepare);
   // Sends `reply`, whose data is empty, as if that were the concatenation of `data_parts`.
   void send_reply(const Reply& reply, std::span<const ByteView> data_parts);
 
@@ -62,7 +66,7 @@ class Channel {
     Decoder decoder(input);
     MessageType type = 0;
     Envelope envelope;
-    if (!decoder.read(type) || !decoder.read(envelope) ||
+    if (!decoder.read(type) || !decoder.read(envelope) || envelope.unpacked_bytes != 0 ||
         !decode_into(decoder.get_remainder(), message)) {
       return false;
     }
@@ -71,23 +75,19 @@ class Channel {
     return apply_envelope(envelope, vector);
   }
 
+  // Returns `input`, or its unpacked form in `buffer` if it is a well-formed packed message.
+  static ByteView unpack_message(ByteView input, Bytes& buffer);
   // Returns the encoding of the message struct; empty if the envelope is malformed.
   static ByteView get_body(ByteView input);
 
  private:
   template <typename Body>
   void append_message(MessageType type, const Body& body) {
-    if (is_rule_enabled(SafetyRule::kFailureLogFirst) || type == Welcome::kType) {
-      send_missing_entries();
-    }
-    send_newer_membership();
-    const TimePoint now = scheduler_.get_time();
-    const Envelope envelope{now, get_clock_offset(now),
-                            reported_membership_ != nullptr ? reported_membership_->version : 0};
-    encode_to(connection_->append_message(get_encoded_size(type, envelope, body)), type, envelope,
-              body);
+    encode_to(append_header(type, get_encoded_size(body)), body);
   }
 
+  // Starts a message, and returns its last `body_bytes` for the caller to fill.
+  char* append_header(MessageType type, size_t body_bytes, size_t unpacked_bytes = 0);
   void send_missing_entries();
   void send_newer_membership();
   bool apply_envelope(const Envelope& envelope, DependencyVector* vector);

@@ -67,7 +67,7 @@ void apply_edit(const Edit& edit, NodeLog& log) {
     case 4:
       return edit_prepare(edit, payload);
     default:
-      edit_record<VoteRecord, CommitRecord, AbortRecord, UndoRecord, FailuresRecord,
+      edit_record<VoteRecord, CommitRecord, VoteCommitRecord, AbortRecord, UndoRecord, FailuresRecord,
                   WatermarksRecord, PeerProgressRecord, ClientArrivalRecord,
                   ClientConfirmationRecord, ClientExpiryRecord, ResizeRecord>(edit, payload);
   }

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <span>
+#include <vector>
 
 #include "node/locking/access.h"
 
@@ -19,7 +20,11 @@ class RangeIndex {
   void insert_access(const Access& access, Owner* owner) {
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
       Bucket& entries = buckets_[bucket];
-      auto* const shared = is_shareable(access) ? find_entry(entries, access) : entries.end();
+      if (entries.empty() && !spare_buckets_.empty()) {
+        entries = std::move(spare_buckets_.back());
+        spare_buckets_.pop_back();
+      }
+      const auto shared = is_shareable(access) ? find_entry(entries, access) : entries.end();
       if (shared != entries.end()) {
         shared->owners.push_back(owner);
       } else {
@@ -33,12 +38,16 @@ class RangeIndex {
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
       const auto found = buckets_.find(bucket);
       Bucket& entries = found->second;
-      auto* const entry = find_entry(entries, access, is_shareable(access) ? nullptr : owner);
+      const auto entry = find_entry(entries, access, is_shareable(access) ? nullptr : owner);
       entry->owners.erase(std::find(entry->owners.begin(), entry->owners.end(), owner));
       if (!entry->owners.empty()) continue;
-      if (entry != &entries.back()) *entry = std::move(entries.back());
+      if (entry + 1 != entries.end()) *entry = std::move(entries.back());
       entries.pop_back();
-      if (entries.empty()) buckets_.erase(found);
+      if (!entries.empty()) continue;
+      if (spare_buckets_.size() < kMaxSpareBucketCount && entries.capacity() <= kMaxSpareEntryCount) {
+        spare_buckets_.push_back(std::move(entries));
+      }
+      buckets_.erase(found);
     }
   }
 
@@ -46,7 +55,7 @@ class RangeIndex {
   std::span<Owner* const> get_sharing_owners(const Access& access) const {
     const auto found = buckets_.find(get_first_bucket(access));
     if (found == buckets_.end()) return {};
-    const auto* const entry = find_entry(found->second, access);
+    const auto entry = find_entry(found->second, access);
     if (entry == found->second.end()) return {};
     return {entry->owners.data(), entry->owners.size()};
   }
@@ -83,11 +92,14 @@ class RangeIndex {
     Access access;
     absl::InlinedVector<Owner*, 1> owners;
   };
-  using Bucket = absl::InlinedVector<Entry, 1>;
+  using Bucket = std::vector<Entry>;
+
+  static constexpr size_t kMaxSpareBucketCount = 256;
+  static constexpr size_t kMaxSpareEntryCount = 16;
 
   // Returns the entry equal to `access`, of `owner` unless that is null, or entries.end().
   template <typename Entries>
-  static auto* find_entry(Entries& entries, const Access& access, const Owner* owner = nullptr) {
+  static auto find_entry(Entries& entries, const Access& access, const Owner* owner = nullptr) {
     return std::find_if(entries.begin(), entries.end(), [&](const Entry& entry) {
       return entry.access == access && (owner == nullptr || entry.owners.front() == owner);
     });
@@ -100,6 +112,8 @@ class RangeIndex {
   }
 
   absl::flat_hash_map<uint64_t, Bucket> buckets_;
+  // Empty, and kept for their capacity: most buckets exist only for one round trip.
+  std::vector<Bucket> spare_buckets_;
 };
 
 }  // namespace minitx

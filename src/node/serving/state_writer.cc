@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/state/vote_writes.h"
+
 namespace minitx {
 namespace {
 
@@ -28,7 +30,8 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
     durability.merge_point(context_.make_local_point(context_.log.get_last_lsn() + 1),
                            request.vector);
   }
-  CommitRecord& record = commit_record_;
+  context_.state.get_outcomes().prefetch_client(request.get_id().client_id);
+  CommitRecord& record = commit_record_.commit;
   record.attempt_id = request.get_id();
   record.token = request.token;
   record.confirmation = request.prepare.confirmation;
@@ -42,8 +45,11 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
   apply_modifications(request, context_.state.get_image(), record);
 
   // The votes make a distributed commit durable, so nobody waits for its commit record.
-  const Lsn lsn = context_.apply_record(
-      record, request.is_distributed() ? Urgency::kLazy : Urgency::kImmediate);
+  const Urgency urgency = request.is_distributed() ? Urgency::kLazy : Urgency::kImmediate;
+  const Lsn lsn = request.is_distributed() && omit_vote_writes(request.prepare, commit_record_)
+                      ? context_.append_record(commit_record_, urgency)
+                      : context_.append_record(record, urgency);
+  context_.state.update_tables(lsn, record);
   if (request.is_distributed()) closed_votes_.push_back({lsn, request.vote_lsn, request.get_id()});
   if (record.local_lsn > context_.get_persisted_lsn()) {
     unpersisted_writes_.add_writes(request.accesses, record.local_lsn);

@@ -70,7 +70,7 @@ class StateWriter {
   // The deadline and LSN of each recent commit whose client should send a DurableNotice.
   std::deque<std::pair<TimePoint, Lsn>> notice_deadlines_;
   Timer notice_timer_;
-  CommitRecord commit_record_;  // Reused for its capacity.
+  VoteCommitRecord commit_record_;  // Reused for its capacity.
 };
 
 }  // namespace minitx

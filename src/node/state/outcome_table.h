@@ -52,6 +52,8 @@ class OutcomeTable {
   void remove_outcome(const AttemptId& attempt_id);
   void apply_peer_progress(NodeId node_id, const Progress& progress);
 
+  // A hint that add_outcome follows for the client.
+  void prefetch_client(ClientId client_id) const { clients_.prefetch(client_id); }
   bool has_client(ClientId client_id) const { return clients_.contains(client_id); }
   std::optional<Outcome> find_client_outcome(const AttemptId& attempt_id) const;
   std::optional<Outcome> find_peer_outcome(const AttemptId& attempt_id) const;

@@ -12,6 +12,7 @@ namespace minitx {
 // Marks the types of the compact records. Releases up to 0.2.1 wrote the same structs in the fixed
 // encoding, under the type without this flag.
 inline constexpr uint8_t kCompactRecordFlag = 0x80;
+inline constexpr uint8_t kMaxVersion1RecordType = 12;
 
 enum class RecordType : uint8_t {
   kVote = 1 | kCompactRecordFlag,
@@ -27,6 +28,7 @@ enum class RecordType : uint8_t {
   kResize = 11,
   kRetirement = 12,
   kPacked = 13 | kCompactRecordFlag,
+  kVoteCommit = 14 | kCompactRecordFlag,
 };
 
 struct ImageWrite {
@@ -75,6 +77,16 @@ struct CommitRecord {
   std::vector<VoteSummary> votes;  // As in Reply.
   MINITX_COMPACT_FIELDS(attempt_id, token, confirmation, local_lsn, remote_points, writes,
                         undo_items, reads, votes)
+};
+
+// A commit that does not repeat the large data of its open vote.
+struct VoteCommitRecord {
+  static constexpr RecordType kType = RecordType::kVoteCommit;
+  CommitRecord commit;
+  // Of the write items in the vote's Prepare whose data is the resulting bytes. Ascending.
+  // `commit.writes` lacks them.
+  std::vector<uint32_t> item_positions;
+  MINITX_COMPACT_FIELDS(commit, item_positions)
 };
 
 // Closes a vote that was aborted, revoked or lost.
@@ -161,7 +173,7 @@ template <typename Record>
   const auto stored_type = static_cast<uint8_t>(payload.front());
   if (stored_type == type) return decode_into(payload.substr(1), record);
   Decoder decoder(payload.substr(1));
-  return stored_type == (type & ~kCompactRecordFlag) && decoder.read_fixed(record) &&
+  return stored_type == (type & ~kCompactRecordFlag) && stored_type <= kMaxVersion1RecordType && decoder.read_fixed(record) &&
          decoder.get_remainder().empty();
 }
 

@@ -69,11 +69,16 @@ TEST(CompactCodecTest, PreservesIntegersOfEveryWidth) {
     const uint64_t power = uint64_t{1} << shift;
     for (const uint64_t value : {power - 1, power, ~power, -power}) {
       const Duration duration(static_cast<int64_t>(value));
-      const auto decoded =
-          decode<CompactSample>(encode(CompactSample{.lsn = value, .duration = duration}));
-      ASSERT_TRUE(decoded) << value;
-      EXPECT_EQ(decoded->lsn, value);
-      EXPECT_EQ(decoded->duration, duration);
+      // The decoder takes another path near the end of its input.
+      for (const size_t padding_bytes : {0, 16}) {
+        const Bytes input = encode(CompactSample{.lsn = value, .duration = duration}) + Bytes(padding_bytes, '\xff');
+        Decoder decoder(input);
+        CompactSample decoded;
+        ASSERT_TRUE(decoder.read(decoded)) << value;
+        EXPECT_EQ(decoded.lsn, value);
+        EXPECT_EQ(decoded.duration, duration);
+        EXPECT_EQ(decoder.get_remainder().size(), padding_bytes);
+      }
     }
   }
 }

@@ -23,6 +23,8 @@ struct Endpoint final : ConnectionHandler {
     channel->assume_peer_epoch(1);
   }
   void handle_message(ByteView message) override {
+    last_message = message;
+    if (get_message_type(message) != Decision::kType) return;
     Decision decision;
     ASSERT_TRUE(channel->receive(message, decision));
     received_age = process.get_time() - decision.vector.front().origin_time;
@@ -33,6 +35,7 @@ struct Endpoint final : ConnectionHandler {
   DurabilityTable durability;
   std::optional<Channel> channel;
   Duration received_age{};
+  Bytes last_message;
 };
 
 class ChannelTest : public testing::Test {
@@ -81,6 +84,22 @@ TEST_F(ChannelTest, StopOfTheReceiversClockMakesNoPointYounger) {
     expect_true_age(transfer_point(node_, client_));
     expect_true_age(transfer_point(client_, node_));
   }
+}
+
+TEST_F(ChannelTest, PrepareTravelsWithoutItsRunsOfZeros) {
+  const Bytes data = "head" + Bytes(4088, '\0') + "tail";
+  const Prepare sent{.sequence = 1, .items = {{.kind = ItemKind::kWrite, .length = 4096, .data = data}}};
+  client_.channel->send(sent);
+  world_.run_for(10 * kDelay);
+  const ByteView packed = node_.last_message;
+  EXPECT_LT(packed.size(), 64);
+
+  Prepare received;
+  Bytes buffer;
+  EXPECT_FALSE(node_.channel->receive(packed, received));
+  EXPECT_FALSE(node_.channel->receive(Channel::unpack_message(packed.substr(0, packed.size() - 1), buffer), received));
+  ASSERT_TRUE(node_.channel->receive(Channel::unpack_message(packed, buffer), received));
+  EXPECT_EQ(encode(received), encode(sent));
 }
 
 }  // namespace

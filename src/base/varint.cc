@@ -1,0 +1,36 @@
+#include "base/varint.h"
+
+#include <cstring>
+
+namespace minitx {
+
+char* encode_varint(uint64_t value, char* output) {
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output = static_cast<char>(value);
+  return output + 1;
+}
+
+DecodedVarint decode_varint(ByteView input) {
+  // Up to 8 bytes need no branch on the size, which a CPU cannot predict.
+  if (uint64_t word = 0; input.size() >= sizeof(word)) {
+    std::memcpy(&word, input.data(), sizeof(word));
+    if (const uint64_t end_bits = ~word & 0x8080808080808080; end_bits != 0) {
+      word &= end_bits ^ (end_bits - 1);
+      word = (word & 0x007f007f007f007f) | (word & 0x7f007f007f007f00) >> 1;
+      word = (word & 0x00003fff00003fff) | (word & 0x3fff00003fff0000) >> 2;
+      word = (word & 0x000000000fffffff) | (word & 0x0fffffff00000000) >> 4;
+      return {word, static_cast<size_t>(std::countr_zero(end_bits)) / 8 + 1};
+    }
+  }
+  constexpr size_t kMaxSize = get_varint_size(UINT64_MAX);
+  uint64_t value = 0;
+  for (size_t index = 0; index < input.size(); ++index) {
+    const auto byte = static_cast<uint8_t>(input[index]);
+    if (index == kMaxSize - 1 && byte > 1) break;
+    value |= uint64_t{byte & 0x7fU} << (7 * index);
+    if (byte < 0x80) return {value, index + 1};
+  }
+  return {};
+}
+
+}  // namespace minitx
