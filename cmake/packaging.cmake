@@ -25,17 +25,18 @@ configure_file(packaging/minitx.pc.in ${generated_directory}/minitx.pc @ONLY)
 install(FILES ${generated_directory}/minitx.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 function(install_service file_name unit_description unit_arguments unit_after)
+  list(JOIN ARGN "\n" unit_settings)
   configure_file(packaging/systemd/service.in ${generated_directory}/${file_name} @ONLY)
   install(FILES ${generated_directory}/${file_name} DESTINATION lib/systemd/system)
 endfunction()
 # systemd stops units in reverse order, so a primary can still hand over during a shutdown.
-install_service(minitx-manager.service "minitx manager" manager "")
+install_service(minitx-manager.service "minitx manager" manager " minitx-proxy.service")
 install_service(minitx-node@.service "minitx replica of node %i" "node --node %i"
-  " minitx-manager.service")
+  " minitx-proxy.service minitx-manager.service")
 install_service(minitx-exporter.service "minitx Prometheus exporter"
   "exporter $MINITX_EXPORTER_OPTIONS" "")
-install_service(minitx-proxy.service "minitx connection multiplexer for clients"
-  "proxy $MINITX_PROXY_OPTIONS" "")
+install_service(minitx-proxy.service "minitx proxy for all connections of this machine"
+  "proxy $MINITX_PROXY_OPTIONS" "" Nice=-10)
 install(FILES packaging/systemd/minitx.target DESTINATION lib/systemd/system)
 
 set(CPACK_GENERATOR DEB)

@@ -74,12 +74,11 @@ void register_server_commands(CLI::App& app) {
                   "Index in cluster.toml; default: the node's replica on this machine");
 
   CLI::App& proxy = add_server_command(
-      app, "proxy", "Run this machine's connection multiplexer for clients in the foreground",
-      options, [](const ServerOptions& values, const ClusterConfig& config) {
+      app, "proxy", "Run the proxy of this machine's connections in the foreground", options,
+      [](const ServerOptions& values, const ClusterConfig& config) {
         return run_proxy(config, values.thread_count);
       });
-  proxy
-      .add_option("--threads", options->thread_count, "At most this many; default: one per 2 cores")
+  proxy.add_option("--threads", options->thread_count, "Default: one per 4 cores, up to 8")
       ->check(CLI::Range(size_t{1}, kMaxProxyThreadCount));
 }
 

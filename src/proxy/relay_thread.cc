@@ -3,7 +3,6 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
-#include <ctime>
 #include <utility>
 
 #include "base/errors.h"
@@ -24,12 +23,6 @@ constexpr Duration kMinPollInterval = 50us;
 // While the thread polls, a ring that has been idle for this long is left out.
 constexpr Duration kPolledIdleLimit = 100ms;
 constexpr Duration kTimerSlack = 5us;
-
-void sleep_until(TimePoint deadline) {
-  const Duration time = deadline.time_since_epoch();
-  const timespec setting{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
-  clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &setting, nullptr);
-}
 
 }  // namespace
 
@@ -75,7 +68,7 @@ void RelayThread::add_process(FileDescriptor socket, TrafficClass traffic_class)
   loop_->post_task([this, socket = std::move(socket), traffic_class, is_client]() mutable {
     auto connection = std::make_unique<RingConnection>(network_->get_socket_set(),
                                                        std::move(socket), true, &poller_);
-    if (!is_client) connection->set_pacer(&pacers_.server_rings);
+    if (!is_client) connection->set_peer_pacer(&pacers_.server_rings);
     relay_->add_process(std::move(connection), traffic_class,
                         [this, is_client] { client_count_ -= is_client; });
   });
@@ -92,8 +85,8 @@ void RelayThread::run_loop() {
     const bool is_polling = poll_interval >= kMinPollInterval;
     poller_.set_idle_limit(is_polling ? kPolledIdleLimit : 0s);
     if (!poller_.is_empty()) {
-      poll_timer.start_after(kNextPassDelay, [this] { poller_.poll_rings(); });
-      if (is_polling && !loop_->has_unread_input()) sleep_until(round_up_time(now, poll_interval));
+      poll_timer.start_at(loop_->delay_next_pass(is_polling ? poll_interval : 0s),
+                          [this] { poller_.poll_rings(); });
     }
     loop_->run_pass();
   }

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "config/files.h"
+#include "transport/output_pacer.h"
 
 namespace minitx {
 namespace {
@@ -20,6 +21,11 @@ constexpr int kWakeUpCostInRearms = 4;
 
 TimePoint add_saturating(TimePoint time, Duration delay) {
   return delay >= TimePoint::max() - time ? TimePoint::max() : time + delay;
+}
+
+timespec convert_to_timespec(TimePoint time) {
+  const Duration duration = time.time_since_epoch();
+  return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
 }
 
 bool control_epoll(int epoll_descriptor, int operation, int descriptor, uint32_t events,
@@ -80,6 +86,13 @@ void EventLoop::run_pass(Duration timeout) {
   if (timers_.has_deferred_tasks()) timeout = 0s;
   finish_pass();
 
+  // A timer for the next pass stands for work that is ready.
+  if (min_pass_time_ > time_ && !has_unread_input_ && timeout > 0s &&
+      timers_.get_earliest_deadline() > time_ + kNextPassDelay) {
+    const timespec deadline = convert_to_timespec(min_pass_time_);
+    clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &deadline, nullptr);
+  }
+  min_pass_time_ = {};
   const int event_count = wait_for_events(events_, add_saturating(read_clock(), timeout));
   read_clock();
   mean_pass_interval_.add_sample(time_ - std::exchange(last_pass_time_, time_));
@@ -92,6 +105,11 @@ void EventLoop::run_pass(Duration timeout) {
   }
   timers_.run_expired_timers(time_);
   finish_pass();
+}
+
+TimePoint EventLoop::delay_next_pass(Duration slot_length) {
+  if (!has_unread_input_) min_pass_time_ = round_up_time(last_pass_time_, slot_length);
+  return std::max(min_pass_time_, time_ + kNextPassDelay);
 }
 
 bool EventLoop::run_until(absl::FunctionRef<bool()> is_done, Duration timeout) {
@@ -179,10 +197,7 @@ void EventLoop::finish_pass() {
 
 void EventLoop::arm_timer(TimePoint deadline) {
   itimerspec setting{};
-  if (deadline != TimePoint::max()) {
-    const Duration time = deadline.time_since_epoch();
-    setting.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
-  }
+  if (deadline != TimePoint::max()) setting.it_value = convert_to_timespec(deadline);
   MINITX_CHECK(timerfd_settime(timer_descriptor_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0,
                "timerfd_settime failed: errno={}", errno);
   armed_deadline_ = deadline;

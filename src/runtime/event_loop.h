@@ -63,7 +63,9 @@ class EventLoop final : public Scheduler {
   void stop();
   // Declares that this pass has left input unread, so a delay would not lengthen the next batch.
   void report_unread_input() { has_unread_input_ = true; }
-  bool has_unread_input() const { return has_unread_input_; }
+  // Holds every event and timer back until the next multiple of `slot_length`, unless this pass
+  // leaves input unread or work for the next one. Returns the deadline for a timer that runs then.
+  TimePoint delay_next_pass(Duration slot_length);
 
   // `mutex` must outlive the loop.
   void set_mutex(std::mutex& mutex) { mutex_ = &mutex; }
@@ -120,6 +122,7 @@ class EventLoop final : public Scheduler {
   TimePoint time_;
   TimePoint armed_deadline_ = TimePoint::max();
   TimePoint last_pass_time_;
+  TimePoint min_pass_time_;
   SmoothedDuration mean_pass_interval_;
   std::mt19937_64 random_engine_;
   std::mutex* mutex_ = nullptr;

@@ -107,11 +107,16 @@ void RingConnection::read_ring() {
   // A message's time must not precede its arrival.
   loop_.read_clock();
   if (!deliver_messages({buffer.data(), *size})) return;
-  await_input();
+  await_input(*size > 0);
   set.enforce_memory_limit();
 }
 
-void RingConnection::await_input() {
+void RingConnection::await_input(bool had_input) {
+  // Only the proxy's advice counts.
+  if (had_input && !is_accepted() && !is_peer_closed_ && reader_->get_slot_length() > 0s) {
+    const Duration slot_length = std::min(reader_->get_slot_length(), OutputPacer::kMaxSlotLength);
+    return read_timer_.start_at(loop_.delay_next_pass(slot_length), [this] { read_ring(); });
+  }
   if (is_peer_closed_ || (!start_polling() && !reader_->request_wake_up())) schedule_read();
 }
 
@@ -125,11 +130,15 @@ bool RingConnection::start_polling() {
 }
 
 void RingConnection::schedule_read() {
-  if (!read_timer_.is_pending()) read_timer_.start_after(kNextPassDelay, [this] { read_ring(); });
+  read_timer_.start_after(kNextPassDelay, [this] { read_ring(); });
 }
 
 void RingConnection::write_output() {
   if (!writer_) return;
+  if (peer_pacer_ != nullptr && loop_.get_time() >= slot_end_time_) {
+    slot_end_time_ = peer_pacer_->record_write(loop_.get_time());
+    writer_->set_slot_length(peer_pacer_->get_slot_length(loop_.get_time()));
+  }
   const bool was_readable = may_read();
   write_ring();
   if (is_closed()) return;
@@ -144,6 +153,7 @@ void RingConnection::write_ring() {
     std::optional<size_t> free_size = writer_->begin_write();
     if (!free_size) return fail(make_position_error());
     if (*free_size == 0) {
+      loop_.report_unread_input();
       if (writer_->request_wake_up()) return;
       // Not at once: a peer that keeps changing its position must not hold this thread.
       return schedule_read();

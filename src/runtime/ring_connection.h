@@ -47,6 +47,11 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
   }
   std::string get_peer_name() const override { return is_accepted() ? "local process" : "proxy"; }
 
+  // For the accepting side. While `pacer` has slots, the peer's event loop runs once per slot, and
+  // handles all its input, disk completions and timers together. `pacer` must outlive the
+  // connection.
+  void set_peer_pacer(OutputPacer* pacer) { peer_pacer_ = pacer; }
+
  private:
   friend class RingPoller;
 
@@ -60,7 +65,7 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
   // May destroy the connection.
   void read_ring();
   bool may_read() const { return is_peer_closed_ || !(has_output_backlog() || is_input_paused()); }
-  void await_input();
+  void await_input(bool had_input);
   // Returns false if no poller takes the connection now.
   bool start_polling();
   void schedule_read();
@@ -71,6 +76,8 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
   std::optional<RingWriter> writer_;
   RingPoller* const poller_;
   TimePoint activity_time_;
+  OutputPacer* peer_pacer_ = nullptr;
+  TimePoint slot_end_time_;  // Of the last slot in which this side wrote.
   bool is_polled_ = false;
   bool is_peer_closed_ = false;
   uint32_t event_count_ = 0;

@@ -24,6 +24,8 @@ struct SharedRing {
   // touches only the first page.
   std::atomic<uint64_t> origin;
   std::atomic<uint32_t> writer_needs_wake_up;
+  // If not zero, the writer advises the reader to run only once per slot of this length.
+  std::atomic<Duration> slot_length;
   // The reader's cache line.
   alignas(64) std::atomic<uint64_t> read_position;
   std::atomic<uint32_t> reader_needs_wake_up;
@@ -40,6 +42,9 @@ class RingWriter {
   std::optional<size_t> begin_write();
   // Precondition: the sizes since begin_write add up to at most its result.
   void write_bytes(ByteView bytes);
+  void set_slot_length(Duration length) {
+    ring_.slot_length.store(length, std::memory_order_relaxed);
+  }
   // Makes the written bytes visible. Returns whether the caller must wake the reader.
   [[nodiscard]] bool publish_bytes();
   // Asks for a wake-up when space becomes free. Returns false if there is some already.
@@ -56,6 +61,7 @@ class RingReader {
   explicit RingReader(SharedRing& ring) : ring_(ring) {}
 
   bool has_bytes() const { return ring_.write_position != position_; }
+  Duration get_slot_length() const { return ring_.slot_length.load(std::memory_order_relaxed); }
   // Returns the number of bytes moved to `buffer`, or std::nullopt if the writer's position is
   // invalid. Call take_wake_up_request next.
   std::optional<size_t> read_bytes(std::span<char> buffer);

@@ -18,7 +18,8 @@ class OutputPacer {
   // A connection with this much output does not wait, since a longer write would save little.
   static constexpr size_t kMaxHeldBytes = size_t{32} << 10;
   static constexpr Duration kMinSlotLength = 32us;
-  static constexpr Duration kMaxSlotLength = 4ms;
+  // Not a multiple of the kernel's tick, with which the samples in /proc/stat would miss the work.
+  static constexpr Duration kMaxSlotLength = 3900us;
 
   explicit OutputPacer(uint64_t writes_per_second) : writes_per_second_(writes_per_second) {}
 

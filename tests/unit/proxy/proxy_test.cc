@@ -72,7 +72,7 @@ TEST_F(ProxyTest, AClientsStreamHasOnlyTheClientCredential) {
   EXPECT_EQ(accepted_.back().connection->get_peer_credential(), Credential::kClient);
 }
 
-TEST_F(ProxyTest, PacedOutputArrivesWholeAndInOrder) {
+TEST_F(ProxyTest, APacedServerGetsEveryMessageInOrder) {
   config_.settings.proxy_wake_ups_per_second = 1;
   start_proxy();
   start_routed_server();

@@ -133,6 +133,22 @@ TEST_P(RingConnectionTest, DeliversThePublishedMessagesOfAProcessThatIsKilledInA
   EXPECT_THAT(acceptor_.messages, ElementsAre("complete"));
 }
 
+TEST_P(RingConnectionTest, APacedPeerRunsOncePerSlot) {
+  OutputPacer pacer(1);
+  static_cast<RingConnection&>(*acceptor_.connection).set_peer_pacer(&pacer);
+  connect_peer();
+  const auto exchange_message = [&] {
+    const size_t count = peer_.messages.size();
+    acceptor_.send_message("request");
+    EXPECT_TRUE(wait_until([&] { return peer_.messages.size() > count; }));
+  };
+  while (pacer.get_slot_length(loop_->get_time()) < OutputPacer::kMaxSlotLength) exchange_message();
+  exchange_message();
+  const TimePoint start_time = loop_->read_clock();
+  for (int count = 0; count < 12; ++count) exchange_message();
+  EXPECT_GE(loop_->read_clock() - start_time, 10 * OutputPacer::kMaxSlotLength);
+}
+
 TEST_P(RingConnectionTest, ClosesAfterAnInvalidPosition) {
   const RingMapping rings = unwrap(receive_ring_memory(peer_socket_.get()));
   rings->to_creator.write_position = UINT64_MAX;
