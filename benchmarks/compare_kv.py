@@ -35,7 +35,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=5, help="seconds per run (default 5)")
     parser.add_argument("--rounds", type=int, default=3, help="after one warm-up (default 3)")
     parser.add_argument("--directory", help="for temporary data, on the disk to measure")
-    parser.add_argument("--proxy", action="store_true", help="minitx clients use `minitx proxy`")
     arguments = parser.parse_args()
     if min(arguments.clients, arguments.duration, arguments.rounds, *arguments.depths) <= 0:
         parser.error("--clients, --depths, --duration and --rounds must be positive")
@@ -77,7 +76,7 @@ def main() -> None:
             systems[peer] = create_peer(directory / peer)
             name = counterparts[peer] = f"minitx{replica_count}"
             if name not in systems:
-                systems[name] = Minitx(directory / name, replica_count, arguments.proxy)
+                systems[name] = Minitx(directory / name, replica_count)
         for system in systems.values():
             stack.callback(system.stop)
             system.start()

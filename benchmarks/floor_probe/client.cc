@@ -174,7 +174,7 @@ void run_clients(const ClusterOptions& options, const bench::BenchOptions& load,
     }));
   }
 
-  set_process_role("proxy");
+  become_relay_process();
   std::deque<ServerRelay> relays;
   for (uint32_t index = 0; index < options.relay_count; ++index) {
     relays.emplace_back(host, index, options);

@@ -3,6 +3,7 @@
 
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include "base/shared_array.h"
 #include "floor_probe/ring.h"
@@ -15,6 +16,15 @@ inline void set_process_role(const std::string& role) {
   prctl(PR_SET_NAME, ("floor-" + role).c_str());
   // The default slack of 50 us would count as latency.
   prctl(PR_SET_TIMERSLACK, 1);
+}
+
+// Call after forking the host's processes, and before starting the relays. Every operation waits
+// for a relay, so it must not compete for a CPU as one of hundreds of equals. Needs CAP_SYS_NICE,
+// unless the scheduler shares the CPUs among sessions.
+inline void become_relay_process() {
+  set_process_role("proxy");
+  setsid();
+  setpriority(PRIO_PROCESS, 0, PRIO_MIN);
 }
 
 // Wakes a relay thread from another thread or process.

@@ -170,7 +170,7 @@ void run_server(const ClusterOptions& options, uint32_t server_index, Duration l
     require_ok(replicas.start_child([&]() -> int { run_replica(host, index); }));
   }
 
-  set_process_role("proxy");
+  become_relay_process();
   const std::string& own_host = options.servers[server_index];
   std::deque<ClientRelay> client_relays;
   for (uint32_t index = 0; index < options.relay_count; ++index) {

@@ -3,22 +3,19 @@
 import json
 from pathlib import Path
 
-from commands import ECHO_PROBE, MINITX, run_minitx, run_program
+from commands import ECHO_PROBE, run_minitx, run_program
 from peers.system import Load, Result, System, find_free_ports, wait_until_listening
 
 
 class Minitx(System):
-    """One memory node. The CPU time of a proxy counts as the server's."""
+    """One memory node. The CPU time of its proxy counts as the server's."""
 
-    def __init__(self, directory: Path, replica_count: int, has_proxy: bool) -> None:
+    def __init__(self, directory: Path, replica_count: int) -> None:
         super().__init__(directory)
-        self.has_proxy = has_proxy
         self.replica_count = replica_count
 
     def start(self) -> None:
         run_minitx("up", "--dir", self.directory, "--nodes", 1, "--replicas", self.replica_count)
-        if self.has_proxy:
-            self.start_process(MINITX, "proxy", "--cluster", self.directory)
 
     def stop(self) -> None:
         super().stop()

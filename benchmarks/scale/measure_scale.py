@@ -6,7 +6,6 @@ Arguments that this script does not know go to `bench fs`:
 """
 
 import argparse
-import contextlib
 import json
 import os
 import re
@@ -15,7 +14,6 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -59,14 +57,13 @@ def read_network_counter(path: str, protocol: str, name: str) -> int:
     return int(values[names.index(name)])
 
 
-def read_counters(proxy_pid: int | None) -> dict[str, float]:
+def read_counters() -> dict[str, float]:
     """Returns the machine's totals of what `bench` does not measure, and the time in seconds."""
     rows = {name: values for name, *values in map(str.split, Path("/proc/stat").open())}
     user, nice, system, _, _, interrupt, soft_interrupt = map(int, rows["cpu"][:7])
     busy_ticks = user + nice + system + interrupt + soft_interrupt
     return {
         "time": time.monotonic(),
-        "proxy_us": 1e6 * read_cpu_seconds(proxy_pid) if proxy_pid else 0,
         "machine_us": 1e6 * busy_ticks / os.sysconf("SC_CLK_TCK"),
         "tcp_segments": read_network_counter("/proc/net/snmp", "Tcp", "OutSegs"),
         "delayed_acks": read_network_counter("/proc/net/netstat", "TcpExt", "DelayedACKs"),
@@ -74,22 +71,7 @@ def read_counters(proxy_pid: int | None) -> dict[str, float]:
     }
 
 
-@contextlib.contextmanager
-def run_proxy(directory: str, thread_count: int) -> Iterator[int]:
-    """Yields the pid of a proxy that listens."""
-    command = [MINITX, "proxy", "--cluster", directory]
-    if thread_count > 0:
-        command += ["--threads", str(thread_count)]
-    # A session of its own, like each server: the scheduler may share the CPUs among sessions.
-    with subprocess.Popen(command, stderr=subprocess.PIPE, start_new_session=True) as proxy:
-        try:
-            assert proxy.stderr and b"started" in proxy.stderr.readline()
-            yield proxy.pid
-        finally:
-            proxy.kill()
-
-
-def run_bench(arguments: list[str], proxy_pid: int | None) -> tuple[Any, dict[str, float]]:
+def run_bench(arguments: list[str]) -> tuple[Any, dict[str, float]]:
     """Returns the report, and the rates of read_counters between its first and last progress."""
     samples = []
     with tempfile.TemporaryFile() as output:
@@ -98,7 +80,7 @@ def run_bench(arguments: list[str], proxy_pid: int | None) -> tuple[Any, dict[st
             for line in bench.stderr or []:
                 sys.stderr.write(line)
                 if (match := re.match(r"(\d+)/(\d+) s", line)) and match[1] != match[2]:
-                    samples.append(read_counters(proxy_pid))
+                    samples.append(read_counters())
         output.seek(0)
         report = json.load(output)
     if len(samples) < 2:
@@ -108,9 +90,9 @@ def run_bench(arguments: list[str], proxy_pid: int | None) -> tuple[Any, dict[st
     return report, {name: change / seconds for name, change in changes.items()}
 
 
-def measure_load(directory: str, bench_arguments: list[str], proxy_pid: int | None) -> None:
+def measure_load(directory: str, bench_arguments: list[str]) -> None:
     start_epoch = read_status(directory)["failure_epoch"]
-    report, rates = run_bench([*bench_arguments, "--cluster", directory], proxy_pid)
+    report, rates = run_bench([*bench_arguments, "--cluster", directory])
     status = read_status(directory)
     totals: Counter[str] = Counter()
     for replica in list_replicas(status):
@@ -135,17 +117,13 @@ def main() -> None:
     parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--node-size", default="64MiB")
     parser.add_argument("--workload", default="fs", choices=["fs", "kv"])
-    parser.add_argument("--proxy", type=int, nargs="?", const=0, metavar="THREADS",
-                        help="run `minitx proxy` for the clients")
     parser.add_argument("--idle-seconds", type=float, default=0, help="measure idle CPU afterwards")
     arguments, bench_arguments = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as directory:
         try:
             run_minitx("up", "--dir", directory, "--nodes", arguments.nodes,
                        "--replicas", arguments.replicas, "--node-size", arguments.node_size)
-            with (contextlib.nullcontext() if arguments.proxy is None
-                  else run_proxy(directory, arguments.proxy)) as proxy_pid:
-                measure_load(directory, [arguments.workload, *bench_arguments], proxy_pid)
+            measure_load(directory, [arguments.workload, *bench_arguments])
             for _ in range(IDLE_INTERVAL_COUNT if arguments.idle_seconds > 0 else 0):
                 measure_idle(directory, arguments.idle_seconds)
         finally:
