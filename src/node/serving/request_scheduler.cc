@@ -22,6 +22,14 @@ bool is_bulk(const Request& request) {
   return request.prepare.is_update && request.encoded_prepare.size() >= kMinBulkBytes;
 }
 
+bool bypasses_queue(const Request& request) {
+  if (is_bulk(request)) return false;
+  // Other sessions wait for the user of a reservation. A large query would cost as much to copy as
+  // to run, and its arrival has already taken several passes.
+  return request.prepare.reservation_step == ReservationStep::kUse ||
+         request.encoded_prepare.size() >= kLargeMessageBytes;
+}
+
 // The last quarter of a timeout is left for the sync, and for the later steps of the operation.
 bool is_late(const Request& request, TimePoint now) {
   return request.deadline != TimePoint::max() &&
@@ -33,8 +41,7 @@ bool is_late(const Request& request, TimePoint now) {
 void RequestScheduler::submit_request(Request& request) {
   if (!is_bulk(request)) sharing_end_time_ = request.arrival_time + kSharingDuration;
   const FairQueue& queue = select_queue(request);
-  if ((request.prepare.reservation_step == ReservationStep::kUse && !is_bulk(request)) ||
-      (queue.is_empty() && !is_blocked(queue) && has_budget())) {
+  if (bypasses_queue(request) || (queue.is_empty() && !is_blocked(queue) && has_budget())) {
     run_request(request);
   } else {
     queue_request(request);
