@@ -1,7 +1,9 @@
 // What one heavy client costs another: the latency of small durable updates beside it, and its own
 // rate. Needs a node 0 of at least 1 GiB.
 //
-//   heavy_client CLUSTER_FILE masked|scattered|pipelined|reads SECONDS
+//   heavy_client CLUSTER_FILE WORKLOAD SECONDS NODE_COUNT
+//
+// With a NODE_COUNT of 2, each heavy minitransaction also adds to a word of node 1.
 #include <fmt/format.h>
 #include <minitx/client.h>
 
@@ -31,23 +33,30 @@ Bytes generate_bytes(size_t byte_count) {
   return bytes;
 }
 
-// Each workload moves through the region, so it starts on untouched pages.
+// Those that write move through the region, so they start on untouched pages. Each leaves room for
+// the item on node 1.
 std::map<std::string, Workload> create_workloads() {
-  static const Bytes data = generate_bytes(kMaxTransactionBytes);
+  static const Bytes data = generate_bytes(kMaxTransactionBytes - sizeof(uint64_t));
   const auto write = [](uint64_t index, size_t size, bool is_masked) {
     const ByteView bytes = ByteView(data).substr(0, size);
-    return Minitransaction().write(0, index * size % kRegionBytes, bytes,
+    return Minitransaction().write(0, index * size % (kRegionBytes - size), bytes,
                                    is_masked ? bytes : ByteView());
   };
-  const auto scatter = [](uint64_t index) {
+  const auto write_words = [](uint64_t index, uint64_t stride) {
     Minitransaction transaction;
-    for (uint64_t page = index * kMaxItemCount; page < (index + 1) * kMaxItemCount; ++page) {
-      transaction.write(0, page * 4096 % kRegionBytes, "12345678");
+    for (uint64_t word = index * kMaxItemCount + 1; word < (index + 1) * kMaxItemCount; ++word) {
+      transaction.write(0, word * stride % kRegionBytes, "12345678");
     }
     return transaction;
   };
+  const auto allocate = [](uint64_t index) {
+    constexpr uint64_t kBitmapBytes = kMaxAllocatedBitCount / 8;
+    return Minitransaction().allocate(0, index * kBitmapBytes, kBitmapBytes, kMaxAllocatedBitCount);
+  };
   return {{"masked", {1, [=](uint64_t index) { return write(index, data.size(), true); }}},
-          {"scattered", {1, scatter}},
+          {"scattered", {1, [=](uint64_t index) { return write_words(index, 4096); }}},
+          {"overlapping", {1, [=](uint64_t index) { return write_words(index, 0); }}},
+          {"allocate", {1, allocate}},
           {"pipelined", {512, [=](uint64_t index) { return write(index, kMebibyte, false); }}},
           {"reads", {48, [](uint64_t) { return Minitransaction().read(0, 0, 16 * kMebibyte); }}}};
 }
@@ -97,9 +106,9 @@ std::vector<Duration> run_small_updates(Client& client, Clock::time_point end_ti
 
 int main(int argument_count, char** arguments) {
   const std::map<std::string, Workload> workloads = create_workloads();
-  if (argument_count != 4 || !workloads.contains(arguments[2]) || std::atoi(arguments[3]) <= 0) {
-    fmt::print(stderr,
-               "usage: heavy_client CLUSTER_FILE masked|scattered|pipelined|reads SECONDS\n");
+  if (argument_count != 5 || !workloads.contains(arguments[2]) || std::atoi(arguments[3]) <= 0) {
+    fmt::print(stderr, "usage: heavy_client CLUSTER_FILE {} SECONDS 1|2\n",
+               "masked|scattered|overlapping|allocate|pipelined|reads");
     return 2;
   }
   const auto heavy_client = Client::connect(arguments[1], {.use_background_thread = false});
@@ -109,7 +118,14 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "{}\n", status.message());
     return 1;
   }
-  const Workload& workload = workloads.at(arguments[2]);
+  Workload workload = workloads.at(arguments[2]);
+  if (std::atoi(arguments[4]) > 1) {
+    workload.create_transaction = [create = workload.create_transaction](uint64_t index) {
+      Minitransaction transaction = create(index);
+      transaction.add(1, 0, 1);
+      return transaction;
+    };
+  }
   const Duration duration = 1s * std::atoi(arguments[3]);
 
   const FailureEpoch start_epoch = (*small_client)->get_failure_epoch();
