@@ -42,7 +42,7 @@ void Link::send_hello(ByteView token) {
   encode_to(connection_->append_message(get_encoded_size(hello)), hello);
 }
 
-void Link::send_frame(FrameHeader header, ByteView payload) {
+void Link::send_frame(LinkFrameHeader header, ByteView payload) {
   if (!is_established_) [[unlikely]] {
     pending_frames_.emplace_back(header, payload);
     return;
@@ -159,7 +159,7 @@ void Link::handle_message(ByteView message) {
     if (const Status status = handle_hello(message); !status.ok()) handle_close(status);
     return;
   }
-  FrameHeader header;
+  LinkFrameHeader header;
   Decoder decoder(message);
   if (!decoder.read(header) || decoder.get_remainder().size() > kMaxFramePayloadBytes ||
       !dispatch_frame(header, decoder.get_remainder())) {
@@ -189,7 +189,7 @@ Status Link::handle_hello(ByteView message) {
   return {};
 }
 
-bool Link::dispatch_frame(FrameHeader header, ByteView payload) {
+bool Link::dispatch_frame(LinkFrameHeader header, ByteView payload) {
   const auto entry = streams_.find(header.stream_id);
   LinkStream* stream = entry == streams_.end() ? nullptr : entry->second;
   switch (header.type) {

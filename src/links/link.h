@@ -102,7 +102,7 @@ class Link : private ConnectionHandler {
 
   void accept_stream(LinkStream& stream, StreamId stream_id, TrafficClass traffic_class);
   void refuse_stream(StreamId stream_id, const Status& reason);
-  void send_frame(FrameHeader header, ByteView payload = {});
+  void send_frame(LinkFrameHeader header, ByteView payload = {});
   // Calls handle_end of every stream: with kNoRouteCode if the link was never established.
   void end_streams(const Status& reason);
 
@@ -113,7 +113,7 @@ class Link : private ConnectionHandler {
 
   Status handle_hello(ByteView message);
   void send_hello(ByteView token);
-  bool dispatch_frame(FrameHeader header, ByteView payload);
+  bool dispatch_frame(LinkFrameHeader header, ByteView payload);
   bool handle_open_frame(StreamId stream_id, ByteView payload);
   void add_stream(LinkStream& stream, StreamId stream_id, TrafficClass traffic_class);
   void remove_stream(LinkStream& stream);
@@ -141,7 +141,7 @@ class Link : private ConnectionHandler {
   std::array<std::deque<StreamId>, 2> waiting_ids_;
   size_t next_class_index_ = 0;
   // The frames that precede the establishment.
-  std::vector<std::pair<FrameHeader, Bytes>> pending_frames_;
+  std::vector<std::pair<LinkFrameHeader, Bytes>> pending_frames_;
 };
 
 }  // namespace minitx

@@ -1,8 +1,8 @@
 // The wire format of a link: one connection that carries many streams; see docs/proxy.md.
 //
 // The connecting side sends LinkHello. The accepting side checks it and answers with its own. Every
-// later message is a FrameHeader and a payload. The connecting side gives its streams odd ids, and
-// the accepting side even ones. Frames for unknown ids are ignored, so a close needs no answer.
+// later message is a LinkFrameHeader and a payload. The connecting side gives its streams odd ids,
+// and the accepting side even ones. Frames for unknown ids are ignored, so a close needs no answer.
 #pragma once
 
 #include "base/codec.h"
@@ -42,7 +42,7 @@ enum class FrameType : uint8_t {
   kRoute,   // From a process to its proxy: an address to which it may open a stream later.
 };
 
-struct FrameHeader {
+struct LinkFrameHeader {
   FrameType type{};
   StreamId stream_id = 0;
   MINITX_FIELDS(type, stream_id)

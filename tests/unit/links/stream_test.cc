@@ -20,7 +20,7 @@ class StreamTest : public HostTest {
   }
 
   static Bytes encode_frame(FrameType type, StreamId stream_id, const Bytes& payload = "") {
-    return encode(FrameHeader{type, stream_id}) + payload;
+    return encode(LinkFrameHeader{type, stream_id}) + payload;
   }
   static Bytes encode_open_frame(StreamId stream_id = 1) {
     return encode_frame(
