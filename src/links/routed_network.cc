@@ -18,12 +18,6 @@ class IdleHandler final : public ConnectionHandler {
   void handle_close(const Status& /*reason*/) override {}
 };
 
-// For a connection whose owner has been told of its end.
-ConnectionHandler& get_idle_handler() {
-  static IdleHandler handler;
-  return handler;
-}
-
 // Returns an empty string if `address` is malformed.
 std::string find_host(std::string_view address) {
   const auto parsed_address = split_address(address);
@@ -31,6 +25,11 @@ std::string find_host(std::string_view address) {
 }
 
 }  // namespace
+
+ConnectionHandler& get_idle_handler() {
+  static IdleHandler handler;
+  return handler;
+}
 
 class RoutedNetwork::ProxyLink final : public Link {
  public:

@@ -29,6 +29,9 @@ struct RoutingOptions {
   Duration search_interval = 2s;
 };
 
+// Returns a handler that ignores every call, for a connection that has no owner.
+ConnectionHandler& get_idle_handler();
+
 class RoutedNetwork final : public Network {
  public:
   // Returns connections to the proxy of this host, or none if there is no proxy. A server needs one

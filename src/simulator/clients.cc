@@ -6,6 +6,14 @@
 
 namespace minitx::simulator {
 
+ClientHost::ClientHost(SimulationState& state, std::string name, Workload& workload,
+                       Credential credential)
+    : Host(state, std::move(name)), workload_(workload), credential_(credential) {
+  if (credential == Credential::kClient) {
+    state.world.get_network().assign_client_credential(get_name());
+  }
+}
+
 void ClientHost::post_to_sessions(void (ClientSession::*action)(), size_t max_session_count) {
   for (size_t index = 0; index < std::min(sessions_.size(), max_session_count); ++index) {
     get_process().post_event(state_.world.get_time() + state_.random.draw_duration({0us, 100us}),
@@ -45,7 +53,8 @@ void ClientHost::exit_gracefully() {
 }
 
 void ClientHost::start_program() {
-  coordinator_ = std::make_unique<Coordinator>(state_.config, get_process(), get_process());
+  coordinator_ = std::make_unique<Coordinator>(state_.config, get_process(),
+                                               get_network(TrafficClass::kClient, credential_));
   coordinator_->set_cluster_file_loader([this] { return state_.config; });
   const bool is_reader = state_.random.draw_chance(state_.scenario.reader_probability);
   for (uint32_t index = 0; index < state_.scenario.sessions_per_client; ++index) {
@@ -62,11 +71,12 @@ void ClientHost::destroy_program() {
 
 SimulatedClients::SimulatedClients(SimulationState& state) : state_(state), workload_(state) {
   for (uint32_t index = 0; index < state.scenario.client_count; ++index) {
-    hosts_.push_back(
-        std::make_unique<ClientHost>(state, fmt::format("client{}", index), workload_));
     // Clients have the cluster's rights without TLS, and the client credential with it.
-    if (index % 2 == 0) {
-      state.world.get_network().assign_client_credential(fmt::format("client{}", index));
+    hosts_.push_back(
+        std::make_unique<ClientHost>(state, fmt::format("client{}", index), workload_,
+                                     index % 2 == 0 ? Credential::kClient : Credential::kCluster));
+    if (state.scenario.proxies) {
+      hosts_.back()->assign_machine(state.random.draw_element(state.machines));
     }
     hosts_.back()->start();
   }

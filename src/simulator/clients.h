@@ -11,8 +11,7 @@ namespace minitx::simulator {
 // Each start is a new client, with new sessions.
 class ClientHost final : public Host {
  public:
-  ClientHost(SimulationState& state, std::string name, Workload& workload)
-      : Host(state, std::move(name)), workload_(workload) {}
+  ClientHost(SimulationState& state, std::string name, Workload& workload, Credential credential);
 
   // Runs `action` for each session, as an event of the client's process.
   void post_to_sessions(void (ClientSession::*action)(), size_t max_session_count = SIZE_MAX);
@@ -27,6 +26,7 @@ class ClientHost final : public Host {
   void destroy_program() override;
 
   Workload& workload_;
+  const Credential credential_;
   std::unique_ptr<Coordinator> coordinator_;
   std::vector<std::unique_ptr<ClientSession>> sessions_;
 };

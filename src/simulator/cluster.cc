@@ -11,6 +11,8 @@
 namespace minitx::simulator {
 namespace {
 
+// A server takes the next port each time it moves.
+constexpr uint32_t kPortsPerServer = 100;
 constexpr Duration kImpairmentPollInterval = 25ms;
 // After a fault has ended, held messages and syncs need this long to catch up.
 constexpr Duration kImpairmentTail = 100ms;
@@ -40,11 +42,12 @@ SimulatedCluster::SimulatedCluster(SimulationState& state,
     : state_(state), nodes_(state.scenario.node_count) {
   state.config.cluster_id = state.random.draw_bits();
   state.config.settings = state.scenario.settings;
+  if (state.scenario.proxies) start_proxies();
   for (uint32_t index = 0; index < state.scenario.manager_count; ++index) {
     const auto& host = managers_.emplace_back(
         std::make_unique<ManagerHost>(state, fmt::format("manager{}", index), shared_store_));
+    add_server(*host, index);
     state.config.managers.push_back({host->get_address()});
-    hosts_.push_back(host.get());
   }
   if (state.scenario.uses_shared_store) state.config.etcd_endpoints = {"store:1"};
   for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
@@ -61,6 +64,27 @@ SimulatedCluster::SimulatedCluster(SimulationState& state,
 
 SimulatedCluster::~SimulatedCluster() {
   for (Host* host : hosts_) host->Host::crash(CrashKind::kKill);
+  for (const auto& proxy : proxies_) proxy->crash(CrashKind::kKill);
+}
+
+// The last machine has only clients.
+void SimulatedCluster::start_proxies() {
+  const Scenario& scenario = state_.scenario;
+  const uint32_t server_machine_count =
+      std::max({2U, scenario.replica_count, scenario.manager_count});
+  for (uint32_t index = 0; index <= server_machine_count; ++index) {
+    const std::string& machine = state_.machines.emplace_back(fmt::format("m{}", index));
+    if (state_.random.draw_chance(scenario.proxies->missing_probability)) continue;
+    proxies_.push_back(std::make_unique<ProxyHost>(state_, machine, index < server_machine_count));
+    proxies_.back()->start();
+  }
+}
+
+void SimulatedCluster::add_server(Host& host, size_t machine_index) {
+  hosts_.push_back(&host);
+  if (state_.machines.empty()) return;
+  host.assign_machine(state_.machines[machine_index % (state_.machines.size() - 1)],
+                      kPortsPerServer * hosts_.size());
 }
 
 ReplicaHost* SimulatedCluster::find_primary(NodeId node_id) const {
@@ -166,8 +190,8 @@ void SimulatedCluster::add_node(NodeId node_id, DirectoryInitializer initialize_
     const auto& host = nodes_[node_id].replicas.emplace_back(std::make_unique<ReplicaHost>(
         state_, fmt::format("node{}{:c}", node_id, 'a' + static_cast<int>(index)), node_id,
         [this, node_id, index] { record_crash(node_id, index); }));
+    add_server(*host, node_id + index);
     config.replicas.push_back({host->get_address()});
-    hosts_.push_back(host.get());
     initialize_directory(*host);
   }
 }

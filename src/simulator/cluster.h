@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "simulator/proxy_host.h"
 #include "simulator/server_hosts.h"
 
 namespace minitx::simulator {
@@ -28,6 +29,8 @@ class SimulatedCluster {
   ReplicaHosts& get_replicas(NodeId node_id) { return nodes_[node_id].replicas; }
   ManagerHosts& get_managers() { return managers_; }
   SharedStore& get_shared_store() { return shared_store_; }
+  const std::vector<std::unique_ptr<ProxyHost>>& get_proxies() const { return proxies_; }
+  // The replicas and the managers.
   const std::vector<Host*>& get_hosts() const { return hosts_; }
   // Returns a replica that believes it is the serving primary, or nullptr.
   ReplicaHost* find_primary(NodeId node_id) const;
@@ -55,6 +58,9 @@ class SimulatedCluster {
     std::set<size_t> crashed_replica_indexes;
   };
 
+  void start_proxies();
+  // In a scenario with proxies, hosts with consecutive indexes get different machines.
+  void add_server(Host& host, size_t machine_index);
   void add_node(NodeId node_id, DirectoryInitializer initialize_directory);
   bool is_node_healthy(NodeId node_id) const;
   void update_impairment(NodeId node_id);
@@ -65,6 +71,7 @@ class SimulatedCluster {
   SharedStore shared_store_;
   std::vector<Node> nodes_;
   ManagerHosts managers_;
+  std::vector<std::unique_ptr<ProxyHost>> proxies_;
   std::vector<Host*> hosts_;
 };
 

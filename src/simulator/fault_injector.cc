@@ -18,13 +18,17 @@ FaultInjector::FaultInjector(SimulationState& state, SimulatedCluster& cluster,
       hosts_(cluster.get_hosts()),
       trigger_(state, cluster.get_hosts()) {
   for (const auto& host : clients.get_hosts()) hosts_.push_back(host.get());
+  for (const auto& host : cluster.get_proxies()) hosts_.push_back(host.get());
   for (NodeId node_id = 0; node_id < state.scenario.node_count; ++node_id) {
     for (const auto& host : cluster.get_replicas(node_id)) replicas_.push_back(host.get());
   }
   // A new primary gets work at once, while other processes may not know of it yet.
   state.world.get_network().add_observer([this](const MessageEvent& event) {
-    if (get_message_type(event.data) != Promote::kType || !event.is_delivery) return;
-    state_.world.schedule_task(0ns, [this] { start_extra_burst(); });
+    if (!event.is_delivery) return;
+    for (const ByteView message : get_carried_messages(event)) {
+      if (get_message_type(message) != Promote::kType) continue;
+      state_.world.schedule_task(0ns, [this] { start_extra_burst(); });
+    }
   });
 }
 
@@ -52,7 +56,9 @@ void FaultInjector::begin_lasting_fault() {
   const Scenario& scenario = state_.scenario;
   trigger_.wait_for_event(0ms);
   lasting_fault_ends_.emplace();
-  if (scenario.replica_count > 2 && random_.draw_chance(0.7)) {
+  if (scenario.proxies && random_.draw_chance(0.4)) {
+    fail_proxy(false);
+  } else if (scenario.replica_count > 2 && random_.draw_chance(0.7)) {
     inject_lasting_replica_fault();
   } else if (scenario.manager_count > 1 && random_.draw_chance(0.3)) {
     // With one manager, a hand-over that has just begun would wait for it.
@@ -180,11 +186,13 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return enlarge_node();
     case FaultKind::kStepWallClock:
       return step_wall_clock();
+    case FaultKind::kFailProxy:
+      return fail_proxy(true);
   }
 }
 
-void FaultInjector::begin_fault(const std::vector<Host*>& hosts, Duration duration,
-                                Task end_fault) {
+void FaultInjector::begin_fault(std::vector<Host*> hosts, Duration duration, Task end_fault) {
+  hosts = add_proxied_hosts(std::move(hosts), cluster_.get_hosts());
   ++active_fault_count_;
   for (Host* host : hosts) ++host->active_fault_count;
   cluster_.update_impairments();

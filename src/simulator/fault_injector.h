@@ -33,8 +33,8 @@ class FaultInjector {
   void inject_fault(FaultKind kind);
   void inject_lasting_replica_fault();
   // Counts a fault on `hosts` for `duration`, or until end_lasting_fault, and then runs
-  // `end_fault`.
-  void begin_fault(const std::vector<Host*>& hosts, Duration duration, Task end_fault);
+  // `end_fault`. The fault of a proxy also counts on the servers of its machine.
+  void begin_fault(std::vector<Host*> hosts, Duration duration, Task end_fault);
 
   // These prefer the hosts of the triggering event.
   template <typename HostType>
@@ -64,6 +64,12 @@ class FaultInjector {
   void restore_old_manager_state();
   void revert_machine_behind_partition();
   void isolate_completely(Host& host, Duration duration);
+
+  // In fault_injector_proxies.cc.
+  // Returns `hosts`, and those of `candidates` whose proxy is among them.
+  std::vector<Host*> add_proxied_hosts(std::vector<Host*> hosts,
+                                       const std::vector<Host*>& candidates) const;
+  void fail_proxy(bool may_include_machine);
 
   void move_manager();
   void interrupt_shared_store();

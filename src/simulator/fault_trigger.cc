@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "protocol/handshake.h"
+#include "simulator/proxy_host.h"
 
 namespace minitx::simulator {
 
@@ -10,7 +11,9 @@ FaultTrigger::FaultTrigger(SimulationState& state, const std::vector<Host*>& hos
     : state_(state) {
   state.world.get_network().add_observer([this](const MessageEvent& event) {
     if (event.is_delivery) return;
-    observe_event(get_message_type(event.data), event.source_host, event.destination_host);
+    for (const ByteView message : get_carried_messages(event)) {
+      observe_event(get_message_type(message), event.source_host, event.destination_host);
+    }
   });
   for (Host* host : hosts) {
     host->get_disk().set_observer([this, host](const std::string& file_name, bool is_synced) {

@@ -4,11 +4,26 @@
 
 #include <utility>
 
+#include "simulator/proxy_host.h"
+
 namespace minitx::simulator {
 
 Host::Host(SimulationState& state, std::string name)
     : state_(state), name_(std::move(name)), disk_(state.world, "/" + name_) {
   disk_.get_options() = state.scenario.disk;
+}
+
+void Host::assign_machine(std::string machine, uint32_t first_port) {
+  machine_ = std::move(machine);
+  port = first_port;
+}
+
+Network& Host::get_network(TrafficClass traffic_class, Credential credential) {
+  if (!state_.scenario.proxies) return *process_;
+  if (!routed_network_) {
+    routed_network_ = create_routed_network(state_, *process_, machine_, traffic_class, credential);
+  }
+  return *routed_network_;
 }
 
 void Host::start() {
@@ -30,6 +45,7 @@ void Host::crash(CrashKind kind) {
   if (is_running()) {
     is_power_loss ? process_->lose_power() : process_->kill();
     destroy_program();
+    routed_network_.reset();
     mount_.reset();
     process_.reset();
   }

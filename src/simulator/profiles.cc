@@ -201,7 +201,26 @@ void stress_many_nodes(Scenario& scenario, Random& /*random*/) {
   scenario.max_fault_duration = 30ms;
 }
 
+// Proxies fail repeatedly, while connections move between them and direct routes.
+void stress_proxies(Scenario& scenario, Random& random) {
+  scenario.client_count = 4;
+  scenario.fault_count = 12;
+  scenario.fault_kinds = {kFailProxy, kFailProxy,   kFailProxy,        kCrashReplica,
+                          kCutLink,   kLoseLogTail, kResetConnections, kPauseClient};
+  add_proxies(scenario, random);
+}
+
 }  // namespace
+
+void add_proxies(Scenario& scenario, Random& random) {
+  ProxyScenario& proxies = scenario.proxies.emplace();
+  proxies.missing_probability = random.draw_choice({0.0, 0.0, 0.3});
+  proxies.min_local_client_count = random.draw_choice({0, 100});
+  if (random.draw_chance(0.5)) proxies.timeouts.ping_interval = 50ms;
+  proxies.search_interval = random.draw_choice<Duration>({100ms, 2s});
+  scenario.fault_kinds.insert(scenario.fault_kinds.end(), scenario.fault_kinds.size() / 4 + 1,
+                              kFailProxy);
+}
 
 const std::map<std::string, Profile>& get_profiles() {
   static const std::map<std::string, Profile> profiles = {
@@ -218,6 +237,7 @@ const std::map<std::string, Profile>& get_profiles() {
       {"membership", stress_membership},
       {"stopped_clocks", stress_stopped_clocks},
       {"rolling_restart", stress_rolling_restart},
+      {"proxies", stress_proxies},
       {"backup", stress_backup},
   };
   return profiles;

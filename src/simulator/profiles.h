@@ -16,4 +16,7 @@ const std::map<std::string, Profile>& get_profiles();
 // Returns nullptr for no profile.
 Profile draw_profile(Random& random);
 
+// Routes the connections of `scenario` through proxies, and adds their faults.
+void add_proxies(Scenario& scenario, Random& random);
+
 }  // namespace minitx::simulator

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "links/link.h"
 #include "manager/manager_options.h"
 #include "replica/replica_options.h"
 #include "simulated_env/disk.h"
@@ -48,8 +49,18 @@ enum class FaultKind : uint8_t {
   kReplaceReplica,  // By one at a new address; with several replicas, on an empty disk.
   kEnlargeNode,
   kStepWallClock,
+  kFailProxy,  // Alone, or with the other programs of its machine.
 };
+// The kinds that apply to every scenario.
 inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kStepWallClock) + 1;
+
+struct ProxyScenario {
+  // That a machine has no proxy.
+  double missing_probability = 0;
+  size_t min_local_client_count = 0;
+  LinkTimeouts timeouts;
+  Duration search_interval{};
+};
 
 struct Scenario {
   uint32_t node_count = 3;
@@ -84,6 +95,9 @@ struct Scenario {
   bool may_stop_clocks = true;
   // From the end of one backup to the start of the next. Without it, the run has no backups.
   std::optional<DurationRange> backup_interval;
+
+  // If set, the programs share a few machines, and connect through their proxies.
+  std::optional<ProxyScenario> proxies;
 
   NetworkOptions network;
   DiskOptions disk;

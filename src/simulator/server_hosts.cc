@@ -47,7 +47,7 @@ bool ReplicaHost::is_healthy() const {
 void ReplicaHost::start_program() {
   replica_ =
       std::make_unique<Replica>(state_.config, node_id_, get_address(), get_start_count(),
-                                get_process(), get_process(), get_mount(), state_.scenario.replica);
+                                get_process(), get_network(), get_mount(), state_.scenario.replica);
   const Status status = replica_->start([this](const Status& error) { handle_fatal_error(error); });
   if (!status.ok()) handle_fatal_error(status);
 }
@@ -61,7 +61,7 @@ void ManagerHost::start_program() {
   ClusterConfig config = state_.config;
   if (has_initial_cluster_file) config.nodes = state_.initial_nodes;
   manager_ = std::make_unique<Manager>(config, get_address(), get_start_count(), get_process(),
-                                       get_process(), *store_, state_.scenario.manager);
+                                       get_network(), *store_, state_.scenario.manager);
   const Status status = manager_->start([this](const Status& error) { handle_fatal_error(error); });
   if (!status.ok()) handle_fatal_error(status);
 }

@@ -16,6 +16,7 @@ namespace {
 
 // Once the faults have ended, each step of a run must finish within this simulated time.
 constexpr Duration kProgressTimeout = 15s;
+constexpr double kProxyProbability = 0.3;
 constexpr uint32_t kHealedOperationCount = 20;
 
 constexpr std::array kTransactionStatistics = {"lock_count", "waiter_count", "open_vote_count",
@@ -158,7 +159,11 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   Scenario scenario = generate_scenario(scenario_random);
   const Profile profile = options.profile ? options.profile : draw_profile(scenario_random);
   if (profile != nullptr) profile(scenario, scenario_random);
-  SimulationState state(scenario_random.draw_bits(), std::move(scenario));
+  const uint64_t world_seed = scenario_random.draw_bits();
+  if (!scenario.proxies && scenario_random.draw_chance(kProxyProbability)) {
+    add_proxies(scenario, scenario_random);
+  }
+  SimulationState state(world_seed, std::move(scenario));
   state.world.get_network().get_options() = state.scenario.network;
   const TraceScope trace(state, options.is_tracing);
   Simulation simulation(state);

@@ -29,6 +29,7 @@ struct SimulationState {
   // SimulatedCluster fills these in. `config` has every confirmed membership change.
   ClusterConfig config;
   std::vector<NodeConfig> initial_nodes;
+  std::vector<std::string> machines;  // Empty in a scenario without proxies.
   History history;
   Status violation;
 };

@@ -15,6 +15,7 @@
 #include "protocol/data_loss.h"
 #include "protocol/leader_watcher.h"
 #include "replica/replication_messages.h"
+#include "simulator/proxy_host.h"
 
 namespace minitx::simulator {
 namespace {
@@ -109,7 +110,10 @@ TraceScope::TraceScope(SimulationState& state, bool is_tracing)
                 scenario.node_count, scenario.replica_count, scenario.manager_count,
                 scenario.settings.client_expiry / 1ms);
   state.world.get_network().add_observer([](const MessageEvent& event) {
-    if (event.is_delivery) spdlog::trace("<- {} {}", event.source_host, format_message(event.data));
+    if (!event.is_delivery) return;
+    for (const ByteView message : get_carried_messages(event)) {
+      spdlog::trace("<- {} {}", event.source_host, format_message(message));
+    }
   });
 }
 
