@@ -153,13 +153,13 @@ bool TransactionPlan::fill_success(std::span<Bytes> read_data, std::span<const V
   result.reads.resize(read_count_);
   for (size_t share_index = 0; share_index < shares_.size(); ++share_index) {
     const Share& share = shares_[share_index];
-    Bytes& data = read_data[share_index];
     if (votes[share_index].allocations.size() != share.allocated_bit_count) return false;
-    if (data.size() != share.read_bytes) {
-      Bytes unpacked;
-      if (!unpack_zero_runs(data, share.read_bytes, unpacked)) return false;
-      data.swap(unpacked);
+    const bool is_packed = read_data[share_index].size() != share.read_bytes;
+    Bytes unpacked;
+    if (is_packed && !unpack_zero_runs(read_data[share_index], share.read_bytes, unpacked)) {
+      return false;
     }
+    Bytes& data = is_packed ? unpacked : read_data[share_index];
     size_t data_position = 0;
     for (uint32_t position = share.begin; data_position < share.read_bytes; ++position) {
       const Minitransaction::Item& item = transaction_.get_items()[sorted_indexes_[position]];

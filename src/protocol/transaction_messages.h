@@ -179,7 +179,8 @@ struct Reply {
   std::vector<VoteSummary> votes;
   // For kFailed: the positions of the failed items in the Prepare.
   std::vector<uint32_t> failed_positions;
-  // The bytes of the read items, or of the failed compare items, concatenated.
+  // The bytes of the read items, or of the failed compare items, concatenated. If it is shorter
+  // than those, it is the result of pack_zero_runs.
   Bytes data;
   MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, vector, votes, data, failed_positions,
                         refusal_code, reservation_queues)

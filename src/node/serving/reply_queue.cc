@@ -94,11 +94,7 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
   Reply& reply = *held_reply.reply;
   context_.get_durability().prune_vector(reply.vector);
   reply.persisted_lsn = connection->reported_lsn = context_.get_persisted_lsn();
-  if (data_parts.empty()) {
-    connection->get_channel().send(reply);
-  } else {
-    connection->get_channel().send_reply(reply, data_parts);
-  }
+  packer_.send_reply(connection->get_channel(), reply, data_parts);
   if (const ReplyTiming& timing = held_reply.timing; timing.histogram != nullptr) {
     timing.histogram->add_sample(context_.scheduler.get_time() - timing.arrival_time);
   }
