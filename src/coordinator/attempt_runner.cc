@@ -100,6 +100,14 @@ void AttemptRunner::start_attempt(Transaction& transaction) {
   if (gate_.admit_transaction(transaction)) send_prepares(transaction);
 }
 
+AttemptRunner::NodeTraffic& AttemptRunner::get_traffic(NodeId node_id) {
+  // A dependency can name a node that the membership lacks.
+  if (node_id >= traffic_.size()) {
+    traffic_.resize(std::max<size_t>(node_id + 1, links_.get_nodes().size()));
+  }
+  return traffic_[node_id];
+}
+
 void AttemptRunner::send_prepares(Transaction& transaction) {
   const std::span<const TransactionPlan::Share> shares = transaction.plan.get_shares();
   transaction.stage = Stage::kVoting;
@@ -134,7 +142,7 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   prepare_.participants = transaction.participants;
   prepare_.vector = transaction.session_vector;
   for (const TransactionPlan::Share& share : shares) {
-    traffic_[share.node_id].voting_sequences.insert(transaction.sequence);
+    get_traffic(share.node_id).voting_sequences.append_sequence(transaction.sequence);
     fill_confirmation(share.node_id, prepare_.confirmation);
     transaction.plan.fill_prepare(share, prepare_);
     NodeLink& link = links_.get_link(share.node_id);
@@ -147,9 +155,9 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
 // An attempt in resolution can stay open for as long as a node is down, so it is listed by itself
 // and does not hold back `end_sequence`.
 void AttemptRunner::fill_confirmation(NodeId node_id, Confirmation& confirmation) {
-  const NodeTraffic& traffic = traffic_[node_id];
+  const NodeTraffic& traffic = get_traffic(node_id);
   confirmation.end_sequence =
-      traffic.voting_sequences.empty() ? next_sequence_ : *traffic.voting_sequences.begin();
+      traffic.voting_sequences.is_empty() ? next_sequence_ : traffic.voting_sequences.get_lowest();
   confirmation.open_sequences.assign(traffic.resolving_sequences.begin(),
                                      traffic.resolving_sequences.end());
 }
@@ -329,9 +337,12 @@ void AttemptRunner::close_attempt(Transaction& transaction, const Decision* deci
       decision != nullptr && (transaction.participants.size() > 1 || !decision->is_commit);
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
     const TransactionPlan::Share& share = transaction.plan.get_shares()[index];
-    NodeTraffic& traffic = traffic_[share.node_id];
-    (is_resolving ? traffic.resolving_sequences : traffic.voting_sequences)
-        .erase(transaction.sequence);
+    NodeTraffic& traffic = get_traffic(share.node_id);
+    if (is_resolving) {
+      traffic.resolving_sequences.erase(transaction.sequence);
+    } else {
+      traffic.voting_sequences.erase_sequence(transaction.sequence);
+    }
     NodeLink& link = links_.get_link(share.node_id);
     if (!link.is_ready() || index == skipped_index) continue;
     if (is_announced) link.send(*decision);
@@ -391,8 +402,8 @@ void AttemptRunner::start_resolution(Transaction& transaction) {
   transaction.stage_timer.cancel();
   transaction.tally.reset({client_id_, transaction.sequence}, transaction.participants.size());
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
-    NodeTraffic& traffic = traffic_[transaction.participants[index].node_id];
-    traffic.voting_sequences.erase(transaction.sequence);
+    NodeTraffic& traffic = get_traffic(transaction.participants[index].node_id);
+    traffic.voting_sequences.erase_sequence(transaction.sequence);
     traffic.resolving_sequences.insert(transaction.sequence);
     send_revocation(transaction, index);
   }
@@ -450,7 +461,7 @@ void AttemptRunner::probe_missing_participants(const Transaction& transaction) {
 }
 
 void AttemptRunner::handle_new_connection(NodeId node_id) {
-  for (const uint64_t sequence : traffic_[node_id].resolving_sequences) {
+  for (const uint64_t sequence : get_traffic(node_id).resolving_sequences) {
     const Transaction& transaction = *attempts_.at(sequence);
     send_revocation(transaction, *find_participant(transaction.participants, node_id));
   }
@@ -463,10 +474,10 @@ void AttemptRunner::handle_link_up(NodeId node_id) {
 }
 
 void AttemptRunner::handle_link_down(NodeId node_id, bool was_ready) {
-  NodeTraffic& traffic = traffic_[node_id];
+  NodeTraffic& traffic = get_traffic(node_id);
   NodeLink& link = links_.get_link(node_id);
   if (was_ready) {
-    for (const uint64_t sequence : absl::btree_set<uint64_t>(traffic.voting_sequences)) {
+    for (const uint64_t sequence : traffic.voting_sequences.list_sequences()) {
       Transaction& transaction = *attempts_.at(sequence);
       // A vote that has arrived stays valid; its participant resolves the attempt itself.
       if (transaction.tally.has_vote(*find_participant(transaction.participants, node_id)))

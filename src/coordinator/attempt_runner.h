@@ -3,10 +3,10 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include "coordinator/attempt_gate.h"
 #include "coordinator/durability_announcer.h"
+#include "coordinator/sequence_set.h"
 #include "coordinator/transaction.h"
 #include "protocol/node_links.h"
 
@@ -46,10 +46,12 @@ class AttemptRunner {
  private:
   struct NodeTraffic {
     // The sequences of the unfinished attempts on the node, by stage.
-    absl::btree_set<uint64_t> voting_sequences;
+    SequenceSet voting_sequences;
     absl::btree_set<uint64_t> resolving_sequences;
   };
 
+  // A call for a node of the membership keeps the earlier results valid, until that changes.
+  NodeTraffic& get_traffic(NodeId node_id);
   void send_prepares(Transaction& transaction);
   void fill_confirmation(NodeId node_id, Confirmation& confirmation);
   void start_resolution(Transaction& transaction);
@@ -87,8 +89,8 @@ class AttemptRunner {
   std::deque<Transaction*> finished_transactions_;
   uint64_t next_sequence_ = 1;
   absl::flat_hash_map<uint64_t, Transaction*> attempts_;  // By sequence.
-  absl::node_hash_map<NodeId, NodeTraffic> traffic_;
-  Prepare prepare_;  // Reused for its capacity.
+  std::vector<NodeTraffic> traffic_;                      // By node id.
+  Prepare prepare_;                                       // Reused for its capacity.
 };
 
 }  // namespace minitx

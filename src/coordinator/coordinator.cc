@@ -279,8 +279,10 @@ void Coordinator::start_deadline_timer(Transaction& transaction, TimePoint deadl
   const Duration lead =
       transaction.plan.is_update() ? std::min(timeout / 8, kMaxRevocationLead) : Duration::zero();
   transaction.expiry_time = deadline - lead;
-  transaction.deadline_timer.start_at(transaction.expiry_time, [this, &transaction, deadline] {
-    transaction.deadline_timer.start_at(deadline,
+  transaction.deadline = deadline;
+  // A third capture would make the task allocate.
+  transaction.deadline_timer.start_at(transaction.expiry_time, [this, &transaction] {
+    transaction.deadline_timer.start_at(transaction.deadline,
                                         [this, &transaction] { handle_deadline(transaction); });
     runner_.expire_transaction(transaction);
     handle_outcomes();

@@ -57,6 +57,7 @@ struct Transaction {
   std::unique_ptr<TransactionPlan> deferred_plan;
   ResultCallback callback;
   Timer deadline_timer;
+  TimePoint deadline;
   TimePoint expiry_time;  // When `is_expiring` is set.
   // No further attempt starts.
   bool is_expiring = false;
