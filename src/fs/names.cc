@@ -5,6 +5,7 @@
 #include "fs/directory.h"
 #include "fs/holds.h"
 #include "fs/liveness.h"
+#include "fs/placement.h"
 #include "fs/references.h"
 
 namespace minitx::fs {
@@ -19,17 +20,6 @@ void update_directory(Transaction& transaction, InodeId directory, int64_t entry
 }
 
 bool is_directory(InodeId id) { return id.get_type() == S_IFDIR; }
-
-Task<NodeId> choose_node(Volume& volume, InodeId parent, uint32_t type,
-                         std::optional<NodeId> node_id) {
-  if (!node_id && type != S_IFDIR) co_return parent.get_node_id();
-  Channel& channel = volume.channel;
-  if (!node_id || *node_id >= channel.get_node_count()) channel.refresh_membership();
-  if (!node_id) co_return static_cast<NodeId>(volume.random() % channel.get_node_count());
-  if (*node_id < channel.get_node_count()) co_return *node_id;
-  co_return make_errno(EINVAL, "no such node: node_id={} node_count={}", *node_id,
-                       channel.get_node_count());
-}
 
 // Gives a new inode its first block, which starts with `data`.
 Task<> attach_first_block(Transaction& transaction, NodeId node_id, ByteView data, Inode& inode) {
@@ -113,7 +103,8 @@ Task<> expect_outside_subtree(Transaction& transaction, InodeId directory, Inode
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
                               const CreateOptions& options, std::string_view link_target) {
   Volume& volume = transaction.get_volume();
-  const NodeId node_id = co_await choose_node(volume, name.directory, type, options.node_id);
+  const NodeId node_id = co_await choose_node(volume, name.directory, type, options.node_id,
+                                              transaction.get_deadline());
   const Probe probe = co_await probe_absent_name(transaction, name.directory, name.name);
   const Address address = co_await transaction.claim(Table::kInodes, node_id);
   Inode inode = make_inode(volume, type, options, transaction.get_time());

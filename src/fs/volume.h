@@ -44,6 +44,8 @@ struct Volume {
   GroupTable groups;
   FreeSpace free_space;
   ClientState state;
+  // By node: until when no new directory goes there, because it has not answered.
+  absl::flat_hash_map<NodeId, Deadline> exclusion_end_times;
   // Cleared minitransactions that keep their memory. At most one per operation that was in flight.
   std::vector<Minitransaction> spare_items;
 };

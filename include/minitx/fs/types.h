@@ -73,7 +73,8 @@ struct CreateOptions {
   // For create(): the S_IFMT bits of a regular file (also 0), FIFO, socket or device.
   uint32_t type = 0;
   uint64_t device = 0;
-  // The preferred node of the inode. Default: a random node for a directory, else the parent's.
+  // The preferred node of the inode. Default: a random node that serves for a directory, else the
+  // parent's.
   std::optional<NodeId> node_id;
   // Also has the effect of FileSystem::open_inode, in the same minitransaction.
   bool opens_inode = false;

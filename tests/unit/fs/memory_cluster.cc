@@ -38,7 +38,10 @@ class MemoryCluster::MemorySession : public Session {
       TransactionResult result;
       if (get_rollback_notice()) {
         result.status = {StatusCode::kRollback, "injected"};
-      } else if (cluster_.draw(cluster_.abort_probability)) {
+      } else if (cluster_.draw(cluster_.abort_probability) ||
+                 std::ranges::any_of(transaction.get_items(), [&](const auto& item) {
+                   return cluster_.stopped_node_ids.contains(item.node_id);
+                 })) {
         result.status = {StatusCode::kAborted, "injected"};
       } else {
         result = cluster_.execute_now(transaction);

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "minitx/client.h"
@@ -40,6 +41,8 @@ class MemoryCluster : public Client {
   // The probabilities that a minitransaction fails with kAborted, or with kOutcomeUnknown.
   double abort_probability = 0;
   double unknown_outcome_probability = 0;
+  // A minitransaction with an item on one of these fails with kAborted.
+  std::set<NodeId> stopped_node_ids;
 
  private:
   class MemorySession;

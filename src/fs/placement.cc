@@ -1,0 +1,54 @@
+#include "fs/placement.h"
+
+#include <algorithm>
+
+#include "fs/errors.h"
+
+namespace minitx::fs {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// These affect only the balance of the nodes: the parent's node is always a valid choice.
+constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
+constexpr Duration kExclusionDuration = std::chrono::seconds(5);
+constexpr int kMaxDrawCount = 4;
+
+// An update cannot serve as the probe: once a silent node may have its items, its outcome is
+// unknown until that node returns.
+Task<bool> probe_node(Volume& volume, NodeId node_id, Deadline deadline) {
+  const Clock::time_point now = Clock::now();
+  if (now < volume.exclusion_end_times[node_id]) co_return false;
+  // Leaves most of a short timeout to the update.
+  const Deadline probe_deadline = now + std::min(kProbeTimeout, (deadline - now) / kMaxDrawCount);
+  const Result<Bytes> result =
+      co_await volume.durable_channel.read(get_group_address(node_id, 0), 1, probe_deadline)
+          .capture();
+  if (!result.ok()) volume.exclusion_end_times[node_id] = Clock::now() + kExclusionDuration;
+  co_return result.ok();
+}
+
+}  // namespace
+
+Task<NodeId> choose_node(Volume& volume, InodeId parent, uint32_t type,
+                         std::optional<NodeId> node_id, Deadline deadline) {
+  Channel& channel = volume.channel;
+  if (node_id) {
+    if (*node_id >= channel.get_node_count()) channel.refresh_membership();
+    if (*node_id < channel.get_node_count()) co_return *node_id;
+    co_return make_errno(EINVAL, "no such node: node_id={} node_count={}", *node_id,
+                         channel.get_node_count());
+  }
+  if (type != S_IFDIR) co_return parent.get_node_id();
+  channel.refresh_membership();
+  for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
+    const auto candidate_id = static_cast<NodeId>(volume.random() % channel.get_node_count());
+    if (candidate_id == parent.get_node_id()) break;
+    if (channel.get_group_count(candidate_id) == 0) continue;
+    const bool is_serving = co_await probe_node(volume, candidate_id, deadline);
+    if (is_serving) co_return candidate_id;
+  }
+  co_return parent.get_node_id();
+}
+
+}  // namespace minitx::fs
