@@ -1,0 +1,85 @@
+# Links between hosts, shared rings and pacing
+
+## Problem
+
+With three replicas, 0.2.1 carried 50,000 to 75,000 updates/s on the dense cluster (200 nodes on 16 server VMs of 8 cores, 4,000 client processes
+on 16 more), for 600 to 700 µs of server CPU each. Each of 600 replicas and thousands of connections saw one message at a time, so no packet, wake-up or
+sync was shared.
+
+The *quarter cluster* below has 50 nodes on 4 server VMs, 1,000 clients on 4 VMs and 75,000 updates/s. Its runs last 6 s, and its VMs lost 2 to 12% of
+their time to the hypervisor, which moves the p99 more than most settings do. CPU times are per update.
+
+## Structure
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Threads of a proxy | Each is a whole relay with its own links, and a server has rings to all of them. | Threads that hand messages to each other need a queue and a wake-up per hop. |
+| How a host finds another's proxy | One more port. | A replica could pass an accepted socket to its proxy, which needs no port. But then a link depends on one replica's health while it opens. |
+| A host without a proxy | The stream's bytes are replayed on a direct connection. A link sends nothing before the peer's hello, so "no route" is exact. | 0.2.1 let each server terminate links itself. That was a second way to do the same thing, and is deleted. |
+| Wake-ups | One byte on the Unix socket that also reports death. It is drained at every 16th event. | An eventfd per direction triples the descriptors: 4,000 clients and 600 servers with 8 rings each would exceed the limit of 20,000. A peer can also make it block. |
+| Ring memory | 256 KiB each way, and the writer returns to the first byte whenever the ring is empty. | A ring that only advances touches all its pages: 2 GiB for 4,000 clients. |
+
+## Pacing
+
+The first idea was a slot length proportional to the message rate. On paper it halves a closed loop that already batches by itself, such as 64 clients with 16
+requests in flight each. What costs is writes, so the controller counts writes, and sets the slot that holds them to a rate. Clients' rings are not
+counted: with one request in flight, a client needs its wake-up whatever the slot, and the controller would only lower the throughput.
+
+Quarter cluster, with the proxy holding each ring's input until the slot ends:
+
+| Packets/s | Wake-ups/s | p50, p99 (ms) | Syncs per update | Replicas, proxies (µs) |
+|---|---|---|---|---|
+| 8,000 | 48,000 | 16.1, 31.2 | 0.91 | 161, 40 |
+| 4,000 | 24,000 | 18.2, 34.3 | 0.90 | 153, 35 |
+| 2,000 | 24,000 | 21.0, 43.0 | 0.80 | 156, 35 |
+| 2,000 | 12,000 | 22.0, 72.7 | 0.54 | 127, 27 |
+
+I expected the cost to be proportional to the number of batches. It is not: a batch adds about 80 µs, and about 95 µs per update remain.
+
+Two ways to pace a server were built. The proxy *holds* its input, or the server *sleeps* until the slot ends and then handles input, disk completions and timers together:
+
+| | Holds | Sleeps (chosen) |
+|---|---|---|
+| Quarter cluster, 24,000 wake-ups/s: p99, replicas' CPU | 41.0 ms, 162 µs | 34.8 ms, 165 µs |
+| One 32-core machine, 16 nodes, 24,000 updates/s, 40,000 wake-ups/s (the default there): p99, servers' CPU | 6.7 ms, 429 µs | 6.6 ms, 448 µs |
+| The same, 20,000 wake-ups/s | 8.0 ms, 286 µs | 8.1 ms, 210 µs |
+| The same, 10,000 wake-ups/s | 9.5 ms, 226 µs | 10.6 ms, 143 µs |
+| One machine, 200 nodes of one replica, saturated: updates/s, servers' CPU | 228,000, 56 µs | 239,000, 48 µs |
+
+These are single runs. 0.2.1 had 6.2 to 6.8 ms and 371 to 376 µs in the second row. Commit 983409a has the holding variant.
+On one machine the default keeps 0.2.1's latency and saves no CPU time; the setting trades one for the other. Its 48 logs share one disk, which probably sets
+the median of 3.8 ms in both versions, so only a shared journal could improve both.
+
+One wrong measurement: with slots of exactly 4 ms, `/proc/stat` showed 63 µs for a whole machine whose servers alone used 143. The slots were in phase with the
+kernel's tick. The longest slot is now 3.9 ms.
+
+## Connections within a host
+
+With every connection relayed, one client on an idle loopback cluster became much slower. Medians in µs, ranges over four 8-core VMs:
+
+| | 0.2.1 | Relayed | Relay spins 50 µs | Relay spins 300 µs |
+|---|---|---|---|---|
+| One replica | 279-451 | 443-503 | 431-735 | 319-427 |
+| Three replicas | 427-631 | 583-775 | 459-799 | 415-711 |
+
+Spinning recovers most of it, for a whole core while any client is active. At 64 clients the two were level. So servers of one host connect directly, and
+clients do until the proxy has 100 of them.
+
+## Attempts on the remaining CPU time
+
+The profile is flat: no function has more than 3% of a replica's time, and user code takes over half. The same update costs the servers 48 µs on a saturated
+machine, where nothing sleeps, so the cost is that of running cold after each wake-up.
+
+| Attempt, quarter cluster, three alternating runs | Replicas (µs) | Clients (µs) |
+|---|---|---|
+| Unchanged | 157-163 | 160-174 |
+| Link-time optimization | 152-161 | 169-171 |
+| That, and huge pages for the heap | 160-162 | 166-169 |
+
+Neither is kept.
+
+## One sync per host: not built
+
+At 300,000 updates/s with reads, a server VM spent 4.3% of its time submitting log writes and about 5% in the kernel's disk workers, of 67% busy. The kernel
+already merges flushes: 0.32 per update, for 0.50 syncs. A shared journal could save at most a seventh there, and would not remove a follower's wake-up, which
+costs more. It would help most on one machine, as noted above.
