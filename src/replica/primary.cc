@@ -58,11 +58,12 @@ Lsn Primary::append_record(size_t size, Urgency urgency, absl::FunctionRef<void(
 }
 
 // The delay counts from the end of the last awaited sync. A sync that directly followed it would
-// delay the requests that its replies cause.
+// delay the requests that its replies cause, which also wait for the syncs of other nodes.
 void Primary::schedule_lazy_flush() {
-  lazy_flush_timer_.start_after(options_.lazy_record_delay, [this] {
-    commit_groups_.empty() ? flush_log() : schedule_lazy_flush();
-  });
+  const Duration delay = std::clamp<Duration>(get_sync_latency(), options_.lazy_record_delay,
+                                              10 * options_.lazy_record_delay);
+  lazy_flush_timer_.start_after(
+      delay, [this] { commit_groups_.empty() ? flush_log() : schedule_lazy_flush(); });
 }
 
 void Primary::expedite_records() {

@@ -32,6 +32,7 @@ struct ReplicaOptions {
   // unless a reply waits for the receipt and syncs are slower than a round trip.
   Duration acknowledgment_delay = 1ms;
   // Lazy records wait this long for an immediate one, after the last of those is persisted.
+  // On a slow disk they wait as long as a sync takes, up to ten times this.
   Duration lazy_record_delay = 5ms;
   // Limits how long a resigning primary waits for its followers.
   Duration hand_over_timeout = 100ms;
