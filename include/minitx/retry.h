@@ -15,9 +15,9 @@ using TransactionBuilder = std::function<Status(Minitransaction& transaction,
 
 // Builds and executes minitransactions until one commits. Retries a failed compare at once, because
 // the node queues contenders, and kAborted (from `build_transaction` too) after a delay. Returns a
-// failed allocation and every other error as they are. Each attempt has the whole options.timeout;
-// once that has passed in total, no attempt starts and the result is kAborted. The result's
-// `attempt_count` is the total.
+// failed allocation and every other error as they are. A retry has the rest of options.timeout, but
+// at least an eighth; once that has passed in total, no attempt starts and the result is kAborted.
+// The result's `attempt_count` is the total.
 TransactionResult execute_with_retry(Session& session, const TransactionBuilder& build_transaction,
                                      const ExecuteOptions& options = {});
 

@@ -26,18 +26,19 @@ def execute_with_retry(
     build_transaction gets the failed compares of the previous attempt, with their current bytes;
     the list is empty on the first attempt and after an abort. A failed compare is retried at once,
     because the node queues contenders, and AbortedError after a delay. A failed allocation is
-    returned, and every other exception propagates. Each attempt has the whole `timeout`; once that
-    has passed in total, no attempt starts and AbortedError is raised. The result's attempt_count
-    is the sum over all results.
+    returned, and every other exception propagates. A retry has the rest of `timeout`, but at least
+    an eighth; once that has passed in total, no attempt starts and AbortedError is raised. The
+    result's attempt_count is the sum over all results.
     """
     deadline = time.monotonic() + convert_timeout(timeout) / 1e6
     failed_compares: list[FailedCompare] = []
     abort_delay = _MIN_ABORT_DELAY
     attempt_count = 0
+    attempt_timeout = timeout
     while True:
         try:
             transaction = build_transaction(failed_compares)
-            result = session.execute(transaction, ack, timeout)
+            result = session.execute(transaction, ack, attempt_timeout)
             attempt_count += result.attempt_count
             if not result.failed_compares:
                 return result._replace(attempt_count=attempt_count)
@@ -48,3 +49,5 @@ def execute_with_retry(
             abort_delay = min(2 * abort_delay, _MAX_ABORT_DELAY)
         if time.monotonic() >= deadline:
             raise AbortedError(f"no attempt committed: timeout={timeout}: {reason}")
+        # With more time, the attempt could get a reservation after the loop has ended.
+        attempt_timeout = max(deadline - time.monotonic(), timeout / 8)

@@ -65,11 +65,14 @@ Status Slot::wait_until_durable() {
 }
 
 void Slot::execute() {
-  session_->execute_async(transaction_, context_.get_options().execute_options,
-                          [this](const TransactionResult& result) {
-                            attempt_count_ += result.attempt_count;
-                            handle_reply(result, false);
-                          });
+  // As in execute_with_retry.
+  ExecuteOptions options = context_.get_options().execute_options;
+  if (attempt_count_ > 0)
+    options.timeout = std::max<Duration>(deadline_ - Clock::now(), options.timeout / 8);
+  session_->execute_async(transaction_, options, [this](const TransactionResult& result) {
+    attempt_count_ += result.attempt_count;
+    handle_reply(result, false);
+  });
 }
 
 void Slot::handle_reply(const TransactionResult& result, bool is_outcome_query) {

@@ -22,11 +22,16 @@ TransactionResult execute_with_retry(Session& session, const TransactionBuilder&
   TransactionResult result;
   Duration abort_delay = kMinAbortDelay;
   uint32_t attempt_count = 0;
+  ExecuteOptions attempt_options = options;
   do {
     transaction.clear();
     Status status = build_transaction(transaction, result.failed_compares);
-    result =
-        status.ok() ? session.execute(transaction, options) : TransactionResult{std::move(status)};
+    // With more time, the attempt could get a reservation after the loop has ended.
+    attempt_options.timeout =
+        attempt_count == 0 ? options.timeout
+                           : std::max<Duration>(deadline - Clock::now(), options.timeout / 8);
+    result = status.ok() ? session.execute(transaction, attempt_options)
+                         : TransactionResult{std::move(status)};
     result.attempt_count = attempt_count += result.attempt_count;
     if (result.status.code() == StatusCode::kAborted) {
       std::this_thread::sleep_until(std::min(deadline, Clock::now() + abort_delay));
