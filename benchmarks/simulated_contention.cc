@@ -24,6 +24,9 @@ void add_options(CLI::App& app, ContentionOptions& options) {
   app.add_flag("--reread", options.reads_before_retry, "Reads before each retry");
   app.add_flag("--new-session", options.replaces_session, "Retries in a new session");
   app.add_flag("!--no-bystander", options.has_bystander, "Leaves the other words alone");
+  app.add_flag("--repeat-timeout", options.repeats_timeout, "Gives each call the whole timeout");
+  app.add_option("--spikes", options.spike_probability, "Fraction of messages that take 1 to 30 ms")
+      ->check(CLI::Range(0.0, 1.0));
   app.add_flag_callback("--durable", [&options] { options.ack = Acknowledgment::kDurable; });
   app.add_option("--sessions", options.session_count)->check(CLI::Range(0, 100'000));
   app.add_option("--clients", options.client_count)->check(CLI::Range(1, 4000));

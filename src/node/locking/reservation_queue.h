@@ -19,7 +19,8 @@ class ReservationQueue {
     uint64_t offset = 0;
     bool reserves_offset = false;
     TimePoint arrival_time;
-    Duration timeout;  // From `arrival_time`.
+    Duration timeout;      // From `arrival_time`.
+    Duration use_delay{};  // For the ReservationTable.
   };
 
   bool is_empty() const { return waiters_.empty(); }

@@ -6,14 +6,21 @@
 namespace minitx {
 namespace {
 
-// A reservation that is not used expires after the first duration plus twice the recent delay of a
-// use, which includes round trips, the session's own time, and the sync that a durable one awaits.
-constexpr Duration kMinReservationDuration = 5ms;
-constexpr Duration kMaxReservationDuration = 100ms;
+// An unused reservation expires after kMinDuration plus this many times the usual delay of a use,
+// which includes round trips, the session's own time, and the sync that a durable one awaits.
+constexpr int kUseDelayFactor = 3;
+constexpr Duration kMinDuration = 1ms;
+constexpr Duration kMaxDuration = 100ms;
+// A used entry tells others of its queue until the next reservation from there has arrived.
+constexpr Duration kUsedRetentionTime = 5ms;
 
 }  // namespace
 
-void ReservationTable::enqueue_request(const ReservationQueue::Waiter& waiter) {
+void ReservationTable::enqueue_request(ReservationQueue::Waiter waiter) {
+  if (const auto found = reservations_.find(get_key(waiter.priority));
+      found != reservations_.end()) {
+    waiter.use_delay = found->second->use_delay;
+  }
   cancel_reservation(waiter.priority);
   queues_[waiter.offset].add_waiter(waiter);
   ready_queue_offsets_.insert(waiter.offset);
@@ -37,8 +44,10 @@ std::optional<AttemptId> ReservationTable::pop_granted_request() {
         found->second.record_grant(scheduler_.get_time());
         remove_request(waiter.priority, offset);
         if (waiter.reserves_offset) {
+          Reservation& reservation = get_reservation(waiter.priority);
+          reservation.is_from_local_queue = true;
+          reservation.use_delay = waiter.use_delay;
           reserve_ranges(waiter.priority, {.offset = offset}, std::array{Access{offset, 1}});
-          reservations_.at(get_key(waiter.priority))->is_from_local_queue = true;
         }
         return waiter.priority.attempt_id;
       }
@@ -59,12 +68,16 @@ ReservationTable::Reservation* ReservationTable::find_blocker(
   });
 }
 
+ReservationTable::Reservation& ReservationTable::get_reservation(const Priority& priority) {
+  std::unique_ptr<Reservation>& entry = reservations_[get_key(priority)];
+  if (!entry) entry = std::make_unique<Reservation>(get_key(priority), scheduler_);
+  return *entry;
+}
+
 void ReservationTable::reserve_ranges(const Priority& priority, const NodeAddress& queue,
                                       std::span<const Access> accesses) {
-  const Key key = get_key(priority);
-  std::unique_ptr<Reservation>& entry = reservations_[key];
-  if (!entry) entry = std::make_unique<Reservation>(key, scheduler_);
-  Reservation& reservation = *entry;
+  Reservation& reservation = get_reservation(priority);
+  if (!accesses.empty()) remove_accesses(reservation);
   for (const Access& access : accesses) {
     reservation.accesses.push_back({access.offset, access.length, AccessMode::kRead});
     index_.insert_access(reservation.accesses.back(), &reservation);
@@ -72,19 +85,21 @@ void ReservationTable::reserve_ranges(const Priority& priority, const NodeAddres
   reservation.queue = queue;
   reservation.is_active = true;
   reservation.start_time = scheduler_.get_time();
-  const Duration duration =
-      std::min(kMinReservationDuration + 2 * use_delay_, kMaxReservationDuration);
-  // An expired entry remains for long, so that a late use lengthens the next reservations.
+  const Duration use_delay = std::max(use_delay_.get_value(), reservation.use_delay);
   reservation.timer.start_after(
-      duration, [this, &reservation] { end_reservation(reservation, kMaxReservationDuration); });
+      std::min(kMinDuration + kUseDelayFactor * use_delay, kMaxDuration),
+      [this, &reservation] { end_reservation(reservation, kMaxDuration); });
 }
 
+// A session that is slower than the others loses its first reservation. Its next request has the
+// same name, and gets the time that this use took.
 void ReservationTable::use_reservation(const Priority& priority) {
   const auto found = reservations_.find(get_key(priority));
   if (found == reservations_.end()) return;
-  use_delay_ = std::max(scheduler_.get_time() - found->second->start_time, use_delay_ * 7 / 8);
-  // The entry tells others of the queue until the next reservation from there has arrived.
-  end_reservation(*found->second, kMinReservationDuration);
+  Reservation& reservation = *found->second;
+  reservation.use_delay = scheduler_.get_time() - reservation.start_time;
+  use_delay_.add_sample(reservation.use_delay);
+  end_reservation(reservation, reservation.is_active ? kUsedRetentionTime : kMaxDuration);
 }
 
 void ReservationTable::cancel_reservation(const Priority& priority) {
@@ -104,8 +119,13 @@ void ReservationTable::remove_reservation(Key key) {
   if (found == reservations_.end()) return;
   Reservation& reservation = *found->second;
   end_reservation(reservation, {});
-  for (const Access& access : reservation.accesses) index_.remove_access(access, &reservation);
+  remove_accesses(reservation);
   reservations_.erase(found);
+}
+
+void ReservationTable::remove_accesses(Reservation& reservation) {
+  for (const Access& access : reservation.accesses) index_.remove_access(access, &reservation);
+  reservation.accesses.clear();
 }
 
 void ReservationTable::end_reservation(Reservation& reservation, Duration retention_time) {

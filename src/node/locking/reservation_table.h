@@ -27,15 +27,15 @@ class ReservationTable {
       : scheduler_(scheduler), on_release_(std::move(on_release)) {}
 
   // Adds a request to the queue of `waiter.offset`. Ends any reservation of the same name.
-  void enqueue_request(const ReservationQueue::Waiter& waiter);
+  void enqueue_request(ReservationQueue::Waiter waiter);
   // Does nothing if the request is not in the queue of `offset`.
   void remove_request(const Priority& priority, uint64_t offset);
   // Removes a request from its queue, and reserves the byte at its offset if it asks for that.
   // The queue then waits until that reservation ends.
   std::optional<AttemptId> pop_granted_request();
 
-  // Creates the reservation if necessary, adds the whole ranges of `accesses`, and restarts its
-  // timeout.
+  // Creates the reservation if necessary, and restarts its timeout. The whole ranges of `accesses`,
+  // if there are any, replace its ranges.
   void reserve_ranges(const Priority& priority, const NodeAddress& queue,
                       std::span<const Access> accesses);
   // Both end the reservation, if any. The first means that its retry has arrived.
@@ -62,15 +62,18 @@ class ReservationTable {
     bool is_active = false;
     absl::btree_set<uint64_t> blocked_queue_offsets;
     TimePoint start_time;
+    Duration use_delay{};  // From `start_time` to the last use under this name.
     Timer timer;
   };
 
   static Key get_key(const Priority& priority) {
     return {priority.start_time, priority.attempt_id.client_id};
   }
+  Reservation& get_reservation(const Priority& priority);
   Reservation* find_blocker(const ReservationQueue::Waiter& waiter) const;
   void end_reservation(Reservation& reservation, Duration retention_time);
   void remove_reservation(Key key);
+  void remove_accesses(Reservation& reservation);
 
   Scheduler& scheduler_;
   Task on_release_;
@@ -79,8 +82,7 @@ class ReservationTable {
   absl::btree_map<uint64_t, ReservationQueue> queues_;  // By offset. None is empty.
   // The queues that no reservation is known to block.
   absl::btree_set<uint64_t> ready_queue_offsets_;
-  // A decaying maximum of the time from the start of a reservation to its use.
-  Duration use_delay_{};
+  SmoothedDuration use_delay_{1ms};
 };
 
 }  // namespace minitx

@@ -103,17 +103,20 @@ TEST_F(ReservationTest, ExtensionBlocksTheQueueOfAnotherNode) {
 TEST_F(ReservationTest, AbandonedReservationExpires) {
   request_first_byte();
   const Attempt next = request_first_byte();
-  cluster_.run_for(6ms);
-  EXPECT_EQ(get_verdict(next), Verdict::kFailed);
   cluster_.run_for(5ms);
+  EXPECT_EQ(get_verdict(next), Verdict::kFailed);
+  cluster_.run_for(4ms);
   EXPECT_EQ(write_first_byte(), Verdict::kCommitted);
 }
 
-TEST_F(ReservationTest, LateUseLengthensTheNextReservationsUpToALimit) {
+TEST_F(ReservationTest, LateUseLengthensTheNextReservationOfThatNameUpToALimit) {
   const Attempt request = request_first_byte();
   cluster_.run_for(90ms);
   use_reservation(request);
-  request_first_byte();
+  Attempt repeated = client_.create_attempt(Minitransaction().compare(0, 0, "x"));
+  repeated.prepare.start_time = request.prepare.start_time;
+  repeated.prepare.reservation_step = ReservationStep::kAcquire;
+  ASSERT_EQ(client_.deliver_prepare(repeated, 0), Verdict::kFailed);
   cluster_.run_for(99ms);
   EXPECT_EQ(write_first_byte(), Verdict::kReserved);
   cluster_.run_for(2ms);

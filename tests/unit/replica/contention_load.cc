@@ -64,6 +64,7 @@ void ContentionLoad::start_clients() {
     clients_.emplace_back(world_, config_, clients_.size());
   }
   world_.run_for(100ms);
+  world_.get_network().get_options().spike_probability = options_.spike_probability;
 }
 
 ContentionLoad::Worker& ContentionLoad::add_worker() {
@@ -136,9 +137,13 @@ void ContentionLoad::execute_step(Worker& worker, const Minitransaction& transac
   const Duration timeout = *worker.start_time + options_.timeout - world_.get_time();
   if (timeout <= Duration::zero()) return finish_operation(worker, false);
   worker.coordinator.execute(
-      worker.session_id, transaction, {options_.ack, timeout},
+      worker.session_id, transaction,
+      {options_.ack, options_.repeats_timeout ? options_.timeout : timeout},
       [this, &worker, callback = std::move(callback)](const TransactionResult& result) mutable {
         if (result.status.ok()) return callback(result);
+        if (result.status.code() == StatusCode::kAborted && options_.repeats_timeout) {
+          return update_words(worker);
+        }
         if (result.status.code() != StatusCode::kOutcomeUnknown) {
           return finish_operation(worker, false);
         }

@@ -32,6 +32,10 @@ struct ContentionOptions {
   double rate = 0;
   double recovery_rate = 0;
   Duration timeout = 10s;  // Of an operation, with its retries.
+  // Each call gets the whole timeout, and an abort is retried. Such a loop abandons reservations.
+  bool repeats_timeout = false;
+  // That a message is delayed by 1 to 30 ms, as on a busy machine.
+  double spike_probability = 0;
   Duration warm_up = 100ms;
   Duration duration = 200ms;
   Duration recovery_duration{};

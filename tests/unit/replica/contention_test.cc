@@ -4,15 +4,130 @@
 namespace minitx {
 namespace {
 
-TEST(HotWordTest, DurableLoopOverTwoNodesNeedsOneSyncPerCommit) {
-  const ContentionResult result =
-      ContentionLoad::measure_contention({.private_node_count = 1,
-                                          .ack = Acknowledgment::kDurable,
-                                          .session_count = 8,
-                                          .duration = 2s,
-                                          .sync_latency = 8ms,
-                                          .has_bystander = false});
-  EXPECT_GT(result.commits_per_second, 0.9 * (1s / 8ms));
+ContentionResult measure_contention(const ContentionOptions& options) {
+  return ContentionLoad::measure_contention(options);
+}
+
+double measure_single_session_rate(ContentionOptions options) {
+  options.session_count = 1;
+  return measure_contention(options).commits_per_second;
+}
+
+// The replica count, and the acknowledgment.
+class HotWordTest : public testing::TestWithParam<std::tuple<size_t, Acknowledgment>> {
+ protected:
+  ContentionOptions options_{.replica_count = std::get<0>(GetParam()),
+                             .ack = std::get<1>(GetParam()),
+                             .session_count = 32,
+                             .client_count = 8};
+};
+
+TEST_P(HotWordTest, LoopsOverSeveralNodesKeepTheirRateAndStarveNobody) {
+  options_.hot_node_count = 3;
+  options_.reads_first = true;
+  const double single_rate = measure_single_session_rate(options_);
+  for (const int variant : {0, 1, 2, 3}) {
+    options_.reads_before_retry = (variant & 1) != 0;
+    options_.replaces_session = (variant & 2) != 0;
+    const ContentionResult result = measure_contention(options_);
+    EXPECT_GT(result.commits_per_second, 0.6 * single_rate) << "variant=" << variant;
+    // Three passes through the queue.
+    EXPECT_LT(result.max_latency / 1.0s, 3 * 32 / result.commits_per_second)
+        << "variant=" << variant;
+  }
+}
+
+TEST_P(HotWordTest, OverlappingPairsOfWordsDoNotBlockEachOther) {
+  options_.hot_node_count = 4;
+  options_.chooses_pairs = options_.reads_first = true;
+  const ContentionResult result = measure_contention(options_);
+  EXPECT_GT(result.commits_per_second, 0.6 * measure_single_session_rate(options_));
+  EXPECT_LT(result.max_latency, 100ms);
+}
+
+TEST_P(HotWordTest, OverloadKeepsTheGoodputAndSparesOtherRanges) {
+  for (const NodeId hot_node_count : {1, 2}) {
+    options_.hot_node_count = hot_node_count;
+    ContentionOptions overload = options_;
+    const ContentionResult closed_loop = measure_contention(options_);
+    overload.rate = 4 * closed_loop.commits_per_second;
+    overload.timeout = 100ms;
+    const ContentionResult result = measure_contention(overload);
+    EXPECT_GT(result.commits_per_second, 0.8 * closed_loop.commits_per_second);
+    ContentionOptions idle = options_;
+    idle.session_count = 0;
+    EXPECT_LT(result.bystander_latency, 2 * measure_contention(idle).bystander_latency);
+  }
+}
+
+TEST_P(HotWordTest, SharedWordWithoutACompareWaitsForNoDependency) {
+  options_.private_node_count = 4;
+  options_.compares_words = false;
+  options_.session_count = 128;
+  const ContentionResult result = measure_contention(options_);
+  EXPECT_EQ(result.dependency_waits_per_commit, 0);
+  EXPECT_GT(result.commits_per_second, measure_single_session_rate(options_));
+}
+
+INSTANTIATE_TEST_SUITE_P(AllModes, HotWordTest,
+                         testing::Combine(testing::Values(1, 3),
+                                          testing::Values(Acknowledgment::kEarly,
+                                                          Acknowledgment::kDurable)));
+
+TEST(HotWordOverloadTest, LatencyIsNormalLongBeforeTheBacklogExpires) {
+  // The capacity is about 700 per second.
+  const ContentionResult result = measure_contention({.ack = Acknowledgment::kDurable,
+                                                      .rate = 3000,
+                                                      .recovery_rate = 200,
+                                                      .timeout = 3s,
+                                                      .warm_up = 2500ms,
+                                                      .recovery_duration = 3s,
+                                                      .sync_latency = 1200us,
+                                                      .has_bystander = false});
+  EXPECT_LT(result.recovery_time, 1s);
+}
+
+TEST(HotWordOverloadTest, ClientsWithoutHistoryMeetInOneQueue) {
+  ContentionOptions options{.hot_node_count = 4, .client_count = 400};
+  const double capacity = measure_contention(options).commits_per_second;
+  options.rate = 2 * capacity;
+  options.timeout = 100ms;
+  options.warm_up = 200ms;
+  EXPECT_GT(measure_contention(options).commits_per_second, 0.8 * capacity);
+}
+
+TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
+  for (const Duration sync_latency : {8ms, 40ms}) {
+    const ContentionResult result = measure_contention({.private_node_count = 2,
+                                                        .ack = Acknowledgment::kDurable,
+                                                        .session_count = 8,
+                                                        .warm_up = 20 * sync_latency,
+                                                        .duration = 100 * sync_latency,
+                                                        .sync_latency = sync_latency,
+                                                        .has_bystander = false});
+    EXPECT_GT(result.commits_per_second, 0.85 * (1s / sync_latency));
+  }
+}
+
+class EarlyUpdateTest : public TestCluster {
+ protected:
+  Duration measure_early_write(NodeId node_id) {
+    const WorldTime start_time = world_.get_time();
+    EXPECT_TRUE(
+        execute(Minitransaction().write(node_id, 8, "x"), {Acknowledgment::kEarly}).committed);
+    return world_.get_time() - start_time;
+  }
+};
+
+TEST_F(EarlyUpdateTest, WaitsForItsSessionOnlyAtTheSpeculationLimit) {
+  start_cluster(1, 2);
+  for (const NodeId node_id : {0, 1}) increment_counter(node_id);
+  get_replica(0).disk.get_options().sync_latency = {300ms, 300ms};
+  EXPECT_LT(measure_early_write(0), 1ms);
+  world_.run_for(kSpeculationLimit / 2);
+  EXPECT_LT(measure_early_write(1), 1ms);
+  world_.run_for(kSpeculationLimit / 2);
+  EXPECT_GT(measure_early_write(1), 100ms);
 }
 
 }  // namespace
