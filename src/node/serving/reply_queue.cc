@@ -85,7 +85,7 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
   }
   if (held_reply.read_ticket != 0 && is_rule_enabled(SafetyRule::kReadLease) &&
       !context_.log.is_read_confirmed(held_reply.read_ticket)) {
-    held_reply.lsn = 0;  // It is replicated, so the queue keeps the order of arrival.
+    held_reply.lsn = held_reply.read_ticket;  // It is replicated, so the ticket orders the queue.
     hold_reply(awaiting_confirmation_, std::move(held_reply), data_parts);
     return;
   }
@@ -140,11 +140,13 @@ void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {
 
 void ReplyQueue::handle_log_progress() {
   const Lsn persisted_lsn = context_.get_persisted_lsn();
-  if (!awaiting_confirmation_.empty() &&
-      context_.log.is_read_confirmed(awaiting_confirmation_.front().read_ticket)) {
-    // The reads that are not yet confirmed refill awaiting_confirmation_.
-    Queue replies = std::exchange(awaiting_confirmation_, {});
-    release_replies(replies, ~Lsn{0});
+  while (!awaiting_confirmation_.empty() &&
+         context_.log.is_read_confirmed(awaiting_confirmation_.front().read_ticket)) {
+    HeldReply held_reply = std::move(awaiting_confirmation_.front());
+    awaiting_confirmation_.pop_front();
+    count_held_bytes(held_reply, -1);
+    held_reply.lsn = held_reply.read_ticket = 0;
+    send_when_replicated(std::move(held_reply));
   }
   release_replies(awaiting_replication_, context_.log.get_replicated_lsn());
   release_replies(awaiting_persistence_, persisted_lsn);
