@@ -74,6 +74,14 @@ struct ExitPermission {
   MINITX_FIELDS()
 };
 
+// Answers the Report of a stopping replica that must wait. `position` changes while another replica
+// of the node makes progress in catching up.
+struct CatchUpProgress {
+  static constexpr MessageType kType = 144;
+  uint64_t position = 0;
+  MINITX_FIELDS(position)
+};
+
 // Asks for a Report, and for the highest persisted LSNs of `node_ids` that the replica has seen
 // (S14).
 struct Poll {

@@ -5,6 +5,13 @@
 #include "control/quorum.h"
 
 namespace minitx {
+namespace {
+
+bool awaits_permission(const ReplicaStatus& replica) {
+  return replica.is_stopping && replica.role != ReplicaRole::kDown;
+}
+
+}  // namespace
 
 StopAction choose_stop_action(const NodeStatus& node, size_t replica_index) {
   size_t staying_count = 0;
@@ -24,10 +31,17 @@ StopAction choose_stop_action(const NodeStatus& node, size_t replica_index) {
   return node.replicas[replica_index].is_serving ? StopAction::kHandOver : StopAction::kWait;
 }
 
+uint64_t get_catch_up_position(const NodeStatus& node) {
+  if (std::ranges::none_of(node.replicas, awaits_permission)) return 0;
+  uint64_t position = 0;
+  for (const ReplicaStatus& replica : node.replicas) {
+    if (replica.role != ReplicaRole::kRecovering) continue;
+    position += replica.copied_bytes + replica.synced_lsn;
+  }
+  return position;
+}
+
 bool needs_manager(const NodeStatus& node) {
-  const auto awaits_permission = [](const ReplicaStatus& replica) {
-    return replica.is_stopping && replica.role != ReplicaRole::kDown;
-  };
   return std::ranges::any_of(node.replicas, awaits_permission) ||
          (std::ranges::none_of(node.replicas, &ReplicaStatus::is_serving) && !node.needs_operator);
 }

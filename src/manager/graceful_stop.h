@@ -17,6 +17,10 @@ enum class StopAction : uint8_t {
 // Precondition: node.replicas[replica_index].is_stopping.
 StopAction choose_stop_action(const NodeStatus& node, size_t replica_index);
 
+// Returns a value that changes while a stopping replica of `node` waits for a catch-up that makes
+// progress. Each change restarts the stop timeouts, so a catch-up may take any time.
+uint64_t get_catch_up_position(const NodeStatus& node);
+
 // Returns whether a replica of `node` is stopping, or an election is about to give it a primary.
 bool needs_manager(const NodeStatus& node);
 

@@ -50,7 +50,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
     on_stopped_ = std::move(on_stopped);
     if (Consensus* consensus = get_consensus()) consensus->prepare_stop();
     if (leader_) leader_->get_replicas().prepare_stop();
-    stop_timer_.start_after(options_.stop_timeout, [this] { finish_stop(); });
+    start_stop_timeout();
     schedule_stop_poll();
   }
 
@@ -63,6 +63,10 @@ class Manager::Implementation final : public StateKeeper::Observer,
     return replicated_store_ ? replicated_store_->get_consensus() : nullptr;
   }
 
+  void start_stop_timeout() {
+    if (on_stopped_) stop_timer_.start_after(options_.stop_timeout, [this] { finish_stop(); });
+  }
+
   void schedule_stop_poll() {
     stop_poll_timer_.start_after(options_.stop_poll_interval, [this] {
       if (!leader_) {
@@ -71,9 +75,11 @@ class Manager::Implementation final : public StateKeeper::Observer,
         return leader && leader->is_stopping ? schedule_stop_poll() : finish_stop();
       }
       leader_->get_replicas().poll_replicas([this] {
-        const bool is_needed =
-            std::ranges::any_of(leader_->get_replicas().get_node_statuses(), needs_manager);
-        if (is_needed) return schedule_stop_poll();
+        const std::vector<NodeStatus> nodes = leader_->get_replicas().get_node_statuses();
+        uint64_t position = 0;
+        for (const NodeStatus& node : nodes) position += get_catch_up_position(node);
+        if (std::exchange(catch_up_position_, position) != position) start_stop_timeout();
+        if (std::ranges::any_of(nodes, needs_manager)) return schedule_stop_poll();
         leader_->get_replicas().get_old_disk_detector().store_persisted_lsns();
         keeper_.run_when_stored([this] { finish_stop(); });
       });
@@ -150,6 +156,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
   HelloAcceptor acceptor_;
   Timer fatal_error_timer_;
   Task on_stopped_;
+  uint64_t catch_up_position_ = 0;
   Timer stop_timer_;
   Timer stop_poll_timer_;
 };

@@ -30,7 +30,7 @@ class Manager {
   // state is corrupt or belongs to another cluster; the manager then does nothing more.
   Status start(FatalErrorCallback on_fatal_error);
   // Runs `on_stopped` once no stopping replica and no election needs this manager, or after
-  // stop_timeout. The manager works on until it is destroyed.
+  // stop_timeout without progress of a catch-up. The manager works on until it is destroyed.
   void stop(Task on_stopped);
 
   bool is_leader() const;

@@ -28,7 +28,8 @@ struct ManagerOptions {
   // The preferred replica becomes the primary again after it has followed for this long.
   Duration failback_delay = 5s;
   // A stopping leader polls the replicas at this interval until no node needs it, for at most
-  // stop_timeout. The first interval lets replicas report a signal that was sent with its own.
+  // stop_timeout after the last progress of a catch-up. The first interval lets replicas report a
+  // signal that was sent with its own.
   Duration stop_poll_interval = 100ms;
   Duration stop_timeout = 10s;
   // Managers without etcd exchange heartbeats at this interval. One that has run for peer_timeout

@@ -132,6 +132,8 @@ bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
 void ReplicaDirectory::answer_stopping_replica(Session& session) {
   const NodeStatus node = supervisors_[session.hello.node_id].get_status();
   const StopAction action = choose_stop_action(node, *session.replica_index);
+  if (action == StopAction::kWait)
+    session.channel.send(CatchUpProgress{get_catch_up_position(node)});
   if (action == StopAction::kHandOver) session.channel.send(HandOver{node.ballot});
   if (action == StopAction::kExit) session.channel.send(ExitPermission{});
 }

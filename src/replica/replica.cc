@@ -77,6 +77,8 @@ Status Replica::start(FatalErrorCallback on_fatal_error) {
   return core_->start();
 }
 
+bool Replica::has_stop_timed_out() const { return core_ && core_->has_stop_timed_out(); }
+
 void Replica::stop(Task on_stopped) {
   if (core_) core_->stop(std::move(on_stopped));
 }

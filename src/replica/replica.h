@@ -41,9 +41,11 @@ class Replica {
   // then does nothing more: a sync failed, the failure logs diverge, the replica is not a member,
   // or it is the node's only replica and its directory is empty, foreign or damaged.
   Status start(FatalErrorCallback on_fatal_error);
-  // Keeps its role until the other replicas serve without it, for at most stop_timeout, and not at
-  // all if they cannot. Then syncs the log and runs `on_stopped`, unless a fatal error comes first.
+  // Keeps its role until the other replicas serve without it, and not at all if they cannot.
+  // Then syncs the log and runs `on_stopped`, unless a fatal error comes first.
   void stop(Task on_stopped);
+  // Returns whether the stop ended that wait, after stop_timeout without progress of a catch-up.
+  bool has_stop_timed_out() const;
 
   // Includes the statistics.
   ReplicaStatus get_status() const;

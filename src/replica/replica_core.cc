@@ -8,6 +8,7 @@
 #include "base/safety_rules.h"
 #include "control/administration_messages.h"
 #include "control/quorum.h"
+#include "protocol/node_links.h"
 
 namespace minitx {
 namespace {
@@ -49,6 +50,7 @@ Status ReplicaCore::start() {
   }
   if (membership_.version == 0) membership_.nodes = config_.nodes;
   config_.nodes = membership_.nodes;
+  prepare_routes(network_, config_.nodes);
   MINITX_RETURN_IF_ERROR(acceptor_.listen(network_, address_));
   follower_.set_voter(!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum));
   update_image_location();
@@ -60,7 +62,8 @@ void ReplicaCore::stop(Task on_stopped) {
   is_stopping_ = true;
   on_stopped_ = std::move(on_stopped);
   manager_.retry_managers();
-  request_exit_permission(scheduler_.get_time() + options_.stop_timeout);
+  stop_deadline_ = scheduler_.get_time() + options_.stop_timeout;
+  request_exit_permission();
 }
 
 bool ReplicaCore::may_get_exit_permission() const {
@@ -77,16 +80,16 @@ bool ReplicaCore::may_get_exit_permission() const {
   return is_node_working && manager_.get_reachable_count() >= required_manager_count;
 }
 
-void ReplicaCore::request_exit_permission(TimePoint deadline) {
+void ReplicaCore::request_exit_permission() {
   if (!may_get_exit_permission()) return start_exit();
-  if (scheduler_.get_time() >= deadline) {
+  if (scheduler_.get_time() >= stop_deadline_) {
+    has_stop_timed_out_ = true;
     spdlog::warn("the other replicas do not serve yet: node_id={} stop_timeout_ms={}", node_id_,
                  options_.stop_timeout / 1ms);
     return start_exit();
   }
   manager_.schedule_report();
-  stop_timer_.start_after(options_.stop_report_interval,
-                          [this, deadline] { request_exit_permission(deadline); });
+  stop_timer_.start_after(options_.stop_report_interval, [this] { request_exit_permission(); });
 }
 
 void ReplicaCore::start_exit() {

@@ -30,6 +30,7 @@ class ReplicaCore final : private LocalCopy::Observer,
 
   Status start();
   void stop(Task on_stopped);
+  bool has_stop_timed_out() const { return has_stop_timed_out_; }
 
   // Includes the statistics.
   ReplicaStatus get_status();
@@ -52,7 +53,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void update_image_location();
   void check_missing_copy();
   bool may_get_exit_permission() const;
-  void request_exit_permission(TimePoint deadline);
+  void request_exit_permission();
   void start_exit();
   void continue_exit();
   const NodeConfig* find_node() const;
@@ -81,6 +82,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool handle_message(const Promote& promotion);
   bool handle_message(const HandOver& hand_over);
   bool handle_message(const ExitPermission& permission);
+  bool handle_message(const CatchUpProgress& progress);
   bool handle_message(const FailureEntries& entries);
   bool handle_message(const Membership& membership);
   bool handle_message(const Poll& poll);
@@ -120,6 +122,9 @@ class ReplicaCore final : private LocalCopy::Observer,
   // A stopping replica keeps its role until it is exiting.
   bool is_stopping_ = false;
   bool is_exiting_ = false;
+  bool has_stop_timed_out_ = false;
+  TimePoint stop_deadline_;
+  uint64_t catch_up_position_ = 0;
   Task on_stopped_;
   uint64_t promotion_count_ = 0;
 

@@ -3,6 +3,7 @@
 
 #include "base/errors.h"
 #include "protocol/data_loss.h"
+#include "protocol/node_links.h"
 #include "replica/replica_core.h"
 
 namespace minitx {
@@ -50,7 +51,7 @@ void ReplicaCore::send_new_failure_entries(MessageChannel& channel) {
 
 bool ReplicaCore::handle_manager_message(ByteView message) {
   return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, HandOver, Membership,
-                          ExitPermission, GetReplicaState, Refusal>(
+                          ExitPermission, CatchUpProgress, GetReplicaState, Refusal>(
       message, [this](const auto& decoded) { return handle_message(decoded); });
 }
 
@@ -72,6 +73,13 @@ bool ReplicaCore::handle_message(const HandOver& hand_over) {
 bool ReplicaCore::handle_message(const ExitPermission&) {
   // A manager that has just become the leader may not know of the followers yet.
   if (is_stopping_ && !(primary_ && primary_->has_follower_majority())) start_exit();
+  return true;
+}
+
+bool ReplicaCore::handle_message(const CatchUpProgress& progress) {
+  if (std::exchange(catch_up_position_, progress.position) != progress.position) {
+    stop_deadline_ = scheduler_.get_time() + options_.stop_timeout;
+  }
   return true;
 }
 
@@ -108,6 +116,7 @@ bool ReplicaCore::handle_message(const Membership& membership) {
   membership_ = membership;
   store_membership();
   config_.nodes = membership.nodes;
+  prepare_routes(network_, config_.nodes);
   if (!is_member(address_)) step_down();
   if (primary_) primary_->update_followers(*find_node());
   if (participant_) participant_->update_membership(membership);

@@ -36,8 +36,8 @@ struct ReplicaOptions {
   Duration lazy_record_delay = 5ms;
   // Limits how long a resigning primary waits for its followers.
   Duration hand_over_timeout = 100ms;
-  // Limits how long a stopping replica waits until the others serve without it. Meanwhile it
-  // reports to the manager at stop_report_interval.
+  // Limits how long a stopping replica waits until the others serve without it, from the last
+  // progress of a catch-up. Meanwhile it reports to the manager at stop_report_interval.
   Duration stop_timeout = 10s;
   Duration stop_report_interval = 10ms;
   // A replica reports to the manager at this interval, and tries the next manager after

@@ -3,10 +3,12 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <csignal>
 #include <thread>
 
 #include "administration/health.h"
 #include "config/units.h"
+#include "control/quorum.h"
 #include "server/launcher.h"
 #include "server/process_lock.h"
 #include "server/server.h"
@@ -20,6 +22,8 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kProgressInterval = 5s;
 // Once only catch-up is left, or only an operator can help, the start waits this much longer.
 constexpr Duration kSettleTimeout = 5s;
+// How long `down` waits for an election that is running when the stopped replicas have exited.
+constexpr Duration kSuccessorTimeout = 3s;
 constexpr size_t kMaxReportedProblemCount = 5;
 
 // Ordered from the furthest from ready.
@@ -126,6 +130,35 @@ class StartMonitor {
   ClusterReport report_;
 };
 
+bool lacks_successor(const NodeStatus& node) {
+  const size_t staying_count =
+      std::ranges::count_if(node.replicas, [](const ReplicaStatus& replica) {
+        return replica.role != ReplicaRole::kDown && !replica.is_stopping;
+      });
+  return !node.is_available && staying_count >= get_majority_count(node.replicas.size());
+}
+
+// Fails if a node of `stopped_processes` does not serve, although a majority of its replicas runs.
+Status check_successors(const ClusterConfig& config,
+                        std::span<const ClusterProcess> stopped_processes) {
+  MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
+  const Clock::time_point deadline = Clock::now() + kSuccessorTimeout;
+  while (true) {
+    const std::vector<NodeStatus> nodes = client->get_cluster_report().status.nodes;
+    const auto process = std::ranges::find_if(stopped_processes, [&](const ClusterProcess& each) {
+      return *each.node_id < nodes.size() && lacks_successor(nodes[*each.node_id]);
+    });
+    if (process == stopped_processes.end()) return {};
+    if (Clock::now() >= deadline) {
+      return make_error(StatusCode::kUnavailable,
+                        "{} has stopped, but the other replicas do not serve: {}; `minitx up` "
+                        "starts it again",
+                        process->get_name(), nodes[*process->node_id].wait_reason);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 }  // namespace
 
 StatusOr<size_t> format_new_replicas(const ClusterConfig& config,
@@ -188,7 +221,12 @@ StatusOr<size_t> stop_local_processes(const ClusterConfig& config,
   for (const ClusterProcess& process : processes) {
     (process.is_manager() == stops_managers_first ? first_group : second_group).push_back(process);
   }
-  const StatusOr<size_t> first_count = stop_processes(first_group, signal_number, timeout);
+  StatusOr<size_t> first_count = stop_processes(first_group, signal_number, timeout);
+  if (!stops_managers_first && signal_number != SIGKILL && first_count.ok() && *first_count > 0) {
+    if (Status status = check_successors(config, first_group); !status.ok()) {
+      first_count = std::move(status);
+    }
+  }
   MINITX_ASSIGN_OR_RETURN(const size_t second_count,
                           stop_processes(second_group, signal_number, timeout));
   if (std::ranges::none_of(list_processes(config), [](const ClusterProcess& process) {

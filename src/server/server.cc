@@ -99,7 +99,10 @@ class Server {
     } else if (process_.is_manager()) {
       manager_->stop([this] { stop_loop({}); });
     } else {
-      replica_->stop([this] { stop_loop({}); });
+      replica_->stop([this] {
+        if (!replica_->has_stop_timed_out()) return stop_loop({});
+        stop_loop({StatusCode::kUnavailable, "stopped, but the other replicas do not serve"});
+      });
     }
   }
 

@@ -1,6 +1,6 @@
 """A failover while the name server drops every query. Runs in its own mount and network namespaces.
 
-Usage: unshare --mount --net python3 silent_name_server.py DIRECTORY
+Usage: unshare --mount --net python3 silent_name_server.py DIRECTORY SCENARIO
 """
 
 import socket
@@ -12,7 +12,7 @@ import minitx
 from local_cluster import LocalCluster, kill_process, list_replicas, run_program
 from loopback_hosts import start_on_hosts
 
-HOSTS = {f"server{index}.test": f"127.0.1.{index}" for index in (1, 2, 3)}
+HOSTS = {f"server{index}.test": f"127.0.1.{index}" for index in (1, 2, 3, 4)}
 # Far longer than any wait below, so a step that needs a lookup fails.
 RESOLVER_CONFIGURATION = "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n"
 
@@ -24,13 +24,19 @@ def replace_system_file(name, directory, text):
     return path
 
 
-def check_failover(cluster, hosts_file):
+def check_failover(cluster, hosts_file, scenario):
     update = minitx.Minitransaction().add(0, 0, 1).add(1, 0, 1)
-    replicas = list_replicas(cluster.get_status())
     with minitx.connect(cluster.cluster_file) as client:
         session = client.create_session()
+        if scenario == "replaced_host":
+            # No running process has this host in its cluster file.
+            cluster.run("replace", "--node", 1, "--replica", 2, "--with", "server4.test")
+            cluster.wait_until_healthy()
+        replicas = list_replicas(cluster.get_status())
         assert session.execute(update, timeout=20).committed
         hosts_file.write_text("")
+        if scenario != "killed_replicas":
+            kill_process(cluster.find_proxy_pid())
         # The second host has the primary of node 1.
         for replica in replicas:
             if replica["address"].startswith("server2."):
@@ -62,9 +68,9 @@ def main():
     with socket.socket(type=socket.SOCK_DGRAM) as name_server:
         name_server.bind(("127.0.0.1", 53))
         try:
-            start_on_hosts(cluster, list(HOSTS))
+            start_on_hosts(cluster, list(HOSTS)[:3])
             cluster.wait_until_healthy()
-            check_failover(cluster, hosts_file)
+            check_failover(cluster, hosts_file, sys.argv[2])
             check_connect_timeout(cluster)
         finally:
             hosts_file.write_text(hosts_text)

@@ -16,9 +16,10 @@ PYTHON_PATH = f"{REPOSITORY / 'python'}:{REPOSITORY / 'tests'}"
 
 
 @pytest.mark.skipif(not can_create_namespaces(), reason="needs namespaces")
-def test_a_failover_and_a_connect_timeout_need_no_name_server(tmp_path):
+@pytest.mark.parametrize("scenario", ["killed_replicas", "killed_proxy", "replaced_host"])
+def test_a_failover_and_a_connect_timeout_need_no_name_server(tmp_path, scenario):
     script = Path(__file__).with_name("silent_name_server.py")
-    run_program("unshare", "--mount", "--net", sys.executable, script, tmp_path,
+    run_program("unshare", "--mount", "--net", sys.executable, script, tmp_path, scenario,
                 PYTHONPATH=PYTHON_PATH, timeout=300)
 
 
@@ -86,3 +87,52 @@ def test_a_child_does_not_keep_the_connections_of_its_dead_parent(start_cluster)
         wait_until(lambda: count_connections() == 1, "the parent's connection")
         parent.send_signal(signal.SIGKILL)
         wait_until(lambda: count_connections() == 0, "the close of the parent's connection", 20)
+
+
+FORK_DURING_CALLS_SCRIPT = """
+import os, signal, sys, threading, minitx
+client = minitx.connect(sys.argv[1])
+increment = minitx.Minitransaction().add(0, 0, 1)
+commit_count = 0
+
+def run_increments():
+    global commit_count
+    session = client.create_session()
+    while not is_done:
+        commit_count += session.execute(increment, timeout=60).committed
+
+is_done = False
+thread = threading.Thread(target=run_increments)
+thread.start()
+inherited_session = client.create_session()
+for _ in range(10):
+    if (pid := os.fork()) == 0:
+        signal.alarm(30)
+        with minitx.connect(sys.argv[1], timeout=60) as own_client:
+            session = own_client.create_session()
+            try:
+                inherited_session.execute(increment)
+                os._exit(1)
+            except minitx.FailedPreconditionError:
+                # The new client may have the descriptor numbers of the inherited one.
+                inherited_session.close()
+                client.close()
+            if (grandchild_pid := os.fork()) == 0:
+                sys.exit(0)
+            assert os.waitpid(grandchild_pid, 0)[1] == 0
+            session.execute(minitx.Minitransaction().add(0, 8, 1), timeout=60)
+        sys.exit(0)
+    assert os.waitpid(pid, 0)[1] == 0
+is_done = True
+thread.join()
+reads = inherited_session.execute(minitx.Minitransaction().read(0, 0, 8).read(0, 8, 8)).reads
+assert [int.from_bytes(data, "little") for data in reads] == [commit_count, 10]
+"""
+
+
+@pytest.mark.parametrize("use_proxy", ["true", "false"])
+def test_a_child_that_closes_an_inherited_client_disturbs_no_other(allocate_cluster, use_proxy):
+    cluster = start_on_hosts(allocate_cluster(), reserve_hosts(), "--tls")
+    cluster.add_settings(f"use_proxy = {use_proxy}")
+    run_program(sys.executable, "-c", FORK_DURING_CALLS_SCRIPT, cluster.cluster_file,
+                PYTHONPATH=PYTHON_PATH)

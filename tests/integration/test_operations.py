@@ -40,19 +40,24 @@ def test_rolling_restart_of_hosts_causes_no_client_error(allocate_cluster):
             cluster.start("--host", host)
 
 
+def signal_hosts_and_wait(cluster, hosts):
+    """Sends SIGTERM to all their servers together."""
+    status = cluster.get_status()
+    pids = [
+        process["pid"] for process in list_replicas(status) + status["managers"]
+        if process["address"].split(":")[0] in hosts
+    ]
+    for pid in pids:
+        os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not any(map(is_process_running, pids)), f"the exit of pids={pids}")
+
+
 def test_nodes_serve_after_a_signal_to_all_processes_of_a_host(allocate_cluster):
     hosts = reserve_hosts()
     cluster = start_on_hosts(allocate_cluster(), hosts, "--manager-hosts", hosts[0])
     with CounterLoad(cluster, node_count=2) as load:
         load.wait_for_commits()
-        status = cluster.get_status()
-        pids = [
-            process["pid"] for process in list_replicas(status) + status["managers"]
-            if process["address"].startswith(f"{hosts[0]}:")
-        ]
-        for pid in pids:
-            os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: not any(map(is_process_running, pids)), f"the exit of pids={pids}")
+        signal_hosts_and_wait(cluster, hosts[:1])
         load.wait_for_commits()
 
 
@@ -228,3 +233,34 @@ def test_lost_host_with_the_only_manager_is_replaced(allocate_cluster):
         assert f"{lost_host}:" not in cluster.cluster_file.read_text()
         transaction = minitx.Minitransaction().read(0, 0, 8)
         assert session.execute(transaction, timeout=60).reads == [b"original"]
+
+
+def test_stop_of_a_host_waits_for_a_catch_up_beyond_the_stop_timeout(allocate_cluster):
+    hosts = reserve_hosts()
+    cluster = start_on_hosts(allocate_cluster(), hosts, "--manager-hosts", hosts[0])
+    cluster.stop()
+    cluster.add_settings('catch_up_bytes_per_second = "1MiB"')
+    cluster.start()
+    cluster.stop("--host", hosts[2])
+    cluster.run("load", 0, "1MiB", "-", input=os.urandom(14 << 20), text=False)
+    cluster.start("--host", hosts[2], "--timeout", "1s")
+    signal_hosts_and_wait(cluster, hosts[:1])
+    cluster.run("exec", "add 0 0 1", "add 1 0 1", "--timeout", "30s")
+
+
+def test_down_fails_if_no_successor_serves(start_cluster):
+    cluster = start_cluster(node_count=1)
+    kill_process(cluster.get_status()["managers"][0]["pid"])
+    result = cluster.run("down", "--replica", 0, check=False)
+    assert result.returncode == 1 and "the other replicas do not serve" in result.stderr
+    cluster.stop("--replica", 1)
+
+
+def test_two_hosts_of_five_stop_together(allocate_cluster):
+    hosts = reserve_hosts(5)
+    options = ["--replicas", 5, "--manager-hosts", hosts[0]]
+    cluster = start_on_hosts(allocate_cluster(), hosts, *options)
+    with CounterLoad(cluster, node_count=2) as load:
+        load.wait_for_commits()
+        signal_hosts_and_wait(cluster, hosts[:2])
+        load.wait_for_commits()
