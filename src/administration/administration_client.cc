@@ -292,8 +292,8 @@ void AdministrationClient::adopt_node(NodeId node_id, NodeConfig& node) {
   config_.nodes[node_id] = node;
 }
 
+// Keeps the further nodes of the file: a reverted manager learns of them when their replicas start.
 void AdministrationClient::adopt_membership(Membership& membership) {
-  config_.nodes.resize(membership.nodes.size());
   for (NodeId node_id = 0; node_id < membership.nodes.size(); ++node_id) {
     adopt_node(node_id, membership.nodes[node_id]);
   }

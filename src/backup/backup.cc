@@ -20,6 +20,13 @@ class BackupRunner final : private BackupJob::Handler {
   StatusOr<Catalog> run_job(Network& network) {
     MINITX_ASSIGN_OR_RETURN(const ManagerState state,
                             client_.get_manager_state(options_.copy.timeout));
+    if (const size_t node_count = client_.get_config().nodes.size();
+        node_count > state.membership.nodes.size()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "the cluster file has node_count={}, but the manager knows only {}; start "
+                        "the replicas of the other nodes, or remove those nodes from the file",
+                        node_count, state.membership.nodes.size());
+    }
     const BackupJob job(client_.get_config().cluster_id, state.membership.nodes, options_.copy,
                         loop_, network, *this);
     loop_.run_until([&] { return result_.has_value(); });

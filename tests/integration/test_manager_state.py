@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from counter_load import CounterLoad
 from local_cluster import wait_until
 
 
@@ -133,3 +134,40 @@ def test_absent_node_blocks_no_election_of_another(start_cluster, replica_count)
         problem["subject"] == "node 1" and "minitx restore" in problem["next_step"]
         for problem in problems
     )
+
+
+def test_state_of_running_replicas_recovers_under_load(start_cluster, replica_count, damage_kind):
+    cluster = start_cluster(node_count=3, replica_count=replica_count)
+    damage_managers = prepare_damage(cluster, damage_kind)
+    cluster.run("enlarge", "--size", "128MiB")
+    cluster.run("backup", "--output", cluster.directory / "backup")
+    with CounterLoad(cluster) as load:
+        for node_id in range(2):
+            for index in range(len(list_manager_directories(cluster))):
+                cluster.stop("--kill", "--manager", index)
+            damage_managers()
+            cluster.stop("--node", node_id)
+            cluster.start()
+            load.wait_for_commits()
+    assert read_value(cluster, 0, 100 << 20) == "\0\0\0"
+
+
+def test_commands_after_a_loss_keep_an_absent_added_node(start_cluster, damage_kind):
+    """A reverted manager does not know of node 1 until that node starts."""
+    cluster = start_cluster(node_count=1, replica_count=1)
+    damage_managers = prepare_damage(cluster, damage_kind)
+    cluster.stop("--node", 0)
+    cluster.run("add-nodes", "--nodes", 1)
+    cluster.run("write", 1, 0, "old")
+    cluster.stop()
+    damage_managers()
+    start_managers(cluster)
+    cluster.start("--node", 0)
+
+    cluster.run("config", "--update")
+    cluster.run("enlarge", "--node", 0, "--size", "128MiB")
+    backup = ["backup", "--output", cluster.directory / "backup", "--timeout", "1s"]
+    assert cluster.run(*backup, check=False).returncode == 1
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert read_value(cluster, 1) == "old"
