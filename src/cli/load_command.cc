@@ -36,23 +36,24 @@ struct LoadOptions {
 // interrupted load can be repeated, because equal bytes are no conflict.
 class OverwriteGuard {
  public:
-  OverwriteGuard(const LoadOptions& options, Client& client)
-      : options_(options), session_(client.create_session()), file_system_(client) {}
+  OverwriteGuard(const LoadOptions& options, Client& client, uint64_t node_bytes)
+      : options_(options),
+        session_(client.create_session()),
+        file_system_(client),
+        node_bytes_(node_bytes) {}
 
-  Status read_data_map(uint64_t node_bytes) {
-    node_bytes_ = node_bytes;
-    MINITX_ASSIGN_OR_RETURN(data_map_,
-                            execute_read(make_data_map_read(options_.node_id, node_bytes)));
-    return {};
-  }
-
-  // Checks the node's range [offset, offset + length). `get_input` returns the input for a part.
+  // Checks the part of the node's range [offset, offset + length) that lies above every earlier
+  // range. `get_input` returns the input for a part.
   Status check_range(uint64_t offset, uint64_t length,
                      absl::FunctionRef<StatusOr<Bytes>(const DataRange&)> get_input) {
     const uint64_t end = std::min(offset + length, node_bytes_);
+    offset = std::max(offset, checked_end_);
     if (offset >= end) return {};
+    checked_end_ = end;
     MINITX_RETURN_IF_ERROR(file_system_.check_no_overlap(options_.node_id, offset, end));
-    for (const DataRange& range : list_data_ranges(data_map_, offset, end)) {
+    MINITX_ASSIGN_OR_RETURN(const Bytes data_map,
+                            execute_read(make_data_map_read(options_.node_id, end)));
+    for (const DataRange& range : list_data_ranges(data_map, offset, end)) {
       MINITX_ASSIGN_OR_RETURN(const Bytes input, get_input(range));
       MINITX_ASSIGN_OR_RETURN(
           const Bytes current,
@@ -78,8 +79,8 @@ class OverwriteGuard {
   const LoadOptions& options_;
   const std::unique_ptr<Session> session_;
   fs::FileSystemExtent file_system_;
-  uint64_t node_bytes_ = 0;
-  Bytes data_map_;
+  const uint64_t node_bytes_;
+  uint64_t checked_end_ = 0;
 };
 
 class Loader {
@@ -202,10 +203,9 @@ Status run_load(const LoadOptions& options) {
   }
   Loader loader(options, *client, offset);
   if (options.overwrites_data) return loader.load_file(input, nullptr);
-  OverwriteGuard guard(options, *client);
-  MINITX_RETURN_IF_ERROR(guard.read_data_map(node_bytes));
-  // A file is checked before the first write. A pipe can only be checked as it arrives.
-  if (length == 0) return loader.load_file(input, &guard);
+  OverwriteGuard guard(options, *client, node_bytes);
+  // A file is checked before the first write. A pipe, and whatever is appended to a file meanwhile,
+  // can only be checked as it arrives.
   const auto get_input = [&](const DataRange& range) -> StatusOr<Bytes> {
     Bytes bytes(range.length, '\0');
     if (pread(input.get(), bytes.data(), bytes.size(), position + (range.offset - offset)) < 0) {
@@ -214,7 +214,7 @@ Status run_load(const LoadOptions& options) {
     return bytes;
   };
   MINITX_RETURN_IF_ERROR(guard.check_range(offset, length, get_input));
-  return loader.load_file(input, nullptr);
+  return loader.load_file(input, &guard);
 }
 
 }  // namespace

@@ -121,8 +121,19 @@ bool is_comment(const std::string& line) {
   return absl::StartsWith(absl::StripLeadingAsciiWhitespace(line), "#");
 }
 
+// An editor or a terminal may show the text after a control character as a line of its own.
+Status check_comment(const std::string& line) {
+  for (const char character : line) {
+    if (!absl::ascii_iscntrl(character) || absl::ascii_isspace(character)) continue;
+    return make_error(StatusCode::kInvalidArgument, "the comment has the control character {:#04x}",
+                      static_cast<int>(character));
+  }
+  return {};
+}
+
 Status append_line(const std::string& line, Minitransaction& transaction) {
-  if (absl::StripLeadingAsciiWhitespace(line).empty() || is_comment(line)) return {};
+  if (is_comment(line)) return check_comment(line);
+  if (absl::StripLeadingAsciiWhitespace(line).empty()) return {};
   MINITX_ASSIGN_OR_RETURN(const auto words, split_words(line));
   return append_item(words, transaction);
 }

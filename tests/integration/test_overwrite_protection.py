@@ -1,9 +1,10 @@
 """No command overwrites data that it did not write, unless --overwrite says so."""
 
 import random
+import subprocess
 
 import pytest
-from local_cluster import MINITX, run_in_background, wait_until
+from local_cluster import MINITX, run_in_background, run_minitx, wait_until
 from mounts import mount_file_system, requires_fuse
 
 MIB = 1 << 20
@@ -197,3 +198,36 @@ def test_replica_leaves_other_files_in_its_directory(start_cluster, tmp_path):
     cluster.start()
     cluster.wait_until_healthy()
     assert [path.read_text() for path in paths] == ["mine"] * len(paths)
+
+
+def test_load_from_a_pipe_refuses_data_that_was_written_after_its_start(cluster):
+    command = [MINITX, "load", "0", "0", "-", "--cluster", cluster.cluster_file, "--depth", "1"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        process.stdin.write(b"a" * MIB)
+        process.stdin.flush()
+        wait_until(lambda: read_bytes(cluster, 0, 0, 1) == b"a", "the first chunk")
+        cluster.run("write", 0, 3 * MIB, "other")
+        _, errors = process.communicate(b"a" * 3 * MIB, timeout=60)
+    assert read_bytes(cluster, 0, 3 * MIB, 5) == b"other"
+    assert process.returncode == 1 and b"--overwrite" in errors
+
+
+@pytest.mark.parametrize("restart", ["checkpoint", "restore"])
+def test_data_is_found_after_a_restart(start_cluster, allocate_cluster, restart):
+    cluster = start_cluster(node_count=1, node_size="64MiB")
+    cluster.run("exec", f"maximize 0 {21 * MIB} 7", f"allocate 0 {33 * MIB} 8")
+    if restart == "restore":
+        cluster.run("backup", "--output", cluster.directory / "backup")
+        backup_directory, cluster = cluster.directory / "backup", allocate_cluster()
+        run_minitx("restore", "--from", backup_directory, "--dir", cluster.directory)
+    else:
+        cluster.stop()
+        cluster.add_settings('checkpoint_log_bytes = "1MiB"')
+        cluster.start()
+        load_random_bytes(cluster, 0, 0, 4 * MIB)
+        wait_until(lambda: cluster.get_replicas(0)[2]["checkpoint_lsn"], "a checkpoint")
+        cluster.stop()
+    cluster.start()
+    cluster.stop("--replica", 0)
+    assert_refused(cluster.run("fs", "format", check=False), f"offset={21 * MIB}")
+    assert_refused(cluster.run("load", 0, 33 * MIB, "-", input="\x7f" * 8, check=False))

@@ -95,3 +95,22 @@ def test_init_refuses_a_path_that_is_not_utf_8(tmp_path):
                         "--tls", "--data-root", os.fsdecode(b"/srv/caf\xe9"), check=False)
     assert result.returncode == 2 and "caf\\xe9" in result.stderr and "UTF-8" in result.stderr
     assert not (tmp_path / "new").exists()
+
+
+@pytest.mark.parametrize("arguments, contents", [
+    (["--file", "-"], b"compare 0 0 -\nwrite 0 8 x\n"),
+    (["--file", "-"], b"compare 0 0 file:/dev/null\nwrite 0 8 x\n"),
+    (["--file", "-"], b'compare 0 0 ""\nwrite 0 8 x\n'),
+    (["--file", "-"], b"write 0 8 x # then\rcompare 0 0 no\n"),
+    (["--file", "-"], b"write 0 8 x\n\xef\xbb\xbfcompare 0 0 no\n"),
+    (["--file", "-"], b"write 0 8 x\n\x1acompare 0 0 no\n"),
+    (["--file", "-"], b"# guard\x1bEcompare 0 0 no\nwrite 0 8 x\n"),
+    (["--file", "-"], b"# guard\x1ecompare 0 0 no\nwrite 0 8 x\n"),
+    (["--file", "-"], b"# guard\n" + "compare 0 0 no\n".encode("utf-16") + b"write 0 8 x\n"),
+    (["write 0 8 -", "compare 0 0 -"], b"x"),
+    (["write 0 8 x\ncompare 0 0 no"], b""),
+    (["\n # guard\n\rcompare 0 0 no", "write 0 8 x"], b""),
+])
+def test_no_input_drops_a_compare(cluster, arguments, contents):
+    result = cluster.run("exec", *arguments, input=contents, text=False, check=False)
+    assert result.returncode in (2, 3), result.stdout
