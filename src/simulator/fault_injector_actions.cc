@@ -29,11 +29,13 @@ void FaultInjector::pause_host(Host& host) {
 
 void FaultInjector::freeze_host(Host& host, Duration duration) {
   host.freeze();
+  begin_fault({&host}, duration, [&host] { host.resume(); });
+  // Only clients apply the speculation limit, so the clock of a server extends no bound.
+  if (dynamic_cast<ClientHost*>(&host) == nullptr) return;
   const WorldTime now = state_.world.get_time();
   std::deque<ClockStop>& stops = state_.history.clock_stops;
   if (stops.empty() || stops.back().end_time < now) stops.push_back({now});
   stops.back().end_time = std::max(stops.back().end_time, now + duration);
-  begin_fault({&host}, duration, [&host] { host.resume(); });
 }
 
 // Lasts long enough for a failover and for updates on the successor.

@@ -65,15 +65,22 @@ void FaultInjector::restart_machine() {
   }
   // `minitx down` and systemd stop the manager last; a container runtime signals all at once.
   if (random_.draw_chance(0.5)) {
-    stop_servers(servers);
-  } else {
-    stop_servers(replicas);
-    stop_servers(managers);
+    for (ServerHost* host : servers) host->stop_gracefully([] {});
   }
+  stop_servers(replicas);
+  std::vector<bool> had_successor(scenario.node_count);
+  for (NodeId node_id = 0; node_id < scenario.node_count; ++node_id) {
+    had_successor[node_id] = cluster_.find_primary(node_id) != nullptr;
+  }
+  stop_servers(managers);
+  // A leader on another machine may have started a failback since the replicas exited.
+  const bool has_leader = std::ranges::any_of(
+      cluster_.get_managers(), [](const auto& host) { return host->get_leader() != nullptr; });
   const bool keeps_majority =
       !stops_all && scenario.replica_count > get_majority_count(scenario.replica_count);
   for (NodeId node_id = 0; node_id < scenario.node_count && keeps_majority; ++node_id) {
-    if (cluster_.find_primary(node_id) != nullptr) continue;
+    if (cluster_.find_primary(node_id) != nullptr || (had_successor[node_id] && has_leader))
+      continue;
     state_.report_violation(make_violation("stop_without_successor", cluster_.describe_replicas()));
   }
   for (Host* host : servers) begin_fault({host}, draw_fault_duration(), [host] { host->start(); });

@@ -112,7 +112,7 @@ ManagerOptions generate_manager_options(Random& random) {
 
 void configure_lease(Scenario& scenario, Random& random) {
   scenario.replica.lease_duration =
-      scenario.replica.heartbeat_interval * random.draw_choice({3, 6});
+      random.draw_choice<Duration>({3 * scenario.replica.heartbeat_interval, 300ms});
   scenario.may_stop_clocks = false;
 }
 

@@ -144,12 +144,14 @@ def test_largest_item_passes_through_the_proxy(tls_cluster):
 
 def test_random_bytes_close_only_their_connection(tls_cluster):
     with run_proxy(tls_cluster) as proxy, CounterLoad(tls_cluster) as load:
-        for seed in range(20):
-            with socket.socket(socket.AF_UNIX) as peer:
+        with contextlib.ExitStack() as stack:
+            peers = [stack.enter_context(socket.socket(socket.AF_UNIX)) for _ in range(20)]
+            for seed, peer in enumerate(peers):
                 peer.settimeout(60)
                 peer.connect("\0" + tls_cluster.get_proxy_socket_name())
                 peer.sendall((100).to_bytes(4, "little") + random.Random(seed).randbytes(100))
-                peer.shutdown(socket.SHUT_WR)
+            # The proxy must close them by itself, at the latest at its handshake timeout.
+            for peer in peers:
                 with contextlib.suppress(ConnectionResetError):
                     while peer.recv(4096):
                         pass

@@ -87,10 +87,13 @@ const std::map<std::string, std::string> kProfilesByRule = {
 };
 
 // A stuck cluster or a broken invariant does not show that the checkers see a wrong answer.
-bool is_wrong_answer(const SeedFailure& failure) {
+bool is_wrong_answer(const SeedFailure& failure, const SearchOptions& options) {
   const std::string check_name = failure.message.substr(0, failure.message.find(':'));
   // Without the merge, the cluster stops to avoid a wrong answer.
-  if (failure.message.find("failure logs diverge") != std::string::npos) return true;
+  if (options.disabled_rule == SafetyRule::kFailureLogMerge &&
+      failure.message.find("failure logs diverge") != std::string::npos) {
+    return true;
+  }
   return !std::set<std::string>{"no_progress", "crashed", "fatal_error", "table_not_drained",
                                 "outcome_never_known"}
               .contains(check_name);
@@ -100,8 +103,9 @@ std::optional<SeedFailure> find_wrong_answer(SearchOptions options) {
   options.max_failure_count = 1;
   while (options.seed_count > 0) {
     const SearchResult result = search_seeds(options);
-    const auto found =
-        std::find_if(result.failures.begin(), result.failures.end(), is_wrong_answer);
+    const auto found = std::ranges::find_if(result.failures, [&](const SeedFailure& failure) {
+      return is_wrong_answer(failure, options);
+    });
     if (found != result.failures.end()) return *found;
     options.first_seed += result.run_count;
     options.seed_count -= result.run_count;
