@@ -91,3 +91,34 @@ def test_stopped_readers_do_not_block_other_large_reads(cluster, tmp_path):
             os.kill(reader.pid, signal.SIGSTOP)
         query = Minitransaction().read(0, 0, len(data))
         run_concurrently([client], query, 4, lambda result: result.reads == [data])
+
+
+def test_concurrent_large_failed_compares(cluster):
+    """Both the requests and the replies are large."""
+    with minitx.connect(cluster.cluster_file) as client:
+        data = write_random_data(client, 16 * MIB)
+        query = Minitransaction().compare(0, 0, bytes(len(data)))
+        run_concurrently(
+            [client], query, 32, lambda result: result.failed_compares[0].actual == data
+        )
+
+
+@pytest.mark.parametrize("use_proxy", ["true", "false"])
+def test_concurrent_large_reads_and_writes_of_two_nodes(start_cluster, use_proxy):
+    cluster = start_cluster(2, 1)
+    cluster.stop()
+    cluster.add_settings('max_buffer_bytes = "256MiB"', f"use_proxy = {use_proxy}")
+    cluster.start()
+
+    def execute(index):
+        data = bytes([index]) * (4 * MIB)
+        transaction = Minitransaction()
+        for node_id in (0, 1):
+            transaction.read(node_id, 0, 12 * MIB)
+            if index % 4 == 0:
+                transaction.write(node_id, 0, data)
+        first, second = client.create_session().execute(transaction, timeout=100).reads
+        return first == second
+
+    with minitx.connect(cluster.cluster_file) as client, ThreadPoolExecutor(48) as executor:
+        assert all(executor.map(execute, range(48)))

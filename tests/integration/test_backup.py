@@ -1,6 +1,8 @@
 """minitx backup, restore and inspect on real processes."""
 
+import fcntl
 import json
+import os
 import re
 import shutil
 import struct
@@ -12,6 +14,7 @@ from local_cluster import (
     MINITX, kill_process, list_replicas, run_in_background, run_minitx, wait_until,
 )
 from loopback_hosts import reserve_hosts
+from mounts import mount_file_system, requires_fuse
 
 import minitx
 
@@ -283,3 +286,23 @@ def test_host_that_missed_the_restore_cannot_be_formatted(allocate_cluster):
         result = run_minitx(*command, "--dir", cluster.directory, check=False)
         assert result.returncode != 0
         assert "run `minitx restore` on this host" in result.stderr
+
+
+@requires_fuse
+def test_restored_file_system_releases_the_locks_of_the_old_mounts(
+    start_cluster, allocate_cluster, tmp_path
+):
+    cluster, restored = start_cluster(node_count=2, replica_count=1), allocate_cluster()
+    with mount_file_system(cluster, tmp_path / "old", "--client-timeout", "1s"):
+        with open(tmp_path / "old" / "locked", "wb", 0) as locked:
+            with open(tmp_path / "old" / "removed", "wb", 0) as removed:
+                os.unlink(removed.name)
+                locked.write(b"data")
+                fcntl.flock(locked, fcntl.LOCK_EX)
+                cluster.run("backup", "--output", cluster.directory / "backup")
+    run_minitx("restore", "--from", cluster.directory / "backup", "--dir", restored.directory)
+    restored.start()
+    with mount_file_system(restored, tmp_path / "new"), open(tmp_path / "new" / "locked") as locked:
+        fcntl.flock(locked, fcntl.LOCK_EX)
+        assert locked.read() == "data"
+    assert restored.run_json("fs", "check", "--reclaim")["consistent"]

@@ -9,7 +9,7 @@ import sys
 
 import minitx
 import pytest
-from local_cluster import REPOSITORY, kill_process
+from local_cluster import REPOSITORY, kill_process, run_minitx
 from mounts import mount_file_system, requires_fuse
 
 MIB = 1 << 20
@@ -122,3 +122,31 @@ def test_client_with_an_outdated_cluster_file_connects(start_cluster, move_manag
     cluster.run("add-nodes", "--nodes", 1)
     with minitx.connect(old_file, timeout=TIMEOUT_SECONDS) as client:
         assert client.get_node_count() == 2
+
+
+def test_commands_with_an_outdated_cluster_file_cover_added_space(start_cluster, allocate_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    old_file = copy_cluster_file(cluster)
+    cluster.run("add-nodes", "--nodes", 1)
+    cluster.run("enlarge", "--size", "16MiB")
+    run_minitx("load", 1, 12 * MIB, "-", "--cluster", old_file, input="new")
+    result = run_minitx("fs", "format", "--cluster", old_file, check=False)
+    assert result.returncode == 1 and "node_id=1" in result.stderr
+    run_minitx("backup", "--output", cluster.directory / "backup", "--cluster", old_file)
+    restored = allocate_cluster()
+    run_minitx("restore", "--from", cluster.directory / "backup", "--dir", restored.directory)
+    restored.start()
+    assert restored.run("read", 1, 12 * MIB, 3, "--raw").stdout == "new"
+
+
+def test_new_client_learns_added_space_without_a_manager(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    old_file = copy_cluster_file(cluster)
+    cluster.run("add-nodes", "--nodes", 1)
+    cluster.run("enlarge", "--size", "16MiB")
+    cluster.run("exec", f"write 0 {12 * MIB} old", f"write 1 {12 * MIB} old")
+    cluster.stop("--kill", "--manager", 0)
+    assert run_minitx("read", 1, 12 * MIB, 3, "--raw", "--cluster", old_file).stdout == "old"
+    for arguments in [("load", 0, 12 * MIB, "-"), ("fs", "format")]:
+        result = run_minitx(*arguments, "--cluster", old_file, input="new", check=False)
+        assert result.returncode == 1 and "--overwrite" in result.stderr, result.stderr

@@ -1,5 +1,7 @@
 """Two mounts of one file system see each other's contents and names."""
 
+import contextlib
+import fcntl
 import mmap
 import os
 import stat
@@ -181,3 +183,45 @@ def test_a_write_by_another_user_clears_the_set_id_bits(start_cluster, tmp_path)
         command = ["setpriv", "--reuid=65534", "sh", "-c", "echo data >> file"]
         run_program(*command, directory=left)
         assert stat.S_IMODE((right / "file").stat().st_mode) == 0o777
+
+
+@with_each_cache_mode
+def test_an_open_descriptor_follows_the_size_of_another_mount(mount_points):
+    left, right = (mount_point / "file" for mount_point in mount_points)
+    left.write_bytes(b"a" * 10000)
+    with open_descriptor(left, os.O_RDWR) as descriptor:
+        assert os.pread(descriptor, 20000, 0) == b"a" * 10000
+        os.truncate(right, 10)
+        os.truncate(right, 10000)
+        assert os.pread(descriptor, 20000, 0) == b"a" * 10 + bytes(9990)
+        os.truncate(right, 5)
+        assert os.lseek(descriptor, 0, os.SEEK_END) == 5
+        right.write_bytes(b"b" * 100)
+        os.pwrite(descriptor, b"c", 50)
+        assert right.read_bytes() == os.pread(descriptor, 200, 0) == b"b" * 50 + b"c" + b"b" * 49
+        right.write_bytes(b"d" * 200)
+        os.ftruncate(descriptor, 100)
+        assert right.read_bytes() == b"d" * 100
+
+
+def test_o_append_from_fcntl_overwrites_nothing(mount_points):
+    left, right = (mount_point / "file" for mount_point in mount_points)
+    left.touch()
+    with open_descriptor(left, os.O_WRONLY) as first, open_descriptor(right, os.O_WRONLY) as second:
+        for descriptor, data in [(first, b"a"), (second, b"b")] * 3:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+            os.write(descriptor, data)
+    assert left.read_bytes() == b"ababab"
+
+
+def test_exclusive_creation_has_one_winner(mount_points):
+    def create_files(root):
+        indexes = []
+        for index in range(200):
+            with contextlib.suppress(FileExistsError):
+                os.close(os.open(root / str(index), os.O_CREAT | os.O_EXCL))
+                indexes.append(index)
+        return indexes
+
+    with ThreadPoolExecutor() as executor:
+        assert sorted(sum(executor.map(create_files, mount_points * 2), [])) == list(range(200))

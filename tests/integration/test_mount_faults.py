@@ -293,3 +293,26 @@ def test_a_bad_mount_point_is_refused(tmp_path, path, reason):
     arguments = ["--cluster", tmp_path / "cluster.toml", tmp_path / path]
     result = run_minitx("fs", "mount", *arguments, check=False)
     assert result.returncode == 2 and f"mount_point={tmp_path / path}: {reason}" in result.stderr
+
+
+def test_durable_callers_see_nothing_of_an_unsynced_update(single_node, undo_updates, tmp_path):
+    """The commands and a mount with --sync wait, although each answer is a failure or a read."""
+    early, durable = tmp_path / "early", tmp_path / "durable"
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mount_file_system(single_node, early))
+        stack.enter_context(mount_file_system(single_node, durable, "--sync", "--timeout", "300ms"))
+        (early / "file").write_bytes(b"old")
+        sync_path(early / "file")
+        descriptor = stack.enter_context(open_descriptor(durable / "file"))
+        with undo_updates():
+            (early / "file").write_bytes(b"new")
+            (early / "lost").mkdir()
+            single_node.run("write", 0, 0, "hex:ff", "--ack", "early")
+            for item in ["read 0 0 1", "compare 0 0 hex:00", "allocate 0 0 1"]:
+                result = single_node.run("exec", item, "--timeout", "200ms", check=False)
+                assert result.returncode in (1, 4) and result.stdout == "", item
+            assert_io_error(os.pread, descriptor, 3, 0)
+            assert_io_error(os.mkdir, durable / "lost")
+        assert os.pread(descriptor, 3, 0) == b"old"
+        os.fsync(descriptor)
+        assert_io_error(sync_path, early)

@@ -283,3 +283,74 @@ def is_readable(session):
     except minitx.DataLossError:
         return False
     return True
+
+
+def test_old_majority_waits_for_the_current_replica(start_cluster):
+    cluster = start_cluster(node_count=1, node_size="8MiB")
+    cluster.run("exec", "add 0 0 1")
+    wait_until(lambda: is_synced(cluster), "the syncs of node 0")
+    copy_directories(cluster, "old", "node-0-[01]")
+    with minitx.connect(cluster.cluster_file) as client:
+        increment_counters(client.create_session(), 0)
+    wait_until(lambda: is_synced(cluster), "the syncs of node 0")
+    cluster.stop()
+    restore_directories(cluster, "old")
+    for arguments in [("--manager", 0), ("--replica", 0), ("--replica", 1)]:
+        start_processes(cluster, *arguments)
+    assert cluster.run("read", 0, 0, 8, "--timeout", "1s", check=False).returncode == 1
+    cluster.start()
+    assert read_counter_as_new_client(cluster, 0) == 1 + WRITE_COUNT
+
+
+def test_peer_exposes_old_disks_to_a_manager_without_state(cluster):
+    write_both_nodes_without_manager(cluster)
+    sync_peer_log(cluster)
+    cluster.stop("--kill")
+    replace_with_old_copy(cluster)
+    shutil.rmtree(cluster.directory / "manager-0")
+    start_processes(cluster)
+    expect_waiting_node(cluster)
+    assert cluster.run(
+        "backup", "--output", cluster.directory / "backup", "--timeout", "300ms", check=False
+    ).returncode == 1
+    expect_recovery_on_current_copy(cluster)
+
+
+def test_client_that_has_only_failed_a_compare_gets_an_error(cluster):
+    with connect_without_manager(cluster) as writer:
+        increment_counters(writer.create_session(), 0)
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+        assert not session.execute(minitx.Minitransaction().compare(0, 0, bytes(8))).committed
+        replace_with_old_copy(cluster)
+        cluster.start()
+        with pytest.raises(minitx.DataLossError):
+            read_counter(session, 0)
+
+
+def test_accepted_loss_outlasts_the_loss_of_the_manager_state(cluster):
+    write_both_nodes_without_manager(cluster)
+    replace_with_old_copy(cluster)
+    start_processes(cluster)
+    expect_waiting_node(cluster)
+    force_recovery(cluster)
+    cluster.wait_until_healthy()
+    cluster.stop("--kill")
+    shutil.rmtree(cluster.directory / "manager-0")
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert read_counter_as_new_client(cluster, 0) == 1
+
+
+def test_second_revert_is_not_covered_by_an_earlier_forced_recovery(cluster):
+    write_both_nodes_without_manager(cluster)
+    replace_with_old_copy(cluster)
+    start_processes(cluster)
+    expect_waiting_node(cluster)
+    force_recovery(cluster)
+    cluster.wait_until_healthy()
+    write_both_nodes_without_manager(cluster)
+    cluster.stop("--kill", "--node", 0)
+    restore_directories(cluster, "old")
+    start_processes(cluster)
+    expect_waiting_node(cluster)

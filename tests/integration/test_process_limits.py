@@ -3,6 +3,8 @@
 import contextlib
 import os
 import resource
+import shutil
+import socket
 import subprocess
 
 import minitx
@@ -136,3 +138,43 @@ def test_status_answers_without_a_free_descriptor(start_cluster):
     for pid in pids:
         resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
     cluster.wait_until_healthy()
+
+
+def test_enlarge_respects_the_data_segment_limit(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    pid = cluster.get_primary(0)["pid"]
+    resource.prlimit(pid, resource.RLIMIT_DATA, (ADDRESS_SPACE_BYTES, ADDRESS_SPACE_BYTES))
+    assert_refused(cluster.run("enlarge", "--size", "8GiB", check=False))
+    assert cluster.get_primary(0)["pid"] == pid
+
+
+def test_replica_that_missed_an_enlargement_above_its_limit_exits(start_cluster):
+    cluster = start_cluster(node_count=1)
+    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    cluster.stop("--replica", 2)
+    cluster.run("enlarge", "--size", "8GiB")
+    cluster.run("write", 0, "7GiB", "x")
+    result = run_limited("node", "--node", 0, "--replica", 2, "--cluster", old_file)
+    assert result.returncode in (1, 2) and "ulimit -v" in result.stderr, result.stderr
+    cluster.start()
+    cluster.wait_until_healthy()
+
+
+def test_server_whose_port_is_in_use_can_be_retried(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    host, port = cluster.get_primary(0)["address"].split(":")
+    cluster.stop("--node", 0)
+    with socket.create_server((host, int(port))):
+        assert cluster.run("node", "--node", 0, check=False).returncode == 1
+
+
+@pytest.mark.parametrize("arguments", [["node", "--node", 0], ["manager"]])
+def test_server_whose_name_does_not_resolve_can_be_retried(tmp_path, arguments):
+    namespace = ["unshare", "--net", "--map-root-user"]
+    if subprocess.run([*namespace, "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs a network namespace")
+    run_minitx("init", "--dir", tmp_path, "--nodes", 1, "--replicas", 1, "--data-root", tmp_path,
+               "--hosts", "server.test", "--tls")
+    command = [*namespace, *map(str, [MINITX, *arguments, "--cluster", tmp_path])]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1, result.stderr

@@ -2,10 +2,13 @@
 
 import re
 import shutil
+import subprocess
 
 import minitx
 import pytest
-from local_cluster import MINITX, REPOSITORY, LocalCluster, kill_process, run_minitx, run_program
+from local_cluster import (
+    MINITX, REPOSITORY, LocalCluster, kill_process, run_minitx, run_program, wait_until,
+)
 from loopback_hosts import reserve_hosts, start_on_hosts
 
 
@@ -72,3 +75,36 @@ def test_the_documented_command_replaces_the_credentials(cluster, tmp_path):
     cluster.start()
     assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
     assert old_host.run("read", 0, 0, 4, "--timeout", "1s", check=False).returncode == 1
+
+
+def run_handshake(address, *options):
+    command = ["openssl", "s_client", "-connect", address, *options]
+    return subprocess.run(command, input="", capture_output=True, text=True, timeout=60)
+
+
+def save_ticket(address, ticket_file):
+    command = ["openssl", "s_client", "-connect", address, "-sess_out", ticket_file]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL):
+        wait_until(ticket_file.exists, "a ticket")
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="needs the openssl program")
+def test_every_server_requires_a_key_exchange(allocate_cluster, tmp_path, monkeypatch):
+    configuration = tmp_path / "openssl.cnf"
+    configuration.write_text(
+        "openssl_conf = init\n[init]\nssl_conf = ssl\n[ssl]\nsystem_default = default\n"
+        "[default]\nOptions = AllowNoDHEKEX\nMinProtocol = TLSv1.2\nMaxProtocol = TLSv1.3\n"
+    )
+    monkeypatch.setenv("OPENSSL_CONF", str(configuration))
+    cluster = start_on_hosts(allocate_cluster(), reserve_hosts(), "--tls")
+    addresses = [cluster.get_primary(0)["address"], cluster.get_status()["managers"][0]["address"]]
+    ticket_file = tmp_path / "ticket"
+    save_ticket(addresses[0], ticket_file)
+    for address in addresses:
+        options = ["-sess_in", ticket_file, "-allow_no_dhe_kex"]
+        result = run_handshake(address, *options)
+        assert result.returncode == 0
+        assert "Reused, TLSv1.3" in result.stdout and "Temp Key: X25519" in result.stdout
+        # With no common group, only a resumption without a key exchange could succeed.
+        assert run_handshake(address, *options, "-groups", "P-256").returncode == 1
+        assert run_handshake(address, "-tls1_2").returncode == 1
