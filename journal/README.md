@@ -23,6 +23,8 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
 | | [old-disks](old-disks.md) | Which processes can expose a node on old disks, and when to ask them. |
 | | [manager-restart](manager-restart.md) | How long a starting manager waits, and how a manager moves. |
+| | [lost-manager-state](lost-manager-state.md) | The failure log and the membership merge, so managers recover them in any order. |
+| | [manager-consensus](manager-consensus.md) | The managers' own replication, compared with libraft. |
 | | [client-membership](client-membership.md) | How a client follows membership changes without its manager. |
 | Storage | [log-format](log-format.md) | One checksum per batch, in prewritten segments. |
 | | [checkpoint-format](checkpoint-format.md) | Copy-on-write extents of changed lines, loaded on demand. |

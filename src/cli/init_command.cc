@@ -52,8 +52,11 @@ Status run_init(InitOptions options) {
     return make_error(StatusCode::kFailedPrecondition, "{} already exists", cluster_file);
   }
   if (options.manager_hosts.empty()) {
-    options.manager_hosts = choose_manager_hosts(
-        options.placement.hosts, options.etcd_endpoints.empty() ? 1 : kDefaultManagerCount);
+    // Without etcd, two managers would need each other, and so fail more often than one.
+    const bool has_several =
+        !options.etcd_endpoints.empty() || options.placement.hosts.size() >= kDefaultManagerCount;
+    options.manager_hosts =
+        choose_manager_hosts(options.placement.hosts, has_several ? kDefaultManagerCount : 1);
   }
   MINITX_ASSIGN_OR_RETURN(ClusterConfig config,
                           plan_cluster(options.placement, options.manager_hosts,
@@ -87,7 +90,7 @@ void register_init_command(CLI::App& app) {
   add_host_options(command, options->placement);
   command
       .add_option("--manager-hosts", options->manager_hosts,
-                  "Default: the first host; with --etcd, three hosts in different zones")
+                  "Default: three hosts in different zones; the first host if there are fewer")
       ->delimiter(',');
   command.add_option("--etcd", options->etcd_endpoints, "etcd endpoints for the managers' state")
       ->delimiter(',');

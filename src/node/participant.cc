@@ -216,6 +216,10 @@ bool Participant::must_postpone(InboundConnection& connection,
   // After a loss of the managers' state, a client may hold an entry that no server will ever have.
   // Its primary then logged nothing, so the node's next entry implies it.
   const auto is_superseded = [&](const FailureEntry& entry) {
+    // A backup's marker only makes the receiver reach the epoch in its end_lsn.
+    if (entry.node_id == kMarkerNodeId && entry.ballot == 0) {
+      return entry.end_lsn <= failure_log.get_epoch();
+    }
     const FailureEntry* latest = failure_log.find_latest_entry(entry.node_id);
     return latest != nullptr && latest->ballot > entry.ballot;
   };

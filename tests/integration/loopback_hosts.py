@@ -11,7 +11,8 @@ def reserve_hosts(count=3):
 
 
 def start_on_hosts(cluster, hosts, *init_arguments):
-    """Initializes and starts a LocalCluster of two nodes."""
+    """Initializes and starts a LocalCluster of two nodes. Without arguments it has one manager."""
+    init_arguments = init_arguments or ("--manager-hosts", hosts[0])
     run_minitx(
         "init", "--dir", cluster.directory, "--data-root", cluster.directory / "data",
         "--nodes", 2, "--hosts", ",".join(hosts), *init_arguments,

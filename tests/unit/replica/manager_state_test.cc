@@ -47,6 +47,34 @@ TEST_F(ManagerStateTest, DivergedFailureLogsMergeUnderARunningClient) {
   EXPECT_EQ(coordinator_->get_failure_epoch(), 5);
 }
 
+TEST_F(ManagerStateTest, ClientKeepsWorkingWithEntriesThatNoServerHas) {
+  world_.get_network().assign_client_credential(client_process_.get_host_name());
+  start_cluster(1);
+  increment_counter();
+  world_.run_for(1s);
+  // The primary of ballot 2 and a marker reach the client, but not the node's log.
+  get_replica(0).kill();
+  start_machine(get_replica(0));
+  wait_until([&] { return get_failure_epoch() == 2; });
+  get_replica(0).lose_power();
+  SimulatedProcess tool_process(world_, "tool");
+  MessageChannel tool([](ByteView) { return true; }, [] {});
+  tool.connect(tool_process, get_manager().address);
+  tool.send(Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+  tool.send(AppendMarker{});
+  wait_until([&] { return coordinator_->get_failure_epoch() == 3; });
+  tool.close();
+  restart_manager({});
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_machine(get_replica(0));
+    wait_until_healthy();
+    world_.run_for(1s);
+  }
+  increment_counter();
+  EXPECT_EQ(read_counter(), 2);
+  EXPECT_EQ(coordinator_->get_failure_epoch(), get_failure_epoch() + 2);
+}
+
 // Replica 0 is a deposed primary. Only replica 2, which is unreachable, has the later updates.
 TEST_F(ManagerStateTest, OldBallotGivesADeposedPrimaryNoMajority) {
   start_cluster(3);
