@@ -55,6 +55,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [overwrite-protection](overwrite-protection.md) | How commands tell other data from their own, on sparse nodes too. |
 | Testing | [promise-check-findings](promise-check-findings.md) | The black-box check: its design, and what it detects. |
 | | [simulator-findings](simulator-findings.md) | The defects that seeds found, and how sensitive the checkers are. |
+| | [fault-review](fault-review.md) | Further variants of the faults of 0.2.1, and the defects that they found. |
 | | [fuzzing-findings](fuzzing-findings.md) | Fuzzing by editing valid data, and the defects found. |
 | Measurement | [peer-benchmarks](peer-benchmarks.md) | Comparing with Valkey, etcd and ZooKeeper under equal load. |
 | | [floor-probe](floor-probe.md) | What the floor of a dense cluster does, and what it leaves out. |

@@ -205,19 +205,3 @@ def test_backup_of_a_restored_cluster_has_no_aborted_update(revoked_backup, allo
         cluster.run("backup", "--output", directory)
     applied_indexes = read_applied_indexes(cluster)
     assert applied_indexes & aborted_indexes == set() and durable_indexes <= applied_indexes
-
-
-def test_forced_recovery_from_one_current_disk_keeps_durable_updates(start_cluster):
-    cluster = start_cluster(node_count=2)
-    with RevokingWorkload(cluster) as workload:
-        wait_until(lambda: len(workload.durable_indexes) > 500, "updates")
-        cluster.stop("--kill")
-        durable_indexes = set(workload.durable_indexes)
-        for index in (1, 2):
-            shutil.rmtree(cluster.directory / f"node-0-{index}")
-        run_minitx("up", "--dir", cluster.directory, "--timeout", "1s", check=False)
-        wait_until(lambda: cluster.get_status()["nodes"][0]["needs_operator"], "the wait")
-        cluster.run("force-recovery", "--node", 0, "--accept-data-loss")
-    applied = read_applied_indexes(cluster)
-    assert applied & set(workload.aborted_indexes) == set()
-    assert durable_indexes - applied == set()

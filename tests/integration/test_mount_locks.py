@@ -22,6 +22,7 @@ from mounts import (
     start_script,
     wait_until_blocked_in_mount,
 )
+from promises.clock import FaultClock
 
 pytestmark = requires_fuse
 FLOCK_FORMAT = "hhqqi4x"
@@ -285,3 +286,30 @@ def test_a_mount_that_lost_its_lock_during_a_pause_cannot_write(small_cluster, t
                 assert raised.value.errno == errno.EIO
             wait_until(lambda: os.path.exists(left / "file"), "the recovery of the mount")
             assert (left / "file").read_bytes() == b"new"
+
+
+def test_a_mount_whose_clock_stood_still_cannot_use_its_lost_lock(
+    small_cluster, tmp_path, monkeypatch
+):
+    left, right = tmp_path / "left", tmp_path / "right"
+    clock = FaultClock(tmp_path / "clock")
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mount_file_system(small_cluster, right))
+        for name, value in clock.environment.items():
+            monkeypatch.setenv(name, value)
+        process = stack.enter_context(mount_file_system(small_cluster, left, *SHORT_CLIENT_TIMEOUT))
+        monkeypatch.undo()
+        file = stack.enter_context(open(left / "file", "w+b", buffering=0))
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        file.write(b"old")
+        clock.set_wall_offset(10**6)
+        with clock.freeze_process(process), open(right / "file", "r+b") as other:
+            fcntl.lockf(other, fcntl.LOCK_EX)
+            other.write(b"new")
+        # The close releases the lock, and reports its loss too.
+        for call in [lambda: os.pread(file.fileno(), 3, 0), lambda: file.write(b"x"),
+                     lambda: file.truncate(0), file.close]:
+            with pytest.raises(OSError) as raised:
+                call()
+            assert raised.value.errno == errno.EIO
+        assert (left / "file").read_bytes() == b"new"
