@@ -127,6 +127,12 @@ Task<Bytes> Channel::read(Address address, size_t length, Deadline deadline) {
   co_return std::move(result.reads[0]);
 }
 
+Task<bool> Channel::probe_node(NodeId node_id, Duration timeout) {
+  const Deadline deadline = std::chrono::steady_clock::now() + timeout;
+  const Result<Bytes> result = co_await read(get_group_address(node_id, 0), 1, deadline).capture();
+  co_return result.ok();
+}
+
 Task<> Channel::sync() {
   auto durability = await_callback<Status>(
       [&](auto callback) { session_->wait_until_durable_async(options_.timeout, callback); });

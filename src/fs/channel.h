@@ -75,6 +75,8 @@ class Channel {
   Task<TransactionResult> recover_result(TransactionResult result, const Minitransaction& items,
                                          Deadline deadline, std::optional<Acknowledgment> ack);
   Task<Bytes> read(Address address, size_t length, Deadline deadline);
+  // Returns whether the node answers a read within `timeout`. Precondition: it has a group.
+  Task<bool> probe_node(NodeId node_id, Duration timeout);
   Task<> sync();
   Task<> sleep_for(Duration delay);
 

@@ -16,16 +16,14 @@ constexpr int kMaxDrawCount = 4;
 
 // An update cannot serve as the probe: once a silent node may have its items, its outcome is
 // unknown until that node returns.
-Task<bool> probe_node(Volume& volume, NodeId node_id, Deadline deadline) {
+Task<bool> check_candidate(Volume& volume, NodeId node_id, Deadline deadline) {
   const Clock::time_point now = Clock::now();
   if (now < volume.exclusion_end_times[node_id]) co_return false;
-  // Leaves most of a short timeout to the update.
-  const Deadline probe_deadline = now + std::min(kProbeTimeout, (deadline - now) / kMaxDrawCount);
-  const Result<Bytes> result =
-      co_await volume.durable_channel.read(get_group_address(node_id, 0), 1, probe_deadline)
-          .capture();
-  if (!result.ok()) volume.exclusion_end_times[node_id] = Clock::now() + kExclusionDuration;
-  co_return result.ok();
+  // Leaves half of a short timeout to the update.
+  const Duration timeout = std::min(kProbeTimeout, (deadline - now) / (2 * kMaxDrawCount));
+  const bool is_serving = co_await volume.durable_channel.probe_node(node_id, timeout);
+  if (!is_serving) volume.exclusion_end_times[node_id] = Clock::now() + kExclusionDuration;
+  co_return is_serving;
 }
 
 }  // namespace
@@ -45,7 +43,7 @@ Task<NodeId> choose_node(Volume& volume, InodeId parent, uint32_t type,
     const auto candidate_id = static_cast<NodeId>(volume.random() % channel.get_node_count());
     if (candidate_id == parent.get_node_id()) break;
     if (channel.get_group_count(candidate_id) == 0) continue;
-    const bool is_serving = co_await probe_node(volume, candidate_id, deadline);
+    const bool is_serving = co_await check_candidate(volume, candidate_id, deadline);
     if (is_serving) co_return candidate_id;
   }
   co_return parent.get_node_id();

@@ -8,11 +8,39 @@
 #include "fs/inodes.h"
 #include "fs/sweeper.h"
 #include "fs/transaction.h"
+#include "minitx/fs/parallel.h"
 
 namespace minitx::fs {
 namespace {
 
 constexpr size_t kMaxSampledGroupCount = 256;
+constexpr Duration kMaxUsageProbeTimeout = std::chrono::seconds(2);
+
+Task<> record_if_serving(Volume& volume, NodeId node_id, std::vector<NodeId>& serving_node_ids) {
+  const Duration timeout = std::min(kMaxUsageProbeTimeout, volume.options.timeout / 2);
+  const bool is_serving = co_await volume.durable_channel.probe_node(node_id, timeout);
+  if (is_serving) serving_node_ids.push_back(node_id);
+  co_return kDone;
+}
+
+// Removes the groups of the nodes that do not answer, unless that is all of them.
+Task<> remove_unavailable_groups(Volume& volume, std::vector<Address>& groups) {
+  std::vector<NodeId> node_ids;
+  for (const Address group : groups) {
+    if (std::ranges::count(node_ids, get_node_id(group)) == 0)
+      node_ids.push_back(get_node_id(group));
+  }
+  std::vector<NodeId> serving_node_ids;
+  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+    return record_if_serving(volume, node_ids[index], serving_node_ids);
+  };
+  co_await run_in_parallel(node_ids.size(), kMaxSampledGroupCount, make_task);
+  if (serving_node_ids.empty()) co_return kDone;
+  std::erase_if(groups, [&](Address group) {
+    return std::ranges::count(serving_node_ids, get_node_id(group)) == 0;
+  });
+  co_return kDone;
+}
 
 // Has no effect if another client formats first.
 Task<> format_volume(Volume& volume, FormatOptions options) {
@@ -110,6 +138,7 @@ Task<Usage> read_usage(Volume& volume) {
   std::vector<Address> sample;
   std::sample(groups.begin(), groups.end(), std::back_inserter(sample), kMaxSampledGroupCount,
               volume.random);
+  co_await remove_unavailable_groups(volume, sample);
   const std::vector<Bytes> headers = co_await read_group_headers(volume.channel, sample);
   const auto estimate_free_count = [&](Table table) {
     uint64_t free_count = 0;

@@ -44,6 +44,7 @@ class FileSystem {
   // Returns fewer than `length` bytes only at the end of the file.
   Task<Bytes> read(InodeId inode, uint64_t offset, size_t length);
   // Exact up to 1 GiB of address space, and extrapolated from a sample of that size beyond it.
+  // The sample omits the nodes that do not answer within 2 seconds.
   Task<Usage> get_usage();
 
   Task<Attributes> create(InodeId directory, std::string name, CreateOptions options = {});

@@ -35,5 +35,16 @@ TEST_F(PlacementTest, DirectoriesStayOnTheParentNodeIfNoOtherServes) {
   cluster_.stopped_node_ids.clear();
 }
 
+TEST_F(PlacementTest, UsageIsExtrapolatedFromTheNodesThatServe) {
+  fs_ = open_file_system({.timeout = std::chrono::seconds(2)});
+  run_task(fs_->create(root_, "file", {.node_id = 1}));
+  run_task(fs_->create(root_, "other", {.node_id = 1}));
+  cluster_.stopped_node_ids = {2};
+  const Usage usage = run_task(fs_->get_usage());
+  // Three of four nodes have the root and the two files.
+  EXPECT_EQ(usage.inode_count - usage.free_inode_count, 4);
+  cluster_.stopped_node_ids.clear();
+}
+
 }  // namespace
 }  // namespace minitx::fs
