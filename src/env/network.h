@@ -31,6 +31,9 @@ class ConnectionHandler {
   virtual void handle_close(const Status& reason) = 0;
   // Follows a call of Connection::check_send_capacity that returned false.
   virtual void handle_drain() {}
+  // More bytes of a message of kLargeMessageBytes or more have arrived. Must not destroy the
+  // connection.
+  virtual void handle_partial_message(size_t /*message_bytes*/) {}
 };
 
 // The destructor, which may run inside a handler, sends what it can without waiting, closes the

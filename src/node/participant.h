@@ -38,6 +38,9 @@ class Participant final : private InboundObserver, private LinkObserver {
 
  private:
   void handle_message(InboundConnection& connection, ByteView message) override;
+  void handle_partial_message(size_t message_bytes) override {
+    context_.log.announce_request(message_bytes);
+  }
   void handle_close(InboundConnection& connection) override;
   void handle_drain(InboundConnection& connection) override {
     executor_.handle_drain(connection.get_token());

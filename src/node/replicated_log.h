@@ -30,6 +30,9 @@ class ReplicatedLog {
   virtual Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) = 0;
   // Makes every appended record immediate.
   virtual void expedite_records() = 0;
+  // A large request is arriving. Its vote and its commit are single steps without heartbeats, for
+  // which the followers then allow time.
+  virtual void announce_request(size_t /*message_bytes*/) {}
 
   virtual Lsn get_last_lsn() const = 0;
   // In memory on a majority. At least get_persisted_lsn(). With one replica, get_last_lsn().

@@ -11,7 +11,8 @@
 namespace minitx {
 namespace {
 
-// Bounds a value from the wire.
+// These bound values from the wire.
+constexpr Duration kMaxExtraTimeout = 3s;
 constexpr size_t kMaxReassembledBytes = 2 * kMaxMessageBytes;
 
 // Grows by large steps, since each copies the earlier fragments. Unused capacity is not resident.
@@ -146,6 +147,7 @@ bool Follower::handle_message(const Append& append) {
   if (session_.phase == Phase::kAwaitingLead || append.lease_duration > kMaxLeaseDuration) {
     return false;
   }
+  silence_detector_.set_extra_timeout(std::clamp(append.extra_timeout, {}, kMaxExtraTimeout));
   session_.round_trip_time = append.round_trip_time;
   session_.read_round = append.read_round;
   // The fragments of a large batch are all sent before any of them is acknowledged.

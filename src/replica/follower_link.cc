@@ -13,6 +13,12 @@ namespace {
 constexpr int kMaxReconnectFactor = 8;
 // The primary gives up one part in this many of each lease, which covers clock drift.
 constexpr int kLeaseMarginDivisor = 16;
+// A request takes at most this long per MiB, even if every copy of it fills new pages. The ordinary
+// timeout covers the first kUnannouncedMebibyteCount. See journal/scheduler.md.
+constexpr Duration kMaxTimePerMebibyte = 20ms;
+constexpr size_t kUnannouncedMebibyteCount = 4;
+// From the arrival of a request to its commit.
+constexpr Duration kAnnouncementLifetime = 5s;
 
 }  // namespace
 
@@ -63,6 +69,22 @@ void FollowerLink::send_heartbeat() {
 void FollowerLink::send_read_round() {
   // The heartbeats carry the round to a follower that is behind or silent.
   if (progress_.is_voter && is_responsive()) send_append(AppendKind::kHeartbeat, {});
+}
+
+void FollowerLink::announce_request(size_t message_bytes) {
+  const size_t mebibyte_count = message_bytes >> 20;
+  if (mebibyte_count <= kUnannouncedMebibyteCount) return;
+  const Duration timeout = kMaxTimePerMebibyte * (mebibyte_count - kUnannouncedMebibyteCount);
+  const Duration old_timeout = get_extra_timeout();
+  if (timeout < old_timeout) return;
+  extra_timeout_ = timeout;
+  extra_timeout_end_time_ = context_.scheduler.get_time() + kAnnouncementLifetime;
+  if (timeout > old_timeout) send_append(AppendKind::kHeartbeat, {});
+}
+
+Duration FollowerLink::get_extra_timeout() const {
+  return context_.scheduler.get_time() < extra_timeout_end_time_ ? extra_timeout_
+                                                                 : Duration::zero();
 }
 
 bool FollowerLink::handle_message(const Depose& depose) {
@@ -233,6 +255,7 @@ void FollowerLink::send_append(AppendKind kind, ByteView data) {
   Append append{.awaits_receipt = context_.observer.is_receipt_awaited(),
                 .send_time = context_.scheduler.get_time(),
                 .lease_duration = context_.options.lease_duration,
+                .extra_timeout = get_extra_timeout(),
                 .received_count = session_.received_count,
                 .read_round = context_.read_round,
                 .round_trip_time = round_trip_time_.get_value(),

@@ -65,6 +65,8 @@ class FollowerLink {
   // Call once per heartbeat_interval.
   void send_heartbeat();
   void send_read_round();
+  // See ReplicatedLog.
+  void announce_request(size_t message_bytes);
   void send_resignation() { channel_.send(Resign{}); }
 
  private:
@@ -99,6 +101,7 @@ class FollowerLink {
   void handle_piece(const StatusOr<Bytes>& piece);
   void handle_batches(const StatusOr<std::vector<Bytes>>& batches);
   void handle_read_failure(const Status& failure);
+  Duration get_extra_timeout() const;
   void limit_rate(size_t byte_count);
   void send_batch(ByteView batch);
   void send_append(AppendKind kind, ByteView data);
@@ -113,6 +116,8 @@ class FollowerLink {
   Lsn retained_lsn_;
   // Log bytes since the follower last answered.
   uint64_t missed_bytes_ = 0;
+  Duration extra_timeout_{};
+  TimePoint extra_timeout_end_time_ = TimePoint::min();
   // Reconnects, or resumes reading.
   Timer timer_;
 };

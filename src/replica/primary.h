@@ -54,6 +54,9 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Ballot get_ballot() const override { return ballot_; }
   Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) override;
   void expedite_records() override;
+  void announce_request(size_t message_bytes) override {
+    for (const auto& link : links_) link->announce_request(message_bytes);
+  }
   Lsn get_last_lsn() const override { return last_lsn_; }
   Lsn get_replicated_lsn() const override { return links_.empty() ? last_lsn_ : replicated_lsn_; }
   Lsn get_persisted_lsn() const override { return copy_.get_persisted_lsn(); }

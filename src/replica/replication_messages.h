@@ -62,6 +62,8 @@ struct Append {
   TimePoint send_time;
   // The follower lets no other primary be elected for this long after the arrival (S13).
   Duration lease_duration{};
+  // The primary may be silent this much longer than primary_timeout, because of a large request.
+  Duration extra_timeout{};
   // The number of messages received from the follower. Its growth shows that both directions work.
   uint64_t received_count = 0;
   // Grows after each pass that has reads to confirm without a lease.
@@ -71,8 +73,9 @@ struct Append {
   // Some follower needs the log after this LSN, also from the next primary.
   Lsn retained_lsn = 0;
   ByteView data;
-  MINITX_COMPACT_FIELDS(kind, awaits_receipt, send_time, lease_duration, received_count, read_round,
-                        round_trip_time, persisted_lsn, retained_lsn, data)
+  MINITX_COMPACT_FIELDS(kind, awaits_receipt, send_time, lease_duration, extra_timeout,
+                        received_count, read_round, round_trip_time, persisted_lsn, retained_lsn,
+                        data)
 };
 
 struct AppendReply {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "env/scheduler.h"
 
@@ -27,13 +28,20 @@ class SilenceDetector {
     if (doubling_count_ > 0 && scheduler_.get_time() >= halving_time_) {
       set_doubling_count(doubling_count_ - 1);
     }
-    const TimePoint deadline = scheduler_.get_time() + get_timeout() / 2;
+    const TimePoint deadline = scheduler_.get_time() + get_timeout() / 2 + extra_timeout_;
     // Under load, most calls leave the timer alone.
     if (is_waiting() && step_count_ == 0 && deadline - timer_.get_deadline() < get_step() / 2) {
       return;
     }
     step_count_ = 0;
     timer_.start_at(deadline, [this] { run_step(); });
+  }
+  // Adds `extra_timeout` to the running timeout and to the later ones, in place of the last value.
+  void set_extra_timeout(Duration extra_timeout) {
+    const Duration change = extra_timeout - std::exchange(extra_timeout_, extra_timeout);
+    if (change != Duration::zero() && is_waiting()) {
+      timer_.start_at(timer_.get_deadline() + change, [this] { run_step(); });
+    }
   }
   void cancel() { timer_.cancel(); }
   // Returns whether the timeout has started, and has neither expired nor been cancelled.
@@ -61,6 +69,7 @@ class SilenceDetector {
 
   Scheduler& scheduler_;
   const Duration base_timeout_;
+  Duration extra_timeout_{};
   int doubling_count_ = 0;
   TimePoint halving_time_;
   Task on_silence_;

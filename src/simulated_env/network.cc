@@ -257,6 +257,11 @@ void SimulatedNetwork::send_messages(Socket& socket) {
         arrival_time += world_.get_random().draw_duration(options_.spike_delay);
         schedule_delivery(peer, arrival_time);
       }
+      if (data.size() >= kLargeMessageBytes) {
+        peer->process->post_event(world_.get_time(), [peer, size = data.size()] {
+          if (peer->process != nullptr) peer->handler->handle_partial_message(size);
+        });
+      }
       notify_observers(*peer, data, false);
       peer->inbound_messages.push_back({arrival_time, std::move(data)});
     }

@@ -156,6 +156,7 @@ bool FramedConnection::deliver_messages(ByteView input) {
     set_.update_frame_bytes(old_frame_bytes, frame_reader_.get_allocated_bytes());
     if (frame.outcome == FrameReader::Outcome::kIncomplete) {
       reserve_input_memory();
+      if (reserved_input_bytes_ != 0) handler_->handle_partial_message(reserved_input_bytes_);
       break;
     }
     if (reserved_input_bytes_ != 0) release_input_memory();

@@ -142,7 +142,9 @@ void LockTable::enqueue_waiter(LockOwner& owner, LockOwner& blocker) {
 
 void LockTable::release_locks(LockOwner& owner) {
   if (owner.state == LockOwner::State::kHolding) {
-    for (const Access& access : owner.accesses) holders_.remove_access(access, &owner);
+    for (auto access = owner.accesses.rbegin(); access != owner.accesses.rend(); ++access) {
+      holders_.remove_access(*access, &owner);
+    }
     lock_count_ -= owner.accesses.size();
     --holder_count_;
     owner.state = LockOwner::State::kIdle;

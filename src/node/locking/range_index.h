@@ -33,18 +33,23 @@ class RangeIndex {
     }
   }
 
-  // Precondition: insert_access was called with the same arguments.
+  // Precondition: insert_access was called with the same arguments. Remove many accesses in the
+  // reverse order of their insertion: the search starts at the newest.
   void remove_access(const Access& access, const Owner* owner) {
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
       const auto found = buckets_.find(bucket);
       Bucket& entries = found->second;
       const auto entry = find_entry(entries, access, is_shareable(access) ? nullptr : owner);
-      entry->owners.erase(std::find(entry->owners.begin(), entry->owners.end(), owner));
-      if (!entry->owners.empty()) continue;
+      auto& owners = entry->owners;
+      owners.erase(owners.front() == owner && owners.back() != owner
+                       ? owners.begin()
+                       : std::find(owners.rbegin(), owners.rend(), owner).base() - 1);
+      if (!owners.empty()) continue;
       if (entry + 1 != entries.end()) *entry = std::move(entries.back());
       entries.pop_back();
       if (!entries.empty()) continue;
-      if (spare_buckets_.size() < kMaxSpareBucketCount && entries.capacity() <= kMaxSpareEntryCount) {
+      if (spare_buckets_.size() < kMaxSpareBucketCount &&
+          entries.capacity() <= kMaxSpareEntryCount) {
         spare_buckets_.push_back(std::move(entries));
       }
       buckets_.erase(found);
@@ -100,9 +105,10 @@ class RangeIndex {
   // Returns the entry equal to `access`, of `owner` unless that is null, or entries.end().
   template <typename Entries>
   static auto find_entry(Entries& entries, const Access& access, const Owner* owner = nullptr) {
-    return std::find_if(entries.begin(), entries.end(), [&](const Entry& entry) {
+    const auto found = std::find_if(entries.rbegin(), entries.rend(), [&](const Entry& entry) {
       return entry.access == access && (owner == nullptr || entry.owners.front() == owner);
     });
+    return found == entries.rend() ? entries.end() : &*found;
   }
 
   std::span<const Entry> get_entries(uint64_t bucket) const {

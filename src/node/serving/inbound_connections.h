@@ -15,6 +15,7 @@ class InboundConnection;
 class InboundObserver {
  public:
   virtual ~InboundObserver() = default;
+  virtual void handle_partial_message(size_t message_bytes) = 0;
   // Each may destroy `connection`.
   virtual void handle_message(InboundConnection& connection, ByteView message) = 0;
   virtual void handle_close(InboundConnection& connection) = 0;
@@ -71,6 +72,9 @@ class InboundConnection final : private ConnectionHandler {
   void handle_message(ByteView message) override { observer_.handle_message(*this, message); }
   void handle_close(const Status& /*reason*/) override { observer_.handle_close(*this); }
   void handle_drain() override { observer_.handle_drain(*this); }
+  void handle_partial_message(size_t message_bytes) override {
+    observer_.handle_partial_message(message_bytes);
+  }
 
   Channel channel_;
   InboundObserver& observer_;

@@ -49,18 +49,18 @@ void SpeculativeCommits::retire_commit(Lsn lsn) {
 }
 
 void SpeculativeCommits::erase_durable_entry(const Entry& entry) {
-  for (const Change& change : entry.changes) {
-    keep_maximum(*change.item, &change);
-    index_.remove_access(get_undo_access(*change.item), &change);
+  for (auto change = entry.changes.rbegin(); change != entry.changes.rend(); ++change) {
+    keep_maximum(*change->item, change->commit);
+    index_.remove_access(get_undo_access(*change->item), &*change);
   }
   entries_.erase(entries_.find(entry.commit.lsn));
 }
 
 // A maximize item that can no longer be undone must outlast the undo of the earlier ones.
-void SpeculativeCommits::keep_maximum(const UndoItem& item, const Change* change) {
+void SpeculativeCommits::keep_maximum(const UndoItem& item, const Commit* commit) {
   if (item.mode != AccessMode::kMaximize) return;
   for (const Change* earlier : index_.get_sharing_owners(get_undo_access(item))) {
-    if (earlier == change) break;
+    if (earlier->commit == commit) break;
     earlier->item->previous_value = std::max(earlier->item->previous_value, item.operand);
   }
 }

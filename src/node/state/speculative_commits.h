@@ -63,7 +63,7 @@ class SpeculativeCommits {
   bool await_next_point(Commit& commit);
   // Precondition: the commit is not in waiters_.
   void erase_durable_entry(const Entry& entry);
-  void keep_maximum(const UndoItem& item, const Change* change);
+  void keep_maximum(const UndoItem& item, const Commit* commit);
   void exclude_maximum(const Change& change);
 
   const DurabilityTable& durability_;

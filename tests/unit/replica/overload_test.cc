@@ -214,5 +214,26 @@ TEST_F(OverloadTest, ScatteredUpdateRunsInSlicesOnEveryReplica) {
   expect_equal_images();
 }
 
+TEST_F(OverloadTest, LongStepOfALargeRequestCausesNoFailover) {
+  start_servers();
+  increment_counter();
+  const FailureEpoch start_epoch = get_failure_epoch();
+  get_replica(0).process->set_cpu_costs({.per_kibibyte = 3us});
+  const Bytes data(kNodeBytes, 'x');
+  Minitransaction transaction;
+  for (size_t index = 0; index < kMaxTransactionBytes / kNodeBytes; ++index) {
+    transaction.write(0, 0, data);
+  }
+  const WorldTime start_time = world_.get_time();
+  EXPECT_TRUE(execute(transaction).committed);
+  EXPECT_GT(world_.get_time() - start_time, 3 * replica_options_.primary_timeout / 2);
+  EXPECT_EQ(get_failure_epoch(), start_epoch);
+
+  // Later, a silent primary is replaced as fast as ever.
+  world_.run_for(6s);
+  get_replica(0).process->pause();
+  EXPECT_LT(increment_counter(), 2 * replica_options_.primary_timeout);
+}
+
 }  // namespace
 }  // namespace minitx
