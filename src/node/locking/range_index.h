@@ -108,7 +108,7 @@ class RangeIndex {
     const auto found = std::find_if(entries.rbegin(), entries.rend(), [&](const Entry& entry) {
       return entry.access == access && (owner == nullptr || entry.owners.front() == owner);
     });
-    return found == entries.rend() ? entries.end() : &*found;
+    return found == entries.rend() ? entries.end() : std::prev(found.base());
   }
 
   std::span<const Entry> get_entries(uint64_t bucket) const {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "node/participant.h"
@@ -211,6 +212,23 @@ TEST_F(OverloadTest, ScatteredUpdateRunsInSlicesOnEveryReplica) {
   EXPECT_GT(result.goodput, 0);
   EXPECT_EQ(result.failure_count, 0);
   EXPECT_LE(result.max_probe_latency, kMaxSmallLatency);
+  expect_equal_images();
+}
+
+TEST_F(OverloadTest, FollowerWhoseStateLagsServesEveryUpdateAfterAFailover) {
+  start_servers();
+  // A later call of get_image would end the lag.
+  const std::array follower_images{get_replica(1).replica->get_image(),
+                                   get_replica(2).replica->get_image()};
+  Minitransaction transaction;
+  for (size_t index = 0; index < kMaxItemCount; ++index) transaction.add(0, 8 * index, 1);
+  ASSERT_TRUE(execute(transaction).committed);
+  increment_counter();
+  for (Image* image : follower_images) ASSERT_EQ(image->read(0, 8), encode(uint64_t{0}));
+  get_replica(0).kill();
+  EXPECT_EQ(read_counter(), 2);
+  start_machine(get_replica(0));
+  wait_until_healthy();
   expect_equal_images();
 }
 
