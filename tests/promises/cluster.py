@@ -39,7 +39,7 @@ class ClusterOptions:
     use_fault_disks: bool = True
     # Hosts in namespaces always use TLS.
     use_tls: bool = False
-    # Runs a proxy on some of the client hosts.
+    # Runs a proxy on every server host, and on some of the client hosts.
     use_proxies: bool = False
     # Creates the cluster, and runs its managers and replicas.
     program: str = MINITX
@@ -57,6 +57,7 @@ class Cluster:
         self.replicas: list[Server] = []
         # With etcd, this includes the etcd processes.
         self.managers: list[Server] = []
+        # Those of the client hosts come first.
         self.proxies: list[Server] = []
         self._use_namespaces = options.use_namespaces and can_create_namespaces()
         if options.use_etcd and not self._use_namespaces:
@@ -73,8 +74,8 @@ class Cluster:
                 self.run_command(
                     "format", "--host", host.address, host=host, program=self.options.program
                 )
-            self.start_servers()
             self.start_proxies()
+            self.start_servers()
             self._resources = resources.pop_all()
         return self
 
@@ -96,6 +97,10 @@ class Cluster:
 
     def get_servers(self) -> list[Server]:
         return self.managers + self.replicas
+
+    def get_host_servers(self, host: Host) -> list[Server]:
+        """Includes the host's proxy."""
+        return [server for server in self.get_servers() + self.proxies if server.host == host]
 
     def get_replicas(self, node_id: int) -> list[Server]:
         return [server for server in self.replicas if server.node_id == node_id]
@@ -237,6 +242,8 @@ class Cluster:
             lines.append(re.sub(r'(data_directory = "[^"]+)', r"\1/data", line))
             if line == "[settings]":
                 settings = {**DEFAULT_SETTINGS, **self.options.settings}
+                if self.options.use_proxies and not self._network:
+                    settings["always_relay_local_clients"] = True
                 lines += [f"{key} = {json.dumps(value)}" for key, value in settings.items()]
         self.cluster_file.write_text("\n".join(lines) + "\n")
         return tomllib.loads(self.cluster_file.read_text())
@@ -261,8 +268,15 @@ class Cluster:
 
     def _create_proxies(self) -> None:
         """Loopback hosts share one network namespace, and so one proxy."""
-        for index, host in enumerate(self.client_hosts[:PROXY_HOST_COUNT if self._network else 1]):
-            command = [MINITX, "proxy", f"--threads={index + 1}", f"--cluster={self.cluster_file}"]
+        hosts = dict.fromkeys(
+            self.client_hosts[:PROXY_HOST_COUNT] + self.hosts[:REPLICA_HOST_COUNT]
+            + self._manager_hosts if self._network else self.client_hosts[:1]
+        )
+        for index, host in enumerate(hosts):
+            thread_count = index % 2 + 1
+            command = [
+                MINITX, "proxy", f"--threads={thread_count}", f"--cluster={self.cluster_file}"
+            ]
             self.proxies.append(self._add_server(f"proxy-{index}", host, command))
 
     def _create_servers(self, config: dict[str, Any]) -> None:

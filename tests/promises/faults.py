@@ -133,13 +133,14 @@ def lose_subset_power(context: FaultContext) -> Steps:
 
 
 def lose_cluster_power(context: FaultContext) -> Steps:
-    return crash_servers(context, context.cluster.get_servers(), cut_power)
+    cluster = context.cluster
+    return crash_servers(context, cluster.get_servers() + cluster.proxies, cut_power)
 
 
 def lose_host_silently(context: FaultContext) -> Steps:
     """No reset or close reaches the peers."""
     host = context.choose_replica().host
-    servers = [server for server in context.cluster.get_servers() if server.host == host]
+    servers = context.cluster.get_host_servers(host)
     context.record_crash(servers)
     with context.cluster.get_network().drop_packets(get_links(host, context.cluster.hosts)):
         cut_power(context, servers)
@@ -224,8 +225,14 @@ def pause_client(context: FaultContext) -> Steps:
 
 
 def choose_proxy(context: FaultContext) -> Server:
-    context.failed_proxies.append(context.generator.choice(context.cluster.proxies))
-    return context.failed_proxies[-1]
+    proxy = context.generator.choice(context.cluster.proxies)
+    context.failed_proxies.append(proxy)
+    # It carries the replication of its host, so its failure can stop a majority sync.
+    if context.cluster.options.replica_count > 1 and any(
+        replica.host == proxy.host for replica in context.cluster.replicas
+    ):
+        context.record_failure()
+    return proxy
 
 
 def kill_proxy(context: FaultContext) -> Steps:
@@ -234,6 +241,22 @@ def kill_proxy(context: FaultContext) -> Steps:
 
 def pause_proxy(context: FaultContext) -> Steps:
     return pause_server(context, choose_proxy(context))
+
+
+def kill_behind_paused_proxy(context: FaultContext) -> Steps:
+    """The proxy resumes with a dead peer, whose rings hold unread messages."""
+    proxy = choose_proxy(context)
+    replicas = [server for server in context.cluster.replicas if server.host == proxy.host]
+    victims = context.generator.sample(replicas, min(len(replicas), 1))
+    proxy.send_signal(signal.SIGSTOP)
+    time.sleep(context.generator.uniform(0.01, 0.15))
+    kill_servers(context, victims)
+    for client in context.pool.clients:
+        if client.host == proxy.host:
+            client.process.kill()
+    proxy.send_signal(signal.SIGCONT)
+    yield get_names([proxy, *victims])
+    start_servers(context, victims)
 
 
 def get_links(host: Host, peers: list[Host]) -> list[tuple[Host, Host]]:
@@ -656,7 +679,7 @@ def lose_leading_manager_host(context: FaultContext) -> Steps:
     """The host fails silently. Replicated nodes must commit while it is down."""
     cluster = context.cluster
     host = cluster.wait_for_leading_manager().host
-    servers = [server for server in cluster.get_servers() if server.host == host]
+    servers = cluster.get_host_servers(host)
     context.record_crash(servers)
     with cluster.get_network().drop_packets(get_links(host, cluster.hosts)):
         cut_power(context, servers)
@@ -752,4 +775,5 @@ FAULTS = [
     Fault(lose_manager_state, ("disk",), must_be_first=True),
     Fault(lose_leading_manager_host, ("managers", "network", "disk"), must_be_first=True),
     Fault(lose_manager_disk, ("managers", "disk"), must_be_first=True),
+    Fault(kill_behind_paused_proxy),
 ]

@@ -30,6 +30,8 @@ REGISTER_BYTES += [100_000, 2 << 20]
 REGISTER_COUNT = len(REGISTER_BYTES)
 REGISTER_OFFSETS = list(itertools.accumulate(REGISTER_BYTES, initial=1024))
 TORN_TAG = -1
+# No operation uses the bytes from here to SLOTS_OFFSET.
+SPARE_OFFSET = REGISTER_OFFSETS[-1]
 
 SLOTS_OFFSET = 3 << 20
 SLOT_BYTES = 8192

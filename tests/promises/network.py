@@ -94,11 +94,17 @@ class Network:
         run_ip_commands([f"netns delete {namespace}" for namespace in self._namespaces])
 
     @contextlib.contextmanager
-    def drop_packets(self, links: list[tuple[Host, Host]], percent: int = 100) -> Iterator[None]:
-        """Silently drops `percent` of the packets on each (source, destination) link."""
+    def drop_packets(
+        self, links: list[tuple[Host, Host]], percent: int = 100, port: int | None = None
+    ) -> Iterator[None]:
+        """Silently drops `percent` of the packets on each (source, destination) link.
+
+        With `port`, it drops only packets to that TCP port.
+        """
         table = f"bridge fault{next(self._table_ids)}"
         pairs = ", ".join(f"{source.address} . {target.address}" for source, target in links)
         condition = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+        condition += f" tcp dport {port}" if port else ""
         self._run_nft(
             f"add table {table}\n"
             f"add chain {table} forward {{ type filter hook forward priority 0; }}\n"

@@ -5,6 +5,7 @@ import os
 import minitx
 
 from promises.cluster import CLUSTER_SIZE
+from promises.layout import SPARE_OFFSET
 
 # Requests 512 MiB and stops itself before it reads the replies.
 STALLED_READER = """
@@ -19,6 +20,17 @@ for session in sessions:
     threading.Thread(target=session.execute, args=(request, "durable", 60), daemon=True).start()
 time.sleep(0.5)
 os.kill(os.getpid(), signal.SIGSTOP)
+"""
+
+# Checks that its predecessors left no partial write, and then writes more than a ring holds.
+LARGE_WRITER = f"""
+import itertools, sys, minitx
+offset, length = {SPARE_OFFSET}, 400 << 10
+session = minitx.connect(sys.argv[1]).create_session()
+data = session.execute(minitx.Minitransaction().read(0, offset, length), timeout=60).reads[0]
+print("" if len(set(data)) == 1 else f"partial write: values={{set(data)}}", flush=True)
+for value in itertools.cycle(range(1, 256)):
+    session.execute(minitx.Minitransaction().write(0, offset, bytes([value]) * length), timeout=60)
 """
 
 

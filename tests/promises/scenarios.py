@@ -17,14 +17,15 @@ from promises.checks.violation import Violation
 from promises.disk import flip_bits
 from promises.environment import PYTHON_PATH, wait_until
 from promises.faults import Fault, exhaust_descriptors, is_directory_intact
-from promises.probes import STALLED_READER
+from promises.probes import LARGE_WRITER, STALLED_READER
 from promises.recorder import TIMEOUTS_SECONDS
 from promises.records import read_records
-from promises.resources import get_resident_bytes
+from promises.resources import get_resident_bytes, has_rings, is_proxied
 
 STALLED_READER_COUNT = 4
 # The readers request 2 GiB, of which the proxy may hold 1 MiB per stream.
 MAX_PROXY_RESIDENT_BYTES = 64 << 20
+KILLED_WRITER_COUNT = 12
 CHECKPOINT_LOAD_SECONDS = 3.0
 ENLARGED_NODE_MIBS = (13, 16, 21, 26, 32)
 
@@ -45,8 +46,30 @@ def attach_clients(run: Run) -> None:
         run.pool.restart_clients(proxy.host)
     run.pool.wait_for_progress()
     expected_count = count_clients_with_proxy(run)
-    if (count := run.pool.get_proxied_count()) < expected_count:
-        report_violation(run, "proxy_use", f"proxied_count={count} expected={expected_count}")
+    count = sum(has_rings(client.process.pid) for client in run.pool.clients)
+    if count < expected_count:
+        report_violation(run, "proxy_use", f"attached_count={count} expected={expected_count}")
+    wait_until_proxied(run)
+
+
+def wait_until_proxied(run: Run) -> None:
+    wait_until(lambda: run.pool.get_proxied_count() >= count_clients_with_proxy(run),
+               "the move of every connection of the clients to their proxies")
+
+
+def start_probe(run: Run, stack: contextlib.ExitStack, script: str) -> "subprocess.Popen[bytes]":
+    """Returns once the script has printed a line, and all its connections use the first proxy."""
+    command = [sys.executable, "-c", script, str(run.cluster.cluster_file)]
+    probe = stack.enter_context(subprocess.Popen(
+        run.cluster.proxies[0].host.wrap_command(command), bufsize=0, stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE, env={"PYTHONPATH": PYTHON_PATH},
+    ))
+    stack.callback(probe.kill)
+    assert probe.stdout
+    if (line := probe.stdout.readline()) != b"\n":
+        raise ChildProcessError(f"a probe failed: output={line!r}")
+    wait_until(lambda: is_proxied(probe.pid), "a probe without a direct connection")
+    return probe
 
 
 def fail_proxies(run: Run) -> None:
@@ -63,8 +86,7 @@ def fail_proxies(run: Run) -> None:
             proxy.send_signal(signal.SIGCONT)
         time.sleep(1)
     run.cluster.start_proxies()
-    wait_until(lambda: run.pool.get_proxied_count() >= count_clients_with_proxy(run),
-               "the return of the running clients to their proxies")
+    wait_until_proxied(run)
     run.pool.wait_for_progress()
     attach_clients(run)
 
@@ -72,15 +94,10 @@ def fail_proxies(run: Run) -> None:
 def stall_proxy_clients(run: Run) -> None:
     """Clients that never read their replies neither fill the proxy nor stop its other clients."""
     proxy = run.cluster.proxies[0]
-    command = [sys.executable, "-c", STALLED_READER, str(run.cluster.cluster_file)]
     with contextlib.ExitStack() as stack:
         for _ in range(STALLED_READER_COUNT):
-            reader = stack.enter_context(subprocess.Popen(
-                proxy.host.wrap_command(command), bufsize=0, stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE, env={"PYTHONPATH": PYTHON_PATH},
-            ))
-            stack.callback(reader.kill)
-            assert reader.stdin and reader.stdout and reader.stdout.readline() == b"\n"
+            reader = start_probe(run, stack, STALLED_READER)
+            assert reader.stdin
             # The reader sends its requests while no reply can reach it.
             proxy.send_signal(signal.SIGSTOP)
             reader.stdin.write(b"\n")
@@ -90,11 +107,32 @@ def stall_proxy_clients(run: Run) -> None:
         attach_clients(run)
         time.sleep(2)
         run.pool.wait_for_progress()
+        proxy = max(run.cluster.proxies, key=lambda each: get_resident_bytes(each, "VmHWM"))
         peak_bytes = get_resident_bytes(proxy, "VmHWM")
     run.report.totals["max_proxy_resident_mib"] = peak_bytes >> 20
     if peak_bytes > MAX_PROXY_RESIDENT_BYTES:
         message = f"{proxy.name} peak_bytes={peak_bytes} limit={MAX_PROXY_RESIDENT_BYTES}"
         report_violation(run, "bounded_memory", message)
+
+
+def kill_ring_writers(run: Run) -> None:
+    """A message that its killed sender has written in part has no effect, on data or on others."""
+    proxy = run.cluster.proxies[0]
+    for index in range(KILLED_WRITER_COUNT):
+        with contextlib.ExitStack() as stack:
+            writer = start_probe(run, stack, LARGE_WRITER)
+            time.sleep(run.generator.uniform(0, 0.1))
+            if index % 2 == 0:
+                # The next message exceeds the ring, so it stays incomplete.
+                proxy.send_signal(signal.SIGSTOP)
+                stack.callback(proxy.send_signal, signal.SIGCONT)
+                time.sleep(0.1)
+            writer.kill()
+            writer.wait()
+        run.pool.wait_for_progress()
+    with contextlib.ExitStack() as stack:
+        start_probe(run, stack, LARGE_WRITER)
+    wait_until_proxied(run)
 
 
 def damage_idle_replicas(run: Run) -> None:
@@ -215,6 +253,7 @@ def index_scenarios(*functions: Callable[[Run], None]) -> dict[str, Callable[[Ru
 
 
 SCENARIOS = index_scenarios(
-    fail_proxies, stall_proxy_clients, damage_idle_replicas, move_manager, enlarge_nodes
+    fail_proxies, stall_proxy_clients, kill_ring_writers, damage_idle_replicas, move_manager,
+    enlarge_nodes,
 )
 RELEASE_SCENARIOS = index_scenarios(upgrade_cluster, fail_mixed_versions, fail_during_upgrade)
