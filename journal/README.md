@@ -44,7 +44,9 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [host-links](host-links.md) | Links between proxies, shared rings, and slots that follow the traffic. |
 | | [tls](tls.md) | A server certificate and a token, with resumption. |
 | | [client-threads](client-threads.md) | A blocked caller runs the event loop itself. |
+| | [client-cost](client-cost.md) | The bytes and the CPU time of a file-system operation, and what is left. |
 | File system | [filesystem-directory-index](filesystem-directory-index.md) | A hash index that inserts in one exchange. |
+| | [filesystem-placement](filesystem-placement.md) | New directories avoid a node that is down, and why paths have no replicated version. |
 | | [filesystem-free-space](filesystem-free-space.md) | Guessing free inodes, cells and blocks. |
 | | [mount-coherence](mount-coherence.md) | Page cache, removal races, `fsync` after a rollback and interrupts in the mount, and their cost. |
 | | [filesystem-client-records](filesystem-client-records.md) | Open files, locks, fencing and the release of what dead clients held. |

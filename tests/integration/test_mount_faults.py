@@ -210,6 +210,20 @@ def test_a_call_that_waits_for_a_node_can_be_killed(single_node, tmp_path, signa
     assert single_node.run_json("fs", "check")["consistent"]
 
 
+def test_mkdir_and_statfs_avoid_a_silent_node(start_cluster, tmp_path):
+    cluster = start_cluster(replica_count=1)
+    root = tmp_path / "mount"
+    with mount_file_system(cluster, root, "--timeout", "1000s"):
+        # A mount keeps its client record on the node of the first file that it opens.
+        (root / "file").touch()
+        with pause_process(cluster.get_primary(1)["pid"]):
+            for index in range(40):
+                (root / str(index)).mkdir()
+                (root / str(index) / "file").touch()
+            assert os.statvfs(root).f_ffree > 0
+    assert cluster.run_json("fs", "check")["consistent"]
+
+
 def test_a_handled_signal_does_not_fail_a_call(single_node, tmp_path):
     script = """
         import os, signal, sys
