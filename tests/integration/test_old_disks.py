@@ -354,3 +354,15 @@ def test_second_revert_is_not_covered_by_an_earlier_forced_recovery(cluster):
     restore_directories(cluster, "old")
     start_processes(cluster)
     expect_waiting_node(cluster)
+
+
+@pytest.mark.parametrize("stops", [[[]], [["--node", 0], ["--kill"]]], ids=["cluster", "node"])
+def test_graceful_stop_exposes_a_revert_of_every_node(cluster, stops):
+    """The update precedes the stop by milliseconds, and no peer or client remembers it."""
+    copy_directories(cluster, "old", "node-1-?")
+    cluster.run("exec", "add 0 0 1")
+    for arguments in stops:
+        cluster.stop(*arguments)
+    restore_directories(cluster, "old")
+    start_processes(cluster)
+    expect_waiting_node(cluster)

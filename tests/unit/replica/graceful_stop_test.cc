@@ -131,5 +131,13 @@ TEST_F(GracefulStopTest, StopsEndAfterTheirTimeoutsIfTheElectionDoesNot) {
             manager_options_.stop_timeout + kPromptStopDuration);
 }
 
+TEST_F(GracefulStopTest, ReplicaReportsTheTimeoutOfItsStop) {
+  get_manager().disk.stall_for(2 * kTimeout);
+  bool is_stopped = false;
+  get_replica(0).replica->stop([&] { is_stopped = true; });
+  wait_until([&] { return is_stopped; });
+  EXPECT_TRUE(get_replica(0).replica->has_stop_timed_out());
+}
+
 }  // namespace
 }  // namespace minitx
