@@ -8,7 +8,9 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | Transactions | [in-doubt-resolution](in-doubt-resolution.md) | Participants, not the manager, resolve an abandoned attempt. |
 | | [dead-coordinators](dead-coordinators.md) | How soon they do so, and how long a waiter stalls. |
 | | [held-votes](held-votes.md) | A durable vote waits for its sync unless it blocks a waiter. |
-| | [hot-ranges](hot-ranges.md) | Lock queues and turns, compared with backoff. |
+| | [hot-ranges](hot-ranges.md) | Lock queues and the first reservations, compared with backoff. |
+| | [reservations](reservations.md) | One order for the reservations of all nodes, and their queue under overload. |
+| | [blind-writes](blind-writes.md) | Needless dependency waits, and why writes are not ordered by timestamps. |
 | | [durable-failed-compares](durable-failed-compares.md) | A durable session waits for the bytes of a failed compare, and what that costs a hot loop. |
 | | [overload](overload.md) | A backlog at the node, and a window at the client. |
 | | [backpressure](backpressure.md) | Large requests and replies wait for their connection. |

@@ -35,7 +35,7 @@ The VM's disk was shared: one session's median latency on it moved between 0.1 a
 rank the two waiting versions. Only the `fault_disk` rows are repeatable.
 
 - **The cost is 16 to 24 times with 32 sessions and a sync of 8 ms, and mostly 1.3 to 4 times while the sync is fast.** 0.2.1 put many commits of one word into one sync. Now each commit needs
-  the bytes of the previous one, so it waits for that one's sync. On one node the kept version reaches this limit, 117 of 118 per second. On two nodes it needs 1.5 syncs per commit; the cause was not isolated.
+  the bytes of the previous one, so it waits for that one's sync. On one node the kept version reaches this limit, 117 of 118 per second. On two nodes it needs 1.5 syncs per commit; [reservations.md](reservations.md#one-and-a-half-syncs) has the cause.
 - **Starting the reservation's time later saves attempts, not syncs.** At 8 ms, plain waiting took 2.86 to 2.90 attempts per commit on one node and 3.73 to 3.95 on two. The kept version takes 2.00 on both.
   The guess was that expired reservations would also cut the rate, as they do on two nodes (by 6%). On one node they do not: some waiter always has the durable bytes.
 - A loop without contention is unchanged, since it has no failed compare.

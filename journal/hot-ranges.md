@@ -1,5 +1,7 @@
 # Hot ranges
 
+[reservations.md](reservations.md) has replaced the mechanism that this entry calls turns.
+
 ## Problem
 
 Thousands of sessions update one bitmap or one word. With compare and retry, every commit fails all the
