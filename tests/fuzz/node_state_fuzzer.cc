@@ -67,8 +67,8 @@ void apply_edit(const Edit& edit, NodeLog& log) {
     case 4:
       return edit_prepare(edit, payload);
     default:
-      edit_record<VoteRecord, CommitRecord, VoteCommitRecord, AbortRecord, UndoRecord, FailuresRecord,
-                  WatermarksRecord, PeerProgressRecord, ClientArrivalRecord,
+      edit_record<VoteRecord, CommitRecord, VoteCommitRecord, AbortRecord, UndoRecord,
+                  FailuresRecord, WatermarksRecord, PeerProgressRecord, ClientArrivalRecord,
                   ClientConfirmationRecord, ClientExpiryRecord, ResizeRecord>(edit, payload);
   }
 }

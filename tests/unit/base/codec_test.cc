@@ -71,7 +71,8 @@ TEST(CompactCodecTest, PreservesIntegersOfEveryWidth) {
       const Duration duration(static_cast<int64_t>(value));
       // The decoder takes another path near the end of its input.
       for (const size_t padding_bytes : {0, 16}) {
-        const Bytes input = encode(CompactSample{.lsn = value, .duration = duration}) + Bytes(padding_bytes, '\xff');
+        const Bytes input = encode(CompactSample{.lsn = value, .duration = duration}) +
+                            Bytes(padding_bytes, '\xff');
         Decoder decoder(input);
         CompactSample decoded;
         ASSERT_TRUE(decoder.read(decoded)) << value;

@@ -38,8 +38,11 @@ TEST_F(RecordSizeTest, RunsOfZerosTakeNoSpaceButAreWritten) {
 }
 
 TEST_F(RecordSizeTest, UpdateOfTwoNodesLogsItsDataOnce) {
-  EXPECT_LT(commit_transaction(
-                Minitransaction().allocate(0, 3000, 8, 3).add(0, 2048, 1).write(0, 0, data_).add(1, 0, 1)),
+  EXPECT_LT(commit_transaction(Minitransaction()
+                                   .allocate(0, 3000, 8, 3)
+                                   .add(0, 2048, 1)
+                                   .write(0, 0, data_)
+                                   .add(1, 0, 1)),
             kDataBytes + 300);
 }
 

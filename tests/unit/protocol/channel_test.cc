@@ -88,7 +88,8 @@ TEST_F(ChannelTest, StopOfTheReceiversClockMakesNoPointYounger) {
 
 TEST_F(ChannelTest, PrepareTravelsWithoutItsRunsOfZeros) {
   const Bytes data = "head" + Bytes(4088, '\0') + "tail";
-  const Prepare sent{.sequence = 1, .items = {{.kind = ItemKind::kWrite, .length = 4096, .data = data}}};
+  const Prepare sent{.sequence = 1,
+                     .items = {{.kind = ItemKind::kWrite, .length = 4096, .data = data}}};
   client_.channel->send(sent);
   world_.run_for(10 * kDelay);
   const ByteView packed = node_.last_message;
@@ -97,7 +98,8 @@ TEST_F(ChannelTest, PrepareTravelsWithoutItsRunsOfZeros) {
   Prepare received;
   Bytes buffer;
   EXPECT_FALSE(node_.channel->receive(packed, received));
-  EXPECT_FALSE(node_.channel->receive(Channel::unpack_message(packed.substr(0, packed.size() - 1), buffer), received));
+  EXPECT_FALSE(node_.channel->receive(
+      Channel::unpack_message(packed.substr(0, packed.size() - 1), buffer), received));
   ASSERT_TRUE(node_.channel->receive(Channel::unpack_message(packed, buffer), received));
   EXPECT_EQ(encode(received), encode(sent));
 }
