@@ -4,14 +4,14 @@
 
 namespace minitx {
 
-char* encode_varint(uint64_t value, char* output) {
+char* encode_long_varint(uint64_t value, char* output) {
   for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
   *output = static_cast<char>(value);
   return output + 1;
 }
 
-DecodedVarint decode_varint(ByteView input) {
-  // Up to 8 bytes need no branch on the size, which a CPU cannot predict.
+DecodedVarint decode_long_varint(ByteView input) {
+  // Up to 8 bytes need no loop, whose end a CPU cannot predict.
   if (uint64_t word = 0; input.size() >= sizeof(word)) {
     std::memcpy(&word, input.data(), sizeof(word));
     if (const uint64_t end_bits = ~word & 0x8080808080808080; end_bits != 0) {

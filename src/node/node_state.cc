@@ -134,7 +134,7 @@ bool NodeState::is_valid_commit(const DependencyVector& remote_points,
 }
 
 template <typename Record>
-bool NodeState::is_valid_record(const Record& record) const {
+bool NodeState::is_valid_record(const Record& record) {
   if constexpr (requires { record.writes; }) {
     for (const ImageWrite& write : record.writes) {
       if (!is_valid_range(write.offset, write.data.size())) return false;
@@ -144,7 +144,7 @@ bool NodeState::is_valid_record(const Record& record) const {
     return has_valid_node_ids(record.votes) &&
            is_valid_commit(record.remote_points, record.undo_items);
   } else if constexpr (Record::kType == RecordType::kVote) {
-    return is_valid_vote(record, node_id_, image_.get_size(), durability_);
+    return is_valid_vote(record, node_id_, image_.get_size(), durability_, replayed_prepare_);
   } else if constexpr (Record::kType == RecordType::kUndo) {
     return speculative_commits_.find_commit(record.commit_lsn) != nullptr;
   } else if constexpr (Record::kType == RecordType::kFailures) {
@@ -177,7 +177,8 @@ bool NodeState::replay_decoded_record(Lsn lsn, Record& record) {
   if constexpr (Record::kType == RecordType::kCommit) {
     // The cache misses then overlap each other and the validation.
     outcomes_.prefetch_client(record.attempt_id.client_id);
-    for (const ImageWrite& write : record.writes) image_.prefetch_range(write.offset, write.data.size());
+    for (const ImageWrite& write : record.writes)
+      image_.prefetch_range(write.offset, write.data.size());
   }
   if (!is_valid_record(record)) return false;
   if constexpr (requires { record.writes; }) {
@@ -200,7 +201,8 @@ Status NodeState::apply_record(Lsn lsn, ByteView payload) {
     if (const std::optional<Bytes> vote = convert_version1_vote(payload.substr(1))) {
       return apply_record(lsn, encode(VoteRecord::kType) + *vote);
     }
-  } else if (replay_as(replayed_commit_.commit) || replay_as(VoteRecord{}) || replay_vote_commit(lsn, payload) || replay_as(AbortRecord{}) ||
+  } else if (replay_as(replayed_commit_.commit) || replay_as(VoteRecord{}) ||
+             replay_vote_commit(lsn, payload) || replay_as(AbortRecord{}) ||
              replay_as(WatermarksRecord{}) || replay_as(PeerProgressRecord{}) ||
              replay_as(UndoRecord{}) || replay_as(FailuresRecord{}) ||
              replay_as(ClientArrivalRecord{}) || replay_as(ClientConfirmationRecord{}) ||

@@ -73,7 +73,7 @@ class NodeState {
   bool is_valid_commit(const DependencyVector& remote_points,
                        const std::vector<UndoItem>& undo_items) const;
   template <typename Record>
-  bool is_valid_record(const Record& record) const;
+  bool is_valid_record(const Record& record);
 
   const NodeId node_id_;
   Image& image_;

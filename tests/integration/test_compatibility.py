@@ -58,6 +58,10 @@ def test_killed_cluster_recovers_every_byte(released_cluster, replica_count):
     assert cluster.run("exec", *reads, "--raw").stdout == "in doubt" * 2 + "previous" * 2
     assert cluster.run_json("fs", "check")["consistent"]
 
+    # An earlier release must refuse the directories: it would take the new records for damage.
+    for path in [directory / f"metadata.{index}" for directory in directories for index in [0, 1]]:
+        assert path.read_bytes()[8:16] == b"MTXM" + (2).to_bytes(4, "little"), path
+
     # The directories now mix the release's files with this build's.
     for node_id in range(4):
         cluster.run("write", node_id, 2 << 20, "-", input="upgraded" * 20_000)

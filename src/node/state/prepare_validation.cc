@@ -78,15 +78,15 @@ Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uin
 }
 
 bool is_valid_vote(const VoteRecord& vote, NodeId node_id, uint64_t node_bytes,
-                   const DurabilityTable& durability) {
-  const std::optional<Prepare> prepare = decode<Prepare>(vote.prepare);
-  if (!prepare || !prepare->is_update || prepare->participants.size() < 2) return false;
-  const std::optional<size_t> own_index = find_participant(prepare->participants, node_id);
+                   const DurabilityTable& durability, Prepare& prepare) {
+  if (!decode_into(vote.prepare, prepare) || !prepare.is_update || prepare.participants.size() < 2)
+    return false;
+  const std::optional<size_t> own_index = find_participant(prepare.participants, node_id);
   return own_index && durability.is_well_formed(vote.vector) &&
-         validate_prepare(*prepare, node_id, prepare->participants[*own_index].token, node_bytes,
+         validate_prepare(prepare, node_id, prepare.participants[*own_index].token, node_bytes,
                           durability)
              .ok() &&
-         has_valid_allocations(*prepare, vote.allocations);
+         has_valid_allocations(prepare, vote.allocations);
 }
 
 }  // namespace minitx

@@ -9,8 +9,9 @@ namespace minitx {
 Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uint64_t node_bytes,
                         const DurabilityTable& durability);
 
-// Returns whether `node_id` could have cast the vote.
+// Returns whether `node_id` could have cast the vote. Overwrites `prepare`, whose capacity it
+// reuses.
 bool is_valid_vote(const VoteRecord& vote, NodeId node_id, uint64_t node_bytes,
-                   const DurabilityTable& durability);
+                   const DurabilityTable& durability, Prepare& prepare);
 
 }  // namespace minitx
