@@ -195,7 +195,7 @@ TEST_F(OverloadTest, ClientThatExhaustsItsMemoryGetsNoOtherClientRefused) {
 
 TEST_F(OverloadTest, PipelineOfLargeWritesDelaysASmallUpdateLittle) {
   start_servers();
-  const Operation operation{Minitransaction().write(0, 8, Bytes(256 << 10, 'x'))};
+  Operation operation{Minitransaction().write(0, 8, Bytes(256 << 10, 'x'))};
   const LoadResult result = measure_load(
       {.create_operation = [&] { return operation; }, .client_count = 1, .max_open_count = 256});
   EXPECT_EQ(result.failure_count, 0);
