@@ -37,7 +37,7 @@ library has 2%, and functions of three instructions have 0.3%.
 
 | Change | Allocations removed per operation |
 |---|---|
-| Coroutine frames come from a free list per thread. A commit awaits the session without a frame in between. | about 19 |
+| Coroutine frames come from a free list per thread. A commit awaits the session without a frame in between. | about 20 |
 | A queued callback holds its result, and not a closure with it. Pending requests are in an array. | 1.1 |
 | The timeout's message is built only after a failure. | 1 |
 | The deadline timer's closure fits in its task. | 1 |
@@ -61,7 +61,9 @@ a cold line, which the code that uses the line now pays for. The target of 35 µ
 | The kernel, mostly two wake-ups per operation | 33% of the samples |
 | Misses of the instruction TLB | 7 to 10% less time with the program's code copied to huge pages. A library cannot do that to its host program. |
 | Misses of the data TLB | 3% less time with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=4194304` |
-| Cold code and data in some 150 functions | The rest. Link-time and profile-guided optimization are the next things to measure. |
+| Cold code and data in some 150 functions | The rest. Link-time optimization gave 3 to 4% in three runs (105.9, 107.6 and 119.5 µs against 110.6, 111.6 and 122.6), too little for its link times. Profile-guided optimization was not tried. |
+
+`bench kv` with 64 requests in flight, whose caches are warm, went from 5.3 and 5.4 µs of client CPU per update to 5.2 and 4.9.
 
 The remaining allocations are mostly the buffers of `TransactionResult`, which the caller owns, and names. `FileSystem::wait` with a
 background thread still passes each operation to that thread and back, because the client runs all callbacks there. Without one,
