@@ -9,6 +9,9 @@
  * that began after a later one served. Each NO_* macro removes one rule, and must make an assertion
  * fail. A majority confirms each read, unless LEASES is defined. STOPPED_CLOCK lets a lease outlast
  * its grant, and must make an assertion fail with LEASES.
+ *
+ * CLIENT_CHECK adds a read for which the client checks a follower's ballot. REPLACE, which requires
+ * it, lets a follower be replaced while its process runs on and learns nothing more.
  */
 
 #ifndef MAX_BALLOT
@@ -41,6 +44,26 @@ typedef Replica {
   bool has_current_ballot;
   bool has_granted_lease;
   bool has_stale_read; /* Of a primary: an unanswered read began after a later primary served. */
+#ifdef CLIENT_CHECK
+  byte incarnation;
+  byte voter_incarnations[3]; /* Of a primary: 0 unless it counts the follower as a voter. */
+#endif
+}
+
+/* A read that began after a primary with a ballot above `ballot` served. */
+typedef StaleRead {
+  byte ballot; /* 0 until the read begins. */
+  byte follower_id;
+  byte incarnation; /* The Prepare names it, and the client has a connection to it. */
+  bool has_primary_reply;
+  bool has_follower_reply;
+}
+
+/* The process of a replaced follower that was a voter. */
+typedef ReplacedFollower {
+  byte replica_id;
+  byte incarnation; /* 0 until the replacement. */
+  byte ballot;
 }
 
 /* A fenced replica's answer for the manager's open ballot. */
@@ -61,6 +84,10 @@ byte persisted_length;
 byte write_count;
 byte restart_count;
 byte disk_loss_count;
+#ifdef CLIENT_CHECK
+StaleRead read;
+ReplacedFollower replaced;
+#endif
 hidden byte i;
 
 #define self replicas[id]
@@ -107,6 +134,27 @@ hidden byte i;
 #define KNOWS_BALLOT self.has_current_ballot
 #endif
 
+#define checked replicas[read.follower_id]
+
+#ifdef NO_INCARNATION
+#define COUNTS_CHECKED_FOLLOWER (self.voter_incarnations[read.follower_id] != 0)
+#else
+#define COUNTS_CHECKED_FOLLOWER (self.voter_incarnations[read.follower_id] == read.incarnation)
+#endif
+
+#ifdef NO_VOTER_CHECK
+#define MAY_ANSWER true
+#else
+#define MAY_ANSWER (checked.is_voter && !checked.is_primary)
+#endif
+
+/* Until it learns a ballot, a restarted replica has its stored one, which may be any old one. */
+#ifdef NO_BALLOT_COMPARISON
+#define HAS_READ_BALLOT true
+#else
+#define HAS_READ_BALLOT (checked.ballot == read.ballot || checked.ballot == 0)
+#endif
+
 #define IS_ON_MAJORITY(count) \
   ((self.synced_length >= count) + (self.acknowledged_length[FIRST_PEER] >= count) + \
    (self.acknowledged_length[SECOND_PEER] >= count) >= 2)
@@ -125,6 +173,9 @@ inline adopt_ballot(new_ballot) {
   self.has_stale_read = false;
   self.rejoin_length = 0;
   for (i : 0 .. 2) { self.acknowledged_length[i] = 0; self.holds_lease[i] = false }
+#ifdef CLIENT_CHECK
+  for (i : 0 .. 2) { self.voter_incarnations[i] = 0 }
+#endif
   skip
 }
 
@@ -162,9 +213,19 @@ inline restart() {
   adopt_ballot(0);
   self.has_current_ballot = false;
   self.has_granted_lease = false;
+#ifdef CLIENT_CHECK
+  self.incarnation++;
+#endif
 #ifndef NO_CATCH_UP
   self.is_voter = false
 #endif
+}
+
+inline lose_disk() {
+  disk_loss_count++;
+  self.synced_length = 0;
+  self.is_intact = false;
+  restart()
 }
 
 /* The steps between replica `id` and the primary `primary_id`. */
@@ -182,6 +243,9 @@ inline follow(primary_id) {
        self.is_following = true;
        self.rejoin_length = (self.is_voter -> 0 : primary.length);
        primary.acknowledged_length[id] = 0;
+#ifdef CLIENT_CHECK
+       primary.voter_incarnations[id] = 0;
+#endif
 #ifndef NO_LEASE_BEFORE_REJOIN
        self.has_granted_lease = USES_LEASES
 #endif
@@ -201,6 +265,9 @@ inline follow(primary_id) {
        primary.holds_lease[id] = USES_LEASES;
        /* It confirms the reads that began before it. */
        assert(!primary.has_stale_read);
+#ifdef CLIENT_CHECK
+       primary.voter_incarnations[id] = self.incarnation;
+#endif
        primary.acknowledged_length[id] = self.synced_length
      }
   fi
@@ -272,6 +339,27 @@ end:
        assert(!MAY_READ);
        self.has_stale_read = !USES_LEASES
      }
+#ifdef CLIENT_CHECK
+  :: d_step { /* The primary answers the client's read without a confirmation. */
+       self.is_serving && self.ballot == read.ballot && COUNTS_CHECKED_FOLLOWER ->
+       read.has_primary_reply = true
+     }
+#endif
+#ifdef REPLACE
+  :: d_step { /* The new process starts empty. A primary connects to it in place of the old one. */
+       restart_count < MAX_RESTARTS && disk_loss_count < MAX_DISK_LOSSES && self.is_voter &&
+           !self.is_primary ->
+       replaced.replica_id = id;
+       replaced.incarnation = self.incarnation;
+       replaced.ballot = self.ballot;
+       lose_disk()
+     }
+  :: d_step { /* The old process confirms the reads of a primary that is still connected to it. */
+       self.ballot == replaced.ballot && replaced.incarnation != 0 &&
+           self.voter_incarnations[replaced.replica_id] == replaced.incarnation ->
+       assert(!self.has_stale_read)
+     }
+#endif
   :: d_step { restart_count < MAX_RESTARTS -> restart() }
   :: d_step { /* A restart with an old disk. */
        restart_count < MAX_RESTARTS && disk_loss_count < MAX_DISK_LOSSES && self.synced_length > 0 ->
@@ -281,10 +369,7 @@ end:
      }
   :: d_step { /* A restart with an empty disk. */
        restart_count < MAX_RESTARTS && disk_loss_count < MAX_DISK_LOSSES ->
-       disk_loss_count++;
-       self.synced_length = 0;
-       self.is_intact = false;
-       restart()
+       lose_disk()
      }
   od
 }
@@ -302,6 +387,50 @@ end:
   od
 }
 
+#ifdef CLIENT_CHECK
+inline begin_read(read_ballot, checked_id, checked_incarnation) {
+  read.ballot = read_ballot;
+  read.follower_id = checked_id;
+  read.incarnation = checked_incarnation;
+#ifdef NO_FRESH_REQUEST
+  /* The reply to a request that preceded the read. Each first incarnation has had ballot 1. */
+  read.has_follower_reply = read.ballot == 1 && read.incarnation == 1;
+#endif
+  skip
+}
+
+/* The two replies arrive in either order. A failed compare is a read too. */
+proctype run_client() {
+  byte ballot;
+  byte id;
+end_idle:
+  atomic {
+    serving_ballot > 1;
+    select(ballot : 1 .. serving_ballot - 1);
+    select(id : 0 .. 2);
+    if
+    :: begin_read(ballot, id, replicas[id].incarnation)
+    :: replaced.incarnation != 0 -> begin_read(ballot, replaced.replica_id, replaced.incarnation)
+    fi;
+    ballot = 0;
+    id = 0
+  }
+end:
+  do
+  :: d_step {
+       checked.incarnation == read.incarnation && MAY_ANSWER && HAS_READ_BALLOT ->
+       read.has_follower_reply = true
+     }
+  :: d_step {
+       replaced.replica_id == read.follower_id && replaced.incarnation == read.incarnation &&
+           replaced.ballot == read.ballot ->
+       read.has_follower_reply = true
+     }
+  :: assert(!(read.has_primary_reply && read.has_follower_reply))
+  od
+}
+#endif
+
 /* By symmetry, replica 0 is the primary of ballot 1. */
 init {
   atomic {
@@ -309,6 +438,9 @@ init {
       for (i : 0 .. 2) {
         replicas[i].ballot = 1;
         replicas[i].has_current_ballot = true;
+#ifdef CLIENT_CHECK
+        replicas[i].incarnation = 1;
+#endif
         replicas[i].is_voter = true;
         replicas[i].is_intact = true
       }
@@ -318,6 +450,9 @@ init {
       replicas[0].length = 1
     }
     run run_manager();
+#ifdef CLIENT_CHECK
+    run run_client();
+#endif
     run run_replica(0);
     run run_replica(1);
     run run_replica(2)

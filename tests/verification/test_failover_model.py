@@ -17,6 +17,10 @@ MUTANTS = [
     "LEASES NO_LEASE_EXPIRY",
     "LEASES NO_READ_CONFIRMATION",
     "LEASES STOPPED_CLOCK",
+    "CLIENT_CHECK NO_BALLOT_COMPARISON",
+    "CLIENT_CHECK NO_FRESH_REQUEST",
+    "CLIENT_CHECK NO_INCARNATION NO_VOTER_CHECK",
+    "CLIENT_CHECK REPLACE NO_INCARNATION",
 ]
 
 
@@ -25,7 +29,7 @@ def check_model(macros):
     return subprocess.run([CHECK_MODEL, *options], capture_output=True, text=True, check=False)
 
 
-@pytest.mark.parametrize("macros", ["STOPPED_CLOCK", "LEASES"])
+@pytest.mark.parametrize("macros", ["STOPPED_CLOCK", "LEASES", "CLIENT_CHECK REPLACE"])
 def test_every_reachable_state_is_safe(macros):
     result = check_model(macros)
     assert result.returncode == 0, result.stdout + result.stderr
