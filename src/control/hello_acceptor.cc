@@ -36,7 +36,8 @@ void HelloAcceptor::handle_hello(uint64_t connection_id, ByteView message) {
   const StatusOr<Hello> hello = check_hello(message, *connection, cluster_id_);
   if (!hello.ok()) return send_refusal(*connection, hello.status());
   const bool is_client = hello->purpose == ConnectionPurpose::kClient ||
-                         hello->purpose == ConnectionPurpose::kSubscriber;
+                         hello->purpose == ConnectionPurpose::kSubscriber ||
+                         hello->purpose == ConnectionPurpose::kBallotCheck;
   const Status capacity = is_client && listener_ && connection->has_own_socket()
                               ? listener_->check_capacity(0)
                               : Status();

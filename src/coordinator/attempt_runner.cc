@@ -69,6 +69,11 @@ AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durabili
       on_wakeup_(on_wakeup),
       gate_(durability, links, scheduler, on_wakeup) {}
 
+void AttemptRunner::enable_ballot_checks(ClusterId cluster_id, Network& network) {
+  cluster_id_ = cluster_id;
+  ballot_check_network_ = &network;
+}
+
 Transaction* AttemptRunner::pop_finished_transaction() {
   while (finished_transactions_.empty()) {
     Transaction* transaction = gate_.pop_ready_transaction();
@@ -141,6 +146,7 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   prepare_.timeout_us = get_remaining_microseconds(transaction);
   prepare_.participants = transaction.participants;
   prepare_.vector = transaction.session_vector;
+  if (ballot_check_network_ != nullptr) start_ballot_check(transaction);
   for (const TransactionPlan::Share& share : shares) {
     get_traffic(share.node_id).voting_sequences.append_sequence(transaction.sequence);
     fill_confirmation(share.node_id, prepare_.confirmation);
@@ -150,6 +156,41 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
     link.expect_reply();
   }
   if (shares.empty()) conclude_if_decided(transaction);
+}
+
+void AttemptRunner::start_ballot_check(const Transaction& transaction) {
+  prepare_.checked_incarnations.clear();
+  if (prepare_.is_update || transaction.participants.size() != 1 ||
+      prepare_.reservation_step != ReservationStep::kNone) {
+    return;
+  }
+  const auto [node_id, token] = transaction.participants.front();
+  const NodeConfig& node = links_.get_nodes()[node_id];
+  const FailureEntry& entry = *durability_.get_failure_log().find_latest_entry(node_id);
+  if (node.replicas.size() == 1 || entry.ballot != get_lsn_ballot(token)) return;
+  std::unique_ptr<BallotChecker>& checker = get_traffic(node_id).ballot_checker;
+  if (!checker) {
+    checker =
+        std::make_unique<BallotChecker>(cluster_id_, node_id, scheduler_, *ballot_check_network_,
+                                        static_cast<BallotChecker::Observer&>(*this));
+  }
+  checker->start_check(transaction.sequence, node, entry, prepare_.checked_incarnations);
+}
+
+void AttemptRunner::handle_confirmed_reply(NodeId node_id, Reply& reply) {
+  apply_reply(node_id, reply);
+  on_wakeup_();
+}
+
+// The checker is suspended, so the primary confirms the next attempt.
+void AttemptRunner::handle_unconfirmed_read(uint64_t sequence) {
+  const auto found = attempts_.find(sequence);
+  if (found == attempts_.end()) return;
+  Transaction& transaction = *found->second;
+  abort_attempt(transaction);
+  retry_transaction(transaction,
+                    {StatusCode::kAborted, "no follower confirmed the primary's ballot"});
+  on_wakeup_();
 }
 
 // An attempt in resolution can stay open for as long as a node is down, so it is listed by itself
@@ -163,6 +204,12 @@ void AttemptRunner::fill_confirmation(NodeId node_id, Confirmation& confirmation
 }
 
 void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
+  BallotChecker* checker =
+      ballot_check_network_ == nullptr ? nullptr : get_traffic(node_id).ballot_checker.get();
+  if (checker == nullptr || !checker->hold_reply(reply)) apply_reply(node_id, reply);
+}
+
+void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
   const auto found = attempts_.find(reply.attempt_id.sequence);
   if (found == attempts_.end()) return;
   Transaction& transaction = *found->second;

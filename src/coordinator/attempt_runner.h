@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "coordinator/attempt_gate.h"
+#include "coordinator/ballot_checker.h"
 #include "coordinator/durability_announcer.h"
 #include "coordinator/sequence_set.h"
 #include "coordinator/transaction.h"
@@ -17,12 +18,15 @@ namespace minitx {
 //
 // The caller owns the transactions. At the end of each event in which it called the runner, and in
 // `on_wakeup`, it calls pop_finished_transaction until that returns nullptr.
-class AttemptRunner {
+class AttemptRunner final : private BallotChecker::Observer {
  public:
-  // `on_wakeup` is called only from timers, never inside a method.
+  // `on_wakeup` is called only from timers and connections, never inside a method.
   AttemptRunner(ClientId client_id, const DurabilityTable& durability, NodeLinks& links,
                 DurabilityAnnouncer& announcer, Scheduler& scheduler,
                 const std::function<void()>& on_wakeup);
+
+  // See Settings::client_confirms_reads. `network` must outlive the runner.
+  void enable_ballot_checks(ClusterId cluster_id, Network& network);
 
   // Starts the attempts whose wait has ended. Returns nullptr, or a transaction in Stage::kIdle
   // whose `result` and `vector` are set, and to which the runner keeps no reference.
@@ -48,11 +52,13 @@ class AttemptRunner {
     // The sequences of the unfinished attempts on the node, by stage.
     SequenceSet voting_sequences;
     absl::btree_set<uint64_t> resolving_sequences;
+    std::unique_ptr<BallotChecker> ballot_checker;  // Null until it is first needed.
   };
 
   // A call for a node of the membership keeps the earlier results valid, until that changes.
   NodeTraffic& get_traffic(NodeId node_id);
   void send_prepares(Transaction& transaction);
+  void start_ballot_check(const Transaction& transaction);
   void fill_confirmation(NodeId node_id, Confirmation& confirmation);
   void start_resolution(Transaction& transaction);
   void send_revocation(const Transaction& transaction, size_t participant_index);
@@ -60,6 +66,9 @@ class AttemptRunner {
   void check_silent_participants(Transaction& transaction);
   void probe_missing_participants(const Transaction& transaction);
 
+  void handle_confirmed_reply(NodeId node_id, Reply& reply) override;
+  void handle_unconfirmed_read(uint64_t sequence) override;
+  void apply_reply(NodeId node_id, Reply& reply);
   void handle_vote(Transaction& transaction, size_t participant_index, Reply& reply);
   void handle_failure(Transaction& transaction, size_t participant_index, const Reply& reply);
   void handle_reserved_range(Transaction& transaction, NodeId node_id, const Reply& reply);
@@ -85,6 +94,9 @@ class AttemptRunner {
   DurabilityAnnouncer& announcer_;
   Scheduler& scheduler_;
   const std::function<void()> on_wakeup_;
+  // Both are set only by enable_ballot_checks.
+  ClusterId cluster_id_ = 0;
+  Network* ballot_check_network_ = nullptr;
   AttemptGate gate_;
   std::deque<Transaction*> finished_transactions_;
   uint64_t next_sequence_ = 1;

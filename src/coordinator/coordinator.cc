@@ -57,7 +57,10 @@ Coordinator::Coordinator(const ClusterConfig& config, Scheduler& scheduler, Netw
       session_context_{durability_, scheduler, callbacks_, {}},
       subscription_(config, links_.get_membership(), durability_.get_failure_log(), scheduler,
                     network, *this),
-      connect_timer_(scheduler) {}
+      connect_timer_(scheduler) {
+  if (config.settings.client_confirms_reads)
+    runner_.enable_ballot_checks(config.cluster_id, network);
+}
 
 void Coordinator::wait_until_connected(Duration timeout, StatusCallback callback) {
   connect_callback_ = std::move(callback);

@@ -3,6 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <span>
+
 #include "base/lsn.h"
 #include "env/scheduler.h"
 #include "minitx/status.h"
@@ -49,6 +51,8 @@ class ReplicatedLog {
   // Returns whether no other primary can have been elected before that read (S13): the lease holds
   // now, or a majority has answered a later message.
   virtual bool is_read_confirmed(ReadTicket ticket) = 0;
+  // Returns whether the present voters with these incarnations and the primary are a majority.
+  virtual bool forms_majority_with(std::span<const uint64_t> incarnations) const = 0;
   // kUnavailable: too many bytes are unpersisted, so updates should wait. kResourceExhausted: the
   // disk is full, so updates should fail with this status.
   virtual Status get_write_status() const = 0;

@@ -17,7 +17,8 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
                       kProtocolVersion);
   }
   const std::optional<Hello> hello = decode_message<Hello>(message);
-  if (!hello || hello->magic != kProtocolMagic || hello->purpose > ConnectionPurpose::kConsensus) {
+  if (!hello || hello->magic != kProtocolMagic ||
+      hello->purpose > ConnectionPurpose::kBallotCheck) {
     return make_error(StatusCode::kInvalidArgument, "malformed hello: message_bytes={}",
                       message.size());
   }
@@ -29,7 +30,8 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
   }
   const bool is_open_to_clients = hello->purpose == ConnectionPurpose::kClient ||
                                   hello->purpose == ConnectionPurpose::kSubscriber ||
-                                  hello->purpose == ConnectionPurpose::kLeaderWatch;
+                                  hello->purpose == ConnectionPurpose::kLeaderWatch ||
+                                  hello->purpose == ConnectionPurpose::kBallotCheck;
   if (!is_open_to_clients && connection.get_peer_credential() != Credential::kCluster) {
     return make_error(StatusCode::kPermissionDenied,
                       "the connection requires the cluster credential: purpose={}",

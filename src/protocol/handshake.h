@@ -21,7 +21,7 @@ using MessageType = uint8_t;
 inline constexpr uint32_t kProtocolMagic = 0x58544e4d;  // "MNTX"
 inline constexpr uint16_t kProtocolVersion = 2;
 
-// Only kClient, kSubscriber and kLeaderWatch are open to Credential::kClient.
+// Only kClient, kSubscriber, kLeaderWatch and kBallotCheck are open to Credential::kClient.
 enum class ConnectionPurpose : uint8_t {
   kClient,          // Client to primary.
   kPeer,            // Primary to another node's primary.
@@ -31,6 +31,7 @@ enum class ConnectionPurpose : uint8_t {
   kAdministration,  // Command-line tool to manager or replica.
   kLeaderWatch,     // Client or replica to every manager.
   kConsensus,       // Between managers.
+  kBallotCheck,     // Client to follower.
 };
 
 struct Hello {

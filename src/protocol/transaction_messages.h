@@ -135,9 +135,11 @@ struct Prepare {
   DependencyVector vector;       // The session's.
   std::vector<PrepareItem> items;
   std::vector<Substitution> substitutions;
+  // For a read with one participant: the followers whose ballot the client checks by itself (S13).
+  std::vector<uint64_t> checked_incarnations;
   MINITX_COMPACT_FIELDS(sequence, start_time, timeout_us, await_persistence, confirmation,
                         participants, items, is_update, arrival_timeout_us, vector, substitutions,
-                        reservation_step, reservation_queue)
+                        reservation_step, reservation_queue, checked_incarnations)
 
   bool has_queued_step() const { return is_queued_step(reservation_step); }
 };

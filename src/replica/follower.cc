@@ -113,7 +113,7 @@ void Follower::handle_copy_change() {
   session_.phase = Phase::kPrepared;
   session_.written_piece_count = session_.copied_bytes = session_.copy_total_bytes = 0;
   if (!copy_.is_loaded()) return disconnect();
-  channel_.send(Follow{copy_.get_log().get_last_lsn()});
+  channel_.send(Follow{copy_.get_log().get_last_lsn(), incarnation_});
 }
 
 // A voter stays one: the others have persisted a later record without it, and so all that it held.

@@ -40,6 +40,7 @@ class Follower {
   // restart or a lost copy ends that (S14).
   bool is_voter() const { return is_voter_; }
   void set_voter(bool is_voter) { is_voter_ = is_voter; }
+  uint64_t get_incarnation() const { return incarnation_; }
   bool has_primary() const { return silence_detector_.is_waiting(); }
   // Returns whether it follows no primary, and all its leases have expired.
   bool is_fenced() const { return !channel_.is_open() && !lease_timer_.is_pending(); }
@@ -91,6 +92,7 @@ class Follower {
   Scheduler& scheduler_;
   LocalCopy& copy_;
   Observer& observer_;
+  const uint64_t incarnation_ = scheduler_.generate_random();
   bool is_voter_ = false;
   TimePoint lease_expiry_time_ = TimePoint::min();
   uint64_t acknowledgment_count_ = 0;

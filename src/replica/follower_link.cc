@@ -98,6 +98,7 @@ bool FollowerLink::handle_message(const Follow& follow) {
     return false;
   }
   retry_count_ = 0;
+  session_.incarnation = follow.incarnation;
   // Follow is the only answer to the last piece of a copy.
   session_.window = {};
   session_.sent_piece_count = 0;

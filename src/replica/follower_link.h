@@ -53,6 +53,8 @@ class FollowerLink {
 
   const std::string& get_address() const { return address_; }
   const FollowerProgress& get_progress() const { return progress_; }
+  // Precondition: get_progress().is_voter.
+  uint64_t get_incarnation() const { return session_.incarnation; }
   // Returns whether the follower has answered one of the last two heartbeats.
   bool is_responsive() const { return session_.silent_heartbeat_count < 2; }
   bool is_connected() const { return session_.received_count > 0 && is_responsive(); }
@@ -76,6 +78,7 @@ class FollowerLink {
     Phase phase = Phase::kConnecting;
     uint64_t received_count = 0;
     uint32_t silent_heartbeat_count = 0;
+    uint64_t incarnation = 0;
     Lsn rejoin_lsn = 0;
     Lsn sent_lsn = 0;
     uint64_t sent_piece_count = 0;

@@ -143,6 +143,14 @@ bool Primary::is_read_confirmed(ReadTicket ticket) {
                                                      : scheduler_.read_clock() < lease_expiry_time_;
 }
 
+bool Primary::forms_majority_with(std::span<const uint64_t> incarnations) const {
+  const size_t voter_count = std::ranges::count_if(links_, [&](const auto& link) {
+    return link->get_progress().is_voter &&
+           std::ranges::find(incarnations, link->get_incarnation()) != incarnations.end();
+  });
+  return voter_count + 1 >= get_majority_count(links_.size() + 1);
+}
+
 size_t Primary::get_connected_count() const {
   return std::ranges::count_if(links_, &FollowerLink::is_connected);
 }

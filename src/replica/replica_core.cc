@@ -139,6 +139,9 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
     }
     return send_message(*connection, ManagerAddresses{manager_.get_addresses()});
   }
+  if (hello.purpose == ConnectionPurpose::kBallotCheck && hello.node_id == node_id_) {
+    return ballot_responder_.accept_connection(std::move(connection));
+  }
   if (hello.node_id != node_id_ || hello.purpose == ConnectionPurpose::kControl ||
       hello.purpose >= ConnectionPurpose::kLeaderWatch) {
     return send_refusal(

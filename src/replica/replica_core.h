@@ -8,6 +8,7 @@
 #include "control/hello_acceptor.h"
 #include "node/participant.h"
 #include "replica/backup_source.h"
+#include "replica/ballot_responder.h"
 #include "replica/follower.h"
 #include "replica/manager_link.h"
 #include "replica/membership_file.h"
@@ -135,6 +136,10 @@ class ReplicaCore final : private LocalCopy::Observer,
   std::unique_ptr<Participant> participant_;
   ManagerLink manager_;
   HelloAcceptor acceptor_;
+  BallotResponder ballot_responder_{[this] {
+    return BallotReply{follower_.is_voter() && !primary_ ? ballot_ : 0,
+                       follower_.get_incarnation()};
+  }};
   uint64_t next_tool_id_ = 0;
   std::map<uint64_t, MessageChannel> tools_;
   // By tool id. Empty unless the replica is the primary.

@@ -30,7 +30,8 @@ struct Lead {
 struct Follow {
   static constexpr MessageType kType = 65;
   Lsn last_lsn = 0;
-  MINITX_FIELDS(last_lsn)
+  uint64_t incarnation = 0;  // See BallotReply.
+  MINITX_FIELDS(last_lsn, incarnation)
 };
 
 struct BeginCopy {

@@ -82,6 +82,7 @@ void stress_stopped_clocks(Scenario& scenario, Random& random) {
   stress_deposed_primary(scenario, random);
   scenario.replica.lease_duration = ReplicaOptions().lease_duration;
   scenario.may_stop_clocks = true;
+  scenario.settings.client_confirms_reads = random.draw_chance(0.5);
   scenario.fault_kinds = {kFreezePrimary, kFreezePrimary, kFreezePrimary, kPauseReplica};
 }
 

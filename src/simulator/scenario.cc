@@ -153,6 +153,7 @@ Scenario generate_scenario(Random& random) {
   if (random.draw_chance(0.3)) configure_lease(scenario, random);
   scenario.manager = generate_manager_options(random);
   if (random.draw_chance(0.05)) scenario.backup_interval = {1ms, 300ms};
+  scenario.settings.client_confirms_reads = random.draw_chance(0.3);
   return scenario;
 }
 

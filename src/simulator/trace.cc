@@ -11,6 +11,7 @@
 
 #include "control/consensus_messages.h"
 #include "control/control_messages.h"
+#include "protocol/ballot_messages.h"
 #include "protocol/channel.h"
 #include "protocol/data_loss.h"
 #include "protocol/leader_watcher.h"
@@ -92,7 +93,8 @@ std::string format_message(ByteView data) {
       DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport, Registration, Report,
       CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport, DataLossClaim,
       GetReplicaState, ReplicaState, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign,
-      Depose, LeaderNotice, MembershipUnchanged, PeerStatus, StateUpdate>(data);
+      Depose, BallotRequest, BallotReply, LeaderNotice, MembershipUnchanged, PeerStatus,
+      StateUpdate>(data);
 }
 
 }  // namespace

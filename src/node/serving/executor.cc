@@ -19,10 +19,17 @@ ReplyTiming get_reply_timing(const Request& request, ParticipantStatistics& stat
       request.arrival_time};
 }
 
-ReplyCondition get_success_condition(const Request& request, ParticipantStatistics& statistics) {
+bool is_confirmed_by_client(const Request& request, const ReplicatedLog& log) {
+  const Prepare& prepare = request.prepare;
+  return !prepare.checked_incarnations.empty() && !prepare.is_update && !request.is_distributed() &&
+         log.forms_majority_with(prepare.checked_incarnations);
+}
+
+ReplyCondition get_success_condition(const Request& request, PrimaryContext& context) {
   return {.await_persistence = request.prepare.await_persistence,
-          .await_confirmation = !request.prepare.is_update,
-          .timing = get_reply_timing(request, statistics)};
+          .await_confirmation =
+              !request.prepare.is_update && !is_confirmed_by_client(request, context.log),
+          .timing = get_reply_timing(request, context.statistics)};
 }
 
 }  // namespace
@@ -238,7 +245,7 @@ void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
   const bool is_urgent = request.is_distributed();
   replies_.send_reply(request.token, std::move(reply),
                       {.await_persistence = prepare.await_persistence && !is_urgent,
-                       .await_confirmation = true,
+                       .await_confirmation = !is_confirmed_by_client(request, context_.log),
                        .timing = get_reply_timing(request, context_.statistics)});
   ++context_.statistics.failed_compare_count;
   finish_request(request);
@@ -292,8 +299,7 @@ void Executor::cast_vote(Request& request) {
   report_resumed_requests();
   auto vote = replies_.create_reply(request.get_id(), Verdict::kYes);
   fill_vote_reply(request, context_.node_id, true, *vote);
-  replies_.send_reply(request.token, std::move(vote),
-                      get_success_condition(request, context_.statistics));
+  replies_.send_reply(request.token, std::move(vote), get_success_condition(request, context_));
 }
 
 // Precondition: `request` has one participant.
@@ -307,8 +313,8 @@ void Executor::commit_request(Request& request) {
   if (request.prepare.is_update) writer_.commit_request(request, votes);
   if (request.prepare.reservation_step == ReservationStep::kAcquireAndUse)
     cancel_reservation(request);
-  replies_.send_commit(request, std::move(votes),
-                       get_success_condition(request, context_.statistics), read_parts_);
+  replies_.send_commit(request, std::move(votes), get_success_condition(request, context_),
+                       read_parts_);
   finish_request(request);
 }
 
