@@ -116,7 +116,7 @@ class LargeNode:
                 os.fsync(segment.fileno())
 
     def run_load(self, seconds: float, *arguments: object) -> Json:
-        # The keys replace loaded data. Release 0.2.1, a possible baseline, needs no option for that.
+        # The keys replace loaded data. Release 0.2.1, a possible baseline, lacks the option.
         if "--overwrite" in self.run_command("bench", "kv", "--help"):
             arguments += ("--overwrite",)
         report: Json = json.loads(self.run_command(

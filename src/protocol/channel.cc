@@ -16,7 +16,9 @@ constexpr size_t kMaxPackedPrepareBytes = size_t{16} << 10;
 constexpr Duration kDurationLimit = -2 * kUnknownOriginTime.time_since_epoch();
 
 // Bounds a value from the wire so that sums of a few cannot overflow.
-Duration clamp_duration(Duration value) { return std::clamp(value, -kDurationLimit, kDurationLimit); }
+Duration clamp_duration(Duration value) {
+  return std::clamp(value, -kDurationLimit, kDurationLimit);
+}
 
 Duration decode_microseconds(int64_t count) {
   return 1us * std::clamp(count, -kDurationLimit / 1us, kDurationLimit / 1us);
@@ -58,7 +60,8 @@ void Channel::send(const Prepare& prepare) {
   encode_to(body.data(), prepare);
   const bool is_packed = pack_zero_runs(body, packed_body);
   const Bytes& sent_body = is_packed ? packed_body : body;
-  sent_body.copy(append_header(Prepare::kType, sent_body.size(), is_packed ? body_bytes : 0), sent_body.size());
+  sent_body.copy(append_header(Prepare::kType, sent_body.size(), is_packed ? body_bytes : 0),
+                 sent_body.size());
 }
 
 void Channel::send_reply(const Reply& reply, std::span<const ByteView> data_parts) {
@@ -124,12 +127,12 @@ bool Channel::apply_envelope(const Envelope& envelope, DependencyVector* vector)
       std::max(peer_membership_version_.value_or(0), envelope.membership_version);
 
   const TimePoint now = scheduler_.get_time();
-  const Duration sample =
-      decode_microseconds(envelope.send_time_us) - now.time_since_epoch();
+  const Duration sample = decode_microseconds(envelope.send_time_us) - now.time_since_epoch();
   // Two valid lower bounds in opposite directions sum to at most zero. A clock that has stopped or
   // run slowly invalidates the old ones, which would then make every point appear too young. The
   // message left up to 1 us after its rounded send time.
-  const Duration peer_offset = std::min(decode_microseconds(envelope.clock_offset_us), -sample - 1us);
+  const Duration peer_offset =
+      std::min(decode_microseconds(envelope.clock_offset_us), -sample - 1us);
   clock_offset_ = std::min(std::max(sample, get_clock_offset(now)), -peer_offset);
   clock_offset_time_ = now;
 

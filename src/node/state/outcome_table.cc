@@ -21,14 +21,16 @@ struct Results {
 template <typename Source>
 ClientOutcomes::Entry make_entry(const Source& source, Lsn commit_lsn, ByteView reads) {
   return {source.attempt_id.sequence, source.token, commit_lsn, source.local_lsn,
-          reads.empty() && source.votes.empty() ? Bytes() : encode(Results<ByteView, const std::vector<VoteSummary>>{reads, source.votes})};
+          reads.empty() && source.votes.empty()
+              ? Bytes()
+              : encode(Results<ByteView, const std::vector<VoteSummary>>{reads, source.votes})};
 }
 
 Outcome expand_entry(ClientId client_id, const ClientOutcomes::Entry& entry) {
   Outcome outcome{{client_id, entry.sequence}, entry.token, entry.commit_lsn, entry.local_lsn};
   Results<Bytes, std::vector<VoteSummary>> results{outcome.reads, outcome.votes};
   MINITX_CHECK(entry.results.empty() || decode_into(entry.results, results),
-      "malformed results: commit_lsn={:#x}", entry.commit_lsn);
+               "malformed results: commit_lsn={:#x}", entry.commit_lsn);
   return outcome;
 }
 

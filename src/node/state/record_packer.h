@@ -13,7 +13,8 @@ class RecordPacker {
   // Returns whether pack_record is worth its copy for a payload of `payload_bytes`.
   template <typename Record>
   static bool is_packable(size_t payload_bytes) {
-    return (Record::kType == RecordType::kVote || Record::kType == RecordType::kCommit || Record::kType == RecordType::kVoteCommit) &&
+    return (Record::kType == RecordType::kVote || Record::kType == RecordType::kCommit ||
+            Record::kType == RecordType::kVoteCommit) &&
            payload_bytes >= kMinPayloadBytes && payload_bytes <= kMaxPayloadBytes;
   }
 

@@ -173,8 +173,8 @@ template <typename Record>
   const auto stored_type = static_cast<uint8_t>(payload.front());
   if (stored_type == type) return decode_into(payload.substr(1), record);
   Decoder decoder(payload.substr(1));
-  return stored_type == (type & ~kCompactRecordFlag) && stored_type <= kMaxVersion1RecordType && decoder.read_fixed(record) &&
-         decoder.get_remainder().empty();
+  return stored_type == (type & ~kCompactRecordFlag) && stored_type <= kMaxVersion1RecordType &&
+         decoder.read_fixed(record) && decoder.get_remainder().empty();
 }
 
 }  // namespace minitx

@@ -28,11 +28,13 @@ bool omit_vote_writes(const Prepare& prepare, VoteCommitRecord& record) {
   for (uint32_t position = 0; position < prepare.items.size(); ++position) {
     const PrepareItem& item = prepare.items[position];
     // A mask or a later item can make the resulting bytes differ from the data.
-    if (is_large_write(item) && !is_substituted[position] && writes[write_index].data == item.data) {
+    if (is_large_write(item) && !is_substituted[position] &&
+        writes[write_index].data == item.data) {
       record.item_positions.push_back(position);
       writes[write_index].data = {};
     }
-    if (is_modification(item.kind)) write_index += item.kind == ItemKind::kAllocate ? item.operand : 1;
+    if (is_modification(item.kind))
+      write_index += item.kind == ItemKind::kAllocate ? item.operand : 1;
   }
   std::erase_if(writes, [](const ImageWrite& write) { return write.data.empty(); });
   return !record.item_positions.empty();

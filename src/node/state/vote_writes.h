@@ -5,8 +5,9 @@
 
 namespace minitx {
 
-// Sets `record.item_positions`, and removes those writes from `record.commit`. Returns whether there
-// are any. Precondition: the writes are those of `prepare` in item order, one per allocated bit.
+// Sets `record.item_positions`, and removes those writes from `record.commit`. Returns whether
+// there are any. Precondition: the writes are those of `prepare` in item order, one per allocated
+// bit.
 bool omit_vote_writes(const Prepare& prepare, VoteCommitRecord& record);
 
 // The inverse. The added writes point into `encoded_vote`, a VoteRecord. Returns false if `record`
