@@ -21,6 +21,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | Replication | [failure-detection](failure-detection.md) | Followers time the last proof that the primary hears them. |
 | | [peer-connections](peer-connections.md) | Pacing the handshakes between nodes, and the round trips of a failover. |
 | | [read-leases](read-leases.md) | Majority confirmation of each read, compared with leases, and what else a stopped clock affects. |
+| | [client-confirmed-reads](client-confirmed-reads.md) | Reads in one round trip, for which the client asks a follower for its ballot. |
 | | [graceful-stop](graceful-stop.md) | A replica keeps its role until the manager lets it exit. |
 | | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
