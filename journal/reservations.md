@@ -98,3 +98,19 @@ started when the vote's sync ended, just before the next vote arrived, which the
 | Likewise, but as long as a sync takes (kept) | | 110 | 24 |
 
 The second row still lost when the nodes' syncs ended more than 5 ms apart.
+
+## What it costs elsewhere
+
+Against 0.2.1, alternately, on the same busy machine. The new code includes the other changes of its release, such as the proxy links.
+
+| Scenario | 0.2.1 | Now |
+|---|---|---|
+| `killed-coordinator`, 1 replica, three runs: p50; p99, ms | 0.9-1.1; 7.3-16.9 | 0.9-1.1; 5.5-13.7 |
+| 3 replicas | 1.0-1.2; 7.1-7.8 | 1.1-1.6; 7.3-7.7 |
+| `stopped-coordinator`, 1 replica | 1.4; 3.7-12.0 | 1.4-1.8; 6.6-14.1 |
+| 3 replicas | 1.4-2.0; 6.9-7.3 | 1.6-1.8; 5.3-10.5 |
+| `simulated_rollback --sync-us 10000`, updates undone: 1 replica, three seeds | 141-157 | 87-228 |
+| 3 replicas, two seeds | 146-157 | 135-161 |
+| `bench fs --scenario shared-directory`, two runs, updates/s | 19,900-33,200 | 21,000-32,900 |
+
+All ranges overlap. The real runs are too noisy to show a change of less than about a third.
