@@ -17,17 +17,18 @@ bool has_compare_elsewhere(const Minitransaction& items, NodeId node_id) {
 
 // `result` has the reads of TransactionPlan::read_compared_ranges.
 TransactionResult evaluate_compares(const Minitransaction& items, TransactionResult&& result) {
-  std::vector<FailedCompare> failures;
+  TransactionResult outcome;
   uint32_t compare_index = 0;
   for (const Item& item : items.get_items()) {
     if (item.kind != ItemKind::kCompare) continue;
     Bytes& actual = result.reads[compare_index];
     if (!is_compare_satisfied(items.get_data(item), items.get_mask(item), actual)) {
-      failures.push_back({compare_index, std::move(actual)});
+      outcome.failed_compares.push_back({compare_index, std::move(actual)});
     }
     ++compare_index;
   }
-  return {.committed = failures.empty(), .failed_compares = std::move(failures)};
+  outcome.committed = outcome.failed_compares.empty();
+  return outcome;
 }
 
 // A retry that had the current bytes has lost them to an older transaction, or to the expiry of its
