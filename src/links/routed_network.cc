@@ -110,6 +110,9 @@ class RoutedNetwork::RoutedConnection final : public Connection,
  private:
   void handle_message(ByteView message) override { handler_->handle_message(message); }
   void handle_drain() override { handler_->handle_drain(); }
+  void handle_partial_message(size_t message_bytes) override {
+    handler_->handle_partial_message(message_bytes);
+  }
   void handle_close(const Status& reason) override {
     stop_probing();
     timer_->cancel();
