@@ -50,16 +50,17 @@ void BackupJob::check_copiers() {
 }
 
 StatusOr<bool> BackupJob::advance_copiers() {
-  size_t busy_count = 0;
+  size_t copying_count = 0;
   for (NodeId node_id = 0; node_id < copiers_.size(); ++node_id) {
     MINITX_RETURN_IF_ERROR(check_copier(node_id));
-    if (copiers_[node_id]->get_phase() < Phase::kFollowing) ++busy_count;
+    if (copiers_[node_id]->get_phase() == Phase::kCopyingCheckpoint) ++copying_count;
   }
-  for (; copiers_.size() < nodes_.size() && busy_count < context_.options.parallel_node_count;
-       ++busy_count) {
+  for (; copiers_.size() < nodes_.size() && copying_count < context_.options.parallel_node_count;
+       ++copying_count) {
     MINITX_RETURN_IF_ERROR(start_next_copier());
   }
-  return busy_count == 0;
+  return std::ranges::all_of(
+      copiers_, [](const auto& copier) { return copier->get_phase() >= Phase::kFollowing; });
 }
 
 Status BackupJob::start_next_copier() {
