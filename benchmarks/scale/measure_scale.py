@@ -6,9 +6,11 @@ Arguments that this script does not know go to `bench fs`:
 """
 
 import argparse
+import contextlib
 import json
 import os
 import re
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -19,6 +21,8 @@ from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 from commands import MINITX, run_minitx  # noqa: E402
+from machine_usage import list_processes  # noqa: E402
+from peers.system import read_cpu_seconds  # noqa: E402
 
 # The first intervals include the peer connections that the load has requested.
 IDLE_INTERVAL_COUNT = 4
@@ -31,11 +35,6 @@ def read_status(directory: str) -> Any:
 
 def list_replicas(status: Any) -> list[Any]:
     return [replica for node in status["nodes"] for replica in node["replicas"]]
-
-
-def read_cpu_seconds(pid: int) -> float:
-    tasks = Path(f"/proc/{pid}/task").iterdir()
-    return sum(int((task / "schedstat").read_text().split()[0]) for task in tasks) / 1e9
 
 
 def measure_idle(directory: str, seconds: float) -> None:
@@ -71,16 +70,37 @@ def read_counters() -> dict[str, float]:
     }
 
 
-def run_bench(arguments: list[str]) -> tuple[Any, dict[str, float]]:
-    """Returns the report, and the rates of read_counters between its first and last progress."""
-    samples = []
+def read_process_clocks() -> dict[str, float]:
+    """Returns the CPU microseconds of all minitx processes of this machine, by role."""
+    totals = dict.fromkeys(["replica", "manager", "proxy", "client"], 0.0)
+    for role, process in list_processes():
+        with contextlib.suppress(OSError):  # The process has exited.
+            totals[role] += 1e6 * read_cpu_seconds(int(process.name))
+    return {f"{role}_clock_us": total for role, total in totals.items()}
+
+
+def print_memory() -> None:
+    """Prints the median proportional set size of each role's processes."""
+    sizes: dict[str, list[int]] = {}
+    for role, process in list_processes():
+        with contextlib.suppress(OSError):
+            if match := re.search(r"^Pss: +(\d+)", (process / "smaps_rollup").read_text(), re.M):
+                sizes.setdefault(role, []).append(int(match[1]))
+    print(*(f"{role}_pss_kib={statistics.median(sizes[role]):.0f}" for role in sorted(sizes)))
+
+
+def run_bench(arguments: list[str], per_process: bool) -> tuple[Any, dict[str, float]]:
+    """Returns the report, and the counters' rates between its first and last progress line."""
+    samples: list[dict[str, float]] = []
     with tempfile.TemporaryFile() as output:
         with subprocess.Popen([MINITX, "bench", *arguments, "--json"], stdout=output,
                               stderr=subprocess.PIPE, text=True) as bench:
             for line in bench.stderr or []:
                 sys.stderr.write(line)
                 if (match := re.match(r"(\d+)/(\d+) s", line)) and match[1] != match[2]:
-                    samples.append(read_counters())
+                    if per_process and not samples:
+                        print_memory()
+                    samples.append(read_counters() | (read_process_clocks() if per_process else {}))
         output.seek(0)
         report = json.load(output)
     if len(samples) < 2:
@@ -90,9 +110,9 @@ def run_bench(arguments: list[str]) -> tuple[Any, dict[str, float]]:
     return report, {name: change / seconds for name, change in changes.items()}
 
 
-def measure_load(directory: str, bench_arguments: list[str]) -> None:
+def measure_load(directory: str, bench_arguments: list[str], per_process: bool) -> None:
     start_epoch = read_status(directory)["failure_epoch"]
-    report, rates = run_bench([*bench_arguments, "--cluster", directory])
+    report, rates = run_bench([*bench_arguments, "--cluster", directory], per_process)
     status = read_status(directory)
     totals: Counter[str] = Counter()
     for replica in list_replicas(status):
@@ -118,12 +138,14 @@ def main() -> None:
     parser.add_argument("--node-size", default="64MiB")
     parser.add_argument("--workload", default="fs", choices=["fs", "kv"])
     parser.add_argument("--idle-seconds", type=float, default=0, help="measure idle CPU afterwards")
+    parser.add_argument("--per-process", action="store_true",
+                        help="also read each process's CPU clock and memory")
     arguments, bench_arguments = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as directory:
         try:
             run_minitx("up", "--dir", directory, "--nodes", arguments.nodes,
                        "--replicas", arguments.replicas, "--node-size", arguments.node_size)
-            measure_load(directory, [arguments.workload, *bench_arguments])
+            measure_load(directory, [arguments.workload, *bench_arguments], arguments.per_process)
             for _ in range(IDLE_INTERVAL_COUNT if arguments.idle_seconds > 0 else 0):
                 measure_idle(directory, arguments.idle_seconds)
         finally:
