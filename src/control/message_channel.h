@@ -17,8 +17,14 @@ class MessageChannel final : private ConnectionHandler {
   // The channel is already closed when this runs.
   using CloseCallback = absl::AnyInvocable<void()>;
 
-  MessageChannel(MessageCallback on_message, CloseCallback on_close)
-      : on_message_(std::move(on_message)), on_close_(std::move(on_close)) {}
+  // See ConnectionHandler::handle_peer_silence.
+  using SilenceCallback = absl::AnyInvocable<void(bool is_silent)>;
+
+  MessageChannel(MessageCallback on_message, CloseCallback on_close,
+                 SilenceCallback on_silence = nullptr)
+      : on_message_(std::move(on_message)),
+        on_close_(std::move(on_close)),
+        on_silence_(std::move(on_silence)) {}
   MessageChannel(const MessageChannel&) = delete;
   MessageChannel& operator=(const MessageChannel&) = delete;
 
@@ -55,9 +61,13 @@ class MessageChannel final : private ConnectionHandler {
     close();
     on_close_();
   }
+  void handle_peer_silence(bool is_silent) override {
+    if (on_silence_) on_silence_(is_silent);
+  }
 
   MessageCallback on_message_;
   CloseCallback on_close_;
+  SilenceCallback on_silence_;
   std::unique_ptr<Connection> connection_;
 };
 

@@ -34,6 +34,8 @@ class ConnectionHandler {
   // More bytes of a message of kLargeMessageBytes or more have arrived. Must not destroy the
   // connection.
   virtual void handle_partial_message(size_t /*message_bytes*/) {}
+  // See Connection::monitor_peer. A value may repeat.
+  virtual void handle_peer_silence(bool /*is_silent*/) {}
 };
 
 // The destructor, which may run inside a handler, sends what it can without waiting, closes the
@@ -57,6 +59,12 @@ class Connection {
   virtual void set_large_input_paused(bool /*is_paused*/) {}
   // Valid once a message has arrived.
   virtual Credential get_peer_credential() const = 0;
+  // For an accepted connection. Returns true if the transport detects from now on that the peer's
+  // process or host has stopped or is cut off, and reports that to handle_peer_silence. It does not
+  // detect a stop of this host's proxy, so the caller still needs a heartbeat, but a rare one.
+  virtual bool monitor_peer() { return false; }
+  // Becomes true some time after the peer's monitor_peer has returned true.
+  virtual bool is_monitored_by_peer() const { return false; }
   // False if it shares its transport with other connections.
   virtual bool has_own_socket() const { return false; }
 };

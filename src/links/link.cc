@@ -18,6 +18,7 @@ constexpr size_t kFrameHeaderSize = sizeof(FrameType) + sizeof(StreamId);
 Link::Link(Scheduler& scheduler, Side side, std::optional<LinkTimeouts> timeouts)
     : timeouts_(timeouts),
       silence_timer_(scheduler),
+      scheduler_(scheduler),
       side_(side),
       last_opened_id_(side == Side::kConnecting ? 1 : 0) {}
 
@@ -67,6 +68,30 @@ void Link::check_silence() {
   silence_timer_.start_after(timeouts_->ping_interval, [this] { check_silence(); });
 }
 
+void Link::set_monitor_timeout(Duration timeout) {
+  monitor_ = std::make_unique<PeerMonitor>(
+      scheduler_, timeout, [this] { send_frame({FrameType::kPing}); },
+      [this] {
+        for (const StreamId stream_id : monitored_ids_) report_silence(*streams_.at(stream_id));
+      });
+}
+
+void Link::monitor_stream(LinkStream& stream) {
+  send_frame({FrameType::kMonitor, stream.id_});
+  if (monitor_ == nullptr || !is_established_) return;
+  monitored_ids_.insert(stream.id_);
+  monitor_->start_pings();
+  if (monitor_->is_silent()) report_silence(stream);
+}
+
+void Link::report_silence(LinkStream& stream) {
+  stream.handle_silence(stream.is_reported_silent_ || (monitor_ && monitor_->is_silent()));
+}
+
+void Link::send_silence(LinkStream& stream, bool is_silent) {
+  send_frame({FrameType::kSilence, stream.id_}, encode(is_silent));
+}
+
 void Link::open_stream(LinkStream& stream, const StreamRequest& request) {
   do {
     last_opened_id_ += 2;
@@ -88,6 +113,7 @@ void Link::add_stream(LinkStream& stream, StreamId stream_id, TrafficClass traff
 
 void Link::remove_stream(LinkStream& stream) {
   streams_.erase(stream.id_);
+  if (monitored_ids_.erase(stream.id_) > 0 && monitored_ids_.empty()) monitor_->stop_pings();
   waiting_count_ -= std::exchange(stream.is_waiting_, false);
   stream.link_ = nullptr;
 }
@@ -209,10 +235,22 @@ bool Link::dispatch_frame(LinkFrameHeader header, ByteView payload) {
       }
       return reason.has_value();
     }
+    case FrameType::kMonitor:
+      if (stream != nullptr) stream->handle_monitor_request();
+      return true;
+    case FrameType::kSilence: {
+      const std::optional<bool> is_silent = decode<bool>(payload);
+      if (is_silent && stream != nullptr) {
+        stream->is_reported_silent_ = *is_silent;
+        report_silence(*stream);
+      }
+      return is_silent.has_value();
+    }
     case FrameType::kPing:
       send_frame({FrameType::kPong});
       return true;
     case FrameType::kPong:
+      if (monitor_) monitor_->record_pong();
       return true;
     case FrameType::kListen:
     case FrameType::kRoute:

@@ -5,6 +5,7 @@
 // receiver has stopped never delays another.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
@@ -14,6 +15,7 @@
 
 #include "env/scheduler.h"
 #include "links/link_frames.h"
+#include "links/peer_monitor.h"
 
 namespace minitx {
 
@@ -39,6 +41,10 @@ class LinkStream {
   virtual bool handle_credit(uint32_t credit_bytes) = 0;
   // The peer has closed the stream, or the link has failed. May destroy the stream.
   virtual void handle_end(const Status& reason) = 0;
+  // The stream's other process has called Connection::monitor_peer.
+  virtual void handle_monitor_request() {}
+  // Follows Link::monitor_stream. May destroy the stream, unless the link has a monitor timeout.
+  virtual void handle_silence(bool /*is_silent*/) {}
   // Returns the next bytes that may be sent; empty if there are none.
   virtual ByteView peek_output() = 0;
   virtual void consume_output(size_t size) = 0;
@@ -47,6 +53,7 @@ class LinkStream {
   StreamId id_ = 0;
   TrafficClass traffic_class_ = TrafficClass::kClient;
   bool is_waiting_ = false;  // For its share of the link.
+  bool is_reported_silent_ = false;  // By the last kSilence frame.
 };
 
 struct LinkTimeouts {
@@ -77,6 +84,9 @@ class Link : private ConnectionHandler {
   // output, and payload.size() <= kMaxFramePayloadBytes.
   bool try_send_data(LinkStream& stream, ByteView payload);
   void send_credit(LinkStream& stream, uint32_t credit_bytes);
+  // Arranges calls of handle_silence for this link's peer and for every hop behind it.
+  void monitor_stream(LinkStream& stream);
+  void send_silence(LinkStream& stream, bool is_silent);
   // Sends the stream's output regardless of congestion, and then the close. Calls no handle_end.
   void close_stream(LinkStream& stream, const Status& reason);
 
@@ -91,6 +101,8 @@ class Link : private ConnectionHandler {
   // The last call, after the streams have ended. Must destroy the link.
   virtual void handle_failure(const Status& reason) = 0;
 
+  // Without it, monitor_stream only forwards the request and the reports.
+  void set_monitor_timeout(Duration timeout);
   ConnectionHandler& get_handler() { return *this; }
   void set_connection(std::unique_ptr<Connection> connection, ClusterId cluster_id,
                       ByteView token = {});
@@ -123,6 +135,7 @@ class Link : private ConnectionHandler {
   bool send_data_frame(LinkStream& stream);
   void add_waiter(LinkStream& stream);
   void check_silence();
+  void report_silence(LinkStream& stream);
 
   // The members that every frame touches come first.
   std::unique_ptr<Connection> connection_;
@@ -134,6 +147,9 @@ class Link : private ConnectionHandler {
   const std::optional<LinkTimeouts> timeouts_;
   Timer silence_timer_;
 
+  Scheduler& scheduler_;
+  std::unique_ptr<PeerMonitor> monitor_;  // Runs while monitored_ids_ is not empty.
+  absl::btree_set<StreamId> monitored_ids_;
   const Side side_;
   ClusterId cluster_id_ = 0;
   StreamId last_opened_id_;

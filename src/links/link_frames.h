@@ -35,6 +35,8 @@ enum class FrameType : uint8_t {
   kData,      // The next bytes of the stream's length-prefixed messages.
   kCredit,    // A uint32_t: the receiver of the frame may send this many more bytes.
   kClose,     // A CloseReason.
+  kMonitor,   // Empty: asks the proxies on the stream's path for kSilence frames.
+  kSilence,   // A bool: whether the stream's other process, or that process's proxy, is silent.
   // The remaining frames have stream id 0.
   kPing,
   kPong,

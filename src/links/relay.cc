@@ -39,6 +39,7 @@ class Relay::ProcessLink final : public RelayLink {
         is_client_(traffic_class == TrafficClass::kClient),
         on_close_(std::move(on_close)) {
     relay.client_count_ += is_client_;
+    set_monitor_timeout(relay.options_.process_timeout);
     set_connection(std::move(connection), relay.options_.cluster_id);
   }
 
@@ -126,6 +127,7 @@ class Relay::IncomingHostLink final : public RelayLink {
  public:
   IncomingHostLink(Relay& relay, std::unique_ptr<Connection> connection)
       : RelayLink(relay, Side::kAccepting, relay.options_.timeouts) {
+    set_monitor_timeout(relay.options_.process_timeout / 2);
     set_connection(std::move(connection), relay.options_.cluster_id);
   }
 

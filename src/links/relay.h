@@ -26,6 +26,9 @@ struct RelayOptions {
   // would add two wake-ups to each exchange, and find few messages to coalesce.
   size_t min_local_client_count = 0;
   LinkTimeouts timeouts;  // Of the links between hosts.
+  // A monitored process is silent after this long without a pong. Another host's proxy is silent
+  // after half of it, because its own work is short and has priority over that of its processes.
+  Duration process_timeout = 200ms;
 };
 
 class Relay {

@@ -100,6 +100,7 @@ class RoutedNetwork::RoutedConnection final : public Connection,
     return has_capacity;
   }
   Credential get_peer_credential() const override { return transport_->get_peer_credential(); }
+  bool is_monitored_by_peer() const override { return transport_->is_monitored_by_peer(); }
 
   void send_probe() {
     if (get_link() == nullptr && !find_host(address_).empty()) {

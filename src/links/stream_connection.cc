@@ -23,6 +23,12 @@ StreamConnection::~StreamConnection() { close_connection(); }
 
 std::string StreamConnection::get_peer_name() const { return is_accepted() ? "proxy" : address_; }
 
+bool StreamConnection::monitor_peer() {
+  if (!is_accepted() || get_link() == nullptr) return false;
+  get_link()->monitor_stream(*this);
+  return true;
+}
+
 void StreamConnection::write_output() {
   get_link()->send_output(*this);
   return_credit();

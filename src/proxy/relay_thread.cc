@@ -48,7 +48,9 @@ StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(const ClusterConfig& c
                    .port = get_proxy_port(config),
                    .max_backlog_bytes =
                        config.settings.max_buffer_bytes.value_or(options.limits.max_buffer_bytes),
-                   .min_local_client_count = min_local_client_count});
+                   .min_local_client_count = min_local_client_count,
+                   .process_timeout =
+                       config.settings.primary_timeout.value_or(RelayOptions().process_timeout)});
   MINITX_ASSIGN_OR_RETURN(
       thread->thread_,
       start_background_thread("minitx-relay", [pointer = thread.get()] { pointer->run_loop(); }));

@@ -40,7 +40,7 @@ Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCop
             return dispatch_message<Append, Lead, BeginCopy, BeginLog, Resign>(
                 message, [this](const auto& decoded) { return handle_message(decoded); });
           },
-          [this] { disconnect(); }),
+          [this] { disconnect(); }, [this](bool is_silent) { handle_peer_silence(is_silent); }),
       silence_detector_(scheduler, options.primary_timeout,
                         [this] {
                           spdlog::warn("the primary is silent: address={} ballot={}",
@@ -55,6 +55,9 @@ void Follower::accept_connection(std::unique_ptr<Connection> connection, Ballot 
   disconnect();
   session_.ballot = ballot;
   channel_.adopt(std::move(connection));
+  silence_detector_.set_base_timeout(
+      channel_.get_connection().monitor_peer() ? options_.follower_timeout
+                                               : options_.primary_timeout);
 }
 
 void Follower::disconnect() {
@@ -215,7 +218,17 @@ bool Follower::handle_piece(ByteView piece) {
   return true;
 }
 
+void Follower::handle_peer_silence(bool is_silent) {
+  if (std::exchange(session_.is_reported_silent, is_silent) == is_silent) return;
+  if (is_silent) {
+    silence_detector_.record_silence();
+  } else if (session_.phase != Phase::kAwaitingLead) {
+    record_progress();
+  }
+}
+
 void Follower::record_progress() {
+  if (session_.is_reported_silent) return;
   const bool had_primary = has_primary();
   silence_detector_.record_progress();
   if (!had_primary) observer_.handle_follower_change();

@@ -6,9 +6,9 @@
 
 #include "control/message_channel.h"
 #include "env/spare_object.h"
+#include "protocol/silence_detector.h"
 #include "replica/local_copy.h"
 #include "replica/replication_messages.h"
-#include "replica/silence_detector.h"
 
 namespace minitx {
 
@@ -62,6 +62,7 @@ class Follower {
     std::string primary_address;
     Lsn rejoin_lsn = 0;
     bool is_marking_intact = false;
+    bool is_reported_silent = false;  // By the connection.
     Bytes fragments;
     // Of the latest Append whose lease is granted.
     TimePoint send_time = TimePoint::min();
@@ -83,6 +84,7 @@ class Follower {
   bool handle_message(const Resign& resign);
   bool handle_batch(ByteView batch, bool awaits_receipt);
   bool handle_piece(ByteView piece);
+  void handle_peer_silence(bool is_silent);
   void record_progress();
   void complete_catch_up();
   void schedule_acknowledgment(Duration delay);

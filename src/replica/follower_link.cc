@@ -11,6 +11,7 @@ namespace minitx {
 namespace {
 
 constexpr int kMaxReconnectFactor = 8;
+constexpr int kIdleHeartbeatsPerFollowerTimeout = 4;
 // The primary gives up one part in this many of each lease, which covers clock drift.
 constexpr int kLeaseMarginDivisor = 16;
 // A request takes at most this long per MiB, even if every copy of it fills new pages. The ordinary
@@ -55,8 +56,22 @@ void FollowerLink::reconnect() {
       [this] { connect(); });
 }
 
+bool FollowerLink::is_idle() const {
+  return context_.options.lease_duration == Duration::zero() &&
+         session_.silent_heartbeat_count == 0 && progress_.is_voter && progress_.is_disk_healthy &&
+         context_.copy.is_disk_healthy() && progress_.read_round == context_.read_round &&
+         progress_.synced_lsn == context_.copy.get_log().get_sealed_lsn() &&
+         session_.sent_persisted_lsn == context_.copy.get_persisted_lsn() &&
+         session_.sent_retained_lsn == context_.observer.get_retained_lsn();
+}
+
 void FollowerLink::send_heartbeat() {
   if (!channel_.is_open()) return;
+  if (channel_.get_connection().is_monitored_by_peer() && is_idle() &&
+      ++session_.skipped_heartbeat_count * context_.options.heartbeat_interval <
+          context_.options.follower_timeout / kIdleHeartbeatsPerFollowerTimeout) {
+    return;
+  }
   // Counting heartbeats, not time, ignores a pause of this process.
   if (++session_.silent_heartbeat_count * context_.options.heartbeat_interval >
       context_.options.follower_timeout) {
@@ -262,6 +277,9 @@ void FollowerLink::send_append(AppendKind kind, ByteView data) {
                 .round_trip_time = round_trip_time_.get_value(),
                 .persisted_lsn = context_.copy.get_persisted_lsn(),
                 .retained_lsn = context_.observer.get_retained_lsn()};
+  session_.skipped_heartbeat_count = 0;
+  session_.sent_persisted_lsn = append.persisted_lsn;
+  session_.sent_retained_lsn = append.retained_lsn;
   do {
     append.data = data.substr(0, context_.options.max_fragment_bytes);
     data.remove_prefix(append.data.size());

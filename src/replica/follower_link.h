@@ -64,7 +64,8 @@ class FollowerLink {
   Lsn get_retained_lsn() const { return retained_lsn_; }
 
   void handle_sealed_batch(ByteView batch);
-  // Call once per heartbeat_interval.
+  // Call once per heartbeat_interval. Sends few heartbeats to an idle follower whose connection
+  // monitors the primary.
   void send_heartbeat();
   void send_read_round();
   // See ReplicatedLog.
@@ -79,6 +80,10 @@ class FollowerLink {
     uint64_t received_count = 0;
     uint32_t silent_heartbeat_count = 0;
     uint64_t incarnation = 0;
+    uint32_t skipped_heartbeat_count = 0;  // Since the last Append.
+    // Of the last Append.
+    Lsn sent_persisted_lsn = 0;
+    Lsn sent_retained_lsn = 0;
     Lsn rejoin_lsn = 0;
     Lsn sent_lsn = 0;
     uint64_t sent_piece_count = 0;
@@ -94,6 +99,8 @@ class FollowerLink {
 
   void connect();
   void reconnect();
+  // Returns whether a heartbeat would only show that the primary is alive.
+  bool is_idle() const;
   bool handle_message(const Follow& follow);
   bool handle_message(const AppendReply& acknowledgment);
   bool handle_message(const Depose& depose);

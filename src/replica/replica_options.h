@@ -13,7 +13,8 @@ namespace minitx {
 inline constexpr Duration kMaxLeaseDuration = 60s;
 
 struct ReplicaOptions {
-  // The primary sends each follower a message at least this often.
+  // The primary sends each follower a message at least this often, unless the node is idle and the
+  // proxies monitor the primary.
   Duration heartbeat_interval = 50ms;
   // With zero, a majority confirms the reads of each pass, which assumes nothing about clocks.
   //
@@ -25,7 +26,8 @@ struct ReplicaOptions {
   Duration lease_duration = 0ms;
   // A follower reports the primary after it has run this long without an exchange with it.
   Duration primary_timeout = 200ms;
-  // The primary reconnects to a follower that has not answered for this long.
+  // The primary reconnects to a follower that has not answered for this long. It also replaces
+  // primary_timeout on a connection whose proxies monitor the primary.
   Duration follower_timeout = 2s;
   Duration reconnect_interval = 50ms;
   // A follower acknowledges a batch only after its sync, or after this delay if the sync is late,

@@ -29,7 +29,8 @@ void ProxyHost::start_program() {
       RelayOptions{.cluster_id = state_.config.cluster_id,
                    .port = kProxyPort,
                    .min_local_client_count = scenario.min_local_client_count,
-                   .timeouts = scenario.timeouts});
+                   .timeouts = scenario.timeouts,
+                   .process_timeout = state_.scenario.replica.primary_timeout});
   for (const TrafficClass traffic_class : {TrafficClass::kClient, TrafficClass::kServer}) {
     listeners_.push_back(*get_process().listen(
         get_local_address(get_machine(), traffic_class), [this, traffic_class](auto connection) {

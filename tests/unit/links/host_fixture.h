@@ -32,6 +32,7 @@ struct Endpoint final : ConnectionHandler {
     close_reason = reason;
   }
   void handle_drain() override { ++drain_count; }
+  void handle_peer_silence(bool is_silent) override { silence_reports.push_back(is_silent); }
   bool is_closed() const { return !close_reason.ok(); }
 
   std::unique_ptr<Connection> connection;
@@ -39,6 +40,7 @@ struct Endpoint final : ConnectionHandler {
   std::vector<Bytes> messages;
   Status close_reason;
   int drain_count = 0;
+  std::vector<bool> silence_reports;
 };
 
 struct SimulatedProxy {
