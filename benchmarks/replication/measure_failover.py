@@ -21,7 +21,7 @@ from promises.cluster import Cluster, ClusterOptions
 from promises.environment import MINITX
 from promises.server import Server
 
-FAULTS = ["kill", "stop", "pause", "cut", "cut_inbound", "cut_outbound"]
+FAULTS = ["kill", "stop", "pause", "pause_host", "cut", "cut_inbound", "cut_outbound"]
 DISK_FAULTS = ["stall_primary", "stall_follower"]
 # These hit every server of the primary's host, which also runs the leader of three managers.
 LEADER_FAULTS = ["kill_leader", "pause_leader", "cut_leader"]
@@ -43,9 +43,9 @@ def inject_fault(cluster: Cluster, fault: str, primary: Server) -> Iterator[None
     inbound = [(target, source) for source, target in outbound]
     links = {"cut": inbound + outbound, "cut_inbound": inbound, "cut_outbound": outbound}
     servers = [primary]
-    if fault in LEADER_FAULTS:
-        fault = fault.removesuffix("_leader")
-        servers = [server for server in cluster.get_servers() if server.host == primary.host]
+    if fault in LEADER_FAULTS or fault == "pause_host":
+        fault = fault.partition("_")[0]
+        servers = cluster.get_host_servers(primary.host)
     with contextlib.ExitStack() as repairs:
         if fault in links:
             repairs.enter_context(cluster.get_network().drop_packets(links[fault]))
@@ -141,6 +141,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=5000, help="updates per second")
     parser.add_argument("--workload", choices=["fs", "kv"], default="fs")
     parser.add_argument("--lease-duration", default="0s")
+    parser.add_argument("--no-proxies", action="store_true", help="use direct connections")
     arguments = parser.parse_args()
     if unknown_faults := set(arguments.faults) - set(ALL_FAULTS):
         parser.error(f"unknown faults: {sorted(unknown_faults)}")
@@ -151,7 +152,8 @@ def main() -> None:
         use_fault_disks = fault in DISK_FAULTS
         options = ClusterOptions(
             3, "256MiB", manager_count=3 if fault in LEADER_FAULTS else 1,
-            use_fault_disks=use_fault_disks, settings=settings,
+            use_fault_disks=use_fault_disks, use_proxies=not arguments.no_proxies,
+            settings=settings,
         )
         for _ in range(arguments.trials):
             with tempfile.TemporaryDirectory() as path, Cluster(Path(path), options) as cluster:

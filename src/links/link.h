@@ -52,7 +52,7 @@ class LinkStream {
   Link* link_ = nullptr;
   StreamId id_ = 0;
   TrafficClass traffic_class_ = TrafficClass::kClient;
-  bool is_waiting_ = false;  // For its share of the link.
+  bool is_waiting_ = false;          // For its share of the link.
   bool is_reported_silent_ = false;  // By the last kSilence frame.
 };
 

@@ -97,7 +97,7 @@ TEST_F(MonitorTest, PauseOfTheMonitoringProxyIsNoSilence) {
 }
 
 TEST_F(MonitorTest, GrowingStallsAreNoSilence) {
-  for (const Duration stall : {62ms, 62ms, 62ms, 130ms, 250ms}) {
+  for (const Duration stall : {62ms, 150ms, 350ms}) {
     client_proxy_.pause();
     run_for(stall);
     client_proxy_.resume();
