@@ -45,6 +45,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | Runtime | [event-loop](event-loop.md) | System calls, timers and flush order. |
 | | [one-machine-scale](one-machine-scale.md) | Overload of a hot node, pacing, and the roofline of 200 nodes on one machine. |
 | | [proxy](proxy.md) | One connection per host and node, compared with one per client. |
+| | [failure-detection](failure-detection.md) | Pings per pair of hosts, and a timeout that follows stalls in place of doubling. |
 | | [host-links](host-links.md) | Links between proxies, shared rings, and slots that follow the traffic. |
 | | [tls](tls.md) | A server certificate and a token, with resumption. |
 | | [client-threads](client-threads.md) | A blocked caller runs the event loop itself. |

@@ -1,100 +1,46 @@
-# Detecting a failed primary
+# Failure detection per pair of hosts
 
-## Problem
+## The problem
 
-A node must commit again within 300 ms after its primary is killed, paused or cut off in either
-direction. A saturated machine must cause no failover, and an idle replica may use 0.5% of a core.
-The first goal needs short timeouts, and the other two need long ones and few heartbeats.
+In 0.2.1 each primary sent each follower 20 heartbeats a second, and each follower had its own timeout of 200 ms. Every expiry doubled the next
+timeout, to keep an overloaded node from failing over again and again. So a frozen host cost 220 ms, a few real failures in a row cost 0.8 s each, and the
+timeout grew only after the first needless failover.
 
-## Options
+## The design
 
-| Option | Result |
-|---|---|
-| The manager sends heartbeats | Not built. At 50 ms and 3,000 replicas it would handle 120,000 messages/s, a pause of the manager would fail over every node, and it cannot see a cut between the replicas. |
-| A follower times the last message from the primary | Not built. It misses a primary that sends but does not hear, and blames the primary for the follower's own pause. |
-| A follower times the last proof that the primary hears it | Chosen. Each message carries the number of messages that the primary has received, and only its growth counts. |
+A follower calls `Connection::monitor_peer`. On a stream, a Monitor frame travels toward the primary, and each proxy on the way starts to ping its next hop,
+once per link. The follower's proxy pings the primary's proxy, and that one pings the primary through its ring. A silence returns as a Silence frame on
+each monitored stream. A direct connection returns false, and the follower keeps its own timeout. All three use `SilenceDetector`.
 
-The manager elects only when a majority reports no primary, so one slow follower changes nothing.
-
-The 200 ms timeout is one timer of 100 ms and five of 20 ms. A pause of the follower consumes at most
-the first and one of the others, which leaves it two heartbeats to hear from the primary. A healthy
-primary keeps the first timer from expiring, so detection adds no wake-ups: an idle follower has 22
-per second, of which 20 are heartbeats.
-
-## What failed
-
-- Followers first granted a lease on every message. A primary that could send but not hear thus
-  renewed its lease until the election fenced it, and the failover took 350 ms of simulated time.
-  Granting only on messages that prove both directions brought the same scenario under 300 ms.
-- A stalled disk was first defined as a sync that does not finish. The simulator found two primaries
-  that had no sync pending and served nothing: one waited to read its log for the followers, the other
-  to load its image after a restart. Both kinds of read now count, and the primary hands over.
+| Choice | Reason | Option rejected |
+|---|---|---|
+| A silence is reported | The follower may be the only one to see it | Closing the stream would abort a checkpoint copy at each stall. |
+| Only pongs count | A cut in either direction is a silence, and data frames pay nothing | Counting every frame misses a one-way cut while data still arrive. |
+| 100 ms for a host, 200 ms for a process | A proxy has short passes and a higher priority; a replica competes for a CPU | 100 ms for both was not tried under load. |
+| The primary is pinged all the time | Clients without a proxy give the proxy no sign that it is stuck | Watching only unread ring data costs nothing when idle, but misses those. |
+| An idle primary still sends two heartbeats a second, with a timeout of 2 s | Nothing else tells a follower that its own proxy has stopped | A heartbeat from the proxy to each follower wakes every replica. |
+| A stall that ends raises the timeout to three times its length | Near misses usually precede a needless failover. A real failure lasts over two timeouts or closes the connection, and so changes nothing. | Doubling at each expiry cannot tell the two apart. |
 
 ## Measurements
 
-All on a 32-core virtual machine that other builds and tests shared, at load averages of 30 to 200.
+Four hosts in network namespaces, with TLS and proxies, three replicas, no client load. Each fault lasted 0.9 s and hit the current primary of node 0, 0.7 s after
+the cluster was healthy again. The figure is the time from the fault to the log line of the serving successor, in one run. Other work kept the 32 cores at a load average
+above 100, and the new version was compiled without optimization, so the times after the detection are too long.
 
-`benchmarks/replication/measure_failover.py`, three runs of three trials (one run on tmpfs at raised
-priority). The figure is the longest gap between two commits on the node, in ms.
+| Fault, in this order | Before: detection by both followers | Before: serving | Now: detection | Now: serving |
+|---|---|---|---|---|
+| Host paused | 212 ms | 236 ms | 91 ms | 133 ms |
+| Host paused | 356 ms | 377 ms | 102 ms | 160 ms |
+| Host paused | 802 ms | 840 ms | 118 ms | 173 ms |
+| Host paused | Over 900 ms | | 95 ms | 153 ms |
+| Host cut off | Over 900 ms | | 84 ms | 131 ms |
+| Only the primary paused | Over 900 ms | | 235 ms | 319 ms |
 
-| Fault of the primary | Median | Range | Trials above 300 ms |
-|---|---|---|---|
-| SIGTERM | 49 | 21-271 | 0 |
-| SIGKILL | 206 | 180-243 | 0 |
-| SIGSTOP | 249 | 211-492 | 3 |
-| Cut off | 269 | 223-367 | 2 |
-| Cut off, inbound only | 248 | 221-487 | 3 |
-| Cut off, outbound only | 252 | 221-478 | 3 |
+## Not done
 
-In each of the 11 trials above 300 ms, the p99 before the fault was already above 100 ms. No trial
-undid an update. A kill costs the 150 ms lease; see [read-leases.md](read-leases.md).
-
-Needless failovers: 48 replicas, the manager and 64 closed-loop `bench fs` clients, all pinned to four
-cores for 600 s, had none, and no follower reported a silent primary. Neither did 600 replicas under
-`bench kv` for 20 s at a load average of 110.
-
-The cost that remains: a primary that is not scheduled for 200 ms is replaced, because nothing
-distinguishes it from a paused one.
-
-## A saturated primary
-
-200 nodes of three replicas and 4,000 clients on one machine had 12 needless failovers in 10 s. That run was not repeated. The guess was that run queues delay every heartbeat, but the same load per core on 6 cores
-had none, and neither had twice as much. It takes a primary that needs more than its share of a CPU, so the runs below use
-`measure_scale.py`'s setup with `--nodes 60 --replicas 3 --clients 400 --depth 64 --zipf 1.6 --directories-per-node 32 --duration 8s --proxy 8`, on 6 cores of a busy machine.
-Temporary log lines timed the phases of each pass. Only the hottest node failed over, for four reasons:
-
-| Evidence | Cause | Change |
-|---|---|---|
-| Passes of 100 to 260 ms, with 60 ms of CPU time | Timers and output wait for the end of a pass | A pass ends after 20 ms of events, and reads the followers' answers first |
-| A hand-over for a stalled disk, after five passes without a sync | The results of worker threads, which write beyond the end of a segment, waited behind the sockets | They are served in every pass |
-| A second election 4 ms after a promotion | The old primary's last report counted as contact with the new one, until its next report arrived | Only reports of the new ballot count |
-| One `Decision` took 120 ms of CPU time | Probably the queue of waiters that it released | Bounded separately, after these runs |
-
-Four alternating runs each. A gap is a time over 140 ms between two proofs at a follower, and a slow sync takes over 200 ms:
-
-| Design | Gaps | Silence reports | Failovers | Slow syncs | Thousands of updates/s |
-|---|---|---|---|---|---|
-| Neither | 9-23 | 11 | 2 | 5 | 20.7-22.9 |
-| Split passes | 0-3 | 0 | 0 | 17 | 16.5-21.0 |
-| Also the workers' results first | 0-1 | 0 | 0 | 0 | 15.6-21.5 |
-
-The throughput looked 15% lower, so the limit was varied, with the workers' results first. Five runs each:
-
-| Limit | Gaps | Failovers | Thousands of updates/s |
-|---|---|---|---|
-| None | 1-43 | 2 | 14.9, 17.9, 18.1, 20.2, 28.0 |
-| 40 ms | 0-28 | 2 | 16.4, 17.7, 18.7, 19.9, 24.5 |
-| 20 ms (chosen) | 0-3 | 0 | 14.9, 15.4, 16.3, 22.1, 23.4 |
-
-A cost of up to 15% on such a node is neither shown nor excluded. With the default skew, 40 nodes and 16 in flight, the limit gave 25.5 and 32.5 against 17.8 and 23.3. No timeout or lease changed.
-
-Not built: sending a heartbeat without waiting for the end of its pass. It would shift the heartbeats, but there would still be one proof per pass. A primary that gets 18 ms of CPU time in 220 ms is still replaced,
-as an earlier run with split passes showed.
-
-## Idle replicas
-
-The busiest idle replica used 0.62% of a core with three replicas, and 4.0% among 1,000 nodes. It was node 0 both times, and it was not idle: it shares the set-up's updates with every node, and was still
-[opening its connections](peer-connections.md), with `connect` alone at 22% of its samples. At 1,000 nodes it used 6.7% (under `perf`) and 1.5% in the first two intervals of 5 s, and after that no replica exceeded 0.11%. The benchmark now prints four intervals.
-
-A settled primary with two followers used 0.28 to 0.44% in the mean, depending on the machine's load. Of its samples, 35% are the sends of heartbeats, which on loopback wake the follower, and 30% are `epoll_wait`. Only
-a longer heartbeat interval, and so a later detection, would lower that much. Nothing was changed.
+- Needless failovers were not counted on the dense cluster. A first stall of a virtual machine of 75 to 100 ms now causes one, where it took 150 to 200 ms.
+  `primary_timeout = "400ms"` gives hosts their former 200 ms. The plot of detection time against needless failovers is missing.
+- A paused primary on a running host still costs 200 ms. The proxy could read the process's state in `/proc`, and report a stopped one at once.
+- A pair of hosts exchanges 40 pings and 40 pongs a second in each direction that has a primary. That is less than before only from about three replicas per pair.
+- Clients, other primaries and the managers keep their own timers (`NodeLink`, `ManagerPeers`). They could use `monitor_peer`, once outgoing connections support it.
+  A direct connection would need pings in its framing before the replication heartbeat could go entirely.

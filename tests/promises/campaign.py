@@ -17,7 +17,7 @@ from promises.checks.backup import check_backup
 from promises.checks.violation import Violation
 from promises.clients import ClientPool, start_command
 from promises.cluster import Cluster, ClusterOptions
-from promises.environment import MINITX, get_release_program
+from promises.environment import MINITX, get_release_program, wait_until
 from promises.faults import (
     FAULTS, Fault, FaultContext, cut_power, force_promotion, get_last_follower,
     remove_latent_damage, start_servers, wait_for_successor,
@@ -243,6 +243,8 @@ def execute_run(
             contextlib.closing(Run(cluster, pool, report)) as run,
         ):
             run.wait_for_recovery()
+            if not options.release_directory:
+                wait_until(pool.get_proxied_count, "a client without a direct connection")
             scenario(run)
             pool.drain_clients()
             run.check_backups(check_final_state(cluster, pool, report))
