@@ -257,6 +257,11 @@ Status NodeLink::dispatch_message(ByteView message) {
     case Reply::kType:
       return receive_message(message, links_.reply_, [&] {
         watched_lsn_ = std::max(watched_lsn_, find_point_lsn(links_.reply_.vector, node_id_));
+        // A reply to a client leaves out that client's id.
+        ClientId& client_id = links_.reply_.attempt_id.client_id;
+        if (client_id == 0 && links_.hello_.purpose == ConnectionPurpose::kClient) {
+          client_id = links_.hello_.sender_id;
+        }
         observer.handle_reply(node_id_, links_.reply_);
       });
     case Watermark::kType: {

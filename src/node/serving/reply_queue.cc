@@ -94,6 +94,10 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
   Reply& reply = *held_reply.reply;
   context_.get_durability().prune_vector(reply.vector);
   reply.persisted_lsn = connection->reported_lsn = context_.get_persisted_lsn();
+  // A client knows its own id, which is random and so the longest field.
+  if (connection->is_client() && reply.attempt_id.client_id == connection->get_client_id()) {
+    reply.attempt_id.client_id = 0;
+  }
   packer_.send_reply(connection->get_channel(), reply, data_parts);
   if (const ReplyTiming& timing = held_reply.timing; timing.histogram != nullptr) {
     timing.histogram->add_sample(context_.scheduler.get_time() - timing.arrival_time);
