@@ -44,6 +44,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [backup-cut](backup-cut.md) | A marker in the failure log gives a consistent cut. |
 | Runtime | [event-loop](event-loop.md) | System calls, timers and flush order. |
 | | [one-machine-scale](one-machine-scale.md) | Overload of a hot node, pacing, and the roofline of 200 nodes on one machine. |
+| | [compact-encoding](compact-encoding.md) | Varints and packed zeros in messages and log records, and their CPU cost. |
 | | [proxy](proxy.md) | One connection per host and node, compared with one per client. |
 | | [failure-detection](failure-detection.md) | Pings per pair of hosts, and a timeout that follows stalls in place of doubling. |
 | | [host-links](host-links.md) | Links between proxies, shared rings, and slots that follow the traffic. |
