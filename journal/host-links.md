@@ -78,8 +78,34 @@ machine, where nothing sleeps, so the cost is that of running cold after each wa
 
 Neither is kept.
 
+## Attempts on the latency of the whole dense cluster
+
+At 300,000 updates/s the median is 31 ms, against 10 to 12 for the floor probe. The server VMs are about 65% busy on average, and in each slot all their
+replicas want a CPU at once. `schedstat` shows where the time goes: a relay thread runs for 30 to 40% of the time and waits for a CPU for another 25%, a replica runs for 11% and
+waits for 23%, and the VM's network tunnel, one thread, runs for 55% and waits for 15%. Single runs of 6 s on one cluster:
+
+| Variant | p50, p99 (ms) | Replicas (µs) |
+|---|---|---|
+| Unchanged, twice | 34.3, 75.8 and 31.0, 87.0 | 138, 136 |
+| Relay threads under `SCHED_RR`; they then wait for 2% | 33.3, 87.0 | 140 |
+| Each server's slots at a random phase | 34.3, 79.9 | 137 |
+| 48,000 wake-ups/s | 32.8, 70.7 | 136 |
+| Servers under `SCHED_BATCH`, twice | 31.0, 66.6 and 31.0, 65.0 | 133, 132 |
+| That, with 48,000 wake-ups/s and 16,000 packets/s | 30.7, 73.7 | 129 |
+| `SCHED_BATCH`, and 4 replication partners per host instead of 12; 30% fewer packets | 26.1, 76.8 | 143 |
+| That, with 100,000 wake-ups/s | 22.8, 98.3 | 142 |
+| Data directories in memory | 30.5, 79.9 | 162, with worker threads for the writes |
+
+None is kept. The p99 follows the stolen time, which was 2 to 6% of all server time and up to 2.5 cores of one VM. Few partners lower the median, but put a failed
+host's primaries on 4 hosts that have little CPU time to spare. `SCHED_BATCH` is the best candidate; what it costs beside other programs is unmeasured. The
+proxy's nice value has no effect between sessions while the kernel's autogroups are on.
+
+With four reads per update the hottest node is the limit. It gets about 60,000 requests/s, and its thread runs for 67 to 75% of the time and waits for a CPU for the
+rest. Its queue then fills every client's 64 slots. Its profile is flat, and sockets and TLS are already off it. I first blamed the network, because a counter
+added the tunnel's bytes to its carrier's, and then the client VMs, which are 87% busy; 24 and 32 client VMs did no better than 16.
+
 ## One sync per host: not built
 
 At 300,000 updates/s with reads, a server VM spent 4.3% of its time submitting log writes and about 5% in the kernel's disk workers, of 67% busy. The kernel
 already merges flushes: 0.32 per update, for 0.50 syncs. A shared journal could save at most a seventh there, and would not remove a follower's wake-up, which
-costs more. It would help most on one machine, as noted above.
+costs more. With the data directories in memory the latency did not change. It would help most on one machine, as noted above.
