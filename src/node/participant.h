@@ -41,6 +41,10 @@ class Participant final : private InboundObserver, private LinkObserver {
   void handle_partial_message(size_t message_bytes) override {
     context_.log.announce_request(message_bytes);
   }
+  // Answers the probe that may be behind the message.
+  void handle_delayed_input(InboundConnection& connection) override {
+    replies_.add_watch(connection.get_token(), 0);
+  }
   void handle_close(InboundConnection& connection) override;
   void handle_drain(InboundConnection& connection) override {
     executor_.handle_drain(connection.get_token());

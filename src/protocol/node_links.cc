@@ -205,6 +205,11 @@ void NodeLink::handle_close(const Status& reason) {
 
 void NodeLink::handle_drain() { links_.observer_.handle_link_up(node_id_); }
 
+// The answer to a probe may be behind this message.
+void NodeLink::handle_partial_message(size_t /*message_bytes*/) {
+  request_time_ = links_.scheduler_.get_time();
+}
+
 void NodeLink::follow_failure_entry(const FailureEntry& entry) {
   if (is_ready() && get_lsn_ballot(token_) >= entry.ballot) return;
   if (channel_ && (is_ready() || address_ != entry.primary_address)) {

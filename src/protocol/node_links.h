@@ -90,6 +90,7 @@ class NodeLink final : private ConnectionHandler {
   void handle_message(ByteView message) override;
   void handle_close(const Status& reason) override;
   void handle_drain() override;
+  void handle_partial_message(size_t message_bytes) override;
   Status dispatch_message(ByteView message);
   template <typename Message, typename Handler>
   Status receive_message(ByteView input, Message& message, Handler handler);
@@ -129,7 +130,7 @@ class NodeLink final : private ConnectionHandler {
   // Without a channel, the backoff. With one, the next liveness check.
   Timer timer_;
   std::optional<TimePoint> probe_time_;
-  // When the current connection was opened, or last probed.
+  // When the current connection was opened or last probed, or received part of a large message.
   TimePoint request_time_;
   SmoothedDuration response_time_;
   Lsn watched_lsn_ = 0;

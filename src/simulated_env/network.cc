@@ -8,6 +8,11 @@
 #include "simulated_env/process.h"
 
 namespace minitx {
+namespace {
+
+constexpr int kLargeMessagePartCount = 16;
+
+}  // namespace
 
 // One end of a connection.
 struct SimulatedNetwork::Socket {
@@ -258,9 +263,17 @@ void SimulatedNetwork::send_messages(Socket& socket) {
         schedule_delivery(peer, arrival_time);
       }
       if (data.size() >= kLargeMessageBytes) {
-        peer->process->post_event(world_.get_time(), [peer, size = data.size()] {
+        const auto report_part = [peer, size = data.size()] {
           if (peer->process != nullptr) peer->handler->handle_partial_message(size);
-        });
+        };
+        peer->process->post_event(world_.get_time(), report_part);
+        if (options_.large_message_duration > Duration::zero()) {
+          for (int part_index = 0; part_index < kLargeMessagePartCount; ++part_index) {
+            peer->process->post_event(arrival_time, report_part);
+            arrival_time += options_.large_message_duration / kLargeMessagePartCount;
+          }
+          schedule_delivery(peer, arrival_time);
+        }
       }
       notify_observers(*peer, data, false);
       peer->inbound_messages.push_back({arrival_time, std::move(data)});

@@ -28,6 +28,9 @@ struct NetworkOptions {
   // Of one message, and so of the later ones on its connection, as after a lost packet.
   double spike_probability = 0;
   DurationRange spike_delay{1ms, 30ms};
+  // Added to the delay of a message of kLargeMessageBytes or more, which arrives in parts
+  // meanwhile.
+  Duration large_message_duration = Duration::zero();
   // From the end of a partition to the arrival of the held messages.
   DurationRange retransmission_delay{100us, 20ms};
   // That a connection with held messages is reset when the partition ends.

@@ -156,7 +156,8 @@ bool FramedConnection::deliver_messages(ByteView input) {
     set_.update_frame_bytes(old_frame_bytes, frame_reader_.get_allocated_bytes());
     if (frame.outcome == FrameReader::Outcome::kIncomplete) {
       reserve_input_memory();
-      if (reserved_input_bytes_ != 0) handler_->handle_partial_message(reserved_input_bytes_);
+      const size_t length = frame_reader_.get_announced_length();
+      if (length >= kLargeMessageBytes) handler_->handle_partial_message(length);
       break;
     }
     if (reserved_input_bytes_ != 0) release_input_memory();

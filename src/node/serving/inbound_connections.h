@@ -16,6 +16,8 @@ class InboundObserver {
  public:
   virtual ~InboundObserver() = default;
   virtual void handle_partial_message(size_t message_bytes) = 0;
+  // A large message is slow to arrive or waits for memory, and delays the sender's probes.
+  virtual void handle_delayed_input(InboundConnection& connection) = 0;
   // Each may destroy `connection`.
   virtual void handle_message(InboundConnection& connection, ByteView message) = 0;
   virtual void handle_close(InboundConnection& connection) = 0;
@@ -29,6 +31,7 @@ class InboundConnection final : private ConnectionHandler {
                     InboundObserver& observer)
       : channel_(std::move(connection), durability, scheduler),
         observer_(observer),
+        delayed_input_timer_(scheduler),
         token_(token),
         sender_id_(hello.sender_id),
         is_client_(hello.purpose == ConnectionPurpose::kClient) {
@@ -68,16 +71,29 @@ class InboundConnection final : private ConnectionHandler {
 
  private:
   static constexpr size_t kMaxForbiddenSequenceCount = 4096;
+  // Well below the liveness timeout of a NodeLink.
+  static constexpr Duration kDelayedInputInterval = 1s;
 
-  void handle_message(ByteView message) override { observer_.handle_message(*this, message); }
+  void handle_message(ByteView message) override {
+    if (delayed_input_timer_.is_pending()) delayed_input_timer_.cancel();
+    observer_.handle_message(*this, message);
+  }
   void handle_close(const Status& /*reason*/) override { observer_.handle_close(*this); }
   void handle_drain() override { observer_.handle_drain(*this); }
   void handle_partial_message(size_t message_bytes) override {
     observer_.handle_partial_message(message_bytes);
+    if (!delayed_input_timer_.is_pending()) start_delayed_input_timer();
+  }
+  void start_delayed_input_timer() {
+    delayed_input_timer_.start_after(kDelayedInputInterval, [this] {
+      start_delayed_input_timer();
+      observer_.handle_delayed_input(*this);
+    });
   }
 
   Channel channel_;
   InboundObserver& observer_;
+  Timer delayed_input_timer_;  // Pending while a large message is incomplete.
   const Token token_;
   const uint64_t sender_id_;
   const bool is_client_;
