@@ -10,6 +10,8 @@ namespace {
 
 // Covers the takeover of a standby manager, and is below every stop_timeout.
 constexpr Duration kMaxStopDuration = 6s;
+// The longest election that a stop may leave to a leading manager on another machine.
+constexpr Duration kMaxFailbackDuration = 1s;
 
 }  // namespace
 
@@ -64,7 +66,9 @@ void FaultInjector::restart_machine() {
     return cluster_.update_impairments();
   }
   // `minitx down` and systemd stop the manager last; a container runtime signals all at once.
-  if (random_.draw_chance(0.5)) {
+  const bool is_simultaneous = random_.draw_chance(0.5);
+  const WorldTime start_time = state_.world.get_time();
+  if (is_simultaneous) {
     for (ServerHost* host : servers) host->stop_gracefully([] {});
   }
   stop_servers(replicas);
@@ -73,14 +77,20 @@ void FaultInjector::restart_machine() {
     had_successor[node_id] = cluster_.find_primary(node_id) != nullptr;
   }
   stop_servers(managers);
+  if (is_simultaneous && state_.world.get_time() - start_time > kMaxStopDuration) {
+    state_.report_violation(make_violation("slow_stop", cluster_.describe_replicas()));
+  }
   // A leader on another machine may have started a failback since the replicas exited.
   const bool has_leader = std::ranges::any_of(
       cluster_.get_managers(), [](const auto& host) { return host->get_leader() != nullptr; });
   const bool keeps_majority =
       !stops_all && scenario.replica_count > get_majority_count(scenario.replica_count);
   for (NodeId node_id = 0; node_id < scenario.node_count && keeps_majority; ++node_id) {
-    if (cluster_.find_primary(node_id) != nullptr || (had_successor[node_id] && has_leader))
-      continue;
+    const auto has_primary = [&] { return cluster_.find_primary(node_id) != nullptr; };
+    if (!has_primary() && had_successor[node_id] && has_leader) {
+      state_.world.run_until(has_primary, kMaxFailbackDuration);
+    }
+    if (has_primary()) continue;
     state_.report_violation(make_violation("stop_without_successor", cluster_.describe_replicas()));
   }
   for (Host* host : servers) begin_fault({host}, draw_fault_duration(), [host] { host->start(); });

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import minitx
-from local_cluster import LocalCluster, kill_process, list_replicas, run_program
+from local_cluster import LocalCluster, kill_process, list_replicas, run_program, wait_until
 from loopback_hosts import start_on_hosts
 
 HOSTS = {f"server{index}.test": f"127.0.1.{index}" for index in (1, 2, 3, 4)}
@@ -33,11 +33,14 @@ def check_failover(cluster, hosts_file, scenario):
             cluster.run("replace", "--node", 1, "--replica", 2, "--with", "server4.test")
             cluster.wait_until_healthy()
         replicas = list_replicas(cluster.get_status())
+        wait_until(
+            lambda: cluster.get_primary(1)["address"].startswith("server2."),
+            "the primary of node_id=1 on server2",
+        )
         assert session.execute(update, timeout=20).committed
         hosts_file.write_text("")
         if scenario != "killed_replicas":
             kill_process(cluster.find_proxy_pid())
-        # The second host has the primary of node 1.
         for replica in replicas:
             if replica["address"].startswith("server2."):
                 kill_process(replica["pid"])

@@ -15,6 +15,9 @@ GROUP_COUNT = 4
 )
 def test_promises_hold_under_faults(tmp_path, replica_count, group_index):
     names = tuple(fault.name for fault in FAULTS[group_index::GROUP_COUNT])
+    # The last seed has one manager, so no other can elect a successor after this stop.
+    if group_index == GROUP_COUNT - 1 and "restart_host_gracefully" not in names:
+        names += ("restart_host_gracefully",)
     options = RunOptions(tmp_path / "cluster", replica_count, len(names), group_index, names)
     report = execute_run(options)
     assert not report.violations, "\n".join(map(str, report.violations))
