@@ -172,8 +172,9 @@ template <typename Record>
   if (payload.empty()) return false;
   const auto stored_type = static_cast<uint8_t>(payload.front());
   if (stored_type == type) return decode_into(payload.substr(1), record);
+  const bool is_version1_type = stored_type <= kMaxVersion1RecordType;
   Decoder decoder(payload.substr(1));
-  return stored_type == (type & ~kCompactRecordFlag) && stored_type <= kMaxVersion1RecordType &&
+  return is_version1_type && stored_type == (type & ~kCompactRecordFlag) &&
          decoder.read_fixed(record) && decoder.get_remainder().empty();
 }
 
