@@ -36,6 +36,10 @@ above 100, and the new version was compiled without optimization, so the times a
 | Host cut off | Over 900 ms | | 84 ms | 131 ms |
 | Only the primary paused | Over 900 ms | | 235 ms | 319 ms |
 
+Under client load the machine was too busy to show a gain. With release builds, `measure_failover.py --rate 300 --workload kv` gave longest gaps of 203 to 232 ms before and
+258 and 318 ms now for a paused host, and 245 to 476 ms before and 229 and 606 ms now for a cut. The p99 before the fault was 42 ms to 2.2 s, and one of the four new trials
+had a second election. Such stalls also raise the timeout. Repeat this on an idle machine.
+
 ## Not done
 
 - Needless failovers were not counted on the dense cluster. A first stall of a virtual machine of 75 to 100 ms now causes one, where it took 150 to 200 ms.
