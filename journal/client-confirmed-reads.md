@@ -26,6 +26,7 @@ The cost is that a client must know the incarnations, so the primary confirms it
 | None | Safe, 1,347,928 states |
 | `-DREPLACE` | Safe, 1,846,552 states |
 | `-DREPLACE -DMAX_RESTARTS=2` | Safe, 11,901,489 states |
+| `-DREPLACE -DMAX_BALLOT=3` | Safe, 65,266,280 states |
 | `-DNO_BALLOT_COMPARISON` | Fails |
 | `-DNO_FRESH_REQUEST`: a reply that precedes the read counts | Fails |
 | `-DREPLACE -DNO_INCARNATION` | Fails: the replaced follower confirms the old ballot |
@@ -35,7 +36,7 @@ The model has one node, so it says nothing about reads on several. The primary s
 overlap in time (S6), and a ballot that was current when the read began does not show that it was current when the lock was taken.
 
 The simulator turns the setting on in 30% of its seeds, and in half of those of the `stopped_clocks` profile. With the ballot comparison
-removed from the client, 3 of the first 146 seeds of that profile failed with `dependency_cycle`.
+removed from the client, 3 of the first 146 seeds of that profile failed with `dependency_cycle`. A promise check of 15 faults with the setting on found no violation.
 
 ## Measurements
 
@@ -53,7 +54,7 @@ Messages are the read and its reply, the counted messages between the replicas, 
 | | Client, two runs | 4.0 | 54, 38 | 226, 158 | |
 
 We expected option 2 to cost more CPU. At these rates it halves that of the replicas, because it wakes one follower and not two, and the primary once and not twice.
-Option 1 needs fewer messages once a pass has more than two reads. That is the case on a server that runs once per slot of its proxy, and there
+Option 1 needs fewer messages once a pass has more than two reads. We expect that on a server that runs once per slot of its proxy, where
 option 2 also doubles the messages that pass the clients' proxies. Loopback shows neither that nor the saved round trip.
 
 ## Decision

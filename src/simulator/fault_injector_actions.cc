@@ -10,6 +10,13 @@ namespace {
 
 constexpr DurationRange kSlowSyncLatency{10ms, 300ms};
 
+bool has_unpersisted_records(Host& host) {
+  auto* replica_host = dynamic_cast<ReplicaHost*>(&host);
+  if (replica_host == nullptr || !replica_host->is_serving()) return false;
+  const ReplicaStatus status = replica_host->get_replica()->get_status();
+  return status.last_lsn > status.persisted_lsn;
+}
+
 }  // namespace
 
 void FaultInjector::crash_hosts(const std::vector<Host*>& hosts, CrashKind kind) {
@@ -30,8 +37,9 @@ void FaultInjector::pause_host(Host& host) {
 void FaultInjector::freeze_host(Host& host, Duration duration) {
   host.freeze();
   begin_fault({&host}, duration, [&host] { host.resume(); });
-  // Only clients apply the speculation limit, so the clock of a server extends no bound.
-  if (dynamic_cast<ClientHost*>(&host) == nullptr) return;
+  // Clients apply the speculation limit, to ages that start on the clock of a primary with
+  // unpersisted records. No other clock extends the bound.
+  if (dynamic_cast<ClientHost*>(&host) == nullptr && !has_unpersisted_records(host)) return;
   const WorldTime now = state_.world.get_time();
   std::deque<ClockStop>& stops = state_.history.clock_stops;
   if (stops.empty() || stops.back().end_time < now) stops.push_back({now});

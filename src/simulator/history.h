@@ -78,7 +78,8 @@ struct Impairment {
   bool has_majority_crashed = false;
 };
 
-// A maximal period in which the clock of some client stood still.
+// A maximal period in which the clock of some client, or of a primary with unpersisted records,
+// stood still.
 struct ClockStop {
   WorldTime start_time{0};
   WorldTime end_time{0};
