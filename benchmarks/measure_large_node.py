@@ -2,7 +2,7 @@
 
 Usage: PYTHONPATH=python python3 benchmarks/measure_large_node.py SCENARIO DIR
 The first run creates and fills clusters in DIR, and later ones reuse them. Prints one JSON
-object per trial. The results are in docs/performance-storage.md.
+object per trial. docs/performance-storage.md describes the scenarios.
 """
 
 import argparse

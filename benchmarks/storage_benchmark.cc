@@ -1,5 +1,5 @@
 // Measures the storage engine alone, on a real disk: bulk load, sync latency with and without a
-// running checkpoint, write amplification, and restart. See docs/performance-storage.md.
+// running checkpoint, write amplification, and restart. See journal/earlier-figures.md.
 
 #include <CLI/CLI.hpp>
 #include <filesystem>

@@ -68,5 +68,6 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | Measurement | [peer-benchmarks](peer-benchmarks.md) | Comparing with Valkey, etcd and ZooKeeper under equal load. |
 | | [floor-probe](floor-probe.md) | What the floor of a dense cluster does, and what it leaves out. |
 | | [commit-path](commit-path.md) | The CPU cost of a commit, its floor, and the ratios to the peers. |
+| | [earlier-figures](earlier-figures.md) | The manual's figures and run logs of 0.1.0 to 0.2.1. |
 | | [baseline](baseline.md) | The figures of the tag `baseline`. |
 | | [many-machines](many-machines.md) | What runs on 200 machines exposed. |

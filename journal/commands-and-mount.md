@@ -1,6 +1,6 @@
 # Wide updates, backup, the mount and process start
 
-[performance-scenarios.md](../docs/performance-scenarios.md#interfaces) has the current figures. Those below are from three
+[earlier-figures](earlier-figures.md#interfaces) has the current figures. Those below are from three
 cores of a shared 32-core machine, so only the alternating runs compare.
 
 ## Updates of 200 nodes

@@ -10,7 +10,7 @@ minitransactions whose prepares are still in flight. [in-doubt-resolution.md](in
 
 `minitx bench hot --scenario killed-coordinator`, `stopped-coordinator` and `cut-coordinator` inject a fault into a real process after each of the first five messages of a
 three-node commit. They time a conflicting durable minitransaction from the fault, its own commit included.
-[performance-scenarios.md](../docs/performance-scenarios.md#dead-coordinators) has the current figures.
+[earlier-figures](earlier-figures.md#dead-coordinators) has the current figures.
 
 The first runs shared their machine with builds, and their tails (4 to 62 ms) measured that. Even on VMs of their own, the p99 follows the hypervisor: on 20 VMs at once it was
 2.2 to 24 ms after a kill, and the same minitransaction **without a fault** took 1.4 to 15 ms. The benchmark now reports that baseline.

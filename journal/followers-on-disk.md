@@ -23,7 +23,7 @@ has them, each made over 20 of the first 240 simulator seeds fail. A promotion t
 
 ## How many copies in memory
 
-4 GiB, 8,000 updates/s, three alternating runs on a busy machine. `docs/performance-storage.md` has the whole table.
+4 GiB, 8,000 updates/s, three alternating runs on a busy machine. [earlier-figures](earlier-figures.md#followers-on-disk) has the whole table.
 
 | In memory | Memory | Third replica: CPU relative to the primary, reads | Update p99, ms | Slowest update after a kill, ms |
 |---|---|---|---|---|

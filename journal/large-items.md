@@ -7,7 +7,7 @@ A 16 MiB write took 90 ms (177 ms with three replicas) and a read 48 ms, while 6
 twelve new buffers of 16 MiB. On this virtual machine, a copy of 16 MiB into new pages takes 14 ms, and into resident ones 1.8 ms.
 
 The floor of a durable write is one transfer, the copies into the image and the log, and one synced disk write. That of a
-read is one transfer. [performance-scenarios.md](../docs/performance-scenarios.md#interfaces) has the current ratios.
+read is one transfer. [earlier-figures](earlier-figures.md#interfaces) has the current ratios.
 
 ## Each change
 

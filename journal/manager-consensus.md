@@ -40,4 +40,19 @@ The adapter would have been about as large as the protocol that we need, which r
 The first version reconnected at every notice, even to the manager that it was already connecting to. In 1 of 1,000 seeds that closed a witness's
 connection during the poll for persisted LSNs, the poll counted it as answered, and a node served from old disks. Both were fixed.
 
-[docs/managers.md](../docs/managers.md#measurements) has the failover times. A cluster on one machine keeps one manager by default, because three would fail together.
+A cluster on one machine keeps one manager by default, because three would fail together.
+
+## Measurements
+
+`benchmarks/replication/measure_failover.py kill_leader pause_leader cut_leader pause --trials 3 --rate 2000` fails the host of a
+primary and of the leading manager under `bench fs`. Hosts are network namespaces on a 32-core virtual machine that other
+jobs shared, at load averages of 55 to 95. No update failed or was undone.
+
+| Fault | Longest gap between the node's commits, ms |
+|---|---|
+| Its servers are killed | 41, 56, 82 |
+| They are paused | 205, 225, 229 |
+| The host is cut off | 219, 223, 295 |
+| For comparison: only the primary is paused | 220, 226, 235 |
+
+The managers' election ends within the followers' 200 ms timeout, so it adds nothing to a silent failure.

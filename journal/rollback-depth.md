@@ -15,7 +15,7 @@ would have excused most of the load.
 ## 200 nodes, 50 peers per 10 ms, in simulated time
 
 That takes 200,000 three-node updates per second. `build/benchmarks/simulated_rollback` runs the production nodes, manager and clients with early acknowledgments, 4,000 sessions and 5,000
-Zipf 0.8 ranges per node. All replicas of one node lose power for 200 ms. [performance.md](../docs/performance.md#rollback-depth) has the current figures.
+Zipf 0.8 ranges per node. All replicas of one node lose power for 200 ms. [earlier-figures](earlier-figures.md#rollback-depth) has the current figures.
 
 ### Dependents kept their locks
 
@@ -66,7 +66,7 @@ The price is that *k* / 200 of all updates name the lost node, which inflates th
 | 32 cores, 3 replicas | 32 | 1,300 | 52 | CPUs saturated: median 0.3 s |
 | 32 cores, 1 replica, tmpfs, no tail dropped | 16 | 4,800 | 51 | Two runs with medians of 5 and 7 ms: 97.5% and 92.6% within the p99 |
 | The same | 32 | 1,300 | 59 | Median 3 ms: 89.7% within the p99 |
-| 32 cores, FUSE disks | 16 to 64 | 300 to 4,800 | 34-65 | The 18 runs in [performance.md](../docs/performance.md#rollback-depth) |
+| 32 cores, FUSE disks | 16 to 64 | 300 to 4,800 | 34-65 | The 18 runs in [earlier-figures](earlier-figures.md#rollback-depth) |
 
 The VM rows are single runs with one replica and 10 ms syncs. Their traffic passes a tunnel that saturated at a few thousand messages per second and VM. Peers then look silent for 50 ms, nodes refuse
 updates that name them, and the retries keep the tunnel saturated: 9.3 million refusals for 0.3 million commit records. Those runs predate the longer backoff after refusals.
