@@ -16,6 +16,10 @@ from promises.probes import check_service, read_bytes
 
 NODE_BYTES = 64 << 20
 MAX_OFFSET = 2**64 - 1
+FRAME_HEADER_BYTES = 4
+WELCOME_TYPE = 17
+# Of Hello::sender_id, in its frame.
+CLIENT_ID_OFFSET = 24
 
 
 def add_reference(transaction, **fields):
@@ -129,35 +133,56 @@ def capture_connection(cluster):
     return sent, received
 
 
-class Replayer:
-    """Replays a captured connection as a new client, without knowing the wire format.
+def parse_token(answer):
+    """Returns the encoded token of the Welcome in `answer`; src/base/codec.h has the format."""
+    while answer[FRAME_HEADER_BYTES] != WELCOME_TYPE:
+        frame_bytes = FRAME_HEADER_BYTES + int.from_bytes(answer[:FRAME_HEADER_BYTES], "little")
+        answer = answer[frame_bytes:]
+    varints = re.findall(rb"[\x80-\xff]*[\x00-\x7f]", answer[FRAME_HEADER_BYTES + 1:])
+    # The envelope is a field mask and its fields. The Welcome's mask precedes index and ballot.
+    token_index = 1 + varints[0][0].bit_count() + 1
+    return b"".join(varints[token_index:token_index + 2])
 
-    Two greetings first differ in the client's identifier. The node's token is the field in which
-    their answers differ and which the requests repeat.
-    """
+
+def encode_varint(value):
+    return bytes([value]) if value < 128 else bytes([value % 128 + 128]) + encode_varint(value >> 7)
+
+
+def encode_client_id(greeting):
+    """Returns the compact encoding of the client's identifier in `greeting`."""
+    high, low = divmod(int.from_bytes(greeting[CLIENT_ID_OFFSET:][:8], "little"), 1 << 44)
+    return encode_varint(2 * low + 1) + encode_varint(high) if high else encode_varint(2 * low)
+
+
+class Replayer:
+    """Replays a captured connection as a new client, with that client's identifier and token."""
 
     def __init__(self, cluster):
         self._server = cluster.replicas[0]
+        (other_greeting, *_), _ = capture_connection(cluster)
+        # The tokens of connections 64 to 8191 have equal sizes, so that frame lengths stay valid.
+        for _ in range(64):
+            with self._server.connect_socket() as connection:
+                connection.sendall(other_greeting)
+                connection.recv(1 << 16)
         (self._greeting, *requests), (answer, *_) = capture_connection(cluster)
-        (other_greeting, *_), (other_answer, *_) = capture_connection(cluster)
         self._requests = b"".join(requests)
-        offset = len(os.path.commonprefix([self._greeting, other_greeting]))
-        self._client_id = self._greeting[offset:offset + 8]
-        self._token_offset = next(
-            offset for offset in range(len(answer))
-            if answer[offset] != other_answer[offset] and answer[offset:offset + 8] in requests[0]
-        )
-        self._token = answer[self._token_offset:self._token_offset + 8]
+        self._client_id = encode_client_id(self._greeting)
+        self._token = parse_token(answer)
+        assert self._token in self._requests and self._client_id in self._requests
 
     def replay_mutated(self, generator):
-        client_id = generator.randbytes(8)
-        greeting = self._greeting.replace(self._client_id, client_id)
+        # The high bytes stay, because they determine the size of the encoding.
+        greeting = bytearray(self._greeting)
+        greeting[CLIENT_ID_OFFSET:CLIENT_ID_OFFSET + 4] = generator.randbytes(4)
+        client_id = encode_client_id(greeting)
         if generator.random() < 0.1:
             send_stream(self._server.connect_socket(), mutate_stream(greeting, generator))
             return
         connection = self._server.connect_socket()
         connection.sendall(greeting)
-        token = connection.recv(1 << 16)[self._token_offset:self._token_offset + 8]
+        token = parse_token(connection.recv(1 << 16))
+        assert len(token) == len(self._token)
         requests = self._requests.replace(self._client_id, client_id).replace(self._token, token)
         send_stream(connection, mutate_stream(requests, generator))
 
