@@ -8,6 +8,9 @@ from pathlib import Path
 import pytest
 from local_cluster import BUILD_DIRECTORY, REPOSITORY, run_program
 
+# One worker runs them all, so that the package is built once.
+pytestmark = pytest.mark.xdist_group("packaging")
+
 PYTHON_CLIENT = """
 import sys, minitx
 assert minitx.__file__.startswith(sys.argv[2]), minitx.__file__
