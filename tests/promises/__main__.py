@@ -18,7 +18,6 @@ from promises.campaign import Run, RunOptions, execute_run
 from promises.checks import check_history
 from promises.checks.violation import Violation
 from promises.clients import ClientPool
-from promises.faults import FAULTS
 from promises.final_state import save_final_state
 from promises.history import load_history
 from promises.images import ImageOptions, check_images
@@ -26,7 +25,8 @@ from promises.network import Host
 from promises.overload import MIN_GOODPUT_RATIO, WORKLOADS, measure_overload
 from promises.recorder import run_client
 from promises.records import CLOCKS, RecordWriter
-from promises.scenarios import RELEASE_SCENARIOS, SCENARIOS
+from promises.scenarios import RELEASE_SCENARIOS, SCENARIOS, upgrade_stopped_cluster
+from promises.schedules import ALL_FAULTS
 from promises.soak import run_soak
 from promises.summary import format_counts, merge_totals, summarize_history
 
@@ -73,6 +73,7 @@ def run_scenarios(arguments: argparse.Namespace) -> int:
             directory / f"{name}-{seed}", replica_count, arguments.faults, seed,
             rate=arguments.rate, use_etcd=arguments.etcd, keep_files=arguments.keep,
             release_directory=release, fault_names=tuple(arguments.only_faults),
+            uses_only_release=scenarios[name] is upgrade_stopped_cluster,
         ), scenarios[name])
         for seed, (name, replica_count) in enumerate(pairs, arguments.seed)
     ]
@@ -165,8 +166,8 @@ def add_local_commands(commands: "argparse._SubParsersAction[argparse.ArgumentPa
     run.set_defaults(handler=run_campaign)
     run.add_argument("--faults", type=int, default=100, help="total number of faults")
     run.add_argument("--faults-per-run", type=int, default=50, help="faults per cluster")
-    run.add_argument("--only", nargs="+", default=[], choices=[fault.name for fault in FAULTS],
-                     metavar="FAULT", help="inject only these faults")
+    run.add_argument("--only", nargs="+", default=[], metavar="FAULT",
+                     choices=[fault.name for fault in ALL_FAULTS], help="inject only these faults")
     run.add_argument("--restores", type=int, default=5, help="backups to check per cluster")
     run.add_argument("--max-overlap", type=int, choices=[1, 2, 3], default=3)
 
@@ -175,7 +176,7 @@ def add_local_commands(commands: "argparse._SubParsersAction[argparse.ArgumentPa
     scenarios.add_argument("--only", nargs="+", default=[], metavar="SCENARIO")
     scenarios.add_argument("--faults", type=int, default=30, help="in a scenario that has faults")
     scenarios.add_argument("--only-faults", nargs="+", default=[], metavar="FAULT",
-                           choices=[fault.name for fault in FAULTS])
+                           choices=[fault.name for fault in ALL_FAULTS])
     scenarios.add_argument("--release", type=Path, metavar="DIRECTORY",
                            help="a built checkout of an earlier release; selects the upgrades")
 

@@ -19,11 +19,13 @@ from promises.clients import ClientPool, start_command
 from promises.cluster import Cluster, ClusterOptions
 from promises.environment import MINITX, get_release_program, wait_until
 from promises.faults import (
-    FAULTS, Fault, FaultContext, cut_power, force_promotion, get_last_follower,
+    Fault, FaultContext, cut_power, force_promotion, get_last_follower,
     remove_latent_damage, start_servers, wait_for_successor,
 )
 from promises.history import History, load_history
+from promises.recorder import SESSIONS_PER_CLIENT
 from promises.records import RecordWriter
+from promises.schedules import ALL_FAULTS
 from promises.summary import summarize_history
 
 # Time from one injection to the next step: shorter and longer than the failure detector's timeout.
@@ -51,6 +53,8 @@ class RunOptions:
     keep_files: bool = False
     # A built checkout of an earlier release, on which the servers and half of the clients start.
     release_directory: Path | None = None
+    # The release has another wire protocol, so all clients and commands start on it too.
+    uses_only_release: bool = False
     # How many of the backups that accompany the faults are restored and checked.
     restore_count: int = 1
 
@@ -75,7 +79,7 @@ class Run:
         self._writer = RecordWriter(self._options.directory / "faults.jsonl", "monotonic")
         self._backup_series = BackupSeries(cluster, self._options.restore_count, report.totals)
         self._faults = []
-        for fault in FAULTS:
+        for fault in ALL_FAULTS:
             missing = set(fault.requirements) - cluster.get_capabilities()
             is_selected = fault.name in self._options.fault_names or not self._options.fault_names
             if missing & {"replicas", "managers"} or not is_selected:
@@ -88,7 +92,7 @@ class Run:
     def inject_faults(self, share: float = 1.0) -> None:
         """Continues until the run has had `share` of its faults."""
         while self._faults and self.report.fault_counts.total() < share * self._options.fault_count:
-            self._run_episode(self._choose_faults())
+            self.run_episode(self._choose_faults())
 
     def inject_faults_during_backups(self) -> None:
         with self._backup_series.run_in_background():
@@ -112,7 +116,7 @@ class Run:
         count = min(self.generator.choice([1, 1, 2, 2, 3]), self._options.max_overlap)
         return [first, *self.generator.choices(others, k=count - 1 if others else 0)]
 
-    def _run_episode(self, faults: list[Fault]) -> None:
+    def run_episode(self, faults: list[Fault]) -> None:
         context = create_context(self.cluster, self.pool, self.generator)
         start_time = time.monotonic()
         proxied_count = self.pool.get_proxied_count()
@@ -201,6 +205,7 @@ def check_final_state(cluster: Cluster, pool: ClientPool, report: RunReport) -> 
     directory = report.options.directory
     state = read_state(cluster, directory / "final-state.json")
     history = load_history(directory)
+    history.first_upgraded_session_id = pool.first_upgraded_client_id * SESSIONS_PER_CLIENT
     report.violations += check_history(history)
     report.totals.update(summarize_history(history))
     cluster.wait_until_unlocked()
@@ -219,11 +224,15 @@ def check_final_state(cluster: Cluster, pool: ClientPool, report: RunReport) -> 
 def choose_cluster_options(options: RunOptions) -> ClusterOptions:
     generator = random.Random(f"settings-{options.seed}")
     settings = {key: value for key, value in OPTIONAL_SETTINGS.items() if generator.random() < 0.5}
+    if options.seed % 5 == 4:
+        settings["client_confirms_reads"] = True
     release = options.release_directory
+    program = get_release_program(release) if release else MINITX
     return ClusterOptions(
-        options.replica_count, NODE_SIZE, options.use_etcd, use_proxies=True,
+        options.replica_count, NODE_SIZE, options.use_etcd,
+        use_proxies=not options.uses_only_release,
         manager_count=1 if release or options.seed % 4 == 3 else 3,
-        program=get_release_program(release) if release else MINITX,
+        program=program, tool_program=program if options.uses_only_release else MINITX,
         settings={} if release else settings,
     )
 
@@ -239,6 +248,7 @@ def execute_run(
             contextlib.closing(ClientPool(
                 cluster.cluster_file, options.directory / "history", cluster.client_hosts,
                 options.rate, release_directory=options.release_directory,
+                uses_only_release=options.uses_only_release,
             )) as pool,
             contextlib.closing(Run(cluster, pool, report)) as run,
         ):

@@ -41,11 +41,11 @@ class ClientPool:
     def __init__(
         self, cluster_file: Path, directory: Path, hosts: list[Host], rate: float,
         clock: str = "monotonic", first_client_id: int = 0,
-        release_directory: Path | None = None,
+        release_directory: Path | None = None, uses_only_release: bool = False,
     ) -> None:
         """Runs one client per entry of `hosts`, each at up to `rate` operations per second.
 
-        With `release_directory`, the clients with an odd id use that release.
+        With `release_directory`, the clients with an odd id use that release, or all of them.
         """
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
@@ -54,6 +54,9 @@ class ClientPool:
             "--clock", clock,
         ]
         self._release_directory = release_directory
+        self._uses_only_release = uses_only_release
+        # The clients with a lower id ran before upgrade_library.
+        self.first_upgraded_client_id = 0
         self._next_client_id = first_client_id
         self.clients = [self._start_client(host) for host in hosts]
 
@@ -62,6 +65,11 @@ class ClientPool:
             if client.process.poll() is not None:
                 self._check_exit_code(client)
                 self.clients[index] = self._start_client(client.host)
+
+    def upgrade_library(self) -> None:
+        """Later clients use the current build."""
+        self._release_directory = None
+        self.first_upgraded_client_id = self._next_client_id
 
     def get_proxied_count(self) -> int:
         return sum(is_proxied(client.process.pid) for client in self.clients)
@@ -118,9 +126,10 @@ class ClientPool:
         # Only faults that also drop packets stop a client's clock.
         clock_file = self._directory.parent / f"client-{client_id}.clock"
         clock = FaultClock(clock_file) if host.namespace else None
+        uses_release = self._uses_only_release or client_id % 2
         process = start_command(
             host, *self._arguments, "--client-id", client_id, clock=clock,
-            release_directory=self._release_directory if client_id % 2 else None,
+            release_directory=self._release_directory if uses_release else None,
         )
         return ClientProcess(client_id, host, process, clock)
 

@@ -1,13 +1,13 @@
 """A cluster made with `minitx init`, whose processes, disks and network the test controls."""
 
 import contextlib
+import dataclasses
 import json
 import re
 import subprocess
 import time
 import tomllib
 from collections.abc import Mapping
-from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -27,7 +27,7 @@ ETCD_GATEWAY_ADDRESS = "127.0.0.1:23790"
 DEFAULT_SETTINGS: dict[str, object] = {"checkpoint_log_bytes": "256KiB"}
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class ClusterOptions:
     replica_count: int
     node_size: str = "8MiB"
@@ -43,8 +43,10 @@ class ClusterOptions:
     use_proxies: bool = False
     # Creates the cluster, and runs its managers and replicas.
     program: str = MINITX
+    # Runs the administrative commands.
+    tool_program: str = MINITX
     descriptor_limit: int | None = None
-    settings: Mapping[str, object] = field(default_factory=dict)
+    settings: Mapping[str, object] = dataclasses.field(default_factory=dict)
 
 
 class Cluster:
@@ -120,11 +122,32 @@ class Cluster:
 
         wait_until(lambda: all(map(is_listening, self.proxies)), "the sockets of the proxies")
 
+    def upgrade_programs(self) -> None:
+        """Selects the current build for all servers and commands, and creates the proxies."""
+        for server in self.get_servers():
+            server.upgrade_program(self.options.program)
+        self.options = dataclasses.replace(self.options, program=MINITX, tool_program=MINITX)
+        self._create_proxies()
+
+    def add_managers(self) -> None:
+        """Goes from one manager to three, and starts the new ones."""
+        self.run_command("add-managers", "--no-start")
+        text = self.cluster_file.read_text()
+        for index, manager in list(enumerate(tomllib.loads(text)["managers"]))[1:]:
+            directory = str(self.directory / "mounts" / f"manager-{index}" / "data")
+            text = text.replace(f'"{manager["data_directory"]}"', f'"{directory}"')
+            config = manager | {"data_directory": directory}
+            self.managers.append(self._add_minitx_server(config, "manager", "--manager", index))
+        self.cluster_file.write_text(text)
+        self.options = dataclasses.replace(self.options, manager_count=len(self.managers))
+        self.start_servers()
+
     def run_command(
         self, *arguments: object, check: bool = True, host: Host | None = None,
-        program: str = MINITX,
+        program: str | None = None,
     ) -> str:
         """Runs a minitx command, by default on the control host, and returns its output."""
+        program = program or self.options.tool_program
         command = [program, *map(str, arguments), "--cluster", str(self.cluster_file)]
         result = subprocess.run(
             (host or self.control_host).wrap_command(command),

@@ -154,6 +154,8 @@ class History:
     nodes: list[NodeState]
     # Upper bound on the difference between the clocks of two hosts, in seconds.
     clock_uncertainty: float = 0.0
+    # Earlier sessions ran on release 0.2.1, which could fail any request with an early result.
+    first_upgraded_session_id: int = 0
 
     def __post_init__(self) -> None:
         for session in self.sessions:

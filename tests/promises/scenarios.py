@@ -16,7 +16,10 @@ from promises.campaign import Run, create_context
 from promises.checks.violation import Violation
 from promises.disk import flip_bits
 from promises.environment import PYTHON_PATH, wait_until
-from promises.faults import Fault, exhaust_descriptors, is_directory_intact
+from promises.faults import (
+    Fault, FaultContext, Steps, cut_power, exhaust_descriptors, is_directory_intact,
+    lose_node_power, start_servers, stop_servers,
+)
 from promises.probes import LARGE_WRITER, STALLED_READER
 from promises.recorder import TIMEOUTS_SECONDS
 from promises.records import read_records
@@ -248,6 +251,38 @@ def fail_during_upgrade(run: Run) -> None:
         run.inject_faults((index + 1) / server_count)
 
 
+def stop_and_upgrade(context: FaultContext) -> Steps:
+    """Stops everything, gracefully or by a power loss under load, and starts the current build."""
+    cluster = context.cluster
+    is_graceful = context.generator.random() < 0.3
+    if is_graceful:
+        context.pool.drain_clients()
+        stop_servers(cluster.replicas)
+        stop_servers(cluster.managers)
+    else:
+        cut_power(context, cluster.get_servers())
+        for client in context.pool.clients:
+            client.process.kill()
+            client.process.wait()
+    cluster.upgrade_programs()
+    context.pool.upgrade_library()
+    cluster.start_proxies()
+    start_servers(context, cluster.get_servers())
+    context.coverage["graceful_upgrades" if is_graceful else "upgrades_after_power_loss"] += 1
+    yield f"is_graceful={is_graceful}"
+
+
+def upgrade_stopped_cluster(run: Run) -> None:
+    """Follows the changelog's steps for a new wire protocol, with failures in the stored logs."""
+    for function in (lose_node_power, lose_node_power, stop_and_upgrade):
+        time.sleep(CHECKPOINT_LOAD_SECONDS)
+        run.run_episode([Fault(function)])
+    if not run.cluster.options.use_etcd:
+        run.cluster.add_managers()
+        run.wait_for_recovery()
+    run.inject_faults_during_backups()
+
+
 def index_scenarios(*functions: Callable[[Run], None]) -> dict[str, Callable[[Run], None]]:
     return {function.__name__: function for function in functions}
 
@@ -256,4 +291,6 @@ SCENARIOS = index_scenarios(
     fail_proxies, stall_proxy_clients, kill_ring_writers, damage_idle_replicas, move_manager,
     enlarge_nodes,
 )
-RELEASE_SCENARIOS = index_scenarios(upgrade_cluster, fail_mixed_versions, fail_during_upgrade)
+RELEASE_SCENARIOS = index_scenarios(
+    upgrade_cluster, fail_mixed_versions, fail_during_upgrade, upgrade_stopped_cluster
+)

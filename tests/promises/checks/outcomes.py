@@ -59,6 +59,9 @@ def check_early_results(history: History) -> Iterator[Violation]:
     The other checks then reject a durable result that shows undone bytes or enters a notice.
     """
     for operation in history.iterate_operations():
+        is_before_upgrade = operation.session_id < history.first_upgraded_session_id
+        if is_before_upgrade and operation.status == "failed":
+            continue
         was_early = operation.is_acknowledged and operation.durable_time > operation.result_time
         if was_early and (operation.is_late or not operation.allows_early_result):
             yield Violation("unrequested_early_result", "the result was not durable", [operation])
