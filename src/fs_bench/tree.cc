@@ -113,6 +113,7 @@ Task<std::vector<InodeId>> open_directories(fs::FileSystem& file_system, InodeId
       indexes_by_node[specs[index].node_id].push_back(index);
   }
   std::vector<NodeDirectories> nodes;
+  nodes.reserve(indexes_by_node.size());
   for (auto& [node_id, indexes] : indexes_by_node) {
     nodes.push_back({node_id, existing[make_node_name(node_id)], std::move(indexes)});
   }
