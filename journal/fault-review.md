@@ -52,9 +52,10 @@ Cached pages of a mapping can also lag by 500 ms. Ending that needs a writer to 
 
 | Change in this release | Verdict |
 |---|---|
-| Stopped time of any host extended the simulator's rollback bound | Looser than needed, since only clients apply the limit. Now only their clocks count; 900 seeds of `stopped_clocks` pass. |
+| Stopped time of any host extended the simulator's rollback bound | Looser than needed. Counting only the clients' clocks passed 900 seeds of `stopped_clocks`, but was wrong: a primary frozen for 638 ms with an unsynced record resumed and acknowledged more, and a client that connects later cannot see that stop. Now the clocks of clients and of such primaries count. |
 | Leases in 30% of the seeds, not 85% | Follows the default. But the lease of 300 ms with a primary timeout of 50 ms had gone, and is back. |
 | "failure logs diverge" counted as a detection for every removed rule | Now only for the merge of failure logs. |
 | The proxy's test of random bytes closed its own end | It could not fail. The proxy must close again, which it does at its handshake timeout. |
-| `stop_without_successor` | Failed 1 of 300 seeds wrongly, during a failback by a leader on another machine. With such a leader, a successor that served when the replicas exited now suffices. |
+| `stop_without_successor` | Failed 1 of 300 seeds wrongly, during a failback by a leader on another machine. With such a leader, a successor must have served when the replicas exited, and a primary must serve again within 1 s; 1,500 seeds of `rolling_restart` pass. |
+| `restart_host_gracefully` with three managers | The two that remain could hide a missing successor. The short campaign now also runs it with one manager. |
 | The lease tests, the durable session of the promise check, `restore_old_disk`, the reclaim test with a shorter client timeout | As strict as before |
