@@ -567,6 +567,12 @@ def restore_old_disk(context: FaultContext) -> Steps:
     server.start_process()
 
 
+def is_replaced_by_failback(primary: Server) -> bool:
+    """Whether the last lines that `primary` has logged are those of a failback."""
+    last_lines = primary.log_file.read_text(errors="replace").splitlines()[-3:]
+    return any("hands over because the preferred replica is back" in line for line in last_lines)
+
+
 def inform_witness(context: FaultContext, witness: str) -> list[Server]:
     """Makes a durable update of the focus node that, of all servers, only `witness` can know of.
 
@@ -585,7 +591,18 @@ def inform_witness(context: FaultContext, witness: str) -> list[Server]:
         kill_servers(context, managers + peers)
         return managers
     kill_servers(context, managers)
-    cluster.run_command("exec", "--timeout", "20s", own_item, peer_item)
+    try:
+        cluster.run_command("exec", "--timeout", "20s", own_item, peer_item)
+    except ChildProcessError:
+        # A failback that began just before the kill needs a manager to end. Nothing else may.
+        primaries = [context.primaries[each % CLUSTER_SIZE] for each in (node_id, node_id + 1)]
+        if not any(is_replaced_by_failback(primary) for primary in primaries):
+            raise
+        context.coverage["interrupted_failbacks"] += 1
+        start_servers(context, managers)
+        cluster.wait_until_healthy()
+        kill_servers(context, managers)
+        cluster.run_command("exec", "--timeout", "20s", own_item, peer_item)
     if witness == "running_peer":
         return managers
     cluster.run_command("exec", "--timeout", "20s", peer_item)
