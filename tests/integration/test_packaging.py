@@ -65,7 +65,7 @@ def test_pkg_config_client_builds_against_the_package(cluster, source_directory,
     assert read_counter(prefix, cluster) == "01\n"
 
 
-def test_bench_runs_a_separate_program_of_the_package(cluster, package_root, tmp_path):
+def test_bench_is_a_separate_program_of_the_package(cluster, package_root, tmp_path):
     program = package_root / "usr/bin/minitx"
     arguments = ["bench", "kv", "--cluster", cluster.cluster_file, "--duration", "100ms"]
     assert "updates/s" in run_program(program, *arguments, "--warm-up", "0s")
