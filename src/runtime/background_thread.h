@@ -12,14 +12,16 @@
 
 namespace minitx {
 
-// The thread blocks every signal, so the application's signals go to its own threads. `name` has at
-// most 15 characters.
+// The thread blocks asynchronous signals, so they go to the threads of the application. `name` has
+// at most 15 characters.
 template <typename Function>
 StatusOr<std::thread> start_background_thread(const char* name, Function function) {
-  sigset_t all_signals;
+  sigset_t blocked_signals;
   sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  sigfillset(&blocked_signals);
+  // A fault with its signal blocked would end the process without the handler of the application.
+  for (const int number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked_signals, number);
+  pthread_sigmask(SIG_SETMASK, &blocked_signals, &previous_signals);
   const absl::Cleanup restore_mask = [&] {
     pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   };
