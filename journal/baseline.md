@@ -26,3 +26,32 @@ minitx bench fs --cluster D --clients 320 --duration 3s [--rate 24000]
 | | p99, µs | 7,807 (7,103-8,319) | 6,271 (6,143-6,335) |
 
 `kv` has not changed beyond the noise. The `fs` gain is not like for like: `bench fs` now reserves directory indexes during its set-up, which avoids retries.
+
+## Release 0.3.0
+
+6667968, ccde388 (0.2.1) and 2df9499 ran alternately on one idle 32-core AMD EPYC VM, with the commands of [docs/performance.md](../docs/performance.md#one-machine).
+Each run is listed in order. On one machine, 0.3.0 is no faster than 0.2.1: it sends less than half the TCP segments, but switches contexts as often, and adds the proxy.
+
+| Load | Figure | 6667968 | ccde388 | 2df9499 |
+|---|---|---|---|---|
+| 16 nodes, 24,000 updates/s | p99, ms | 7.2, 8.6, 8.4 | 7.0, 6.5, 6.4 | 7.6, 8.2, 10.8 |
+| | µs per update, `/proc/stat` | 658, 626, 631 | 627, 577, 599 | 579, 583, 586 |
+| | µs per update, process clocks | 606, 596, 609 | 584, 555, 565 | 631, 621, 610 |
+| | TCP segments per update | 11.3 | 10.3 | 4.4 |
+| | Context switches per update | 15.6, 15.8, 15.8 | 15.2, 15.9, 16.4 | 16.9, 16.6, 15.5 |
+| | KiB per client | | 1,970, 1,966, 1,960 | 3,002, 3,007, 3,108 |
+| 200 nodes, 300,000 offered; two runs of ccde388 | Updates/s | | 246,000, 271,000 | 228,000, 254,000, 244,000 |
+| | Failed operations | | 19,197, 0 | 224,488, 0, 0 |
+| | Context switches per update | | 0.41, 0.35 | 1.02, 1.08, 1.21 |
+| Idle, one replica | Durable update, µs | | 261, 289, 280 | 323, 292, 323 |
+| | Read, µs | | 105, 122, 110 | 129, 128, 125 |
+| | Durable write of 16 MiB, ms | | 34, 37, 37 | 32, 32, 33 |
+| | Read of 16 MiB, ms | | 20, 18, 19 | 11, 11, 12 |
+| Idle, three replicas | Durable update, µs | | 481, 468, 445 | 497, 500, 534 |
+| | Read, µs | | 106, 104, 106 | 200, 191, 202 |
+| | Durable write of 16 MiB, ms | | 65, 71, 66 | 53, 54, 59 |
+| | Read of 16 MiB, ms | | 17, 13, 18 | 15, 14, 28 |
+| Restart of 1 GiB | First commit, ms | | 548, 413, 449 | 380, 340, 301 |
+
+The two measures of CPU time disagree: `/proc/stat` is 4 to 8% above the process clocks for the earlier releases, and 4 to 8% below them for 0.3.0. It samples at timer
+ticks, which work that follows timers may avoid; that cause was not confirmed. By the clocks, 0.3.0 costs 10% more than 0.2.1.

@@ -744,3 +744,40 @@ work kept at a load average of 60 to 180, so they are pessimistic.
 | Looking up one uncached name | 84 us |
 | `fs check` | 3.5 s |
 | Unlinking everything; then `rmdir` | 58 s; 0.06 s |
+
+## Simulator: failed seeds without each rule
+
+Some rows were added during the work on 0.3.0.
+
+Failed seeds among the first 1,000 at commit `c24f7f8`, with
+`--disable-rule RULE --profile PROFILE --seeds 1000 --max-failures 1000`:
+
+| Rule | | Profile | Failed | Most common failure |
+|---|---|---|---|---|
+| `forced_abort_fence` | S1 | `resolution` | 541 | `partial_commit` |
+| `vote_sealing` | S2 | `resolution` | 31 | `partial_commit` |
+| `persisted_revocation` | S3 | `resolution` | 14 | `aborted_but_applied` |
+| `recovered_vote_locks` | S4 | `resolution` | 470 | `dependency_cycle` |
+| `recovered_vote_sealing` | S4 | `resolution` | 4 | `applied_twice` |
+| `outcome_retention` | S5 | `resolution` | 925 | `partial_commit` |
+| `expired_client_unknown` | S5 | `resolution` | 15 | `applied_twice` |
+| `read_lock_resolution` | S6 | `read_locks` | 14 | `dependency_cycle` |
+| `read_failover_check` | S6 | `read_locks` | 13 | `dependency_cycle` |
+| `dependency_inheritance` | S7 | `rollback` | 882 | `read_of_unapplied_write` |
+| `session_dependencies` | S8 | `rollback` | 928 | `session_prefix` |
+| `failure_log_first` | S9 | `rollback` | 46 | `read_of_unapplied_write` |
+| `loss_check_before_merge` | S10 | `rollback` | 921 | `partial_commit` |
+| `speculation_limit` | S11 | `rollback` | 42 | `rollback_too_deep` |
+| `durable_failures` | S11 | `rollback` | 58 | `unrequested_early_result` |
+| `replicate_before_reply` | S12 | `deposed_primary` | 417 | `rollback_without_crash` |
+| `read_lease` | S13 | `deposed_primary` | 373 | `dependency_cycle` |
+| `lease_expiry_before_failover` | S13 | `deposed_primary` | 103 | `dependency_cycle` |
+| `best_log_election` | S13 | `elections` | 393 | `no_progress` |
+| `catch_up_before_quorum` | S14 | `elections` | 64 | `durable_update_lost` |
+| `peer_consultation` | S14 | `old_disks` | 717 | `unexpected_error` (a client's data-loss error) |
+| `stored_persisted_lsn` | S14 | `old_disks` | 581 | `unexpected_error` (the same) |
+| `ballot_confirmation` | S14 | `manager_state` | 152 | `unexpected_error` (the same) |
+| `failure_log_merge` | | `manager_state` | 627 | `fatal_error` |
+| `stored_membership` | | `manager_state` | 117 | `membership_lost` |
+| `persist_log_before_checkpoint` | | `checkpoints` | 5 | `notice_names_survivor` |
+| `restored_aborts` | | `backup` | 130 | `backup_has_uncommitted_update` |
