@@ -387,3 +387,36 @@ ballot, which also holds between a `HandOver` and its election. A report that ar
 | 300 us | 6, 6, 6, 6 |
 
 This is not fixed yet. Comparing with `<` in place of `!=` gave doubling intervals in all four rows, but no campaign has run with it.
+
+## Version 0.3.0
+
+A model that had not written the code compared the promises with the check, and added six schedules, `upgrade_stopped_cluster` and
+`client_confirms_reads`. The client's data-loss error, `execute_with_retry` and forced recovery still have only integration tests.
+
+### Runs
+
+No run found a wrong answer or lost data, in 2,495 faults and 2.3 million operations. The oldest undone acknowledgment was 42 ms old,
+and 182 backups were restored. The product code was that of 4ea87a2, on a shared 32-core VM at load averages of up to 130.
+The later change of the background threads' signal mask was not run.
+
+| Run | Faults |
+|---|---|
+| All faults, in both replica modes | 1,216 |
+| All faults, with a scratch workload of hotter registers of 1 KiB, runs of zeros and more retries | 525 |
+| The schedules alone, and with seven other faults and that workload | 293 |
+| On etcd | 211 |
+| Ten upgrades of a loaded 0.2.1 cluster, four of them after a power loss | 129 |
+| The scenarios | 121 |
+
+`images` passed 12 rounds per replica mode. All 55 `hold_votes_across_recovery` recovered with locks held. That schedule reported a planted defect, a
+replayed commit that omits a write of its vote, in its fourth attempt in both replica modes.
+
+The simulator passed 49,999 of the seeds 5,000,000 to 5,049,999. A scratch build in which a commit names writes of any size, and every prepare
+is packed, passed 6,000,000 to 6,007,999.
+
+### Failures
+
+| Failure | Cause | Action |
+|---|---|---|
+| Simulator seed 5030220: `no_progress`, no manager confirms a membership change | The leader stored `AddNodes`, and was deposed before its reply. Its successor refused all 117 repetitions. It apparently waits for the confirmation of every node, and the added node starts only after the reply. Once started, that node served. | Not fixed. It costs only time, and was not tried with `minitx add-nodes`. |
+| Seed 560001 on etcd: no commit within 20 s in `revert_node_disks` | The fault killed all managers about 13 ms into a failback's election, which then waited for a manager, as documented. The run ended without a check of its history. | If the primary's log shows a failback, the fault restarts the managers and kills them once more. A scratch run that kills them at a failback reached that branch. This change has had no second review. |
