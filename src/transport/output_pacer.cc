@@ -1,12 +1,13 @@
 #include "transport/output_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace minitx {
 namespace {
 
-// Holds several of the longest slots.
-constexpr Duration kWindowLength = 16ms;
+// Holds two of the longest slots.
+constexpr Duration kWindowLength = 32ms;
 constexpr double kMaxGrowthFactor = 4;
 constexpr int kRoundTripSmoothingDivisor = 4;
 
@@ -18,9 +19,9 @@ TimePoint OutputPacer::record_write(TimePoint now) {
 }
 
 void OutputPacer::record_round_trip(Duration round_trip_time) {
-  const Duration mean = round_trip_time_;
-  round_trip_time_ =
-      mean + (std::min(round_trip_time, kMaxSlotLength) - mean) / kRoundTripSmoothingDivisor;
+  const Duration limit = std::min(slot_length_limit_.load(), kLongSlotLength);
+  slot_length_limit_ =
+      limit + (std::min(2 * round_trip_time, kLongSlotLength) - limit) / kRoundTripSmoothingDivisor;
 }
 
 Duration OutputPacer::get_slot_length(TimePoint now) {
@@ -33,10 +34,13 @@ Duration OutputPacer::get_slot_length(TimePoint now) {
   const double seconds = std::chrono::duration<double>(now - start_time).count();
   const double load = static_cast<double>(write_count_.exchange(0)) /
                       (seconds * static_cast<double>(writes_per_second_));
-  const auto length = std::chrono::floor<std::chrono::microseconds>(
-      std::max(slot_length_.load(), kMinSlotLength) * std::min(load, kMaxGrowthFactor));
-  const Duration limited_length =
-      std::min<Duration>({length, kMaxSlotLength, 2 * round_trip_time_.load()});
+  using Microseconds = std::chrono::duration<double, std::micro>;
+  const Duration old_length = std::max(slot_length_.load(), kMinSlotLength);
+  Microseconds length = old_length * load;
+  if (length > kLongSlotLength) length = kLongSlotLength * std::sqrt(length / kLongSlotLength);
+  length =
+      std::min<Microseconds>({length, kMaxGrowthFactor * old_length, slot_length_limit_.load()});
+  const Duration limited_length = std::chrono::floor<std::chrono::microseconds>(length);
   slot_length_ = limited_length <= kMinSlotLength ? Duration::zero() : limited_length;
   return slot_length_;
 }

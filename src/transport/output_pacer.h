@@ -18,15 +18,17 @@ class OutputPacer {
   // A connection with this much output does not wait, since a longer write would save little.
   static constexpr size_t kMaxHeldBytes = size_t{32} << 10;
   static constexpr Duration kMinSlotLength = 32us;
-  // Not a multiple of the kernel's tick, with which the samples in /proc/stat would miss the work.
-  static constexpr Duration kMaxSlotLength = 3900us;
+  // A longer slot costs so much latency that the allowed rate grows in proportion to its length.
+  // Neither length is a multiple of the kernel's tick, with which /proc/stat would miss the work.
+  static constexpr Duration kLongSlotLength = 3900us;
+  static constexpr Duration kMaxSlotLength = 4 * kLongSlotLength;
 
   explicit OutputPacer(uint64_t writes_per_second) : writes_per_second_(writes_per_second) {}
 
   // Returns the earliest time of the same connection's next write.
   TimePoint record_write(TimePoint now);
-  // Slots stay within twice the typical sample, so that pacing never dominates a fast network's
-  // latency.
+  // Slots stay within twice the typical sample and kLongSlotLength, so that pacing never dominates
+  // a fast network's latency.
   void record_round_trip(Duration round_trip_time);
   Duration get_slot_length(TimePoint now);
 
@@ -35,7 +37,7 @@ class OutputPacer {
   std::atomic<uint64_t> write_count_ = 0;  // Since window_start_time_.
   std::atomic<TimePoint> window_start_time_{};
   std::atomic<Duration> slot_length_{};
-  std::atomic<Duration> round_trip_time_{kMaxSlotLength};
+  std::atomic<Duration> slot_length_limit_{kMaxSlotLength};
 };
 
 // Returns the first multiple of `interval` after `time`; `time` itself if `interval` is zero.

@@ -40,8 +40,15 @@ TEST_F(OutputPacerTest, HoldsBusyConnectionsToItsRateAndThenStops) {
   EXPECT_EQ(pacer_.get_slot_length(time_ + 10s), 0s);
 }
 
+TEST_F(OutputPacerTest, AllowsAHigherRateInLongSlots) {
+  // Four times what fits into slots of kLongSlotLength: twice the length, and twice the rate.
+  constexpr size_t kConnectionCount = 4 * 78;
+  count_writes(kConnectionCount, 100us);
+  EXPECT_NEAR(count_writes(kConnectionCount, 100us), 40'000, 4'000);
+}
+
 TEST_F(OutputPacerTest, LimitsASlotByAConstantAndByTheRoundTrip) {
-  count_writes(1'000, 100us);
+  count_writes(3'000, 100us);
   EXPECT_EQ(pacer_.get_slot_length(time_), OutputPacer::kMaxSlotLength);
   for (int count = 0; count < 100; ++count) pacer_.record_round_trip(100us);
   count_writes(1'000, 100us);
