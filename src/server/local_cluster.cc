@@ -10,6 +10,7 @@
 #include "config/units.h"
 #include "control/quorum.h"
 #include "server/launcher.h"
+#include "server/process_filter.h"
 #include "server/process_lock.h"
 #include "server/server.h"
 
@@ -229,9 +230,9 @@ StatusOr<size_t> stop_local_processes(const ClusterConfig& config,
   }
   MINITX_ASSIGN_OR_RETURN(const size_t second_count,
                           stop_processes(second_group, signal_number, timeout));
-  if (std::ranges::none_of(list_processes(config), [](const ClusterProcess& process) {
-        return find_process_id(process).has_value();
-      })) {
+  if (std::ranges::none_of(
+          keep_local_processes(list_processes(config)),
+          [](const ClusterProcess& process) { return find_process_id(process).has_value(); })) {
     MINITX_RETURN_IF_ERROR(stop_proxy(config, signal_number, timeout));
   }
   MINITX_RETURN_IF_ERROR(first_count.status());
