@@ -51,7 +51,10 @@ On one machine the default keeps 0.2.1's latency and saves no CPU time; the sett
 the median of 3.8 ms in both versions, so only a shared journal could improve both.
 
 One wrong measurement: with slots of exactly 4 ms, `/proc/stat` showed 63 µs for a whole machine whose servers alone used 143. The slots were in phase with the
-kernel's tick. The longest slot is now 3.9 ms.
+kernel's tick. The limits are now 3.9 ms and multiples of it.
+
+A limit of 3.9 ms was too short for 200 busy servers on one 32-core machine. With up to 15.6 ms, alternating runs of 10 s at 300,000 offered updates/s gave
+240,000, 245,000 and 271,000, against 203,000 (with steal time), 237,000 and 231,000 on 7690f16. Server CPU time fell from 61-76 to 48-60 µs per update.
 
 ## Connections within a host
 
@@ -103,6 +106,15 @@ proxy's nice value has no effect between sessions while the kernel's autogroups 
 With four reads per update the hottest node is the limit. It gets about 60,000 requests/s, and its thread runs for 67 to 75% of the time and waits for a CPU for the
 rest. Its queue then fills every client's 64 slots. Its profile is flat, and sockets and TLS are already off it. I first blamed the network, because a counter
 added the tunnel's bytes to its carrier's, and then the client VMs, which are 87% busy; 24 and 32 client VMs did no better than 16.
+
+## The last series on the dense cluster
+
+[docs/performance.md](../docs/performance.md#dense-cluster) has the figures. The three runs of 60 s had a p99 of 74.8, 68.6 and 63.5 ms. The floor had 24.1 ms with
+an interval of 2 ms and 21.0 ms with 1 ms. On the same VMs ccde388 had a p99 of 75.8 ms at 75,000 updates/s, and its replicas used 528 µs per update (one run of 10 s).
+`client_confirms_reads` at 200,000 updates and 800,000 reads per second halved the appends, but raised the p99 from 139 to 240 ms (one run each), so it stays off.
+
+A first attempt at the series ended when two replicas crashed in `Executor::admit_prepare`. That binary was built while its source tree was being rebased, so
+it probably mixed two layouts of `Executor`. That is not proven. After a clean build, no process crashed in the whole series.
 
 ## One sync per host: not built
 

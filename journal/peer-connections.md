@@ -109,7 +109,7 @@ A client that suspects its primary now sends a `SubscriptionProbe`, and the mana
 the successor on each standby connection, would have to reach connections that the network holds until their first message.
 
 Longest wait in ms, in alternating runs on a shared machine. "Quarter" is 1,000 clients on 5 cores with all servers on one; "half" is 2,000 clients on 4 cores, which they saturate, with the successor on one.
-"Full" is 4,000 clients on 16 cores. "All" adds the [split passes](failure-detection.md#a-saturated-primary) and the other changes of 0.2.1 up to then.
+"Full" is 4,000 clients on 16 cores. "All" adds the [split passes](failure-detection.md) and the other changes of 0.2.1 up to then.
 
 | Scale, signal | 0.2.0 | Ordered broadcast | All |
 |---|---|---|---|

@@ -62,7 +62,7 @@ The main thread now does nothing but accept, and no later run fell back.
 
 ## The default
 
-[docs/proxy.md](../docs/proxy.md#when-to-run-it) has the comparison, from three alternating runs each. The proxy adds 0.1 to 0.4 ms to the median and 0 to 50% to transfers of 1 and 16 MiB, and lowers the throughput of
+The comparison had three alternating runs each. The proxy adds 0.1 to 0.4 ms to the median and 0 to 50% to transfers of 1 and 16 MiB, and lowers the throughput of
 4,000 clients with one update in flight each (81,000 to 90,000 against 96,000 to 124,000). It removes a quarter to four fifths of the packets, up to two thirds of a server's CPU time, and the handshakes after a failover.
 Those gains matter between machines and the losses on loopback. So clients use a proxy whenever one runs, the deployment guide starts one on client hosts, and `minitx up` starts none.
 
