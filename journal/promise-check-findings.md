@@ -418,5 +418,6 @@ is packed, passed 6,000,000 to 6,007,999.
 
 | Failure | Cause | Action |
 |---|---|---|
-| Simulator seed 5030220: `no_progress`, no manager confirms a membership change | The leader stored `AddNodes`, and was deposed before its reply. Its successor refused all 117 repetitions. It apparently waits for the confirmation of every node, and the added node starts only after the reply. Once started, that node served. | Not fixed. It costs only time, and was not tried with `minitx add-nodes`. |
+| Simulator seed 5030220: `no_progress`, no manager confirms a membership change | The leader stored `AddNodes`, and was deposed before its reply. Its successor refused all 117 repetitions. It apparently waits for the confirmation of every node, and the added node starts only after the reply. Once started, that node served. | A repeated `AddNodes` no longer waits for confirmations. The seed passes. |
 | Seed 560001 on etcd: no commit within 20 s in `revert_node_disks` | The fault killed all managers about 13 ms into a failback's election, which then waited for a manager, as documented. The run ended without a check of its history. | If the primary's log shows a failback, the fault restarts the managers and kills them once more. A scratch run that kills them at a failback reached that branch. This change has had no second review. |
+| Simulator seed 11594, from an earlier campaign of 12,000: `no_progress`, clients are waiting | Any message cancels a `NodeLink`'s suspicion timer, even if other replies are outstanding. A request behind a frozen server proxy is then never probed. | Not fixed. The request waits for its timeout; no answer is wrong. |

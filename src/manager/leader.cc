@@ -113,11 +113,17 @@ Status Leader::handle_request(ChannelId id, const AppendMarker&) {
 template <typename MembershipRequest>
 Status Leader::handle_request(ChannelId id, const MembershipRequest& request) {
   MINITX_RETURN_IF_ERROR(check_adoption());
-  // Other changes merge with those that the manager has not heard of, but a reused node id cannot.
-  if (std::is_same_v<MembershipRequest, AddNodes>) MINITX_RETURN_IF_ERROR(check_confirmation());
   Membership membership = keeper_.get_state().membership;
-  MINITX_RETURN_IF_ERROR(change_membership(request, membership));
-  if (encode(membership) != encode(keeper_.get_state().membership)) {
+  const Status change_status = change_membership(request, membership);
+  const bool is_repeated =
+      change_status.ok() && encode(membership) == encode(keeper_.get_state().membership);
+  // Other changes merge with those that the manager has not heard of, but a reused node id cannot.
+  // A repeated request assigns no id, and its nodes start only after the reply.
+  if (std::is_same_v<MembershipRequest, AddNodes> && !is_repeated) {
+    MINITX_RETURN_IF_ERROR(check_confirmation());
+  }
+  MINITX_RETURN_IF_ERROR(change_status);
+  if (!is_repeated) {
     ++membership.version;
     ClusterState& state = keeper_.modify_state();
     state.ballots.resize(membership.nodes.size());

@@ -124,6 +124,18 @@ TEST_F(ManagerStateTest, ChangesOnBothSidesOfARevertMerge) {
   EXPECT_TRUE(execute_request(addition).ok());
 }
 
+TEST_F(ManagerStateTest, RepeatedAdditionDoesNotWaitForTheAddedNode) {
+  start_cluster(1);
+  const AddNodes addition{1, {{kNodeBytes, {{"added:1"}}}}};
+  ASSERT_TRUE(execute_request(addition).ok());
+  restart_manager(get_manager().disk.take_snapshot());
+  world_.run_for(2 * manager_options_.adoption_timeout);
+
+  EXPECT_TRUE(execute_request(addition).ok());
+  EXPECT_EQ(execute_request(AddNodes{2, {{kNodeBytes, {{"added:2"}}}}}).code(),
+            StatusCode::kUnavailable);
+}
+
 TEST_F(ManagerStateTest, ReplicaOfAnUnknownAddressWaitsForTheMembership) {
   start_cluster(3);
   TestMachine& spare = add_machine("spare:1", 0);
