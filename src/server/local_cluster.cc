@@ -52,6 +52,10 @@ class StartMonitor {
       member_count += local_addresses_.contains(member.address);
     }
     if (member_count < processes.size()) return Readiness::kStarting;
+    // A manager with old state reports an added node only after it has adopted the membership.
+    for (const ClusterProcess& process : processes) {
+      if (process.node_id >= report_.status.nodes.size()) return Readiness::kStarting;
+    }
     const bool has_manager = std::ranges::any_of(processes, &ClusterProcess::is_manager);
     return readiness == Readiness::kReady && has_manager && has_unregistered_replica()
                ? Readiness::kCatchingUp

@@ -98,9 +98,8 @@ def test_added_and_enlarged_nodes_recover(start_cluster, replica_count, damage_k
     start_managers(cluster)
     cluster.start("--node", first_node_id)
     cluster.start()
-    # Until node 1 registers, the managers may know only node 0, and report it as healthy.
-    wait_until(lambda: len(cluster.get_status()["nodes"]) == 2, "the adoption of node 1")
     cluster.wait_until_healthy()
+    assert len(cluster.get_status()["nodes"]) == 2
     assert read_value(cluster, 1, 1 << 20) == "new"
 
 
