@@ -92,7 +92,7 @@ void require_client_certificate(SSL_CTX* server_context, SSL_CTX* /*client_conte
 }
 
 // Measures a design that keeps an SSL object per connection.
-Costs measure_ssl_objects(const Credentials& credentials, void (*configure)(SSL_CTX*, SSL_CTX*)) {
+Costs measure_ssl_objects(const CredentialSet& credentials, void (*configure)(SSL_CTX*, SSL_CTX*)) {
   const auto server_context = create_ssl_context(credentials, false);
   const auto client_context = create_ssl_context(credentials, false);
   configure(server_context.get(), client_context.get());
@@ -135,7 +135,7 @@ Costs measure_ssl_objects(const Credentials& credentials, void (*configure)(SSL_
 }
 
 // Measures the product's design.
-Costs measure_streams(const Credentials& credentials, bool is_resumption_enabled) {
+Costs measure_streams(const CredentialSet& credentials, bool is_resumption_enabled) {
   const auto context = create_ssl_context(credentials, is_resumption_enabled);
   OpenSslPointer<SSL_SESSION> ticket;
   SSL_CTX_set_app_data(context.get(), &ticket);
@@ -188,7 +188,8 @@ Costs measure_streams(const Credentials& credentials, bool is_resumption_enabled
 
 void compare_designs(const std::string& directory) {
   require_ok(generate_credentials(directory));
-  const Credentials credentials = require_value(load_credentials(directory, Credential::kCluster));
+  const CredentialSet credentials =
+      require_value(load_credentials(directory, Credential::kCluster));
   for (int round = 0; round < 3; ++round) {
     print_costs("mutual certificates",
                 measure_ssl_objects(credentials, require_client_certificate));

@@ -32,7 +32,10 @@ endfunction()
 # systemd stops units in reverse order, so a primary can still hand over during a shutdown.
 install_service(minitx-manager.service "minitx manager" manager " minitx-proxy.service")
 install_service(minitx-node@.service "minitx replica of node %i" "node --node %i"
-  " minitx-proxy.service minitx-manager.service")
+  " minitx-proxy.service minitx-manager.service\nWants=minitx-agent.service")
+# The agent stops its replicas itself: a second SIGTERM would interrupt their hand-over.
+install_service(minitx-agent.service "minitx agent for the replicas rebuilt on this machine"
+  "agent $MINITX_AGENT_OPTIONS" " minitx-proxy.service minitx-manager.service" KillMode=mixed)
 install_service(minitx-exporter.service "minitx Prometheus exporter"
   "exporter $MINITX_EXPORTER_OPTIONS" "")
 install_service(minitx-proxy.service "minitx proxy for all connections of this machine"

@@ -1,7 +1,8 @@
 """A bounded first-in, first-out task queue that many processes can share.
 
 The head and tail positions are on node 0, and the slots are spread over all nodes. A task and its
-position change in one minitransaction, so no task is lost or delivered twice.
+position change in one minitransaction, so no task is lost or delivered twice. A thread that
+finds the queue full or empty waits for a change of the other position.
 
 Usage: PYTHONPATH=python python3 examples/task_queue.py CLUSTER_FILE [TASK_COUNT]
 """
@@ -10,9 +11,7 @@ from __future__ import annotations
 
 import struct
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
-from queue import Empty, Full
 
 import minitx
 
@@ -36,47 +35,41 @@ class TaskQueue:
         self._session.execute(minitx.Minitransaction().write(0, 0, bytes(FIRST_SLOT_OFFSET)))
 
     def push_task(self, task: bytes) -> None:
-        """Raises queue.Full."""
+        """Blocks while the queue is full."""
         if len(task) >= SLOT.size:
             raise ValueError(f"task too long: length={len(task)} limit={SLOT.size - 1}")
-
-        def build_transaction(failures: list[minitx.FailedCompare]) -> minitx.Minitransaction:
-            transaction, tail = self._advance_position(TAIL_OFFSET, failures)
-            if not self._is_position_above(HEAD_OFFSET, tail - CAPACITY):
-                raise Full
-            return transaction.write(*self._locate_slot(tail), SLOT.pack(task))
-
-        minitx.execute_with_retry(self._session, build_transaction)
-        self._positions[TAIL_OFFSET] += 1
+        while True:
+            tail = self._positions[TAIL_OFFSET]
+            self._wait_for_position_above(HEAD_OFFSET, tail - CAPACITY)
+            write = minitx.Minitransaction().write(*self._locate_slot(tail), SLOT.pack(task))
+            if self._advance_position(TAIL_OFFSET, write).committed:
+                return
 
     def pop_task(self) -> bytes:
-        """Raises queue.Empty."""
+        """Blocks while the queue is empty."""
+        while True:
+            head = self._positions[HEAD_OFFSET]
+            self._wait_for_position_above(TAIL_OFFSET, head)
+            read = minitx.Minitransaction().read(*self._locate_slot(head), SLOT.size)
+            result = self._advance_position(HEAD_OFFSET, read)
+            if result.committed:
+                return bytes(SLOT.unpack(result.reads[0])[0])
 
-        def build_transaction(failures: list[minitx.FailedCompare]) -> minitx.Minitransaction:
-            transaction, head = self._advance_position(HEAD_OFFSET, failures)
-            if not self._is_position_above(TAIL_OFFSET, head):
-                raise Empty
-            return transaction.read(*self._locate_slot(head), SLOT.size)
-
-        result = minitx.execute_with_retry(self._session, build_transaction)
-        self._positions[HEAD_OFFSET] += 1
-        return bytes(SLOT.unpack(result.reads[0])[0])
-
-    def _advance_position(
-        self, offset: int, failures: list[minitx.FailedCompare]
-    ) -> tuple[minitx.Minitransaction, int]:
-        """Returns the items that increment a position, and the value that they expect."""
-        if failures:
-            (self._positions[offset],) = WORD.unpack(failures[0].actual)
+    def _advance_position(self, offset: int, transaction: minitx.Minitransaction) -> minitx.Result:
+        """Executes `transaction` and increments a position, unless another thread has done so."""
         position = self._positions[offset]
-        transaction = minitx.Minitransaction().compare(0, offset, WORD.pack(position))
-        return transaction.write(0, offset, WORD.pack(position + 1)), position
+        transaction.compare(0, offset, WORD.pack(position))
+        result = self._session.execute(transaction.write(0, offset, WORD.pack(position + 1)))
+        if result.committed:
+            self._positions[offset] = position + 1
+        else:
+            (self._positions[offset],) = WORD.unpack(result.failed_compares[0].actual)
+        return result
 
-    def _is_position_above(self, offset: int, bound: int) -> bool:
-        if self._positions[offset] <= bound:
-            result = self._session.execute(minitx.Minitransaction().read(0, offset, WORD.size))
+    def _wait_for_position_above(self, offset: int, bound: int) -> None:
+        while self._positions[offset] <= bound:
+            result = self._session.wait_for_change(0, offset, WORD.pack(self._positions[offset]))
             (self._positions[offset],) = WORD.unpack(result.reads[0])
-        return self._positions[offset] > bound
 
     def _locate_slot(self, position: int) -> tuple[int, int]:
         row, node_id = divmod(position % CAPACITY, self._node_count)
@@ -84,22 +77,12 @@ class TaskQueue:
 
 
 def produce_tasks(queue: TaskQueue, tasks: list[bytes]) -> None:
-    while tasks:
-        try:
-            queue.push_task(tasks[-1])
-            tasks.pop()
-        except Full:
-            time.sleep(0.001)
+    for task in tasks:
+        queue.push_task(task)
 
 
 def consume_tasks(queue: TaskQueue, task_count: int) -> list[bytes]:
-    tasks: list[bytes] = []
-    while len(tasks) < task_count:
-        try:
-            tasks.append(queue.pop_task())
-        except Empty:
-            time.sleep(0.001)
-    return tasks
+    return [queue.pop_task() for _ in range(task_count)]
 
 
 def run_example(cluster_file: str, task_count: int) -> None:

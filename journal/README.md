@@ -16,6 +16,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [scheduler](scheduler.md) | Classes, fairness and deadlines in place of that backlog, and what heavy clients cost. |
 | | [backpressure](backpressure.md) | Large requests and replies wait for their connection. |
 | | [exhausted-bitmaps](exhausted-bitmaps.md) | Allocations that find too few bits wait and fail as a batch. |
+| | [wait-for-change](wait-for-change.md) | A notice without data followed by a read, and the rate of notices. |
 | Rollback | [dependency-granularity](dependency-granularity.md) | Dependencies per range with an age limit, compared with dependencies per node. |
 | | [rollback-depth](rollback-depth.md) | How many updates a crash undoes in the real code. |
 | Replication | [failure-detection](failure-detection.md) | Followers time the last proof that the primary hears them. |
@@ -25,6 +26,8 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [graceful-stop](graceful-stop.md) | A replica keeps its role until the manager lets it exit. |
 | | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
+| | [rebuilds](rebuilds.md) | Who starts a rebuilt replica, and when the managers may discard a disk. |
+| | [partial-failures](partial-failures.md) | Detours around a cut link, slow hosts, lagging followers, and a successor with the image in memory. |
 | | [old-disks](old-disks.md) | Which processes can expose a node on old disks, and when to ask them. |
 | | [manager-restart](manager-restart.md) | How long a starting manager waits, and how a manager moves. |
 | | [lost-manager-state](lost-manager-state.md) | The failure log and the membership merge, so managers recover them in any order. |
@@ -46,17 +49,24 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [one-machine-scale](one-machine-scale.md) | Overload of a hot node, pacing, and the roofline of 200 nodes on one machine. |
 | | [compact-encoding](compact-encoding.md) | Varints and packed zeros in messages and log records, and their CPU cost. |
 | | [proxy](proxy.md) | One connection per host and node, compared with one per client. |
-| | [failure-detection](failure-detection.md) | Pings per pair of hosts, and a timeout that follows stalls in place of doubling. |
+| | [failure-detection](failure-detection.md) | One detector per link with fixed times, and where the rest of a failover goes. |
+| | [host-journal](host-journal.md) | The proxy syncs and answers for its followers; hard links replace its recovery. |
 | | [host-links](host-links.md) | Links between proxies, shared rings, and slots that follow the traffic. |
+| | [local-users](local-users.md) | Keeping other users out of a loopback cluster without TLS. |
+| | [credential-rotation](credential-rotation.md) | The read-only token, and replacing credentials without closing a connection. |
 | | [tls](tls.md) | A server certificate and a token, with resumption. |
 | | [client-threads](client-threads.md) | A blocked caller runs the event loop itself. |
 | | [client-cost](client-cost.md) | The bytes and the CPU time of a file-system operation, and what is left. |
 | File system | [filesystem-directory-index](filesystem-directory-index.md) | A hash index that inserts in one exchange. |
-| | [filesystem-placement](filesystem-placement.md) | New directories avoid a node that is down, and why paths have no replicated version. |
+| | [filesystem-placement](filesystem-placement.md) | New directories avoid a node that is down. |
+| | [filesystem-paths](filesystem-paths.md) | Version tables for cached paths, system calls in the mount, and the comparison with MooseFS. |
+| | [filesystem-space](filesystem-space.md) | Directories on a full node, an exact `df`, and `RWF_APPEND` across mounts. |
 | | [filesystem-free-space](filesystem-free-space.md) | Guessing free inodes, cells and blocks. |
+| | [filesystem-external-pools](filesystem-external-pools.md) | Bitmaps and extents for disks that cannot be fenced, and extended attributes. |
 | | [mount-coherence](mount-coherence.md) | Page cache, removal races, `fsync` after a rollback and interrupts in the mount, and their cost. |
 | | [filesystem-client-records](filesystem-client-records.md) | Open files, locks, fencing and the release of what dead clients held. |
 | | [cold-start](cold-start.md) | Lookups that lock no busy directory, and thousands of clients that start at once. |
+| | [online-check](online-check.md) | A snapshot from the cut of a backup, and joins through external sorts. |
 | | [filesystem-coroutines](filesystem-coroutines.md) | Operations as coroutines, and a g++ 12 miscompilation. |
 | Operations | [process-management](process-management.md) | Process locks, port selection and explicit formatting. |
 | | [metrics-exporter](metrics-exporter.md) | One exporter, not an HTTP server in each replica. |
@@ -64,6 +74,9 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | Testing | [promise-check-findings](promise-check-findings.md) | The black-box check: its design, and what it detects. |
 | | [simulator-findings](simulator-findings.md) | The defects that seeds found, and how sensitive the checkers are. |
 | | [fault-review](fault-review.md) | Further variants of the faults of 0.2.1, and the defects that they found. |
+| | [intermittent-failures](intermittent-failures.md) | Test failures that occurred once, and their mechanisms. |
+| | [module-boundaries](module-boundaries.md) | How the build enforces dependencies and keeps the rule switch out of the product. |
+| | [manual-walkthrough](manual-walkthrough.md) | Where following the README and the deployment page literally failed. |
 | | [fuzzing-findings](fuzzing-findings.md) | Fuzzing by editing valid data, and the defects found. |
 | Measurement | [peer-benchmarks](peer-benchmarks.md) | Comparing with Valkey, etcd and ZooKeeper under equal load. |
 | | [floor-probe](floor-probe.md) | What the floor of a dense cluster does, and what it leaves out. |

@@ -54,6 +54,43 @@ index and the cost of a listing; it was not tried.
 4,000 cold clients on 200 nodes of the same machine had no error, and the slowest first update took 2.35 s. That run was limited by
 the clients' CPU time, about 10 ms each. The largest part in the profile is the parsing of `cluster.toml`.
 
+## A collapse with long round trips
+
+On 16 server VMs with 200 nodes of 3 replicas, where a read took 14 ms, 4,000 clients offered 30,000 creates/s. About 7,000/s succeeded, half of all creates
+timed out after 10 s, and the servers were idle. The errors named reservation queues at the block pointers in the directories' inodes, and at their blocks.
+
+`tests/unit/fs/cold_start_test.cc` reproduces one of those directories with the production client and node in simulated time: 1,000 clients, 7,500 operations/s and the
+same round trip. Over 2 s of load the median create took 11 s. With all reservations switched off it took 72 ms, but at 17 failed compares and 10 reads per create.
+A queue serves one request per round trip, or one per 45 to 100 ms if the reservation expires, and three kinds of requests filled the queues:
+
+- After a split, every client corrects the same block pointer. That looked like a retry on a contended range, although the pointer never changes again.
+- Hundreds of clients try to split the same block. After the first has, each of the others was granted a reservation of the whole block, and abandoned it.
+- A slot collision in that block followed the splitters into the queue of the pointer, since it was lower.
+
+The rows are single runs; the library's random choices vary the slowest create by about 30%.
+
+| Variant | Load | Median, slowest create |
+|---|---|---|
+| Before | 2 s | 11 s, over 19 s |
+| A range that is only compared needs a second change before it causes a request | 2 s | A quarter had finished after 6 s |
+| Also: unused reservations release batches, a first attempt waits without a reservation, and a split has up to 16 parts | 2 s | 37 ms, 1.9 s |
+| That without the batches | 2 s | 31 ms, over 5.9 s |
+| That with two-way splits | 2 s | 933 ms, 4.6 s |
+| That, over a shorter load | 1 s | 72 ms, 1.8 s |
+| Also: only a modified range shares its queue, and released requests get no reservation | 1 s | 70 to 77 ms, 1.3 to 1.4 s |
+| That, but only a random share of the clients tries to split an overfull block (rejected) | 1 s | 100 to 260 ms, 1.2 to 2.1 s, with 6 to 9 exchanges per create instead of 4 |
+| **Final**, six runs | 1 s | 65 to 88 ms, 1.2 to 1.7 s |
+
+Twice and four times the rate gave medians of 94 to 165 ms, and 2.1 to 2.5 s at most. The slowest creates are those of the first block, whose split takes 330 ms
+because older retries keep changing it. All clients start within 133 ms here, and within 1 s in the benchmark.
+
+Batches at first also released updates of several nodes. With 0.5% of the messages delayed, three hot words then fell from 739 to 463 commits/s in `simulated_contention`.
+Starting the batches at the third to fifth unused reservation left a loss of 21% to 5%, and delayed the cold start. Releasing only single-node requests gives 738 instead of 746.
+So the losers of a race over several nodes still leave their queue one by one. One hot word under overload, with those delays and a new timeout per attempt, fell from 4,986 to 4,660.
+
+The first split into several parts restarted when a cached pointer to a part was set. If the pointer to the first part was stale and that one was not, it looped
+without ever sending a request. It now returns an error, whose confirmation corrects the cache.
+
 ## The benchmark's own set-up
 
 On 16 server VMs, the set-up of `bench fs` for 4,000 clients took up to 40 s. Every client host listed, emptied, created and

@@ -1,4 +1,4 @@
-# New directories while a node is down, and paths
+# New directories while a node is down
 
 ## Problem
 
@@ -13,14 +13,3 @@ A new directory goes to a random node. With one of ten nodes down, 3 of 40 `mkdi
 
 After four draws the directory stays on its parent's node, so a wrong suspicion costs only balance. A node that stops between the read and
 the update still delays that one call. `get_usage` asks the nodes of its sample in the same way, with 2 s, and extrapolates from those that answer.
-
-## Not built: a path in two requests
-
-Each component of a path costs a request. Sinfonia's B-tree avoids that with copies of version words. Here it would be a counter on
-several nodes, which the rename of a directory with subdirectories raises. A client would read one copy while it looks up the last
-component, whose directory vouches for its own name with `Inode::name_version`. This design was not measured. Its costs:
-
-- Such a rename would need all nodes with a copy, so one stopped node would block it everywhere. It would also invalidate every cached path.
-- The number of copies must be stored, or a client that has not seen an added node would miss one.
-- The mount could not use it. The kernel sends one lookup per component, and does not say which ones belong to the same system call.
-  Without a timeout or a lease, each must be validated after it arrives.

@@ -116,7 +116,38 @@ an interval of 2 ms and 21.0 ms with 1 ms. On the same VMs ccde388 had a p99 of 
 A first attempt at the series ended when two replicas crashed in `Executor::admit_prepare`. That binary was built while its source tree was being rebased, so
 it probably mixed two layouts of `Executor`. That is not proven. After a clean build, no process crashed in the whole series.
 
-## One sync per host: not built
+## Packets set the round trip
+
+With the [host journal](host-journal.md), the servers had CPU time to spare, but the median stayed at 28 to 31 ms. I expected shorter link slots to help. They made
+it worse, so I timed a UDP echo between two VMs under the load. The idle round trip of 2 to 3 ms had become 8: each VM's network tunnel is one thread, and packets
+queue in it. Dense cluster, 300,000 updates/s, single runs of 5 s on the same VMs, each row added to the one before:
+
+| | Packets that servers send per update | Echo, median (ms) | p50, p99 (ms) |
+|---|---|---|---|
+| Host journal | 1.20 | 8.5 | 29.4, 60.4 |
+| Each link's slots start with its own writes | 1.17 | 6.4 | 27.1, 54.3 |
+| 4 replication partners per host instead of 12 | 0.84 | 4.6 | 21.5, 49.2 |
+| One link from a client host to a server host instead of two | 0.63 | 2.6 | 18.9, 58.4 |
+| Link slots of 2 ms, and eight polls per slot; not kept | 1.39 | 5.4 | 21.8, 127 (one VM lost 3.6 cores) |
+
+The fourth row used one proxy thread per client host, which was 68% busy and would not carry the reads. The kept version gives each client a ring to two threads,
+which divide the server hosts. On other VMs it had 0.70 packets per update, and a p50 and p99 of 17.2 and 46.6 ms at 12,000 wake-ups/s and of 15.2 and 33.3 ms at 20,000,
+for 135 and 147 µs of server CPU time. The default is between them. Four partners had lost before, when the followers used the CPU time that a failover needs.
+
+## CPU time of a primary
+
+A primary's profile is flat, and mostly cache misses: it has 4,000 streams, and a reply leaves several passes after its request. Three changes aim at those misses:
+prefetching the streams of a ring's frames, prefetching the connections of released replies, and writing a small message straight into the link's queue. They were
+not timed separately. In the hottest host's profile with reads, `ByteQueue::append_chunk` and `FramedConnection::flush_output` (3% of user time) disappeared, and
+the stream lookup fell from 5.0% to 3.7%, on different VMs.
+
+With 64 clients of 16 requests in flight on one node, where caches are warm, an update costs about 3.0 µs against 1.9 in 0.2.1. The compact encoding is 13 points of
+that profile, the search for zeros 3 and the scheduler's clock 2; the rest is spread over some 60 small functions. Link-time optimization gave +6%, +16% and -17% in
+three pairs on an overloaded machine, and is not kept. Its first build crashed, which exposed two classes named `LockOwner` in one program.
+
+## One sync per host: postponed
+
+[host-journal.md](host-journal.md) later showed that this estimate was wrong.
 
 At 300,000 updates/s with reads, a server VM spent 4.3% of its time submitting log writes and about 5% in the kernel's disk workers, of 67% busy. The kernel
 already merges flushes: 0.32 per update, for 0.50 syncs. A shared journal could save at most a seventh there, and would not remove a follower's wake-up, which

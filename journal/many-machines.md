@@ -113,3 +113,50 @@ Client machines were 24 to 55% idle at the reference load, and still 18 to 34% a
 These runs say nothing about the hottest node of 200, which gets four times the updates of the hottest of 20, or about connections to 200 servers.
 
 The read rates of the overloaded runs above included reads that finished after the measured time, so they were too high. The benchmark now counts reads as it does updates.
+
+## With host links and the host journal
+
+[docs/performance.md](../docs/performance.md) has the figures. The 200 machines and the full nodes ran commit 1a31c10, and the 1,000 nodes 559960a.
+
+On 200 server VMs the reference load was sustained for the first time. One node changed its primary twice in those 60 s without a fault; the VMs lost 6% of their CPU time. The run with
+reads is missing, because I scheduled it too early for its set-up. While the 200 hosts started, the first leading manager lost its term within a second, and 179 elections were repeated.
+The leadership also moved several times under load, which no client noticed.
+
+With 1,000 nodes at 1,500,000 updates/s, the hottest primary's thread was 80% busy and its queue grew. The skew gives its hottest directory over 2% of all updates.
+
+### Full nodes
+
+| Observation | Cause | Change |
+|---|---|---|
+| `minitx load` from a pipe ran at 13 to 15 MiB/s. | The overwrite check read the node before each chunk, so one chunk was in flight. | One check covers up to 32 MiB that arrive without a pause: 50 and 90 MiB/s. |
+| During that load, the managers called three hosts slow, and moved one node's primary three times. | Unknown. I suspect that the response time includes the queue of bulk data, but a simulated queue did not reproduce it. | None |
+| One follower fell so far behind the load that it copied the node again. | Not examined | None |
+| The first rebuild waited for room. | A host with 13 GiB free offers less than twice the checkpoint. | None; the second attempt had a spare host. |
+| A restart with one manager's host down took 6.3 s. | 3.8 s until the two other managers elected a leader, and 2 s of waiting for the missing node's state | None |
+
+## The dense cluster with the host journal
+
+The 60 s runs without reads ran 7bab57e, and the faults db1026b. [docs/performance.md](../docs/performance.md#dense-cluster) has their figures.
+
+| Commit | Updates/s | p99, ms | Server CPU per update, µs |
+|---|---|---|---|
+| ccde388 (0.2.1) | 75,000 | 76 | 528 |
+| c533c4f, with host links | 300,000 | 69 | 169 |
+| 7bab57e, with the host journal | 300,000 | 42 | 133 |
+
+The rows ran on different VMs, and those differ. An hour before the final runs, an earlier commit on other VMs had a p99 of 88 ms at 600,000 updates/s and 91 ms at 800,000, in runs of 10 s.
+The final VMs gave 119 and 737 ms.
+
+### Four reads per update
+
+| Commit | Duration | Updates/s | p99 | Failed operations | Hottest primary's thread |
+|---|---|---|---|---|---|
+| An earlier one, on other VMs | 8 s | 300,000 | 68 ms | 0 | 72% |
+| 7bab57e | 60 s | 298,000 | 1.8 s | 119, and 12 needless failovers | 93 to 94% |
+| A second run on the final VMs | 60 s | 282,000 | | 133,000 | |
+| db1026b | 60 s | 298,000 | 4.5 s | 162 | |
+
+The floor's p99 was 125 ms for updates and 35 ms for reads. The hottest primary's profile is flat: its largest entries are `remove_access` with 5%, `find_holder` with 3.7% and
+`create_contention_report` with 2%. I did not run both commits on the same VMs, so it is open whether the VMs were slower or the code is.
+
+The needless failovers had one known cause. Read rounds that a follower's proxy answered suppressed the heartbeats to that follower. 73dabf5 fixed it, but the rate stayed out of reach.

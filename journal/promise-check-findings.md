@@ -420,4 +420,72 @@ is packed, passed 6,000,000 to 6,007,999.
 |---|---|---|
 | Simulator seed 5030220: `no_progress`, no manager confirms a membership change | The leader stored `AddNodes`, and was deposed before its reply. Its successor refused all 117 repetitions. It apparently waits for the confirmation of every node, and the added node starts only after the reply. Once started, that node served. | A repeated `AddNodes` no longer waits for confirmations. The seed passes. |
 | Seed 560001 on etcd: no commit within 20 s in `revert_node_disks` | The fault killed all managers about 13 ms into a failback's election, which then waited for a manager, as documented. The run ended without a check of its history. | If the primary's log shows a failback, the fault restarts the managers and kills them once more. A scratch run that kills them at a failback reached that branch. This change has had no second review. |
-| Simulator seed 11594, from an earlier campaign of 12,000: `no_progress`, clients are waiting | Any message cancels a `NodeLink`'s suspicion timer, even if other replies are outstanding. A request behind a frozen server proxy is then never probed. | Not fixed. The request waits for its timeout; no answer is wrong. |
+| Simulator seed 11594, from an earlier campaign of 12,000: `no_progress`, clients are waiting | Any message cancels a `NodeLink`'s suspicion timer, even if other replies are outstanding. A request behind a frozen server proxy is then never probed. | The timer is gone. The client's existing stall check probes the participants of every request that has waited for a whole interval, so the common path has one timer fewer. |
+
+## Version 0.3.0 with host journals
+
+A model that had not written the code read the host journal, the failure detector, rebuilds, detours, staged writes, waits, cached paths, pool allocation
+and the backup state behind the online check, and compared their promises with the check.
+
+### Does the check reach them?
+
+| Promise | Before | Now |
+|---|---|---|
+| A proxy's receipt is as durable as a follower's | Not at all: `fault_disk` had no `link`, so every follower synced for itself | Followers had a journal at the start of 94% of the episodes, and recovered from one 448 times in 1,020 faults. Four schedules aim at it. |
+| A wait ends with a durable read | The simulator only | Recorded as reads, with `wait_result`. A late wake-up is still only the simulator's job. |
+| Cached paths are current, pools allocate once, the online check sees a snapshot | Their own tests, without power losses or partitions | `run --file-system` |
+| Followers on disk hold the same bytes | 4 of 16 were promoted for the final comparison, since such a follower now hands over | Two rounds of promotions reach 29 of 40 |
+| Damaged files are rejected without a crash | The fuzzers' constant checksum had had no effect on x86-64 since the change to xxHash's vector code | Wrapped again. The new `journal` fuzzer revealed it by failing on its first receipt. |
+| Read-only credential, extended attributes, file locks | Their own tests | The same |
+
+A build that recovers nothing from a journal failed `elect_from_journal` at its first attempt in both clusters, as `progress`. No build without the seal was tried on real processes.
+
+### Findings
+
+| Finding | Cause | Action |
+|---|---|---|
+| Seed 7103354, reproduced on real processes: a node with reads and no updates fails over after 2 s | Each read round postponed the heartbeat of an idle log, and only heartbeats show a follower with a journal that it is heard. The recorded workload always writes, and so could not find it. | Only a message that no proxy may hold postpones the heartbeat. 14 steady workloads then ran for 9 s each without a failover. |
+| Seed 7032452: the host of each new primary counts as slow, and the primary moves back and forth | Before its first receipt, the proxy held a batch whose answer the primary timed. The round-trip estimate rose from 0.3 to 6 ms. | The proxy does not hold such a batch. The seed's schedule had changed by then, so only a unit test confirms the fix. |
+| Seeds 7013094 and 7026506: a client refuses the bytes of an enlarged node | Managers without their state reused a membership version, and told a client with that version that nothing had changed. | They compare digests. A client with a higher version still ignores such a membership until the managers have adopted the newer one. |
+| With shared disks, up to 62% of the followers had no journal | A proxy kept offering a file whose directory had been erased or reverted. | A journal without followers is created again. |
+| Seed 7169780: `stop_without_successor` | The leader stopped together with the primary and gave up its leadership during the election. The replica, with neither a primary nor a manager, exited about 60 ms before its successor served. | Not fixed. The election did not need it. |
+| Seed 7205506: `no_progress`, no rebuild starts | With a delay of 10 ms, the managers rebuilt a replica 50 ms after its partition had healed, and 4 ms after the simulator had cut off the primary. The node waited for that primary, as it must. | Not changed. The fault should first wait until the leader knows all replicas. |
+
+### Review of changed tests
+
+| Test | Verdict |
+|---|---|
+| The simulator accepted every refusal as a non-member while spare hosts existed | Weaker. A refused replica must now be rebuilt. |
+| `ContentionLoad` retried aborts before the deadline | Weaker. Restored; the tests pass. Its minimum timeout per step stays, as in `execute_with_retry`. |
+| `test_the_documented_commands_replace_the_credentials` took any failure within 1 s for a refusal | Weaker. The old credential must now work first, and be refused after a restart. |
+| The interrupt test installed its handler after importing the library | Weaker. The order is reversed. |
+| `MonitorTest`: 152 ms on an idle link in place of 105 ms, and stalls of 45 ms in place of growing ones | Looser, as the detector's documented trade-off. A cut under load had no test, and now has a limit of 72 ms. |
+| `PrimariesOfOneHostHaveDifferentSuccessors`, and the tests of standby connections and of the order of failure entries | Replaced or deleted with the design that they tested |
+| `LongStepOfALargeRequestCausesNoFailover`, `AnInterruptedRemovalOfAPoolCanBeRepeated`, the migration flag, the moved detector tests, the split of the faults, the request counts of `test_mount_paths.py` | As strict |
+
+The review itself changed three things, which a second model read and found as strict: the recorded workload now waits for changes, `fail_syncs` and power losses include the
+other replicas of a shared disk, and the test of a cut client link asks a server host for the status, because it failed whenever the leader was behind the cut.
+`status` uses no proxy, so on a client host that is cut off from the leader it gives no such report. That is not fixed.
+
+`ColdStartTest` failed in 15 of 96 runs, because its offline check overlapped the directory's background splits. 96a4e08 waits for them first, and 256 of 256 runs pass.
+The second model found that change as strict too.
+
+### Runs
+
+None found a wrong answer or lost data. The local runs shared a 32-core VM at load averages of up to 210. 73dabf5 is the final product code, and 5db904b lacks its last fix.
+
+| Run | Commit | Size |
+|---|---|---|
+| All faults, in both replica modes | 73dabf5 | 1,020 faults, 1.3 million operations, 60 restored backups. The oldest undone acknowledgment was 157 ms old. |
+| The same | 5db904b | 1,210 faults, 1.6 million operations, 72 restored backups |
+| File system | 73dabf5 | 121 faults, 204 online checks, 16,171 resolved paths |
+| Scenarios | 73dabf5 | 14 runs, 42 faults |
+| Upgrade of a loaded 0.2.1 cluster | 73dabf5 | Four, all after a power loss, and 62 faults |
+| Soak | 5db904b, 73dabf5 | 30 minutes, and 20 minutes |
+| Fuzzers | 73dabf5 | Ten, for 300 s each. `node_state` stopped at a defect of its own editor, and passed 120 s after the fix. |
+| Simulator | 73dabf5 | 235,000 seeds from 7,160,000 and from 8,000,000, with the last two findings. The goal of 1,000,000 needs 14 core-hours. |
+| Simulator | Four earlier commits | 160,000 seeds from 7,000,000, with the first three findings |
+| Five server VMs and two client VMs, 10 nodes | 5db904b | 67 power losses, 40 partitions, and 14 faults of proxies and managers; 197,859 operations |
+
+The VMs' power loss keeps direct writes, so it tests directory entries and restarts more than syncs, and no acknowledgment was undone there. Of their 195 backups
+two were restored, both from before the first fault. The history of an earlier run on VMs was deleted by mistake before its check. `images` ran only as its short test, and no campaign ran on etcd.

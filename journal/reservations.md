@@ -78,13 +78,52 @@ Each abandoned reservation also cost 5 ms plus twice the *longest* recent delay 
 | Three hot words, closed loop | 446 | 656 |
 | Offered 8,000/s | 276 | 448 |
 
+## On real processes: the queue moves to the client
+
+`benchmarks/scenarios/measure_contention.py` showed a collapse that the simulation had not: there, a message cost no CPU time, and an abort ended an operation.
+
+The first guess was abandoned reservations again. A trace of 3,111 grants had 20 expiries, so it was wrong. Every hop of the serial chain was slow, because the node and the
+clients were busy with requests that could not succeed. Each cost a prepare, a revocation and two replies, and about three times over: an expired minitransaction returned at seven eighths of its timeout, and
+the loop filled the rest with short attempts. At 20,000 operations/s, node 0 counted 51,000 forced aborts in 1.4 s. It now counts 24.
+
+Two changes went in together, and were not measured apart. An expired minitransaction reports its abort at the deadline. And a client keeps one request in the node's queue, and queues the others itself (`ReservationWindow`).
+
+| Goodput / capacity, early, one word; one run on an idle 32-core VM | 2 times, 0.1 s | 10 times, 0.1 s | 4 times, 1 s |
+|---|---|---|---|
+| 1 replica, before | 0.89 | 0.35 | 0.43 |
+| After | 1.01 | 0.96 | 0.87 |
+| 3 replicas, before | 0.91 | 0.32 | 0.61 |
+| After | 0.81 | 0.78 | 0.77 |
+
+On a machine with a load average of 25 and more, three replicas kept 0.5% to 6% at 10 times before, and 17% after. A chain of round trips stays sensitive to any other load on its clients' cores.
+In simulation, a loop that gives each attempt a whole new timeout rose from 52% to 100%, since it no longer repeats an attempt just before its deadline.
+
+Two levels of queues must agree on when they are overloaded:
+
+| Design | Result |
+|---|---|
+| Each client detects its own overload, and gives the requests of its backlog a new start time | A client that has not detected it keeps its seniority, gets all that it asks for, and so never does. |
+| Local waiting gives at most 500 ms of seniority (not built) | A client with 500 sessions starves beside 100 clients with one each. |
+| Send everything until the first timeout (not built) | The node is flooded for two timeouts before that helps. |
+| One bit makes the node serve in the order of arrival | Equal shares, but a new request waits for one request of every client's backlog. |
+| **Three states: normal, overloaded, backlog. A backlog request goes last, and has its own slot in the client.** | Recovery in 0.6 s with timeouts of 5 s |
+
+The first four objections are by reasoning. All three designs that were built showed a recovery of 3 s, until a fault in the test was found: the simulated client's clock ran fast, so its load retried
+every expired operation. Only the last design was run after that, so a simpler one may have sufficed.
+
+A client grants only one request in a pass through the node's queue, so the smoothed grant interval took seconds to converge. The queue now divides the oldest waiter's wait by the grants during it, which needs no estimator.
+
+One open request could block its client's others for a whole timeout, if it had left the queue and waited for a point of a failed node. It therefore stops counting after 100 ms, the longest reservation.
+
 ## What remains
 
 | Case, under overload | Share of the closed-loop rate | Cause |
 |---|---|---|
-| Every operation starts with a read of two hot nodes | 56% at twice the capacity, 42% at 10 times | Those reads lock both words, and an update waits for them or deadlocks with them |
-| A loop that gives each attempt a new timeout | 52% | It abandons reservations |
-| Delayed messages, as above | 61 to 68% | Not isolated |
+| Every operation starts with a read of two hot nodes | 54% at twice the capacity, 42% at 10 times | Those reads lock both words, and an update waits for them or deadlocks with them |
+| Delayed messages, as above | 69 to 81% | Not isolated |
+
+With one replica and early acknowledgments, real processes keep only 37% to 70% of one session's rate on words of several nodes. Simulated time gives 64% to 100%, with the same number of round trips. The
+cause is not isolated. A guess is that one busy client is woken faster than sixteen idle ones in turn.
 
 ## One and a half syncs
 

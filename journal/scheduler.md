@@ -68,15 +68,46 @@ What each change did:
 - A multi-node update of 32 MiB still copies its data many times in two steps, and deposed its primary after all of the above. The primary now
   tells its followers about a message above 4 MiB while it arrives, and they allow 20 ms more per MiB for 5 s. A primary that really falls silent in that time is replaced later, by up to 1.2 s.
 
+## Staged writes
+
+One log record of 32 MiB delayed every later record by its copies, its transfer and its sync. Only the last option below was built.
+
+| Option | Objection |
+|---|---|
+| Apply slices to the image under locks | A crash or a checkpoint sees half an update, so every slice needs undo data. |
+| Log slices under locks, and apply them at the commit | The log holds resulting bytes. A lock covers only the bits of a mask, so the other bits of those bytes can still change. |
+| Log the data and the mask instead | Replay would have to read the image, which a follower may have left on disk. |
+| **Log the expected bytes without locks; the commit record corrects what differs** | A failed compare wastes the slices. |
+
+The last is only a compression of the commit record, so no rule of the protocol changes. What stays in one step is a copy into resident pages, and with masks a comparison.
+
+| One replica, early, p99 of the small updates in ms | Before | After |
+|---|---|---|
+| Simulated, at 200 ns per KiB, three replicas, durable | 29 (maximum) | 11 (maximum) |
+| An idle 32-core VM, 32 MiB with two participants, which is not staged | | 70 |
+| The same with one participant; and masked | | 11; 12 |
+
+No run on the idle machine measured one participant without staging. On a busy one, three replicas had 124 to 226 ms before, and 70 to 79 ms after, when every other workload had 47 to 118 ms.
+
+Two other steps would each have taken longer than 20 ms. Queueing the request copied its message, so it now keeps the connection's buffer. A snapshot copies the staged bytes, so a checkpoint waits for their commit, up to
+half the limit of the log. The next request starts only when that commit is persisted, which gives each follower such a moment.
+
+The simulator stages nearly every one-node update in 9% of its seeds.
+
 ## What remains
 
-- One log record of 32 MiB delays every later record by its copies, its transfer and its sync. Only data that is staged in small records, and committed by
-  another, could reach 20 ms. That changes the log and the checkpoint.
+- A large update with several participants is still one vote record. Staging it needs a vote, and undo data, that refer to the slices. The reads of an update are not staged either.
 - Thousands of distinct overlapping reads in one 1 KiB bucket are still quadratic to lock.
 - A follower applies its whole backlog at once when the manager asks for the LSNs that it knows.
 - `OutputGate` stays a class. Its waiters wait for their connection, not for the CPU, and the scheduler only takes them from it.
 
 ## Size
 
-Named `Duration` values and `Timer` members in `node`, `coordinator`, `protocol`, `replica`, `manager` and `control`: 76 and 53 in 0.2.1.
-The scheduler removes two timers from the primary and adds one to the follower. It adds seven durations, so **it did not reduce their number**.
+```sh
+cd src; directories="node coordinator protocol replica manager control"
+git grep -hE 'constexpr Duration k|^  Duration \w+ = [0-9]' -- $directories | wc -l
+git grep -hE '^ *Timer \w+' -- $directories | wc -l
+```
+
+These count 78 named durations and 53 timers in 0.2.1, and 122 and 75 now. **The goal of fewer is missed.** The scheduler removed two timers from the primary, and added one to the follower and seven durations.
+The client's reservation queue and the staged writes add no duration and no `Timer` member. The rest came with the release's other features. Merging constants that only have equal values would lower the count and remove no mechanism, so it was not done.

@@ -103,6 +103,8 @@ const char* minitx_result_get_message(const minitx_result_t* result);
 uint64_t minitx_result_get_transaction_id(const minitx_result_t* result);
 uint8_t minitx_result_is_committed(const minitx_result_t* result);
 uint8_t minitx_result_is_durable(const minitx_result_t* result);
+/* For a wait for a change: whether read 0 differs from the expected bytes. */
+uint8_t minitx_result_is_changed(const minitx_result_t* result);
 uint32_t minitx_result_get_attempt_count(const minitx_result_t* result);
 const char* minitx_result_get_read(const minitx_result_t* result, size_t index, size_t* length);
 const uint64_t* minitx_result_get_allocation(const minitx_result_t* result, size_t index,
@@ -133,17 +135,22 @@ minitx_code_t minitx_session_create(minitx_client_t* client, minitx_rollback_cal
 void minitx_session_close(minitx_session_t* session);
 void minitx_session_destroy(minitx_session_t* session);
 
-/* These two always return a result, which holds the code and the message. */
+/* These three always return a result, which holds the code and the message. */
 minitx_result_t* minitx_session_execute(minitx_session_t* session,
                                         const minitx_transaction_t* transaction, int ack,
                                         uint64_t timeout_us);
 minitx_result_t* minitx_session_get_outcome(minitx_session_t* session, uint64_t transaction_id,
                                             uint64_t timeout_us);
+/* `mask` is NULL or has `length` bytes. Read 0 of the result has the current bytes. */
+minitx_result_t* minitx_session_wait_for_change(minitx_session_t* session, uint32_t node_id,
+                                                uint64_t offset, const void* expected,
+                                                const void* mask, size_t length,
+                                                uint64_t timeout_us);
 minitx_code_t minitx_session_wait_until_durable(minitx_session_t* session, uint64_t timeout_us,
                                                 char** error);
 
-/* After MINITX_OK, `callback` runs once, unless the session is closed first. `transaction_id` may
- * be NULL. */
+/* After MINITX_OK, `callback` runs once, unless the session is closed first. `transaction_id` and
+ * `wait_id` may be NULL. */
 minitx_code_t minitx_session_execute_async(minitx_session_t* session,
                                            const minitx_transaction_t* transaction, int ack,
                                            uint64_t timeout_us, minitx_result_callback_t callback,
@@ -152,6 +159,14 @@ minitx_code_t minitx_session_get_outcome_async(minitx_session_t* session, uint64
                                                uint64_t timeout_us,
                                                minitx_result_callback_t callback, void* context,
                                                char** error);
+minitx_code_t minitx_session_wait_for_change_async(minitx_session_t* session, uint32_t node_id,
+                                                   uint64_t offset, const void* expected,
+                                                   const void* mask, size_t length,
+                                                   uint64_t timeout_us,
+                                                   minitx_result_callback_t callback, void* context,
+                                                   uint64_t* wait_id, char** error);
+/* The wait's callback gets MINITX_ABORTED, unless the wait has its result already. */
+void minitx_session_cancel_wait(minitx_session_t* session, uint64_t wait_id);
 /* The callback's result has only a code and a message. */
 minitx_code_t minitx_session_wait_until_durable_async(minitx_session_t* session,
                                                       uint64_t timeout_us,

@@ -8,6 +8,7 @@
  *                0 execute: u8 ack, then items up to the end
  *                1 wait until durable: nothing
  *                2 get outcome: u64 transaction_id
+ *                3 wait for a change: u32 node_id, u64 offset, bytes expected, bytes mask
  *   item       u8 kind, u32 node_id, u64 offset, and by kind:
  *                0 compare: bytes expected, bytes mask
  *                1 read: u64 length
@@ -19,6 +20,7 @@
  *   reply      u8 code, u64 transaction_id, u8 committed, u8 durable, u32 attempt_count, and then
  *                if code is not 0: bytes message
  *                else if committed: bytes[] reads, u64[][] allocations
+ *                  and after a wait for a change: u8 changed
  *                else: (u32 index, bytes actual)[] failed_compares, u32[] failed_allocations
  */
 #pragma once
@@ -47,7 +49,7 @@ minitx_call_t* minitx_call_start(minitx_session_t* session, const char* request,
 minitx_call_t* minitx_call_start_indirect(minitx_session_t* session, const char* request,
                                           size_t request_length, uint64_t wait_us);
 void minitx_call_wait(minitx_call_t* call, uint64_t wait_us);
-/* Does not cancel a request in flight. */
+/* Cancels a wait for a change, but no other request in flight. */
 void minitx_call_destroy(minitx_call_t* call);
 
 #ifdef __cplusplus

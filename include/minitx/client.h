@@ -38,6 +38,16 @@ class Session {
   virtual void get_outcome_async(TransactionId transaction_id, Duration timeout,
                                  ResultCallback callback) = 0;
 
+  // Waits, without any lock, until the bytes at `offset` differ from `expected` or the timeout has
+  // expired. Returns the result of a durable read of the range, with `changed` set accordingly.
+  // Fails with kAborted if that read has not succeeded 1 s after the timeout.
+  virtual TransactionResult wait_for_change(NodeId node_id, uint64_t offset, ByteView expected,
+                                            const WaitOptions& options = {}) = 0;
+  virtual WaitId wait_for_change_async(NodeId node_id, uint64_t offset, ByteView expected,
+                                       const WaitOptions& options, ResultCallback callback) = 0;
+  // Ends a wait of this session with kAborted, unless it has its result already.
+  virtual void cancel_wait(WaitId wait_id) = 0;
+
   // While a notice is unacknowledged, the session fails new work with kRollback.
   virtual std::optional<RollbackNotice> get_rollback_notice() = 0;
   // Fails with kRollback if the notice has grown past `failure_epoch`.

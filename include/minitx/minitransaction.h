@@ -83,6 +83,12 @@ struct ExecuteOptions {
   Duration timeout = std::chrono::seconds(10);
 };
 
+struct WaitOptions {
+  // Empty, or as long as the expected bytes. Selects the bits whose change ends the wait.
+  ByteView mask;
+  Duration timeout = std::chrono::seconds(10);
+};
+
 struct FailedCompare {
   uint32_t index = 0;  // Among the compare items.
   Bytes actual;        // The current bytes.
@@ -97,6 +103,8 @@ struct TransactionResult {
   bool committed = false;
   // False if a rollback notice can still name this minitransaction.
   bool durable = false;
+  // Only set by a wait for a change: reads[0] differs from the expected bytes.
+  bool changed = false;
   // How often the library sent the minitransaction to its participants.
   uint32_t attempt_count = 0;
   // If committed: the bytes of each read item, and the bit indexes of each allocate item. Bit 0 is

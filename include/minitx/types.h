@@ -17,6 +17,8 @@ using Duration = std::chrono::nanoseconds;
 using NodeId = uint32_t;
 // Identifies a minitransaction among all those of one client.
 using TransactionId = uint64_t;
+// Identifies a wait for a change among all those of one client.
+using WaitId = uint64_t;
 // Number of entries in the cluster's failure log.
 using FailureEpoch = uint32_t;
 
@@ -27,5 +29,7 @@ inline constexpr size_t kMaxItemCount = 65536;
 inline constexpr size_t kMaxTransactionBytes = size_t{32} << 20;
 // Limit on the sum of `count` over a minitransaction's allocate items.
 inline constexpr size_t kMaxAllocatedBitCount = 65536;
+// Limit on the length of the range of a wait for a change.
+inline constexpr size_t kMaxWaitBytes = 65536;
 
 }  // namespace minitx

@@ -10,13 +10,14 @@ import threading
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
+from itertools import starmap
 from typing import Any, Literal
 
 from minitx._arguments import UINT32, UINT64, check_integer, convert_timeout, create_argument_error
 from minitx._callbacks import CallbackRegistry, SessionCallbacks, convert_notice
 from minitx._library import Call, call_checked, load_library
 from minitx.errors import RollbackError
-from minitx.minitransaction import Minitransaction, pack_request
+from minitx.minitransaction import BytesLike, Minitransaction, pack_request
 from minitx.result import Result, decode_reply
 
 Acknowledgment = Literal["durable", "early"]
@@ -24,7 +25,7 @@ DEFAULT_TIMEOUT = 10.0
 
 # A wait returns to the interpreter this often, so that signal handlers run.
 _WAIT_INTERVAL_US = 50_000
-_EXECUTE, _WAIT_UNTIL_DURABLE, _GET_OUTCOME = range(3)
+_EXECUTE, _WAIT_UNTIL_DURABLE, _GET_OUTCOME, _WAIT_FOR_CHANGE = range(4)
 _pack_execute_header = struct.Struct("<BQB").pack
 _ACKNOWLEDGMENTS = ("durable", "early")
 
@@ -184,6 +185,25 @@ class Session:
         request = struct.pack("<BQQ", _GET_OUTCOME, convert_timeout(timeout), transaction_id)
         return self._run_request(request)
 
+    def wait_for_change(
+        self,
+        node_id: int,
+        offset: int,
+        expected: BytesLike,
+        mask: BytesLike | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Result:
+        """Waits until the bytes at `offset` differ from `expected` in the bits of `mask`.
+
+        Returns the result of a durable read of the range: reads[0] has the current bytes, and
+        `changed` is false if the timeout expired first. Raises the errors of execute.
+        """
+        header = struct.pack("<BQ", _WAIT_FOR_CHANGE, convert_timeout(timeout))
+        # The request has the fields of a compare item, without the kind.
+        item, *data = Minitransaction().compare(node_id, offset, expected, mask)._parts
+        parts = [header, pack_request([item])[1:], *data]
+        return self._run_request(pack_request(parts))
+
     def get_rollback_notice(self) -> RollbackError | None:
         """Returns the unacknowledged notice, if there is one."""
         handle = self._library.minitx_session_get_rollback_notice(self._handle)
@@ -203,9 +223,12 @@ class Session:
 
     def _run_request(self, request: bytes) -> Result:
         library = self._library
-        start_call = library.minitx_call_start_indirect
-        handle = start_call(self._handle, request, len(request), _WAIT_INTERVAL_US)
+        arguments = (self._handle, request, len(request), _WAIT_INTERVAL_US)
+        handles: list[int] = []
         try:
+            # With an assignment, a signal handler could raise before the handle is stored.
+            handles.extend(starmap(library.minitx_call_start_indirect, [arguments]))
+            handle = handles[0]
             call = Call.from_address(handle)
             while not call.reply:
                 library.minitx_call_wait(handle, _WAIT_INTERVAL_US)
@@ -213,4 +236,5 @@ class Session:
         except RollbackError as error:
             raise self.get_rollback_notice() or error from None
         finally:
-            library.minitx_call_destroy(handle)
+            if handles:
+                library.minitx_call_destroy(handles[0])

@@ -36,6 +36,8 @@ class Result(NamedTuple):
     # If not committed: the failures on one of the participants.
     failed_compares: list[FailedCompare]
     failed_allocations: list[int]
+    # Only set by Session.wait_for_change: reads[0] differs from the expected bytes.
+    changed: bool = False
 
 
 def decode_reply(reply: bytes) -> Result:
@@ -44,11 +46,15 @@ def decode_reply(reply: bytes) -> Result:
     if code != 0:
         raise create_error(code, reply[_HEADER.size:], transaction_id)
     result = Result(committed, transaction_id, durable, attempt_count, [], [], [], [])
-    (_decode_commit if committed else _decode_failure)(reply, count, result)
+    if not committed:
+        _decode_failure(reply, count, result)
+    elif reply[_decode_commit(reply, count, result):] == b"\1":
+        return result._replace(changed=True)
     return result
 
 
-def _decode_commit(reply: bytes, read_count: int, result: Result) -> None:
+def _decode_commit(reply: bytes, read_count: int, result: Result) -> int:
+    """Returns the position after the allocations."""
     end = _HEADER.size
     for _ in range(read_count):
         start = end + 4
@@ -65,6 +71,7 @@ def _decode_commit(reply: bytes, read_count: int, result: Result) -> None:
         (bit_count,) = _unpack_count(reply, end)
         result.allocations.append(list(struct.unpack_from(f"<{bit_count}Q", reply, end + 4)))
         end += 4 + 8 * bit_count
+    return end
 
 
 def _decode_failure(reply: bytes, compare_count: int, result: Result) -> None:

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "config/address.h"
 #include "config/cluster_process.h"
 #include "config/text.h"
 #include "config/units.h"
+#include "control/quorum.h"
 
 namespace minitx {
 namespace {
@@ -16,6 +18,10 @@ namespace {
 struct HostState {
   size_t replica_count = 0;
   size_t down_count = 0;
+  bool is_slow = false;
+  std::set<std::string> detoured_hosts;
+  // The detail of the host's first replica that is down and has a detail.
+  std::string down_detail;
 
   bool is_down() const { return replica_count > 1 && down_count == replica_count; }
 };
@@ -27,7 +33,15 @@ HostStates get_host_states(const ClusterStatus& status) {
     for (size_t index = 0; index < node.replicas.size(); ++index) {
       HostState& host = hosts[get_address_host(node.config.replicas[index].address)];
       ++host.replica_count;
-      host.down_count += node.replicas[index].role == ReplicaRole::kDown;
+      const ReplicaStatus& replica = node.replicas[index];
+      host.detoured_hosts.insert(replica.detoured_hosts.begin(), replica.detoured_hosts.end());
+      host.is_slow |= replica.is_on_slow_host;
+      if (replica.role != ReplicaRole::kDown) continue;
+      ++host.down_count;
+      if (host.down_detail.empty() && !replica.problem.empty()) {
+        host.down_detail =
+            fmt::format("; {}: {}", node.config.replicas[index].address, replica.problem);
+      }
     }
   }
   return hosts;
@@ -114,7 +128,67 @@ std::optional<Problem> find_replica_problem(const ClusterProcess& process,
                              process.data_directory, host)};
 }
 
+std::optional<Problem> find_lag_problem(const ClusterProcess& process, const NodeStatus& node) {
+  const ReplicaStatus* primary = find_primary(node);
+  if (primary == nullptr) return std::nullopt;
+  const auto follower =
+      std::ranges::find(primary->followers, process.address, &FollowerStatus::address);
+  if (follower == primary->followers.end() || follower->lag < kMaxFollowerLag) return std::nullopt;
+  return Problem{
+      process.get_name(),
+      fmt::format("lagging: has not synced records of {:.1f} s ago", follower->lag / 1.0s),
+      fmt::format(
+          "stop no other host until it has caught up; check the disk of {} and its link to {}",
+          get_address_host(process.address),
+          get_address_host(node.config.replicas[primary - node.replicas.data()].address))};
+}
+
+// Loopback addresses are one machine, whose user expects no redundancy of hosts.
+std::optional<Problem> find_placement_problem(NodeId node_id, const NodeConfig& node) {
+  const size_t replica_count = node.replicas.size();
+  const size_t max_count = replica_count - get_majority_count(replica_count);
+  std::map<std::string, size_t> counts;
+  for (const ReplicaConfig& replica : node.replicas) ++counts[get_address_host(replica.address)];
+  for (const auto& [host, count] : counts) {
+    if (max_count == 0 || count <= max_count || counts.size() == 1 || is_loopback_host(host))
+      continue;
+    return Problem{
+        fmt::format("node {}", node_id),
+        fmt::format("would stop with {}, which has {} of its {} replicas", host, count,
+                    replica_count),
+        fmt::format("move one with `minitx replace --node {} --replica INDEX --with NEW_HOST`",
+                    node_id)};
+  }
+  return std::nullopt;
+}
+
+void append_problems(const std::vector<Problem>& problems, std::string_view kind,
+                     std::string_view prefix, size_t max_count, std::string& text) {
+  const size_t shown_count = std::min(problems.size(), max_count);
+  for (size_t index = 0; index < shown_count; ++index) {
+    const Problem& problem = problems[index];
+    text += fmt::format("\n{}{}: {}\n  next: {}\n", prefix, problem.subject,
+                        escape_text(problem.cause), escape_text(problem.next_step));
+  }
+  if (shown_count < problems.size()) {
+    text += fmt::format("\n{} not shown: {}; `minitx status --all` lists them\n", kind,
+                        problems.size() - shown_count);
+  }
+}
+
 }  // namespace
+
+Duration get_max_follower_lag(const ClusterStatus& status) {
+  Duration max_lag{};
+  for (const NodeStatus& node : status.nodes) {
+    const ReplicaStatus* primary = find_primary(node);
+    if (primary == nullptr) continue;
+    for (const FollowerStatus& follower : primary->followers) {
+      max_lag = std::max(max_lag, follower.lag);
+    }
+  }
+  return max_lag;
+}
 
 ClusterHealth assess_health(const ClusterReport& report) {
   ClusterHealth health;
@@ -125,9 +199,20 @@ ClusterHealth assess_health(const ClusterReport& report) {
 
   HostStates hosts = get_host_states(report.status);
   for (const auto& [name, host] : hosts) {
+    for (const std::string& source : host.detoured_hosts) {
+      health.problems.push_back({fmt::format("link from {} to {}", escape_text(source), name),
+                                 "broken; its traffic passes through a third host",
+                                 "repair the network before you stop a host"});
+    }
+    if (host.is_slow) {
+      health.warnings.push_back(
+          {"host " + name, "answers many times slower than the others, and gets no primaries",
+           "check its CPU and its network; they return some time after it recovers"});
+    }
     if (!host.is_down()) continue;
     health.problems.push_back(
-        {"host " + name, fmt::format("all {} replicas are down", host.replica_count),
+        {"host " + name,
+         fmt::format("all {} replicas are down{}", host.replica_count, host.down_detail),
          fmt::format("run `minitx up` there; if the host is lost, run `minitx replace --host {} "
                      "--with NEW_HOST`",
                      name)});
@@ -141,6 +226,9 @@ ClusterHealth assess_health(const ClusterReport& report) {
     if (node.is_available && node.claimed_lost_lsn != 0) {
       health.problems.push_back(describe_claimed_loss(node_id, node));
     }
+    if (auto problem = find_placement_problem(node_id, node.config)) {
+      health.problems.push_back(*std::move(problem));
+    }
     for (size_t index = 0; index < node.replicas.size(); ++index) {
       const ReplicaConfig& config = node.config.replicas[index];
       const ReplicaRole role = node.replicas[index].role;
@@ -148,11 +236,10 @@ ClusterHealth assess_health(const ClusterReport& report) {
       health.running_replica_count += role != ReplicaRole::kDown;
       health.current_replica_count += is_voter(node.replicas[index]);
       if (hosts[get_address_host(config.address)].is_down()) continue;
-      if (auto problem =
-              find_replica_problem({node_id, index, config.address, config.data_directory},
-                                   node.replicas[index], node.replicas.size())) {
-        replica_problems.push_back(*std::move(problem));
-      }
+      const ClusterProcess process{node_id, index, config.address, config.data_directory};
+      auto problem = find_replica_problem(process, node.replicas[index], node.replicas.size());
+      if (!problem) problem = find_lag_problem(process, node);
+      if (problem) replica_problems.push_back(*std::move(problem));
     }
   }
   health.problems.insert(health.problems.end(), replica_problems.begin(), replica_problems.end());
@@ -177,16 +264,8 @@ std::string format_health(const ClusterReport& report, const ClusterHealth& heal
       health.current_replica_count, health.running_replica_count - health.current_replica_count,
       health.replica_count - health.running_replica_count, health.running_manager_count,
       report.managers.size(), report.has_leader() ? report.status.manager_address : "none");
-  const size_t shown_count = std::min(health.problems.size(), max_problem_count);
-  for (size_t index = 0; index < shown_count; ++index) {
-    const Problem& problem = health.problems[index];
-    text += fmt::format("\n{}: {}\n  next: {}\n", problem.subject, escape_text(problem.cause),
-                        escape_text(problem.next_step));
-  }
-  if (shown_count < health.problems.size()) {
-    text += fmt::format("\nproblems not shown: {}; `minitx status --all` lists them\n",
-                        health.problems.size() - shown_count);
-  }
+  append_problems(health.problems, "problems", "", max_problem_count, text);
+  append_problems(health.warnings, "warnings", "warning: ", max_problem_count, text);
   return text;
 }
 

@@ -20,6 +20,10 @@
 namespace minitx {
 namespace {
 
+// The followers of one host's primaries are on this many hosts, which share its failover. Each
+// further one costs two busy links; see journal/host-links.md.
+constexpr size_t kPartnerCount = 4;
+
 struct HostLoad {
   size_t primary_count = 0;
   size_t replica_count = 0;
@@ -92,7 +96,7 @@ void choose_host(const std::vector<Host>& hosts, size_t rotation, std::vector<Ho
   chosen_indexes.push_back(best_index);
 }
 
-// Stricter than the cluster file, which 0.1.0 may have written with any host.
+// The cluster file parser accepts more hosts than this, because release 0.1.0 wrote any host.
 Status validate_server_host(const std::string& host) {
   MINITX_RETURN_IF_ERROR(validate_host(host));
   in_addr address{};
@@ -152,12 +156,21 @@ Status place_nodes(const PlacementOptions& options, const AddressAllocator& allo
   MINITX_RETURN_IF_ERROR(validate_options(options, config.nodes.size()));
   std::vector<HostLoad> loads = get_host_loads(options.hosts, config);
   std::vector<std::vector<size_t>> host_indexes(options.node_count);
-  for (size_t round = 0; round < options.replica_count; ++round) {
-    for (size_t index = 0; index < host_indexes.size(); ++index) {
-      // The primaries of one host get different successors, which then share its failover.
-      const size_t lap = (config.nodes.size() + index) / options.hosts.size();
-      const size_t rotation = lap % std::max<size_t>(options.hosts.size() - 1, 1);
-      choose_host(options.hosts, rotation, loads, host_indexes[index]);
+  // In each cycle every host gets one replica of each rank, so that the loads stay equal and the
+  // rotation alone decides.
+  const size_t host_count = options.hosts.size();
+  const size_t follower_count = std::max<size_t>(options.replica_count - 1, 1);
+  const size_t partner_count =
+      std::min(std::max(kPartnerCount, follower_count), std::max<size_t>(host_count - 1, 1));
+  for (size_t first_index = 0; first_index < host_indexes.size(); first_index += host_count) {
+    const size_t end_index = std::min(first_index + host_count, host_indexes.size());
+    const size_t cycle_index = (config.nodes.size() + first_index) / host_count;
+    for (size_t rank = 0; rank < options.replica_count; ++rank) {
+      const size_t shift = rank == 0 ? 0 : (rank - 1) * (partner_count / follower_count);
+      for (size_t index = first_index; index < end_index; ++index) {
+        choose_host(options.hosts, (cycle_index + shift) % partner_count, loads,
+                    host_indexes[index]);
+      }
     }
   }
   for (const std::vector<size_t>& indexes : host_indexes) {

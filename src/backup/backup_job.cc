@@ -44,7 +44,7 @@ void BackupJob::check_copiers() {
         StatusCode::kUnavailable,
         "failovers disturbed every attempt to take a cut: attempt_count={}", kMaxCutCount));
   }
-  // No request is in flight or will be sent, so no copy passes the marker before it knows it.
+  // The copiers send no request until the marker is known, so none copies the log beyond it.
   handler_.request_marker(
       [this](StatusOr<ChangeReply> marker) { handle_marker(std::move(marker)); });
 }

@@ -119,7 +119,8 @@ Status check_restore_target(const Catalog& catalog, const ClusterConfig& config,
                       "the target has node_count={}, but the backup has node_count={}",
                       config.nodes.size(), catalog.nodes.size());
   }
-  // A host that misses the restore has nothing but cluster.toml to learn that from.
+  // restored_node_count is what keeps a host that missed the restore from formatting empty
+  // replicas.
   if (config.restored_node_count != catalog.nodes.size()) {
     return make_error(StatusCode::kInvalidArgument,
                       "the target has restored_node_count={}, but the backup has node_count={}; "

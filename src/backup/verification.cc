@@ -6,7 +6,6 @@
 #include "backup/discarding_image.h"
 #include "backup/parallel_jobs.h"
 #include "base/errors.h"
-#include "node/node_state.h"
 #include "node/serving/request.h"
 #include "runtime/linux_disk.h"
 
@@ -44,6 +43,29 @@ Status check_open_votes(const Catalog& catalog, NodeId node_id, const NodeReport
                     node_id, report.open_votes.size(), expected.size());
 }
 
+StatusOr<NodeReport> replay_node_disk(Disk& disk, NodeState& state,
+                                      decltype(InspectionVisitors::restore_bytes) restore_bytes) {
+  Lsn last_data_lsn = 0;
+  const auto restore_snapshot = [&](ByteView snapshot) { return state.restore_snapshot(snapshot); };
+  const auto apply_record = [&](Lsn lsn, ByteView payload) {
+    if (get_lsn_index(lsn) == 0) return Status();
+    last_data_lsn = lsn;
+    return state.apply_record(lsn, payload);
+  };
+  MINITX_ASSIGN_OR_RETURN(
+      DirectoryReport storage,
+      inspect_directory(disk, {restore_snapshot, apply_record, std::move(restore_bytes)}));
+  NodeReport report{std::move(storage), state.get_image().get_size(),
+                    state.get_failure_log().get_epoch()};
+  const NodeId node_id = report.storage.metadata.node_id;
+  report.last_data_lsn = std::max(last_data_lsn, report.storage.checkpoint_lsn);
+  report_votes(state, node_id, report);
+  const FailureEntry* entry = state.get_failure_log().find_latest_entry(node_id);
+  report.ends_in_failover =
+      entry == nullptr || entry->ballot < get_lsn_ballot(report.storage.last_lsn);
+  return report;
+}
+
 }  // namespace
 
 Status check_cut(const Catalog& catalog, NodeId node_id, const NodeReport& report) {
@@ -73,18 +95,14 @@ StatusOr<NodeReport> inspect_node_disk(Disk& disk) {
   if (!metadata.ok()) return metadata.status();
   DiscardingImage image;
   NodeState state(metadata->node_id, image);
-  const auto restore_snapshot = [&](ByteView snapshot) { return state.restore_snapshot(snapshot); };
-  const auto apply_record = [&](Lsn lsn, ByteView payload) {
-    return get_lsn_index(lsn) == 0 ? Status() : state.apply_record(lsn, payload);
-  };
-  MINITX_ASSIGN_OR_RETURN(DirectoryReport storage,
-                          inspect_directory(disk, {restore_snapshot, apply_record}));
-  NodeReport report{std::move(storage), image.get_size(), state.get_failure_log().get_epoch()};
-  report_votes(state, metadata->node_id, report);
-  const FailureEntry* entry = state.get_failure_log().find_latest_entry(metadata->node_id);
-  report.ends_in_failover =
-      entry == nullptr || entry->ballot < get_lsn_ballot(report.storage.last_lsn);
-  return report;
+  return replay_node_disk(disk, state, nullptr);
+}
+
+StatusOr<NodeReport> load_node_disk(Disk& disk, NodeState& state) {
+  return replay_node_disk(disk, state, [&](uint64_t offset, ByteView data) {
+    state.get_image().grow(offset + data.size());
+    state.get_image().write(offset, data);
+  });
 }
 
 StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory) {

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "backup/catalog.h"
+#include "node/node_state.h"
 #include "storage/directory_inspection.h"
 
 namespace minitx {
@@ -26,11 +27,16 @@ struct NodeReport {
   std::vector<Point> committed_points;
   // The failure log lacks the entry of the last record's ballot.
   bool ends_in_failover = false;
+  // Of the last record that does not start a ballot, or of the checkpoint if that is later.
+  Lsn last_data_lsn = 0;
 };
 
 // Verifies every checksum, and replays the log without keeping the image.
 StatusOr<NodeReport> inspect_node_disk(Disk& disk);
-// Likewise. Fails with kFailedPrecondition if a running replica has locked `data_directory`.
+// Likewise, but replays into `state` and its image, which must be new.
+StatusOr<NodeReport> load_node_disk(Disk& disk, NodeState& state);
+// Like inspect_node_disk. Fails with kFailedPrecondition if a running replica has locked
+// `data_directory`.
 StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory);
 
 // Fails with kCorruption unless the copy ends at the catalog's cut, with the votes that it lists.

@@ -1,5 +1,5 @@
 // The safety rules of the protocol; docs/protocol.md explains each. The simulator disables one at
-// a time to prove that its checkers detect the consequence. Nothing else disables a rule.
+// a time to prove that its checkers detect the consequence.
 #pragma once
 
 #include <cstdint>
@@ -31,14 +31,16 @@ enum class SafetyRule : uint8_t {
   kPeerConsultation,            // S14
   kStoredPersistedLsn,          // S14
   kBallotConfirmation,          // S14
+  kJournalRevocation,           // S15
+  kJournalRecovery,             // S15
+  kJournalSeal,                 // S15
   kFailureLogMerge,             // Copies of the failure log merge although their orders differ.
   kStoredMembership,            // Replicas keep the membership on disk.
   kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.
   kRestoredAborts,              // A restore aborts the votes that were aborted after the cut.
 };
 
-inline SafetyRule disabled_safety_rule = SafetyRule::kNone;
-
-inline bool is_rule_enabled(SafetyRule rule) { return rule != disabled_safety_rule; }
+// Always true, except in programs that link simulator/rule_switch.cc.
+[[gnu::pure]] bool is_rule_enabled(SafetyRule rule);
 
 }  // namespace minitx

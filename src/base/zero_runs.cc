@@ -39,6 +39,16 @@ size_t find_run_start(ByteView input, size_t position) {
   return input.size();
 }
 
+// Has no branch per word and compares only 32 bits, so that the compiler vectorizes it.
+bool has_zero_word(ByteView input) {
+  uint32_t zero_count = 0;
+  for (size_t index = 0; index < input.size() / kWordBytes; ++index) {
+    const uint64_t word = load_word(input, index * kWordBytes);
+    zero_count += static_cast<uint32_t>(word | word >> 32) == 0;
+  }
+  return zero_count != 0;
+}
+
 void append_length(size_t length, Bytes& output) {
   for (; length >= 0x80; length >>= 7) output.push_back(static_cast<char>(length | 0x80));
   output.push_back(static_cast<char>(length));
@@ -60,11 +70,11 @@ bool read_length(ByteView& input, size_t& length) {
 
 bool pack_zero_runs(ByteView input, Bytes& output) {
   if (input.size() < 2 * kWordBytes || input.size() > kMaxPackedInputBytes) return false;
+  if (!has_zero_word(input)) return false;
   output.clear();
   for (size_t position = 0; position < input.size();) {
     const size_t literal_start = find_run_end(input, position);
     const size_t literal_end = find_run_start(input, literal_start);
-    if (position == 0 && literal_start < kWordBytes && literal_end == input.size()) return false;
     append_length(literal_start - position, output);
     append_length(literal_end - literal_start, output);
     output.append(input, literal_start, literal_end - literal_start);

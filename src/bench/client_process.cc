@@ -170,7 +170,7 @@ class LoadGenerator final : public ClientContext {
       const Clock::time_point now = Clock::now();
       if (!is_open_loop()) next_arrival_time_ = now;
       if (next_arrival_time_ > now || next_arrival_time_ >= end_time_) break;
-      // An overloaded client leaves the operations in flight their whole timeout.
+      // No operation starts after this time, so that those in flight still get their whole timeout.
       if (now >= end_time_ + options_.execute_options.timeout) {
         record_unstarted_arrivals();
         break;

@@ -10,6 +10,7 @@ constexpr Duration kMaxBackoff = std::chrono::seconds(1);
 
 void CompareLoopSlot::begin_operation() {
   backoff_limit_ = kMinBackoff;
+  if (options_.reads_first) return execute_read();
   execute_update();
 }
 
@@ -49,9 +50,9 @@ void CompareLoopSlot::handle_result(const TransactionResult& result) {
     values_[failure.index] = decode_word(failure.actual);
   }
   if (has_timed_out()) return finish_operation({StatusCode::kTimeout, "no attempt committed"});
-  if (policy_ == RetryPolicy::kReread) return execute_read();
-  if (policy_ != RetryPolicy::kImmediate) replace_session();
-  if (policy_ != RetryPolicy::kBackoff) return execute_update();
+  if (options_.policy == RetryPolicy::kReread) return execute_read();
+  if (options_.policy != RetryPolicy::kImmediate) replace_session();
+  if (options_.policy != RetryPolicy::kBackoff) return execute_update();
   const Duration delay(context_.get_random()() % backoff_limit_.count());
   backoff_limit_ = std::min(2 * backoff_limit_, kMaxBackoff);
   context_.get_client().schedule_callback(delay, [this] { execute_read(); });

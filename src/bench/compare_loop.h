@@ -12,12 +12,18 @@ enum class RetryPolicy : uint8_t {
   kBackoff,     // Sleeps for a random, exponentially growing time, and reads in a new session.
 };
 
+struct LoopOptions {
+  RetryPolicy policy = RetryPolicy::kImmediate;
+  // Otherwise an operation's first attempt expects the words that its slot saw last.
+  bool reads_first = false;
+};
+
 // Each update compares the word at offset 0 of the first `word_count` nodes.
 class CompareLoopSlot : public Slot {
  public:
   CompareLoopSlot(ClientContext& context, uint32_t slot_index, uint32_t word_count,
-                  RetryPolicy policy)
-      : Slot(context, slot_index), values_(word_count), policy_(policy) {}
+                  LoopOptions options)
+      : Slot(context, slot_index), values_(word_count), options_(options) {}
 
  protected:
   // Adds the items other than the compares to transaction_.
@@ -34,7 +40,7 @@ class CompareLoopSlot : public Slot {
   void execute_update();
   void execute_read();
 
-  const RetryPolicy policy_;
+  const LoopOptions options_;
   bool is_reading_ = false;
   Duration backoff_limit_{};
 };

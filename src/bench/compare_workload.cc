@@ -23,7 +23,7 @@ class CompareSlot final : public CompareLoopSlot {
   CompareSlot(ClientContext& context, uint32_t slot_index, CompareState& state)
       : CompareLoopSlot(context, slot_index,
                         state.options.compares_everywhere ? state.options.nodes_per_update : 1,
-                        state.options.policy),
+                        state.options.loop),
         state_(state) {}
 
  private:

@@ -129,8 +129,9 @@ class Trials {
     if (cut_ != nullptr && !cut_->enter_inner_namespace().ok()) return EXIT_FAILURE;
     const auto loop = EventLoop::create();
     if (!loop.ok()) return EXIT_FAILURE;
-    const auto network =
-        create_tcp_network(**loop, {.credentials_directory = config_.credentials_directory});
+    const auto network = create_tcp_network(
+        **loop,
+        {.credentials_directory = config_.credentials_directory, .owner_id = config_.owner_id});
     if (!network.ok()) return EXIT_FAILURE;
     const ExecuteOptions& options = options_.execute_options;
     return Victim(config_, **loop, **network, state_[0])

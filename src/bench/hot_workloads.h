@@ -20,14 +20,14 @@ std::unique_ptr<Workload> create_allocate_workload(const AllocateOptions& option
 // Increments one word with a plain compare and write.
 struct CompareOptions {
   uint32_t nodes_per_update = 1;
-  RetryPolicy policy = RetryPolicy::kImmediate;
+  LoopOptions loop;
   bool conflicts_everywhere = false;
   bool compares_everywhere = false;
 };
 std::unique_ptr<Workload> create_compare_workload(const CompareOptions& options);
 
 // Pushes to and pops from a queue whose tail and head are on different nodes.
-std::unique_ptr<Workload> create_queue_workload(RetryPolicy policy);
+std::unique_ptr<Workload> create_queue_workload(LoopOptions options);
 
 // One slot reads and clears `range_bytes` on `node_count` nodes (0: all) in one minitransaction,
 // while the others transfer amounts between the words of those ranges.
@@ -35,6 +35,9 @@ std::unique_ptr<Workload> create_large_workload(uint32_t node_count, uint64_t ra
 
 // Reads and writes the same word of several nodes, which lock it in different orders.
 std::unique_ptr<Workload> create_deadlock_workload(uint32_t nodes_per_update);
+
+// Writes one shared word of node 0 without a compare, and the slot's own word on the other nodes.
+std::unique_ptr<Workload> create_shared_write_workload(uint32_t nodes_per_update);
 
 // Updates over many nodes with dependencies between them. Node options.watched_node_id crashes.
 struct RollbackOptions {

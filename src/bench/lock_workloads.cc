@@ -1,9 +1,11 @@
-// The scenarios that stress the lock queues: large minitransactions, and deadlocks.
+// The scenarios that stress the lock queues: large minitransactions, deadlocks and a shared word.
 #include "base/node_ids.h"
 #include "bench/hot_workloads.h"
 
 namespace minitx::bench {
 namespace {
+
+constexpr uint64_t kPrivateWordCount = 8192;
 
 // The first `range_bytes` of the first `node_count` nodes.
 struct Ranges {
@@ -28,6 +30,19 @@ Status check_zero_sum(const std::vector<Bytes>& ranges) {
 Status check_equal_ranges(const std::vector<Bytes>& ranges) {
   if (std::equal(ranges.begin() + 1, ranges.end(), ranges.begin())) return {};
   return {StatusCode::kCorruption, "partial write: the nodes hold different values"};
+}
+
+// The shared word's value selects the word that the same update wrote on the other nodes.
+Status check_last_write(const std::vector<Bytes>& ranges) {
+  const uint64_t value = decode_word(ranges.front());
+  for (size_t node_id = 1; node_id < ranges.size(); ++node_id) {
+    const uint64_t private_value = decode_word(ranges[node_id], value % kPrivateWordCount);
+    if (private_value == value) continue;
+    return make_error(StatusCode::kCorruption,
+                      "partial write: shared_value={} node_id={} private_value={}", value, node_id,
+                      private_value);
+  }
+  return {};
 }
 
 // Checks the invariant in every result that has reads.
@@ -89,6 +104,23 @@ class DeadlockSlot final : public RangeSlot<check_equal_ranges> {
   }
 };
 
+class SharedWriteSlot final : public RangeSlot<check_last_write> {
+ public:
+  using RangeSlot::RangeSlot;
+  static std::vector<OperationKind> get_operation_kinds() { return {{"write"}}; }
+
+ private:
+  void begin_operation() override {
+    const uint64_t word_index = get_global_index() % kPrivateWordCount;
+    const uint64_t random_value = make_random_value(context_.get_random()());
+    const Bytes word = encode_word(random_value - random_value % kPrivateWordCount + word_index);
+    for (NodeId node_id = 0; node_id < ranges_.node_count; ++node_id) {
+      transaction_.write(node_id, node_id == 0 ? 0 : word_index * kWordBytes, word);
+    }
+    execute();
+  }
+};
+
 template <typename SlotType>
 class RangeWorkload final : public Workload {
  public:
@@ -131,6 +163,11 @@ std::unique_ptr<Workload> create_large_workload(uint32_t node_count, uint64_t ra
 std::unique_ptr<Workload> create_deadlock_workload(uint32_t nodes_per_update) {
   return std::make_unique<RangeWorkload<DeadlockSlot>>("hot deadlock",
                                                        Ranges{nodes_per_update, kWordBytes});
+}
+
+std::unique_ptr<Workload> create_shared_write_workload(uint32_t nodes_per_update) {
+  return std::make_unique<RangeWorkload<SharedWriteSlot>>(
+      "hot shared-write", Ranges{nodes_per_update, kPrivateWordCount * kWordBytes});
 }
 
 }  // namespace minitx::bench

@@ -15,7 +15,7 @@ constexpr uint64_t kUsedBytes = (1 + kCapacity) * kWordBytes;
 enum OperationIndex : uint32_t { kPush, kPop };
 
 struct QueueState {
-  RetryPolicy policy;
+  LoopOptions loop;
   NodeId ring_node_id = 2;
   SharedArray<std::atomic<uint64_t>> commit_counts{kIndexCount};  // By OperationIndex.
   OutcomeTracker outcomes;
@@ -24,7 +24,7 @@ struct QueueState {
 class QueueSlot final : public CompareLoopSlot {
  public:
   QueueSlot(ClientContext& context, uint32_t slot_index, QueueState& state)
-      : CompareLoopSlot(context, slot_index, kIndexCount, state.policy), state_(state) {}
+      : CompareLoopSlot(context, slot_index, kIndexCount, state.loop), state_(state) {}
 
  private:
   NodeId get_advanced_node_id() const { return kind_index_ == kPush ? kTailNodeId : kHeadNodeId; }
@@ -60,7 +60,7 @@ class QueueSlot final : public CompareLoopSlot {
 
 class QueueWorkload final : public Workload {
  public:
-  explicit QueueWorkload(RetryPolicy policy) : state_{policy} {}
+  explicit QueueWorkload(LoopOptions options) : state_{options} {}
 
   std::string get_name() const override { return "hot queue"; }
   std::vector<OperationKind> get_operation_kinds() const override { return {{"push"}, {"pop"}}; }
@@ -105,8 +105,8 @@ class QueueWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> create_queue_workload(RetryPolicy policy) {
-  return std::make_unique<QueueWorkload>(policy);
+std::unique_ptr<Workload> create_queue_workload(LoopOptions options) {
+  return std::make_unique<QueueWorkload>(options);
 }
 
 }  // namespace minitx::bench

@@ -85,7 +85,7 @@ void Slot::handle_reply(const TransactionResult& result, bool is_outcome_query) 
   }
   if (code == StatusCode::kRollback) acknowledge_rollback();
   if (code == StatusCode::kRollback && !has_timed_out()) return execute();
-  if (code == StatusCode::kAborted && !has_timed_out()) {
+  if (code == StatusCode::kAborted && Clock::now() + kAbortDelay < deadline_) {
     return context_.get_client().schedule_callback(kAbortDelay, [this] { execute(); });
   }
   handle_error(result.status);

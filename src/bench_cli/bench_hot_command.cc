@@ -22,6 +22,7 @@ struct HotOptions {
   std::optional<uint32_t> nodes_per_update;
   bench::AllocateOptions allocate;
   std::string retry_policy = "immediate";
+  bool reads_first = false;
   bool conflicts_everywhere = false;
   bool compares_everywhere = false;
   bench::RollbackOptions rollback;
@@ -93,13 +94,15 @@ Report run_rollback(const HotOptions& hot, BenchOptions options) {
 // Returns null for a scenario that needs more than a workload.
 std::unique_ptr<bench::Workload> create_workload(const HotOptions& hot) {
   if (hot.scenario == "allocate") return bench::create_allocate_workload(hot.allocate);
+  const bench::LoopOptions loop{kRetryPolicies.at(hot.retry_policy), hot.reads_first};
   if (hot.scenario == "compare") {
-    return bench::create_compare_workload({hot.nodes_per_update.value_or(1),
-                                           kRetryPolicies.at(hot.retry_policy),
+    return bench::create_compare_workload({hot.nodes_per_update.value_or(1), loop,
                                            hot.conflicts_everywhere, hot.compares_everywhere});
   }
-  if (hot.scenario == "queue")
-    return bench::create_queue_workload(kRetryPolicies.at(hot.retry_policy));
+  if (hot.scenario == "queue") return bench::create_queue_workload(loop);
+  if (hot.scenario == "shared-write") {
+    return bench::create_shared_write_workload(hot.nodes_per_update.value_or(2));
+  }
   if (hot.scenario == "all-nodes") return bench::create_large_workload(0, kWideRangeBytes);
   if (hot.scenario == "long-range") return bench::create_large_workload(2, kLongRangeBytes);
   if (hot.scenario == "deadlock") {
@@ -142,13 +145,13 @@ void register_hot_benchmark(CLI::App& bench) {
   command.option_defaults()->group("Scenarios");
   command
       .add_option("--scenario", hot->scenario, "`rollback` kills and restarts --watch-node, or 0")
-      ->check(CLI::IsMember({"allocate", "compare", "queue", "all-nodes", "long-range", "deadlock",
-                             "killed-coordinator", "stopped-coordinator", "cut-coordinator",
-                             "rollback"}))
+      ->check(CLI::IsMember({"allocate", "compare", "queue", "shared-write", "all-nodes",
+                             "long-range", "deadlock", "killed-coordinator", "stopped-coordinator",
+                             "cut-coordinator", "rollback"}))
       ->capture_default_str();
   command
       .add_option("--nodes-per-update", hot->nodes_per_update,
-                  "Participants; default: 1 for compare, 2 for deadlock, 8 for rollback")
+                  "Participants; default: 1 for compare, 8 for rollback, otherwise 2")
       ->check(CLI::Range(1U, kMaxNodeCount));
   add_size_option(command, "--bitmap-size", hot->allocate.bitmap_bytes, "allocate: the hot range");
   command
@@ -158,6 +161,8 @@ void register_hot_benchmark(CLI::App& bench) {
   command.add_option("--retry", hot->retry_policy, "compare, queue: what follows a failed compare")
       ->check(CLI::IsMember({"immediate", "new-session", "reread", "backoff"}))
       ->capture_default_str();
+  command.add_flag("--read-first", hot->reads_first,
+                   "compare, queue: start each operation with a read of the words");
   command.add_flag("--conflict-everywhere", hot->conflicts_everywhere,
                    "compare: also overwrite one word on each other participant");
   command.add_flag("--compare-everywhere", hot->compares_everywhere,

@@ -12,6 +12,7 @@
 #include "base/node_ids.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
+#include "cli/progress_printer.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
 #include "config/text.h"
@@ -38,26 +39,6 @@ struct RestoreOptions {
 struct InspectOptions {
   std::string directory;
   bool prints_json = false;
-};
-
-// Prints "<verb> N of M <noun>s" to stderr, at most once a second.
-class ProgressPrinter {
- public:
-  ProgressPrinter(const char* verb, size_t total_count, const char* noun)
-      : verb_(verb), total_(format_count(total_count, noun)) {}
-
-  void count_item() {
-    ++count_;
-    if (absl::Now() - print_time_ < absl::Seconds(1)) return;
-    print_time_ = absl::Now();
-    fmt::print(stderr, "{} {} of {}\n", verb_, count_, total_);
-  }
-
- private:
-  const char* verb_;
-  std::string total_;
-  size_t count_ = 0;
-  absl::Time print_time_ = absl::Now();
 };
 
 // Verifies those of `node_ids` that are not in `reports`, and adds them.
@@ -90,12 +71,7 @@ Status run_backup(BackupCommandOptions options) {
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   const absl::Time start_time = absl::Now();
   const auto get_seconds = [&] { return absl::ToDoubleSeconds(absl::Now() - start_time); };
-  options.backup.report_progress = [&](const BackupProgress& progress) {
-    fmt::print(stderr, "copied {:.1f} of {}, {} at {}/s\n", progress.copied_node_count,
-               format_count(progress.node_count, "node"),
-               format_approximate_size(progress.received_bytes),
-               format_approximate_size(progress.received_bytes / get_seconds()));
-  };
+  options.backup.report_progress = make_copy_progress_printer();
   const std::string& directory = options.backup.output_directory;
   MINITX_ASSIGN_OR_RETURN(const Catalog catalog, copy_cluster(config, options.backup));
   const double copy_seconds = get_seconds();

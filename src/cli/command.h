@@ -26,6 +26,7 @@ enum class ExitCode : uint8_t {
   kNotCommitted = 3,  // A compare or an allocation failed.
   kOutcomeUnknown = 4,
   kResultNotPrinted = 5,  // An update committed, but the standard output failed.
+  kUnchanged = 6,         // A wait ended at its timeout.
 };
 
 // Runs `action` after parsing. An error is printed to stderr and sets the exit code.

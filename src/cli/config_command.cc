@@ -2,6 +2,7 @@
 #include "administration/administration_client.h"
 #include "cli/commands.h"
 #include "config/cluster_file.h"
+#include "config/rebuild_directory.h"
 #include "config/text.h"
 #include "server/process_filter.h"
 
@@ -29,6 +30,8 @@ Status print_unit_names(const ClusterConfig& config) {
   std::string names;
   const ClusterProcess* previous = nullptr;
   for (const ClusterProcess& process : processes) {
+    // The agent runs it.
+    if (is_rebuilt(process)) continue;
     if (previous != nullptr && previous->node_id == process.node_id) {
       return make_error(StatusCode::kInvalidArgument,
                         "{} and {} are both on this machine, but would share one unit; start them "

@@ -5,34 +5,29 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/file_system_access.h"
+#include "cli/snapshot.h"
+#include "config/cluster_file.h"
 #include "fs/status.h"
 #include "fs/volume.h"
 #include "fs_journal/journal.h"
 #include "minitx/fs/check.h"
 #include "mount/mount.h"
 #include "mount/mount_point.h"
+#include "runtime/temporary_file.h"
 
 namespace minitx::cli {
 namespace {
 
 struct CheckOptions {
   std::string cluster_file;
+  std::string backup_directory;
+  std::string temporary_directory = get_default_temporary_directory();
   std::string journal_path;
+  bool is_offline = false;
   bool reclaims_abandoned_state = false;
   bool prints_json = false;
 };
-
-// Connects, and calls `action` with the file system.
-Status use_file_system(const std::string& cluster_file,
-                       const std::optional<fs::FormatOptions>& format,
-                       const std::function<Status(fs::FileSystem&)>& action) {
-  MINITX_ASSIGN_OR_RETURN(const auto client,
-                          Client::connect(cluster_file, {.use_background_thread = false}));
-  MINITX_ASSIGN_OR_RETURN(const auto file_system,
-                          make_status_or(fs::FileSystem::open(
-                              *client, {.use_background_thread = false, .format = format})));
-  return action(*file_system);
-}
 
 fs::CheckProgressCallback make_progress_printer() {
   using Clock = std::chrono::steady_clock;
@@ -52,6 +47,10 @@ void print_json_report(const fs::CheckReport& report, uint64_t verified_file_cou
                                  {"directory_count", report.directory_count},
                                  {"entry_count", report.entry_count},
                                  {"block_count", report.block_count},
+                                 {"xattr_count", report.xattr_count},
+                                 {"pool_count", report.pool_count},
+                                 {"extent_count", report.extent_count},
+                                 {"unpublished_extent_count", report.unpublished_extent_count},
                                  {"unlinked_inode_count", report.unlinked_inodes.size()},
                                  {"client_count", report.client_count},
                                  {"hold_count", report.hold_count},
@@ -80,6 +79,10 @@ void print_text_report(const fs::CheckReport& report, uint64_t verified_file_cou
   fmt::print("{}: {} inodes, {} directories, {} entries, {} blocks\n",
              report.is_consistent() ? "consistent" : "NOT consistent", report.inode_count,
              report.directory_count, report.entry_count, report.block_count);
+  if (report.pool_count > 0) {
+    fmt::print("external: {} pools, {} extents, {} unpublished extents\n", report.pool_count,
+               report.extent_count, report.unpublished_extent_count);
+  }
   if (report.client_count + report.hold_count + report.lock_count > 0 ||
       !report.unlinked_inodes.empty()) {
     fmt::print("in use: {} clients, {} open files, {} locks, {} inodes without a name\n",
@@ -89,7 +92,7 @@ void print_text_report(const fs::CheckReport& report, uint64_t verified_file_cou
   if (verified_file_count > 0) fmt::print("{} files match the journal\n", verified_file_count);
 }
 
-Status run_check(const CheckOptions& options, fs::FileSystem& file_system) {
+Status check_and_print(const CheckOptions& options, fs::FileSystem& file_system) {
   uint64_t verified_file_count = 0;
   if (!options.journal_path.empty()) {
     MINITX_ASSIGN_OR_RETURN(const auto journal, fs_bench::Journal::open(options.journal_path));
@@ -97,32 +100,81 @@ Status run_check(const CheckOptions& options, fs::FileSystem& file_system) {
   }
   MINITX_ASSIGN_OR_RETURN(
       const fs::CheckReport report,
-      make_status_or(file_system.wait(check_file_system(file_system, make_progress_printer()))));
+      make_status_or(file_system.wait(
+          check_file_system(file_system, make_progress_printer(), {options.temporary_directory}))));
   (options.prints_json ? print_json_report : print_text_report)(report, verified_file_count);
   if (report.was_modified) {
     return {StatusCode::kUnavailable,
-            "the file system changed during the check; stop its clients and repeat it"};
+            "the file system changed during the check; stop its clients, or check a snapshot, "
+            "which needs the cluster credential"};
   }
   if (!report.is_consistent()) return {StatusCode::kCorruption, "the file system is damaged"};
-  if (!options.reclaims_abandoned_state) return {};
-  return make_status(file_system.wait(file_system.reclaim_abandoned()).error());
+  return {};
+}
+
+Status check_snapshot(const CheckOptions& options, StatusOr<std::unique_ptr<Client>> snapshot) {
+  MINITX_RETURN_IF_ERROR(snapshot.status());
+  return use_file_system(**snapshot, {}, std::bind_front(check_and_print, options));
+}
+
+Status check_cluster(const CheckOptions& options, fs::FileSystem& file_system) {
+  if (options.is_offline) return check_and_print(options, file_system);
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+  if (const Status status = check_snapshot_credential(config); !status.ok()) {
+    fmt::print(stderr,
+               "checking as with --offline, because a snapshot needs the cluster credential: {}\n",
+               status.message());
+    return check_and_print(options, file_system);
+  }
+  auto snapshot = take_snapshot(config, options.temporary_directory);
+  if (!snapshot.ok()) {
+    return make_error(snapshot.status().code(), "cannot take a snapshot (--offline needs none): {}",
+                      snapshot.status().message());
+  }
+  return check_snapshot(options, std::move(snapshot));
+}
+
+Status run_check(const CheckOptions& options) {
+  if (!options.backup_directory.empty()) {
+    return check_snapshot(
+        options, open_backup_snapshot(options.backup_directory, options.temporary_directory));
+  }
+  if (options.cluster_file.empty()) {
+    return {StatusCode::kInvalidArgument, "--cluster or --backup is required"};
+  }
+  return use_file_system(options.cluster_file, {}, [&](fs::FileSystem& file_system) {
+    MINITX_RETURN_IF_ERROR(check_cluster(options, file_system));
+    if (!options.reclaims_abandoned_state) return Status();
+    return make_status(file_system.wait(file_system.reclaim_abandoned()).error());
+  });
 }
 
 void register_check_command(CLI::App& parent) {
   auto options = std::make_shared<CheckOptions>();
   CLI::App& command =
-      *parent.add_subcommand("check", "Verify the metadata; no client may update it meanwhile");
-  add_cluster_option(command, options->cluster_file);
+      *parent.add_subcommand("check", "Verify a snapshot of the metadata, while clients run");
+  add_cluster_option(command, options->cluster_file)->required(false);
+  CLI::Option* backup = command
+                            .add_option("--backup", options->backup_directory,
+                                        "Check this backup, and not the cluster")
+                            ->type_name("DIRECTORY");
+  command
+      .add_flag("--offline", options->is_offline,
+                "Read the nodes without a snapshot; no client may update them meanwhile")
+      ->excludes(backup);
+  command
+      .add_option("--temporary-directory", options->temporary_directory,
+                  "For the snapshot, which is as large as the cluster's data")
+      ->type_name("DIRECTORY")
+      ->capture_default_str();
   command.add_option("--journal", options->journal_path,
                      "Also verify the acknowledged updates of `bench fs --journal`");
-  command.add_flag("--reclaim", options->reclaims_abandoned_state,
-                   "Then release what dead processes held, without waiting for another client");
+  command
+      .add_flag("--reclaim", options->reclaims_abandoned_state,
+                "Then release what dead processes held, without waiting for another client")
+      ->excludes(backup);
   command.add_flag("--json", options->prints_json, "Print JSON");
-  set_action(command, [options] {
-    return use_file_system(options->cluster_file, std::nullopt, [&](fs::FileSystem& file_system) {
-      return run_check(*options, file_system);
-    });
-  });
+  set_action(command, [options] { return run_check(*options); });
 }
 
 Status print_usage(fs::FileSystem& file_system) {
@@ -158,7 +210,7 @@ void register_format_command(CLI::App& parent) {
       "--overwrite", [options] { options->may_overwrite = [](ByteView) { return true; }; },
       "Erase other data above the first 4 MiB of each node; never erases a file system");
   set_action(command, [=] {
-    return use_file_system(*cluster_file, *options, [&](fs::FileSystem& file_system) {
+    return use_file_system(*cluster_file, {.format = *options}, [&](fs::FileSystem& file_system) {
       if (inode_option->count() > 0) MINITX_RETURN_IF_ERROR(check_geometry(file_system, *options));
       MINITX_RETURN_IF_ERROR(make_status(
           file_system.wait(file_system.get_volume().groups.adopt_all_groups(*options)).error()));
@@ -185,14 +237,14 @@ void register_mount_command(CLI::App& parent) {
   add_duration_option(command, "--client-timeout", options->client_timeout,
                       "Let other mounts release this one's locks and open files after this long "
                       "without a heartbeat");
+  command.add_flag("--read-only", options->is_read_only,
+                   "Change nothing; implied by read-only.pem");
   command.add_flag("--allow-other", options->allows_other_users, "Give other users access");
   command.add_flag("--page-cache", options->uses_page_cache,
                    "Read through the kernel's page cache, revalidated before each read call");
   set_action(command, [=]() -> Status {
     MINITX_RETURN_IF_ERROR(mount::prepare_mount_point(options->mount_point));
-    MINITX_ASSIGN_OR_RETURN(const auto client,
-                            Client::connect(*cluster_file, {.use_background_thread = false}));
-    return mount::run_mount(*client, *options);
+    return mount::run_mount(*cluster_file, *options);
   });
 }
 
@@ -204,6 +256,8 @@ void register_fs_command(CLI::App& app) {
   register_format_command(command);
   register_check_command(command);
   register_mount_command(command);
+  register_fs_inspection_commands(command);
+  register_fs_pool_commands(command);
 }
 
 }  // namespace minitx::cli

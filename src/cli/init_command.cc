@@ -33,9 +33,9 @@ void print_next_steps(const ClusterConfig& config, const std::string& cluster_fi
              format_count(config.nodes.front().replicas.size(), "replica"),
              format_count(config.managers.size(), "manager"));
   if (!config.credentials_directory.empty()) {
-    fmt::print("wrote {0}/{1} for servers and administrators, and {0}/{2} for clients\n",
+    fmt::print("wrote {0}/{1} for servers and administrators, and {0}/{2} and {3} for clients\n",
                escape_text(config.credentials_directory), kClusterCredentialFile,
-               kClientCredentialFile);
+               kClientCredentialFile, kReadOnlyCredentialFile);
   }
   fmt::print("next: copy the directory to every host, and run there:\n  minitx {} --cluster {}\n",
              config.restored_node_count > 0 ? "restore --from BACKUP" : "up --format",

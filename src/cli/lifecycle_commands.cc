@@ -13,6 +13,7 @@
 #include "config/text.h"
 #include "config/units.h"
 #include "server/address_space.h"
+#include "server/launcher.h"
 #include "server/local_addresses.h"
 #include "server/local_cluster.h"
 #include "server/server.h"
@@ -29,12 +30,18 @@ struct LifecycleOptions {
   Duration timeout = 120s;
 };
 
-// Makes concurrent `up` and `down` commands on one cluster run one after the other.
+std::string get_lock_path(const std::string& cluster_file) {
+  return get_parent_directory(cluster_file) + "/.minitx.lock";
+}
+
+// Makes concurrent `up` and `down` commands on one cluster run one after the other. Other users
+// cannot open the lock file, so they cannot block these commands. Returns a closed descriptor if
+// this user cannot open it either: the process locks still keep a server from starting twice.
 StatusOr<FileDescriptor> lock_cluster_directory(const std::string& cluster_file) {
-  const std::string directory = get_parent_directory(cluster_file);
-  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (descriptor.is_open() && flock(descriptor.get(), LOCK_EX) == 0) return descriptor;
-  return make_system_error("lock", directory);
+  const std::string path = get_lock_path(cluster_file);
+  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!descriptor.is_open() || flock(descriptor.get(), LOCK_EX) == 0) return descriptor;
+  return make_system_error("lock", path);
 }
 
 Status create_loopback_cluster(const std::string& cluster_file, PlacementOptions placement,
@@ -94,12 +101,15 @@ Status run_up(const CLI::App& command, const LifecycleOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(cluster_file));
   PortReservations ports;
   if (!std::filesystem::exists(cluster_file)) {
-    MINITX_RETURN_IF_ERROR(create_loopback_cluster(cluster_file, options.placement, ports));
+    const Status status = create_loopback_cluster(cluster_file, options.placement, ports);
+    // A refused command leaves the directory as it was.
+    if (!status.ok()) unlink(get_lock_path(cluster_file).c_str());
+    MINITX_RETURN_IF_ERROR(status);
   }
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(cluster_file));
   MINITX_RETURN_IF_ERROR(check_existing_shape(command, options.placement, config));
   if (options.should_format) MINITX_RETURN_IF_ERROR(run_format(options));
-  MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
+  MINITX_ASSIGN_OR_RETURN(const auto processes, select_host_processes(config, options.filter));
   MINITX_ASSIGN_OR_RETURN(const size_t started_count,
                           start_local_processes(cluster_file, config, processes, options.timeout));
 
@@ -114,7 +124,13 @@ Status run_down(const LifecycleOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock,
                           lock_cluster_directory(resolve_cluster_file(options.cluster_file)));
-  MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
+  const ProcessFilter& filter = options.filter;
+  if (!filter.node_id && !filter.replica_index && !filter.manager_index) {
+    MINITX_ASSIGN_OR_RETURN(const auto listed_processes, select_local_processes(config, filter));
+    MINITX_RETURN_IF_ERROR(kill_agents(filter.host ? list_agent_hosts(config, listed_processes)
+                                                   : find_local_agent_hosts(listed_processes)));
+  }
+  MINITX_ASSIGN_OR_RETURN(const auto processes, select_host_processes(config, filter));
   MINITX_ASSIGN_OR_RETURN(
       const size_t count,
       stop_local_processes(config, processes, options.should_kill ? SIGKILL : SIGTERM,

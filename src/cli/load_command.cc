@@ -1,6 +1,7 @@
 // minitx load: copies a file into a node with pipelined minitransactions.
 #include <absl/functional/function_ref.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include "base/data_map.h"
@@ -19,6 +20,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+constexpr uint64_t kCheckedBytes = uint64_t{32} << 20;
+constexpr int kMaxPauseMilliseconds = 2;
 constexpr Duration kProgressInterval = std::chrono::seconds(1);
 
 struct LoadOptions {
@@ -88,9 +91,12 @@ class Loader {
   Loader(const LoadOptions& options, Client& client, uint64_t offset)
       : options_(options), client_(client), session_(client.create_session()), offset_(offset) {}
 
-  // Checks each chunk with `guard`, unless that is null.
+  // Checks the input with `guard`, unless that is null. A check waits for the node, so it covers
+  // as many chunks as arrive without a pause.
   Status load_file(const FileDescriptor& input, OverwriteGuard* guard) {
-    Bytes buffer(options_.chunk_bytes, '\0');
+    const uint64_t chunk_count =
+        guard ? std::max<uint64_t>(kCheckedBytes / options_.chunk_bytes, 1) : 1;
+    Bytes buffer(chunk_count * options_.chunk_bytes, '\0');
     while (error_.ok()) {
       const StatusOr<size_t> length = fill_buffer(input, buffer);
       if (!length.ok()) record_failure(offset_, length.status());
@@ -103,8 +109,10 @@ class Loader {
         record_failure(offset_, conflict);
         break;
       }
-      submit_chunk(ByteView(buffer).substr(0, *length));
-      wait_for_chunks(options_.depth - 1);
+      for (size_t start = 0; start < *length && error_.ok(); start += options_.chunk_bytes) {
+        submit_chunk(ByteView(buffer.data(), *length).substr(start, options_.chunk_bytes));
+        wait_for_chunks(options_.depth - 1);
+      }
     }
     wait_for_chunks(0);
     if (!error_.ok()) {
@@ -119,6 +127,8 @@ class Loader {
   StatusOr<size_t> fill_buffer(const FileDescriptor& input, Bytes& buffer) const {
     size_t length = 0;
     while (length < buffer.size()) {
+      pollfd request{.fd = input.get(), .events = POLLIN};
+      if (length >= options_.chunk_bytes && poll(&request, 1, kMaxPauseMilliseconds) == 0) break;
       const ssize_t count = read(input.get(), buffer.data() + length, buffer.size() - length);
       if (count < 0) return make_system_error("read", options_.input_path);
       if (count == 0) break;

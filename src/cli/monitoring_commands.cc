@@ -47,7 +47,7 @@ Status run_exporter_command(const MonitoringOptions& options) {
                       options.listen_address);
   }
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(options.cluster_file));
-  return run_exporter(*client, address);
+  return run_exporter(*client, options.cluster_file, address);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "cli/membership_editor.h"
 #include "config/address.h"
 #include "config/files.h"
+#include "config/rebuild_directory.h"
 #include "config/text.h"
 #include "control/quorum.h"
 #include "server/address_space.h"
@@ -139,11 +140,9 @@ class Replacer {
     if (has_directory) {
       return ReplicaConfig{address, std::filesystem::absolute(options_.data_directory), host.zone};
     }
-    const std::string prefix =
-        process.is_manager() ? "manager" : fmt::format("node-{}", *process.node_id);
-    return ReplicaConfig{address,
-                         fmt::format("{}/{}-{}-{}", get_parent_directory(process.data_directory),
-                                     prefix, process.index, split_address(address)->port),
+    // The directory of a rebuilt replica is one level deeper, and belongs to an agent.
+    const std::string data_root = get_parent_directory(get_rebuild_directory(process));
+    return ReplicaConfig{address, make_replacement_directory(data_root, process, address),
                          host.zone};
   }
 

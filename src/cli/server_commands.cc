@@ -1,11 +1,18 @@
-// minitx manager, node and proxy: run one process in the foreground.
+// minitx manager, node, agent and proxy: run one process in the foreground.
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
+
+#include "administration/placement.h"
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/logging.h"
+#include "config/address.h"
 #include "config/cluster_file.h"
+#include "config/rebuild_directory.h"
 #include "proxy/proxy.h"
+#include "server/agent.h"
+#include "server/host_journals.h"
 #include "server/process_filter.h"
 #include "server/server.h"
 
@@ -17,12 +24,20 @@ struct ServerOptions {
   ProcessFilter filter;
   std::string log_level = "info";
   std::string log_file;
+  std::string address;
+  std::string data_directory;
+  std::string host;
   size_t thread_count = get_default_proxy_thread_count();
 };
 
 using ServerAction = Status (*)(const ServerOptions& options, const ClusterConfig& config);
 
 Status run_selected_server(const ServerOptions& options, const ClusterConfig& config) {
+  if (!options.address.empty()) {
+    MINITX_RETURN_IF_ERROR(split_address(options.address).status());
+    return run_server(config, {options.filter.node_id, *options.filter.replica_index,
+                               options.address, std::filesystem::absolute(options.data_directory)});
+  }
   MINITX_ASSIGN_OR_RETURN(auto processes, select_processes(config, options.filter));
   const bool is_manager = !options.filter.node_id.has_value();
   std::erase_if(processes, [&](const auto& process) { return process.is_manager() != is_manager; });
@@ -34,6 +49,26 @@ Status run_selected_server(const ServerOptions& options, const ClusterConfig& co
                       processes.size(), is_manager ? "--manager INDEX" : "--replica INDEX");
   }
   return run_server(config, processes.front());
+}
+
+StatusOr<AgentHost> select_agent_host(const ServerOptions& options, const ClusterConfig& config) {
+  Host selected;
+  if (!options.host.empty()) {
+    MINITX_ASSIGN_OR_RETURN(selected, parse_host(options.host));
+  }
+  if (!options.data_directory.empty()) {
+    const std::string data_root = std::filesystem::absolute(options.data_directory);
+    return AgentHost{selected.name, selected.zone,
+                     make_rebuild_directory(data_root, selected.name)};
+  }
+  for (const AgentHost& host :
+       list_agent_hosts(config, keep_local_processes(list_processes(config)))) {
+    if (selected.name.empty() || selected.name == host.name) return host;
+  }
+  // At boot the machine may not have its address yet. systemd retries unless the exit code is 2.
+  return Status(StatusCode::kUnavailable,
+                "this machine is not one of several hosts with replicas; on a spare host, pass "
+                "--host and --data-root");
 }
 
 CLI::App& add_server_command(CLI::App& app, const std::string& name, const std::string& description,
@@ -70,13 +105,41 @@ void register_server_commands(CLI::App& app) {
 
   CLI::App& node = add_server_command(app, "node", "Run a replica in the foreground", options);
   node.add_option("--node", options->filter.node_id, "Node id")->required();
-  node.add_option("--replica", options->filter.replica_index,
-                  "Index in cluster.toml; default: the node's replica on this machine");
+  CLI::Option* replica =
+      node.add_option("--replica", options->filter.replica_index,
+                      "Index in cluster.toml; default: the node's replica on this machine");
+  CLI::Option* address =
+      node.add_option("--address", options->address, "Of a replica that cluster.toml does not list")
+          ->type_name("HOST:PORT")
+          ->needs(replica);
+  address->needs(node.add_option("--data-directory", options->data_directory, "Of that replica")
+                     ->type_name("DIR")
+                     ->needs(address));
+
+  CLI::App& agent = add_server_command(
+      app, "agent", "Run the replicas that the managers rebuild on this host, in the foreground",
+      options, [](const ServerOptions& values, const ClusterConfig& config) -> Status {
+        // The unit of a replica starts the agent in any cluster.
+        if (values.host.empty() && list_agent_hosts(config, list_processes(config)).empty()) {
+          spdlog::info("no agent is needed, because all replicas are on one host");
+          return {};
+        }
+        MINITX_ASSIGN_OR_RETURN(const AgentHost host, select_agent_host(values, config));
+        return run_agent(resolve_cluster_file(values.cluster_file), config, host);
+      });
+  CLI::Option* host =
+      agent.add_option("--host", options->host, "Default: this machine's host in cluster.toml")
+          ->type_name("HOST[@ZONE]");
+  agent
+      .add_option("--data-root", options->data_directory,
+                  "Default: the parent of the host's first data directory")
+      ->type_name("DIR")
+      ->needs(host);
 
   CLI::App& proxy = add_server_command(
       app, "proxy", "Run the proxy of this machine's connections in the foreground", options,
       [](const ServerOptions& values, const ClusterConfig& config) {
-        return run_proxy(config, values.thread_count);
+        return run_proxy(config, values.thread_count, create_host_journals);
       });
   proxy.add_option("--threads", options->thread_count, "Default: one per 4 cores, up to 8")
       ->check(CLI::Range(size_t{1}, kMaxProxyThreadCount));

@@ -1,5 +1,6 @@
 // minitx status: the health of a cluster.
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "administration/health.h"
 #include "cli/commands.h"
@@ -11,6 +12,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr size_t kDefaultProblemCount = 20;
+constexpr Duration kLagPollInterval = 100ms;
 
 struct StatusOptions {
   std::string cluster_file;
@@ -36,6 +38,7 @@ Json describe_replica(const ReplicaConfig& config, const ReplicaStatus& replica)
           {"checkpoint_lsn", replica.checkpoint_lsn},
           {"copied_bytes", replica.copied_bytes},
           {"copy_total_bytes", replica.copy_total_bytes},
+          {"version", replica.version},
           {"statistics", statistics}};
 }
 
@@ -55,16 +58,22 @@ Json describe_node(NodeId node_id, const NodeStatus& node) {
           {"replicas", replicas}};
 }
 
+Json describe_problems(const std::vector<Problem>& problems) {
+  Json list = Json::array();
+  for (const Problem& problem : problems) {
+    list.push_back(
+        {{"subject", problem.subject}, {"cause", problem.cause}, {"next_step", problem.next_step}});
+  }
+  return list;
+}
+
 Json describe_cluster(const ClusterConfig& config, const ClusterReport& report,
                       const ClusterHealth& health) {
   Json cluster = {{"cluster_id", fmt::format("{:016x}", config.cluster_id)},
                   {"healthy", health.problems.empty()},
                   {"failure_epoch", report.status.failure_epoch},
-                  {"problems", Json::array()}};
-  for (const Problem& problem : health.problems) {
-    cluster["problems"].push_back(
-        {{"subject", problem.subject}, {"cause", problem.cause}, {"next_step", problem.next_step}});
-  }
+                  {"problems", describe_problems(health.problems)},
+                  {"warnings", describe_problems(health.warnings)}};
   for (size_t index = 0; index < report.managers.size(); ++index) {
     const ManagerStatus& manager = report.managers[index];
     const bool is_leader = manager.role == ManagerRole::kLeader;
@@ -96,9 +105,25 @@ void print_replica_table(const ClusterStatus& status) {
   }
 }
 
+// A backlog that has just formed is no lag yet. So this repeats the report until the followers have
+// synced all that they lacked at the first, or until one lags.
+ClusterReport fetch_settled_report(AdministrationClient& client) {
+  using Clock = std::chrono::steady_clock;
+  ClusterReport report = client.get_cluster_report();
+  const Clock::time_point start_time = Clock::now();
+  for (Duration elapsed{}; true;) {
+    const Duration lag = get_max_follower_lag(report.status);
+    if (lag <= elapsed || lag >= kMaxFollowerLag) return report;
+    std::this_thread::sleep_for(kLagPollInterval);
+    elapsed = Clock::now() - start_time;
+    report = client.get_cluster_report();
+  }
+}
+
 Status run_status(const StatusOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(options.cluster_file));
-  const ClusterReport report = client->get_cluster_report();
+  const ClusterReport report =
+      options.requires_health ? fetch_settled_report(*client) : client->get_cluster_report();
   const ClusterHealth health = assess_health(report);
   if (options.prints_json) {
     fmt::print("{}\n", describe_cluster(client->get_config(), report, health)
@@ -124,7 +149,7 @@ void register_status_command(CLI::App& app) {
   command.add_flag("--json", options->prints_json, "Print everything as JSON");
   command.add_flag("--all", options->prints_all, "List every problem and every replica");
   command.add_flag("--check", options->requires_health,
-                   "Exit with 1 unless the cluster is healthy");
+                   "Exit with 1 unless the cluster is healthy, so that one more host can stop");
   set_action(command, [options] { return run_status(*options); });
 }
 

@@ -1,4 +1,4 @@
-// minitx read, write and exec: one minitransaction from the shell.
+// minitx read, write, exec and wait: one request from the shell.
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
@@ -35,7 +35,7 @@ an update committed but its result could not be printed.
 
 struct TransactionOptions {
   std::string cluster_file;
-  // Of `read` and `write`.
+  // Of `read`, `write` and `wait`.
   std::string node_id;
   std::string offset;
   std::string operand;
@@ -45,6 +45,8 @@ struct TransactionOptions {
   std::string item_file;
 
   ExecuteOptions execution;
+  // Of `wait`.
+  Duration wait_timeout = WaitOptions().timeout;
   bool prints_json = false;
   bool prints_raw = false;
 };
@@ -117,6 +119,27 @@ Status run_single_item(const std::string& kind, const TransactionOptions& option
   return execute_and_print(transaction, options, kind == "read" ? format_first_read : format_text);
 }
 
+Status run_wait(const TransactionOptions& options) {
+  std::vector<std::string> words = {"compare", options.node_id, options.offset, options.operand};
+  if (options.mask) words.push_back("mask=" + *options.mask);
+  Minitransaction compare;
+  MINITX_RETURN_IF_ERROR(append_item(words, compare));
+  const Minitransaction::Item& item = compare.get_items().front();
+  MINITX_ASSIGN_OR_RETURN(const auto client,
+                          Client::connect(options.cluster_file, {.use_background_thread = false}));
+  const TransactionResult result =
+      client->create_session()->wait_for_change(item.node_id, item.offset, compare.get_data(item),
+                                                {compare.get_mask(item), options.wait_timeout});
+  MINITX_RETURN_IF_ERROR(result.status);
+  const nlohmann::ordered_json json = {{"changed", result.changed},
+                                       {"reads", {absl::BytesToHexString(result.reads.front())}}};
+  MINITX_RETURN_IF_ERROR(write_output(options.prints_json  ? json.dump() + "\n"
+                                      : options.prints_raw ? result.reads.front()
+                                                           : format_first_read(result)));
+  if (!result.changed) exit_with_code(ExitCode::kUnchanged);
+  return {};
+}
+
 bool is_comment(const std::string& line) {
   return absl::StartsWith(absl::StripLeadingAsciiWhitespace(line), "#");
 }
@@ -183,7 +206,9 @@ CLI::App& add_transaction_command(CLI::App& app, const std::string& name,
     command.add_option("node", options.node_id, "Node id")->required();
     command.add_option("offset", options.offset, "Byte offset in the node")->required();
   }
-  add_execute_options(command, options.execution, "Limit on connecting, and on executing");
+  if (name != "wait") {
+    add_execute_options(command, options.execution, "Limit on connecting, and on executing");
+  }
   CLI::Option* json = command.add_flag("--json", options.prints_json, "Print the result as JSON");
   if (name != "write") {
     command.add_flag("--raw", options.prints_raw, "Print only the bytes read")->excludes(json);
@@ -205,6 +230,17 @@ void register_transaction_commands(CLI::App& app) {
   write.add_option("--mask", options->mask, "Write only these bits")->type_name("DATA");
   write.footer(kDataHelp);
   set_action(write, [options] { return run_single_item("write", *options); });
+
+  CLI::App& wait =
+      add_transaction_command(app, "wait", "Wait until bytes change, and print them", *options);
+  wait.add_option("expected", options->operand, "Wait while the range has these bytes")
+      ->type_name("DATA")
+      ->required();
+  wait.add_option("--mask", options->mask, "Compare only these bits")->type_name("DATA");
+  add_duration_option(wait, "--timeout", options->wait_timeout,
+                      "Then print the unchanged bytes, and exit with 6");
+  wait.footer(kDataHelp);
+  set_action(wait, [options] { return run_wait(*options); });
 
   CLI::App& exec = add_transaction_command(app, "exec", "Execute a minitransaction", *options);
   CLI::Option* items = exec.add_option("items", options->items, "Such as \"read 0 4096 8\"");

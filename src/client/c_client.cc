@@ -9,6 +9,7 @@ using minitx::convert_acknowledgment;
 using minitx::convert_timeout;
 using minitx::Status;
 using minitx::StatusOr;
+using minitx::view_bytes;
 
 namespace {
 
@@ -110,6 +111,15 @@ minitx_result_t* minitx_session_get_outcome(minitx_session_t* session, uint64_t 
       session->session.get_outcome(transaction_id, convert_timeout(timeout_us))};
 }
 
+minitx_result_t* minitx_session_wait_for_change(minitx_session_t* session, uint32_t node_id,
+                                                uint64_t offset, const void* expected,
+                                                const void* mask, size_t length,
+                                                uint64_t timeout_us) {
+  return new minitx_result_t{
+      session->session.wait_for_change(node_id, offset, view_bytes(expected, length),
+                                       {view_bytes(mask, length), convert_timeout(timeout_us)})};
+}
+
 minitx_code_t minitx_session_wait_until_durable(minitx_session_t* session, uint64_t timeout_us,
                                                 char** error) {
   return report_status(session->session.wait_until_durable(convert_timeout(timeout_us)), error);
@@ -133,6 +143,22 @@ minitx_code_t minitx_session_get_outcome_async(minitx_session_t* session, uint64
   return start_request(session,
                        {ClientSession::OutcomeRequest{transaction_id}, convert_timeout(timeout_us)},
                        callback, context, nullptr, error);
+}
+
+minitx_code_t minitx_session_wait_for_change_async(minitx_session_t* session, uint32_t node_id,
+                                                   uint64_t offset, const void* expected,
+                                                   const void* mask, size_t length,
+                                                   uint64_t timeout_us,
+                                                   minitx_result_callback_t callback, void* context,
+                                                   uint64_t* wait_id, char** error) {
+  const ClientSession::ChangeRequest request{node_id, offset, view_bytes(expected, length),
+                                             view_bytes(mask, length)};
+  return start_request(session, {request, convert_timeout(timeout_us)}, callback, context, wait_id,
+                       error);
+}
+
+void minitx_session_cancel_wait(minitx_session_t* session, uint64_t wait_id) {
+  session->session.cancel_wait(wait_id);
 }
 
 minitx_code_t minitx_session_wait_until_durable_async(minitx_session_t* session,

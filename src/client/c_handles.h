@@ -25,6 +25,10 @@ struct minitx_notice_t {
 
 namespace minitx {
 
+inline ByteView view_bytes(const void* data, size_t length) {
+  return {static_cast<const char*>(data), data == nullptr ? 0 : length};
+}
+
 inline Duration convert_timeout(uint64_t timeout_us) {
   return clamp_timeout(
       std::chrono::microseconds(std::min<uint64_t>(timeout_us, Duration::max() / 1us)));

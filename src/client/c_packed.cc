@@ -8,7 +8,7 @@
 namespace minitx {
 namespace {
 
-enum class Operation : uint8_t { kExecute, kWaitUntilDurable, kGetOutcome };
+enum class Operation : uint8_t { kExecute, kWaitUntilDurable, kGetOutcome, kWaitForChange };
 
 struct PackedReference : AllocationReference {
   MINITX_FIELDS(allocate_index, result_index, data_offset, width, base, scale)
@@ -26,6 +26,7 @@ struct Call : minitx_call_t {
   // Also owns the indirect reads of the reply.
   std::shared_ptr<Future> future;
   Bytes reply_bytes;
+  WaitId wait_id = 0;  // Of a wait for a change.
 };
 
 template <typename... Values>
@@ -98,6 +99,12 @@ std::optional<ClientSession::Request> read_request(Decoder& decoder, bool is_ind
   if (TransactionId id = 0; operation == Operation::kGetOutcome && decoder.read(id)) {
     return {{ClientSession::OutcomeRequest{id}, timeout}};
   }
+  if (ClientSession::ChangeRequest change{}; operation == Operation::kWaitForChange &&
+                                             read_values(decoder, change.node_id, change.offset) &&
+                                             read_data(decoder, is_indirect, change.expected) &&
+                                             decoder.read(change.mask)) {
+    return {{change, timeout}};
+  }
   uint8_t ack = 0;
   if (operation != Operation::kExecute || !decoder.read(ack)) return std::nullopt;
   const StatusOr<Acknowledgment> acknowledgment = convert_acknowledgment(ack);
@@ -137,6 +144,7 @@ Bytes encode_reply(const TransactionResult& result, bool is_indirect) {
 
 void set_reply(Call& call, const TransactionResult& result) {
   call.reply_bytes = encode_reply(result, call.is_indirect);
+  if (call.wait_id != 0 && result.status.ok()) call.reply_bytes += encode(result.changed);
   call.reply = call.reply_bytes.data();
   call.reply_length = call.reply_bytes.size();
   if (!call.is_indirect) call.future.reset();
@@ -155,6 +163,9 @@ Call* start_call(ClientSession& session, ByteView request, bool is_indirect, uin
   }
   auto started = session.start_future(*decoded_request, convert_timeout(wait_us));
   call->future = std::move(started.future);
+  if (std::holds_alternative<ClientSession::ChangeRequest>(decoded_request->operation)) {
+    call->wait_id = started.id;
+  }
   if (started.is_done) set_reply(*call, call->future->result);
   return call;
 }
@@ -182,4 +193,8 @@ void minitx_call_wait(minitx_call_t* handle, uint64_t wait_us) {
   }
 }
 
-void minitx_call_destroy(minitx_call_t* call) { delete static_cast<Call*>(call); }
+void minitx_call_destroy(minitx_call_t* handle) {
+  const std::unique_ptr<Call> call(static_cast<Call*>(handle));
+  if (call && call->wait_id != 0 && call->reply == nullptr)
+    call->session.cancel_wait(call->wait_id);
+}

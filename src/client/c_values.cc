@@ -1,11 +1,9 @@
 // The transaction, result and notice functions of minitx/c.h.
 #include "client/c_handles.h"
 
-namespace {
+using minitx::view_bytes;
 
-minitx::ByteView view_bytes(const void* data, size_t length) {
-  return {static_cast<const char*>(data), data == nullptr ? 0 : length};
-}
+namespace {
 
 template <typename Sequence>
 const auto* expose_sequence(const Sequence& sequence, size_t* length) {
@@ -98,6 +96,8 @@ uint8_t minitx_result_is_committed(const minitx_result_t* result) {
 }
 
 uint8_t minitx_result_is_durable(const minitx_result_t* result) { return result->result.durable; }
+
+uint8_t minitx_result_is_changed(const minitx_result_t* result) { return result->result.changed; }
 
 uint32_t minitx_result_get_attempt_count(const minitx_result_t* result) {
   return result->result.attempt_count;

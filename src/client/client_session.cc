@@ -81,6 +81,11 @@ TransactionId ClientSession::submit_request(const Request& request, PendingReque
     coordinator.get_outcome(*session_id_, outcome->transaction_id, timeout, complete);
     return outcome->transaction_id;
   }
+  if (const auto* change = std::get_if<ChangeRequest>(&request.operation)) {
+    return coordinator.get_change_waiter().start_wait(*session_id_, change->node_id, change->offset,
+                                                      change->expected,
+                                                      {change->mask, request.timeout}, complete);
+  }
   coordinator.wait_until_durable(*session_id_, timeout,
                                  [complete](Status status) { complete({std::move(status)}); });
   return 0;
@@ -109,9 +114,10 @@ ClientSession::StartedFuture ClientSession::start_future(const Request& request,
     future->is_done = true;
     return {future, true};
   }
-  future->result.transaction_id = submit_request(request, {.future = future});
+  const uint64_t id = submit_request(request, {.future = future});
+  if (!std::holds_alternative<ChangeRequest>(request.operation)) future->result.transaction_id = id;
   driver.wait_for_flag(*lock, future->is_done, wait_time);
-  return {future, future->is_done};
+  return {future, future->is_done, id};
 }
 
 bool ClientSession::wait_for_future(const Future& future, Duration wait_time) {
@@ -173,6 +179,24 @@ TransactionResult ClientSession::get_outcome(TransactionId transaction_id, Durat
 void ClientSession::get_outcome_async(TransactionId transaction_id, Duration timeout,
                                       ResultCallback callback) {
   start_or_log({OutcomeRequest{transaction_id}, timeout}, std::move(callback));
+}
+
+TransactionResult ClientSession::wait_for_change(NodeId node_id, uint64_t offset, ByteView expected,
+                                                 const WaitOptions& options) {
+  return run_request({ChangeRequest{node_id, offset, expected, options.mask}, options.timeout});
+}
+
+WaitId ClientSession::wait_for_change_async(NodeId node_id, uint64_t offset, ByteView expected,
+                                            const WaitOptions& options, ResultCallback callback) {
+  return start_or_log({ChangeRequest{node_id, offset, expected, options.mask}, options.timeout},
+                      std::move(callback));
+}
+
+void ClientSession::cancel_wait(WaitId wait_id) {
+  const auto lock = lock_if_open();
+  if (!lock.ok()) return;
+  client_->get_coordinator().get_change_waiter().cancel_wait(*session_id_, wait_id);
+  client_->get_driver().flush();
 }
 
 std::optional<RollbackNotice> ClientSession::get_rollback_notice() {

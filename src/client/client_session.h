@@ -26,13 +26,20 @@ class ClientSession final : public Session {
   struct OutcomeRequest {
     TransactionId transaction_id;
   };
+  struct ChangeRequest {
+    NodeId node_id;
+    uint64_t offset;
+    ByteView expected;
+    ByteView mask;
+  };
   struct Request {
-    std::variant<ExecuteRequest, DurabilityRequest, OutcomeRequest> operation;
+    std::variant<ExecuteRequest, DurabilityRequest, OutcomeRequest, ChangeRequest> operation;
     Duration timeout;
   };
   struct StartedFuture {
     std::shared_ptr<Future> future;
     bool is_done;
+    uint64_t id = 0;  // As for start_with_callback.
   };
 
   ClientSession(std::shared_ptr<SharedClient> client, SessionOptions options);
@@ -48,7 +55,8 @@ class ClientSession final : public Session {
   // Returns future.is_done. Another thread may write `future` until it is known to be done.
   bool wait_for_future(const Future& future, Duration wait_time);
   TransactionResult run_request(const Request& request);
-  // Returns the transaction id of an ExecuteRequest. After an error, `callback` is never called.
+  // Returns the transaction id of an ExecuteRequest, or the wait id of a ChangeRequest. After an
+  // error, `callback` is never called.
   StatusOr<TransactionId> start_with_callback(const Request& request, ResultCallback callback);
 
   TransactionResult execute(const Minitransaction& transaction,
@@ -60,6 +68,11 @@ class ClientSession final : public Session {
   TransactionResult get_outcome(TransactionId transaction_id, Duration timeout) override;
   void get_outcome_async(TransactionId transaction_id, Duration timeout,
                          ResultCallback callback) override;
+  TransactionResult wait_for_change(NodeId node_id, uint64_t offset, ByteView expected,
+                                    const WaitOptions& options) override;
+  WaitId wait_for_change_async(NodeId node_id, uint64_t offset, ByteView expected,
+                               const WaitOptions& options, ResultCallback callback) override;
+  void cancel_wait(WaitId wait_id) override;
   std::optional<RollbackNotice> get_rollback_notice() override;
   Status acknowledge_rollback(FailureEpoch failure_epoch) override;
 

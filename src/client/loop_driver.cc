@@ -72,7 +72,8 @@ void LoopDriver::poll(Lock& lock, Duration timeout) {
 void LoopDriver::run_loop_until(const bool& flag, TimePoint deadline) {
   leader_thread_id_ = std::this_thread::get_id();
   leader_flag_ = &flag;
-  // Before the request leaves, so that the reply cannot wake the background thread.
+  // Disables the standby before the request is sent, so that the reply cannot wake the background
+  // thread.
   set_standby_enabled(false);
   loop_->set_polled(false);
   if (!callbacks_.empty()) schedule_callbacks();
@@ -114,7 +115,7 @@ void LoopDriver::queue_result(const void* owner, ResultCallback&& callback,
 void LoopDriver::schedule_callbacks() {
   if (has_background_thread()) return wake_background_thread();
   if (callback_timer_.is_pending()) return;
-  // Inside the pass, so that the callbacks' requests share packets with the pass's decisions.
+  // The callbacks run inside the pass, so that their requests share packets with its decisions.
   callback_timer_.defer([this] {
     if (is_leader()) {
       run_callbacks();

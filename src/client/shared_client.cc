@@ -1,5 +1,8 @@
 #include "client/shared_client.h"
 
+#include <sys/utsname.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -8,6 +11,16 @@
 #include "proxy/proxy_network.h"
 
 namespace minitx {
+namespace {
+
+// Returns "HOST:PID/PROGRAM".
+std::string describe_process() {
+  utsname system{};
+  uname(&system);
+  return fmt::format("{}:{}/{}", system.nodename, getpid(), program_invocation_short_name);
+}
+
+}  // namespace
 
 StatusOr<std::shared_ptr<SharedClient>> SharedClient::connect(const std::string& cluster_file,
                                                               const ClientOptions& options) {
@@ -38,7 +51,8 @@ Status SharedClient::start_coordinator(const ClusterConfig& config, Duration tim
   if (!network.ok()) return network.status();
   network_ = *std::move(network);
   driver_->get_loop().read_clock();
-  coordinator_ = std::make_unique<Coordinator>(config, driver_->get_loop(), *network_);
+  coordinator_ =
+      std::make_unique<Coordinator>(config, driver_->get_loop(), *network_, describe_process());
   Status result;
   bool is_done = false;
   coordinator_->wait_until_connected(clamp_timeout(timeout), [&](Status status) {

@@ -1,4 +1,4 @@
-// The implementation of minitx::Client.
+// The connections and the event loop behind the C and C++ clients.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -51,8 +51,5 @@ class SharedClient {
   std::unique_ptr<Coordinator> coordinator_;  // Null once closed.
   absl::flat_hash_set<ClientSession*> sessions_;
 };
-
-// Precondition: Client::connect created `client`.
-SharedClient& get_shared_client(Client& client);
 
 }  // namespace minitx

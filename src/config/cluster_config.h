@@ -51,6 +51,8 @@ struct Settings {
   uint64_t max_queued_request_bytes = uint64_t{256} << 20;
   // While a primary has open votes, it defers the further single-participant requests of a pass.
   uint64_t max_requests_per_pass = 512;
+  // See WriteStager. It has no key in the table: only tests and the simulator change it.
+  uint64_t write_slice_bytes = uint64_t{512} << 10;
   // True: while a primary executes a read-only minitransaction on one node, the client asks the
   // followers for their ballot, which saves the read the primary's round trip to them. It assumes
   // nothing about clocks. It is off because each client then sends its own requests to the
@@ -66,11 +68,17 @@ struct Settings {
   std::optional<uint32_t> in_memory_replica_count;
   std::optional<uint64_t> max_buffer_bytes;
   std::optional<bool> tls_resumption;
+  // These override the defaults of ManagerOptions.
+  std::optional<bool> rebuild_lost_replicas;
+  std::optional<Duration> rebuild_delay;
+  std::optional<Duration> slow_host_response_time;
   // False: processes connect directly even if a proxy runs on their host, and `up` starts none.
   bool use_proxy = true;
   // True: a proxy relays between the clients and servers of its own host even if the clients are
   // few.
   bool always_relay_local_clients = false;
+  // Without it, each follower wakes up and syncs for each batch. See journal/host-journal.md.
+  bool host_journal = true;
   // The default is the port below the lowest one of the cluster.
   std::optional<uint16_t> proxy_port;
   // Above these rates, a proxy coalesces its output to other hosts and to local servers.
@@ -97,8 +105,12 @@ void visit_settings(SettingsType& settings, Visitor visit) {
   visit("in_memory_replica_count", settings.in_memory_replica_count);
   visit("max_buffer_bytes", settings.max_buffer_bytes);
   visit("tls_resumption", settings.tls_resumption);
+  visit("rebuild_lost_replicas", settings.rebuild_lost_replicas);
+  visit("rebuild_delay", settings.rebuild_delay);
+  visit("slow_host_response_time", settings.slow_host_response_time);
   visit("use_proxy", settings.use_proxy);
   visit("always_relay_local_clients", settings.always_relay_local_clients);
+  visit("host_journal", settings.host_journal);
   visit("proxy_port", settings.proxy_port);
   visit("proxy_packets_per_second", settings.proxy_packets_per_second);
   visit("proxy_wake_ups_per_second", settings.proxy_wake_ups_per_second);
@@ -115,6 +127,8 @@ struct ClusterConfig {
   uint32_t restored_node_count = 0;
   // Holds the TLS credentials. May be empty only if every address is a loopback address.
   std::string credentials_directory;
+  // The user who owns the file. Without credentials, that user's processes are trusted.
+  uint32_t owner_id = 0;
   Settings settings;
 };
 

@@ -30,8 +30,8 @@ StatusOr<std::string> read_descriptor(int descriptor, std::string_view name) {
   return contents;
 }
 
-Status write_and_sync(const std::string& path, int flags, std::string_view contents) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
+Status write_and_sync(const std::string& path, int flags, std::string_view contents, mode_t mode) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, mode);
   if (descriptor < 0) return make_system_error("open", path);
   const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
   while (!contents.empty()) {
@@ -83,14 +83,20 @@ std::string_view strip_byte_order_mark(std::string_view text) {
   return text.substr(text.starts_with(kMark) ? kMark.size() : 0);
 }
 
-Status replace_file(const std::string& link_path, std::string_view contents) {
+Status replace_file(const std::string& link_path, std::string_view contents, mode_t mode) {
   const std::string path = std::filesystem::weakly_canonical(link_path);
   const std::string temporary_path = fmt::format("{}.{}.tmp", path, getpid());
   const absl::Cleanup remove_temporary = [&] { unlink(temporary_path.c_str()); };
-  MINITX_RETURN_IF_ERROR(write_and_sync(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, contents));
+  MINITX_RETURN_IF_ERROR(
+      write_and_sync(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, contents, mode));
   MINITX_RETURN_IF_ERROR(copy_permissions(path, temporary_path));
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_system_error("replace", path);
-  return write_and_sync(get_parent_directory(path), O_RDONLY | O_DIRECTORY, {});
+  return write_and_sync(get_parent_directory(path), O_RDONLY | O_DIRECTORY, {}, 0);
+}
+
+uid_t find_file_owner(const std::string& path) {
+  struct stat attributes {};
+  return stat(path.c_str(), &attributes) == 0 ? attributes.st_uid : 0;
 }
 
 std::string get_parent_directory(const std::string& path) {

@@ -78,6 +78,21 @@ struct ClusterStatus {
                 lagging_managers)
 };
 
+// From a host's agent to the manager. Answered by the Membership, or by MembershipUnchanged if that
+// has the digest.
+struct HostOffer {
+  static constexpr MessageType kType = 215;
+  // Free on the host for one new replica, or empty.
+  std::string address;
+  std::string zone;
+  // The parent of that replica's data directory.
+  std::string directory;
+  // The smaller of the host's available memory and the directory's available space.
+  uint64_t free_bytes = 0;
+  uint64_t membership_digest = 0;
+  MINITX_FIELDS(address, zone, directory, free_bytes, membership_digest)
+};
+
 // Answers each of the requests below, which go to the manager, once its change is stored.
 struct ChangeReply {
   static constexpr MessageType kType = 196;

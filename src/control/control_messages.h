@@ -7,20 +7,13 @@
 // that it lacks, and each later Report follows the FailureEntries that it may lack.
 #pragma once
 
-#include <xxhash.h>
-
 #include <string>
 #include <vector>
 
 #include "control/replica_status.h"
-#include "protocol/handshake.h"
+#include "protocol/membership_digest.h"
 
 namespace minitx {
-
-inline uint64_t compute_membership_digest(const Membership& membership) {
-  const Bytes encoded = encode(membership);
-  return XXH3_64bits(encoded.data(), encoded.size());
-}
 
 struct Registration {
   static constexpr MessageType kType = 128;

@@ -28,6 +28,11 @@ class MessageChannel final : private ConnectionHandler {
   MessageChannel(const MessageChannel&) = delete;
   MessageChannel& operator=(const MessageChannel&) = delete;
 
+  // See ConnectionHandler::handle_proxy_message.
+  void set_proxy_callback(absl::AnyInvocable<void(ByteView)> callback) {
+    on_proxy_message_ = std::move(callback);
+  }
+
   void connect(Network& network, const std::string& address) {
     connection_ = network.connect(address, *this);
   }
@@ -64,10 +69,14 @@ class MessageChannel final : private ConnectionHandler {
   void handle_peer_silence(bool is_silent) override {
     if (on_silence_) on_silence_(is_silent);
   }
+  void handle_proxy_message(ByteView message) override {
+    if (on_proxy_message_) on_proxy_message_(message);
+  }
 
   MessageCallback on_message_;
   CloseCallback on_close_;
   SilenceCallback on_silence_;
+  absl::AnyInvocable<void(ByteView)> on_proxy_message_;
   std::unique_ptr<Connection> connection_;
 };
 

@@ -35,6 +35,16 @@ struct HistogramStatistic {
   MINITX_FIELDS(name, value)
 };
 
+// What a primary knows of a follower that has answered on its current connection.
+struct FollowerStatus {
+  std::string address;
+  // The age of the oldest record that the follower has not synced. Zero unless it is a voter.
+  Duration lag{};
+  // The recent time from a message to its answer. Zero unless it is a voter.
+  Duration response_time{};
+  MINITX_FIELDS(address, lag, response_time)
+};
+
 struct ReplicaStatus {
   ReplicaRole role = ReplicaRole::kDown;
   uint32_t pid = 0;
@@ -51,6 +61,10 @@ struct ReplicaStatus {
   bool is_intact = false;
   // The replica is stopping, catching up or loading its image, or its disk is full or stalled.
   bool declines_promotion = false;
+  // More than ReplicaOptions::max_unloaded_bytes of the image is only on disk.
+  bool is_image_on_disk = false;
+  // Set by the manager; see SlowHostDetector.
+  bool is_on_slow_host = false;
   // The replica keeps its role until it receives ExitPermission.
   bool is_stopping = false;
   Lsn last_lsn = 0;
@@ -62,6 +76,12 @@ struct ReplicaStatus {
   // Progress of a copy of the primary's image. Both are 0 while there is none.
   uint64_t copied_bytes = 0;
   uint64_t copy_total_bytes = 0;
+  // The size of the checkpoint and of the log after it.
+  uint64_t stored_bytes = 0;
+  // Empty unless the replica is the primary.
+  std::vector<FollowerStatus> followers;
+  // The hosts that reach the host of this replica only by a detour.
+  std::vector<std::string> detoured_hosts;
   // Why the replica is not healthy; otherwise empty.
   std::string problem;
   uint64_t lock_count = 0;
@@ -70,10 +90,12 @@ struct ReplicaStatus {
   std::vector<Statistic> statistics;
   std::vector<HistogramStatistic> histograms;
   ContentionReport contention;
+  std::string version;  // Of the program. Empty whenever `statistics` is.
   MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact,
-                declines_promotion, is_stopping, last_lsn, synced_lsn, persisted_lsn,
-                checkpoint_lsn, copied_bytes, copy_total_bytes, problem, lock_count, statistics,
-                histograms, contention)
+                declines_promotion, is_image_on_disk, is_on_slow_host, is_stopping, last_lsn,
+                synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes, copy_total_bytes,
+                stored_bytes, followers, detoured_hosts, problem, lock_count, statistics,
+                histograms, contention, version)
 };
 
 // Returns whether the replica counts toward a quorum.

@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "coordinator/attempt_timing.h"
+#include "coordinator/reservation_steps.h"
 
 namespace minitx {
 
@@ -9,9 +10,17 @@ using Stage = Transaction::Stage;
 
 bool AttemptGate::admit_transaction(Transaction& transaction) {
   if (await_links(transaction)) return false;
-  if (window_.admit_transaction(transaction)) return true;
-  transaction.stage = Stage::kAwaitingWindow;
-  return false;
+  if (!reservation_window_.admit_transaction(transaction)) {
+    transaction.stage = Stage::kAwaitingReservationWindow;
+  } else if (!window_.admit_transaction(transaction)) {
+    transaction.stage = Stage::kAwaitingWindow;
+  }
+  return transaction.stage == Stage::kIdle;
+}
+
+void AttemptGate::release_attempt(Transaction& transaction, bool is_committed) {
+  window_.release_attempt(transaction);
+  reservation_window_.release_attempt(transaction, is_committed);
 }
 
 // No prepare is sent until every participant has issued a token (S1), is responsive and has taken
@@ -58,7 +67,10 @@ void AttemptGate::end_wait(Transaction& transaction) {
 }
 
 Transaction* AttemptGate::pop_ready_transaction() {
-  if (ready_transactions_.empty()) return window_.pop_waiter();
+  if (ready_transactions_.empty()) {
+    Transaction* transaction = reservation_window_.pop_waiter();
+    return transaction != nullptr ? transaction : window_.pop_waiter();
+  }
   Transaction* transaction = ready_transactions_.front();
   ready_transactions_.pop_front();
   return transaction;
@@ -79,6 +91,10 @@ bool AttemptGate::cancel_wait(Transaction& transaction) {
       window_.remove_waiter(transaction);
       transaction.last_error = {StatusCode::kUnavailable,
                                 "queued behind other minitransactions because of lock contention"};
+      return true;
+    case Stage::kAwaitingReservationWindow:
+      reservation_window_.remove_waiter(transaction);
+      transaction.last_error = make_contention_error(transaction);
       return true;
     case Stage::kAwaitingPoints:
       point_waiters_[node_id].erase(transaction.id);

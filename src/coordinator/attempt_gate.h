@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "coordinator/attempt_window.h"
+#include "coordinator/reservation_window.h"
 #include "protocol/node_links.h"
 
 namespace minitx {
@@ -22,11 +23,14 @@ class AttemptGate {
       : durability_(durability),
         links_(links),
         on_wakeup_(on_wakeup),
-        window_(scheduler, on_wakeup) {}
+        window_(scheduler, on_wakeup),
+        reservation_window_(scheduler, on_wakeup) {}
 
   // Returns whether the prepares must be sent now. Otherwise the transaction waits for a node or
-  // for room in the window.
+  // for room in a window.
   bool admit_transaction(Transaction& transaction);
+  // The attempt no longer collects votes. May be called repeatedly.
+  void release_attempt(Transaction& transaction, bool is_committed);
   // Waits until the points in `transaction.vector` are persisted, or one is lost.
   void await_points(Transaction& transaction);
   void await_backoff(Transaction& transaction, Duration backoff);
@@ -49,6 +53,7 @@ class AttemptGate {
   NodeLinks& links_;
   const std::function<void()> on_wakeup_;
   AttemptWindow window_;
+  ReservationWindow reservation_window_;
   absl::flat_hash_map<NodeId, Waiters> link_waiters_;
   absl::flat_hash_map<NodeId, Waiters> point_waiters_;
   std::deque<Transaction*> ready_transactions_;

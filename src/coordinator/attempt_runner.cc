@@ -34,12 +34,6 @@ std::optional<NodeAddress> get_reservation_queue(const Reply& reply) {
   return reply.reservation_queues.front();
 }
 
-Status make_contention_error(const Transaction& transaction) {
-  const NodeAddress& queue = transaction.reservation.queue;
-  return make_error(StatusCode::kTimeout, "waiting for a contended range: node_id={} offset={}",
-                    queue.node_id, queue.offset);
-}
-
 // A failure entry precedes the Welcome of its primary, so no prepare reaches an old disk that this
 // client can expose (S14).
 Status check_data_loss(const Transaction& transaction, const DurabilityTable& durability) {
@@ -143,6 +137,7 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   prepare_.arrival_timeout_us = get_arrival_timeout(transaction) / 1us;
   prepare_.reservation_step = step;
   prepare_.reservation_queue = transaction.reservation.queue;
+  prepare_.client_queue_state = transaction.reservation.client_queue_state;
   prepare_.timeout_us = get_remaining_microseconds(transaction);
   prepare_.participants = transaction.participants;
   prepare_.vector = transaction.session_vector;
@@ -151,9 +146,7 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
     get_traffic(share.node_id).voting_sequences.append_sequence(transaction.sequence);
     fill_confirmation(share.node_id, prepare_.confirmation);
     transaction.plan.fill_prepare(share, prepare_);
-    NodeLink& link = links_.get_link(share.node_id);
-    link.send(prepare_);
-    link.expect_reply();
+    links_.get_link(share.node_id).send(prepare_);
   }
   if (shares.empty()) conclude_if_decided(transaction);
 }
@@ -182,7 +175,8 @@ void AttemptRunner::handle_confirmed_reply(NodeId node_id, Reply& reply) {
   on_wakeup_();
 }
 
-// The checker is suspended, so the primary confirms the next attempt.
+// The followers did not confirm the read. The checker is suspended, so the primary itself confirms
+// the next attempt.
 void AttemptRunner::handle_unconfirmed_read(uint64_t sequence) {
   const auto found = attempts_.find(sequence);
   if (found == attempts_.end()) return;
@@ -355,7 +349,9 @@ void AttemptRunner::handle_refusal(Transaction& transaction, const Reply& reply)
     return retry_transaction(transaction, {reply.refusal_code, reply.data},
                              draw_refusal_backoff(transaction, scheduler_));
   }
-  fail_transaction(transaction, {StatusCode::kAborted, reply.data});
+  const bool is_denied = reply.refusal_code == StatusCode::kPermissionDenied;
+  fail_transaction(transaction,
+                   {is_denied ? reply.refusal_code : StatusCode::kAborted, reply.data});
 }
 
 void AttemptRunner::check_for_loss(Transaction& transaction) {
@@ -376,10 +372,10 @@ void AttemptRunner::check_for_loss(Transaction& transaction) {
 void AttemptRunner::close_attempt(Transaction& transaction, const Decision* decision,
                                   size_t skipped_index) {
   attempts_.erase(transaction.sequence);
-  gate_.get_window().release_attempt(transaction);
+  gate_.release_attempt(transaction, decision != nullptr && decision->is_commit);
   transaction.stage_timer.cancel();
   const bool is_resolving = std::exchange(transaction.stage, Stage::kIdle) == Stage::kResolving;
-  // With one participant, only a prepare that is still queued needs to hear of an abort.
+  // A single participant commits by itself. It gets only an abort, which removes a queued prepare.
   const bool is_announced =
       decision != nullptr && (transaction.participants.size() > 1 || !decision->is_commit);
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
@@ -445,7 +441,7 @@ void AttemptRunner::start_resolution(Transaction& transaction) {
     return start_attempt(transaction);
   }
   transaction.stage = Stage::kResolving;
-  gate_.get_window().release_attempt(transaction);
+  gate_.release_attempt(transaction, false);
   transaction.stage_timer.cancel();
   transaction.tally.reset({client_id_, transaction.sequence}, transaction.participants.size());
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
@@ -504,6 +500,16 @@ void AttemptRunner::probe_missing_participants(const Transaction& transaction) {
     if (!transaction.tally.has_vote(index)) {
       links_.get_link(transaction.participants[index].node_id).probe_primary();
     }
+  }
+}
+
+void AttemptRunner::probe_participants(const Transaction& transaction) {
+  if (transaction.stage != Stage::kVoting && transaction.stage != Stage::kResolving &&
+      transaction.stage != Stage::kAwaitingLink) {
+    return;
+  }
+  for (const TransactionPlan::Share& share : transaction.plan.get_shares()) {
+    links_.get_link(share.node_id).probe_primary();
   }
 }
 

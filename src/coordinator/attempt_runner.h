@@ -39,6 +39,9 @@ class AttemptRunner final : private BallotChecker::Observer {
   // Retries the transaction if a new failure entry has lost its current attempt or a point that
   // it waits for.
   void check_for_loss(Transaction& transaction);
+  // If the transaction waits for its participants, replaces each of their connections that does not
+  // answer.
+  void probe_participants(const Transaction& transaction);
 
   void handle_reply(NodeId node_id, Reply& reply);
   void handle_blocking(uint64_t sequence);

@@ -5,9 +5,10 @@
 namespace minitx {
 namespace {
 
-// The limit settles where this fraction of the commits is matched by a repeated abort.
+// Additive increase of the limit. It balances the decreases when repeated aborts are this fraction
+// of the commits.
 constexpr double kIncreasePerCommit = 0.05;
-// The limit ends this long after the last decrease.
+// The limit is removed this long after its last decrease.
 constexpr Duration kLimitLifetime = 1s;
 constexpr Duration kMinStallTime = 10ms;
 constexpr int kStallCommitTimeCount = 4;
@@ -23,7 +24,7 @@ bool AttemptWindow::admit_transaction(Transaction& transaction) {
   if (waiters_.empty() && scheduler_.get_time() > decrease_time_ + kLimitLifetime) {
     limit_ = std::numeric_limits<double>::infinity();
   }
-  if (has_room() && (waiters_.empty() || transaction.id < waiters_.begin()->first)) {
+  if (is_below_limit() && (waiters_.empty() || transaction.id < waiters_.begin()->first)) {
     transaction.is_in_window = true;
     ++open_count_;
     return true;
@@ -52,7 +53,7 @@ void AttemptWindow::release_attempt(Transaction& transaction) {
 }
 
 Transaction* AttemptWindow::pop_waiter() {
-  if (waiters_.empty() || !has_room()) return nullptr;
+  if (waiters_.empty() || !is_below_limit()) return nullptr;
   return waiters_.extract(waiters_.begin()).mapped();
 }
 

@@ -34,7 +34,7 @@ class AttemptWindow {
   void release_attempt(Transaction& transaction);
 
  private:
-  bool has_room() const { return static_cast<double>(open_count_) + 1 <= limit_; }
+  bool is_below_limit() const { return static_cast<double>(open_count_) + 1 <= limit_; }
   void start_stall_timer();
 
   Scheduler& scheduler_;

@@ -68,7 +68,8 @@ class BallotChecker {
   // The ballot that each reply of `followers_` has had.
   Ballot ballot_ = 0;
   std::list<FollowerConnection> followers_;
-  // Selects the followers. It advances with each choice, so that a failed follower is left.
+  // Selects the followers. It advances with each choice, so that a failed follower is not chosen
+  // again.
   uint64_t follower_cursor_;
   uint64_t request_count_ = 0;
   // No check starts until the followers have answered every request, or until `retry_time_`, when

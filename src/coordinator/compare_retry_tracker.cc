@@ -48,12 +48,18 @@ void CompareRetryTracker::classify_transaction(Transaction& transaction,
     transaction.reservation.is_retry |= !is_polling;
     // With several participants a reservation costs round trips, so one conflict is not enough.
     if (!range->is_contended && transaction.plan.get_shares().size() > 1) continue;
+    // Thousands of clients may each correct a stale copy of a range that then stays unchanged. They
+    // do not conflict with each other, and a queue would serve only one of them per round trip.
+    if (!range->has_changed_again && !is_modified(items, get_item_address(item), item.length))
+      continue;
     // All clients choose the lowest queue, so that transactions with the same ranges share one.
     const NodeAddress address =
-        is_compared(items, range->queue) ? range->queue : get_item_address(item);
+        can_share_queue(items, range->queue) ? range->queue : get_item_address(item);
     queue = std::min(queue.value_or(address), address);
   }
-  if (queue && transaction.reservation.is_retry) request_reservation(transaction, *queue);
+  if (!queue || !transaction.reservation.is_retry) return;
+  request_reservation(transaction, *queue);
+  transaction.reservation.window_state = ReservationState::WindowState::kPending;
 }
 
 // Another session may take the reservation if it knows the bytes. The one that wrote them knows
@@ -96,7 +102,9 @@ void CompareRetryTracker::record_failure(const Transaction& transaction,
     if (now - range.time > kMaxRetryDelay) range.is_contended = false;
     range.time = now;
     range.failed_start_time = transaction.start_time;
-    range.failed_hash = hash_compare(item, items.get_data(item));
+    const uint64_t failed_hash = hash_compare(item, items.get_data(item));
+    range.has_changed_again |= range.failed_hash != 0 && range.failed_hash != failed_hash;
+    range.failed_hash = failed_hash;
     range.is_contended |= reservation.is_retry || reservation.recent_queue.has_value();
     range.queue = choose_queue(transaction, get_item_address(item));
     if (index > 0) continue;

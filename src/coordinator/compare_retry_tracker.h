@@ -32,13 +32,15 @@ class CompareRetryTracker {
   };
   struct RangeState {
     TimePoint time;  // Of the last failure, or of the last commit that needed a reservation.
-    // Of the last failure: its expected bytes, and its transaction.
+    // The expected bytes and the transaction of the last failed compare.
     uint64_t failed_hash = 0;
     Duration failed_start_time{};
     NodeAddress queue;
     SessionId committed_session_id = 0;
     // Even a first attempt requests a reservation.
     bool is_contended = false;
+    // Compares with two different expected values have failed.
+    bool has_changed_again = false;
     std::optional<Grant> grant;
   };
   // The node, the offset, and whether the transactions are updates: a read between two attempts of

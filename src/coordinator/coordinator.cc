@@ -43,12 +43,14 @@ bool has_large_data(const Minitransaction& minitransaction) {
 
 }  // namespace
 
-Coordinator::Coordinator(const ClusterConfig& config, Scheduler& scheduler, Network& network)
+Coordinator::Coordinator(const ClusterConfig& config, Scheduler& scheduler, Network& network,
+                         std::string client_name)
     : scheduler_(scheduler),
       client_id_(scheduler.generate_random()),
       links_({.cluster_id = config.cluster_id,
               .purpose = ConnectionPurpose::kClient,
-              .sender_id = client_id_},
+              .sender_id = client_id_,
+              .client_name = std::move(client_name)},
              config.nodes, durability_, scheduler, network, *this),
       runner_(client_id_, durability_, links_, announcer_, scheduler,
               [this] { handle_outcomes(); }),
@@ -123,6 +125,8 @@ void Coordinator::handle_link_up(NodeId node_id) {
 }
 
 void Coordinator::handle_link_down(NodeId node_id, bool was_ready) {
+  if (!was_ready) subscription_.request_failure_entries();
+  if (was_ready) change_waiter_.handle_link_down(node_id);
   runner_.handle_link_down(node_id, was_ready);
   handle_outcomes();
 }
@@ -191,11 +195,16 @@ void Coordinator::recycle_transaction(std::unique_ptr<Transaction> transaction) 
   transaction_pool_.recycle_object(std::move(transaction), total_bytes);
 }
 
-// A transaction that outlasts a failover may be waiting for a failure entry that a silent manager
-// never sent.
+// A transaction that outlasts a failover may be waiting on a connection that will never answer, or
+// for a failure entry that a silent manager never sent.
 void Coordinator::schedule_stall_check() {
   stall_timer_.start_after(kStallCheckInterval, [this, last_id = last_transaction_id_] {
-    if (has_unsettled_transaction(last_id)) subscription_.probe_manager();
+    if (has_unsettled_transaction(last_id)) {
+      subscription_.probe_manager();
+      for (const TransactionId id : get_sorted_keys(transactions_)) {
+        if (id <= last_id) runner_.probe_participants(*transactions_.at(id));
+      }
+    }
     if (has_unsettled_transaction(last_transaction_id_)) schedule_stall_check();
   });
 }
@@ -258,8 +267,8 @@ void Coordinator::start_transaction(Transaction& transaction,
     transaction.result = {.status = std::move(status)};
     return finish_transaction(transaction);
   }
-  // Such an update waits for most of its syncs anyway. If it were acknowledged before the rest, a
-  // conflicting successor would make every participant watch every other.
+  // An update with this many participants waits for most of their syncs anyway. With an early
+  // acknowledgment, a later conflicting update would make every participant watch every other.
   if (transaction.plan.is_update() && transaction.plan.get_shares().size() > kMaxEarlyPointCount) {
     transaction.ack = Acknowledgment::kDurable;
   }
@@ -292,8 +301,9 @@ void Coordinator::start_deadline_timer(Transaction& transaction, TimePoint deadl
   });
 }
 
-// The transaction is in resolution, or waits for durability.
+// The transaction is aborted or in resolution, or waits for durability.
 void Coordinator::handle_deadline(Transaction& transaction) {
+  if (transaction.stage == Stage::kAwaitingDeadline) return finish_transaction(transaction);
   if (transaction.stage == Stage::kAwaitingDurability &&
       !(transaction.plan.is_update() && transaction.result.committed)) {
     durability_waiters_.remove_waiter(transaction.vector.front(), transaction.id);
@@ -320,6 +330,13 @@ void Coordinator::handle_outcomes() {
 }
 
 void Coordinator::handle_outcome(Transaction& transaction) {
+  // A loop would fill the rest of its timeout with attempts that are too short to commit. They
+  // would multiply the load, and get reservations that nobody uses.
+  if (transaction.is_expiring && transaction.result.status.code() == StatusCode::kAborted &&
+      scheduler_.get_time() < transaction.deadline) {
+    transaction.stage = Stage::kAwaitingDeadline;
+    return;
+  }
   if (!transaction.result.status.ok()) return finish_transaction(transaction);
   durability_.merge_vector(transaction.session_vector, transaction.vector);
   durability_.prune_vector(transaction.vector);
@@ -413,9 +430,10 @@ Status Coordinator::merge_failure_entries(const FailureEntries& message) {
   for (const SessionId session_id : get_sorted_keys(sessions_)) {
     sessions_.at(session_id)->handle_failure_entries(unreported_node_ids_);
   }
-  // First, so that no retry goes to a replaced primary.
+  // The links are updated first, so that no retry goes to a replaced primary.
   links_.follow_failure_entries(*entries);
   announcer_.handle_failure_entries();
+  change_waiter_.handle_failure_entries();
   for (const NodeId node_id : absl::btree_set<NodeId>(unreported_node_ids_))
     links_.get_link(node_id).probe_primary();
   claim_data_losses();

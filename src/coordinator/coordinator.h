@@ -10,6 +10,7 @@
 
 #include "base/object_pool.h"
 #include "coordinator/attempt_runner.h"
+#include "coordinator/change_waiter.h"
 #include "coordinator/compare_retry_tracker.h"
 #include "coordinator/manager_subscription.h"
 #include "coordinator/session_state.h"
@@ -19,9 +20,13 @@ namespace minitx {
 
 // The methods mirror those of minitx::Session. Callbacks never run inside the call that registered
 // them, and may call any method but the destructor. Precondition: each `session_id` is open.
-class Coordinator final : private LinkObserver, private ManagerSubscription::Observer {
+class Coordinator final : private LinkObserver,
+                          private ManagerSubscription::Observer,
+                          private ChangeWaiter::Sessions {
  public:
-  Coordinator(const ClusterConfig& config, Scheduler& scheduler, Network& network);
+  // `client_name` is for Hello.
+  Coordinator(const ClusterConfig& config, Scheduler& scheduler, Network& network,
+              std::string client_name = {});
 
   void set_cluster_file_loader(ClusterFileLoader loader) {
     subscription_.set_cluster_file_loader(std::move(loader));
@@ -33,15 +38,20 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
 
   SessionId create_session(SessionOptions options);
   // Drops the session's callbacks. Its transactions run to completion.
-  void close_session(SessionId session_id) { sessions_.erase(session_id); }
+  void close_session(SessionId session_id) {
+    change_waiter_.close_session(session_id);
+    sessions_.erase(session_id);
+  }
 
   TransactionId execute(SessionId session_id, const Minitransaction& minitransaction,
-                        const ExecuteOptions& options, ResultCallback callback);
+                        const ExecuteOptions& options, ResultCallback callback) override;
   void wait_until_durable(SessionId session_id, Duration timeout, StatusCallback callback);
   void get_outcome(SessionId session_id, TransactionId transaction_id, Duration timeout,
                    ResultCallback callback);
-  std::optional<RollbackNotice> get_rollback_notice(SessionId session_id) const;
+  std::optional<RollbackNotice> get_rollback_notice(SessionId session_id) const override;
   Status acknowledge_rollback(SessionId session_id, FailureEpoch failure_epoch);
+
+  ChangeWaiter& get_change_waiter() { return change_waiter_; }
 
   const std::vector<NodeConfig>& get_nodes() const { return links_.get_nodes(); }
   FailureEpoch get_failure_epoch() const { return durability_.get_failure_log().get_epoch(); }
@@ -53,8 +63,10 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void handle_persisted_lsn(NodeId node_id, Lsn lsn) override;
   void handle_reply(NodeId node_id, Reply& reply) override;
   void handle_blocking(NodeId node_id, const Blocking& message) override;
+  void handle_change_notice(NodeId node_id, const ChangeNotice& notice) override {
+    change_waiter_.handle_notice(node_id, notice);
+  }
   void handle_new_connection(NodeId node_id) override { runner_.handle_new_connection(node_id); }
-  void handle_suspected_primary() override { subscription_.announce_wait(); }
   void handle_link_up(NodeId node_id) override;
   void handle_link_down(NodeId node_id, bool was_ready) override;
   Status merge_membership(Membership&& membership) override;
@@ -105,6 +117,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   Duration last_start_time_{};
   PointWaiters<TransactionId> durability_waiters_;
   CompareRetryTracker retry_tracker_;
+  ChangeWaiter change_waiter_{*this, links_, callbacks_, scheduler_};
 
   ManagerSubscription subscription_;
   struct MembershipWaiter {

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "protocol/backoff.h"
+#include "protocol/membership_digest.h"
 #include "protocol/node_links.h"
 
 namespace minitx {
@@ -13,9 +14,8 @@ constexpr Duration kInitialBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kInitialAnswerTimeout = 1s;
 constexpr Duration kMaxAnswerTimeout = 8s;
-// Bounds the manager's load while an overloaded cluster makes every client suspect its primaries.
-constexpr Duration kMinAnnouncementInterval = 1s;
-// Bounds the replicas' load while no manager answers.
+// These bound the replicas' load while no manager answers: with and without a waiting transaction.
+constexpr Duration kMinRequestInterval = 1s;
 constexpr Duration kMinInquiryInterval = 4s;
 // Long enough to reach a live replica after the loss of one host, without parsing the file.
 constexpr Duration kReloadDelay = 500ms;
@@ -61,13 +61,13 @@ void ManagerSubscription::open_connection() {
   connection_ = network_.connect(addresses_[manager_index_], *this);
   send_message(*connection_, Hello{.cluster_id = cluster_id_,
                                    .purpose = ConnectionPurpose::kSubscriber,
-                                   .sender_id = membership_.version,
+                                   .sender_id = compute_membership_digest(membership_),
                                    .failure_log = failure_log_.create_summary()});
   start_answer_timer();
 }
 
 void ManagerSubscription::probe_manager() {
-  if (!is_subscription_intact()) return announce_wait();
+  if (!is_subscription_intact()) return request_failure_entries();
   if (timer_.is_pending()) return;
   send_message(*connection_, SubscriptionProbe{});
   start_answer_timer();
@@ -79,11 +79,10 @@ void ManagerSubscription::refresh_membership() {
   inquiry_.start_inquiry();
 }
 
-void ManagerSubscription::announce_wait() {
-  if (scheduler_.get_time() < min_announcement_time_) return;
-  min_announcement_time_ = scheduler_.get_time() + kMinAnnouncementInterval;
-  if (!is_subscription_intact()) return inquiry_.start_inquiry();
-  if (!timer_.is_pending()) send_message(*connection_, SubscriptionProbe{});
+void ManagerSubscription::request_failure_entries() {
+  if (is_subscription_intact() || scheduler_.get_time() < min_request_time_) return;
+  min_request_time_ = scheduler_.get_time() + kMinRequestInterval;
+  inquiry_.start_inquiry();
 }
 
 void ManagerSubscription::start_answer_timer() {
@@ -175,7 +174,7 @@ void ManagerSubscription::handle_inquiry_failure(const Status& reason) {
   if (load_cluster_file_ && !reload_timer_.is_pending()) {
     reload_timer_.start_after(kReloadDelay, [this] { reload_cluster_file(); });
   }
-  // Otherwise the managers' error is the more useful one.
+  // A temporary failure is not reported, because the managers' own error is more useful.
   if (is_permanent_failure(reason)) observer_.handle_subscription_failure(reason);
 }
 

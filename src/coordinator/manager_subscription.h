@@ -40,13 +40,12 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   // While no replica answers either, takes the managers' addresses from `loader`.
   void set_cluster_file_loader(ClusterFileLoader loader) { load_cluster_file_ = std::move(loader); }
   // Subscribes anew unless the manager answers. A manager that is paused or has lost power does
-  // not close the connection. Without a manager, it acts as announce_wait.
+  // not close the connection. Without a manager, it acts as request_failure_entries.
   void probe_manager();
   // Observer::handle_server_answer follows once any server answers.
   void refresh_membership();
-  // Asks to get the next failure entry before the subscribers that start to wait later. Without a
-  // manager, asks a replica for it.
-  void announce_wait();
+  // Asks a replica for the failure log, unless a manager pushes it.
+  void request_failure_entries();
   // Does nothing between two connections, so repeat it after Observer::handle_current_membership.
   void send_claim(const DataLossClaim& claim) {
     if (connection_) send_message(*connection_, claim);
@@ -89,7 +88,7 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   uint32_t failure_count_ = 0;
   // Only the failures by timeout lengthen the next timeout; refusals are prompt answers.
   uint32_t timeout_count_ = 0;
-  TimePoint min_announcement_time_ = TimePoint::min();
+  TimePoint min_request_time_ = TimePoint::min();
   // The backoff, or the timeout of an answer.
   Timer timer_;
   // The manager has announced its leadership, but may have refused this connection just before.

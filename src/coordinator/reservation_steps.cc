@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "protocol/item_validation.h"
 
 namespace minitx {
@@ -55,9 +56,21 @@ bool is_compared(const Minitransaction& items, const NodeAddress& address) {
   });
 }
 
+bool is_modified(const Minitransaction& items, const NodeAddress& address, uint32_t length) {
+  return std::ranges::any_of(items.get_items(), [&](const Item& item) {
+    return item.kind != ItemKind::kCompare && item.kind != ItemKind::kRead &&
+           item.node_id == address.node_id && item.offset < address.offset + length &&
+           address.offset < item.offset + item.length;
+  });
+}
+
+bool can_share_queue(const Minitransaction& items, const NodeAddress& queue) {
+  return is_compared(items, queue) && is_modified(items, queue, 1);
+}
+
 NodeAddress choose_queue(const Transaction& transaction, const NodeAddress& address) {
   const std::optional<NodeAddress>& queue = transaction.reservation.recent_queue;
-  return queue && *queue < address && is_compared(transaction.plan.get_transaction(), *queue)
+  return queue && *queue < address && can_share_queue(transaction.plan.get_transaction(), *queue)
              ? *queue
              : address;
 }
@@ -68,8 +81,9 @@ void request_reservation(Transaction& transaction, const NodeAddress& queue) {
   reservation.has_current_bytes = false;
   const Minitransaction& items = transaction.plan.get_transaction();
   // Updates that do not compare the range need no reservation, and may commute with each other.
-  const bool reserves_range = is_compared(items, queue);
+  // A first attempt on one node gets none either, because its session may not retry.
   const bool is_distributed = transaction.plan.get_shares().size() > 1;
+  const bool reserves_range = is_compared(items, queue) && (reservation.is_retry || is_distributed);
   reservation.step = !reserves_range  ? ReservationStep::kWait
                      : is_distributed ? ReservationStep::kAcquire
                                       : ReservationStep::kAcquireAndUse;
@@ -98,6 +112,12 @@ bool advance_reservation(Transaction& transaction) {
   reservation.is_granted = !result.committed;
   reservation.step = ReservationStep::kUse;
   return result.committed;
+}
+
+Status make_contention_error(const Transaction& transaction) {
+  const NodeAddress& queue = transaction.reservation.queue;
+  return make_error(StatusCode::kTimeout, "waiting for a contended range: node_id={} offset={}",
+                    queue.node_id, queue.offset);
 }
 
 bool holds_reservation(const Transaction& transaction) {

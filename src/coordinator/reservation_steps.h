@@ -8,8 +8,13 @@ namespace minitx {
 // Returns whether a compare item includes the byte at `address`.
 bool is_compared(const Minitransaction& items, const NodeAddress& address);
 
+// Returns whether an item modifies any of the `length` bytes at `address`.
+bool is_modified(const Minitransaction& items, const NodeAddress& address, uint32_t length);
+// Returns whether a conflict at another range of `items` may be resolved in the queue of `queue`.
+bool can_share_queue(const Minitransaction& items, const NodeAddress& queue);
+
 // Returns the queue for a conflict at `address`: ReservationState::recent_queue if that is lower
-// and the transaction compares it too. Transactions with the same ranges thus meet in one queue.
+// and can_share_queue holds. Transactions with the same ranges thus meet in one queue.
 NodeAddress choose_queue(const Transaction& transaction, const NodeAddress& address);
 
 // Makes the next attempt wait in the queue of `queue`, without locks. A transaction with other
@@ -19,6 +24,9 @@ void request_reservation(Transaction& transaction, const NodeAddress& queue);
 // Call when an attempt has set `transaction.result`. Returns true if that was only a step, and the
 // next attempt must start. Otherwise the plan and the result are those of the whole transaction.
 bool advance_reservation(Transaction& transaction);
+
+// Returns the error of a transaction that has not left the queue of its reservation.
+Status make_contention_error(const Transaction& transaction);
 
 // Returns whether the failed compares of a finished transaction come with a reservation.
 bool holds_reservation(const Transaction& transaction);

@@ -12,11 +12,16 @@ namespace minitx {
 
 // See reservation_steps.h.
 struct ReservationState {
+  // The ReservationWindow limits only the first request. A later one keeps its position.
+  enum class WindowState : uint8_t { kNone, kPending, kOpen };
+
   ReservationStep step = ReservationStep::kNone;  // Of the next or current attempt.
   NodeAddress queue;                              // Where the reservation is or was requested.
+  WindowState window_state = WindowState::kNone;
+  ClientQueueState client_queue_state = ClientQueueState::kNormal;
   // The transaction compares a range that has recently failed.
   bool is_retry = false;
-  // It expects the bytes that the failure with its reservation showed.
+  // The transaction expects the bytes that were returned with its reservation.
   bool has_current_bytes = false;
   // A step that kept the reservation has ended the transaction.
   bool is_granted = false;
@@ -29,11 +34,13 @@ struct Transaction {
     kIdle,
     kAwaitingLink,
     kAwaitingWindow,
+    kAwaitingReservationWindow,
     kAwaitingPoints,  // Those in `vector`, for which the last attempt waited at a participant.
     kBackoff,
     kVoting,
     kResolving,  // The client has sent revocations, and counts only sealed votes (S2).
     kAwaitingDurability,
+    kAwaitingDeadline,  // It has expired, and is aborted.
   };
   // What is known of one participant in the current attempt.
   struct ShareState {

@@ -40,6 +40,10 @@ class File {
   // Frees the blocks after the first `size` bytes. A power loss may undo that. Precondition:
   // size <= get_size(), and no write is in flight.
   virtual void truncate(uint64_t size, DiskCallback callback) = 0;
+  // Marks the file for good, visibly to is_sealed in every process and under every name. A power
+  // loss may undo that. Both block, but transfer nothing. is_sealed is also true after an error.
+  virtual Status seal() = 0;
+  virtual bool is_sealed() const = 0;
   // Runs `computation`, which prepares or consumes a large transfer, on another thread, and passes
   // its result to `callback`. It counts as an operation in flight.
   virtual void run_computation(absl::AnyInvocable<Status()> computation, DiskCallback callback) = 0;
@@ -58,13 +62,17 @@ class Disk {
   // Creates `name` if it is missing. Unlike open_file, it does not block the caller while the file
   // system's journal is busy. The callback runs unless the Disk is destroyed first.
   virtual void create_file(const std::string& name, DiskCallback callback) = 0;
+  // Makes `name` a hard link to the file at `path`, unless it already is one. The callback runs
+  // unless the Disk is destroyed first.
+  virtual void link_file(const std::string& path, const std::string& name,
+                         DiskCallback callback) = 0;
   // Returns the file names in ascending order.
   virtual StatusOr<std::vector<std::string>> list_files() = 0;
   // Atomically replaces `new_name`. Open files stay usable.
   virtual Status rename_file(const std::string& old_name, const std::string& new_name) = 0;
   virtual Status remove_file(const std::string& name) = 0;
-  // Makes every earlier creation, rename and removal durable. The callback runs unless the Disk is
-  // destroyed first.
+  // Makes every earlier creation, link, rename and removal durable. The callback runs unless the
+  // Disk is destroyed first.
   virtual void sync_directory(DiskCallback callback) = 0;
 };
 

@@ -18,8 +18,16 @@ inline constexpr size_t kLargeMessageBytes = size_t{64} << 10;
 // A sender that can wait adds nothing to a send queue of this size.
 inline constexpr size_t kSendBacklogBytes = size_t{4} << 20;
 
-// What the peer of a connection has proven. Without TLS, on loopback, every peer has kCluster.
-enum class Credential : uint8_t { kClient, kCluster };
+// What the peer of a connection has proven, in ascending order of rights. Without TLS, on loopback,
+// a peer has kCluster if its user is trusted, and otherwise kNone.
+enum class Credential : uint8_t { kNone, kReadOnly, kClient, kCluster };
+
+// What a process that does not answer is doing.
+enum class PeerState : uint8_t {
+  kAlive,    // It runs, waits for a CPU or sleeps, or its state is unknown.
+  kStopped,  // By a signal or a debugger.
+  kExiting,
+};
 
 class ConnectionHandler {
  public:
@@ -29,6 +37,8 @@ class ConnectionHandler {
   // The last call: the connection failed to open, was closed by the peer, or its send queue
   // overflowed.
   virtual void handle_close(const Status& reason) = 0;
+  // Shows the length-prefixed messages that follow the next one, for prefetching.
+  virtual void preview_messages(ByteView /*frames*/) {}
   // Follows a call of Connection::check_send_capacity that returned false.
   virtual void handle_drain() {}
   // More bytes of a message of kLargeMessageBytes or more have arrived. Must not destroy the
@@ -36,6 +46,8 @@ class ConnectionHandler {
   virtual void handle_partial_message(size_t /*message_bytes*/) {}
   // See Connection::monitor_peer. A value may repeat.
   virtual void handle_peer_silence(bool /*is_silent*/) {}
+  // From the StreamDelegate in the proxy of the accepting side. It may overtake other messages.
+  virtual void handle_proxy_message(ByteView /*message*/) {}
 };
 
 // The destructor, which may run inside a handler, sends what it can without waiting, closes the
@@ -57,6 +69,9 @@ class Connection {
   // While set, an accepted connection may stop reading at the next message of kLargeMessageBytes or
   // more. Calls no handler.
   virtual void set_large_input_paused(bool /*is_paused*/) {}
+  // Inside handle_message, for a part of its message. Returns an owner that keeps `bytes` valid
+  // after that call, or nullptr if the caller must copy them.
+  virtual std::shared_ptr<const void> retain_message(ByteView /*bytes*/) { return nullptr; }
   // Valid once a message has arrived.
   virtual Credential get_peer_credential() const = 0;
   // For an accepted connection. Returns true if the transport detects from now on that the peer's
@@ -65,6 +80,10 @@ class Connection {
   virtual bool monitor_peer() { return false; }
   // Becomes true some time after the peer's monitor_peer has returned true.
   virtual bool is_monitored_by_peer() const { return false; }
+  // For an accepted connection. Sends `message` to its StreamDelegate, if it has one.
+  virtual void send_to_proxy(ByteView /*message*/) {}
+  // Only a connection within a host knows the state.
+  virtual PeerState read_peer_state() const { return PeerState::kAlive; }
   // False if it shares its transport with other connections.
   virtual bool has_own_socket() const { return false; }
 };

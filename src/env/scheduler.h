@@ -50,6 +50,8 @@ class Scheduler {
   // Does nothing if the timer has run or was cancelled.
   virtual void cancel_timer(TimerId timer_id) = 0;
 
+  // While set, the process handles input on arrival, even if its proxy paces it.
+  virtual void set_pacing_suspended(bool /*is_suspended*/) {}
   // Announces work that a simulated clock cannot see: one request that touches `byte_count` bytes.
   virtual void charge_request(size_t /*byte_count*/) {}
 };

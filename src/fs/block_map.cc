@@ -48,7 +48,8 @@ Task<PointerRun> BlockMap::find_run(uint64_t first_index, uint64_t max_count, Ac
   ByteView bytes = view_bytes(inode_.pointers);
   size_t array_size = kDirectPointerCount;
   bool is_new = false;
-  // A peek does not expect its path, so an invalid pointer there proves no damage.
+  // A peek does not compare the pointers on its path, so an invalid one may be stale and not
+  // corrupt.
   const auto read_pointer = [&](size_t pointer_index, size_t depth) {
     const auto pointer = parse_bytes<uint64_t>(bytes, pointer_index);
     return access != Access::kPeek || is_valid_pointer(pointer, depth) ? pointer : 0;

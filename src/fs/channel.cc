@@ -1,5 +1,7 @@
 #include "fs/channel.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -11,6 +13,33 @@ namespace {
 constexpr size_t kMaxBackgroundTaskCount = 64;
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(10);
+
+// Shared by the callbacks of one call of wait_for_any_change. They do nothing once it has ended.
+struct ChangeWait {
+  bool is_running() const { return on_end && !*is_channel_closed; }
+  void end_wait() {
+    if (is_running()) std::exchange(on_end, nullptr)(kDone);
+  }
+
+  std::shared_ptr<const bool> is_channel_closed;
+  const std::function<bool()>& is_cancelled;
+  std::function<void(Done)> on_end;
+};
+
+void schedule_cancellation_check(Client& client, const std::shared_ptr<ChangeWait>& wait) {
+  client.schedule_callback(kCancellationCheckInterval, [&client, wait] {
+    if (!wait->is_running()) return;
+    if (wait->is_cancelled()) return wait->end_wait();
+    schedule_cancellation_check(client, wait);
+  });
+}
+
+bool has_modification(const Minitransaction& items) {
+  return std::ranges::any_of(items.get_items(), [](const Minitransaction::Item& item) {
+    return item.kind != ItemKind::kCompare && item.kind != ItemKind::kRead;
+  });
+}
 
 void record_participants(const Minitransaction& items, Trace& trace) {
   trace.node_ids.clear();
@@ -27,6 +56,10 @@ bool Channel::Exchange::send_items(std::coroutine_handle<> awaiting, Trace* trac
   const ExecuteOptions options = {ack_, deadline_ - std::chrono::steady_clock::now()};
   if (options.timeout <= Duration::zero()) {
     result_.status = {StatusCode::kTimeout, {}};
+    return false;
+  }
+  if (channel_.options_.is_read_only && has_modification(items_)) {
+    result_.status = {StatusCode::kPermissionDenied, "the file system is open for reading only"};
     return false;
   }
   awaiting_ = awaiting;
@@ -110,6 +143,8 @@ Task<TransactionResult> Channel::recover_result(TransactionResult result,
       handle_rollback();
     } else if (result.status.code() == StatusCode::kAborted) {
       co_await sleep_for(delay);
+    } else if (result.status.code() == StatusCode::kPermissionDenied) {
+      co_return make_errno(EROFS, "{}", reason);
     } else {
       co_return make_errno(EIO, "minitransaction refused: {}", reason);
     }
@@ -156,6 +191,27 @@ Task<> Channel::sleep_for(Duration delay) {
     });
   });
   co_return co_await timer;
+}
+
+Task<> Channel::wait_for_any_change(std::span<const ExpectedBytes> ranges, Duration timeout,
+                                    const std::function<bool()>& is_cancelled) {
+  const auto wait = std::make_shared<ChangeWait>(ChangeWait{is_closed_, is_cancelled, nullptr});
+  std::vector<WaitId> wait_ids;
+  const absl::Cleanup cancel_waits = [&] {
+    wait->on_end = nullptr;
+    if (*wait->is_channel_closed) return;
+    for (const WaitId wait_id : wait_ids) session_->cancel_wait(wait_id);
+  };
+  auto end = await_callback<Done>([&](auto callback) {
+    wait->on_end = callback;
+    for (const ExpectedBytes& range : ranges) {
+      wait_ids.push_back(session_->wait_for_change_async(
+          get_node_id(range.address), get_offset(range.address), range.bytes, {.timeout = timeout},
+          [wait](const TransactionResult&) { wait->end_wait(); }));
+    }
+    if (is_cancelled) schedule_cancellation_check(client_, wait);
+  });
+  co_return co_await end;
 }
 
 void Channel::handle_rollback() {

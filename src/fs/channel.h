@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "fs/layout.h"
@@ -27,6 +28,11 @@ struct TraceAwaiter : std::suspend_always {
   Trace* await_resume() const { return trace; }
 
   Trace* trace = nullptr;
+};
+
+struct ExpectedBytes {
+  Address address = 0;
+  ByteView bytes;
 };
 
 class Channel {
@@ -79,6 +85,10 @@ class Channel {
   Task<bool> probe_node(NodeId node_id, Duration timeout);
   Task<> sync();
   Task<> sleep_for(Duration delay);
+  // Ends once one of `ranges` differs or cannot be read, after `timeout`, or soon after
+  // `is_cancelled`, which may be empty, has become true.
+  Task<> wait_for_any_change(std::span<const ExpectedBytes> ranges, Duration timeout,
+                             const std::function<bool()>& is_cancelled);
 
   // Runs `task` without a waiter, unless one with the same `key` or too many others are running.
   void start_background_task(uint64_t key, Task<> task);

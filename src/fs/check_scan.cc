@@ -13,18 +13,7 @@
 namespace minitx::fs {
 namespace {
 
-constexpr size_t kBlocksPerPass = 2048;
-
-struct ScannedInode {
-  InodeId id;
-  Inode inode;
-  uint64_t found_block_count = 0;
-  uint64_t found_entry_count = 0;
-  absl::flat_hash_set<uint64_t> directory_block_indexes;
-
-  // An unlinked directory is empty, and may have lost some of its blocks.
-  bool has_entries() const { return id.get_type() == S_IFDIR && !inode.is_unlinked(); }
-};
+constexpr size_t kBlocksPerPass = 512;
 
 // A pointer block or a directory block that is still to be read.
 struct PendingBlock {
@@ -37,6 +26,7 @@ struct PendingRecord {
   const PendingBlock* block;
   size_t slot_index;
   Slot slot;
+  Address address;
 };
 
 // Returns the index of the directory block in which a lookup searches for `hash`.
@@ -71,7 +61,13 @@ class GroupScanner {
     for (ScannedInode& inode : inodes_) add_inode_pointers(inode);
     while (!pointer_blocks_.empty()) co_await read_pointer_blocks();
     while (!directory_blocks_.empty()) co_await read_directory_blocks();
-    for (const ScannedInode& inode : inodes_) check_counts(inode);
+    co_await check_overflow_bitmaps();
+    co_await scan_extent_trees(volume_, inodes_, scan_);
+    co_await scan_xattrs(volume_, inodes_, scan_);
+    for (const ScannedInode& inode : inodes_) {
+      check_counts(inode);
+      add_summary(inode);
+    }
     co_return kDone;
   }
 
@@ -84,9 +80,7 @@ class GroupScanner {
         const auto mask = parse_bytes<uint64_t>(header.substr(layout.bitmap_offset), index);
         if (mask == 0) continue;
         const Address word_address = group + layout.bitmap_offset + index * sizeof(uint64_t);
-        BitmapWord& word = scan_.bitmap_words[word_address];
-        word.table = table;
-        word.marked_mask = mask;
+        scan_.bitmap_uses.add_record({{word_address, mask}, 0, table, true});
         if (table == Table::kInodes) add_ranges(layout, {word_address, mask}, inode_ranges_);
         if (table == Table::kStates) {
           add_ranges(layout, {word_address, mask & layout.get_valid_mask(index)}, state_ranges_);
@@ -112,11 +106,25 @@ class GroupScanner {
         const auto record = parse_bytes<Reference>(ByteView(contents[index]).substr(offset));
         // The comparison of the bitmaps reports a marked record that is free.
         if (record.kind == StateKind::kFree) continue;
-        mark_used(Table::kStates, state_ranges_[index].address + offset, 1, {});
-        scan_.state_records[state_ranges_[index].address + offset] = record;
+        add_state_record({state_ranges_[index].address + offset, record});
       }
     }
     co_return kDone;
+  }
+
+  void add_state_record(const StoredReference& stored) {
+    mark_used(volume_, scan_, Table::kStates, stored.address, 1, {});
+    // A client record is a valid Reference only up to its kind.
+    const Reference& record = stored.reference;
+    if (record.kind == StateKind::kClient && record.client.address == stored.address) {
+      ++scan_.report.client_count;
+    } else if (record.kind == StateKind::kHold || record.is_lock()) {
+      scan_.references.add_record({stored});
+    } else if (record.kind == StateKind::kAllocation) {
+      add_allocation(scan_, std::bit_cast<AllocationRecord>(record));
+    } else {
+      report_invalid_reference(scan_, stored);
+    }
   }
 
   Task<> read_inodes() {
@@ -136,39 +144,16 @@ class GroupScanner {
     // The comparison of the bitmaps reports a marked inode that is free.
     if (inode.generation == 0) return;
     const InodeId id = make_inode_id(address, inode.generation);
-    mark_used(Table::kInodes, address, 1, id);
+    mark_used(volume_, scan_, Table::kInodes, address, 1, id);
     if (std::count(kTypes.begin(), kTypes.end(), id.get_type()) == 0) {
       return scan_.report_problem(ProblemKind::kInvalidInode, "inode_number={} type={:#o}",
                                   id.number, id.get_type());
     }
-    scan_.inodes[address] = {inode.generation, inode.link_count, inode.parent,
-                             inode.reference_count, inode.first_lock};
     inodes_.push_back({id, inode});
   }
 
-  // Returns false if the units are invalid or already in use.
-  bool mark_used(Table table, Address address, size_t count, InodeId owner) {
-    const TableLayout& layout = volume_.geometry[table];
-    if (!layout.contains(address, count) || !volume_.channel.contains(address)) {
-      scan_.report_problem(
-          table == Table::kCells ? ProblemKind::kInvalidEntry : ProblemKind::kInvalidPointer,
-          "inode_number={} points to no {}: address={:#x}", owner.number, layout.name, address);
-      return false;
-    }
-    const BitmapBits bits = layout.get_bits(address, count);
-    BitmapWord& word = scan_.bitmap_words[bits.word_address];
-    const bool is_shared = (word.used_mask & bits.mask) != 0;
-    word.table = table;
-    word.used_mask |= bits.mask;
-    if (is_shared) {
-      scan_.report_problem(ProblemKind::kSharedSpace,
-                           "inode_number={} points to a {} that is in use: node_id={} offset={}",
-                           owner.number, layout.name, get_node_id(address), get_offset(address));
-    }
-    return !is_shared;
-  }
-
   void add_inode_pointers(ScannedInode& owner) {
+    if (owner.id.is_external()) return;
     if (owner.id.get_type() == S_IFLNK && owner.inode.size <= sizeof(owner.inode.pointers)) return;
     for (size_t index = 0; index < owner.inode.pointers.size(); ++index) {
       add_pointer(owner, owner.inode.pointers[index], get_subtree(index));
@@ -181,10 +166,15 @@ class GroupScanner {
     ++scan_.report.block_count;
     const bool is_file_data = subtree.depth == 0 && owner.id.get_type() == S_IFREG;
     const Address address = is_file_data ? pointer & ~kUnwrittenFlag : pointer;
-    if (!mark_used(Table::kBlocks, address, 1, owner.id)) return;
+    if (!mark_used(volume_, scan_, Table::kBlocks, address, 1, owner.id)) return;
+    if (subtree.depth == 0 && !owner.has_entries()) return;
+    // Pointer blocks that point to themselves would otherwise be read millions of times.
+    if (!followed_blocks_.insert(address).second) return;
     if (subtree.depth > 0) {
       pointer_blocks_.push_back({&owner, address, subtree});
-    } else if (owner.has_entries()) {
+    } else if (subtree.first_index >= kFirstOverflowBlockIndex) {
+      owner.overflow_blocks[subtree.first_index] = {address};
+    } else {
       owner.directory_block_indexes.insert(subtree.first_index);
       directory_blocks_.push_back({&owner, address, subtree});
     }
@@ -219,8 +209,7 @@ class GroupScanner {
     std::vector<Range> ranges;
     ranges.reserve(records.size());
     for (const PendingRecord& record : records) {
-      ranges.push_back({record.slot.get_record_address(record.block->owner->id.get_node_id()),
-                        record.slot.get_record_bytes()});
+      ranges.push_back({record.address, record.slot.get_record_bytes()});
     }
     const std::vector<Bytes> record_bytes = co_await read_ranges(volume_.channel, ranges);
     // Equal names are in one block, and the records of a block are adjacent.
@@ -246,16 +235,57 @@ class GroupScanner {
       const Slot slot = slots[index];
       if (!slot.is_occupied()) continue;
       ++block.owner->found_entry_count;
-      const Address address = slot.get_record_address(directory.get_node_id());
-      if (mark_used(Table::kCells, address, slot.cell_count, directory)) {
-        records.push_back({&block, index, slot});
+      const Address address = mark_record(*block.owner, slot);
+      if (address != 0) records.push_back({&block, index, slot, address});
+    }
+  }
+
+  // Returns the address of the record of `slot`, or 0 if that is invalid.
+  Address mark_record(ScannedInode& directory, Slot slot) {
+    if (!slot.is_in_overflow_block()) {
+      const Address address = slot.get_record_address(directory.id.get_node_id());
+      return mark_used(volume_, scan_, Table::kCells, address, slot.cell_count, directory.id)
+                 ? address
+                 : 0;
+    }
+    const OverflowLocation location = slot.get_overflow_location();
+    const auto block = directory.overflow_blocks.find(location.block_index);
+    if (!location.is_valid() || block == directory.overflow_blocks.end() ||
+        (block->second.used_mask & location.get_mask()) != 0) {
+      scan_.report_problem(
+          ProblemKind::kInvalidEntry,
+          "invalid or shared overflow cells: directory_number={} block_index={} first_cell={}",
+          directory.id.number, location.block_index, location.first_cell);
+      return 0;
+    }
+    block->second.used_mask |= location.get_mask();
+    return block->second.address + location.first_cell * kCellBytes;
+  }
+
+  Task<> check_overflow_bitmaps() {
+    for (const ScannedInode& directory : inodes_) {
+      if (directory.overflow_blocks.empty()) continue;
+      std::vector<Range> ranges;
+      for (const auto& entry : directory.overflow_blocks)
+        ranges.push_back({entry.second.address, sizeof(uint64_t)});
+      const std::vector<Bytes> words = co_await read_ranges(volume_.channel, ranges);
+      size_t position = 0;
+      for (const auto& entry : directory.overflow_blocks) {
+        const auto mask = parse_bytes<uint64_t>(words[position++]);
+        const uint64_t used_mask = entry.second.used_mask;
+        if (mask == used_mask) continue;
+        scan_.report_problem(
+            (used_mask & ~mask) != 0 ? ProblemKind::kUnmarkedSpace : ProblemKind::kLeakedSpace,
+            "overflow block: directory_number={} block_index={} bitmap={:#x} expected={:#x}",
+            directory.id.number, entry.first, mask, used_mask);
       }
     }
+    co_return kDone;
   }
 
   void add_record(const PendingRecord& pending, ByteView bytes,
                   absl::flat_hash_set<std::string_view>& names) {
-    const ScannedInode& directory = *pending.block->owner;
+    ScannedInode& directory = *pending.block->owner;
     const uint64_t block_index = pending.block->subtree.first_index;
     const std::optional<Record> record = decode_record(bytes);
     const uint64_t hash = record ? hash_name(directory.id, record->name) : 0;
@@ -267,7 +297,21 @@ class GroupScanner {
           "malformed, misplaced or duplicate: directory_number={} block_index={} slot_index={}",
           directory.id.number, block_index, pending.slot_index);
     }
-    if (record) scan_.entries.push_back({get_inode_address(directory.id), record->inode});
+    if (!record) return;
+    scan_.entries.add_record({get_inode_address(directory.id), record->inode});
+    if (record->inode.get_type() == S_IFDIR) ++directory.found_subdirectory_count;
+  }
+
+  void add_summary(const ScannedInode& scanned) {
+    const Inode& inode = scanned.inode;
+    scan_.inodes.add_record(
+        {.address = get_inode_address(scanned.id),
+         .generation = scanned.id.generation | (inode.generation & kUnlinkedFlag),
+         .parent = inode.parent,
+         .link_count = inode.link_count,
+         .subdirectory_count = scanned.found_subdirectory_count,
+         .reference_count = inode.reference_count,
+         .first_lock = inode.first_lock});
   }
 
   void check_counts(const ScannedInode& scanned) {
@@ -294,9 +338,23 @@ class GroupScanner {
   std::vector<ScannedInode> inodes_;
   std::vector<PendingBlock> pointer_blocks_;
   std::vector<PendingBlock> directory_blocks_;
+  absl::flat_hash_set<Address> followed_blocks_;
 };
 
 }  // namespace
+
+bool mark_used(Volume& volume, Scan& scan, Table table, Address address, size_t count,
+               InodeId owner) {
+  const TableLayout& layout = volume.geometry[table];
+  if (!layout.contains(address, count) || !volume.channel.contains(address)) {
+    scan.report_problem(
+        table == Table::kCells ? ProblemKind::kInvalidEntry : ProblemKind::kInvalidPointer,
+        "inode_number={} points to no {}: address={:#x}", owner.number, layout.name, address);
+    return false;
+  }
+  scan.bitmap_uses.add_record({layout.get_bits(address, count), owner.number, table, false});
+  return true;
+}
 
 uint64_t hash_header(Address group, ByteView header) {
   header.remove_prefix(kFirstBitmapOffset);

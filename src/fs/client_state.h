@@ -7,6 +7,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <memory>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -108,6 +109,8 @@ struct ClientState {
   absl::node_hash_map<OwnerKey, OwnerLocks> locks;
   // The owners whose ranges others may have locked. Operations fail until they have unlocked them.
   absl::flat_hash_set<OwnerKey> lost_owners;
+  // The nonce of the holder, for each wait for a lock.
+  std::multiset<uint64_t> awaited_nonces;
   // The generation of the last inode that had a waiter when this client unlocked it.
   uint64_t contended_generation = 0;
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fs/block_map.h"
+#include "fs/external_files.h"
 
 namespace minitx::fs {
 namespace {
@@ -47,12 +48,6 @@ std::optional<Error> check_range(uint64_t offset, uint64_t length) {
                       offset, length, kMaxFileBytes);
   }
   return std::nullopt;
-}
-
-// Adds commute, and a random delta does not repeat a version that a rollback has undone.
-void update_data_version(Transaction& transaction, InodeId id) {
-  transaction.add_uncached(MINITX_INODE_FIELD(id, data_version).get_address(),
-                           static_cast<int64_t>(transaction.get_volume().random() | 1));
 }
 
 void finish_write(Transaction& transaction, BlockMap& map, InodeId id, uint64_t end_offset) {
@@ -223,10 +218,12 @@ Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uin
   co_return kDone;
 }
 
-Task<bool> change_attributes(Transaction& transaction, InodeId id,
-                             const AttributeChanges& changes) {
+Task<bool> change_attributes(Transaction& transaction, InodeId id, const AttributeChanges& changes,
+                             Attributes* attributes) {
   bool is_complete = true;
-  if (changes.size) {
+  if (changes.size && id.is_external()) {
+    is_complete = co_await change_external_size(transaction, id, *changes.size);
+  } else if (changes.size) {
     is_complete = co_await change_size(transaction, id, *changes.size);
   } else {
     co_await expect_live_inode(transaction, id);
@@ -246,7 +243,11 @@ Task<bool> change_attributes(Transaction& transaction, InodeId id,
     }
     update_change_time(transaction, id);
   }
-  co_await transaction.commit();
+  if (is_complete && attributes != nullptr) {
+    *attributes = co_await read_attributes(transaction, id);
+  } else {
+    co_await transaction.commit();
+  }
   co_return is_complete;
 }
 

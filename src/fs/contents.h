@@ -25,7 +25,9 @@ Task<uint64_t> append_contents(Transaction& transaction, InodeId id, ByteView da
 Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uint64_t length,
                       BlockPlacement placement);
 // These two return whether the change is complete. If not, they committed a part of it.
-Task<bool> change_attributes(Transaction& transaction, InodeId id, const AttributeChanges& changes);
+// If it is, and `attributes` is set, stores the resulting ones there.
+Task<bool> change_attributes(Transaction& transaction, InodeId id, const AttributeChanges& changes,
+                             Attributes* attributes = nullptr);
 Task<bool> punch_hole(Transaction& transaction, InodeId id, BlockRange range);
 
 }  // namespace minitx::fs

@@ -28,15 +28,17 @@ struct Probe {
   InodeId directory;
   std::string_view name;
   uint64_t hash = 0;
+  uint64_t partition_index = 0;
   Address window_address = 0;
   // Known or guessed. The transaction expects the first `expected_slot_count`.
   std::array<Slot, kWindowSlotCount> window = {};
   size_t expected_slot_count = 0;
   // By the cached entry count, which lacks the recent updates of other clients.
   bool is_directory_overloaded = false;
-  // If the name exists: its inode and its index in `window`.
+  // If the name exists: its inode, its index in `window` and the address of its record.
   std::optional<InodeId> target;
   size_t slot_index = 0;
+  Address record_address = 0;
 };
 
 // Searches `directory` for `name`, and expects what proves the answer. `name` must outlive the
@@ -58,7 +60,16 @@ Task<> grow_directory(Volume& volume, InodeId directory, uint64_t hash);
 
 // See FileSystem::reserve_entries.
 Task<> reserve_blocks(Volume& volume, InodeId directory, uint64_t entry_count);
-// See FileSystem::read_directory.
-Task<std::vector<DirectoryEntry>> list_entries(Volume& volume, InodeId directory, uint64_t cursor);
+// Caches the slots that a search for `hash` examines in `block`.
+void cache_window(Cache& cache, uint64_t hash, ByteView block);
+
+// See FileSystem::read_directory and read_directory_plus.
+Task<std::vector<DirectoryEntry>> list_entries(Volume& volume, InodeId directory, uint64_t cursor,
+                                               ListingMode mode = ListingMode::kNamesOnly);
+Task<std::vector<EntryWithAttributes>> list_entries_with_attributes(Volume& volume,
+                                                                    InodeId directory,
+                                                                    uint64_t cursor);
+// Caches the entries of the block for `hash`, in the background.
+void start_block_prefetch(Volume& volume, InodeId directory, uint64_t hash);
 
 }  // namespace minitx::fs

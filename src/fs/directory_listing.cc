@@ -1,8 +1,11 @@
 // A listing is in the order of the bit-reversed hashes. Each block covers one interval of that
 // order, and a split divides its interval in two, so a cursor stays valid across splits.
 #include <algorithm>
+#include <map>
 
 #include "fs/directory.h"
+#include "fs/directory_records.h"
+#include "minitx/fs/parallel.h"
 
 namespace minitx::fs {
 namespace {
@@ -10,6 +13,9 @@ namespace {
 constexpr size_t kCursorBitCount = 62;
 constexpr uint64_t kEndCursor = uint64_t{1} << kCursorBitCount;
 constexpr size_t kBlocksPerPage = 32;
+constexpr size_t kMaxRunningBatchCount = 32;
+// For the nodes other than the directory's, which a listing does not depend on.
+constexpr Duration kAttributeReadTimeout = std::chrono::seconds(1);
 
 // Converts a hash to its position in a listing, and a position to the low bits of its hash.
 uint64_t reverse_bits(uint64_t value) {
@@ -29,12 +35,13 @@ struct ListedSlot {
   size_t block_index;
   size_t slot_index;
   Slot slot;
+  Address record_address;
 };
 
 // Returns the blocks from `cursor` on, and advances it past them.
-Task<std::vector<Address>> find_page_blocks(BlockMap& map, uint64_t& cursor) {
+Task<std::vector<Address>> find_page_blocks(BlockMap& map, size_t max_count, uint64_t& cursor) {
   std::vector<Address> blocks;
-  while (cursor < kEndCursor && blocks.size() < kBlocksPerPage) {
+  while (cursor < kEndCursor && blocks.size() < max_count) {
     const Partition partition = co_await find_partition(map, reverse_bits(cursor));
     const size_t depth = co_await find_partition_depth(map, partition);
     blocks.push_back(partition.block);
@@ -49,24 +56,31 @@ Task<std::vector<Address>> find_page_blocks(BlockMap& map, uint64_t& cursor) {
 // Reads the blocks, and then the blocks again with their records. An entry whose slot differs
 // between the two reads was added or removed meanwhile, and may be left out. No compare covers the
 // slots, so a stream of updates cannot starve a listing.
-Task<Page> read_page(Transaction& transaction, InodeId directory, uint64_t cursor) {
+Task<Page> read_page(Transaction& transaction, InodeId directory, uint64_t cursor, ListingMode mode,
+                     size_t max_block_count) {
   const Inode inode = co_await load_directory(transaction, directory);
   BlockMap map(transaction, directory, inode);
   Page page;
   page.end_cursor = cursor;
-  const std::vector<Address> blocks = co_await find_page_blocks(map, page.end_cursor);
+  const std::vector<Address> blocks =
+      co_await find_page_blocks(map, max_block_count, page.end_cursor);
   for (const Address block : blocks) transaction.read(block, kBlockBytes);
   const TransactionResult first = co_await transaction.commit();
 
   transaction.keep_only_compares();
   for (const Address block : blocks) transaction.read(block, kBlockBytes);
   std::vector<ListedSlot> slots;
+  RecordLocator locator(map, directory);
   for (size_t block_index = 0; block_index < blocks.size(); ++block_index) {
     for (size_t slot_index = 0; slot_index < kSlotsPerBlock; ++slot_index) {
       const auto slot = parse_bytes<Slot>(first.reads[block_index], slot_index);
       if (!slot.is_occupied()) continue;
-      slots.push_back({block_index, slot_index, slot});
-      transaction.read(slot.get_record_address(directory.get_node_id()), slot.get_record_bytes());
+      const Address address = co_await locator.find_address(slot);
+      if (address == 0) {
+        co_return make_errno(EIO, "invalid directory slot: directory_number={}", directory.number);
+      }
+      slots.push_back({block_index, slot_index, slot, address});
+      transaction.read(address, slot.get_record_bytes());
     }
   }
   if (slots.empty()) co_return page;
@@ -78,18 +92,65 @@ Task<Page> read_page(Transaction& transaction, InodeId directory, uint64_t curso
     if (!slot.has_same_entry(listed.slot)) continue;
     const std::optional<Record> record = decode_record(second.reads[blocks.size() + index]);
     if (!record) co_return make_errno(EIO, "invalid record: directory_number={}", directory.number);
-    const uint64_t position = reverse_bits(hash_name(directory, record->name));
+    const uint64_t hash = hash_name(directory, record->name);
+    if (mode == ListingMode::kCacheEntries) {
+      Cache& cache = transaction.get_volume().cache;
+      cache_window(cache, hash, second.reads[listed.block_index]);
+      cache.insert(listed.record_address, Bytes(second.reads[blocks.size() + index]));
+    }
+    const uint64_t position = reverse_bits(hash);
     if (position < cursor) continue;
     page.entries.push_back({std::string(record->name), record->inode, position + 1});
   }
   co_return page;
 }
 
+// Reads the inodes of `entries`, which are on one node. Leaves out those that are freed.
+Task<> read_attribute_batch(Volume& volume, const std::vector<EntryWithAttributes*>& entries,
+                            Deadline deadline) {
+  Minitransaction items;
+  for (const EntryWithAttributes* entry : entries) {
+    const Address address = get_inode_address(entry->entry.inode);
+    items.read(get_node_id(address), get_offset(address), sizeof(Inode));
+  }
+  TransactionResult result = co_await volume.channel.execute(items, deadline);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const InodeId id = entries[index]->entry.inode;
+    const auto inode = parse_bytes<Inode>(result.reads[index]);
+    if (!inode.matches(id)) continue;
+    entries[index]->attributes = make_attributes(get_inode_address(id), inode);
+    volume.cache.insert(get_inode_address(id), std::move(result.reads[index]));
+  }
+  co_return kDone;
+}
+
+Task<> read_attributes_if_available(Volume& volume,
+                                    const std::vector<EntryWithAttributes*>& entries,
+                                    NodeId directory_node_id) {
+  Deadline deadline = volume.channel.make_deadline();
+  const bool is_required = entries[0]->entry.inode.get_node_id() == directory_node_id;
+  if (!is_required) {
+    deadline = std::min(deadline, std::chrono::steady_clock::now() + kAttributeReadTimeout);
+  }
+  const Result<> read = co_await read_attribute_batch(volume, entries, deadline).capture();
+  if (!read.ok() && is_required) co_return read.error();
+  co_return kDone;
+}
+
+Task<> prefetch_block(Volume& volume, InodeId directory, uint64_t hash) {
+  const auto stage = [=](Transaction& transaction) {
+    return read_page(transaction, directory, reverse_bits(hash), ListingMode::kCacheEntries, 1);
+  };
+  co_await run_transaction(volume, stage);
+  co_return kDone;
+}
+
 }  // namespace
 
-Task<std::vector<DirectoryEntry>> list_entries(Volume& volume, InodeId directory, uint64_t cursor) {
+Task<std::vector<DirectoryEntry>> list_entries(Volume& volume, InodeId directory, uint64_t cursor,
+                                               ListingMode mode) {
   const auto stage = [&](Transaction& transaction) {
-    return read_page(transaction, directory, cursor);
+    return read_page(transaction, directory, cursor, mode, kBlocksPerPage);
   };
   Page page;
   while (page.entries.empty() && cursor < kEndCursor) {
@@ -101,6 +162,33 @@ Task<std::vector<DirectoryEntry>> list_entries(Volume& volume, InodeId directory
   });
   if (!page.entries.empty()) page.entries.back().next_cursor = page.end_cursor;
   co_return std::move(page.entries);
+}
+
+Task<std::vector<EntryWithAttributes>> list_entries_with_attributes(Volume& volume,
+                                                                    InodeId directory,
+                                                                    uint64_t cursor) {
+  std::vector<DirectoryEntry> names =
+      co_await list_entries(volume, directory, cursor, ListingMode::kCacheEntries);
+  std::vector<EntryWithAttributes> entries(names.size());
+  std::map<NodeId, std::vector<EntryWithAttributes*>> entries_by_node;
+  for (size_t index = 0; index < names.size(); ++index) {
+    entries[index].entry = std::move(names[index]);
+    const Address address = get_inode_address(entries[index].entry.inode);
+    if (volume.geometry[Table::kInodes].contains(address) && volume.channel.contains(address)) {
+      entries_by_node[get_node_id(address)].push_back(&entries[index]);
+    }
+  }
+  auto next_batch = entries_by_node.begin();
+  const std::function<Task<>(size_t)> make_task = [&](size_t /*index*/) {
+    return read_attributes_if_available(volume, (next_batch++)->second, directory.get_node_id());
+  };
+  co_await run_in_parallel(entries_by_node.size(), kMaxRunningBatchCount, make_task);
+  co_return entries;
+}
+
+void start_block_prefetch(Volume& volume, InodeId directory, uint64_t hash) {
+  volume.channel.start_background_task(directory.generation,
+                                       prefetch_block(volume, directory, hash));
 }
 
 }  // namespace minitx::fs

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <bit>
 
 #include "fs/directory.h"
 #include "minitx/fs/parallel.h"
@@ -7,6 +8,8 @@ namespace minitx::fs {
 namespace {
 
 constexpr size_t kMaxRunningSplitCount = 16;
+// One split writes at most 16 blocks.
+constexpr size_t kMaxSplitLevelCount = 4;
 
 bool is_window_full(const DirectoryBlock& block, uint64_t hash) {
   const auto* window = block.begin() + get_home_slot(hash);
@@ -22,6 +25,20 @@ DirectoryBlock extract_upper_half(DirectoryBlock& block, size_t depth) {
   compute_pass_counts(block);
   compute_pass_counts(upper_half);
   return upper_half;
+}
+
+uint64_t count_entries(const DirectoryBlock& block) {
+  return std::ranges::count_if(block, &Slot::is_occupied);
+}
+
+// Returns by how much a split raises the depth of `block`: enough for its entries. A split of a
+// busy block takes several round trips, in which both halves of a two-way split would fill up
+// again. Precondition: depth < kMaxDirectoryDepth.
+size_t count_split_levels(const Volume& volume, const DirectoryBlock& block, size_t depth) {
+  const size_t level_count =
+      std::bit_width(count_entries(block) / volume.options.split_entry_count);
+  return std::clamp<size_t>(level_count, 1,
+                            std::min(kMaxSplitLevelCount, kMaxDirectoryDepth - depth));
 }
 
 // Splits the block for `hash` if its depth is below `min_depth`, or else if that is unset and it
@@ -45,17 +62,29 @@ Task<bool> split_block(Transaction& transaction, InodeId directory, uint64_t has
   if (depth == kMaxDirectoryDepth) {
     co_return make_errno(ENOSPC, "directory is full: number={} depth={}", directory.number, depth);
   }
-  const PointerRun run =
-      co_await map.find_run(partition.index + (uint64_t{1} << depth), 1, BlockMap::Access::kExtend);
-  if (run.pointers[0] != 0) co_return make_restart();
-  const Address new_block = co_await map.add_block(run.field, directory.get_node_id());
+  // Part i becomes block partition.index + (i << depth).
+  std::vector<DirectoryBlock> parts = {old_block};
+  const size_t level_count = count_split_levels(transaction.get_volume(), old_block, depth);
+  for (size_t level = 0; level < level_count; ++level) {
+    for (size_t index = 0; index < size_t{1} << level; ++index) {
+      parts.push_back(extract_upper_half(parts[index], depth + level));
+    }
+  }
+  for (size_t index = 1; index < parts.size(); ++index) {
+    const uint64_t block_index = partition.index + (index << depth);
+    const PointerRun run = co_await map.find_run(block_index, 1, BlockMap::Access::kExtend);
+    // Usually the pointer to the parent is stale. Confirming the error corrects it; a restart
+    // would find the same cached pointers again.
+    if (run.pointers[0] != 0) {
+      co_return make_errno(EIO, "directory block has no parent: number={} block_index={}",
+                           directory.number, block_index);
+    }
+    const Address new_block = co_await map.add_block(run.field, directory.get_node_id());
+    transaction.write_uncached(new_block, view_bytes(parts[index]));
+  }
   map.write_block_count();
-
-  DirectoryBlock lower_half = old_block;
-  const DirectoryBlock upper_half = extract_upper_half(lower_half, depth);
   transaction.expect_guess(partition.block, {partition.block}, view_bytes(old_block));
-  transaction.write_uncached(partition.block, view_bytes(lower_half));
-  transaction.write_uncached(new_block, view_bytes(upper_half));
+  transaction.write_uncached(partition.block, view_bytes(parts[0]));
   transaction.evict_on_commit(partition.block);
   co_await transaction.commit();
   co_return true;
@@ -82,10 +111,7 @@ Task<std::optional<size_t>> find_overloaded_depth(Transaction& transaction, Inod
   if (inode.size <= limit << depth) {
     const Bytes bytes =
         co_await volume.channel.read(partition.block, kBlockBytes, transaction.get_deadline());
-    const auto block = parse_bytes<DirectoryBlock>(bytes);
-    const uint64_t entry_count =
-        std::count_if(block.begin(), block.end(), std::mem_fn(&Slot::is_occupied));
-    if (entry_count <= limit) co_return std::nullopt;
+    if (count_entries(parse_bytes<DirectoryBlock>(bytes)) <= limit) co_return std::nullopt;
   }
   inode = co_await commit_and_read_inode(transaction, directory);
   if (depth == kMaxDirectoryDepth || inode.size <= limit << depth) co_return std::nullopt;

@@ -11,7 +11,9 @@
 #include "fs/locks.h"
 #include "fs/lookup.h"
 #include "fs/names.h"
+#include "fs/paths.h"
 #include "fs/sweeper.h"
+#include "fs/usage.h"
 
 namespace minitx::fs {
 namespace {
@@ -30,13 +32,23 @@ Task<> run_removal(Volume& volume, Stage stage) {
 }
 
 Task<> open_volume(Volume& volume) {
-  co_await load_superblock(volume);
-  co_return co_await start_sweeper(volume);
+  Bytes sweeper_heartbeat = co_await load_superblock(volume);
+  if (!volume.options.is_read_only) start_sweeper(volume, std::move(sweeper_heartbeat));
+  co_return kDone;
 }
 
 template <typename T>
 Task<T> fail_task(Error error) {
   co_return error;
+}
+
+Result<uint32_t> get_created_type(const CreateOptions& options) {
+  const uint32_t type = options.type == 0 ? S_IFREG : options.type;
+  if (type != S_IFREG && type != S_IFIFO && type != S_IFSOCK && type != S_IFCHR &&
+      type != S_IFBLK) {
+    return make_errno(EINVAL, "create cannot make type={:#o}", type);
+  }
+  return type;
 }
 
 Task<Attributes> run_creation(Volume& volume, InodeId directory, std::string name, uint32_t type,
@@ -74,6 +86,7 @@ FileSystem::~FileSystem() {
   run_and_wait([this](const std::function<void()>& notify) {
     volume_->state.hold_mutex.close();
     volume_->state.lock_mutex.close();
+    volume_->read_mutex.close();
     volume_->state.tasks.clear();
     volume_->durable_channel.close();
     volume_->channel.close();
@@ -113,8 +126,39 @@ Task<Attributes> FileSystem::get_attributes(InodeId inode) {
       *volume_, [=](Transaction& transaction) { return read_attributes(transaction, inode); });
 }
 
-Task<std::vector<DirectoryEntry>> FileSystem::read_directory(InodeId directory, uint64_t cursor) {
-  return list_entries(*volume_, directory, cursor);
+Task<Attributes> FileSystem::lookup_path(InodeId directory, std::string path) {
+  return look_up_path(*volume_, directory, std::move(path));
+}
+
+Task<Attributes> FileSystem::open_path(InodeId directory, std::string path) {
+  return fs::open_path(*volume_, directory, std::move(path));
+}
+
+Task<Attributes> FileSystem::create_path(InodeId directory, std::string path,
+                                         CreateOptions options) {
+  const Result<uint32_t> type = get_created_type(options);
+  if (!type.ok()) return fail_task<Attributes>(type.error());
+  return fs::create_path(*volume_, directory, std::move(path), *type, options);
+}
+
+ReadScope FileSystem::begin_read_scope() { return {++volume_->read_sequence}; }
+
+Task<Attributes> FileSystem::lookup(InodeId directory, std::string name, ReadScope& scope) {
+  return look_up_in_scope(*volume_, directory, std::move(name), scope);
+}
+
+Task<Attributes> FileSystem::get_attributes(InodeId inode, const ReadScope& scope) {
+  return read_attributes_in_scope(*volume_, inode, scope);
+}
+
+Task<std::vector<DirectoryEntry>> FileSystem::read_directory(InodeId directory, uint64_t cursor,
+                                                             ListingMode mode) {
+  return list_entries(*volume_, directory, cursor, mode);
+}
+
+Task<std::vector<EntryWithAttributes>> FileSystem::read_directory_plus(InodeId directory,
+                                                                       uint64_t cursor) {
+  return list_entries_with_attributes(*volume_, directory, cursor);
 }
 
 Task<std::string> FileSystem::read_link(InodeId inode) {
@@ -131,12 +175,9 @@ Task<Bytes> FileSystem::read(InodeId inode, uint64_t offset, size_t length) {
 Task<Usage> FileSystem::get_usage() { return read_usage(*volume_); }
 
 Task<Attributes> FileSystem::create(InodeId directory, std::string name, CreateOptions options) {
-  const uint32_t type = options.type == 0 ? S_IFREG : options.type;
-  if (type != S_IFREG && type != S_IFIFO && type != S_IFSOCK && type != S_IFCHR &&
-      type != S_IFBLK) {
-    return fail_task<Attributes>(make_errno(EINVAL, "create cannot make type={:#o}", type));
-  }
-  return run_creation(*volume_, directory, std::move(name), type, options);
+  const Result<uint32_t> type = get_created_type(options);
+  if (!type.ok()) return fail_task<Attributes>(type.error());
+  return run_creation(*volume_, directory, std::move(name), *type, options);
 }
 
 Task<Attributes> FileSystem::make_directory(InodeId directory, std::string name,
@@ -188,6 +229,15 @@ Task<> FileSystem::set_attributes(InodeId inode, AttributeChanges changes) {
   return run_until_complete(*volume_, [=](Transaction& transaction) {
     return change_attributes(transaction, inode, changes);
   });
+}
+
+Task<Attributes> FileSystem::set_and_get_attributes(InodeId inode, AttributeChanges changes) {
+  Attributes attributes;
+  const auto stage = [&](Transaction& transaction) {
+    return change_attributes(transaction, inode, changes, &attributes);
+  };
+  co_await run_until_complete(*volume_, stage);
+  co_return attributes;
 }
 
 Task<> FileSystem::truncate(InodeId inode, uint64_t size) {
@@ -251,16 +301,20 @@ Task<std::vector<InodeId>> FileSystem::wait_for_unpins(std::vector<InodeId> inod
   }
 }
 
-Task<> FileSystem::open_inode(InodeId inode) { return begin_open(*volume_, inode); }
+Task<> FileSystem::open_inode(InodeId inode) {
+  return volume_->options.is_read_only ? pin(inode) : begin_open(*volume_, inode);
+}
 
-Task<> FileSystem::close_inode(InodeId inode) { return end_open(*volume_, inode); }
+Task<> FileSystem::close_inode(InodeId inode) {
+  return volume_->options.is_read_only ? unpin(inode) : end_open(*volume_, inode);
+}
 
 Task<> FileSystem::set_lock(InodeId inode, FileLock lock) {
   return change_lock(*volume_, inode, lock);
 }
 
 Task<> FileSystem::wait_for_lock(InodeId inode, FileLock lock, std::function<bool()> is_cancelled) {
-  return poll_for_lock(*volume_, inode, lock, std::move(is_cancelled));
+  return acquire_lock(*volume_, inode, lock, std::move(is_cancelled));
 }
 
 Task<std::optional<FileLock>> FileSystem::find_conflicting_lock(InodeId inode, FileLock lock) {

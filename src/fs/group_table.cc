@@ -118,8 +118,15 @@ Task<> GroupTable::load() {
   const TransactionResult result =
       co_await channel_.execute(items, deadline, Acknowledgment::kDurable);
   if (accept_table(result.reads[0])) co_return kDone;
-  const bool is_stored = co_await replace_table(result.reads[0], list_existing_counts(), deadline);
-  if (!is_stored) co_await load();
+  const Result<bool> is_stored =
+      co_await replace_table(result.reads[0], list_existing_counts(), deadline).capture();
+  if (is_stored.error().number == EROFS) {
+    owned_counts_ = list_existing_counts();
+    owned_counts_.resize(kMaxNodeCount);
+    co_return kDone;
+  }
+  if (!is_stored.ok()) co_return is_stored.error();
+  if (!*is_stored) co_await load();
   co_return kDone;
 }
 
@@ -165,7 +172,8 @@ Task<> GroupTable::adopt_groups(NodeId node_id, Deadline deadline) {
     counts[node_id] = std::min(existing_count, offset.value_or(UINT64_MAX) / kGroupBytes - 1);
     // Even if nothing is adopted, the compare shows that the data is not another client's files.
     const auto stored = co_await replace_table(expected, std::move(counts), deadline).capture();
-    if (!stored.ok() && stored.error().number != ENOSPC) co_return stored.error();
+    if (!stored.ok() && stored.error().number != ENOSPC && stored.error().number != EROFS)
+      co_return stored.error();
     if (!stored.ok() || *stored) break;
   }
   examined_counts_.resize(std::max<size_t>(examined_counts_.size(), node_id + 1));

@@ -24,6 +24,8 @@ class GroupTable {
   Task<Bytes> prepare_format(const FormatOptions& options);
   // Reads the table. A file system of 0.2.1 or earlier has none, and gets one with every group.
   Task<> load();
+  // Takes over `bytes` unless a later table is known. Returns false if it is not a table.
+  bool accept_table(const Bytes& bytes);
 
   // As of the last load or adoption. Never decreases.
   uint64_t get_group_count(NodeId node_id) const;
@@ -44,8 +46,6 @@ class GroupTable {
 
  private:
   std::vector<uint64_t> list_existing_counts();
-  // Takes over `bytes` unless a later table is known. Returns false if it is not a table.
-  bool accept_table(const Bytes& bytes);
   // Stores `counts` if the table's range holds `expected`. Returns whether it did.
   Task<bool> replace_table(Bytes expected, std::vector<uint64_t> counts, Deadline deadline);
   // Erases the data in the groups after get_group_count. Returns false if the table's range no

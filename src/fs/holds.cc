@@ -30,9 +30,9 @@ Task<Hold> hold_unreferenced_inode(Transaction& transaction, InodeId id) {
   }
   Hold hold = co_await create_hold(transaction, get_inode_address(id), ClientId());
   add_to_reference_count(transaction, id, 1);
-  // Nobody may open it while it has this hold, because it may have lost some of its blocks.
-  const uint64_t generation = make_generation(transaction.get_volume(), id.get_type());
-  transaction.write(MINITX_INODE_FIELD(id, generation), view_bytes(generation | kUnlinkedFlag));
+  // The new generation prevents an open during the hold, since the inode may have lost some blocks.
+  transaction.write(MINITX_INODE_FIELD(id, generation),
+                    view_bytes(make_unlinked_generation(transaction.get_volume(), id)));
   co_await transaction.commit();
   co_return hold;
 }
@@ -84,7 +84,7 @@ Task<> update_holds(Volume& volume, uint64_t generation) {
     Task<> release = release_hold(volume, std::move(use.holds.front()));
     use.holds.erase(use.holds.begin());
     const Result<> released = co_await release.capture();
-    // With a hold that it needs, the caller has no use for this error.
+    // The error is dropped if the inode still needs its hold.
     if (!released.ok() && !use.needs_hold()) error = released.error();
   }
   if (use.pin_count == 0 && use.open_count == 0) state.inode_uses.erase(generation);
@@ -100,6 +100,28 @@ Task<> begin_open(Volume& volume, InodeId inode) {
   if (updated.ok()) co_return kDone;
   (void)co_await end_open(volume, inode).capture();
   co_return updated.error();
+}
+
+Task<Attributes> commit_and_open(Transaction& transaction, InodeId inode) {
+  Volume& volume = transaction.get_volume();
+  const Address address = get_inode_address(inode);
+  if (!transaction.is_valid_address(Table::kInodes, address)) {
+    co_return make_errno(EIO, "entry names an invalid inode: number={}", inode.number);
+  }
+  std::optional<Hold> hold;
+  const auto use = volume.state.inode_uses.find(inode.generation);
+  if (use == volume.state.inode_uses.end() || !has_current_hold(volume.state, use->second)) {
+    const ClientId client = co_await register_client(volume, inode.get_node_id());
+    hold = co_await create_hold(transaction, address, client);
+    add_to_reference_count(transaction, inode, 1);
+  }
+  const Inode current = co_await commit_and_read_inode(transaction, inode);
+  if (hold) attach_hold(volume, get_inode_use(volume, inode), *std::move(hold));
+  // Takes an exchange only if another operation has opened or closed the inode meanwhile.
+  const Result<> opened = co_await begin_open(volume, inode).capture();
+  if (opened.error().number == ESTALE) co_return make_restart();
+  if (!opened.ok()) co_return opened.error();
+  co_return make_attributes(address, current);
 }
 
 Task<> end_open(Volume& volume, InodeId inode) {

@@ -1,7 +1,7 @@
 // Pinned and open inodes. FileSystem documents the operations.
 #pragma once
 
-#include "fs/volume.h"
+#include "fs/transaction.h"
 
 namespace minitx::fs {
 
@@ -12,6 +12,8 @@ void attach_hold(Volume& volume, InodeUse& use, Hold hold);
 Task<> update_holds(Volume& volume, uint64_t generation);
 
 Task<> begin_open(Volume& volume, InodeId inode);
+// Commits `transaction`, which expects an entry of `inode`, and opens the inode in it.
+Task<Attributes> commit_and_open(Transaction& transaction, InodeId inode);
 Task<> end_open(Volume& volume, InodeId inode);
 Task<> end_pin(Volume& volume, InodeId inode);
 

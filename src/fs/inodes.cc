@@ -21,6 +21,10 @@ uint64_t make_generation(Volume& volume, uint32_t type) {
   return (volume.random() << 4 & ~kUnlinkedFlag) | type >> 12;
 }
 
+uint64_t make_unlinked_generation(Volume& volume, InodeId id) {
+  return make_generation(volume, 0) | (id.generation & 0xf) | kUnlinkedFlag;
+}
+
 Inode make_inode(Volume& volume, uint32_t type, const CreateOptions& options, Timestamp time) {
   return {.generation = make_generation(volume, type),
           .link_count = type == S_IFDIR ? 2U : 1U,
@@ -42,6 +46,7 @@ Attributes make_attributes(Address address, const Inode& inode) {
           .link_count = inode.link_count,
           .size = inode.size,
           .block_count = inode.block_count,
+          .external_bytes = id.is_external() ? get_extent_root(inode).get_used_bytes() : 0,
           .parent_number = id.get_type() == S_IFDIR ? inode.parent / sizeof(Inode) : 0,
           .data_version = id.get_type() == S_IFREG ? inode.data_version : 0,
           .access_time = inode.access_time,
@@ -63,6 +68,9 @@ Task<Inode> load_inode(Transaction& transaction, InodeId id) {
     if (!inode.matches(id)) co_return make_stale_error(id);
   }
   transaction.expect_identity(MINITX_INODE_FIELD(id, generation), view_bytes(inode.generation));
+  if (inode.get_registration() != Registration::kNone) {
+    transaction.add_registered_directory(id, inode);
+  }
   co_return inode;
 }
 
@@ -80,6 +88,9 @@ Task<Inode> load_regular_file(Transaction& transaction, InodeId id) {
     co_return make_errno(id.get_type() == S_IFDIR ? EISDIR : EINVAL,
                          "not a regular file: number={} type={:#o}", id.number, id.get_type());
   }
+  if (id.is_external()) {
+    co_return make_errno(EREMOTE, "the contents are in an external pool: number={}", id.number);
+  }
   co_return co_await load_inode(transaction, id);
 }
 
@@ -96,6 +107,7 @@ Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id) {
   if (!is_valid_id(transaction, id)) co_return make_stale_error(id);
   const size_t read_index = transaction.read(get_inode_address(id), sizeof(Inode));
   TransactionResult result = co_await transaction.commit();
+  transaction.apply_modifications(get_inode_address(id), result.reads[read_index]);
   const auto inode = parse_bytes<Inode>(result.reads[read_index]);
   if (!inode.matches(id)) co_return make_stale_error(id);
   transaction.get_volume().cache.insert(get_inode_address(id), std::move(result.reads[read_index]));
@@ -108,6 +120,12 @@ void update_write_time(Transaction& transaction, InodeId id) {
 
 void update_change_time(Transaction& transaction, InodeId id) {
   transaction.maximize(MINITX_INODE_FIELD(id, change_time).get_address(), transaction.get_time());
+}
+
+// Adds commute, and a random delta does not repeat a version that a rollback has undone.
+void update_data_version(Transaction& transaction, InodeId id) {
+  transaction.add_uncached(MINITX_INODE_FIELD(id, data_version).get_address(),
+                           static_cast<int64_t>(transaction.get_volume().random() | 1));
 }
 
 }  // namespace minitx::fs

@@ -12,6 +12,8 @@
 namespace minitx::fs {
 
 uint64_t make_generation(Volume& volume, uint32_t type);
+// Returns another generation of the same type as `id`, with kUnlinkedFlag.
+uint64_t make_unlinked_generation(Volume& volume, InodeId id);
 // Returns a new inode with a random generation and one link (two for a directory).
 Inode make_inode(Volume& volume, uint32_t type, const CreateOptions& options, Timestamp time);
 Attributes make_attributes(Address address, const Inode& inode);
@@ -20,17 +22,20 @@ Attributes make_attributes(Address address, const Inode& inode);
 Task<Inode> load_inode(Transaction& transaction, InodeId id);
 // Also fails with ENOTDIR, and with ENOENT if the directory is removed.
 Task<Inode> load_directory(Transaction& transaction, InodeId id);
-// Also fails with EISDIR or EINVAL unless the inode is a regular file.
+// Also fails with EISDIR or EINVAL unless the inode is a regular file, and with EREMOTE if it is
+// an external one.
 Task<Inode> load_regular_file(Transaction& transaction, InodeId id);
 // Expects that the inode is live, without a read in the first attempt. Returns whether it is
 // linked.
 Task<bool> expect_live_inode(Transaction& transaction, InodeId id);
 
-// Adds a read of the inode, commits, and caches and returns the current inode.
+// Adds a read of the inode, commits, and caches and returns the inode as the commit left it.
 Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id);
 
 // Raises the modification and change times, or only the change time, to the transaction's time.
 void update_write_time(Transaction& transaction, InodeId id);
 void update_change_time(Transaction& transaction, InodeId id);
+// Changes Inode::data_version to a random value.
+void update_data_version(Transaction& transaction, InodeId id);
 
 }  // namespace minitx::fs

@@ -52,11 +52,12 @@ constexpr Address get_group_address(NodeId node_id, uint64_t group_index) {
   return make_address(node_id, (group_index + 1) * kGroupBytes);
 }
 
-// Version 1 is version 2 with zeros in the newer fields, except that it can have inodes without a
-// name and without a reference. The sweeper frees those, and then changes the version.
-inline constexpr uint32_t kFormatVersion = 2;
+// An earlier version is this one with zeros in the newer fields. A client raises the version when
+// it opens the file system, so that older clients refuse it.
+inline constexpr uint32_t kFormatVersion = 3;
 inline constexpr std::array<char, 8> kMagic = {'m', 'i', 'n', 'i', 't', 'x', 'f', 's'};
 inline constexpr Address kSuperblockAddress = get_group_address(0, 0);
+inline constexpr Address kRootAddress = kSuperblockAddress + kGroupHeaderBytes;
 
 struct Superblock {
   std::array<char, 8> magic = {};
@@ -64,6 +65,11 @@ struct Superblock {
   uint32_t inodes_per_group = 0;
   // The root is the first inode of node 0.
   uint64_t root_generation = 0;
+  // Version 1 could leave inodes without a name and without a reference. This is 1 until the
+  // sweeper has freed those.
+  uint64_t has_version_1_inodes = 0;
+  // All zeros until the first external pool is created. See pool_format.h.
+  InodeId pool_directory;
 };
 
 // A block pointer is 0 for a hole, or an Address. kUnwrittenFlag marks a block that reads as zeros.
@@ -75,6 +81,33 @@ inline constexpr size_t kPointersPerBlock = kBlockBytes / sizeof(uint64_t);
 // Set in Inode::generation once the last name is gone.
 inline constexpr uint64_t kUnlinkedFlag = uint64_t{1} << 63;
 
+// What clients may have cached of a directory; see version_tables.h. It is stored in the type bits
+// of Inode::generation, which every update compares in any case. No other type has these values.
+enum class Registration : uint8_t { kNone = 4, kName = 5, kAttributes = 7, kInvalidating = 13 };
+inline constexpr uint64_t kRegistrationMask = 0xb;
+
+constexpr Registration decode_registration(uint64_t generation) {
+  const auto value = static_cast<Registration>(generation & 0xf);
+  const bool is_registration = value == Registration::kName || value == Registration::kAttributes ||
+                               value == Registration::kInvalidating;
+  return is_registration ? value : Registration::kNone;
+}
+constexpr uint64_t encode_generation(InodeId directory, Registration registration) {
+  return directory.generation | static_cast<uint64_t>(registration);
+}
+// Returns the InodeId::generation of an Inode::generation.
+constexpr uint64_t decode_generation(uint64_t generation) {
+  const bool is_registered = decode_registration(generation) != Registration::kNone;
+  return generation & ~kUnlinkedFlag & ~(is_registered ? kRegistrationMask : 0);
+}
+
+struct DirectoryVersions {
+  // Bit i stands for the version table of node i. Has no meaning with Registration::kNone.
+  uint32_t table_mask;
+  // Each rename and each invalidation raises it; see lookup.h.
+  uint32_t name_version;
+};
+
 // The position of a state record on its node. 0 means none.
 using LockIndex = uint32_t;
 
@@ -84,9 +117,11 @@ struct Inode {
   uint32_t link_count = 0;
   // The holds and locks on this inode.
   uint32_t reference_count = 0;
-  uint64_t block_count = 0;
+  uint32_t block_count = 0;
+  // The first cell of the extended attributes, or 0. See xattr_format.h.
+  uint32_t xattr_index = 0;
   // The direct pointers, then the roots of depth 1, 2 and 3. A symbolic link without blocks keeps
-  // its target here.
+  // its target here, and an external file its ExtentRoot.
   std::array<uint64_t, kDirectPointerCount + kMaxPointerDepth> pointers = {};
   uint64_t size = 0;
   union {
@@ -102,7 +137,7 @@ struct Inode {
   Timestamp access_time = 0;
   union {
     uint64_t device = 0;
-    uint64_t name_version;  // Of a directory. Each rename stores a random value; see lookup.h.
+    DirectoryVersions versions;  // Of a directory.
   };
   uint16_t permissions = 0;
   // A hint: an owner has waited long for a lock since the last unlock.
@@ -111,14 +146,15 @@ struct Inode {
   uint32_t group_id = 0;
   LockIndex first_lock = 0;
 
-  bool matches(InodeId id) const { return (generation & ~kUnlinkedFlag) == id.generation; }
+  bool matches(InodeId id) const { return decode_generation(generation) == id.generation; }
+  Registration get_registration() const { return decode_registration(generation); }
   bool is_unlinked() const { return (generation & kUnlinkedFlag) != 0; }
 };
 static_assert(sizeof(Inode) == 256);
 
 constexpr Address get_inode_address(InodeId id) { return id.number * sizeof(Inode); }
 constexpr InodeId make_inode_id(Address address, uint64_t generation) {
-  return {address / sizeof(Inode), generation & ~kUnlinkedFlag};
+  return {address / sizeof(Inode), decode_generation(generation)};
 }
 
 inline constexpr size_t kCellBytes = 64;

@@ -7,7 +7,8 @@ namespace minitx::fs {
 namespace {
 
 constexpr int kHeartbeatsPerTimeout = 5;
-// A watcher counts reads and not time, so an outage of the record's node counts as one read.
+// A watcher counts reads and not time, so an outage of the record's node counts as a single read
+// and does not expire the client.
 constexpr int kReadsPerTimeout = 10;
 
 Minitransaction make_record_compare(ClientId id, ByteView expected) {
@@ -96,15 +97,22 @@ Task<> expire_client(Volume& volume, ClientRecord record) {
   co_return kDone;
 }
 
-Task<> expire_if_unresponsive(Volume& volume, ClientId id) {
-  const ClientRecord first = co_await read_client_record(volume, id);
-  if (first.id != id) co_return kDone;
+Task<> expire_if_unresponsive(Volume& volume, ClientRecord first) {
   for (int index = 0; index < kReadsPerTimeout; ++index) {
     co_await volume.durable_channel.sleep_for(Duration(first.timeout_ns) / kReadsPerTimeout);
-    const ClientRecord current = co_await read_client_record(volume, id);
+    const ClientRecord current = co_await read_client_record(volume, first.id);
     if (view_bytes(current) != view_bytes(first)) co_return kDone;
   }
   co_return co_await expire_client(volume, first);
+}
+
+Task<> watch_until_unneeded(Volume& volume, ClientId id) {
+  do {
+    const ClientRecord record = co_await read_client_record(volume, id);
+    if (record.id != id) break;
+    co_await expire_if_unresponsive(volume, record);
+  } while (volume.state.awaited_nonces.contains(id.nonce));
+  co_return kDone;
 }
 
 // Reads the fence of `node_id` into ClientState::fences, or detects this client's expiry.
@@ -185,7 +193,7 @@ Task<bool> is_client_alive(Volume& volume, ClientId id) {
 }
 
 void watch_client(Volume& volume, ClientId id) {
-  if (id != volume.state.id) volume.state.tasks.start(id.nonce, expire_if_unresponsive(volume, id));
+  if (id != volume.state.id) volume.state.tasks.start(id.nonce, watch_until_unneeded(volume, id));
 }
 
 }  // namespace minitx::fs

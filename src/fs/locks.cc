@@ -11,10 +11,10 @@
 namespace minitx::fs {
 namespace {
 
-constexpr Duration kMinPollDelay = std::chrono::milliseconds(1);
-constexpr Duration kMaxPollDelay = std::chrono::milliseconds(8);
-// From this poll on, a waiter asks the holder to pause before it takes the lock again.
-constexpr uint32_t kPollCountBeforeWaiterFlag = 6;
+// After this long, or after a lost race, a waiter sets Inode::has_lock_waiter.
+constexpr Duration kWaiterFlagDelay = std::chrono::milliseconds(20);
+// A holder that has seen the flag waits this long before it takes the lock again.
+constexpr Duration kYieldDelay = std::chrono::milliseconds(16);
 
 OwnerKey get_owner_key(InodeId inode, const FileLock& lock) {
   return {inode.generation, lock.kind, lock.owner};
@@ -33,8 +33,9 @@ std::optional<Error> check_lock(const FileLock& lock) {
 
 // Returns the first of `locks` that conflicts with `request` by the owner of `token`, and erases
 // the abandoned ones that precede it.
-Task<std::optional<FileLock>> find_conflict(Volume& volume, std::vector<StoredReference>& locks,
-                                            uint64_t token, const FileLock& request) {
+Task<std::optional<StoredReference>> find_conflict(Volume& volume,
+                                                   std::vector<StoredReference>& locks,
+                                                   uint64_t token, const FileLock& request) {
   const auto is_conflict = [&](const StoredReference& lock) {
     return lock.reference.token != token && are_conflicting(decode_lock(lock.reference), request);
   };
@@ -45,9 +46,7 @@ Task<std::optional<FileLock>> find_conflict(Volume& volume, std::vector<StoredRe
     const bool is_released = co_await is_abandoned(volume, holder);
     if (!is_released) {
       watch_client(volume, holder.client);
-      FileLock conflict = decode_lock(holder);
-      if (holder.client != volume.state.id) conflict.process_id = 0;
-      co_return conflict;
+      co_return *found;
     }
     std::erase_if(locks, [&](const auto& lock) { return lock.reference.has_same_owner(holder); });
   }
@@ -73,19 +72,22 @@ std::vector<Reference> replace_ranges(std::vector<StoredReference>& locks, const
   return added;
 }
 
-// Stores `ranges`, which result from `request`, as the locks of the owner of `token`.
+// Stores `ranges`, which result from `request`, as the locks of the owner of `token`. Sets
+// `conflict` if it fails with EAGAIN.
 Task<> store_ranges(Transaction& transaction, InodeId id, uint64_t token, const FileLock& request,
-                    const std::vector<FileLock>& ranges) {
+                    const std::vector<FileLock>& ranges, std::optional<StoredReference>& conflict) {
   Volume& volume = transaction.get_volume();
+  // For an unlock, that also makes the updates under the lock durable, for its next holder.
   transaction.require_durable_result();
   const Inode inode = co_await load_referable_inode(transaction, id);
   const ClientId client = co_await register_client(volume, id.get_node_id());
   const std::vector<StoredReference> locks = co_await load_locks(transaction, id, inode);
   std::vector<StoredReference> kept = locks;
-  const std::optional<FileLock> conflict = co_await find_conflict(volume, kept, token, request);
+  conflict = co_await find_conflict(volume, kept, token, request);
   if (conflict) {
     co_return make_errno(EAGAIN, "range is locked: inode_number={} first_offset={} last_offset={}",
-                         id.number, conflict->first_offset, conflict->last_offset);
+                         id.number, conflict->reference.first_offset,
+                         conflict->reference.last_offset);
   }
   const Reference owner = {.client = client, .token = token, .inode = get_inode_address(id)};
   const std::vector<Reference> added = replace_ranges(kept, owner, ranges);
@@ -119,12 +121,15 @@ Task<std::optional<FileLock>> read_conflict(Transaction& transaction, InodeId id
   std::vector<StoredReference> locks = co_await load_locks(transaction, id, inode);
   const auto conflict = co_await find_conflict(transaction.get_volume(), locks, token, request);
   co_await transaction.commit();
-  co_return conflict;
+  if (!conflict) co_return std::nullopt;
+  FileLock lock = decode_lock(conflict->reference);
+  if (conflict->reference.client != transaction.get_volume().state.id) lock.process_id = 0;
+  co_return lock;
 }
 
-}  // namespace
-
-Task<> change_lock(Volume& volume, InodeId inode, FileLock lock) {
+// Sets `conflict` if it fails with EAGAIN.
+Task<> try_lock_change(Volume& volume, InodeId inode, FileLock lock,
+                       std::optional<StoredReference>& conflict) {
   if (auto error = check_lock(lock)) co_return *error;
   ClientState& state = volume.state;
   const KeyedMutex::Guard guard = co_await state.lock_mutex.acquire(inode.generation);
@@ -137,7 +142,7 @@ Task<> change_lock(Volume& volume, InodeId inode, FileLock lock) {
   OwnerLocks& owner = state.locks.at(key);
   const std::vector<FileLock> ranges = apply_lock(owner.ranges, lock);
   const auto stage = [&](Transaction& transaction) {
-    return store_ranges(transaction, inode, owner.token.get_value(), lock, ranges);
+    return store_ranges(transaction, inode, owner.token.get_value(), lock, ranges, conflict);
   };
   Result<> stored = kDone;
   if (state.lost_owners.empty()) {
@@ -159,30 +164,52 @@ Task<> change_lock(Volume& volume, InodeId inode, FileLock lock) {
   co_return kDone;
 }
 
-Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
-                     std::function<bool()> is_cancelled) {
+// Ends early once the record of `lock` has changed, or its holder has expired.
+Task<> wait_for_release(Volume& volume, const StoredReference& lock, Duration timeout,
+                        const std::function<bool()>& is_cancelled) {
+  const ClientId& holder = lock.reference.client;
+  std::multiset<uint64_t>& nonces = volume.state.awaited_nonces;
+  const auto entry = nonces.insert(holder.nonce);
+  watch_client(volume, holder);
+  const std::array<ExpectedBytes, 2> ranges = {
+      {{lock.address, view_bytes(lock.reference)}, {holder.address, view_bytes(holder)}}};
+  co_await volume.durable_channel.wait_for_any_change(ranges, timeout, is_cancelled);
+  nonces.erase(entry);
+  co_return kDone;
+}
+
+}  // namespace
+
+Task<> change_lock(Volume& volume, InodeId inode, FileLock lock) {
+  std::optional<StoredReference> conflict;
+  co_return co_await try_lock_change(volume, inode, lock, conflict);
+}
+
+Task<> acquire_lock(Volume& volume, InodeId inode, FileLock lock,
+                    std::function<bool()> is_cancelled) {
   ClientState& state = volume.state;
   const OwnerKey key = get_owner_key(inode, lock);
   if (lock.mode != LockMode::kUnlocked && !state.locks.contains(key) &&
       state.contended_generation == inode.generation) {
     state.contended_generation = 0;
-    co_await volume.channel.sleep_for(2 * kMaxPollDelay);
+    co_await volume.channel.sleep_for(kYieldDelay);
   }
   FileLock unlock = lock;
   unlock.mode = LockMode::kUnlocked;
   const auto flag_stage = [=](Transaction& transaction) {
     return set_waiter_flag(transaction, inode);
   };
-  Duration delay = kMinPollDelay;
-  for (uint32_t poll_count = 1;; ++poll_count) {
-    const Result<> locked = co_await change_lock(volume, inode, lock).capture();
+  for (bool is_first_wait = true;; is_first_wait = false) {
+    std::optional<StoredReference> conflict;
+    const Result<> locked = co_await try_lock_change(volume, inode, lock, conflict).capture();
     if (locked.ok()) co_return kDone;
     if (locked.error().number != EAGAIN) co_return locked.error();
     // Otherwise two owners that both convert a shared lock would wait for each other.
     if (lock.kind == LockKind::kWholeFile) co_await change_lock(volume, inode, unlock);
-    if (poll_count >= kPollCountBeforeWaiterFlag) co_await run_transaction(volume, flag_stage);
-    co_await volume.channel.sleep_for(delay);
-    delay = std::min(delay * 2, kMaxPollDelay);
+    if (!is_first_wait) co_await run_transaction(volume, flag_stage);
+    // The next attempt also finds out whether this client has expired.
+    const Duration timeout = is_first_wait ? kWaiterFlagDelay : volume.options.client_timeout;
+    co_await wait_for_release(volume, *conflict, timeout, is_cancelled);
     if (is_cancelled && is_cancelled()) {
       co_return make_errno(EINTR, "wait for a lock was cancelled: inode_number={}", inode.number);
     }

@@ -9,8 +9,8 @@
 namespace minitx::fs {
 
 Task<> change_lock(Volume& volume, InodeId inode, FileLock lock);
-Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
-                     std::function<bool()> is_cancelled);
+Task<> acquire_lock(Volume& volume, InodeId inode, FileLock lock,
+                    std::function<bool()> is_cancelled);
 Task<std::optional<FileLock>> find_lock_conflict(Volume& volume, InodeId inode, FileLock lock);
 
 }  // namespace minitx::fs

@@ -6,6 +6,7 @@
 #include "fs/holds.h"
 #include "fs/liveness.h"
 #include "fs/placement.h"
+#include "fs/pool_catalog.h"
 #include "fs/references.h"
 
 namespace minitx::fs {
@@ -21,20 +22,13 @@ void update_directory(Transaction& transaction, InodeId directory, int64_t entry
 
 bool is_directory(InodeId id) { return id.get_type() == S_IFDIR; }
 
-// Gives a new inode its first block, which starts with `data`.
-Task<> attach_first_block(Transaction& transaction, NodeId node_id, ByteView data, Inode& inode) {
-  inode.pointers[0] = co_await transaction.claim(Table::kBlocks, node_id);
-  inode.block_count = 1;
-  transaction.write_uncached(inode.pointers[0], data);
-  co_return kDone;
-}
-
 // Frees an inode that loses its last name, or gives it a hold.
 Task<UnlinkedInode> drop_last_link(Transaction& transaction, InodeId id, const Inode& inode) {
   Volume& volume = transaction.get_volume();
   const bool is_used_here = volume.state.inode_uses.contains(id.generation);
   if (is_used_here || inode.reference_count > 0) {
-    // This is right for any reference count, so a stream of opens cannot starve the removal.
+    // This write is valid for any reference count, so the count is not compared, and a stream of
+    // opens cannot starve the removal.
     transaction.write(MINITX_INODE_FIELD(id, generation),
                       view_bytes(id.generation | kUnlinkedFlag));
   } else {
@@ -100,6 +94,13 @@ Task<> expect_outside_subtree(Transaction& transaction, InodeId directory, Inode
 
 }  // namespace
 
+Task<> attach_first_block(Transaction& transaction, NodeId node_id, ByteView data, Inode& inode) {
+  inode.pointers[0] = co_await transaction.claim(Table::kBlocks, node_id);
+  inode.block_count = 1;
+  transaction.write_uncached(inode.pointers[0], data);
+  co_return kDone;
+}
+
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
                               const CreateOptions& options, std::string_view link_target) {
   Volume& volume = transaction.get_volume();
@@ -109,7 +110,9 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
   const Address address = co_await transaction.claim(Table::kInodes, node_id);
   Inode inode = make_inode(volume, type, options, transaction.get_time());
   inode.size = link_target.size();
-  if (type == S_IFDIR) {
+  if (options.pool) {
+    co_await attach_pool(volume, *options.pool, inode);
+  } else if (type == S_IFDIR) {
     inode.parent = get_inode_address(name.directory);
     co_await attach_first_block(transaction, get_node_id(address), get_zero_block(), inode);
   } else if (link_target.size() > sizeof(inode.pointers)) {
@@ -175,8 +178,9 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
     co_return make_errno(EIO, "entry names an invalid inode: number={}", moved.number);
   }
   if (is_directory(moved)) {
-    const uint64_t name_version = transaction.get_volume().random();
-    transaction.write(MINITX_INODE_FIELD(moved, name_version), view_bytes(name_version));
+    co_await load_inode(transaction, moved);
+    transaction.add(MINITX_INODE_FIELD(moved, versions),
+                    make_name_version_delta(transaction.get_volume()));
   }
   const bool changes_directory = old_name.directory != new_name.directory;
   if (is_directory(moved) && changes_directory) {

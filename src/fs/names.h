@@ -20,6 +20,8 @@ struct HeldInode {
 };
 using UnlinkedInode = std::optional<HeldInode>;
 
+// Gives a new inode its first block, which starts with `data`.
+Task<> attach_first_block(Transaction& transaction, NodeId node_id, ByteView data, Inode& inode);
 // `link_target` is empty unless `type` is S_IFLNK.
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
                               const CreateOptions& options, std::string_view link_target);

@@ -9,7 +9,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// These affect only the balance of the nodes: the parent's node is always a valid choice.
+// These values affect only the balance of the nodes, since the parent's node is always valid.
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
 constexpr Duration kExclusionDuration = std::chrono::seconds(5);
 constexpr int kMaxDrawCount = 4;

@@ -5,6 +5,8 @@
 #include <limits>
 
 #include "fs/block_map.h"
+#include "fs/external_files.h"
+#include "fs/xattrs.h"
 
 namespace minitx::fs {
 namespace {
@@ -24,12 +26,6 @@ Task<Reference> load_reference(Transaction& transaction, Address address) {
   const ByteView bytes = co_await transaction.load(address, kStateBytes);
   transaction.expect({address}, bytes);
   co_return parse_bytes<Reference>(bytes);
-}
-
-void free_state_record(Transaction& transaction, Address address) {
-  transaction.write_uncached(address, view_bytes(Reference()));
-  transaction.evict_on_commit(address);
-  transaction.release(Table::kStates, address);
 }
 
 // Returns the inode of a reference. Its generation changes while it is being freed.
@@ -112,6 +108,18 @@ LockIndex link_locks(Transaction& transaction, const std::vector<StoredReference
   return next_index;
 }
 
+// Frees blocks or extents, and returns whether none remains.
+Task<bool> free_contents(Transaction& transaction, InodeId id, const Inode& inode) {
+  if (id.is_external()) {
+    const auto stop_offset = co_await free_extent_range(transaction, id, inode, ByteRange());
+    co_return !stop_offset;
+  }
+  BlockMap map(transaction, id, inode);
+  const auto stop_index = co_await map.free_range(0, std::numeric_limits<uint64_t>::max());
+  if (stop_index) map.write_block_count();
+  co_return !stop_index;
+}
+
 }  // namespace
 
 Task<Address> claim_state_record(Transaction& transaction, NodeId node_id) {
@@ -122,6 +130,12 @@ Task<Address> claim_state_record(Transaction& transaction, NodeId node_id) {
   co_return make_errno(
       ENFILE, "too many open files and locks: node_id={} limit={}", node_id,
       volume.channel.get_group_count(node_id) * volume.geometry[Table::kStates].unit_count);
+}
+
+void free_state_record(Transaction& transaction, Address address) {
+  transaction.write_uncached(address, view_bytes(Reference()));
+  transaction.evict_on_commit(address);
+  transaction.release(Table::kStates, address);
 }
 
 Token make_token(Volume& volume) { return {volume.state.tokens, volume.random() | 1}; }
@@ -212,18 +226,20 @@ Task<> store_locks(Transaction& transaction, InodeId id, const Inode& inode,
 }
 
 Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode) {
-  transaction.expect(MINITX_INODE_FIELD(id, block_count), view_bytes(inode.block_count));
-  if (inode.block_count > 0) {
-    BlockMap map(transaction, id, inode);
-    const auto stop_index = co_await map.free_range(0, std::numeric_limits<uint64_t>::max());
-    if (stop_index) {
-      map.write_block_count();
+  // One compare item covers both fields.
+  static_assert(offsetof(Inode, xattr_index) == offsetof(Inode, block_count) + 4);
+  transaction.expect(MINITX_INODE_FIELD(id, block_count),
+                     view_bytes(std::array{inode.block_count, inode.xattr_index}));
+  if (inode.block_count > 0 || id.is_external()) {
+    const bool is_empty = co_await free_contents(transaction, id, inode);
+    if (!is_empty) {
       // The old id must not show the freed blocks as holes.
-      const uint64_t generation = make_generation(transaction.get_volume(), id.get_type());
-      transaction.write(MINITX_INODE_FIELD(id, generation), view_bytes(generation | kUnlinkedFlag));
+      transaction.write(MINITX_INODE_FIELD(id, generation),
+                        view_bytes(make_unlinked_generation(transaction.get_volume(), id)));
       co_return false;
     }
   }
+  if (inode.xattr_index != 0) co_await free_xattrs(transaction, id, inode);
   transaction.write_uncached(MINITX_INODE_FIELD(id, generation).get_address(),
                              view_bytes(uint64_t{0}));
   transaction.evict_on_commit(get_inode_address(id));

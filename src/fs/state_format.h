@@ -24,7 +24,8 @@ struct ClientId {
   bool operator==(const ClientId&) const = default;
 };
 
-enum class StateKind : uint16_t { kFree, kClient, kHold, kRangeLock, kWholeFileLock };
+// kAllocation is for an AllocationRecord; see pool_format.h.
+enum class StateKind : uint16_t { kFree, kClient, kHold, kRangeLock, kWholeFileLock, kAllocation };
 
 struct ClientRecord {
   ClientId id;

@@ -20,6 +20,8 @@ inline Status make_status(const Error& error) {
       return {StatusCode::kOutcomeUnknown, error.message};
     case ENOSPC:
       return {StatusCode::kResourceExhausted, error.message};
+    case EROFS:
+      return {StatusCode::kPermissionDenied, error.message};
     case EIO:
       return {StatusCode::kIoError, error.message};
     default:

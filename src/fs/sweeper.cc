@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/bulk_read.h"
+#include "fs/extent_allocations.h"
 #include "fs/holds.h"
 #include "fs/liveness.h"
 #include "fs/locks.h"
@@ -20,6 +21,7 @@ constexpr int kPassiveTakeoverStepCount = 100;
 // All checks go to node 0. Larger clusters have more clients, so each of them checks less often.
 constexpr uint32_t kNodeCountPerTakeoverInterval = 16;
 constexpr size_t kGroupsPerSlice = 16;
+constexpr size_t kGroupsPerVisit = 512;
 // A step ends once it has read this many bitmaps, state records and inodes.
 constexpr size_t kMaxStepReadCount = 2048;
 constexpr Duration kPollDelay = std::chrono::milliseconds(1);
@@ -90,6 +92,9 @@ Task<> sweep_references(Volume& volume, const std::vector<Address>& groups, Cycl
     if (reference.kind == StateKind::kClient) {
       watch_client(volume, reference.client);
       cycle.clients.push_back(reference.client);
+    } else if (reference.kind == StateKind::kAllocation) {
+      const StoredAllocation stored = {unit.address, parse_bytes<AllocationRecord>(unit.bytes)};
+      co_await ignore_inode_errors(free_if_forgotten(volume, stored));
     } else if (reference.kind != StateKind::kFree &&
                !live_clients.contains(reference.client.nonce)) {
       const bool is_released = co_await is_abandoned(volume, reference);
@@ -124,7 +129,7 @@ Task<Cycle> begin_cycle(Volume& volume) {
     co_await volume.groups.load();
     break;
   }
-  Cycle cycle = {volume.groups.list_groups(), version < kFormatVersion};
+  Cycle cycle = {volume.groups.list_groups(), version == 1};
   // Sweepers that run for less than a cycle must not all visit the same groups.
   std::vector<Address>& groups = cycle.remaining_groups;
   std::rotate(groups.begin(), groups.begin() + volume.random() % groups.size(), groups.end());
@@ -133,22 +138,29 @@ Task<Cycle> begin_cycle(Volume& volume) {
 
 Task<> finish_migration(Volume& volume) {
   Minitransaction items;
-  items.write(0, kSuperblockAddress + offsetof(Superblock, version), view_bytes(kFormatVersion));
-  // This session has freed the inodes, so the write depends on that.
+  items.write(0, kSuperblockAddress + offsetof(Superblock, has_version_1_inodes),
+              view_bytes(uint64_t{0}));
+  // The same session has freed the inodes, so this write cannot survive a rollback of those frees.
   co_await volume.channel.execute(items, volume.channel.make_deadline(), Acknowledgment::kDurable);
   co_return kDone;
 }
 
-Task<> sweep_next_slice(Volume& volume, Cycle& cycle) {
+// Removes and returns some of the remaining groups.
+std::vector<Address> take_slice(Cycle& cycle, size_t max_count) {
   std::vector<Address>& remaining = cycle.remaining_groups;
-  const auto begin = remaining.end() - std::min(remaining.size(), kGroupsPerSlice);
-  const std::vector<Address> groups(begin, remaining.end());
+  const auto begin = remaining.end() - std::min(remaining.size(), max_count);
+  std::vector<Address> groups(begin, remaining.end());
   remaining.erase(begin, remaining.end());
+  return groups;
+}
+
+Task<> sweep_next_slice(Volume& volume, Cycle& cycle) {
+  const std::vector<Address> groups = take_slice(cycle, kGroupsPerSlice);
   const bool is_migrating = std::exchange(cycle.is_migrating, false);
   if (is_migrating) co_await sweep_inodes(volume, groups, cycle);
   cycle.is_migrating = is_migrating;
   co_await sweep_references(volume, groups, cycle);
-  if (remaining.empty() && is_migrating) co_await finish_migration(volume);
+  if (cycle.remaining_groups.empty() && is_migrating) co_await finish_migration(volume);
   co_return kDone;
 }
 
@@ -225,7 +237,8 @@ Task<> repair_once(Volume& volume) {
 }
 
 Task<> run_repairs(Volume& volume) {
-  // Even the first repair waits, because the caller of request_repair is changing the state.
+  // The first iteration yields too, because the caller of request_repair is still changing the
+  // state.
   for (Duration delay = Duration::zero(); volume.state.needs_repair;) {
     co_await volume.durable_channel.sleep_for(delay);
     volume.state.needs_repair = false;
@@ -252,6 +265,13 @@ Task<> release_everything(Volume& volume) {
   co_return co_await unregister_client(volume);
 }
 
+Task<> wait_for_watcher(Volume& volume, ClientId client) {
+  while (volume.state.tasks.is_running(client.nonce)) {
+    co_await volume.durable_channel.sleep_for(10 * kPollDelay);
+  }
+  co_return kDone;
+}
+
 }  // namespace
 
 Task<bool> is_abandoned(Volume& volume, Reference reference) {
@@ -262,11 +282,8 @@ Task<bool> is_abandoned(Volume& volume, Reference reference) {
   co_return !is_alive;
 }
 
-Task<> start_sweeper(Volume& volume) {
-  Bytes heartbeat = co_await volume.channel.read(kSweeperHeartbeatAddress, sizeof(uint64_t),
-                                                 volume.channel.make_deadline());
+void start_sweeper(Volume& volume, Bytes heartbeat) {
   volume.state.tasks.start(kSweeperTask, run_sweeper(volume, std::move(heartbeat)));
-  co_return kDone;
 }
 
 void request_repair(Volume& volume) {
@@ -275,15 +292,29 @@ void request_repair(Volume& volume) {
 }
 
 Task<> sweep_and_expire(Volume& volume) {
-  // The sweeper would keep restarting the watchers of live clients.
+  // Pauses the background sweeper, which would keep restarting the watchers of live clients.
   const auto resume_sweeper = volume.state.pause_sweeper();
   const Cycle cycle = co_await sweep_all_groups(volume);
-  for (const ClientId& client : cycle.clients) {
-    while (volume.state.tasks.is_running(client.nonce)) {
-      co_await volume.durable_channel.sleep_for(10 * kPollDelay);
-    }
-  }
+  for (const ClientId& client : cycle.clients) co_await wait_for_watcher(volume, client);
   co_await sweep_all_groups(volume);
+  co_return kDone;
+}
+
+Task<bool> wait_for_heartbeat_or_end(Volume& volume, ClientId client) {
+  const auto resume_sweeper = volume.state.pause_sweeper();
+  watch_client(volume, client);
+  co_await wait_for_watcher(volume, client);
+  const bool is_alive = co_await is_client_alive(volume, client);
+  co_return !is_alive;
+}
+
+Task<> visit_state_records(Volume& volume, const StateRecordVisitor& visit) {
+  Cycle cycle = co_await begin_cycle(volume);
+  while (!cycle.remaining_groups.empty()) {
+    const std::vector<Address> groups = take_slice(cycle, kGroupsPerVisit);
+    const std::vector<Unit> units = co_await read_used_units(volume, Table::kStates, groups, cycle);
+    for (const Unit& unit : units) visit(unit.address, unit.bytes);
+  }
   co_return kDone;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fs/inodes.h"
 #include "fs/liveness.h"
 #include "fs/sweeper.h"
 
@@ -11,8 +12,8 @@ namespace {
 constexpr uint32_t kMaxLostClaimCount = 3;
 constexpr uint32_t kMaxFailedAllocationCount = 2;
 
-// Inodes and blocks then come from a random node. A nearly full node always shows a few units that
-// were just freed, and every client then searches its bitmaps and tries the same ones.
+// If this is true, inodes and blocks come from a random node. A nearly full node always has a few
+// units that were just freed, for which all clients would search its bitmaps and compete.
 bool is_node_nearly_full(const AttemptHistory& history) {
   return history.lost_claim_count >= kMaxLostClaimCount ||
          history.failed_allocation_count >= kMaxFailedAllocationCount;
@@ -25,6 +26,10 @@ Task<> refresh_object(Volume& volume, Address object, Bytes cached) {
   Bytes* entry = volume.cache.find(object);
   if (entry != nullptr && *entry == cached) *entry = std::move(current);
   co_return kDone;
+}
+
+bool is_modification(const Minitransaction::Item& item) {
+  return item.kind != ItemKind::kCompare && item.kind != ItemKind::kRead;
 }
 
 Minitransaction take_spare_items(Volume& volume) {
@@ -99,9 +104,24 @@ void Transaction::expect_identity(Field field, ByteView expected) {
   guards_.back().kind = Guard::Kind::kIdentity;
 }
 
+void Transaction::expect_cached(uint64_t key, Field field, ByteView expected, ByteView mask) {
+  expect_guess(key, field, expected, mask);
+  guards_.back().kind = Guard::Kind::kIdentity;
+}
+
+void Transaction::expect_version_word(VersionWord word) {
+  expect({word.address}, view_bytes(word.value));
+  guards_.back().kind = Guard::Kind::kVersionWord;
+}
+
 void Transaction::expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask) {
   items_.compare(get_node_id(field.object), get_offset(field.get_address()), expected, mask);
   guards_.push_back({Guard::Kind::kGuess, key, field.offset});
+}
+
+void Transaction::expect_pool_bits(Field field, ByteView expected, ByteView mask) {
+  expect_guess(field.object, field, expected, mask);
+  guards_.back().kind = Guard::Kind::kPoolBits;
 }
 
 void Transaction::write(Field field, ByteView data) {
@@ -157,12 +177,22 @@ Task<Address> Transaction::claim(Table table, NodeId node_id, size_t count) {
     node_id = volume_.random() % volume_.channel.get_node_count();
   }
   const BitmapBits bits = co_await volume_.free_space.take(table, node_id, count, deadline_);
+  co_return record_claim(table, bits);
+}
+
+Task<std::optional<Address>> Transaction::claim_on_node(Table table, NodeId node_id, size_t count) {
+  const auto bits = co_await volume_.free_space.take_on_node(table, node_id, count, deadline_);
+  if (!bits) co_return std::nullopt;
+  co_return record_claim(table, *bits);
+}
+
+Address Transaction::record_claim(Table table, BitmapBits bits) {
   if (!claims_.empty() && claims_.back().bits.word_address == bits.word_address) {
     claims_.back().bits.mask |= bits.mask;
   } else {
     claims_.push_back({table, bits});
   }
-  co_return volume_.geometry[table].get_unit_address(bits);
+  return volume_.geometry[table].get_unit_address(bits);
 }
 
 void Transaction::allocate_blocks(Address group, std::span<const Field> pointers) {
@@ -204,6 +234,61 @@ void Transaction::append_bitmap_items() {
   }
 }
 
+void Transaction::add_registered_directory(InodeId id, const Inode& inode) {
+  const uint32_t name_version = inode.versions.name_version;
+  if (inode.get_registration() == Registration::kInvalidating &&
+      std::ranges::count(history_.invalidated_directories, std::pair(id, name_version)) > 0) {
+    expect_identity(MINITX_INODE_FIELD(id, versions.name_version), view_bytes(name_version));
+    write(MINITX_INODE_FIELD(id, generation), view_bytes(id.generation));
+    return;
+  }
+  const auto has_id = [&](const auto& directory) { return directory.first == id; };
+  if (std::ranges::none_of(registered_directories_, has_id)) {
+    registered_directories_.emplace_back(id, inode);
+  }
+}
+
+bool Transaction::modifies(Field field, size_t length) const {
+  return std::ranges::any_of(items_.get_items(), [&](const Minitransaction::Item& item) {
+    const Address address = make_address(item.node_id, item.offset);
+    return is_modification(item) && address < field.get_address() + length &&
+           field.get_address() < address + item.length;
+  });
+}
+
+Task<> Transaction::invalidate_modified_directories() {
+  bool has_invalidated = false;
+  for (const auto& [id, inode] : registered_directories_) {
+    const bool is_modified =
+        inode.get_registration() == Registration::kName
+            ? modifies(MINITX_INODE_FIELD(id, generation), sizeof(inode.generation)) ||
+                  modifies(MINITX_INODE_FIELD(id, versions), sizeof(inode.versions))
+            : modifies({get_inode_address(id)}, sizeof(Inode));
+    if (!is_modified) continue;
+    const uint32_t name_version = co_await invalidate_directory(volume_, id, inode, deadline_);
+    history_.invalidated_directories.emplace_back(id, name_version);
+    has_invalidated = true;
+  }
+  if (has_invalidated) co_return make_restart();
+  co_return kDone;
+}
+
+void Transaction::apply_modifications(Address object, Bytes& bytes) const {
+  for (const Minitransaction::Item& item : items_.get_items()) {
+    // An address before the object wraps around to a large offset.
+    const uint64_t offset = make_address(item.node_id, item.offset) - object;
+    if (!is_modification(item) || offset >= bytes.size()) continue;
+    ByteView data = items_.get_data(item);
+    uint64_t value = 0;
+    if (item.kind != ItemKind::kWrite) {
+      value = parse_bytes<uint64_t>(ByteView(bytes).substr(offset));
+      value = item.kind == ItemKind::kAdd ? value + item.operand : std::max(value, item.operand);
+      data = view_bytes(value);
+    }
+    data.copy(bytes.data() + offset, bytes.size() - offset);
+  }
+}
+
 Task<> Transaction::append_fence_compare() {
   const NodeId node_id = items_.get_items()[0].node_id;
   const uint64_t fence = co_await load_fence(volume_, node_id, deadline_);
@@ -214,6 +299,7 @@ Task<> Transaction::append_fence_compare() {
 }
 
 Task<TransactionResult> Transaction::commit() {
+  if (!registered_directories_.empty()) co_await invalidate_modified_directories();
   append_bitmap_items();
   if (is_fence_missing()) co_await append_fence_compare();
   Channel::Exchange exchange = volume_.channel.send(items_, deadline_, ack_);
@@ -283,14 +369,18 @@ Task<> Transaction::handle_failure(const TransactionResult& result) {
   const Guard::Kind kind = result.failed_compares.empty()
                                ? Guard::Kind::kClaim
                                : guards_[result.failed_compares[0].index].kind;
-  ++(kind == Guard::Kind::kClaim   ? trace->bitmap_collision_count
+  const bool is_bitmap = kind == Guard::Kind::kClaim || kind == Guard::Kind::kPoolBits;
+  ++(is_bitmap                     ? trace->bitmap_collision_count
      : kind == Guard::Kind::kGuess ? trace->slot_collision_count
                                    : trace->stale_cache_count);
   co_return make_restart();
 }
 
 void Transaction::correct_guess(const Guard& guard, ByteView actual) {
+  if (guard.kind == Guard::Kind::kPoolBits) return;
   if (guard.kind == Guard::Kind::kIdentity) return volume_.cache.erase(guard.key);
+  if (guard.kind == Guard::Kind::kVersionWord) return volume_.version_table.mark_stale();
+  if (guard.kind == Guard::Kind::kGuess) ++history_.wrong_guess_count;
   if (guard.kind == Guard::Kind::kFence) {
     volume_.state.fences.erase(static_cast<NodeId>(guard.key));
     return;

@@ -36,6 +36,9 @@ struct AttemptHistory {
   uint32_t attempt_count = 0;
   uint32_t lost_claim_count = 0;  // The attempts that claimed a unit in use.
   uint32_t failed_allocation_count = 0;
+  uint32_t wrong_guess_count = 0;  // Of expect_guess.
+  // The directories whose invalidation lacks only its last step, each with its name_version.
+  std::vector<std::pair<InodeId, uint32_t>> invalidated_directories;
 };
 
 class Transaction {
@@ -48,6 +51,8 @@ class Transaction {
   Volume& get_volume() const { return volume_; }
   Deadline get_deadline() const { return deadline_; }
   uint32_t get_attempt_index() const { return history_.attempt_count; }
+  const AttemptHistory& get_history() const { return history_; }
+  bool has_compares() const { return !guards_.empty(); }
   // Returns the same wall time in each call.
   Timestamp get_time();
 
@@ -66,8 +71,14 @@ class Transaction {
   void expect(Field field, ByteView expected);
   // Like expect, for a field whose change makes the whole cached object useless, so it is evicted.
   void expect_identity(Field field, ByteView expected);
+  // Like expect_identity, for a field that the value cached under `key` was derived from.
+  void expect_cached(uint64_t key, Field field, ByteView expected, ByteView mask = {});
+  // A mismatch marks Volume::version_table as stale.
+  void expect_version_word(VersionWord word);
   // Like expect, for an object that is cached under `key` and needs no refresh.
   void expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask = {});
+  // Compares bits of an uncached bitmap of an external pool.
+  void expect_pool_bits(Field field, ByteView expected, ByteView mask);
   // Declares that expect_guess takes the uncached object under `key` for `length` zeros. It enters
   // the cache only if that is wrong.
   void guess_zeros(uint64_t key, size_t length) { zero_guesses_.emplace_back(key, length); }
@@ -89,6 +100,8 @@ class Transaction {
 
   // Takes `count` adjacent free units, preferably on `node_id`, and returns their address.
   Task<Address> claim(Table table, NodeId node_id, size_t count = 1);
+  // Like claim, but only on `node_id`. Returns nothing if that node was recently found full.
+  Task<std::optional<Address>> claim_on_node(Table table, NodeId node_id, size_t count);
   bool has_claims() const { return !claims_.empty(); }
   // Lets the node choose free blocks of `group`, and stores an unwritten pointer to one in each of
   // `pointers`. At most one call, and no claim, in a transaction: the node could pick a block
@@ -98,12 +111,19 @@ class Transaction {
   // will probably take it again, so it does not become a candidate for claims.
   void release(Table table, Address address, size_t count = 1);
 
+  // Call after expecting the generation of a directory that has a Registration. If the transaction
+  // changes what is registered, commit() invalidates the directory and restarts.
+  void add_registered_directory(InodeId id, const Inode& inode);
+
   // For a transaction that only changes holds or abandoned locks. See liveness.h.
   void omit_fence() { needs_fence_ = false; }
   void require_durable_result() { ack_ = Acknowledgment::kDurable; }
 
   // Executes the items. Fails with ERESTART if a compare or the allocation fails.
   Task<TransactionResult> commit();
+  // Applies the write, add and maximize items inside `object` to its earlier `bytes`. Precondition:
+  // none of them has a mask or an allocation reference.
+  void apply_modifications(Address object, Bytes& bytes) const;
   // Lets a read-only transaction commit again, with other reads under the same compares.
   void keep_only_compares();
   // Returns ERESTART if `error` was derived from stale bytes, else `error`.
@@ -111,7 +131,15 @@ class Transaction {
 
  private:
   struct Guard {
-    enum class Kind : uint8_t { kField, kIdentity, kGuess, kClaim, kFence } kind;
+    enum class Kind : uint8_t {
+      kField,
+      kIdentity,
+      kGuess,
+      kClaim,
+      kPoolBits,
+      kFence,
+      kVersionWord
+    } kind;
     uint64_t key;  // The cache key, the index into claims_, or the node of a fence.
     uint32_t offset;
   };
@@ -130,7 +158,12 @@ class Transaction {
   };
 
   void record_cache_update(CacheUpdate::Kind kind, Field field, ByteView data);
+  // Returns the address of the first unit.
+  Address record_claim(Table table, BitmapBits bits);
   void append_bitmap_items();
+  bool modifies(Field field, size_t length) const;
+  // Fails with ERESTART if it has invalidated any.
+  Task<> invalidate_modified_directories();
   bool is_fence_missing() const { return needs_fence_ && !volume_.state.locks.empty(); }
   Task<> append_fence_compare();
   void apply_to_cache(const CacheUpdate& update);
@@ -154,6 +187,7 @@ class Transaction {
   absl::InlinedVector<char, 512> cache_data_;
   absl::InlinedVector<TableBits, 3> claims_;
   absl::InlinedVector<TableBits, 4> releases_;
+  std::vector<std::pair<InodeId, Inode>> registered_directories_;
   Address allocation_base_ = 0;
   absl::InlinedVector<Field, 4> allocated_pointers_;
   std::optional<std::pair<uint64_t, Task<>>> follow_up_;
@@ -161,8 +195,9 @@ class Transaction {
 
 // Runs `stage(transaction)` with a new transaction until it ends without a restart.
 template <typename Stage>
-std::invoke_result_t<Stage, Transaction&> run_transaction(Volume& volume, Stage stage) {
-  const Deadline deadline = volume.channel.make_deadline();
+std::invoke_result_t<Stage, Transaction&> run_transaction(
+    Volume& volume, Stage stage, std::optional<Deadline> given_deadline = std::nullopt) {
+  const Deadline deadline = given_deadline ? *given_deadline : volume.channel.make_deadline();
   for (AttemptHistory history;; ++history.attempt_count) {
     Transaction transaction(volume, deadline, history);
     auto result = co_await stage(transaction).capture();

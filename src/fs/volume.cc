@@ -3,44 +3,13 @@
 #include <algorithm>
 #include <bit>
 
-#include "fs/bulk_read.h"
 #include "fs/errors.h"
 #include "fs/inodes.h"
 #include "fs/sweeper.h"
 #include "fs/transaction.h"
-#include "minitx/fs/parallel.h"
 
 namespace minitx::fs {
 namespace {
-
-constexpr size_t kMaxSampledGroupCount = 256;
-constexpr Duration kMaxUsageProbeTimeout = std::chrono::seconds(2);
-
-Task<> record_if_serving(Volume& volume, NodeId node_id, std::vector<NodeId>& serving_node_ids) {
-  const Duration timeout = std::min(kMaxUsageProbeTimeout, volume.options.timeout / 2);
-  const bool is_serving = co_await volume.durable_channel.probe_node(node_id, timeout);
-  if (is_serving) serving_node_ids.push_back(node_id);
-  co_return kDone;
-}
-
-// Removes the groups of the nodes that do not answer, unless that is all of them.
-Task<> remove_unavailable_groups(Volume& volume, std::vector<Address>& groups) {
-  std::vector<NodeId> node_ids;
-  for (const Address group : groups) {
-    if (std::ranges::count(node_ids, get_node_id(group)) == 0)
-      node_ids.push_back(get_node_id(group));
-  }
-  std::vector<NodeId> serving_node_ids;
-  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
-    return record_if_serving(volume, node_ids[index], serving_node_ids);
-  };
-  co_await run_in_parallel(node_ids.size(), kMaxSampledGroupCount, make_task);
-  if (serving_node_ids.empty()) co_return kDone;
-  std::erase_if(groups, [&](Address group) {
-    return std::ranges::count(serving_node_ids, get_node_id(group)) == 0;
-  });
-  co_return kDone;
-}
 
 // Has no effect if another client formats first.
 Task<> format_volume(Volume& volume, FormatOptions options) {
@@ -51,12 +20,11 @@ Task<> format_volume(Volume& volume, FormatOptions options) {
   const Bytes group_table = co_await volume.groups.prepare_format(options);
   // The root is the first inode of the group, and its directory block is the first block.
   const Geometry geometry(options.inodes_per_group);
-  const Address root_address = kSuperblockAddress + geometry[Table::kInodes].table_offset;
   Inode root = make_inode(volume, S_IFDIR, {.permissions = 0755}, get_current_time());
-  root.parent = root_address;
+  root.parent = kRootAddress;
   root.pointers[0] = kSuperblockAddress + geometry[Table::kBlocks].table_offset;
   root.block_count = 1;
-  const BitmapBits root_bits = geometry[Table::kInodes].get_bits(root_address);
+  const BitmapBits root_bits = geometry[Table::kInodes].get_bits(kRootAddress);
   const BitmapBits block_bits = geometry[Table::kBlocks].get_bits(root.pointers[0]);
   const Superblock superblock = {kMagic, kFormatVersion, options.inodes_per_group, root.generation};
   const Superblock blank;
@@ -68,7 +36,7 @@ Task<> format_volume(Volume& volume, FormatOptions options) {
       .write(0, root_bits.word_address, view_bytes(root_bits.mask))
       .write(0, block_bits.word_address, view_bytes(block_bits.mask))
       .write(0, root.pointers[0], get_zero_block())
-      .write(0, root_address, view_bytes(root));
+      .write(0, kRootAddress, view_bytes(root));
   co_await volume.channel.execute(items, volume.channel.make_deadline());
   co_return co_await volume.channel.sync();
 }
@@ -79,26 +47,51 @@ Task<Superblock> read_superblock(Channel& channel) {
   co_return parse_bytes<Superblock>(bytes);
 }
 
-uint64_t count_free_units(const TableLayout& layout, ByteView header) {
-  uint64_t free_count = layout.unit_count;
-  for (const char byte : header.substr(layout.bitmap_offset, layout.unit_count / 8)) {
-    free_count -= std::popcount(static_cast<uint8_t>(byte));
-  }
-  return free_count;
+// What a client needs when it starts. Thousands start at once, so it takes one request.
+struct StartupState {
+  Superblock superblock;
+  Bytes sweeper_heartbeat;
+  Bytes group_table;
+  Bytes root;
+};
+
+Task<StartupState> read_startup_state(Channel& channel) {
+  Minitransaction items;
+  items.read(0, kSuperblockAddress, sizeof(Superblock))
+      .read(0, kSweeperHeartbeatAddress, sizeof(uint64_t))
+      .read(0, kGroupTableAddress, kGroupTableBytes)
+      .read(0, kRootAddress, sizeof(Inode));
+  const TransactionResult result =
+      co_await channel.execute(items, channel.make_deadline(), Acknowledgment::kDurable);
+  const std::vector<Bytes>& reads = result.reads;
+  co_return StartupState{parse_bytes<Superblock>(reads[0]), reads[1], reads[2], reads[3]};
+}
+
+// Has no effect if another client upgrades first.
+Task<> upgrade_format(Volume& volume, Superblock superblock) {
+  Superblock upgraded = superblock;
+  upgraded.version = kFormatVersion;
+  upgraded.has_version_1_inodes = superblock.version == 1 ? 1 : 0;
+  Minitransaction items;
+  items.compare(0, kSuperblockAddress, view_bytes(superblock))
+      .write(0, kSuperblockAddress, view_bytes(upgraded));
+  co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  co_return kDone;
 }
 
 }  // namespace
 
-Task<> load_superblock(Volume& volume) {
+Task<Bytes> load_superblock(Volume& volume) {
   if (!volume.channel.contains(kSuperblockAddress)) {
     co_return make_errno(ENODEV, "node is too small for a file system: node_id=0 min_bytes={}",
                          2 * kGroupBytes);
   }
-  Superblock superblock = co_await read_superblock(volume.channel);
-  if (superblock.magic != kMagic && volume.options.format) {
+  StartupState state = co_await read_startup_state(volume.channel);
+  const Superblock& superblock = state.superblock;
+  if (superblock.magic != kMagic && volume.options.format && !volume.options.is_read_only) {
     const Result<> formatted = co_await format_volume(volume, *volume.options.format).capture();
     // The data that the format found may be the file system of a client that formatted first.
-    superblock = co_await read_superblock(volume.channel);
+    state = co_await read_startup_state(volume.channel);
     if (superblock.magic != kMagic && !formatted.ok()) co_return formatted.error();
   }
   if (superblock.magic != kMagic) {
@@ -114,15 +107,21 @@ Task<> load_superblock(Volume& volume) {
                          "inodes_per_group={}",
                          superblock.version, kFormatVersion, superblock.inodes_per_group);
   }
+  if (superblock.version < kFormatVersion) {
+    // A reader needs no upgrade.
+    const Result<> upgraded = co_await upgrade_format(volume, superblock).capture();
+    if (!upgraded.ok() && upgraded.error().number != EROFS) co_return upgraded.error();
+  }
   volume.geometry = Geometry(superblock.inodes_per_group);
-  volume.root = make_inode_id(kSuperblockAddress + volume.geometry[Table::kInodes].table_offset,
-                              superblock.root_generation);
-  co_return co_await volume.groups.load();
+  volume.root = make_inode_id(kRootAddress, superblock.root_generation);
+  volume.cache.insert(kRootAddress, std::move(state.root));
+  if (!volume.groups.accept_table(state.group_table)) co_await volume.groups.load();
+  co_return state.sweeper_heartbeat;
 }
 
 Task<uint32_t> read_format_version(Volume& volume) {
   const Superblock superblock = co_await read_superblock(volume.durable_channel);
-  co_return superblock.version;
+  co_return superblock.has_version_1_inodes != 0 ? 1 : superblock.version;
 }
 
 void handle_rollback(Volume& volume) {
@@ -130,26 +129,6 @@ void handle_rollback(Volume& volume) {
   if (volume.options.ack == Acknowledgment::kDurable) return;
   ++volume.state.hold_epoch;
   if (volume.state.is_registered()) request_repair(volume);
-}
-
-Task<Usage> read_usage(Volume& volume) {
-  co_await volume.groups.adopt_new_groups();
-  const std::vector<Address> groups = volume.groups.list_groups();
-  std::vector<Address> sample;
-  std::sample(groups.begin(), groups.end(), std::back_inserter(sample), kMaxSampledGroupCount,
-              volume.random);
-  co_await remove_unavailable_groups(volume, sample);
-  const std::vector<Bytes> headers = co_await read_group_headers(volume.channel, sample);
-  const auto estimate_free_count = [&](Table table) {
-    uint64_t free_count = 0;
-    for (const Bytes& header : headers)
-      free_count += count_free_units(volume.geometry[table], header);
-    return free_count * groups.size() / sample.size();
-  };
-  co_return Usage{.inode_count = groups.size() * volume.geometry[Table::kInodes].unit_count,
-                  .free_inode_count = estimate_free_count(Table::kInodes),
-                  .block_count = groups.size() * volume.geometry[Table::kBlocks].unit_count,
-                  .free_block_count = estimate_free_count(Table::kBlocks)};
 }
 
 }  // namespace minitx::fs

@@ -10,6 +10,8 @@
 #include "fs/free_space.h"
 #include "fs/group_table.h"
 #include "fs/layout.h"
+#include "fs/pool_state.h"
+#include "fs/version_tables.h"
 
 namespace minitx::fs {
 
@@ -20,7 +22,9 @@ void handle_rollback(Volume& volume);
 struct Volume {
   Volume(Client& client, FileSystemOptions file_system_options)
       : options(std::move(file_system_options)),
-        durable_options({.timeout = options.timeout, .outcome_timeout = options.outcome_timeout}),
+        durable_options({.timeout = options.timeout,
+                         .outcome_timeout = options.outcome_timeout,
+                         .is_read_only = options.is_read_only}),
         cache(options.cache_bytes),
         channel(client, options, [this] { handle_rollback(*this); }),
         durable_channel(client, durable_options, [] {}),
@@ -44,15 +48,24 @@ struct Volume {
   GroupTable groups;
   FreeSpace free_space;
   ClientState state;
+  VersionTable version_table;
+  // Orders the reads of directories and of the version table, and the starts of ReadScopes.
+  uint64_t read_sequence = kAnyCurrentSequence;
+  // By cache key, and 0 for the version table. Held during a read whose result others can share.
+  KeyedMutex read_mutex;
+  // The directory of the last lookup that did not find its entry in the cache.
+  InodeId last_missed_directory;
+  PoolState pools;
   // By node: until when no new directory goes there, because it has not answered.
   absl::flat_hash_map<NodeId, Deadline> exclusion_end_times;
   // Cleared minitransactions that keep their memory. At most one per operation that was in flight.
   std::vector<Minitransaction> spare_items;
 };
 
-// Reads the superblock into `volume`, after formatting if its options ask for that.
-Task<> load_superblock(Volume& volume);
+// Reads the superblock into `volume`, after formatting if its options ask for that. Returns
+// the sweeper's heartbeat.
+Task<Bytes> load_superblock(Volume& volume);
+// Returns 1 until the migration from that version is complete.
 Task<uint32_t> read_format_version(Volume& volume);
-Task<Usage> read_usage(Volume& volume);
 
 }  // namespace minitx::fs

@@ -33,6 +33,13 @@ inline constexpr std::array kOperationNames = {
     "setattr", "allocate", "free",    "lookup", "getattr", "readlink", "readdir"};
 constexpr bool is_update(Operation operation) { return operation < Operation::kLookup; }
 
+// The external pool of a run.
+struct PoolShare {
+  fs::PoolId id;
+  uint32_t block_bytes = 0;
+  uint32_t max_blocks_per_file = 0;
+};
+
 struct Plan {
   Operation operation = Operation::kCreate;
   FileRecord* record = nullptr;
@@ -42,6 +49,8 @@ struct Plan {
   // Of the new inode, or of the new blocks.
   NodeId node_id = 0;
   uint64_t bitmap_index = 0;
+  // Of a new external file.
+  std::optional<fs::PoolId> pool;
   // The expected number of participants.
   size_t node_count = 1;
 };
@@ -51,7 +60,7 @@ class Planner {
  public:
   // Draws directories uniformly from `directories`, which may have repetitions.
   Planner(std::vector<InodeId> directories, uint32_t node_count, double zipf_exponent,
-          bench::RandomEngine& random);
+          bench::RandomEngine& random, std::optional<PoolShare> pool = std::nullopt);
 
   // Returns any update that applies to the file. It adds at most `spare_block_count` blocks.
   Plan plan_update(FileRecord& record, int64_t spare_block_count);
@@ -66,12 +75,14 @@ class Planner {
   void plan_removal(Plan& plan);
   void plan_rename(Plan& plan);
   void plan_allocation(Plan& plan, int64_t spare_block_count);
+  void plan_external_allocation(Plan& plan);
 
   std::vector<InodeId> directories_;
   uint32_t node_count_;
   bench::ZipfDistribution local_bitmaps_;
   bench::ZipfDistribution all_bitmaps_;
   bench::RandomEngine& random_;
+  std::optional<PoolShare> pool_;
 };
 
 // Executes `plan`, and keeps its record up to date. Returns a description of a wrong answer, or an

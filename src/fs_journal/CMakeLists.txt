@@ -1,1 +1,1 @@
-minitx_add_module(fs_journal DEPENDS minitx_config minitx_fs)
+minitx_add_module(fs_journal DEPENDS minitx_config minitx_fs minitx_runtime)

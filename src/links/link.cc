@@ -16,9 +16,7 @@ constexpr size_t kFrameHeaderSize = sizeof(FrameType) + sizeof(StreamId);
 }  // namespace
 
 Link::Link(Scheduler& scheduler, Side side, std::optional<LinkTimeouts> timeouts)
-    : timeouts_(timeouts),
-      silence_timer_(scheduler),
-      scheduler_(scheduler),
+    : detector_(scheduler, timeouts, *this),
       side_(side),
       last_opened_id_(side == Side::kConnecting ? 1 : 0) {}
 
@@ -33,9 +31,7 @@ void Link::set_connection(std::unique_ptr<Connection> connection, ClusterId clus
   cluster_id_ = cluster_id;
   if (side_ == Side::kAccepting) return;
   send_hello(token);
-  // The hello counts as a ping.
-  awaits_frame_ = true;
-  check_silence();
+  detector_.await_answer();
 }
 
 void Link::send_hello(ByteView token) {
@@ -48,44 +44,42 @@ void Link::send_frame(LinkFrameHeader header, ByteView payload) {
     pending_frames_.emplace_back(header, payload);
     return;
   }
-  char* output = connection_->append_message(kFrameHeaderSize + payload.size());
+  payload.copy(append_frame(header, payload.size()), payload.size());
+}
+
+char* Link::append_frame(LinkFrameHeader header, size_t payload_size) {
+  if (header.type != FrameType::kPing && header.type != FrameType::kPong) {
+    detector_.record_sent_frame();
+  }
+  char* output = connection_->append_message(kFrameHeaderSize + payload_size);
   encode_to(output, header);
-  payload.copy(output + kFrameHeaderSize, payload.size());
-  if (header.type == FrameType::kPong || std::exchange(awaits_frame_, true)) return;
-  if (timeouts_ && !silence_timer_.is_pending()) {
-    silence_timer_.start_after(timeouts_->ping_interval, [this] { check_silence(); });
-  }
+  return output + kFrameHeaderSize;
 }
 
-void Link::check_silence() {
-  if (!awaits_frame_ || !timeouts_) return;
-  if (++silent_interval_count_ == 1 && is_established_) send_frame({FrameType::kPing});
-  if (has_timed_out()) {
-    return handle_close(
-        make_error(StatusCode::kUnavailable, "the peer does not answer: timeout_ms={}",
-                   timeouts_->ping_interval * timeouts_->max_silent_interval_count / 1ms));
-  }
-  silence_timer_.start_after(timeouts_->ping_interval, [this] { check_silence(); });
+void Link::send_ping() {
+  if (is_established_) send_frame({FrameType::kPing});
+  if (!is_answering()) handle_silent_interval();
 }
 
-void Link::set_monitor_timeout(Duration timeout) {
-  monitor_ = std::make_unique<PeerMonitor>(
-      scheduler_, timeout, [this] { send_frame({FrameType::kPing}); },
-      [this] {
-        for (const StreamId stream_id : monitored_ids_) report_silence(*streams_.at(stream_id));
-      });
+void Link::handle_timeout() {
+  handle_close(make_error(StatusCode::kUnavailable, "the peer does not answer: timeout_ms={}",
+                          detector_.get_silence() / 1ms));
+}
+
+void Link::handle_silence_change() {
+  for (const StreamId stream_id : monitored_ids_) report_silence(*streams_.at(stream_id));
 }
 
 void Link::monitor_stream(LinkStream& stream) {
   send_frame({FrameType::kMonitor, stream.id_});
-  if (monitor_ == nullptr || !is_established_) return;
+  if (!primary_timeout_ || !is_established_) return;
   monitored_ids_.insert(stream.id_);
-  monitor_->start_pings();
-  if (monitor_->is_silent()) report_silence(stream);
+  detector_.start_monitoring(*primary_timeout_);
+  if (detector_.is_silent()) report_silence(stream);
 }
 
 void Link::report_silence(LinkStream& stream) {
-  stream.handle_silence(stream.is_reported_silent_ || (monitor_ && monitor_->is_silent()));
+  stream.handle_silence(stream.is_reported_silent_ || detector_.is_silent());
 }
 
 void Link::send_silence(LinkStream& stream, bool is_silent) {
@@ -113,7 +107,7 @@ void Link::add_stream(LinkStream& stream, StreamId stream_id, TrafficClass traff
 
 void Link::remove_stream(LinkStream& stream) {
   streams_.erase(stream.id_);
-  if (monitored_ids_.erase(stream.id_) > 0 && monitored_ids_.empty()) monitor_->stop_pings();
+  if (monitored_ids_.erase(stream.id_) > 0 && monitored_ids_.empty()) detector_.stop_monitoring();
   waiting_count_ -= std::exchange(stream.is_waiting_, false);
   stream.link_ = nullptr;
 }
@@ -142,6 +136,11 @@ bool Link::try_send_data(LinkStream& stream, ByteView payload) {
   if (!may_send_now()) return false;
   send_frame({FrameType::kData, stream.id_}, payload);
   return true;
+}
+
+char* Link::try_append_data(LinkStream& stream, size_t size) {
+  if (std::exchange(last_appended_id_, stream.id_) == stream.id_ || !may_send_now()) return nullptr;
+  return append_frame({FrameType::kData, stream.id_}, size);
 }
 
 void Link::send_output(LinkStream& stream) {
@@ -178,9 +177,21 @@ void Link::handle_drain() {
   }
 }
 
+// A link has thousands of streams, so each frame would otherwise wait for its own cache misses.
+void Link::preview_messages(ByteView frames) {
+  Decoder decoder(frames);
+  LinkFrameHeader header;
+  for (ByteView frame; decoder.read(frame) && Decoder(frame).read(header);) {
+    const auto entry = streams_.find(header.stream_id);
+    if (entry != streams_.end()) entry->second->prefetch_state();
+  }
+}
+
 void Link::handle_message(ByteView message) {
-  awaits_frame_ = false;
-  silent_interval_count_ = 0;
+  // A peer that hears nothing still pings.
+  if (!message.starts_with(static_cast<char>(FrameType::kPing))) {
+    detector_.record_received_frame(message.starts_with(static_cast<char>(FrameType::kPong)));
+  }
   if (!is_established_) [[unlikely]] {
     if (const Status status = handle_hello(message); !status.ok()) handle_close(status);
     return;
@@ -246,14 +257,18 @@ bool Link::dispatch_frame(LinkFrameHeader header, ByteView payload) {
       }
       return is_silent.has_value();
     }
+    case FrameType::kProxyMessage:
+      if (stream != nullptr) stream->handle_proxy_message(payload);
+      return true;
     case FrameType::kPing:
       send_frame({FrameType::kPong});
       return true;
     case FrameType::kPong:
-      if (monitor_) monitor_->record_pong();
       return true;
     case FrameType::kListen:
     case FrameType::kRoute:
+    case FrameType::kToken:
+    case FrameType::kBrokenLink:
       return handle_announcement(header.type, payload);
   }
   return false;
@@ -263,7 +278,8 @@ bool Link::handle_open_frame(StreamId stream_id, ByteView payload) {
   const std::optional<StreamRequest> request = decode<StreamRequest>(payload);
   return request && stream_id % 2 != last_opened_id_ % 2 &&
          request->credential <= Credential::kCluster &&
-         request->traffic_class <= TrafficClass::kServer && handle_open(stream_id, *request);
+         request->traffic_class <= TrafficClass::kServer &&
+         request->route <= Route::kFromThirdHost && handle_open(stream_id, *request);
 }
 
 void Link::handle_close(const Status& reason) {
@@ -272,9 +288,12 @@ void Link::handle_close(const Status& reason) {
 }
 
 void Link::end_streams(const Status& reason) {
-  // Whatever the cause, another connection may succeed.
-  const Status status = make_error(is_established_ ? StatusCode::kUnavailable : kNoRouteCode,
-                                   "the link failed ({})", reason.message());
+  // The code is retryable for every cause, because another connection may succeed.
+  interrupt_streams(make_error(is_established_ ? StatusCode::kUnavailable : kNoRouteCode,
+                               "the link failed ({})", reason.message()));
+}
+
+void Link::interrupt_streams(const Status& status) {
   for (const StreamId stream_id : get_sorted_keys(streams_)) {
     const auto entry = streams_.find(stream_id);
     if (entry == streams_.end()) continue;

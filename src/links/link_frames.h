@@ -31,17 +31,20 @@ struct LinkHello {
 
 // Each comment names the payload.
 enum class FrameType : uint8_t {
-  kOpen = 1,  // A StreamRequest.
-  kData,      // The next bytes of the stream's length-prefixed messages.
-  kCredit,    // A uint32_t: the receiver of the frame may send this many more bytes.
-  kClose,     // A CloseReason.
-  kMonitor,   // Empty: asks the proxies on the stream's path for kSilence frames.
-  kSilence,   // A bool: whether the stream's other process, or that process's proxy, is silent.
+  kOpen = 1,      // A StreamRequest.
+  kData,          // The next bytes of the stream's length-prefixed messages.
+  kCredit,        // A uint32_t: the receiver of the frame may send this many more bytes.
+  kClose,         // A CloseReason.
+  kMonitor,       // Empty: asks the proxies on the stream's path for kSilence frames.
+  kSilence,       // A bool: whether the stream's other process, or that process's proxy, is silent.
+  kProxyMessage,  // A message to or from the stream's StreamDelegate.
   // The remaining frames have stream id 0.
   kPing,
   kPong,
-  kListen,  // From a server to its proxy: an address whose streams it accepts.
-  kRoute,   // From a process to its proxy: an address to which it may open a stream later.
+  kListen,      // From a server to its proxy: an address whose streams it accepts.
+  kRoute,       // From a process to its proxy: an address to which it may open a stream later.
+  kToken,       // From a process to its proxy: replaces LinkHello::token.
+  kBrokenLink,  // From a proxy to its servers: a host that reaches this one only by a detour.
 };
 
 struct LinkFrameHeader {
@@ -53,6 +56,9 @@ struct LinkFrameHeader {
 // A congested link gives each class an equal share, however many streams the class has.
 enum class TrafficClass : uint8_t { kClient, kServer };
 
+// Of a stream between two proxies; see links/detour.h.
+enum class Route : uint8_t { kDirect, kToThirdHost, kFromThirdHost };
+
 struct StreamRequest {
   // Of the process that opens the stream. Each hop lowers these two to what its peer has proven.
   Credential credential = Credential::kClient;
@@ -60,7 +66,10 @@ struct StreamRequest {
   // A probe only tests the route. The last proxy closes it with StatusCode::kOk.
   bool is_probe = false;
   ByteView address;
-  MINITX_FIELDS(credential, traffic_class, is_probe, address)
+  Route route = Route::kDirect;
+  // Only in the probes of an active detour: the host at which it starts.
+  ByteView source_host;
+  MINITX_FIELDS(credential, traffic_class, is_probe, address, route, source_host)
 };
 
 // The code of a close which guarantees that no server has seen the stream, because the proxies have

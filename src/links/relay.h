@@ -2,7 +2,8 @@
 // the proxies of other hosts. The relays of one proxy share nothing.
 //
 // A relay opens one link to each host that its processes use. It accepts links at the hosts of its
-// servers' addresses. A stream from another host can only reach a local server.
+// servers' addresses. A stream from another host can only reach a local server or, as part of a
+// Detour, the proxy of a server host.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -12,6 +13,7 @@
 #include <optional>
 #include <string>
 
+#include "links/detour.h"
 #include "links/link.h"
 #include "links/relayed_stream.h"
 
@@ -25,13 +27,20 @@ struct RelayOptions {
   // With fewer clients than this, they get no route to the servers of their own host. The relay
   // would add two wake-ups to each exchange, and find few messages to coalesce.
   size_t min_local_client_count = 0;
-  LinkTimeouts timeouts;  // Of the links between hosts.
-  // A monitored process is silent after this long without a pong. Another host's proxy is silent
-  // after half of it, because its own work is short and has priority over that of its processes.
+  // Of the links between hosts.
+  LinkTimeouts timeouts{.ping_interval = 100ms, .max_silent_interval_count = 14};
+  // The setting primary_timeout, to which the times of each FailureDetector are proportional.
   Duration process_timeout = 200ms;
+  // For the streams between servers that end at this host. May be null, and must outlive the relay.
+  StreamDelegateFactory* delegates = nullptr;
+  DetourOptions detour;
+  // The hosts that may serve a detour, besides those that the processes announce.
+  std::vector<std::string> server_hosts;
+  // Names a host without servers in the reports of its broken links.
+  std::string host_name;
 };
 
-class Relay {
+class Relay final : private Detour::Owner {
  public:
   // Returns what a process's token proves.
   using Authenticator = absl::AnyInvocable<std::optional<Credential>(ByteView token)>;
@@ -43,11 +52,14 @@ class Relay {
   // Both references must outlive the relay.
   Relay(Scheduler& scheduler, Network& network, Authenticator authenticate,
         const RelayOptions& options);
-  ~Relay();
+  ~Relay() override;
 
   // `on_close` runs when the relay has closed the connection.
   void add_process(std::unique_ptr<Connection> connection, TrafficClass traffic_class,
                    Task on_close = nullptr);
+
+  // Closes the link of each process whose token no longer proves its credential.
+  void check_tokens();
 
   size_t get_link_count() const { return links_.size(); }
   size_t get_backlog_bytes() const { return streams_.get_backlog_bytes(); }
@@ -66,6 +78,8 @@ class Relay {
     // Set if the host is this one.
     bool is_local = false;
     std::unique_ptr<Listener> listener;
+    // Null until the link first fails or falls silent.
+    std::unique_ptr<Detour> detour;
   };
 
   template <typename LinkType, typename... Arguments>
@@ -73,13 +87,26 @@ class Relay {
   void add_server(ProcessLink& link, const std::string& address);
   // Returns nullptr unless a local process listens at `address`.
   Link* find_server(std::string_view address) const;
-  // Starts to connect if there is no link. Returns nullptr if a stream must not wait for it.
+  // Returns the link of an active detour, or else the result of connect_directly.
   Link* connect_to_host(std::string_view address);
+  // Starts to connect if there is no link. Returns nullptr if a stream must not wait for it.
+  Link* connect_directly(const std::string& name, Host& host);
+  // For a stream that another host sends through this one.
+  Link* find_next_hop(std::string_view address);
+  void search_detour(const std::string& name, Duration delay);
+  void announce_broken_link(ByteView source_host);
+
+  bool check_direct_link(const std::string& name) override;
+  void close_direct_link(const std::string& name) override;
+  std::vector<std::string> list_third_hosts(const std::string& name) const override;
+  std::string get_local_host() const override { return local_host_; }
 
   Scheduler& scheduler_;
   Network& network_;
   Authenticator authenticate_;
   const RelayOptions options_;
+  const Detour::Context detour_context_;
+  std::string local_host_ = options_.host_name;
   RelayedStreams streams_;
   absl::btree_map<uint64_t, std::unique_ptr<RelayLink>> links_;  // By time of creation.
   uint64_t last_link_id_ = 0;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/errors.h"
+#include "base/prefetch.h"
 
 namespace minitx {
 
@@ -11,6 +12,10 @@ namespace minitx {
 class RelayedStreams::End final : public LinkStream {
  public:
   explicit End(Stream& stream) : stream_(stream) {}
+
+  void send_proxy_message(ByteView message) {
+    if (get_link() != nullptr) get_link()->send_proxy_message(*this, message);
+  }
 
  private:
   struct Backlog {
@@ -21,19 +26,22 @@ class RelayedStreams::End final : public LinkStream {
   bool handle_data(ByteView payload) override;
   bool handle_credit(uint32_t credit_bytes) override;
   void handle_end(const Status& reason) override;
+  void handle_proxy_message(ByteView message) override;
   void handle_monitor_request() override {
     get_other_end().get_link()->monitor_stream(get_other_end());
   }
   void handle_silence(bool is_silent) override {
     get_other_end().get_link()->send_silence(get_other_end(), is_silent);
   }
+  void prefetch_state() override { prefetch_object(&stream_); }
   ByteView peek_output() override {
     return backlog_ ? ByteView(backlog_->bytes).substr(backlog_->sent_size) : ByteView();
   }
   void consume_output(size_t size) override;
 
   End& get_other_end();
-  void queue_output(ByteView payload);
+  void queue_output(ByteView payload, bool is_held);
+  void close_stream(const Status& reason);
 
   // What this link's peer may still send. The relay's queues are bounded only if it complies.
   uint32_t credit_bytes_ = kStreamWindowBytes;
@@ -41,16 +49,30 @@ class RelayedStreams::End final : public LinkStream {
   std::unique_ptr<Backlog> backlog_;  // Null if it would be empty.
 };
 
-struct RelayedStreams::Stream {
-  explicit Stream(RelayedStreams& streams) : owner(streams) {}
+struct RelayedStreams::Stream final : StreamDelegate::Port {
+  Stream(RelayedStreams& streams, bool is_last) : owner(streams), is_last_hop(is_last) {}
 
+  End& get_opener_end() { return ends[0]; }
+  End& get_server_end() { return ends[1]; }
+
+  void send_to_server(ByteView message) override { get_server_end().send_proxy_message(message); }
+  void send_to_opener(ByteView message) override { get_opener_end().send_proxy_message(message); }
+  void forward_held_data() override {
+    if (Link* link = get_server_end().get_link()) link->send_output(get_server_end());
+  }
+
+  std::unique_ptr<StreamDelegate> delegate;  // May be null.
   std::array<End, 2> ends{End(*this), End(*this)};
   RelayedStreams& owner;
+  const bool is_last_hop;
 };
 
-std::tuple<LinkStream&, LinkStream&> RelayedStreams::create_stream() {
-  auto* stream = new Stream(*this);
-  return {stream->ends[0], stream->ends[1]};
+std::tuple<LinkStream&, LinkStream&> RelayedStreams::create_stream(bool is_last_hop,
+                                                                   StreamDelegateFactory* delegates,
+                                                                   ByteView address) {
+  auto* stream = new Stream(*this, is_last_hop);
+  if (delegates != nullptr) stream->delegate = delegates->create_delegate(*stream, address);
+  return {stream->get_opener_end(), stream->get_server_end()};
 }
 
 RelayedStreams::End& RelayedStreams::End::get_other_end() {
@@ -61,13 +83,30 @@ bool RelayedStreams::End::handle_data(ByteView payload) {
   if (payload.size() > credit_bytes_) return false;
   credit_bytes_ -= payload.size();
   End& output = get_other_end();
-  if (output.backlog_ || !output.get_link()->try_send_data(output, payload)) {
-    output.queue_output(payload);
+  const bool is_held = stream_.delegate && this == &stream_.get_opener_end() &&
+                       stream_.delegate->handle_data(payload);
+  if (is_held || output.backlog_ || !output.get_link()->try_send_data(output, payload)) {
+    output.queue_output(payload, is_held);
   }
   return true;
 }
 
-void RelayedStreams::End::queue_output(ByteView payload) {
+// A server talks only to its own proxy, and only that proxy to the opener.
+void RelayedStreams::End::handle_proxy_message(ByteView message) {
+  if (this != &stream_.get_server_end()) return;
+  if (!stream_.is_last_hop) return stream_.send_to_opener(message);
+  if (stream_.delegate && !stream_.delegate->handle_server_message(message)) {
+    close_stream({StatusCode::kUnavailable, "connection closed by the peer"});
+  }
+}
+
+void RelayedStreams::End::close_stream(const Status& reason) {
+  stream_.delegate.reset();
+  get_link()->close_stream(*this, reason);
+  handle_end(reason);
+}
+
+void RelayedStreams::End::queue_output(ByteView payload, bool is_held) {
   RelayedStreams& owner = stream_.owner;
   if (payload.empty()) return;
   // Only a stream that already has a frame's worth is closed, so small messages survive the limit.
@@ -77,13 +116,12 @@ void RelayedStreams::End::queue_output(ByteView payload) {
         make_error(StatusCode::kResourceExhausted,
                    "the proxy's buffers are full: max_buffer_bytes={}", owner.max_backlog_bytes_);
     consume_output(peek_output().size());
-    get_link()->close_stream(*this, reason);
-    return handle_end(reason);
+    return close_stream(reason);
   }
   if (!backlog_) backlog_ = std::make_unique<Backlog>();
   backlog_->bytes += payload;
   owner.backlog_bytes_ += payload.size();
-  get_link()->send_output(*this);
+  if (!is_held) get_link()->send_output(*this);
 }
 
 void RelayedStreams::End::consume_output(size_t size) {
@@ -106,6 +144,7 @@ bool RelayedStreams::End::handle_credit(uint32_t credit_bytes) {
 }
 
 void RelayedStreams::End::handle_end(const Status& reason) {
+  stream_.delegate.reset();
   End& other_end = get_other_end();
   other_end.get_link()->close_stream(other_end, reason);
   for (End& end : stream_.ends) end.consume_output(end.peek_output().size());

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "links/link.h"
+#include "links/stream_delegate.h"
 
 namespace minitx {
 
@@ -11,8 +12,11 @@ class RelayedStreams {
  public:
   explicit RelayedStreams(size_t max_backlog_bytes) : max_backlog_bytes_(max_backlog_bytes) {}
 
-  // The caller adds each end to a link. The stream frees itself when either link ends it.
-  std::tuple<LinkStream&, LinkStream&> create_stream();
+  // The caller adds each end to a link. The stream frees itself when either link ends it. The
+  // second end leads toward the server at `address`. `delegates` may be null.
+  std::tuple<LinkStream&, LinkStream&> create_stream(bool is_last_hop,
+                                                     StreamDelegateFactory* delegates,
+                                                     ByteView address);
   size_t get_backlog_bytes() const { return backlog_bytes_; }
 
  private:

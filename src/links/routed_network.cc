@@ -44,6 +44,12 @@ class RoutedNetwork::ProxyLink final : public Link {
  private:
   void handle_establishment() override { network_.is_proxy_trusted_ = true; }
 
+  bool handle_announcement(FrameType type, ByteView payload) override {
+    if (type != FrameType::kBrokenLink) return false;
+    if (network_.options_.on_broken_link) network_.options_.on_broken_link(payload);
+    return true;
+  }
+
   bool handle_open(StreamId stream_id, const StreamRequest& request) override {
     const auto listener = network_.listeners_.find(request.address);
     if (listener == network_.listeners_.end()) {
@@ -59,7 +65,8 @@ class RoutedNetwork::ProxyLink final : public Link {
   }
 
   void handle_failure(const Status& reason) override {
-    // The load may be the cause, and moving every connection back and forth would add to it.
+    // Backs off after a timeout: overload may be its cause, and moving every connection between the
+    // proxy and direct routes would add to the load.
     uint32_t& backoff_count = network_.search_backoff_count_;
     backoff_count = has_timed_out() ? backoff_count + is_established() : 0;
     network_.detach_from_proxy(reason);
@@ -137,7 +144,7 @@ class RoutedNetwork::RoutedConnection final : public Connection,
     network_.direct_connections_.emplace(direct_id_, this);
     network_.schedule_search();
     timer_ = std::make_unique<Timer>(network_.scheduler_);
-    // The owner may await a drain call of the stream.
+    // The handler may still await handle_drain from the replaced stream.
     if (was_congested_) timer_->defer([this] { handler_->handle_drain(); });
   }
 
@@ -207,7 +214,10 @@ std::unique_ptr<Connection> RoutedNetwork::connect(const std::string& address,
 }
 
 bool RoutedNetwork::is_neighbor(const std::string& address) const {
-  if (options_.traffic_class != TrafficClass::kServer) return false;
+  if (options_.traffic_class != TrafficClass::kServer ||
+      std::ranges::count(options_.relayed_neighbor_addresses, address) > 0) {
+    return false;
+  }
   const std::string host = find_host(address);
   return is_loopback_host(host) || std::ranges::any_of(listeners_, [&](const auto& listener) {
            return find_host(listener.first) == host;
@@ -234,6 +244,11 @@ void RoutedNetwork::prepare_route(const std::string& address) {
   if (host.empty() || !prepared_addresses_.try_emplace(host, address).second) return;
   direct_network_->prepare_route(address);
   if (!links_.empty()) select_link(host).send_frame({FrameType::kRoute}, address);
+}
+
+void RoutedNetwork::set_token(Bytes token) {
+  options_.token = std::move(token);
+  for (const auto& link : links_) link->send_frame({FrameType::kToken}, options_.token);
 }
 
 void RoutedNetwork::attach_to_proxy() {

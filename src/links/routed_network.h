@@ -8,6 +8,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,11 +23,15 @@ struct RoutingOptions {
   Bytes token;
   Credential credential = Credential::kClient;
   TrafficClass traffic_class = TrafficClass::kClient;
+  // Servers of this host that a server reaches through the proxy, and not directly.
+  std::vector<std::string> relayed_neighbor_addresses;
   ConnectionLimits limits;
   LinkTimeouts timeouts;
   // A process with direct connections looks for routes after a random half to all of this time. The
   // time doubles while a proxy runs and no route appears, and when a proxy in use falls silent.
   Duration search_interval = 2s;
+  // Of a server: runs repeatedly while `source_host` reaches this host only by a detour.
+  std::function<void(std::string_view source_host)> on_broken_link;
 };
 
 // Returns a handler that ignores every call, for a connection that has no owner.
@@ -49,6 +54,9 @@ class RoutedNetwork final : public Network {
                                              AcceptCallback callback) override;
   void prepare_route(const std::string& address) override;
 
+  // Replaces RoutingOptions::token, on the open links too.
+  void set_token(Bytes token);
+
   size_t get_direct_connection_count() const { return direct_connections_.size(); }
 
  private:
@@ -70,7 +78,7 @@ class RoutedNetwork final : public Network {
   Scheduler& scheduler_;
   const std::shared_ptr<Network> direct_network_;
   ProxyConnector connect_to_proxy_;
-  const RoutingOptions options_;
+  RoutingOptions options_;
   ConnectionSet streams_;
   std::vector<std::unique_ptr<ProxyLink>> links_;  // Empty without a proxy.
   // False from the failure of a proxy until the next one has answered. New connections are direct

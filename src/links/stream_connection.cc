@@ -1,5 +1,6 @@
 #include "links/stream_connection.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace minitx {
@@ -22,6 +23,21 @@ StreamConnection::StreamConnection(ConnectionSet& set, Credential peer_credentia
 StreamConnection::~StreamConnection() { close_connection(); }
 
 std::string StreamConnection::get_peer_name() const { return is_accepted() ? "proxy" : address_; }
+
+// A small message skips the send queue, whose chunk would be one more page to touch.
+char* StreamConnection::append_message(size_t size) {
+  const size_t frame_size = kFrameHeaderBytes + size;
+  const bool is_ready = get_link() != nullptr && !opening_ && get_queued_bytes() == 0 &&
+                        frame_size <= std::min<size_t>(credit_bytes_, kMaxFramePayloadBytes);
+  char* frame = is_ready ? get_link()->try_append_data(*this, frame_size) : nullptr;
+  if (frame == nullptr) return FramedConnection::append_message(size);
+  credit_bytes_ -= frame_size;
+  return store_message_length(frame, size);
+}
+
+void StreamConnection::send_to_proxy(ByteView message) {
+  if (get_link() != nullptr) get_link()->send_proxy_message(*this, message);
+}
 
 bool StreamConnection::monitor_peer() {
   if (!is_accepted() || get_link() == nullptr) return false;

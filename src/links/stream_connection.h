@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/prefetch.h"
 #include "links/link.h"
 #include "transport/framed_connection.h"
 
@@ -19,8 +20,10 @@ class StreamConnection final : public FramedConnection, public LinkStream {
   StreamConnection(ConnectionSet& set, Credential peer_credential);
   ~StreamConnection() override;
 
+  char* append_message(size_t size) override;
   Credential get_peer_credential() const override { return peer_credential_; }
   std::string get_peer_name() const override;
+  void send_to_proxy(ByteView message) override;
   bool monitor_peer() override;
   bool is_monitored_by_peer() const override { return is_monitored_by_peer_; }
 
@@ -40,6 +43,10 @@ class StreamConnection final : public FramedConnection, public LinkStream {
   void handle_end(const Status& reason) override;
   void handle_monitor_request() override { is_monitored_by_peer_ = true; }
   void handle_silence(bool is_silent) override { get_handler().handle_peer_silence(is_silent); }
+  void handle_proxy_message(ByteView message) override {
+    get_handler().handle_proxy_message(message);
+  }
+  void prefetch_state() override { prefetch_object(&get_handler()); }
   ByteView peek_output() override;
   void consume_output(size_t size) override;
 

@@ -53,13 +53,26 @@ size_t choose_primary(std::span<const ReplicaStatus> replicas, QuorumKind quorum
     const Lsn log_rank = is_rule_enabled(SafetyRule::kBestLogElection) ? replica.last_lsn : 0;
     return std::tuple(has_copy(replica), has_best_log(replicas, quorum, replica),
                       !replica.is_stopping, !replica.declines_promotion, index != suspect_index,
-                      log_rank);
+                      !replica.is_on_slow_host, !replica.is_image_on_disk, log_rank);
   };
   size_t best_index = 0;
   for (size_t index = 1; index < replicas.size(); ++index) {
     if (get_rank(index) > get_rank(best_index)) best_index = index;
   }
   return best_index;
+}
+
+bool has_successor_in_memory(std::span<const ReplicaStatus> replicas, size_t primary_index,
+                             std::optional<size_t> suspect_index) {
+  if (!replicas[primary_index].is_image_on_disk) return false;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    const ReplicaStatus& replica = replicas[index];
+    if (is_voter(replica) && !replica.is_image_on_disk && !replica.declines_promotion &&
+        !replica.is_on_slow_host && index != suspect_index) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace minitx

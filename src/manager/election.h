@@ -22,9 +22,15 @@ enum class QuorumKind : uint8_t {
 QuorumKind find_quorum(std::span<const ReplicaStatus> replicas, bool is_forced);
 
 // Returns the index of the replica to promote. Its log is the best of some quorum (S13). Among
-// such replicas it avoids those that stop or decline, and `suspect_index`, then prefers the better
-// log, then the lower index. Precondition: `quorum` is the result of find_quorum, and not kNone.
+// such replicas it avoids those that stop or decline, and `suspect_index`, then prefers an image in
+// memory, then the better log, then the lower index. Precondition: `quorum` is the result of
+// find_quorum, and not kNone.
 size_t choose_primary(std::span<const ReplicaStatus> replicas, QuorumKind quorum,
                       std::optional<size_t> suspect_index);
+
+// Returns whether `primary_index`, the result of choose_primary, has its image on disk, and won
+// only by its longer log against a voter with the image in memory.
+bool has_successor_in_memory(std::span<const ReplicaStatus> replicas, size_t primary_index,
+                             std::optional<size_t> suspect_index);
 
 }  // namespace minitx

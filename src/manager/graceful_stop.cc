@@ -11,6 +11,11 @@ bool awaits_permission(const ReplicaStatus& replica) {
   return replica.is_stopping && replica.role != ReplicaRole::kDown;
 }
 
+// The replica is connected, but has not answered the last poll.
+bool is_unresponsive(const ReplicaStatus& replica) {
+  return replica.role == ReplicaRole::kDown && replica.pid != 0;
+}
+
 }  // namespace
 
 StopAction choose_stop_action(const NodeStatus& node, size_t replica_index) {
@@ -42,8 +47,9 @@ uint64_t get_catch_up_position(const NodeStatus& node) {
 }
 
 bool needs_manager(const NodeStatus& node) {
-  return std::ranges::any_of(node.replicas, awaits_permission) ||
-         (std::ranges::none_of(node.replicas, &ReplicaStatus::is_serving) && !node.needs_operator);
+  if (std::ranges::any_of(node.replicas, awaits_permission)) return true;
+  if (std::ranges::any_of(node.replicas, &ReplicaStatus::is_serving)) return false;
+  return !node.needs_operator || std::ranges::any_of(node.replicas, is_unresponsive);
 }
 
 }  // namespace minitx

@@ -21,7 +21,8 @@ StopAction choose_stop_action(const NodeStatus& node, size_t replica_index);
 // progress. Each change restarts the stop timeouts, so a catch-up may take any time.
 uint64_t get_catch_up_position(const NodeStatus& node);
 
-// Returns whether a replica of `node` is stopping, or an election is about to give it a primary.
+// Returns whether a replica of `node` is stopping, an election is about to give it a primary, or
+// its primary may be only slow to report the last persisted LSN.
 bool needs_manager(const NodeStatus& node);
 
 }  // namespace minitx

@@ -18,7 +18,9 @@ Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
       keeper_(keeper),
       consensus_(consensus),
       replicas_(options, scheduler, keeper),
-      subscribers_(scheduler, replicas_.get_old_disk_detector()) {}
+      subscribers_(scheduler, replicas_.get_old_disk_detector()),
+      rebuilder_(options, scheduler, keeper, replicas_),
+      slow_host_detector_(options, scheduler, keeper, replicas_) {}
 
 void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   switch (hello.purpose) {
@@ -26,7 +28,8 @@ void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hel
       return replicas_.accept_connection(std::move(connection), hello);
     case ConnectionPurpose::kSubscriber:
       return subscribers_.accept_connection(std::move(connection), hello,
-                                            keeper_.get_stored_state());
+                                            keeper_.get_stored_state(),
+                                            replicas_.get_membership_digest());
     case ConnectionPurpose::kAdministration: {
       const ChannelId id = next_channel_id_++;
       return tools_.try_emplace(id, *this, id).first->second.channel.adopt(std::move(connection));
@@ -39,23 +42,25 @@ void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hel
 }
 
 void Leader::handle_stored_change(const StateChange& change) {
-  // Encoded once for thousands of receivers.
+  // Encoded once for hundreds of replicas.
   std::vector<Bytes> messages;
   if (!change.failure_entries.entries.empty()) {
     messages.push_back(encode(FailureEntries::kType, change.failure_entries));
   }
   if (change.membership) messages.push_back(encode(Membership::kType, *change.membership));
   replicas_.handle_stored_change(change, messages);
-  for (const Bytes& message : messages) subscribers_.broadcast_message(message);
+  subscribers_.handle_stored_change(change);
 }
 
 ClusterStatus Leader::get_cluster_status() const {
   const ClusterState& state = keeper_.get_stored_state();
+  std::vector<NodeStatus> nodes = replicas_.get_node_statuses();
+  rebuilder_.describe_rebuilds(nodes);
   return {state.failure_log.get_epoch(),
           state.membership.version,
           address_,
           pid_,
-          replicas_.get_node_statuses(),
+          std::move(nodes),
           consensus_ ? consensus_->list_lagging_managers() : std::vector<std::string>()};
 }
 
@@ -103,10 +108,21 @@ Status Leader::handle_request(ChannelId id, const ForceRecovery& request) {
 }
 
 Status Leader::handle_request(ChannelId id, const AppendMarker&) {
-  // No node may have reached the marker's epoch before.
+  // The state must be confirmed, or a node could already have reached the marker's epoch.
   MINITX_RETURN_IF_ERROR(check_confirmation());
   keeper_.modify_state().failure_log.append_entry({.node_id = kMarkerNodeId});
   reply_when_stored(id);
+  return {};
+}
+
+Status Leader::handle_request(ChannelId id, const HostOffer& offer) {
+  MINITX_RETURN_IF_ERROR(check_adoption());
+  MINITX_RETURN_IF_ERROR(rebuilder_.record_offer(offer));
+  if (offer.membership_digest == replicas_.get_membership_digest()) {
+    send_reply(id, MembershipUnchanged{});
+  } else {
+    send_reply(id, keeper_.get_stored_state().membership);
+  }
   return {};
 }
 
@@ -139,8 +155,8 @@ bool Leader::handle_tool_message(ChannelId id, ByteView message) {
                              "malformed or overlapping administration request: message_type={}",
                              get_message_type(message));
   if (!std::exchange(tool.has_request, true)) {
-    dispatch_message<GetClusterStatus, ForceRecovery, AppendMarker, ReplaceReplica, AddNodes,
-                     EnlargeNode>(
+    dispatch_message<GetClusterStatus, ForceRecovery, AppendMarker, HostOffer, ReplaceReplica,
+                     AddNodes, EnlargeNode>(
         message, [&](const auto& request) { status = handle_request(id, request); });
   }
   if (!status.ok()) send_refusal(tool.channel.get_connection(), status);

@@ -4,7 +4,9 @@
 #include <map>
 
 #include "manager/consensus.h"
+#include "manager/rebuilder.h"
 #include "manager/replica_directory.h"
+#include "manager/slow_host_detector.h"
 #include "manager/subscriber_set.h"
 
 namespace minitx {
@@ -33,6 +35,7 @@ class Leader {
   Status handle_request(ChannelId id, const GetClusterStatus& request);
   Status handle_request(ChannelId id, const ForceRecovery& request);
   Status handle_request(ChannelId id, const AppendMarker& request);
+  Status handle_request(ChannelId id, const HostOffer& offer);
   template <typename MembershipRequest>
   Status handle_request(ChannelId id, const MembershipRequest& request);
   Status check_adoption() const;
@@ -47,6 +50,8 @@ class Leader {
   const Consensus* consensus_;
   ReplicaDirectory replicas_;
   SubscriberSet subscribers_;
+  Rebuilder rebuilder_;
+  SlowHostDetector slow_host_detector_;
   ChannelId next_channel_id_ = 0;
   std::map<ChannelId, Tool> tools_;
 };

@@ -1,6 +1,8 @@
 // Timing of the manager. No value affects safety.
 #pragma once
 
+#include <optional>
+
 #include "env/scheduler.h"
 
 namespace minitx {
@@ -27,6 +29,15 @@ struct ManagerOptions {
   Duration replica_timeout = 5s;
   // The preferred replica becomes the primary again after it has followed for this long.
   Duration failback_delay = 5s;
+  // At this interval agents offer their hosts, and the leader looks for lost replicas and slow
+  // hosts.
+  Duration host_check_interval = 1s;
+  // A replica that has been down this long is rebuilt on another host. It exceeds a reboot.
+  std::optional<Duration> rebuild_delay = 10min;
+  // A host that answers faster than this is never slow. One that was slow gets no primary for
+  // slow_host_hold_time, which doubles if that recurs.
+  Duration slow_host_response_time = 20ms;
+  Duration slow_host_hold_time = 30s;
   // A stopping leader polls the replicas at this interval until no node needs it, for at most
   // stop_timeout after the last progress of a catch-up. The first interval lets replicas report a
   // signal that was sent with its own.

@@ -75,9 +75,10 @@ void set_replacements(const Replacements& replacements, Membership& membership) 
 }
 
 // Of two copies of a replica's configuration, the later one has the higher rank.
-auto get_rank(const Replacement& moves, const ReplicaConfig& rival, uint64_t membership_version) {
-  return std::tuple(std::ranges::count(moves.former_addresses, rival.address) != 0, moves.version,
-                    membership_version);
+auto get_rank(const Replacement& moves, const ReplicaConfig& candidate,
+              uint64_t membership_version) {
+  return std::tuple(std::ranges::count(moves.former_addresses, candidate.address) != 0,
+                    moves.version, membership_version);
 }
 
 bool have_same_nodes(const Membership& first, const Membership& second) {

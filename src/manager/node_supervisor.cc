@@ -103,6 +103,7 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   ReplicaStatus old_status = std::exchange(replica.report, report).status;
   // Only the answer to a Poll has statistics, and other reports may follow it before the poll ends.
   if (report.status.statistics.empty()) move_statistics(old_status, replica.report.status);
+  replica.report.status.is_on_slow_host = old_status.is_on_slow_host;
   replica.is_unresponsive = false;
   replica.channel->send(CurrentBallot{get_stored_ballot(), is_state_confirmed_});
   detector_.raise_persisted_lsn(node_id_, report.status.persisted_lsn);
@@ -142,14 +143,15 @@ void NodeSupervisor::handle_stored_ballot() {
 void NodeSupervisor::advance() {
   const Ballot ballot = keeper_.get_state().ballots[node_id_].ballot;
   if (ballot != get_stored_ballot()) return;
-  // A majority of voters has all that concerns this node, so it need not wait for other nodes.
+  // During an adoption, only a majority of voters proves that the manager has this node's whole
+  // state.
   if (host_.is_adopting_state() && find_attached_quorum() != QuorumKind::kVoters) return;
   if (open_ballot_ != 0 && open_ballot_ == ballot) return finish_election();
   if (has_primary_with_majority()) {
     promoted_index_.reset();
     election_timer_.cancel();
   }
-  // The new ballot fences that primary, and the election then waits for an operator.
+  // A new ballot fences the primary with the old disk. The election then waits for an operator.
   if (has_old_primary()) return start_election();
   if (has_lost_primary() && !promoted_index_) {
     // An election that cannot succeed would only fence a primary that may still be alive.
@@ -206,6 +208,10 @@ void NodeSupervisor::append_failure_entry() {
   if (!index || get_entry_ballot() >= get_stored_ballot()) return;
   const Report& report = replicas_[*index].report;
   if (!report.awaits_failure_entry) return;
+  if (get_stored_ballot() == log_transfer_ballot_) {
+    promoted_index_.reset();
+    return replicas_[*index].channel->send(HandOver{log_transfer_ballot_});
+  }
   const std::string& address = get_config().replicas[*index].address;
   spdlog::info("new primary: node_id={} ballot={} address={} end_lsn={:#x}", node_id_,
                get_stored_ballot(), address, report.end_lsn);
@@ -221,7 +227,7 @@ void NodeSupervisor::append_failure_entry() {
 
 void NodeSupervisor::start_election() {
   if (get_stored_ballot() == kMaxBallot) return;
-  suspect_index_ = find_primary();
+  if (get_stored_ballot() != log_transfer_ballot_) suspect_index_ = find_primary();
   grace_start_time_.reset();
   election_timer_.cancel();
   failback_timer_.cancel();
@@ -266,8 +272,8 @@ void NodeSupervisor::finish_election() {
   bool is_answer_expected = false;
   for (size_t index = 0; index < replicas_.size(); ++index) {
     const ReplicaView& replica = replicas_[index];
-    is_answer_expected |=
-        replica.channel != nullptr && index != suspect_index_ && !is_fenced(replica);
+    is_answer_expected |= replica.channel != nullptr && index != suspect_index_ &&
+                          !is_fenced(replica) && !replica.report.status.is_on_slow_host;
   }
   if (!grace_start_time_) grace_start_time_ = scheduler_.get_time();
   // A preferred replica that always answers late would otherwise cause failbacks without end.
@@ -281,6 +287,10 @@ void NodeSupervisor::finish_election() {
   }
 
   const size_t index = choose_primary(statuses, quorum, suspect_index_);
+  if (attempt_count_ == 0 && quorum == QuorumKind::kVoters &&
+      has_successor_in_memory(statuses, index, suspect_index_)) {
+    log_transfer_ballot_ = open_ballot_;
+  }
   replicas_[index].channel->send(Promote{std::exchange(open_ballot_, 0), statuses[index].last_lsn});
   promoted_index_ = index;
   const Duration timeout = double_duration(options_.election_timeout, attempt_count_++,
@@ -291,6 +301,20 @@ void NodeSupervisor::finish_election() {
   });
 }
 
+void NodeSupervisor::avoid_slow_hosts(const std::vector<bool>& slow_flags) {
+  size_t ready_count = 0;
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    ReplicaStatus& status = replicas_[index].report.status;
+    status.is_on_slow_host = slow_flags[index];
+    ready_count += is_following(status) && !status.declines_promotion && !status.is_on_slow_host;
+  }
+  const std::optional<size_t> index = find_primary();
+  if (index && slow_flags[*index] && get_replica_status(*index).is_serving &&
+      ready_count >= get_majority_count(replicas_.size()) && !host_.is_stopping()) {
+    replicas_[*index].channel->send(HandOver{get_stored_ballot()});
+  }
+}
+
 bool NodeSupervisor::can_fail_back() const {
   const std::optional<size_t> index = find_primary();
   // A new primary would start each catch-up again.
@@ -299,7 +323,8 @@ bool NodeSupervisor::can_fail_back() const {
            view.report.status.role != ReplicaRole::kPrimary;
   });
   return !host_.is_stopping() && index && replicas_[*index].report.status.is_serving &&
-         is_following(replicas_[0].report.status) && !is_any_unready;
+         is_following(get_replica_status(0)) && !get_replica_status(0).is_on_slow_host &&
+         !is_any_unready;
 }
 
 void NodeSupervisor::schedule_failback() {
@@ -367,7 +392,8 @@ Status NodeSupervisor::force_recovery() {
                       "directories if need be, and one intact copy: node_id={}, {}",
                       node_id_, describe_missing_replicas(status.replicas));
   }
-  // Otherwise no election would start now, and the permission would apply to a later one.
+  // While a primary exists no election starts, so the permission would wrongly apply to a later
+  // one.
   if (!has_lost_primary()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the running replicas still have a primary: node_id={}", node_id_);

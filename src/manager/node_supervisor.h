@@ -31,6 +31,12 @@ class NodeSupervisor {
 
   // Returns the index of the replica at `address` in the stored membership.
   std::optional<size_t> find_replica(const std::string& address) const;
+  // Returns the index of the replica that reports being the primary of the stored ballot.
+  std::optional<size_t> find_primary() const;
+  // Of its latest report; kDown while it is not attached.
+  const ReplicaStatus& get_replica_status(size_t index) const {
+    return replicas_[index].report.status;
+  }
   // `channel` must stay valid until detach_replica.
   void attach_replica(size_t index, MessageChannel& channel);
   void detach_replica(size_t index);
@@ -39,6 +45,9 @@ class NodeSupervisor {
   void mark_unresponsive(size_t index) { replicas_[index].is_unresponsive = true; }
   // Sends a newly stored ballot to the replicas.
   void handle_stored_ballot();
+  // `slow_flags` has one element per replica. A slow primary hands over if a majority of the
+  // replicas is ready and not slow, and elections and failbacks avoid slow replicas.
+  void avoid_slow_hosts(const std::vector<bool>& slow_flags);
   // Takes the next step, if there is one.
   void advance();
 
@@ -64,7 +73,6 @@ class NodeSupervisor {
   Ballot get_entry_ballot() const;
   template <typename Predicate>
   std::vector<ReplicaStatus> select_statuses(Predicate predicate) const;
-  std::optional<size_t> find_primary() const;
   QuorumKind find_attached_quorum() const;
   bool has_lost_primary() const;
   // Returns whether the primary of the stored ballot is in contact with a majority.
@@ -113,6 +121,9 @@ class NodeSupervisor {
   std::optional<size_t> promoted_index_;
   // Elections since the last failure entry.
   uint32_t attempt_count_ = 0;
+  // The primary of this ballot does not serve. It brings the followers up to date and hands over,
+  // so that one with the image in memory can win the next election.
+  Ballot log_transfer_ballot_ = 0;
   // The ballot of the election that the last failback caused, and how many came in a row.
   Ballot failback_ballot_ = 0;
   uint32_t failback_count_ = 0;

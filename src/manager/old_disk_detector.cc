@@ -110,7 +110,8 @@ void OldDiskDetector::start_due_consultations() {
     last_absence_time = std::max(last_absence_time, node.absence_start_time);
   }
   for (Consultation& consultation : std::exchange(consultations_, {})) {
-    // A node that left before the primary's last report has seen no more than the manager.
+    // A node that disconnected before the primary's last report knows no higher LSN than the
+    // manager, so the consultation does not wait for it.
     if (last_absence_time >= nodes_[consultation.node_id].primary_report_time &&
         scheduler_.get_time() < consultation.deadline) {
       consultations_.push_back(std::move(consultation));

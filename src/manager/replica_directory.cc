@@ -141,7 +141,8 @@ void ReplicaDirectory::answer_stopping_replica(Session& session) {
 bool ReplicaDirectory::handle_message(SessionId id, const FailureEntries& entries) {
   const Session& session = sessions_.at(id);
   if (!session.registration) return false;
-  // The ReplicaState will have these entries, and the earlier ones too.
+  // Entries are ignored while a ReplicaState is pending, because it contains them and all earlier
+  // ones.
   return session.awaits_replica_state || check_adoption(id, adopt_entries(entries));
 }
 

@@ -31,6 +31,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // Precondition: the node is in the stored membership.
   NodeSupervisor& get_supervisor(NodeId node_id) { return supervisors_[node_id]; }
   std::vector<NodeStatus> get_node_statuses() const;
+  // Of the stored membership.
+  uint64_t get_membership_digest();
   OldDiskDetector& get_old_disk_detector() { return detector_; }
 
  private:
@@ -61,7 +63,6 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void answer_stopping_replica(Session& session);
   // Refuses the replica, and returns false, unless `status` is ok.
   bool check_adoption(SessionId id, const Status& status);
-  uint64_t get_membership_digest();
   void schedule_admission(SessionId id);
   void admit_session(SessionId id);
   void attach_session(SessionId id, size_t replica_index);

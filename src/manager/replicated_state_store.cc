@@ -28,7 +28,11 @@ ReplicatedStateStore::ReplicatedStateStore(const ClusterConfig& config, std::str
 void ReplicatedStateStore::start() {
   copy_.load_state([this](Status status) {
     if (status.ok()) status = start_consensus();
-    if (!status.ok()) observer_.handle_fatal_error(std::move(status));
+    if (!status.ok()) return observer_.handle_fatal_error(std::move(status));
+    for (auto next = new_connections_.begin(); next != new_connections_.end();) {
+      const auto connection = next++;
+      if (connection->request && !apply_request(*connection)) new_connections_.erase(connection);
+    }
   });
 }
 
@@ -69,7 +73,6 @@ Status ReplicatedStateStore::change_addresses(const std::vector<std::string>& ad
 
 void ReplicatedStateStore::accept_connection(std::unique_ptr<Connection> connection,
                                              const Hello& hello) {
-  if (!consensus_) return;
   const auto added = new_connections_.emplace(new_connections_.end());
   const auto on_message = [this, added, index = hello.sender_id](ByteView message) {
     return handle_first_message(added, index, message);
@@ -81,20 +84,28 @@ void ReplicatedStateStore::accept_connection(std::unique_ptr<Connection> connect
 // Returning false removes `connection`, also after its channel has been released.
 bool ReplicatedStateStore::handle_first_message(NewConnectionIterator connection,
                                                 uint64_t sender_index, ByteView message) {
+  connection->request = decode_message<SetManagers>(message);
+  // A peer reconnects, but a tool sends its request once, so that one waits for the local copy.
+  if (connection->request) return !consensus_ || apply_request(*connection);
+  const auto peer = decode_message<ManagerAddresses>(message);
+  if (!peer || !consensus_) return false;
   MessageChannel& channel = *connection->channel;
-  Status status;
-  if (const auto peer = decode_message<ManagerAddresses>(message)) {
-    status = admit_peer(sender_index, peer->addresses, channel);
-  } else if (const auto request = decode_message<SetManagers>(message)) {
-    status = change_addresses(request->addresses);
-    if (status.ok()) {
-      connection->awaits_write = true;
-      handle_write();
-      return true;
-    }
+  if (const Status status = admit_peer(sender_index, peer->addresses, channel); !status.ok()) {
+    send_refusal(channel.get_connection(), status);
   }
-  if (!status.ok()) send_refusal(channel.get_connection(), status);
   return false;
+}
+
+// Returns false if the request is refused.
+bool ReplicatedStateStore::apply_request(NewConnection& connection) {
+  const Status status = change_addresses(connection.request->addresses);
+  if (!status.ok()) {
+    send_refusal(connection.channel->get_connection(), status);
+    return false;
+  }
+  connection.awaits_write = true;
+  handle_write();
+  return true;
 }
 
 // Managers with different lists could form two majorities, so they do not talk.

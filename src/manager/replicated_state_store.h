@@ -39,6 +39,7 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
  private:
   struct NewConnection {
     std::optional<MessageChannel> channel;
+    std::optional<SetManagers> request;
     bool awaits_write = false;
   };
   using NewConnectionIterator = std::list<NewConnection>::iterator;
@@ -54,6 +55,7 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
                     MessageChannel& channel);
   bool handle_first_message(NewConnectionIterator connection, uint64_t sender_index,
                             ByteView message);
+  bool apply_request(NewConnection& connection);
   void handle_write();
 
   const ClusterId cluster_id_;

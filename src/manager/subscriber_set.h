@@ -14,24 +14,23 @@ class SubscriberSet {
  public:
   // The references must outlive the set.
   SubscriberSet(Scheduler& scheduler, OldDiskDetector& detector)
-      : scheduler_(scheduler), detector_(detector) {}
+      : detector_(detector), pause_timer_(scheduler) {}
 
-  // Sends the part of `state` that the subscriber lacks.
+  // Sends the part of `state` that the subscriber lacks. `membership_digest` is that of `state`.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
-                         const ClusterState& state);
-  // A broadcast to 4,000 subscribers takes over 100 ms, so it starts with those that have waited
-  // longest for the current failover; see journal/peer-connections.md.
-  void broadcast_message(ByteView message);
+                         const ClusterState& state, uint64_t membership_digest);
+  // A broadcast to thousands of subscribers delays the messages of the running elections. So each
+  // is followed by a pause in proportion to their number, whose failure entries share the next one.
+  void handle_stored_change(const StateChange& change);
 
  private:
-  struct Subscriber {
-    std::optional<MessageChannel> channel;
-    TimePoint probe_time = TimePoint::min();
-  };
+  void broadcast_entries();
+  void broadcast_message(ByteView message);
 
-  Scheduler& scheduler_;
   OldDiskDetector& detector_;
-  std::list<Subscriber> subscribers_;  // Sorted by probe_time.
+  std::list<std::optional<MessageChannel>> channels_;
+  FailureEntries pending_entries_;
+  Timer pause_timer_;
 };
 
 }  // namespace minitx

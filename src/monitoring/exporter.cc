@@ -10,6 +10,7 @@
 #include "administration/health.h"
 #include "config/files.h"
 #include "monitoring/metrics.h"
+#include "monitoring/usage_poller.h"
 
 namespace minitx {
 namespace {
@@ -72,7 +73,9 @@ class ThreadPerConnection final : public httplib::TaskQueue {
 
 }  // namespace
 
-Status run_exporter(AdministrationClient& client, const HostAndPort& address) {
+Status run_exporter(AdministrationClient& client, const std::string& cluster_file,
+                    const HostAndPort& address) {
+  std::optional<UsagePoller> usage_poller;
   ReportCache cache(client);
   httplib::Server server;
   server.new_task_queue = [] { return new ThreadPerConnection(); };
@@ -88,7 +91,8 @@ Status run_exporter(AdministrationClient& client, const HostAndPort& address) {
   });
   server.Get("/metrics", [&](const httplib::Request&, httplib::Response& response) {
     // httplib would compress set_content, which with Brotli takes 9 s for 200 nodes.
-    const auto text = std::make_shared<std::string>(format_metrics(*cache.get_report()));
+    const auto text = std::make_shared<std::string>(
+        format_metrics(*cache.get_report(), usage_poller->get_usage()));
     response.set_content_provider(text->size(), "text/plain; version=0.0.4",
                                   [text](size_t offset, size_t length, httplib::DataSink& sink) {
                                     return offset + length <= text->size() &&
@@ -106,6 +110,7 @@ Status run_exporter(AdministrationClient& client, const HostAndPort& address) {
   // With httplib's backlog of 5, a burst of connections makes the next one wait for a second.
   listen(listening_socket, SOMAXCONN);
   spdlog::info("serving http://{0}/metrics and http://{0}/ready", name);
+  usage_poller.emplace(cluster_file);
   server.listen_after_bind();
   return make_system_error("accept on", name);
 }

@@ -43,6 +43,7 @@ constexpr auto kDefinitions = std::to_array<MetricDefinition>({
     {"undone_count", "undone_commits_total", "Commits that rollbacks undid on this node"},
     {"max_rollback_depth", "rollback_depth_max", "Most commits that one rollback undid"},
     {"lock_count", "locks", "Locks held"},
+    {"change_watch_count", "change_waits", "Clients' waits for a change of a range"},
     {"waiter_count", "waiting_requests", "Requests that wait for locks, points or resources"},
     {"open_vote_count", "open_votes", "Votes without a decision"},
     {"speculative_commit_count", "speculative_commits", "Commits that a crash could still undo"},
@@ -56,6 +57,7 @@ constexpr auto kDefinitions = std::to_array<MetricDefinition>({
     {"checkpoint_count", "checkpoints_total", "Checkpoints completed"},
     {"checkpoint_age_us", "checkpoint_age_seconds", "Time since the last checkpoint or the start"},
     {"checkpoint_stored_bytes", "checkpoint_bytes", "Size of the checkpoint"},
+    {"resident_bytes", "resident_memory_bytes", "Resident memory of the process"},
     {"unloaded_bytes", "unloaded_bytes", "Part of the checkpoint that is not in memory"},
     {"damaged_chunk_count", "damaged_chunks_total", "Damaged chunks found in the checkpoint"},
     {"promotion_count", "promotions_total", "Times that this replica became the primary"},
@@ -141,13 +143,29 @@ void add_node_metrics(NodeId node_id, const NodeStatus& node, MetricSet& metrics
       metrics.add_value("replication_lag_records", "The primary's records not synced here", labels,
                         get_replication_lag(*primary, replica));
     }
+    if (!replica.version.empty()) {
+      metrics.add_value("replica_info", "The version of the replica's program",
+                        {labels[0], labels[1], {"version", replica.version}}, 1);
+    }
     add_statistics(replica, labels, metrics);
+  }
+}
+
+void add_usage_metrics(NodeId node_id, const fs::NodeUsage& usage, MetricSet& metrics) {
+  const Labels labels = {{"node", std::to_string(node_id)}};
+  for (const fs::Table table : fs::kTables) {
+    const std::string name = fs::get_unit_name(table);
+    metrics.add_value("fs_" + name + "s", "Units of the file system", labels,
+                      usage[table].unit_count);
+    if (!usage.has_answered) continue;
+    metrics.add_value("fs_free_" + name + "s", "Free units of the file system", labels,
+                      usage[table].free_count);
   }
 }
 
 }  // namespace
 
-std::string format_metrics(const ClusterReport& report) {
+std::string format_metrics(const ClusterReport& report, std::span<const fs::NodeUsage> usage) {
   MetricSet metrics;
   metrics.add_value("failure_epoch", "Entries in the failure log", {}, report.status.failure_epoch);
   for (const ManagerStatus& manager : report.managers) {
@@ -160,6 +178,8 @@ std::string format_metrics(const ClusterReport& report) {
   for (NodeId node_id = 0; node_id < report.status.nodes.size(); ++node_id) {
     add_node_metrics(node_id, report.status.nodes[node_id], metrics);
   }
+  for (NodeId node_id = 0; node_id < usage.size(); ++node_id)
+    add_usage_metrics(node_id, usage[node_id], metrics);
   return std::move(metrics).serialize_metrics();
 }
 

@@ -4,11 +4,12 @@
 #include <string>
 
 #include "administration/administration_client.h"
+#include "fs/usage.h"
 
 namespace minitx {
 
 // Returns the text exposition format.
-std::string format_metrics(const ClusterReport& report);
+std::string format_metrics(const ClusterReport& report, std::span<const fs::NodeUsage> usage = {});
 
 // Returns how many of the primary's records the replica has not synced. If the replica is still in
 // an earlier ballot, only those of the primary's ballot count.

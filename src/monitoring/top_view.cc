@@ -8,6 +8,7 @@
 
 #include "administration/health.h"
 #include "base/durations.h"
+#include "config/text.h"
 
 namespace minitx {
 namespace {
@@ -17,6 +18,24 @@ constexpr Duration kMinReportedDelay = 5ms;
 
 std::string format_milliseconds(Duration duration) {
   return fmt::format("{:.2f}ms", std::chrono::duration<double, std::milli>(duration).count());
+}
+
+constexpr size_t kClientsPerRange = 3;
+
+// Returns the id if the client has disconnected or has no name.
+std::string format_client(const ContentionReport& report, uint64_t client_id) {
+  const auto entry = std::ranges::find(report.client_names, client_id, &ClientName::client_id);
+  return entry == report.client_names.end() || entry->name.empty()
+             ? fmt::format("{:016x}", client_id)
+             : escape_text(entry->name);
+}
+
+std::string format_clients(const ContentionReport& report, std::span<const ClientCount> clients) {
+  std::vector<std::string> parts;
+  for (const ClientCount& client : clients.first(std::min(clients.size(), kClientsPerRange))) {
+    parts.push_back(fmt::format("{} ({})", format_client(report, client.client_id), client.count));
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
 }
 
 // Rows in descending order of a rank.
@@ -140,29 +159,37 @@ Table tabulate_durability_delays(const ClusterStatus& status) {
 
 std::string format_top_view(const ClusterReport& previous, const ClusterReport& current,
                             Duration interval, size_t row_count) {
-  Table ranges("Most contended ranges\n  NODE         OFFSET    LENGTH  CONFLICTS/S");
+  Table ranges("Most contended ranges\n  NODE         OFFSET    LENGTH  CONFLICTS/S  CLIENTS");
+  Table clients("Busiest clients\n  NODE  REQUESTS/S  CLIENT");
   Table holders(
       "Oldest lock holders\n  NODE         OFFSET    LENGTH     HELD FOR  WAITERS  CLIENT");
   for (NodeId node_id = 0; node_id < current.status.nodes.size(); ++node_id) {
     const ReplicaStatus* primary = find_primary(current.status.nodes[node_id]);
     if (primary == nullptr) continue;
     for (const ContendedRange& range : primary->contention.ranges) {
-      ranges.add_row(range.conflict_count,
-                     fmt::format("{:>6} {:>14} {:>9} {:>12}", node_id, range.offset, range.length,
-                                 range.conflict_count));
+      ranges.add_row(
+          range.conflict_count,
+          fmt::format("{:>6} {:>14} {:>9} {:>12}  {}", node_id, range.offset, range.length,
+                      range.conflict_count, format_clients(primary->contention, range.clients)));
+    }
+    for (const ClientCount& client : primary->contention.busiest_clients) {
+      clients.add_row(client.count,
+                      fmt::format("{:>6} {:>11}  {}", node_id, client.count,
+                                  format_client(primary->contention, client.client_id)));
     }
     for (const LockHolder& holder : primary->contention.holders) {
       holders.add_row(
           holder.hold_duration.count(),
-          fmt::format("{:>6} {:>14} {:>9} {:>12} {:>8}  {:016x}", node_id, holder.offset,
-                      holder.length, format_milliseconds(holder.hold_duration), holder.waiter_count,
-                      holder.client_id));
+          fmt::format("{:>6} {:>14} {:>9} {:>12} {:>8}  {}", node_id, holder.offset, holder.length,
+                      format_milliseconds(holder.hold_duration), holder.waiter_count,
+                      format_client(primary->contention, holder.client_id)));
     }
   }
   const double seconds = to_seconds(interval);
   return format_health(current, assess_health(current), 1) +
          tabulate_activity(previous.status, current.status, seconds).format_rows(row_count + 1) +
-         ranges.format_rows(row_count) + holders.format_rows(row_count) +
+         clients.format_rows(row_count) + ranges.format_rows(row_count) +
+         holders.format_rows(row_count) +
          tabulate_durability_delays(current.status).format_rows(row_count);
 }
 

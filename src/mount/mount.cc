@@ -1,5 +1,5 @@
 // One thread reads requests from the kernel, runs any number of them at once and sends the replies.
-// A hand-over to another thread would add a wake-up to each request.
+// A handoff to another thread would add a wake-up to each request.
 #include "mount/mount.h"
 
 #include <spdlog/spdlog.h>
@@ -9,12 +9,14 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "config/cluster_file.h"
 #include "fs/status.h"
 #include "mount/direct_io.h"
 #include "mount/operations.h"
 #include "mount/request_loop.h"
 #include "mount/server.h"
 #include "mount/watchdog.h"
+#include "runtime/credentials.h"
 
 namespace minitx::mount {
 namespace {
@@ -33,7 +35,7 @@ void install_signal_handlers() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
-Status serve_until_stopped(Client& client, Server& server, fuse_session& session) {
+Status serve_until_stopped(OwningClient& client, Server& server, fuse_session& session) {
   KernelCache& kernel_cache = server.get_kernel_cache();
   kernel_cache.attach(session);
   auto next_periodic_time = std::chrono::steady_clock::now();
@@ -53,10 +55,11 @@ Status serve_until_stopped(Client& client, Server& server, fuse_session& session
   return status;
 }
 
-Status mount_and_serve(Client& client, Server& server, const MountOptions& options) {
-  const fuse_lowlevel_ops operations = make_operations();
+Status mount_and_serve(OwningClient& client, Server& server, const MountOptions& options) {
+  const fuse_lowlevel_ops operations = make_operations(options);
   std::string program = "minitx";
   std::string mount_options = "-ofsname=minitx,subtype=minitx,default_permissions,noatime";
+  if (options.is_read_only) mount_options += ",ro";
   if (options.allows_other_users) mount_options += ",allow_other";
   std::array<char*, 2> argument_values = {program.data(), mount_options.data()};
   fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
@@ -80,7 +83,12 @@ Status mount_and_serve(Client& client, Server& server, const MountOptions& optio
 
 }  // namespace
 
-Status run_mount(Client& client, const MountOptions& options) {
+Status run_mount(const std::string& cluster_file, MountOptions options) {
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(cluster_file));
+  options.is_read_only |=
+      select_credential(config.credentials_directory, Credential::kClient) == Credential::kReadOnly;
+  MINITX_ASSIGN_OR_RETURN(const auto client,
+                          OwningClient::connect(cluster_file, {.use_background_thread = false}));
   // Outlives the file system, whose rollback callback refers to it.
   std::optional<Server> server;
 
@@ -90,18 +98,19 @@ Status run_mount(Client& client, const MountOptions& options) {
   };
   MINITX_ASSIGN_OR_RETURN(
       const auto file_system,
-      make_status_or(fs::FileSystem::open(client, {.ack = options.ack,
-                                                   .timeout = options.timeout,
-                                                   .client_timeout = options.client_timeout,
-                                                   .use_background_thread = false,
-                                                   .format = fs::FormatOptions(),
-                                                   .on_rollback = handle_rollback})));
+      make_status_or(fs::FileSystem::open(*client, {.ack = options.ack,
+                                                    .timeout = options.timeout,
+                                                    .client_timeout = options.client_timeout,
+                                                    .use_background_thread = false,
+                                                    .is_read_only = options.is_read_only,
+                                                    .format = fs::FormatOptions(),
+                                                    .on_rollback = handle_rollback})));
   // With a pin, even an idle mount soon notices when the process that reclaims space has died.
   MINITX_RETURN_IF_ERROR(
       make_status(file_system->wait(file_system->pin(file_system->get_root())).error()));
-  server.emplace(client, *file_system, options);
+  server.emplace(*client, *file_system, options);
 
-  const Status status = mount_and_serve(client, *server, options);
+  const Status status = mount_and_serve(*client, *server, options);
 
   const fs::Result<> shut_down = file_system->wait(server->shut_down());
   return status.ok() ? make_status(shut_down.error()) : status;

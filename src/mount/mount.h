@@ -18,6 +18,8 @@ struct MountOptions {
   Duration timeout = std::chrono::seconds(60);
   // Other mounts may release this one's locks and open files after this long without a heartbeat.
   Duration client_timeout = std::chrono::seconds(10);
+  // The read-only credential implies it.
+  bool is_read_only = false;
   bool allows_other_users = false;
   // Reads through the kernel's page cache, which is revalidated before each read call. That saves
   // the transfer when an open file is read again. It is off because first reads are slower
@@ -26,7 +28,7 @@ struct MountOptions {
 };
 
 // Formats the cluster if it is empty, and serves until the file system is unmounted or the process
-// gets SIGINT, SIGTERM or SIGHUP. `client` must have no background thread.
-Status run_mount(Client& client, const MountOptions& options);
+// gets SIGINT, SIGTERM or SIGHUP.
+Status run_mount(const std::string& cluster_file, MountOptions options);
 
 }  // namespace minitx::mount

@@ -5,6 +5,7 @@
 #include <fuse_lowlevel.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -25,6 +26,24 @@ struct Name {
 
 using LockOwner = std::pair<fs::LockKind, uint64_t>;
 
+// Bounds the file size that the kernel has. It ignores attributes that race with another request,
+// so that need not be the last size reported.
+struct KernelSize {
+  void record_report(uint64_t size) {
+    min_size = std::min(min_size, size);
+    max_size = std::max(max_size, size);
+  }
+  // For a write or an allocation that ends at `end_offset`.
+  void record_extension(uint64_t end_offset) {
+    min_size = std::max(min_size, end_offset);
+    max_size = std::max(max_size, end_offset);
+  }
+  bool may_equal(uint64_t size) const { return min_size <= size && size <= max_size; }
+
+  uint64_t min_size = UINT64_MAX;
+  uint64_t max_size = 0;
+};
+
 // Its inode is pinned: the kernel may open it after this mount removes its last name.
 struct Node {
   fs::InodeId get_inode() const { return attributes.inode; }
@@ -32,10 +51,16 @@ struct Node {
 
   fuse_ino_t id = 0;
   fs::Attributes attributes;  // As the kernel last learned them.
-  Name name;                  // Of the last lookup or rename.
+  KernelSize kernel_size;
+  Name name;  // Of the last lookup or rename.
   std::string link_target;
   uint64_t lookup_count = 0;
   uint64_t open_count = 0;
+  // Began at the latest getattr request, and serves the next lookup in this directory. Without a
+  // cache timeout, the kernel sends a getattr for its permission check before each lookup, in the
+  // same system call. So this scope began during the call of that lookup, whichever thread began
+  // it. A getattr can be the first request of a call, so it never reuses a read.
+  std::optional<fs::ReadScope> lookup_scope;
   // It has no name, but a working directory or an O_PATH descriptor seems to refer to it.
   bool is_held = false;
   // The owners that may have a lock, each with the handle of its last lock request.

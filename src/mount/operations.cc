@@ -20,6 +20,8 @@ void dispatch(fuse_req_t handle, Task<> (Server::*method)(Request&, Parameters..
 void configure_connection(void*, fuse_conn_info* connection) {
   // Without these, the kernel turns O_TRUNC and the clearing of set-id bits into setattr requests.
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV);
+  // With this, only the first entries of a listing would come with their attributes.
+  connection->want &= ~FUSE_CAP_READDIRPLUS_AUTO;
 }
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
@@ -97,7 +99,24 @@ void add_inode_operations(fuse_lowlevel_ops& operations) {
   };
   operations.readdir = [](fuse_req_t request, fuse_ino_t, size_t max_bytes, off_t offset,
                           fuse_file_info* file) {
-    dispatch(request, &Server::read_directory, file->fh, max_bytes, offset);
+    dispatch(request, &Server::read_directory, file->fh, max_bytes, offset, false);
+  };
+}
+
+void add_xattr_operations(fuse_lowlevel_ops& operations) {
+  operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name,
+                           size_t max_bytes) {
+    dispatch(request, &Server::get_xattr, node, name, max_bytes);
+  };
+  operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t max_bytes) {
+    dispatch(request, &Server::list_xattrs, node, max_bytes);
+  };
+  operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
+                           size_t length, int flags) {
+    dispatch(request, &Server::set_xattr, node, name, {value, length}, flags);
+  };
+  operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
+    dispatch(request, &Server::remove_xattr, node, name);
   };
 }
 
@@ -122,11 +141,19 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
 
 }  // namespace
 
-fuse_lowlevel_ops make_operations() {
+fuse_lowlevel_ops make_operations(const MountOptions& options) {
   fuse_lowlevel_ops operations = {.init = configure_connection};
   add_name_operations(operations);
   add_inode_operations(operations);
+  add_xattr_operations(operations);
   add_lock_operations(operations);
+  // Without a cache timeout, the kernel would look each entry up again in any case.
+  if (options.cache_timeout > Duration::zero()) {
+    operations.readdirplus = [](fuse_req_t request, fuse_ino_t, size_t max_bytes, off_t offset,
+                                fuse_file_info* file) {
+      dispatch(request, &Server::read_directory, file->fh, max_bytes, offset, true);
+    };
+  }
   return operations;
 }
 

@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "base/errors.h"
-#include "client/shared_client.h"
 
 namespace minitx::mount {
 namespace {
@@ -15,8 +14,8 @@ constexpr Duration kExitCheckInterval = 100ms;
 
 class RequestLoop final : private EventLoop::Watcher {
  public:
-  RequestLoop(Client& client, fuse_session& session)
-      : client_(client), driver_(get_shared_client(client).get_driver()), session_(session) {}
+  RequestLoop(OwningClient& client, fuse_session& session)
+      : client_(client), driver_(client.get_driver()), session_(session) {}
   ~RequestLoop() override { std::free(buffer_.mem); }
 
   Status run(const std::function<bool()>& is_finished) {
@@ -58,7 +57,7 @@ class RequestLoop final : private EventLoop::Watcher {
 
 }  // namespace
 
-Status run_request_loop(Client& client, fuse_session& session,
+Status run_request_loop(OwningClient& client, fuse_session& session,
                         const std::function<bool()>& is_finished) {
   return RequestLoop(client, session).run(is_finished);
 }

@@ -5,14 +5,14 @@
 
 #include <functional>
 
-#include "minitx/client.h"
+#include "client/owning_client.h"
 
 namespace minitx::mount {
 
 // Polls `client`, and runs the operations of the mounted `session` as its callbacks, until an
 // unmount, or until `is_finished` returns true. Calls that at least every 100 ms. Precondition:
 // `client` has no background thread.
-Status run_request_loop(Client& client, fuse_session& session,
+Status run_request_loop(OwningClient& client, fuse_session& session,
                         const std::function<bool()>& is_finished);
 
 }  // namespace minitx::mount

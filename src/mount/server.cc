@@ -9,6 +9,10 @@
 namespace minitx::mount {
 namespace {
 
+// The cost of statfs grows with the file system, and so does the time for which its answer is
+// reused: not at all below 10 GiB of blocks, and 5 s at 2 TiB of address space.
+constexpr uint64_t kBlocksPerUsageCacheStep = (uint64_t{10} << 30) / fs::kBlockBytes;
+constexpr Duration kUsageCacheStep = std::chrono::milliseconds(40);
 using fs::kDone;
 
 constexpr Duration kForgetTimeout = std::chrono::seconds(1);
@@ -39,8 +43,12 @@ Task<> Server::forget(Request& request, fuse_ino_t node_id, uint64_t lookup_coun
   return drop_lookups(nodes_.get_node(node_id), lookup_count);
 }
 
-Task<> Server::refresh_attributes(NodePointer node) {
-  const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
+Task<> Server::refresh_attributes(const NodePointer& node) {
+  return update_attributes(node, file_system_.get_attributes(node->get_inode()));
+}
+
+Task<> Server::update_attributes(NodePointer node, Task<fs::Attributes> read) {
+  const auto attributes = co_await read.capture();
   if (attributes.ok()) {
     node->attributes = *attributes;
   } else if (is_removal_race(attributes.error())) {
@@ -51,7 +59,8 @@ Task<> Server::refresh_attributes(NodePointer node) {
   co_return kDone;
 }
 
-void Server::reply_attributes(Request& request, const Node& node) const {
+void Server::reply_attributes(Request& request, Node& node) const {
+  node.kernel_size.record_report(node.attributes.size);
   const struct stat values = make_stat(node.attributes);
   request.send_reply(fuse_reply_attr, &values, to_seconds(options_.cache_timeout));
 }
@@ -59,7 +68,9 @@ void Server::reply_attributes(Request& request, const Node& node) const {
 Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_handle) {
   const NodePointer node = nodes_.get_node(node_id);
   const fs::Attributes old_attributes = node->attributes;
-  co_await refresh_attributes(node);
+  const fs::ReadScope scope = file_system_.begin_read_scope();
+  if (options_.cache_timeout == Duration::zero()) node->lookup_scope = scope;
+  co_await update_attributes(node, file_system_.get_attributes(node->get_inode(), scope));
   // After an invalidation the kernel discards this reply, which must then have no new size, and no
   // new permissions for a permission check. For a new size it drops the pages by itself.
   if (node->attributes.size == old_attributes.size &&
@@ -72,16 +83,19 @@ Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_han
 
 Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes) {
   const NodePointer node = nodes_.get_node(node_id);
-  const fs::Result<> changed =
-      co_await run_update(request, file_system_.set_attributes(node->get_inode(), changes), node)
-          .capture();
+  auto update = file_system_.set_and_get_attributes(node->get_inode(), changes);
+  const auto changed = co_await run_update(request, std::move(update), node).capture();
   // No mount frees an open file, so a rollback or an expiry of this mount has lost it.
   const bool is_open_file = node->is_regular_file() && node->open_count > 0;
   if (!changed.ok() && (is_open_file || !is_removal_race(changed.error()))) {
     co_return changed.error();
   }
-  apply_changes(changes, node->attributes);
-  co_await refresh_attributes(node);
+  if (changed.ok()) {
+    node->attributes = *changed;
+  } else {
+    apply_changes(changes, node->attributes);
+    node->attributes.link_count = 0;
+  }
   reply_attributes(request, *node);
   co_return kDone;
 }
@@ -109,7 +123,12 @@ Task<> Server::wait_for_freed_space() {
 
 Task<> Server::get_usage(Request& request) {
   co_await wait_for_freed_space();
-  const fs::Usage usage = co_await file_system_.get_usage();
+  if (Clock::now() >= usage_expiry_time_) {
+    usage_ = co_await file_system_.get_usage();
+    usage_expiry_time_ =
+        Clock::now() + usage_.block_count / kBlocksPerUsageCacheStep * kUsageCacheStep;
+  }
+  const fs::Usage& usage = usage_;
   struct statvfs values = {};
   values.f_bsize = values.f_frsize = fs::kBlockBytes;
   values.f_blocks = usage.block_count;

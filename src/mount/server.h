@@ -6,7 +6,8 @@
 // the removed inode. Only an open needs the inode itself; see OpenRetry.
 //
 // server.cc has the requests about inodes, server_names.cc those about directories,
-// server_files.cc those about open files, and server_locks.cc those about locks.
+// server_listing.cc the listings, server_files.cc those about open files, server_locks.cc those
+// about locks, and server_xattrs.cc those about extended attributes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -43,6 +44,11 @@ class Server {
   Task<> read_link(Request& request, fuse_ino_t node_id);
   Task<> get_usage(Request& request);
 
+  Task<> get_xattr(Request& request, fuse_ino_t node_id, std::string name, size_t max_bytes);
+  Task<> list_xattrs(Request& request, fuse_ino_t node_id, size_t max_bytes);
+  Task<> set_xattr(Request& request, fuse_ino_t node_id, std::string name, Bytes value, int flags);
+  Task<> remove_xattr(Request& request, fuse_ino_t node_id, std::string name);
+
   Task<> look_up(Request& request, Name name);
   // `mode` has the type. `link_target` is empty unless it is S_IFLNK.
   Task<> make_node(Request& request, Name name, mode_t mode, dev_t device, std::string link_target);
@@ -51,7 +57,8 @@ class Server {
   Task<> unlink(Request& request, Name name);
   Task<> remove_directory(Request& request, Name name);
   Task<> rename(Request& request, Name old_name, Name new_name, unsigned flags);
-  Task<> read_directory(Request& request, uint64_t handle_id, size_t max_bytes, off_t offset);
+  Task<> read_directory(Request& request, uint64_t handle_id, size_t max_bytes, off_t offset,
+                        bool has_attributes);
 
   // These three serve files and directories.
   Task<> open(Request& request, fuse_ino_t node_id, fuse_file_info file);
@@ -78,14 +85,19 @@ class Server {
  private:
   using Clock = std::chrono::steady_clock;
 
+  struct ListingPage {
+    std::vector<fs::EntryWithAttributes> entries;
+    uint64_t first_cursor = 0;
+    // Both from before the read. See UpdateTracker::get_update_count.
+    Clock::time_point read_time;
+    uint64_t update_count = 0;
+  };
   struct Handle {
     NodePointer node;
     bool bypasses_page_cache = false;
     // UpdateTracker::get_rollback_count() at the open or the last fsync.
     uint64_t rollback_count = 0;
-    // For a directory: the last page of entries, and the cursor at which it starts.
-    std::vector<fs::DirectoryEntry> entries;
-    uint64_t first_cursor = 0;
+    ListingPage page;  // The last one of a directory.
   };
   // After ESTALE, the kernel repeats an open once, from the first lookup. The lookups of that
   // thread then open the file that they find, so that no mount can free it again.
@@ -101,12 +113,16 @@ class Server {
   // Returns whether `error` says that the inode of a request is freed, and the request has to
   // answer nevertheless. With a cache timeout, the kernel needs ESTALE to drop a cached name.
   bool is_removal_race(const fs::Error& error) const;
-  // Gives ENOENT if another mount has freed a directory of `task`.
+  // Gives ENOENT if another mount has freed an inode of `task`.
   template <typename T>
-  Task<T> run_in_directory(Task<T> task);
+  Task<T> run_unless_freed(Task<T> task);
 
-  Task<> refresh_attributes(NodePointer node);
-  void reply_attributes(Request& request, const Node& node) const;
+  Task<ListingPage> read_listing_page(fs::InodeId directory, uint64_t cursor, bool has_attributes);
+
+  // Stores the result of `read`, which returns the attributes of the node.
+  Task<> update_attributes(NodePointer node, Task<fs::Attributes> read);
+  Task<> refresh_attributes(const NodePointer& node);
+  void reply_attributes(Request& request, Node& node) const;
   Task<> drop_lookups(NodePointer node, uint64_t lookup_count);
   // Waits until the files that are unlinked and closed now have been freed. Their forget requests
   // are asynchronous, so later requests can pass them.
@@ -117,7 +133,8 @@ class Server {
 
   // Counts one lookup.
   Task<NodePointer> add_node(Name name, fs::Attributes attributes, std::string link_target);
-  fuse_entry_param make_entry(const Node& node) const;
+  fuse_entry_param make_entry(Node& node) const;
+  // Takes back the lookup that add_node has counted if the kernel does not get the reply.
   Task<> reply_entry(Request& request, Name name, fs::Attributes attributes,
                      std::string link_target);
   Task<fs::Attributes> create_inode(Request& request, NodePointer parent, std::string name,
@@ -150,6 +167,8 @@ class Server {
   uint64_t reported_rollback_count_ = 0;
   ReclaimTracker reclaims_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
+  fs::Usage usage_;
+  Clock::time_point usage_expiry_time_;
   uint64_t last_handle_id_ = 0;
   // By thread id.
   absl::flat_hash_map<pid_t, OpenRetry> open_retries_;
@@ -158,6 +177,14 @@ class Server {
   // Clock::time_point::max() while revalidate_mappings runs.
   Clock::time_point next_revalidation_time_;
 };
+
+template <typename T>
+Task<T> Server::run_unless_freed(Task<T> task) {
+  fs::Result<T> result = co_await task.capture();
+  if (result.ok()) co_return *std::move(result);
+  if (!is_removal_race(result.error())) co_return result.error();
+  co_return fs::Error{ENOENT, result.error().message};
+}
 
 template <typename T>
 Task<T> Server::run_update(Request& request, Task<T> update, NodePointer node,
@@ -169,7 +196,12 @@ Task<T> Server::run_update(Request& request, Task<T> update, NodePointer node,
   T result = co_await update;
   const pid_t thread_id = request.get_caller().pid;
   updates_.record_update(node->get_inode(), thread_id, rollback_count);
-  if (other_node) updates_.record_update(other_node->get_inode(), thread_id, rollback_count);
+  // A lookup that has waited for the kernel's directory lock must not bring back an old dentry.
+  node->lookup_scope.reset();
+  if (other_node) {
+    updates_.record_update(other_node->get_inode(), thread_id, rollback_count);
+    other_node->lookup_scope.reset();
+  }
   co_return result;
 }
 

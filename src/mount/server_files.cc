@@ -5,6 +5,7 @@
 #include "fs/errors.h"
 #include "mount/attributes.h"
 #include "mount/direct_io.h"
+#include "mount/end_write.h"
 #include "mount/server.h"
 
 namespace minitx::mount {
@@ -65,6 +66,11 @@ void Server::close_handle(uint64_t handle_id) {
 
 Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   const NodePointer node = nodes_.get_node(node_id);
+  // Otherwise O_TRUNC would free the contents, and the first write would then fail.
+  if (node->get_inode().is_external() && (file.flags & O_ACCMODE) != O_RDONLY) {
+    co_return fs::make_errno(EREMOTE, "cannot write to an external pool: inode_number={}",
+                             node->get_inode().number);
+  }
   if (node->is_regular_file()) {
     const fs::Result<> opened = co_await file_system_.open_inode(node->get_inode()).capture();
     if (opened.error().number == ESTALE) start_open_retry(request);
@@ -139,12 +145,17 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
   if ((file.flags & O_APPEND) != 0 && !is_writeback) {
     // `offset` is the size that the kernel last saw.
     co_await run_update(request, file_system_.append(node->get_inode(), std::move(data)), node);
+  } else if (!is_writeback && node->kernel_size.may_equal(offset)) {
+    auto update = write_at_known_end(file_system_, node->get_inode(), offset, std::move(data),
+                                     request.get_caller().pid);
+    co_await run_update(request, std::move(update), node);
   } else {
     auto update = file_system_.write(node->get_inode(), offset, std::move(data));
     co_await run_update(request, std::move(update), node);
   }
   node->attributes.size = std::max<uint64_t>(node->attributes.size, offset + length);
   if (is_direct && (file.flags & O_DSYNC) != 0) co_await sync_handle(request, handle);
+  if (!is_writeback) node->kernel_size.record_extension(offset + length);
   request.send_reply(fuse_reply_write, length);
   co_return kDone;
 }
@@ -161,6 +172,7 @@ Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t of
     co_await run_update(request, std::move(update), node);
   }
   node->attributes.size = std::max(node->attributes.size, end_offset);
+  node->kernel_size.record_extension(end_offset);
   request.send_success();
   co_return kDone;
 }

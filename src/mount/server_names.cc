@@ -1,5 +1,4 @@
 // The requests of Server about names and directories.
-#include <algorithm>
 #include <cstdio>
 #include <utility>
 
@@ -12,34 +11,6 @@ namespace minitx::mount {
 namespace {
 
 using fs::kDone;
-
-// The offsets 1 and 2 follow "." and "..". Each further one is a cursor of the library plus 2.
-constexpr off_t kDotEntryCount = 2;
-
-class DirectoryBuffer {
- public:
-  explicit DirectoryBuffer(size_t max_bytes) : bytes_(max_bytes, '\0') {}
-
-  // Returns false if the entry does not fit.
-  bool add_entry(const char* name, uint64_t inode_number, uint32_t type, off_t next_offset) {
-    struct stat values = {};
-    values.st_ino = inode_number;
-    values.st_mode = type;
-    const size_t free_bytes = bytes_.size() - used_bytes_;
-    // libfuse does not use the request, which may be abandoned.
-    const size_t entry_bytes =
-        fuse_add_direntry(nullptr, &bytes_[used_bytes_], free_bytes, name, &values, next_offset);
-    if (entry_bytes <= free_bytes) used_bytes_ += entry_bytes;
-    return entry_bytes <= free_bytes;
-  }
-  void send_reply(Request& request) const {
-    request.send_reply(fuse_reply_buf, bytes_.data(), used_bytes_);
-  }
-
- private:
-  Bytes bytes_;
-  size_t used_bytes_ = 0;
-};
 
 // The kernel has just read the attributes of `parent`, for its permission check.
 fs::CreateOptions make_create_options(const fuse_ctx& caller, const fs::Attributes& parent,
@@ -63,14 +34,6 @@ Task<fs::Attributes> start_creation(fs::FileSystem& file_system, fs::InodeId dir
 
 }  // namespace
 
-template <typename T>
-Task<T> Server::run_in_directory(Task<T> task) {
-  fs::Result<T> result = co_await task.capture();
-  if (result.ok()) co_return *std::move(result);
-  if (!is_removal_race(result.error())) co_return result.error();
-  co_return fs::make_errno(ENOENT, "{}", result.error().message);
-}
-
 Task<NodePointer> Server::add_node(Name name, fs::Attributes attributes, std::string link_target) {
   NodePointer node = nodes_.add_lookup(name, attributes);
   if (node->lookup_count > 1) co_return node;
@@ -79,7 +42,8 @@ Task<NodePointer> Server::add_node(Name name, fs::Attributes attributes, std::st
   co_return node;
 }
 
-fuse_entry_param Server::make_entry(const Node& node) const {
+fuse_entry_param Server::make_entry(Node& node) const {
+  node.kernel_size.record_report(node.attributes.size);
   return {.ino = node.id,
           .attr = make_stat(node.attributes),
           .attr_timeout = to_seconds(options_.cache_timeout),
@@ -95,13 +59,16 @@ Task<> Server::reply_entry(Request& request, Name name, fs::Attributes attribute
 }
 
 Task<> Server::look_up(Request& request, Name name) {
-  const fs::InodeId directory = nodes_.get_node(name.parent_id)->get_inode();
+  const NodePointer parent = nodes_.get_node(name.parent_id);
+  const fs::InodeId directory = parent->get_inode();
+  fs::ReadScope scope =
+      std::exchange(parent->lookup_scope, std::nullopt).value_or(file_system_.begin_read_scope());
   // Repeats if another mount frees the inode between the two operations.
   while (true) {
-    const auto found = co_await file_system_.lookup(directory, name.name).capture();
+    const auto found = co_await file_system_.lookup(directory, name.name, scope).capture();
     // ENOENT is right only if it is the directory that does not exist.
     if (found.error().number == ESTALE) {
-      co_await run_in_directory(file_system_.get_attributes(directory));
+      co_await run_unless_freed(file_system_.get_attributes(directory));
     }
     if (!found.ok()) co_return found.error();
     fs::Error error;
@@ -127,7 +94,7 @@ Task<fs::Attributes> Server::create_inode(Request& request, NodePointer parent, 
   auto creation = start_creation(file_system_, parent->get_inode(), std::move(name), options,
                                  std::move(link_target));
   const fs::Attributes attributes =
-      co_await run_update(request, run_in_directory(std::move(creation)), parent);
+      co_await run_update(request, run_unless_freed(std::move(creation)), parent);
   updates_.record_update(attributes.inode, request.get_caller().pid, rollback_count);
   co_return attributes;
 }
@@ -148,8 +115,9 @@ Task<std::optional<fs::Attributes>> Server::open_existing_file(Request& request,
   if (found.error().number == ENOENT || found.error().number == ESTALE) co_return std::nullopt;
   if (!found.ok()) co_return found.error();
   const fuse_ctx& caller = request.get_caller();
-  // The kernel checks no permission after a create. It does after ESTALE and a new lookup.
-  if (!S_ISREG(found->mode) || get_set_id_bits(found->mode) != 0 ||
+  // The kernel checks no permission after a create. It does after ESTALE and a new lookup, and then
+  // sends an open request.
+  if (!S_ISREG(found->mode) || found->inode.is_external() || get_set_id_bits(found->mode) != 0 ||
       !is_access_certain(*found, caller.uid, caller.gid, flags)) {
     start_open_retry(request);
     co_return fs::make_errno(ESTALE, "another mount has created name=\"{}\"", name);
@@ -202,7 +170,7 @@ Task<> Server::link(Request& request, fuse_ino_t node_id, Name name) {
   const NodePointer node = nodes_.get_node(node_id);
   const NodePointer parent = nodes_.get_node(name.parent_id);
   auto update = file_system_.link(node->get_inode(), parent->get_inode(), name.name);
-  co_await run_update(request, run_in_directory(std::move(update)), parent, node);
+  co_await run_update(request, run_unless_freed(std::move(update)), parent, node);
   co_await refresh_attributes(node);
   co_return co_await reply_entry(request, std::move(name), node->attributes, node->link_target);
 }
@@ -212,7 +180,7 @@ Task<> Server::run_removal(Request& request, Task<> removal, NodePointer parent,
   if (reclaims_.get_running_count() >= ReclaimTracker::kMaxRunningCount) {
     co_await reclaims_.wait_for_running_reclaims();
   }
-  co_return co_await run_update(request, run_in_directory(std::move(removal)), parent, new_parent);
+  co_return co_await run_update(request, run_unless_freed(std::move(removal)), parent, new_parent);
 }
 
 Task<> Server::unlink(Request& request, Name name) {
@@ -240,31 +208,6 @@ Task<> Server::rename(Request& request, Name old_name, Name new_name, unsigned f
                                     new_name.name, mode);
   co_await run_removal(request, std::move(update), old_parent, new_parent);
   if (request.send_success()) nodes_.move_name(old_name, new_name);
-  co_return kDone;
-}
-
-Task<> Server::read_directory(Request& request, uint64_t handle_id, size_t max_bytes,
-                              off_t offset) {
-  const std::shared_ptr<Handle> listing = handles_.at(handle_id);
-  const Node& node = *listing->node;
-  const uint64_t cursor = std::max(offset, kDotEntryCount) - kDotEntryCount;
-  if (offset == 0 || listing->entries.empty() || cursor < listing->first_cursor ||
-      cursor >= listing->entries.back().next_cursor) {
-    listing->entries =
-        co_await run_in_directory(file_system_.read_directory(node.get_inode(), cursor));
-    listing->first_cursor = cursor;
-  }
-  DirectoryBuffer buffer(max_bytes);
-  if (offset < 1) buffer.add_entry(".", node.get_inode().number, S_IFDIR, 1);
-  if (offset < 2) buffer.add_entry("..", node.attributes.parent_number, S_IFDIR, 2);
-  for (const fs::DirectoryEntry& entry : listing->entries) {
-    if (entry.next_cursor > cursor &&
-        !buffer.add_entry(entry.name.c_str(), entry.inode.number, entry.inode.get_type(),
-                          entry.next_cursor + kDotEntryCount)) {
-      break;
-    }
-  }
-  buffer.send_reply(request);
   co_return kDone;
 }
 

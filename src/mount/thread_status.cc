@@ -1,15 +1,24 @@
 #include "mount/thread_status.h"
 
 #include <fmt/core.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 
+#include <array>
+#include <chrono>
 #include <csignal>
 #include <cstdint>
 #include <cstdlib>
 #include <fstream>
+#include <sstream>
 #include <string>
 
 namespace minitx::mount {
 namespace {
+
+// A thread that submitted asynchronous I/O never starts to wait.
+constexpr auto kMaxBlockingDelay = std::chrono::milliseconds(100);
 
 // Returns an empty string if the thread does not exist.
 std::string read_status(pid_t thread_id) {
@@ -44,6 +53,22 @@ bool has_fatal_signal(pid_t thread_id) {
     signal_mask &= ~(uint64_t{1} << (number - 1));
   }
   return signal_mask != 0;
+}
+
+bool is_in_appending_write(pid_t thread_id) {
+  const auto deadline = std::chrono::steady_clock::now() + kMaxBlockingDelay;
+  std::string text;
+  // The thread may have been preempted between its request and its wait.
+  while (std::getline(std::ifstream(fmt::format("/proc/{}/syscall", thread_id)), text) &&
+         text == "running" && std::chrono::steady_clock::now() < deadline) {
+    sched_yield();
+  }
+  std::istringstream fields(text);
+  long number = -1;
+  std::array<uint64_t, 6> arguments = {};
+  fields >> number >> std::hex;
+  for (uint64_t& argument : arguments) fields >> argument;
+  return number == SYS_pwritev2 && (arguments.back() & RWF_APPEND) != 0;
 }
 
 }  // namespace minitx::mount

@@ -11,8 +11,10 @@
 namespace minitx {
 namespace {
 
-// Of the snapshot. Version 1 differs only in the encoding of the open votes.
-constexpr uint16_t kStateFormatVersion = 2;
+// The format version of the snapshot. Version 1 has another encoding of the open votes. From
+// version 3 on, the staged writes follow the struct.
+constexpr uint16_t kStateFormatVersion = 3;
+constexpr uint64_t kPageBytes = 4096;
 
 struct Snapshot {
   uint64_t image_bytes = 0;
@@ -43,6 +45,23 @@ void NodeState::update_tables(Lsn lsn, CommitRecord& record) {
     speculative_commits_.add_commit(
         {lsn, record.attempt_id, record.remote_points, std::move(record.undo_items)});
   }
+}
+
+void NodeState::update_tables(Lsn /*lsn*/, const StageRecord& record) {
+  if (record.is_first) staged_writes_.clear();
+  for (const ImageWrite& piece : record.pieces) {
+    staged_writes_.push_back({piece.offset, Bytes(piece.data)});
+    // The commit then takes no page fault.
+    for (uint64_t offset = piece.offset / kPageBytes * kPageBytes;
+         offset < piece.offset + piece.data.size(); offset += kPageBytes) {
+      image_.populate_page(offset);
+    }
+  }
+}
+
+void NodeState::update_tables(Lsn lsn, StagedCommitRecord& record) {
+  staged_writes_.clear();
+  update_tables(lsn, record.commit);
 }
 
 void NodeState::update_tables(Lsn /*lsn*/, const AbortRecord& record) {
@@ -122,6 +141,13 @@ bool NodeState::is_valid_range(uint64_t offset, uint64_t length) const {
   return length > 0 && offset <= image_.get_size() && length <= image_.get_size() - offset;
 }
 
+template <typename Write>
+bool NodeState::has_valid_ranges(const std::vector<Write>& writes) const {
+  return std::ranges::all_of(writes, [this](const Write& write) {
+    return is_valid_range(write.offset, write.data.size());
+  });
+}
+
 bool NodeState::is_valid_commit(const DependencyVector& remote_points,
                                 const std::vector<UndoItem>& undo_items) const {
   return has_valid_node_ids(remote_points) &&
@@ -136,15 +162,15 @@ bool NodeState::is_valid_commit(const DependencyVector& remote_points,
 template <typename Record>
 bool NodeState::is_valid_record(const Record& record) {
   if constexpr (requires { record.writes; }) {
-    for (const ImageWrite& write : record.writes) {
-      if (!is_valid_range(write.offset, write.data.size())) return false;
-    }
+    if (!has_valid_ranges(record.writes)) return false;
   }
   if constexpr (Record::kType == RecordType::kCommit) {
     return has_valid_node_ids(record.votes) &&
            is_valid_commit(record.remote_points, record.undo_items);
   } else if constexpr (Record::kType == RecordType::kVote) {
     return is_valid_vote(record, node_id_, image_.get_size(), durability_, replayed_prepare_);
+  } else if constexpr (Record::kType == RecordType::kStage) {
+    return has_valid_ranges(record.pieces);
   } else if constexpr (Record::kType == RecordType::kUndo) {
     return speculative_commits_.find_commit(record.commit_lsn) != nullptr;
   } else if constexpr (Record::kType == RecordType::kFailures) {
@@ -170,6 +196,14 @@ bool NodeState::replay_vote_commit(Lsn lsn, ByteView payload) {
   return vote != open_votes_.end() &&
          restore_vote_writes(vote->second.record, replayed_prepare_, replayed_commit_) &&
          replay_decoded_record(lsn, replayed_commit_.commit);
+}
+
+bool NodeState::replay_staged_commit(Lsn lsn, ByteView payload) {
+  StagedCommitRecord record;
+  if (!decode_record(payload, record) || !is_valid_record(record.commit)) return false;
+  for (const StagedWrite& write : staged_writes_) image_.write(write.offset, write.data);
+  staged_writes_.clear();
+  return replay_decoded_record(lsn, record.commit);
 }
 
 template <typename Record>
@@ -207,7 +241,8 @@ Status NodeState::apply_record(Lsn lsn, ByteView payload) {
              replay_as(UndoRecord{}) || replay_as(FailuresRecord{}) ||
              replay_as(ClientArrivalRecord{}) || replay_as(ClientConfirmationRecord{}) ||
              replay_as(ClientExpiryRecord{}) || replay_as(ResizeRecord{}) ||
-             replay_as(RetirementRecord{})) {
+             replay_as(RetirementRecord{}) || replay_as(StageRecord{}) ||
+             replay_staged_commit(lsn, payload)) {
     return {};
   }
   return make_error(StatusCode::kCorruption,
@@ -229,39 +264,41 @@ Bytes NodeState::serialize_snapshot() const {
   for (const SpeculativeCommits::Commit* commit : speculative_commits_.get_commits()) {
     snapshot.speculative_commits.push_back(*commit);
   }
-  return encode(kStateFormatVersion, snapshot);
+  return encode(kStateFormatVersion, snapshot, staged_writes_);
 }
 
 Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
   Decoder decoder(encoded_snapshot);
   uint16_t version = 0;
-  if (decoder.read(version) && version != 1 && version != kStateFormatVersion) {
+  if (decoder.read(version) && (version == 0 || version > kStateFormatVersion)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "unsupported node state format: version={} max_supported_version={}", version,
                       kStateFormatVersion);
   }
   Status malformed = make_error(StatusCode::kCorruption, "malformed node state: snapshot_bytes={}",
                                 encoded_snapshot.size());
-  std::optional<Snapshot> snapshot = decode<Snapshot>(decoder.get_remainder());
-  if (!snapshot || snapshot->image_bytes > kMaxNodeBytes ||
-      snapshot->persisted_lsns.size() > kMaxNodeCount ||
-      !is_valid_record(FailuresRecord{snapshot->failures}) ||
-      !outcomes_.restore_snapshot(snapshot->outcomes)) {
+  Snapshot snapshot;
+  if (!decoder.read(snapshot) || (version >= 3 && !decoder.read(staged_writes_)) ||
+      !decoder.get_remainder().empty() || snapshot.image_bytes > kMaxNodeBytes ||
+      snapshot.persisted_lsns.size() > kMaxNodeCount ||
+      !is_valid_record(FailuresRecord{snapshot.failures}) ||
+      !outcomes_.restore_snapshot(snapshot.outcomes)) {
     return malformed;
   }
-  image_.grow(snapshot->image_bytes);
-  durability_.append_failure_entries(snapshot->failures.entries);
-  for (NodeId node_id = 0; node_id < snapshot->persisted_lsns.size(); ++node_id) {
-    durability_.advance_persisted_lsn(node_id, snapshot->persisted_lsns[node_id]);
+  image_.grow(snapshot.image_bytes);
+  if (!has_valid_ranges(staged_writes_)) return malformed;
+  durability_.append_failure_entries(snapshot.failures.entries);
+  for (NodeId node_id = 0; node_id < snapshot.persisted_lsns.size(); ++node_id) {
+    durability_.advance_persisted_lsn(node_id, snapshot.persisted_lsns[node_id]);
   }
-  for (OpenVote& vote : snapshot->open_votes) {
+  for (OpenVote& vote : snapshot.open_votes) {
     if (version == 1) vote.record = convert_version1_vote(vote.record).value_or(Bytes());
     const std::optional<VoteRecord> record = decode<VoteRecord>(vote.record);
     if (!record || !is_valid_record(*record)) return malformed;
     open_votes_[record->attempt_id] = std::move(vote);
   }
   Lsn previous_lsn = 0;
-  for (SpeculativeCommits::Commit& commit : snapshot->speculative_commits) {
+  for (SpeculativeCommits::Commit& commit : snapshot.speculative_commits) {
     if (commit.lsn <= std::exchange(previous_lsn, commit.lsn) ||
         !is_valid_commit(commit.remote_points, commit.undo_items)) {
       return malformed;

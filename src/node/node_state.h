@@ -21,6 +21,12 @@ class NodeState {
     MINITX_FIELDS(lsn, record)
   };
 
+  struct StagedWrite {
+    uint64_t offset = 0;
+    Bytes data;
+    MINITX_FIELDS(offset, data)
+  };
+
   NodeState(NodeId node_id, Image& image)
       : node_id_(node_id), image_(image), speculative_commits_(durability_), outcomes_(node_id) {}
 
@@ -35,6 +41,8 @@ class NodeState {
   void update_tables(Lsn lsn, const VoteRecord& record);
   // Takes the record's undo items.
   void update_tables(Lsn lsn, CommitRecord& record);
+  void update_tables(Lsn lsn, const StageRecord& record);
+  void update_tables(Lsn lsn, StagedCommitRecord& record);
   void update_tables(Lsn lsn, const AbortRecord& record);
   void update_tables(Lsn lsn, const FailuresRecord& record);
   void update_tables(Lsn lsn, const WatermarksRecord& record);
@@ -60,6 +68,7 @@ class NodeState {
   const absl::flat_hash_map<AttemptId, OpenVote>& get_open_votes() const { return open_votes_; }
   // In the order of their attempt ids.
   std::vector<const OpenVote*> list_open_votes() const;
+  const std::vector<StagedWrite>& get_staged_writes() const { return staged_writes_; }
   const SpeculativeCommits& get_speculative_commits() const { return speculative_commits_; }
   const OutcomeTable& get_outcomes() const { return outcomes_; }
 
@@ -67,9 +76,12 @@ class NodeState {
   template <typename Record>
   bool replay_record(Lsn lsn, ByteView payload, Record& record);
   bool replay_vote_commit(Lsn lsn, ByteView payload);
+  bool replay_staged_commit(Lsn lsn, ByteView payload);
   template <typename Record>
   bool replay_decoded_record(Lsn lsn, Record& record);
   bool is_valid_range(uint64_t offset, uint64_t length) const;
+  template <typename Write>
+  bool has_valid_ranges(const std::vector<Write>& writes) const;
   bool is_valid_commit(const DependencyVector& remote_points,
                        const std::vector<UndoItem>& undo_items) const;
   template <typename Record>
@@ -79,6 +91,7 @@ class NodeState {
   Image& image_;
   DurabilityTable durability_;
   absl::flat_hash_map<AttemptId, OpenVote> open_votes_;
+  std::vector<StagedWrite> staged_writes_;
   SpeculativeCommits speculative_commits_;
   OutcomeTable outcomes_;
   // Reused for their capacity.

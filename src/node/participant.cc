@@ -21,7 +21,7 @@ bool receive_message(InboundConnection& connection, ByteView input, Message&& me
 }
 
 bool has_client_credential(InboundConnection& connection) {
-  return connection.get_channel().get_connection().get_peer_credential() == Credential::kClient;
+  return connection.get_channel().get_connection().get_peer_credential() != Credential::kCluster;
 }
 
 }  // namespace
@@ -35,7 +35,7 @@ Participant::Participant(NodeId node_id, const ClusterConfig& config, const Fail
               .sender_id = node_id},
              {}, state.get_durability(), scheduler, network, *this),
       replies_(context_, connections_),
-      writer_(context_, links_),
+      writer_(context_, links_, notifier_),
       executor_(context_, links_, replies_, writer_,
                 [this] { request_scheduler_.handle_resumption(); }),
       resolver_(context_, links_, connections_, replies_, writer_, executor_),
@@ -79,7 +79,7 @@ void Participant::start_serving() {
     links_.watch_points(commit->remote_points);
   }
   for (const AttemptId& attempt_id : executor_.get_requests().get_attempt_ids()) {
-    // Resolution seals the vote too, so without the rule it is left to the sweep.
+    // Resolving the vote would seal it, so with the rule disabled it is left to the sweep.
     if (is_rule_enabled(SafetyRule::kRecoveredVoteSealing)) {
       resolver_.resolve_orphan(attempt_id);
     } else {
@@ -171,12 +171,14 @@ ParticipantStatistics Participant::get_statistics() const {
   statistics.speculative_commit_count = state.get_speculative_commits().get_commit_count();
   statistics.kept_outcome_count = state.get_outcomes().count_outcomes();
   statistics.client_count = state.get_outcomes().get_client_count();
+  statistics.change_watch_count = notifier_.get_watch_count();
   statistics.connection_count = connections_.size();
   return statistics;
 }
 
 ContentionReport Participant::get_contention_report() const {
-  return create_contention_report(context_, executor_.get_requests(), executor_.get_conflicts());
+  return create_contention_report(context_, executor_.get_requests(), executor_.get_conflicts(),
+                                  connections_);
 }
 
 void Participant::handle_message(InboundConnection& connection, ByteView message) {
@@ -314,6 +316,14 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
       return receive_message(connection, message, Confirmation{}, [&](const Confirmation& body) {
         context_.apply_record(ClientConfirmationRecord{client_id, body}, Urgency::kLazy);
       });
+    case ChangeWatch::kType:
+      return receive_message(connection, message, ChangeWatch{}, [&](const ChangeWatch& watch) {
+        return notifier_.add_watch(connection.get_token(), watch);
+      });
+    case ChangeWatchCancellation::kType:
+      return receive_message(connection, message, ChangeWatchCancellation{}, [&](const auto& body) {
+        notifier_.cancel_watch(connection.get_token(), body.watch_id);
+      });
     case RollbackReport::kType:
       if (!std::exchange(context_.statistics.has_reported_rollback, true)) {
         ++context_.statistics.rollback_count;
@@ -344,6 +354,7 @@ void Participant::handle_close(InboundConnection& connection) {
   connections_.erase(token);
   postponed_.take_messages(token);
   if (!is_client) return;
+  notifier_.remove_connection(token);
   collector_.handle_client_disconnect(client_id);
   for (const AttemptId& attempt_id : executor_.close_connection(client_id, token)) {
     resolver_.resolve_orphan(attempt_id);

@@ -75,6 +75,7 @@ class Participant final : private InboundObserver, private LinkObserver {
   NodeLinks links_;
   InboundConnections connections_;
   ReplyQueue replies_;
+  ChangeNotifier notifier_{context_, connections_};
   StateWriter writer_;
   Executor executor_;
   Resolver resolver_;

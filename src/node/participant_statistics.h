@@ -15,6 +15,7 @@ struct ParticipantStatistics {
   uint64_t kept_outcome_count = 0;
   uint64_t client_count = 0;
   uint64_t connection_count = 0;
+  uint64_t change_watch_count = 0;
 
   uint64_t commit_count = 0;
   uint64_t read_only_count = 0;

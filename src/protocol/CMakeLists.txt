@@ -1,1 +1,1 @@
-minitx_add_module(protocol DEPENDS minitx_env TEST_DEPENDS minitx_simulated_env)
+minitx_add_module(protocol DEPENDS minitx_config minitx_env TEST_DEPENDS minitx_simulated_env)

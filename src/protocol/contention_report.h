@@ -1,18 +1,34 @@
 // What delays the requests of one primary, for `minitx top`.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/codec.h"
 
 namespace minitx {
 
+// A client's share of the conflicts or requests of the last full second.
+struct ClientCount {
+  uint64_t client_id = 0;
+  uint64_t count = 0;
+  MINITX_FIELDS(client_id, count)
+};
+
+struct ClientName {
+  uint64_t client_id = 0;
+  std::string name;
+  MINITX_FIELDS(client_id, name)
+};
+
 struct ContendedRange {
   uint64_t offset = 0;
   uint64_t length = 0;
   // Lock waits and failed compares in the last full second. Never an overestimate.
   uint64_t conflict_count = 0;
-  MINITX_FIELDS(offset, length, conflict_count)
+  // The clients with the most of them, in descending order. The counts are lower bounds too.
+  std::vector<ClientCount> clients;
+  MINITX_FIELDS(offset, length, conflict_count, clients)
 };
 
 // An undecided vote.
@@ -43,7 +59,10 @@ struct ContentionReport {
   std::vector<ContendedRange> ranges;
   std::vector<LockHolder> holders;
   std::vector<AwaitedNode> awaited_nodes;
-  MINITX_FIELDS(ranges, holders, awaited_nodes)
+  std::vector<ClientCount> busiest_clients;  // By requests.
+  // Of the clients above that are still connected.
+  std::vector<ClientName> client_names;
+  MINITX_FIELDS(ranges, holders, awaited_nodes, busiest_clients, client_names)
 };
 
 }  // namespace minitx

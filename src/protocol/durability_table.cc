@@ -30,7 +30,8 @@ void DurabilityTable::append_failure_entries(std::span<const FailureEntry> entri
     if (entry.node_id == kMarkerNodeId) continue;
     check_for_data_loss(entry.node_id, get_persisted_lsn(entry.node_id));
     if (advance_persisted_lsn(entry.node_id, make_lsn(entry.ballot, 0))) continue;
-    // A reverted manager may have used the ballot again. The end of each entry was persisted.
+    // A reverted manager may have reused the ballot. The end_lsn of every entry was persisted, so
+    // the loss of one is a data loss.
     for (const FailureEntry& other : failure_log_.get_entries_after(0)) {
       if (other.node_id == entry.node_id) check_for_data_loss(other.node_id, other.end_lsn);
     }

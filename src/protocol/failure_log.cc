@@ -52,7 +52,8 @@ const FailureEntry* FailureLog::find_latest_entry(NodeId node_id) const {
 
 bool FailureLog::is_lost(NodeId node_id, Lsn lsn) const {
   if (node_id >= entry_indexes_.size()) return false;
-  // The first takeover after the point's ballot decides: later ones keep all that it kept.
+  // Only the first takeover after the point's ballot matters, since later takeovers keep every
+  // record that it kept.
   const std::vector<uint32_t>& indexes = entry_indexes_[node_id];
   const auto takeover = std::partition_point(indexes.begin(), indexes.end(), [&](uint32_t index) {
     return entries_[index].ballot <= get_lsn_ballot(lsn);

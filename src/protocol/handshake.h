@@ -42,11 +42,13 @@ struct Hello {
   ConnectionPurpose purpose = ConnectionPurpose::kClient;
   // The node that the connection concerns.
   NodeId node_id = 0;
-  // The client id for kClient, the sender's node id for kPeer, and the version of the sender's
-  // membership for kSubscriber.
+  // The client id for kClient, and the sender's node id for kPeer. For kSubscriber, it names the
+  // sender's membership: to a manager by its digest, and to a replica by its version.
   uint64_t sender_id = 0;
   FailureLogSummary failure_log;
-  MINITX_FIELDS(magic, version, cluster_id, purpose, node_id, sender_id, failure_log)
+  // For kClient: the host, process id and program, which `minitx top` shows. Nothing verifies it.
+  std::string client_name;
+  MINITX_FIELDS(magic, version, cluster_id, purpose, node_id, sender_id, failure_log, client_name)
 };
 
 // The last message before a close. Only kUnavailable and kResourceExhausted are worth a retry.
@@ -85,14 +87,13 @@ struct Membership {
   MINITX_FIELDS(version, nodes, replacements)
 };
 
-// Replaces the Membership for a new subscriber that already has its version.
+// Replaces the Membership for a new subscriber that already has it.
 struct MembershipUnchanged {
   static constexpr MessageType kType = 13;
   MINITX_FIELDS()
 };
 
-// From a subscriber that waits for a failure entry. The manager sends it back, and sends the next
-// entries first to the subscribers with a recent probe, in the order of the probes.
+// From a subscriber that waits for a failure entry. The manager sends it back.
 struct SubscriptionProbe {
   static constexpr MessageType kType = 5;
   MINITX_FIELDS()

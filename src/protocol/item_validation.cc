@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/bit_count.h"
 #include "base/data_map.h"
 #include "base/errors.h"
 
@@ -30,14 +31,16 @@ Status ItemValidator::validate_item(const Minitransaction::Item& item, uint64_t 
     return reject("exceeds the item limit", fmt::format("max_item_count={}", kMaxItemCount));
   }
   if (item.length == 0) return reject("is empty", "min_length=1");
-  if ((item.offset > node_bytes || item.length > node_bytes - item.offset) &&
-      !is_data_map_read(item)) {
+  const std::optional<BitCountQuery> query = find_bit_count_query(item);
+  if (query ? query->get_end() > node_bytes
+            : (item.offset > node_bytes || item.length > node_bytes - item.offset) &&
+                  !is_data_map_read(item)) {
     return reject("out of range", fmt::format("address_space_bytes={}", node_bytes));
   }
   if (item.mask_length != 0 && item.mask_length != item.length) {
     return reject("has a mask of another length", fmt::format("mask_length={}", item.mask_length));
   }
-  total_bytes_ += item.length;
+  total_bytes_ += query ? query->length * query->bitmap_count : item.length;
   if (total_bytes_ > kMaxTransactionBytes) {
     return reject("exceeds the size limit", fmt::format("total_bytes={} max_transaction_bytes={}",
                                                         total_bytes_, kMaxTransactionBytes));

@@ -16,14 +16,12 @@ constexpr Duration kMaxBackoff = 500ms;
 constexpr Duration kInitialLivenessTimeout = 1s;
 constexpr Duration kMaxLivenessTimeout = 4s;
 constexpr uint32_t kNewPrimaryAttemptCount = 5;
-// A primary is probed after at least this much silence, and suspected after as much again.
-constexpr Duration kMinSuspicionDelay = 30ms;
 constexpr int kSilenceFactor = 8;
 // With the first sample as the start value, one slow answer would hide a failure for seconds.
 constexpr Duration kInitialResponseTime = 100us;
 // A new primary first serves the requests that have waited for it. Connections ahead of need start
 // after half to all of this time.
-constexpr Duration kFailoverOpeningDelay = 1s;
+constexpr Duration kReopeningDelay = 1s;
 
 }  // namespace
 
@@ -44,28 +42,7 @@ NodeLink::NodeLink(NodeLinks& links, NodeId node_id)
       node_id_(node_id),
       timer_(links.scheduler_),
       response_time_(kInitialResponseTime),
-      suspicion_timer_(links.scheduler_) {}
-
-void NodeLink::expect_reply() {
-  if (suspicion_timer_.is_pending()) return;
-  suspicion_timer_.start_after(get_silence_limit(kMinSuspicionDelay), [this] {
-    probe_primary();
-    suspicion_timer_.start_after(get_silence_limit(kMinSuspicionDelay),
-                                 [this] { open_standby_connection(); });
-  });
-}
-
-void NodeLink::open_standby_connection() {
-  const FailureEntry* entry = links_.durability_.get_failure_log().find_latest_entry(node_id_);
-  if (entry == nullptr || node_id_ >= links_.get_nodes().size()) return;
-  // Among equal logs, an election prefers the first replica.
-  for (const ReplicaConfig& replica : links_.get_nodes()[node_id_].replicas) {
-    if (replica.address == entry->primary_address) continue;
-    if (!standby_) standby_ = std::make_unique<StandbyConnection>(links_.scheduler_);
-    standby_->open(links_.network_, replica.address);
-    return links_.observer_.handle_suspected_primary();
-  }
-}
+      reopening_timer_(links.scheduler_) {}
 
 void NodeLink::probe_primary() {
   if (probe_time_) return;
@@ -97,8 +74,18 @@ void NodeLink::watch_lsn(Lsn lsn) {
   ensure_connection();
 }
 
+// A client that waited until its next request would add a handshake to that request. With hundreds
+// of nodes, such requests would raise the p99 for several seconds.
+void NodeLink::schedule_reopening() {
+  const Duration delay = draw_backoff(links_.scheduler_, kReopeningDelay, 0, kReopeningDelay);
+  reopening_timer_.start_after(delay, [this] {
+    const bool is_client = links_.hello_.purpose == ConnectionPurpose::kClient;
+    if (is_client && welcome_ballot_ != 0 && may_open_ahead()) open_connection();
+  });
+}
+
 bool NodeLink::may_open_ahead() const {
-  return !channel_ && !timer_.is_pending() && links_.scheduler_.get_time() >= min_opening_time_;
+  return !channel_ && !timer_.is_pending() && !reopening_timer_.is_pending();
 }
 
 void NodeLink::queue_opening() {
@@ -133,22 +120,18 @@ std::string NodeLink::choose_address() const {
   // Any replica answers with the failure entries that name the current primary.
   const std::vector<ReplicaConfig>& replicas = links_.get_nodes()[node_id_].replicas;
   if (entry == nullptr) return replicas[failure_count_ % replicas.size()].address;
-  // A new primary refuses until it has its own failure entry, and another replica may be the silent
-  // machine that it replaces.
-  const bool may_serve_soon = was_refused_ && failure_count_ < kNewPrimaryAttemptCount;
-  // During a failover, the other replicas would only spend a handshake on a refusal.
-  const bool is_failing_over = standby_ && standby_->is_awaiting_failover();
-  if (may_serve_soon || is_failing_over || failure_count_ % 2 == 0) return entry->primary_address;
+  // A new primary refuses until it has its own failure entry, and the manager announces the
+  // successor of a killed one. The other replicas would only spend a handshake on a refusal.
+  const bool expects_failover = !has_timed_out_ && failure_count_ < kNewPrimaryAttemptCount;
+  if (expects_failover || failure_count_ % 2 == 0) return entry->primary_address;
   return replicas[failure_count_ / 2 % replicas.size()].address;
 }
 
 void NodeLink::open_connection() {
   const FailureLog& failure_log = links_.durability_.get_failure_log();
   address_ = choose_address();
-  was_refused_ = false;
-  channel_.emplace(standby_ ? standby_->connect(links_.network_, address_, *this)
-                            : links_.network_.connect(address_, *this),
-                   links_.durability_, links_.scheduler_);
+  has_timed_out_ = false;
+  channel_.emplace(links_.network_.connect(address_, *this), links_.durability_, links_.scheduler_);
   channel_->report_membership_version(links_.membership_);
   Hello hello = links_.hello_;
   hello.node_id = node_id_;
@@ -175,6 +158,7 @@ void NodeLink::check_liveness() {
       is_ready() ? kMaxLivenessTimeout
                  : double_duration(kInitialLivenessTimeout, failure_count_, kMaxLivenessTimeout);
   if ((probe_time_ || !is_ready()) && links_.scheduler_.get_time() - request_time_ >= timeout) {
+    has_timed_out_ = true;
     handle_close(make_error(StatusCode::kUnavailable, "no answer: timeout_ms={}", timeout / 1ms));
   } else if (is_needed() || !is_ready()) {
     start_liveness_timer();
@@ -190,12 +174,7 @@ void NodeLink::handle_close(const Status& reason) {
   accepts_queries_ = false;
   channel_.reset();
   links_.opening_queue_.finish_opening(node_id_);
-  // A killed primary can accept connections for a while after it has closed this one.
-  if (!was_ready) suspicion_timer_.cancel();
-  if (!was_ready && ++failure_count_ == 1 && !was_refused_) {
-    // Deferred, because follow_failure_entry also closes connections, and then cancels this.
-    suspicion_timer_.defer([this] { open_standby_connection(); });
-  }
+  failure_count_ += !was_ready;
   const Duration delay =
       was_ready ? Duration::zero()
                 : draw_backoff(links_.scheduler_, kInitialBackoff, failure_count_ - 1, kMaxBackoff);
@@ -205,7 +184,7 @@ void NodeLink::handle_close(const Status& reason) {
 
 void NodeLink::handle_drain() { links_.observer_.handle_link_up(node_id_); }
 
-// The answer to a probe may be behind this message.
+// Restarts the timeout, because the answer to a probe may be queued behind this large message.
 void NodeLink::handle_partial_message(size_t /*message_bytes*/) {
   request_time_ = links_.scheduler_.get_time();
 }
@@ -216,23 +195,19 @@ void NodeLink::follow_failure_entry(const FailureEntry& entry) {
     handle_close(
         make_error(StatusCode::kUnavailable, "the primary has changed: ballot={}", entry.ballot));
   }
-  suspicion_timer_.cancel();
   failure_count_ = 0;
-  min_opening_time_ =
-      links_.scheduler_.get_time() +
-      draw_backoff(links_.scheduler_, kFailoverOpeningDelay, 0, kFailoverOpeningDelay);
+  schedule_reopening();
   if (channel_) return;
   new_primary_epoch_ = links_.durability_.get_failure_log().get_entry_epoch(entry);
   // A peer probes for votes, most of which their clients now revoke. It would also refuse their
   // retries because of the old primary's silence.
   if (links_.hello_.purpose == ConnectionPurpose::kPeer) probe_time_.reset();
-  // Not at once: the observer may have further entries to apply.
+  // Deferred, because the observer may have further failure entries to apply.
   timer_.defer([this] { ensure_connection(); });
 }
 
 void NodeLink::handle_message(ByteView message) {
   const bool was_ready = is_ready();
-  suspicion_timer_.cancel();
   if (const Status status = dispatch_message(message); !status.ok()) {
     if (channel_) handle_close(status);
   } else if (is_ready() && (probe_time_ || !was_ready)) {
@@ -278,6 +253,11 @@ Status NodeLink::dispatch_message(ByteView message) {
       return receive_message(message, blocking,
                              [&] { observer.handle_blocking(node_id_, blocking); });
     }
+    case ChangeNotice::kType: {
+      ChangeNotice notice;
+      return receive_message(message, notice,
+                             [&] { observer.handle_change_notice(node_id_, notice); });
+    }
     case Progress::kType: {
       Progress progress;
       return receive_message(message, progress,
@@ -300,7 +280,6 @@ Status NodeLink::dispatch_message(ByteView message) {
   }
   if (const auto refusal = decode_message<Refusal>(message);
       refusal && refusal->code != StatusCode::kOk) {
-    was_refused_ = true;
     return {refusal->code, refusal->message};
   }
   return make_error(StatusCode::kInvalidArgument, "unexpected message: type={}",

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/smoothed_duration.h"
+#include "protocol/change_messages.h"
 #include "protocol/channel.h"
 #include "protocol/link_opening_queue.h"
-#include "protocol/standby_connection.h"
 
 namespace minitx {
 
@@ -26,9 +26,8 @@ class LinkObserver {
   virtual void handle_persisted_lsn(NodeId node_id, Lsn lsn) = 0;
   virtual void handle_reply(NodeId node_id, Reply& reply) = 0;
   virtual void handle_blocking(NodeId /*node_id*/, const Blocking& /*message*/) {}
+  virtual void handle_change_notice(NodeId /*node_id*/, const ChangeNotice& /*notice*/) {}
   virtual void handle_progress(NodeId /*node_id*/, const Progress& /*message*/) {}
-  // A primary that has other replicas is silent or unreachable, so a failure entry may follow.
-  virtual void handle_suspected_primary() {}
   // The link has a new connection, and NodeLink::accepts_queries has become true.
   virtual void handle_new_connection(NodeId node_id) = 0;
   // The link has become ready, has answered a probe, or has drained.
@@ -59,11 +58,8 @@ class NodeLink final : private ConnectionHandler {
     return channel_->get_connection().check_send_capacity(message_bytes);
   }
 
-  // Announces that a reply is due. If the primary stays silent, the link prepares for a failover.
-  void expect_reply();
-
-  // Opens a connection ahead of need, in its turn in the LinkOpeningQueue. Does nothing if one
-  // exists, during a backoff, and shortly after the node's failover.
+  // Opens a connection in advance, through the LinkOpeningQueue. Does nothing if one exists, during
+  // a backoff, and shortly after the node's failover.
   void open_if_closed() {
     if (!channel_ && !is_queued_) queue_opening();
   }
@@ -97,6 +93,7 @@ class NodeLink final : private ConnectionHandler {
   void handle_welcome(const Welcome& welcome);
   void follow_failure_entry(const FailureEntry& entry);
 
+  void schedule_reopening();
   bool may_open_ahead() const;
   void queue_opening();
   bool run_queued_opening();
@@ -105,7 +102,6 @@ class NodeLink final : private ConnectionHandler {
   void open_connection();
   void start_accepting_queries();
   std::string choose_address() const;
-  void open_standby_connection();
   void start_liveness_timer();
   void check_liveness();
 
@@ -122,10 +118,8 @@ class NodeLink final : private ConnectionHandler {
   // From a failure entry of the node until the next opening: an epoch that its primary has.
   FailureEpoch new_primary_epoch_ = 0;
   uint32_t failure_count_ = 0;
-  bool was_refused_ = false;  // The last connection ended with a Refusal.
-  bool is_queued_ = false;    // In the LinkOpeningQueue.
-  // Until this time, the link opens only on demand.
-  TimePoint min_opening_time_ = TimePoint::min();
+  bool has_timed_out_ = false;  // The last connection was replaced for lack of an answer.
+  bool is_queued_ = false;      // In the LinkOpeningQueue.
   Status last_error_;
   // Without a channel, the backoff. With one, the next liveness check.
   Timer timer_;
@@ -134,8 +128,8 @@ class NodeLink final : private ConnectionHandler {
   TimePoint request_time_;
   SmoothedDuration response_time_;
   Lsn watched_lsn_ = 0;
-  Timer suspicion_timer_;  // Pending from expect_reply until a message or a failure entry.
-  std::unique_ptr<StandbyConnection> standby_;  // Null until it is first needed.
+  // Pending for a while after a failover of the node. Meanwhile the link opens only on demand.
+  Timer reopening_timer_;
 };
 
 class NodeLinks {
@@ -160,7 +154,7 @@ class NodeLinks {
   // Its version is 0 until the first set_membership.
   const Membership& get_membership() const { return membership_; }
   void set_membership(Membership membership);
-  // Leaves the primaries that `entries`, already in the failure log, have replaced.
+  // Disconnects from the primaries that `entries`, already in the failure log, have replaced.
   void follow_failure_entries(std::span<const FailureEntry> entries);
 
  private:

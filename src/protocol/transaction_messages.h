@@ -110,6 +110,13 @@ enum class ReservationStep : uint8_t {
   kUse,            // Ends the reservation.
 };
 
+// Of the requests for one reservation queue that a client has not sent yet.
+enum class ClientQueueState : uint8_t {
+  kNormal,
+  kOverloaded,  // It cannot send them all within their timeouts. This request is a recent one.
+  kBacklog,     // Likewise, but it has no recent one.
+};
+
 constexpr bool is_queued_step(ReservationStep step) {
   return step == ReservationStep::kWait || step == ReservationStep::kAcquire ||
          step == ReservationStep::kAcquireAndUse;
@@ -128,6 +135,7 @@ struct Prepare {
   uint32_t arrival_timeout_us = 0;
   ReservationStep reservation_step = ReservationStep::kNone;
   NodeAddress reservation_queue;  // Where the reservation is or was requested.
+  ClientQueueState client_queue_state = ClientQueueState::kNormal;
   // The time that the caller still waits, or 0 if that is longer than this field can hold.
   uint32_t timeout_us = 0;
   Confirmation confirmation;
@@ -139,7 +147,8 @@ struct Prepare {
   std::vector<uint64_t> checked_incarnations;
   MINITX_COMPACT_FIELDS(sequence, start_time, timeout_us, await_persistence, confirmation,
                         participants, items, is_update, arrival_timeout_us, vector, substitutions,
-                        reservation_step, reservation_queue, checked_incarnations)
+                        reservation_step, reservation_queue, checked_incarnations,
+                        client_queue_state)
 
   bool has_queued_step() const { return is_queued_step(reservation_step); }
 };

@@ -5,9 +5,13 @@
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 
 #include "base/errors.h"
+#include "config/address.h"
+#include "config/cluster_process.h"
 #include "proxy/proxy_socket.h"
+#include "runtime/credentials.h"
 #include "runtime/signal_watcher.h"
 #include "runtime/tcp_listener.h"
 
@@ -19,17 +23,30 @@ constexpr size_t kMaxDefaultThreadCount = 8;
 // Below this, direct connections within a host are faster; see journal/host-links.md.
 constexpr size_t kMinRelayedLocalClientCount = 100;
 static_assert(kMinRelayedLocalClientCount <= kMinClientsPerThread);
+// With fewer server hosts, the lanes would have unequal loads.
+constexpr size_t kMinHostCountForLanes = 4;
 // Every process of the host waits for the proxy, so it should not queue for a CPU behind them.
 constexpr int kNiceValue = -10;
 
+// Each lane costs a client a ring, and the proxy a descriptor per client.
+size_t choose_lane_count(const ClusterConfig& config, size_t thread_count) {
+  std::set<std::string> hosts;
+  for (const ClusterProcess& process : list_processes(config)) {
+    hosts.insert(get_address_host(process.address));
+  }
+  return hosts.size() >= kMinHostCountForLanes && thread_count >= 2 ? 2 : 1;
+}
+
 }  // namespace
 
-size_t select_proxy_thread(std::span<const size_t> client_counts) {
-  auto choice = std::find_if(client_counts.begin(), client_counts.end(),
-                             [](size_t count) { return count < kMinClientsPerThread; });
-  if (choice == client_counts.end())
-    choice = std::min_element(client_counts.begin(), client_counts.end());
-  return choice - client_counts.begin();
+size_t select_proxy_thread(std::span<const size_t> client_counts, size_t lane_index,
+                           size_t lane_count) {
+  size_t choice = lane_index;
+  for (size_t index = lane_index; index < client_counts.size(); index += lane_count) {
+    if (client_counts[index] < kMinClientsPerThread * lane_count) return index;
+    if (client_counts[index] < client_counts[choice]) choice = index;
+  }
+  return choice;
 }
 
 size_t get_default_proxy_thread_count() {
@@ -38,41 +55,58 @@ size_t get_default_proxy_thread_count() {
 }
 
 StatusOr<std::unique_ptr<Proxy>> Proxy::start(EventLoop& loop, const ClusterConfig& config,
-                                              size_t thread_count) {
+                                              size_t thread_count,
+                                              DelegateFactoryCreator create_delegates) {
   std::unique_ptr<Proxy> proxy(new Proxy(loop, config.settings));
-  const std::string cluster_path = find_credential_path(config, Credential::kCluster);
-  const bool serves_servers = cluster_path.empty() || access(cluster_path.c_str(), R_OK) == 0;
+  const std::string& directory = config.credentials_directory;
+  const bool serves_servers =
+      directory.empty() ||
+      access(get_credential_path(directory, Credential::kCluster).c_str(), R_OK) == 0;
+  const size_t lane_count = choose_lane_count(config, thread_count);
   while (proxy->threads_.size() < thread_count) {
-    // The other threads get clients only once the first has many.
+    // The other threads get clients only once the first of their lane has many.
     const bool may_have_few_clients =
-        proxy->threads_.empty() && !config.settings.always_relay_local_clients;
+        proxy->threads_.size() < lane_count && !config.settings.always_relay_local_clients;
     MINITX_ASSIGN_OR_RETURN(
-        proxy->threads_.emplace_back(),
+        auto thread,
         RelayThread::start(config, serves_servers ? Credential::kCluster : Credential::kClient,
-                           may_have_few_clients ? kMinRelayedLocalClientCount : 0, proxy->pacers_));
+                           may_have_few_clients ? kMinRelayedLocalClientCount : 0, proxy->pacers_,
+                           proxy->threads_.size(), create_delegates));
+    proxy->threads_.push_back(std::move(thread));
   }
-  // In descending order, because a server takes the first missing name for the end of the list. The
-  // name for clients comes last, so that it shows that the proxy is ready.
-  for (size_t index = serves_servers ? thread_count : 0; index-- > 0;) {
+  MINITX_ASSIGN_OR_RETURN(
+      ProxyListeners listeners,
+      create_proxy_listeners(config.cluster_id, find_trusted_owner(config, Credential::kClient),
+                             lane_count, serves_servers ? thread_count : 0));
+  for (size_t index = 0; index < listeners.relays.size(); ++index) {
     MINITX_RETURN_IF_ERROR(
-        proxy->add_listener(get_proxy_socket_name(config.cluster_id, index),
+        proxy->add_listener(config, std::move(listeners.relays[index]),
                             [&thread = *proxy->threads_[index]](FileDescriptor socket) {
                               thread.add_process(std::move(socket), TrafficClass::kServer);
                             }));
   }
-  MINITX_RETURN_IF_ERROR(proxy->add_listener(
-      get_proxy_socket_name(config.cluster_id), [&self = *proxy](FileDescriptor socket) {
-        self.threads_[select_proxy_thread(self.get_client_counts())]->add_process(
-            std::move(socket), TrafficClass::kClient);
-      }));
+  for (size_t index = 0; index < lane_count; ++index) {
+    MINITX_RETURN_IF_ERROR(proxy->add_listener(
+        config, std::move(listeners.lanes[index]),
+        [&self = *proxy, index, lane_count](FileDescriptor socket) {
+          self.threads_[select_proxy_thread(self.get_client_counts(), index, lane_count)]
+              ->add_process(std::move(socket), TrafficClass::kClient);
+        }));
+  }
   return proxy;
 }
 
-Status Proxy::add_listener(const std::string& socket_name,
+Status Proxy::add_listener(const ClusterConfig& config, FileDescriptor listener,
                            absl::AnyInvocable<void(FileDescriptor)> callback) {
-  MINITX_ASSIGN_OR_RETURN(FileDescriptor socket, create_proxy_listener(socket_name));
-  MINITX_ASSIGN_OR_RETURN(listeners_.emplace_back(),
-                          TcpListener::create(no_sockets_, std::move(socket), std::move(callback)));
+  // Without tokens, the user is the only proof of a process.
+  auto accept_process = [has_tokens = !config.credentials_directory.empty(),
+                         owner_id = config.owner_id,
+                         callback = std::move(callback)](FileDescriptor socket) mutable {
+    if (has_tokens || has_trusted_peer(socket, owner_id)) callback(std::move(socket));
+  };
+  MINITX_ASSIGN_OR_RETURN(
+      listeners_.emplace_back(),
+      TcpListener::create(no_sockets_, std::move(listener), std::move(accept_process)));
   return {};
 }
 
@@ -83,9 +117,11 @@ std::vector<size_t> Proxy::get_client_counts() const {
   return counts;
 }
 
-Status run_proxy(const ClusterConfig& config, size_t thread_count) {
+Status run_proxy(const ClusterConfig& config, size_t thread_count,
+                 DelegateFactoryCreator create_delegates) {
   raise_descriptor_limit();
-  // The threads inherit it. It fails without the privilege, which costs only latency under load.
+  // The relay threads inherit the priority. Without CAP_SYS_NICE the call fails, which only raises
+  // the latency under load.
   setpriority(PRIO_PROCESS, 0, kNiceValue);
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   MINITX_ASSIGN_OR_RETURN(const auto signal_watcher,
@@ -93,7 +129,8 @@ Status run_proxy(const ClusterConfig& config, size_t thread_count) {
                             spdlog::info("stopping on signal {}", signal_number);
                             loop->stop();
                           }));
-  MINITX_ASSIGN_OR_RETURN(const auto proxy, Proxy::start(*loop, config, thread_count));
+  MINITX_ASSIGN_OR_RETURN(const auto proxy,
+                          Proxy::start(*loop, config, thread_count, create_delegates));
   spdlog::info("started the proxy: pid={} cluster_id={:016x} thread_count={}", getpid(),
                config.cluster_id, thread_count);
   loop->run();

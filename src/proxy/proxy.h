@@ -13,11 +13,14 @@ namespace minitx {
 
 inline constexpr size_t kMaxProxyThreadCount = 64;
 // Each thread has its own links to the other hosts, and a busy link needs fewer packets per
-// message. So a thread takes this many clients before the next one takes any.
+// message. So a thread takes this many clients per lane before the next one takes any.
 inline constexpr size_t kMinClientsPerThread = 128;
 
-// Returns the index of the thread that takes the next client.
-size_t select_proxy_thread(std::span<const size_t> client_counts);
+// The threads form `lane_count` lanes, by their index modulo that count. A client has a ring to one
+// thread of each lane, and uses each for a share of the server hosts. A thread then serves more
+// clients with fewer links. Returns the index of the thread that takes the next client of a lane.
+size_t select_proxy_thread(std::span<const size_t> client_counts, size_t lane_index = 0,
+                           size_t lane_count = 1);
 
 size_t get_default_proxy_thread_count();
 
@@ -26,13 +29,14 @@ class Proxy {
   // Accepts processes on `loop`, which must outlive the proxy. Serves servers only if it can read
   // the cluster credential. Precondition: 1 <= thread_count <= kMaxProxyThreadCount.
   static StatusOr<std::unique_ptr<Proxy>> start(EventLoop& loop, const ClusterConfig& config,
-                                                size_t thread_count);
+                                                size_t thread_count,
+                                                DelegateFactoryCreator create_delegates);
 
   std::vector<size_t> get_client_counts() const;
 
  private:
   Proxy(EventLoop& loop, const Settings& settings) : pacers_(settings), no_sockets_(loop, {}) {}
-  Status add_listener(const std::string& socket_name,
+  Status add_listener(const ClusterConfig& config, FileDescriptor listener,
                       absl::AnyInvocable<void(FileDescriptor)> callback);
 
   ProxyPacers pacers_;
@@ -42,6 +46,7 @@ class Proxy {
 };
 
 // Serves until SIGTERM or SIGINT.
-Status run_proxy(const ClusterConfig& config, size_t thread_count);
+Status run_proxy(const ClusterConfig& config, size_t thread_count,
+                 DelegateFactoryCreator create_delegates);
 
 }  // namespace minitx

@@ -1,29 +1,23 @@
 #include "proxy/proxy_network.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "base/errors.h"
 #include "config/cluster_process.h"
-#include "proxy/proxy.h"
 #include "proxy/proxy_socket.h"
-#include "runtime/credentials.h"
 #include "runtime/ring_connection.h"
 
 namespace minitx {
 namespace {
 
 std::vector<std::unique_ptr<Connection>> connect_to_relays(SocketSet& sockets, ClusterId cluster_id,
-                                                           bool is_server,
-                                                           const std::string& credential_path) {
+                                                           bool is_server, uid_t owner_id) {
   std::vector<std::unique_ptr<Connection>> connections;
-  while (connections.size() < (is_server ? kMaxProxyThreadCount : 1)) {
-    StatusOr<ProxySocket> socket = connect_to_proxy(
-        get_proxy_socket_name(cluster_id,
-                              is_server ? std::optional(connections.size()) : std::nullopt),
-        credential_path);
-    if (!socket.ok()) break;
+  for (ProxySocket& socket : connect_to_proxy(cluster_id, owner_id, is_server)) {
     connections.push_back(
-        std::make_unique<RingConnection>(sockets, std::move(socket->descriptor), false));
+        std::make_unique<RingConnection>(sockets, std::move(socket.descriptor), false));
   }
   return connections;
 }
@@ -33,13 +27,19 @@ std::vector<std::unique_ptr<Connection>> connect_to_relays(SocketSet& sockets, C
 NetworkOptions get_network_options(const ClusterConfig& config, Credential credential) {
   const Settings& settings = config.settings;
   NetworkOptions options{.credentials_directory = config.credentials_directory,
-                         .credential = credential};
+                         .credential = credential,
+                         .owner_id = config.owner_id};
   // A client's buffers follow from its own requests.
   if (credential == Credential::kCluster && settings.max_buffer_bytes) {
     options.limits.max_buffer_bytes = *settings.max_buffer_bytes;
   }
   options.tls_resumption = settings.tls_resumption.value_or(options.tls_resumption);
   return options;
+}
+
+void log_credential_reload(const Status& status) {
+  if (status.ok()) return spdlog::info("loaded the changed credentials");
+  spdlog::error("keeping the loaded credentials: {}", status.message());
 }
 
 StatusOr<std::unique_ptr<Network>> create_process_network(EventLoop& loop,
@@ -51,22 +51,30 @@ StatusOr<std::unique_ptr<Network>> create_process_network(EventLoop& loop,
                           create_tcp_network(loop, options));
   const bool is_server = credential == Credential::kCluster;
   routing.cluster_id = config.cluster_id;
-  routing.token = tcp_network->get_token();
-  // Without TLS, every peer has the cluster's rights.
-  routing.credential = routing.token.empty() ? Credential::kCluster : credential;
+  routing.token = tcp_network->get_tokens();
+  routing.credential = tcp_network->get_credential();
   routing.traffic_class = is_server ? TrafficClass::kServer : TrafficClass::kClient;
   routing.limits = options.limits;
-  SocketSet& sockets = tcp_network->get_socket_set();
+  TcpNetwork& direct_network = *tcp_network;
+  SocketSet& sockets = direct_network.get_socket_set();
+  RoutedNetwork* routed_network = nullptr;
   std::unique_ptr<Network> network = std::move(tcp_network);
   if (config.settings.use_proxy) {
     network = std::make_unique<RoutedNetwork>(
         loop, std::move(network),
         [&sockets, cluster_id = config.cluster_id, is_server,
-         path = find_credential_path(config, credential)] {
-          return connect_to_relays(sockets, cluster_id, is_server, path);
+         owner_id = find_trusted_owner(config, credential)] {
+          return connect_to_relays(sockets, cluster_id, is_server, owner_id);
         },
         std::move(routing));
+    routed_network = static_cast<RoutedNetwork*>(network.get());
   }
+  direct_network.set_reload_callback(
+      [&direct_network, routed_network, is_server](const Status& status) {
+        if (is_server) log_credential_reload(status);
+        if (status.ok() && routed_network != nullptr)
+          routed_network->set_token(direct_network.get_tokens());
+      });
   for (const ClusterProcess& peer : list_processes(config)) network->prepare_route(peer.address);
   return network;
 }

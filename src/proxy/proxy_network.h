@@ -13,6 +13,9 @@ namespace minitx {
 // Applies the settings of `config`.
 NetworkOptions get_network_options(const ClusterConfig& config, Credential credential);
 
+// `status` is the argument of a TcpNetwork's reload callback.
+void log_credential_reload(const Status& status);
+
 // A server has Credential::kCluster. Honors the setting `use_proxy`. Takes only the timeouts and
 // the search interval from `routing`. `loop` must outlive the network, and the network its
 // connections.

@@ -1,11 +1,14 @@
 #include "proxy/relay_thread.h"
 
 #include <sys/prctl.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
+#include "config/address.h"
 #include "config/cluster_process.h"
 #include "proxy/proxy_network.h"
 #include "runtime/background_thread.h"
@@ -14,8 +17,8 @@ namespace minitx {
 namespace {
 
 constexpr uint64_t kDefaultPacketsPerSecond = 8000;
-// More than a chain of dependent messages can cause, so such a chain is never paced.
-constexpr uint64_t kMinWakeUpsPerSecond = 24000;
+// A chain of dependent messages causes fewer wake-ups than this, so such a chain is never paced.
+constexpr uint64_t kMinWakeUpsPerSecond = 16000;
 constexpr uint64_t kWakeUpsPerCoreSecond = 1250;
 constexpr int kPollsPerSlot = 4;
 // A shorter sleep costs more than the wake-ups that it saves.
@@ -23,6 +26,19 @@ constexpr Duration kMinPollInterval = 50us;
 // While the thread polls, a ring that has been idle for this long is left out.
 constexpr Duration kPolledIdleLimit = 100ms;
 constexpr Duration kTimerSlack = 5us;
+
+std::vector<std::string> list_server_hosts(const ClusterConfig& config) {
+  std::set<std::string> hosts;
+  for (const ClusterProcess& process : list_processes(config)) {
+    hosts.insert(get_address_host(process.address));
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
+std::string get_host_name() {
+  utsname system{};
+  return uname(&system) == 0 ? system.nodename : "unknown";
+}
 
 }  // namespace
 
@@ -34,7 +50,8 @@ ProxyPacers::ProxyPacers(const Settings& settings)
 StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(const ClusterConfig& config,
                                                           Credential credential,
                                                           size_t min_local_client_count,
-                                                          ProxyPacers& pacers) {
+                                                          ProxyPacers& pacers, size_t index,
+                                                          DelegateFactoryCreator create_delegates) {
   std::unique_ptr<RelayThread> thread(new RelayThread(pacers));
   MINITX_ASSIGN_OR_RETURN(thread->loop_, EventLoop::create());
   NetworkOptions options = get_network_options(config, credential);
@@ -42,15 +59,23 @@ StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(const ClusterConfig& c
   MINITX_ASSIGN_OR_RETURN(thread->network_, create_tcp_network(*thread->loop_, options));
   TcpNetwork& network = *thread->network_;
   for (const ClusterProcess& peer : list_processes(config)) network.prepare_route(peer.address);
+  thread->delegates_ = create_delegates(config, *thread->loop_, index);
   thread->relay_ = std::make_unique<Relay>(
-      *thread->loop_, network, [&network](ByteView token) { return network.check_token(token); },
+      *thread->loop_, network, [&network](ByteView token) { return network.check_tokens(token); },
       RelayOptions{.cluster_id = config.cluster_id,
                    .port = get_proxy_port(config),
                    .max_backlog_bytes =
                        config.settings.max_buffer_bytes.value_or(options.limits.max_buffer_bytes),
                    .min_local_client_count = min_local_client_count,
                    .process_timeout =
-                       config.settings.primary_timeout.value_or(RelayOptions().process_timeout)});
+                       config.settings.primary_timeout.value_or(RelayOptions().process_timeout),
+                   .delegates = thread->delegates_.get(),
+                   .server_hosts = list_server_hosts(config),
+                   .host_name = get_host_name()});
+  network.set_reload_callback([&relay = *thread->relay_](const Status& status) {
+    log_credential_reload(status);
+    relay.check_tokens();
+  });
   MINITX_ASSIGN_OR_RETURN(
       thread->thread_,
       start_background_thread("minitx-relay", [pointer = thread.get()] { pointer->run_loop(); }));

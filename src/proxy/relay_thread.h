@@ -25,13 +25,18 @@ struct ProxyPacers {
   OutputPacer server_rings;
 };
 
+// The result may be null.
+using DelegateFactoryCreator = absl::FunctionRef<std::unique_ptr<StreamDelegateFactory>(
+    const ClusterConfig&, EventLoop&, size_t thread_index)>;
+
 class RelayThread {
  public:
   // `pacers` must outlive the thread. `credential` is that of the proxy.
   static StatusOr<std::unique_ptr<RelayThread>> start(const ClusterConfig& config,
                                                       Credential credential,
                                                       size_t min_local_client_count,
-                                                      ProxyPacers& pacers);
+                                                      ProxyPacers& pacers, size_t index,
+                                                      DelegateFactoryCreator create_delegates);
   // Stops the thread, and closes its links.
   ~RelayThread();
 
@@ -47,6 +52,7 @@ class RelayThread {
   std::unique_ptr<EventLoop> loop_;
   RingPoller poller_;
   std::unique_ptr<TcpNetwork> network_;
+  std::unique_ptr<StreamDelegateFactory> delegates_;
   std::unique_ptr<Relay> relay_;
   std::atomic<size_t> client_count_ = 0;
   bool is_stopping_ = false;

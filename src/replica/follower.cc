@@ -41,28 +41,31 @@ Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCop
                 message, [this](const auto& decoded) { return handle_message(decoded); });
           },
           [this] { disconnect(); }, [this](bool is_silent) { handle_peer_silence(is_silent); }),
-      silence_detector_(scheduler, options.primary_timeout,
-                        [this] {
-                          spdlog::warn("the primary is silent: address={} ballot={}",
-                                       session_.primary_address, session_.ballot);
-                          observer_.handle_follower_change();
-                        }),
+      journal_(scheduler, copy, channel_, [this] { observer_.handle_follower_change(); }),
+      heartbeat_monitor_(scheduler, options.primary_timeout,
+                         [this] {
+                           spdlog::warn("the primary is silent: address={} ballot={}",
+                                        session_.primary_address, session_.ballot);
+                           observer_.handle_follower_change();
+                         }),
       lease_timer_(scheduler),
       flush_timer_(scheduler),
-      acknowledgment_timer_(scheduler) {}
+      acknowledgment_timer_(scheduler) {
+  channel_.set_proxy_callback([this](ByteView message) { journal_.handle_proxy_message(message); });
+}
 
 void Follower::accept_connection(std::unique_ptr<Connection> connection, Ballot ballot) {
   disconnect();
   session_.ballot = ballot;
   channel_.adopt(std::move(connection));
-  silence_detector_.set_base_timeout(channel_.get_connection().monitor_peer()
-                                         ? options_.follower_timeout
-                                         : options_.primary_timeout);
+  heartbeat_monitor_.set_base_timeout(channel_.get_connection().monitor_peer()
+                                          ? options_.follower_timeout
+                                          : options_.primary_timeout);
 }
 
 void Follower::disconnect() {
-  channel_.close();
-  silence_detector_.cancel();
+  journal_.end_session();
+  heartbeat_monitor_.cancel();
   acknowledgment_timer_.cancel();
   ++session_id_;
   if (std::exchange(session_, {}).phase == Phase::kImporting) copy_.abort_import();
@@ -119,7 +122,8 @@ void Follower::handle_copy_change() {
   channel_.send(Follow{copy_.get_log().get_last_lsn(), incarnation_});
 }
 
-// A voter stays one: the others have persisted a later record without it, and so all that it held.
+// The follower remains a voter during the copy, because a majority without it has already persisted
+// a later record, and therefore every record in its log.
 bool Follower::handle_message(const BeginCopy& begin) {
   if (session_.phase != Phase::kPrepared) return false;
   session_.phase = Phase::kImporting;
@@ -143,20 +147,22 @@ bool Follower::handle_message(const BeginLog& begin) {
 
 bool Follower::handle_message(const Resign&) {
   lease_expiry_time_ = TimePoint::min();
-  return false;
+  disconnect();
+  return true;
 }
 
 bool Follower::handle_message(const Append& append) {
   if (session_.phase == Phase::kAwaitingLead || append.lease_duration > kMaxLeaseDuration) {
     return false;
   }
-  silence_detector_.set_extra_timeout(std::clamp(append.extra_timeout, {}, kMaxExtraTimeout));
+  heartbeat_monitor_.set_extra_timeout(std::clamp(append.extra_timeout, {}, kMaxExtraTimeout));
   session_.round_trip_time = append.round_trip_time;
   session_.read_round = append.read_round;
   // The fragments of a large batch are all sent before any of them is acknowledged.
   if (std::exchange(session_.received_count, append.received_count) != append.received_count ||
       append.kind == AppendKind::kFragment) {
-    // A primary that does not hear this follower gets no lease, which would delay its replacement.
+    // The lease is renewed only for a primary that receives this follower's messages. Otherwise it
+    // would delay the replacement of that primary.
     session_.send_time = append.send_time;
     session_.arrival_time = scheduler_.get_time();
     lease_expiry_time_ =
@@ -165,7 +171,7 @@ bool Follower::handle_message(const Append& append) {
   }
 
   bool is_valid = true;
-  if (append.kind == AppendKind::kHeartbeat) {
+  if (append.kind == AppendKind::kHeartbeat || append.kind == AppendKind::kReadRound) {
     schedule_acknowledgment(Duration::zero());
   } else if (append.kind == AppendKind::kFragment) {
     if (session_.fragments.empty()) session_.fragments = spare_fragments_.take_object();
@@ -221,7 +227,7 @@ bool Follower::handle_piece(ByteView piece) {
 void Follower::handle_peer_silence(bool is_silent) {
   if (std::exchange(session_.is_reported_silent, is_silent) == is_silent) return;
   if (is_silent) {
-    silence_detector_.record_silence();
+    heartbeat_monitor_.record_silence();
   } else if (session_.phase != Phase::kAwaitingLead) {
     record_progress();
   }
@@ -230,7 +236,7 @@ void Follower::handle_peer_silence(bool is_silent) {
 void Follower::record_progress() {
   if (session_.is_reported_silent) return;
   const bool had_primary = has_primary();
-  silence_detector_.record_progress();
+  heartbeat_monitor_.record_progress();
   if (!had_primary) observer_.handle_follower_change();
 }
 
@@ -277,6 +283,7 @@ void Follower::send_acknowledgment() {
     acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
     acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();
     acknowledgment.is_voter = is_voter_;
+    if (is_voter_) journal_.report_progress();
   }
   session_.acknowledged_synced_lsn = acknowledgment.synced_lsn;
   ++acknowledgment_count_;

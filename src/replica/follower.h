@@ -6,7 +6,8 @@
 
 #include "control/message_channel.h"
 #include "env/spare_object.h"
-#include "protocol/silence_detector.h"
+#include "replica/heartbeat_monitor.h"
+#include "replica/journal_client.h"
 #include "replica/local_copy.h"
 #include "replica/replication_messages.h"
 
@@ -27,7 +28,7 @@ class Follower {
            Observer& observer);
 
   // Follows the primary of `ballot`, in place of any other. The caller has checked the ballot.
-  // Precondition: the copy is not busy.
+  // Precondition: the copy is not busy, and !is_revoking().
   void accept_connection(std::unique_ptr<Connection> connection, Ballot ballot);
   // Acknowledges nothing more to the current primary.
   void disconnect();
@@ -36,14 +37,18 @@ class Follower {
   void handle_copy_change();
   void handle_storage_progress();
 
-  // A voter has forgotten nothing that a quorum relies on it for, and so counts toward quorums. A
-  // restart or a lost copy ends that (S14).
+  // A voter has every record that it has acknowledged, and therefore counts toward quorums. After a
+  // restart or the loss of its copy, it must catch up first (S14).
   bool is_voter() const { return is_voter_; }
   void set_voter(bool is_voter) { is_voter_ = is_voter; }
   uint64_t get_incarnation() const { return incarnation_; }
-  bool has_primary() const { return silence_detector_.is_waiting(); }
+  bool has_primary() const { return heartbeat_monitor_.is_waiting(); }
   // Returns whether it follows no primary, and all its leases have expired.
-  bool is_fenced() const { return !channel_.is_open() && !lease_timer_.is_pending(); }
+  bool is_fenced() const {
+    return !channel_.is_open() && !lease_timer_.is_pending() && !is_revoking();
+  }
+  // Returns whether the host's proxy may still acknowledge batches of the last primary.
+  bool is_revoking() const { return journal_.is_revoking(); }
   bool is_catching_up() const;
   // Returns whether an import is running that leaves an intact copy, even if it is aborted.
   bool is_replacing_intact_copy() const {
@@ -100,11 +105,12 @@ class Follower {
   uint64_t acknowledgment_count_ = 0;
 
   MessageChannel channel_;
+  JournalClient journal_;
   // Identifies the session in callbacks that may outlive it.
   uint64_t session_id_ = 0;
   Session session_;
   SpareObject<Bytes> spare_fragments_{scheduler_};
-  SilenceDetector silence_detector_;
+  HeartbeatMonitor heartbeat_monitor_;
   Timer lease_timer_;
   Timer flush_timer_;
   Timer acknowledgment_timer_;

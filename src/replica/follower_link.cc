@@ -36,6 +36,9 @@ FollowerLink::FollowerLink(Context& context, std::string address)
           [this] { reconnect(); }),
       retained_lsn_(context.copy.get_log().get_start_lsn()),
       timer_(context.scheduler) {
+  channel_.set_proxy_callback([this](ByteView message) {
+    if (const auto receipt = decode_message<JournalReceipt>(message)) handle_receipt(*receipt);
+  });
   connect();
 }
 
@@ -54,6 +57,13 @@ void FollowerLink::reconnect() {
   timer_.start_after(
       draw_backoff(context_.scheduler, interval, retry_count_++, interval * kMaxReconnectFactor),
       [this] { connect(); });
+}
+
+std::optional<FollowerStatus> FollowerLink::get_status() const {
+  if (session_.received_count == 0) return std::nullopt;
+  if (!progress_.is_voter) return FollowerStatus{address_};
+  return FollowerStatus{address_, session_.lag_meter.get_lag(context_.scheduler.get_time()),
+                        session_.response_time_meter.get_response_time()};
 }
 
 bool FollowerLink::is_idle() const {
@@ -83,7 +93,7 @@ void FollowerLink::send_heartbeat() {
 
 void FollowerLink::send_read_round() {
   // The heartbeats carry the round to a follower that is behind or silent.
-  if (progress_.is_voter && is_responsive()) send_append(AppendKind::kHeartbeat, {});
+  if (progress_.is_voter && is_responsive()) send_append(AppendKind::kReadRound, {});
 }
 
 void FollowerLink::announce_request(size_t message_bytes) {
@@ -140,6 +150,7 @@ void FollowerLink::begin_copy() {
 void FollowerLink::begin_log(Lsn last_lsn) {
   Log& log = context_.copy.get_log();
   session_.rejoin_lsn = log.get_sealed_lsn();
+  session_.lag_meter.add_records(session_.rejoin_lsn, context_.scheduler.get_time());
   session_.sent_lsn = last_lsn;
   session_.reader.reset();
   session_.phase = last_lsn == log.get_sealed_lsn() ? Phase::kStreaming : Phase::kReading;
@@ -156,7 +167,10 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
     return false;
   }
   missed_bytes_ = 0;
-  // Also of a follower that is catching up: it can finish that from the next primary.
+  session_.response_time_meter.record_response(acknowledgment.append_send_time, now);
+  session_.lag_meter.remove_records(acknowledgment.synced_lsn);
+  // This also applies to a follower that is catching up, since it can continue from the next
+  // primary.
   progress_.is_disk_healthy = acknowledgment.is_disk_healthy;
   if (session_.phase < Phase::kReading) {
     session_.window.release_bytes(acknowledgment.written_piece_count);
@@ -169,8 +183,8 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   if (!acknowledgment.is_voter) return true;
 
   const Duration lease = context_.options.lease_duration;
-  progress_ = {acknowledgment.received_lsn,
-               acknowledgment.synced_lsn,
+  progress_ = {std::max(progress_.received_lsn, acknowledgment.received_lsn),
+               std::max(progress_.synced_lsn, acknowledgment.synced_lsn),
                acknowledgment.append_send_time + (lease - lease / kLeaseMarginDivisor),
                acknowledgment.read_round,
                true,
@@ -179,11 +193,31 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
     const Duration elapsed = now - acknowledgment.append_send_time;
     round_trip_time_.add_sample(elapsed - std::clamp(acknowledgment.hold_time, {}, elapsed));
   }
-  context_.observer.handle_follower_progress();
+  apply_receipt();
   return true;
 }
 
+void FollowerLink::handle_receipt(const JournalReceipt& receipt) {
+  if (receipt.synced_lsn > session_.sent_lsn || receipt.read_round > context_.read_round) return;
+  session_.receipt = receipt;
+  if (progress_.is_voter) apply_receipt();
+}
+
+void FollowerLink::apply_receipt() {
+  const JournalReceipt receipt = session_.receipt.value_or(JournalReceipt());
+  if (progress_.synced_lsn >= receipt.start_lsn) {
+    progress_.synced_lsn = std::max(progress_.synced_lsn, receipt.synced_lsn);
+    progress_.received_lsn = std::max(progress_.received_lsn, receipt.synced_lsn);
+  }
+  progress_.read_round = std::max(progress_.read_round, receipt.read_round);
+  context_.observer.handle_follower_progress();
+}
+
 void FollowerLink::handle_sealed_batch(ByteView batch) {
+  if (session_.phase >= Phase::kReading) {
+    session_.lag_meter.add_records(get_batch_header(batch).get_last_lsn(),
+                                   context_.scheduler.get_time());
+  }
   if (session_.phase == Phase::kStreaming) {
     if (!is_window_full()) return send_batch(batch);
     // The next acknowledgment resumes from the log.
@@ -238,7 +272,8 @@ void FollowerLink::handle_batches(const StatusOr<std::vector<Bytes>>& batches) {
   if (!batches.ok()) return handle_read_failure(batches.status());
   session_.read_start_time.reset();
   for (const Bytes& batch : *batches) {
-    // A limit on the newer log could keep the follower behind for good.
+    // Only the log up to rejoin_lsn is rate-limited, or the follower might never reach the current
+    // end.
     if (!progress_.is_voter && session_.sent_lsn < session_.rejoin_lsn) limit_rate(batch.size());
     send_batch(batch);
   }
@@ -268,16 +303,24 @@ void FollowerLink::send_batch(ByteView batch) {
 }
 
 void FollowerLink::send_append(AppendKind kind, ByteView data) {
+  // Only a message with a new received_count shows the follower that it is heard, and has its send
+  // time echoed. That must not be one that its proxy holds.
+  if (kind == AppendKind::kHeartbeat || !session_.receipt) {
+    session_.skipped_heartbeat_count = 0;
+    if (std::exchange(session_.sent_received_count, session_.received_count) !=
+        session_.received_count) {
+      session_.response_time_meter.record_request(context_.scheduler.get_time());
+    }
+  }
   Append append{.awaits_receipt = context_.observer.is_receipt_awaited(),
                 .send_time = context_.scheduler.get_time(),
                 .lease_duration = context_.options.lease_duration,
                 .extra_timeout = get_extra_timeout(),
-                .received_count = session_.received_count,
+                .received_count = session_.sent_received_count,
                 .read_round = context_.read_round,
                 .round_trip_time = round_trip_time_.get_value(),
                 .persisted_lsn = context_.copy.get_persisted_lsn(),
                 .retained_lsn = context_.observer.get_retained_lsn()};
-  session_.skipped_heartbeat_count = 0;
   session_.sent_persisted_lsn = append.persisted_lsn;
   session_.sent_retained_lsn = append.retained_lsn;
   do {

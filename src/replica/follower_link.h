@@ -7,6 +7,9 @@
 
 #include "base/byte_window.h"
 #include "control/message_channel.h"
+#include "control/replica_status.h"
+#include "replica/follower_timing.h"
+#include "replica/journal_messages.h"
 #include "replica/local_copy.h"
 #include "replica/replication_messages.h"
 
@@ -53,11 +56,14 @@ class FollowerLink {
 
   const std::string& get_address() const { return address_; }
   const FollowerProgress& get_progress() const { return progress_; }
+  Duration get_round_trip_time() const { return round_trip_time_.get_value(); }
   // Precondition: get_progress().is_voter.
   uint64_t get_incarnation() const { return session_.incarnation; }
   // Returns whether the follower has answered one of the last two heartbeats.
   bool is_responsive() const { return session_.silent_heartbeat_count < 2; }
   bool is_connected() const { return session_.received_count > 0 && is_responsive(); }
+  // Returns std::nullopt until the follower has answered on the current connection.
+  std::optional<FollowerStatus> get_status() const;
   // Returns whether the follower has waited for the primary's disk for disk_stall_timeout.
   bool is_read_stalled() const;
   // Returns the LSN after which the log is worth keeping for this follower.
@@ -67,6 +73,7 @@ class FollowerLink {
   // Call once per heartbeat_interval. Sends few heartbeats to an idle follower whose connection
   // monitors the primary.
   void send_heartbeat();
+  void record_primary_delay(Duration delay) { session_.response_time_meter.add_delay(delay); }
   void send_read_round();
   // See ReplicatedLog.
   void announce_request(size_t message_bytes);
@@ -80,13 +87,15 @@ class FollowerLink {
     uint64_t received_count = 0;
     uint32_t silent_heartbeat_count = 0;
     uint64_t incarnation = 0;
-    uint32_t skipped_heartbeat_count = 0;  // Since the last Append.
+    uint32_t skipped_heartbeat_count = 0;  // Since the last Append that no proxy may hold.
     // Of the last Append.
+    uint64_t sent_received_count = 0;
     Lsn sent_persisted_lsn = 0;
     Lsn sent_retained_lsn = 0;
     Lsn rejoin_lsn = 0;
     Lsn sent_lsn = 0;
     uint64_t sent_piece_count = 0;
+    std::optional<JournalReceipt> receipt;  // The last one from the follower's proxy.
     // By piece count while copying, by LSN afterwards.
     ByteWindow window;
     std::unique_ptr<CheckpointExport> checkpoint;
@@ -95,6 +104,8 @@ class FollowerLink {
     std::optional<TimePoint> read_start_time;
     // The rate limit allows the next read from this time on.
     TimePoint next_read_time = TimePoint::min();
+    LagMeter lag_meter;
+    ResponseTimeMeter response_time_meter;
   };
 
   void connect();
@@ -104,6 +115,8 @@ class FollowerLink {
   bool handle_message(const Follow& follow);
   bool handle_message(const AppendReply& acknowledgment);
   bool handle_message(const Depose& depose);
+  void handle_receipt(const JournalReceipt& receipt);
+  void apply_receipt();
   void begin_copy();
   void begin_log(Lsn last_lsn);
   bool is_window_full() const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
 
 namespace minitx {
 namespace {
@@ -35,6 +36,7 @@ LocalCopy::LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions&
       disk_(disk),
       observer_(observer),
       storage_(options.storage, disk, scheduler, *this),
+      journal_links_(disk),
       operation_timer_(scheduler),
       checkpoint_timer_(scheduler),
       background_io_timer_(scheduler) {}
@@ -42,7 +44,8 @@ LocalCopy::LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions&
 void LocalCopy::open() {
   begin_operation();
   const StatusOr<ReplicaMetadata> metadata = read_metadata(disk_);
-  Status status = metadata.status();
+  Status status = journal_links_.find_links();
+  if (status.ok()) status = metadata.status();
   if (metadata.ok() && (metadata->cluster_id != cluster_id_ || metadata->node_id != node_id_)) {
     foreign_file_prefix_ =
         fmt::format("{}{:016x}-{}-", kForeignPrefix, metadata->cluster_id, metadata->node_id);
@@ -58,7 +61,7 @@ void LocalCopy::open() {
   }
   if (!status.ok()) return operation_timer_.defer([this, status] { finish_operation(status); });
   ballot_ = metadata->promised_ballot;
-  storage_.open([this](Status result) { finish_operation(std::move(result)); });
+  storage_.open([this](Status result) { finish_operation(std::move(result), true); });
 }
 
 void LocalCopy::truncate_log(Lsn last_lsn) {
@@ -113,9 +116,12 @@ void LocalCopy::begin_operation() {
   background_io_timer_.cancel();
 }
 
-void LocalCopy::finish_operation(Status status) {
+void LocalCopy::finish_operation(Status status, bool recovers_journals) {
   is_busy_ = false;
   if (status.ok()) status = reload();
+  if (status.ok() && recovers_journals && is_rule_enabled(SafetyRule::kJournalRecovery)) {
+    status = recover_journals();
+  }
   if (!status.ok()) {
     applier_.reset();
     state_.reset();
@@ -125,6 +131,7 @@ void LocalCopy::finish_operation(Status status) {
     }
     spdlog::warn("no usable copy: node_id={}: {}", node_id_, status.message());
   }
+  release_journal_links();
   observer_.handle_copy_change();
 }
 
@@ -209,6 +216,21 @@ Status LocalCopy::append_batch(ByteView batch) {
   return {};
 }
 
+void LocalCopy::release_journal_links(Lsn last_lsn) {
+  journal_links_.release_links(std::max(last_lsn, is_loaded() ? get_log().get_last_lsn() : 0));
+  if (is_loaded()) journal_links_.remove_synced_links(get_log().get_synced_lsn());
+}
+
+Status LocalCopy::recover_journals() {
+  MINITX_ASSIGN_OR_RETURN(const auto batches, journal_links_.recover_batches(get_log()));
+  for (const Bytes& batch : batches) MINITX_RETURN_IF_ERROR(append_batch(batch));
+  if (batches.empty()) return {};
+  spdlog::info("recovered from the host journal: node_id={} batch_count={} last_lsn={:#x}",
+               node_id_, batches.size(), get_log().get_last_lsn());
+  flush_log();
+  return {};
+}
+
 NodeState& LocalCopy::get_state() {
   applier_->apply_all_records();
   return *state_;
@@ -239,11 +261,17 @@ void LocalCopy::handle_storage_progress() {
     pending_sync_.reset();
     if (synced_lsn < flushed_lsn_) pending_sync_ = {flushed_lsn_, now};
   }
+  journal_links_.remove_synced_links(synced_lsn);
   if (storage_.is_checkpoint_due()) checkpoint_timer_.defer([this] { start_due_checkpoint(); });
   observer_.handle_storage_progress();
 }
 
 void LocalCopy::start_due_checkpoint() {
+  // A snapshot copies the staged writes in one step, so it waits for their commit if it can.
+  if (!state_->get_staged_writes().empty() && storage_.get_write_status().ok() &&
+      get_log().get_replay_bytes() < options_.storage.get_max_replay_bytes() / 2) {
+    return;
+  }
   if (storage_.is_checkpoint_due() && is_consistent() && applier_->is_idle()) {
     storage_.begin_checkpoint(state_->serialize_snapshot());
     if (!background_io_timer_.is_pending()) watch_background_io();

@@ -9,6 +9,7 @@
 #include "base/smoothed_duration.h"
 #include "replica/batch_applier.h"
 #include "replica/replica_options.h"
+#include "storage/journal_links.h"
 #include "storage/storage.h"
 
 namespace minitx {
@@ -43,6 +44,16 @@ class LocalCopy final : private StorageHandler {
   void abort_import();
   void import_piece(ByteView piece, Task on_written);
 
+  NodeId get_node_id() const { return node_id_; }
+  const std::string& get_directory() const { return disk_.get_directory(); }
+  // See JournalLinks.
+  void add_journal_link(const std::string& path, JournalLinks::LinkCallback callback) {
+    journal_links_.add_link(path, std::move(callback));
+  }
+  // Removes the links once the log has synced its present records and `last_lsn`.
+  void release_journal_links(Lsn last_lsn = 0);
+  // For an operation that has lacked a descriptor or space.
+  Duration get_retry_delay() const { return options_.storage.full_disk_retry_delay; }
   bool is_busy() const { return is_busy_; }
   bool is_loaded() const { return state_ != nullptr; }
   // Returns why the directory holds no usable copy; ok if it is loaded or busy.
@@ -74,6 +85,8 @@ class LocalCopy final : private StorageHandler {
   // Appends and applies a batch from the primary. Fails without effect if it is malformed or does
   // not continue the log.
   Status append_batch(ByteView batch);
+  // Appends what the linked host journals hold beyond the log; see JournalLinks.
+  Status recover_journals();
   void flush_log();
   void raise_persisted_lsn(Lsn lsn);
   void mark_intact(Task on_durable);
@@ -88,7 +101,7 @@ class LocalCopy final : private StorageHandler {
   void handle_image_progress() override { observer_.handle_image_progress(); }
 
   void begin_operation();
-  void finish_operation(Status status);
+  void finish_operation(Status status, bool recovers_journals = false);
   Status reload();
   Status apply_record(Lsn lsn, ByteView payload);
   void start_due_checkpoint();
@@ -101,6 +114,7 @@ class LocalCopy final : private StorageHandler {
   Disk& disk_;
   Observer& observer_;
   Storage storage_;
+  JournalLinks journal_links_;
   std::unique_ptr<NodeState> state_;
   std::optional<BatchApplier> applier_;  // Set with state_.
   bool is_busy_ = false;

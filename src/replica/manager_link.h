@@ -38,8 +38,8 @@ class ManagerLink {
 
   // Returns whether the leading manager has admitted the replica on the current connection.
   bool is_registered() const { return is_registered_; }
-  // Leaves out the managers whose last connection ended unanswered. A standby's refusal is an
-  // answer.
+  // Omits the managers whose last connection ended without an answer. A standby's refusal counts as
+  // an answer.
   size_t get_reachable_count() const { return addresses_.size() - silent_indexes_.size(); }
   // Ends the backoff, and makes every manager count as reachable until it has been tried again.
   void retry_managers();

@@ -22,6 +22,7 @@ Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& 
       start_record_reader_(std::in_place, copy.get_log(), copy.get_log().get_last_lsn()),
       last_lsn_(make_lsn(ballot_, 0)),
       flush_timer_(scheduler),
+      write_timer_(scheduler),
       lazy_flush_timer_(scheduler),
       read_round_timer_(scheduler),
       heartbeat_timer_(scheduler),
@@ -42,9 +43,7 @@ void Primary::update_followers(const NodeConfig& node) {
                          ? std::move(*found)
                          : std::make_unique<FollowerLink>(context_, replica.address));
   }
-  if (!links_.empty() && !heartbeat_timer_.is_pending()) {
-    heartbeat_timer_.start_after(options_.heartbeat_interval, [this] { send_heartbeats(); });
-  }
+  if (!links_.empty() && !heartbeat_timer_.is_pending()) schedule_heartbeats();
 }
 
 Lsn Primary::append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) {
@@ -78,8 +77,25 @@ void Primary::expedite_records() {
   flush_timer_.defer([this] { flush_log(); });
 }
 
+// A majority includes a follower, whose sync becomes known a round trip later than it could here.
+// One write per round trip is therefore as fast as one per batch.
 void Primary::flush_log() {
   lazy_flush_timer_.cancel();
+  copy_.get_log().seal_batch();
+  std::optional<Duration> interval;
+  for (const auto& link : links_) {
+    if (!link->get_progress().is_voter) continue;
+    interval =
+        std::min(interval.value_or(options_.lazy_record_delay * 2), link->get_round_trip_time());
+  }
+  const TimePoint write_time = write_time_ + interval.value_or(0s);
+  if (write_time <= scheduler_.get_time()) return write_log();
+  if (!write_timer_.is_pending()) write_timer_.start_at(write_time, [this] { write_log(); });
+}
+
+void Primary::write_log() {
+  write_timer_.cancel();
+  write_time_ = scheduler_.get_time();
   copy_.flush_log();
 }
 
@@ -155,6 +171,14 @@ size_t Primary::get_connected_count() const {
   return std::ranges::count_if(links_, &FollowerLink::is_connected);
 }
 
+std::vector<FollowerStatus> Primary::get_follower_statuses() const {
+  std::vector<FollowerStatus> statuses;
+  for (const auto& link : links_) {
+    if (auto status = link->get_status()) statuses.push_back(*std::move(status));
+  }
+  return statuses;
+}
+
 bool Primary::has_follower_majority() const {
   return get_connected_count() >= get_majority_count(links_.size() + 1);
 }
@@ -173,8 +197,16 @@ Lsn Primary::get_retained_lsn() const {
   return lsn;
 }
 
+void Primary::schedule_heartbeats() {
+  const TimePoint deadline = scheduler_.get_time() + options_.heartbeat_interval;
+  heartbeat_timer_.start_at(deadline, [this, deadline] {
+    for (const auto& link : links_) link->record_primary_delay(scheduler_.get_time() - deadline);
+    send_heartbeats();
+  });
+}
+
 void Primary::send_heartbeats() {
-  heartbeat_timer_.start_after(options_.heartbeat_interval, [this] { send_heartbeats(); });
+  schedule_heartbeats();
   copy_.get_log().set_retained_lsn(get_retained_lsn());
   bool is_disk_healthy = copy_.is_disk_healthy();
   size_t healthy_count = 0;

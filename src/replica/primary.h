@@ -45,6 +45,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   bool is_handing_over() const { return is_handing_over_; }
   // Returns the number of connected followers.
   size_t get_connected_count() const;
+  std::vector<FollowerStatus> get_follower_statuses() const;
   // Returns whether the connected followers alone are a majority of the replicas.
   bool has_follower_majority() const;
   // Returns whether the log is persisted under this ballot, which makes Report::end_lsn final.
@@ -86,8 +87,10 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Value get_majority_value(Value own_value, Value FollowerProgress::*field) const;
   void schedule_lazy_flush();
   void flush_log();
+  void write_log();
   void update_positions();
   void check_hand_over();
+  void schedule_heartbeats();
   void send_heartbeats();
 
   const ReplicaOptions& options_;
@@ -109,7 +112,9 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   ByteWindow unpersisted_bytes_;
   SmoothedDuration sync_latency_;
   bool is_handing_over_ = false;
+  TimePoint write_time_ = TimePoint::min();  // Of the last write_log.
   Timer flush_timer_;
+  Timer write_timer_;
   Timer lazy_flush_timer_;
   Timer read_round_timer_;
   Timer heartbeat_timer_;

@@ -79,6 +79,10 @@ Status Replica::start(FatalErrorCallback on_fatal_error) {
 
 bool Replica::has_stop_timed_out() const { return core_ && core_->has_stop_timed_out(); }
 
+void Replica::record_broken_link(std::string_view source_host) {
+  if (core_) core_->record_broken_link(source_host);
+}
+
 void Replica::stop(Task on_stopped) {
   if (core_) core_->stop(std::move(on_stopped));
 }

@@ -46,6 +46,8 @@ class Replica {
   void stop(Task on_stopped);
   // Returns whether the stop ended that wait, after stop_timeout without progress of a catch-up.
   bool has_stop_timed_out() const;
+  // See RoutingOptions::on_broken_link.
+  void record_broken_link(std::string_view source_host);
 
   // Includes the statistics.
   ReplicaStatus get_status() const;

@@ -15,6 +15,8 @@ namespace {
 
 // A primary with fewer LSNs left than this hands over, which starts a new ballot.
 constexpr uint64_t kReservedLsnCount = uint64_t{1} << 32;
+// Covers the requests that have waited for a failover.
+constexpr Duration kPacingResumptionDelay = 200ms;
 
 }  // namespace
 
@@ -101,7 +103,7 @@ void ReplicaCore::start_exit() {
 }
 
 void ReplicaCore::continue_exit() {
-  if (!is_exiting_ || !on_stopped_ || primary_) return;
+  if (!is_exiting_ || !on_stopped_ || primary_ || follower_.is_revoking()) return;
   // A copy that is not loaded has nothing unsynced, unless it is being truncated.
   if (copy_.is_busy() && follower_.is_voter()) return;
   if (copy_.is_loaded()) {
@@ -175,7 +177,8 @@ void ReplicaCore::accept_primary(std::unique_ptr<Connection> connection, const H
   if (primary_) return;
   // This ends an import whose connection is dead, so that a later attempt finds the copy idle.
   follower_.disconnect();
-  if (!copy_.is_busy()) follower_.accept_connection(std::move(connection), ballot_);
+  if (copy_.is_busy() || follower_.is_revoking()) return;
+  follower_.accept_connection(std::move(connection), ballot_);
 }
 
 void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
@@ -235,7 +238,7 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
   follower_.set_voter(true);
   has_reported_end_lsn_ = false;
   primary_ = std::make_unique<Primary>(create_hello(ConnectionPurpose::kReplication), address_,
-                                       options_, scheduler_, replication_network_, copy_,
+                                       options_, scheduler_, network_, copy_,
                                        static_cast<Primary::Observer&>(*this));
   primary_->update_followers(*find_node());
   update_image_location();
@@ -245,12 +248,19 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
 
 void ReplicaCore::handle_follower_change() {
   manager_.schedule_report();
-  const bool is_candidate =
-      !primary_ && !is_stopping_ && follower_.is_voter() && !follower_.has_primary();
-  if (!is_candidate || find_node() == nullptr) return;
-  for (const ReplicaConfig& replica : find_node()->replicas) {
-    if (replica.address != address_) replication_network_.preconnect(replica.address);
-  }
+  update_pacing();
+  continue_exit();
+}
+
+// A failover is a chain of about ten passes, each of which would wait for a slot of the proxy.
+void ReplicaCore::update_pacing() {
+  const bool is_following = follower_.has_primary() && copy_.is_loaded() &&
+                            get_lsn_ballot(copy_.get_log().get_synced_lsn()) == ballot_;
+  const bool is_failing_over = !participant_ && !is_following;
+  if (std::exchange(is_failing_over_, is_failing_over) == is_failing_over) return;
+  scheduler_.set_pacing_suspended(true);
+  pacing_timer_.start_after(kPacingResumptionDelay,
+                            [this] { scheduler_.set_pacing_suspended(is_failing_over_); });
 }
 
 void ReplicaCore::handle_log_progress() {
@@ -277,6 +287,7 @@ void ReplicaCore::start_serving() {
   participant_ = std::make_unique<Participant>(node_id_, config_, failure_log_, copy_.get_state(),
                                                *primary_, scheduler_, network_);
   participant_->update_membership(membership_);
+  update_pacing();
   manager_.schedule_report();
 }
 
@@ -285,6 +296,7 @@ void ReplicaCore::start_hand_over(std::string_view reason) {
   spdlog::info("the primary hands over because {}: node_id={} ballot={}", reason, node_id_,
                ballot_);
   participant_.reset();
+  update_pacing();
   primary_->start_hand_over();
 }
 
@@ -306,7 +318,7 @@ void ReplicaCore::step_down() {
   continue_exit();
 }
 
-// An election among equal logs chooses the first replica, so one on disk is the last choice.
+// Among equal logs an election chooses the first replica, so the last ones keep the image on disk.
 void ReplicaCore::update_image_location() {
   const NodeConfig* node = find_node();
   if (node == nullptr) return;
@@ -348,6 +360,7 @@ void ReplicaCore::handle_sealed_batch(ByteView batch) {
 void ReplicaCore::handle_storage_progress() {
   if (primary_) return primary_->handle_storage_progress();
   follower_.handle_storage_progress();
+  update_pacing();
   continue_exit();
 }
 

@@ -9,10 +9,10 @@
 #include "node/participant.h"
 #include "replica/backup_source.h"
 #include "replica/ballot_responder.h"
+#include "replica/broken_links.h"
 #include "replica/follower.h"
 #include "replica/manager_link.h"
 #include "replica/membership_file.h"
-#include "replica/preconnected_network.h"
 #include "replica/primary.h"
 
 namespace minitx {
@@ -33,6 +33,10 @@ class ReplicaCore final : private LocalCopy::Observer,
   void stop(Task on_stopped);
   bool has_stop_timed_out() const { return has_stop_timed_out_; }
 
+  void record_broken_link(std::string_view host) {
+    broken_links_.record_source(host, scheduler_.get_time());
+  }
+
   // Includes the statistics.
   ReplicaStatus get_status();
   const Participant* get_participant() const { return participant_.get(); }
@@ -52,6 +56,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void start_hand_over(std::string_view reason);
   void step_down();
   void update_image_location();
+  void update_pacing();
   void check_missing_copy();
   bool may_get_exit_permission() const;
   void request_exit_permission();
@@ -107,7 +112,6 @@ class ReplicaCore final : private LocalCopy::Observer,
   const ReplicaOptions options_;
   Scheduler& scheduler_;
   Network& network_;
-  PreconnectedNetwork replication_network_{scheduler_, network_};
   FatalErrorCallback on_fatal_error_;
 
   // Version 0, with the nodes of cluster.toml, until a manager has sent the membership.
@@ -140,6 +144,7 @@ class ReplicaCore final : private LocalCopy::Observer,
     return BallotReply{follower_.is_voter() && !primary_ ? ballot_ : 0,
                        follower_.get_incarnation()};
   }};
+  BrokenLinks broken_links_;
   uint64_t next_tool_id_ = 0;
   std::map<uint64_t, MessageChannel> tools_;
   // By tool id. Empty unless the replica is the primary.
@@ -147,6 +152,9 @@ class ReplicaCore final : private LocalCopy::Observer,
   Timer stop_timer_;
   // Pending for eviction_delay after a term as the primary.
   Timer eviction_timer_;
+  // Neither serves nor has synced a record of the current primary.
+  bool is_failing_over_ = false;
+  Timer pacing_timer_{scheduler_};
 };
 
 }  // namespace minitx

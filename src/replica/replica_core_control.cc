@@ -65,7 +65,7 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
 
 bool ReplicaCore::handle_message(const HandOver& hand_over) {
   if (primary_ && hand_over.ballot == ballot_) {
-    start_hand_over(is_stopping_ ? "it is stopping" : "the preferred replica is back");
+    start_hand_over(is_stopping_ ? "it is stopping" : "the manager prefers another replica");
   }
   return true;
 }
@@ -185,7 +185,8 @@ Report ReplicaCore::create_report() {
   status.is_fenced = !primary_ && follower_.is_fenced() && !copy_.is_busy();
   // Only an election ends an import from a primary that has lost power.
   status.is_intact = copy_.is_intact() || follower_.is_replacing_intact_copy();
-  // A load postpones the failback. In an election, a partial image is better than one on disk.
+  // A follower that is loading its image declines a failback. It does not decline an election, in
+  // which a partly loaded image is better than one on disk.
   const bool awaits_load = follower_.has_primary() && copy_.is_loading_image();
   status.is_stopping = is_stopping_;
   status.declines_promotion =
@@ -194,11 +195,16 @@ Report ReplicaCore::create_report() {
   status.copied_bytes = follower_.get_copied_bytes();
   status.copy_total_bytes = follower_.get_copy_total_bytes();
   status.problem = describe_problem();
+  status.detoured_hosts = broken_links_.list_sources(scheduler_.get_time());
+  if (primary_) status.followers = primary_->get_follower_statuses();
   // An inconsistent copy stands for election as an empty one, and so never wins.
   if (copy_.is_loaded() && copy_.is_consistent()) {
     status.last_lsn = copy_.get_log().get_last_lsn();
     status.synced_lsn = copy_.get_log().get_synced_lsn();
     status.checkpoint_lsn = copy_.get_storage().get_checkpoint_lsn();
+    const StorageStatistics storage = copy_.get_storage().get_statistics();
+    status.is_image_on_disk = storage.unloaded_bytes > options_.max_unloaded_bytes;
+    status.stored_bytes = storage.checkpoint_stored_bytes + storage.replay_log_bytes;
     report.end_lsn = find_end_lsn(copy_.get_log());
   }
   report.awaits_failure_entry =
@@ -230,6 +236,9 @@ void ReplicaCore::add_statistics(ReplicaStatus& status) {
   const auto add = [&](const char* name, uint64_t value) {
     status.statistics.push_back({name, value});
   };
+  status.version = options_.version;
+  if (options_.read_resident_bytes != nullptr)
+    add("resident_bytes", options_.read_resident_bytes());
   add("promotion_count", promotion_count_);
   add("sent_append_count", primary_ ? primary_->get_sent_append_count() : 0);
   add("sent_acknowledgment_count", follower_.get_acknowledgment_count());
@@ -257,6 +266,7 @@ void ReplicaCore::add_statistics(ReplicaStatus& status) {
   status.lock_count = statistics.lock_count;
   add("lock_count", statistics.lock_count);
   add("waiter_count", statistics.waiter_count);
+  add("change_watch_count", statistics.change_watch_count);
   add("open_vote_count", statistics.open_vote_count);
   add("speculative_commit_count", statistics.speculative_commit_count);
   add("kept_outcome_count", statistics.kept_outcome_count);

@@ -13,6 +13,10 @@ namespace minitx {
 inline constexpr Duration kMaxLeaseDuration = 60s;
 
 struct ReplicaOptions {
+  // Only for monitoring: the program's version, and a function that returns the process's memory.
+  const char* version = "";
+  uint64_t (*read_resident_bytes)() = nullptr;
+
   // The primary sends each follower a message at least this often, unless the node is idle and the
   // proxies monitor the primary.
   Duration heartbeat_interval = 50ms;
@@ -30,8 +34,9 @@ struct ReplicaOptions {
   // primary_timeout on a connection whose proxies monitor the primary.
   Duration follower_timeout = 2s;
   Duration reconnect_interval = 50ms;
-  // A follower acknowledges a batch only after its sync, or after this delay if the sync is late,
-  // unless a reply waits for the receipt and syncs are slower than a round trip.
+  // A follower acknowledges a batch after its sync, or after this delay if the sync takes longer.
+  // It acknowledges at once if a reply waits for the receipt and syncs are slower than a round
+  // trip.
   Duration acknowledgment_delay = 1ms;
   // Lazy records wait this long for an immediate one, after the last of those is persisted.
   // On a slow disk they wait as long as a sync takes, up to ten times this.
@@ -70,6 +75,9 @@ struct ReplicaOptions {
   std::optional<uint32_t> in_memory_replica_count;
   // A former primary keeps its image in memory this long, since it may be elected again.
   Duration eviction_delay = 30s;
+  // A failover avoids a replica that would have to load more than this, even at the cost of a
+  // second election. A load of this size takes about as long as that election.
+  uint64_t max_unloaded_bytes = uint64_t{4} << 20;
 
   StorageOptions storage;
 };

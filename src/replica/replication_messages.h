@@ -52,6 +52,7 @@ enum class AppendKind : uint8_t {
   kFragment,  // The next Append that is not a heartbeat continues `data`.
   kBatch,
   kCheckpointPiece,
+  kReadRound,  // Like kHeartbeat, but the follower's proxy may answer it.
 };
 
 struct Append {

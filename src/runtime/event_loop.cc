@@ -16,7 +16,7 @@ constexpr size_t kInitialEventCount = 256;
 // The epoll keys of the loop's own descriptors. No registration has such a descriptor number.
 constexpr uint64_t kTimerKey = UINT64_MAX;
 constexpr uint64_t kWakeKey = UINT64_MAX - 1;
-// An expiry without a timer costs about as much as this many calls of timerfd_settime.
+// A wake-up for a cancelled timer costs about as much as this many calls of timerfd_settime.
 constexpr int kWakeUpCostInRearms = 4;
 
 TimePoint add_saturating(TimePoint time, Duration delay) {
@@ -86,7 +86,7 @@ void EventLoop::run_pass(Duration timeout) {
   if (timers_.has_deferred_tasks()) timeout = 0s;
   finish_pass();
 
-  // A timer for the next pass stands for work that is ready.
+  // A timer that is due in the next pass means that work is ready, so the pass is not delayed.
   if (min_pass_time_ > time_ && !has_unread_input_ && timeout > 0s &&
       timers_.get_earliest_deadline() > time_ + kNextPassDelay) {
     const timespec deadline = convert_to_timespec(min_pass_time_);

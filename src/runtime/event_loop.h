@@ -66,6 +66,8 @@ class EventLoop final : public Scheduler {
   // Holds every event and timer back until the next multiple of `slot_length`, unless this pass
   // leaves input unread or work for the next one. Returns the deadline for a timer that runs then.
   TimePoint delay_next_pass(Duration slot_length);
+  void set_pacing_suspended(bool is_suspended) override { is_pacing_suspended_ = is_suspended; }
+  bool is_pacing_suspended() const { return is_pacing_suspended_; }
 
   // `mutex` must outlive the loop.
   void set_mutex(std::mutex& mutex) { mutex_ = &mutex; }
@@ -123,6 +125,7 @@ class EventLoop final : public Scheduler {
   TimePoint armed_deadline_ = TimePoint::max();
   TimePoint last_pass_time_;
   TimePoint min_pass_time_;
+  bool is_pacing_suspended_ = false;
   SmoothedDuration mean_pass_interval_;
   std::mt19937_64 random_engine_;
   std::mutex* mutex_ = nullptr;

@@ -113,6 +113,19 @@ class LinuxFile final : public File {
         std::move(callback));
   }
 
+  // Direct writes leave a size of whole blocks, so the mark is one more byte.
+  Status seal() override {
+    return ftruncate(descriptor_.get(), size_ | 1) == 0 ? Status()
+                                                        : make_system_error("seal", path_);
+  }
+
+  bool is_sealed() const override {
+    // On some file systems, lseek would wait for the write in flight.
+    struct statx attributes {};
+    return statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_SIZE, &attributes) != 0 ||
+           attributes.stx_size % kDiskBlockBytes != 0;
+  }
+
   void run_computation(absl::AnyInvocable<Status()> computation, DiskCallback callback) override {
     operations_->start_operation(std::move(computation), std::move(callback));
   }
@@ -217,6 +230,17 @@ class LinuxDisk final : public Disk {
         std::move(callback));
   }
 
+  void link_file(const std::string& path, const std::string& name, DiskCallback callback) override {
+    operations_.start_operation(
+        [this, path, name] {
+          if (linkat(AT_FDCWD, path.c_str(), descriptor_, name.c_str(), 0) == 0) return Status();
+          Status status = make_system_error("link", path + " to " + get_path(name));
+          std::error_code error;
+          return std::filesystem::equivalent(path, get_path(name), error) ? Status() : status;
+        },
+        std::move(callback));
+  }
+
   StatusOr<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
     rewinddir(stream_.get());
@@ -308,6 +332,12 @@ StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& di
   }
   DirectoryStream stream(opendir(directory.c_str()));
   if (stream == nullptr) return make_system_error("open data directory", directory);
+  // Whoever can open a directory can lock it, and so keep its process from starting.
+  if (struct stat attributes{}; mode == OpenMode::kCreateIfMissing &&
+                                fstat(dirfd(stream.get()), &attributes) == 0 &&
+                                (attributes.st_mode & S_IROTH) != 0) {
+    fchmod(dirfd(stream.get()), attributes.st_mode & ALLPERMS & ~S_IROTH);
+  }
   MINITX_RETURN_IF_ERROR(lock_directory(dirfd(stream.get()), directory));
   return std::unique_ptr<Disk>(std::make_unique<LinuxDisk>(loop, directory, std::move(stream)));
 }

@@ -6,6 +6,8 @@
 #include <array>
 #include <utility>
 
+#include "runtime/process_state.h"
+
 namespace minitx {
 namespace {
 
@@ -57,6 +59,14 @@ RingConnection::RingConnection(SocketSet& set, FileDescriptor socket, bool is_ac
 RingConnection::~RingConnection() {
   if (writer_) write_ring();
   close_connection();
+}
+
+PeerState RingConnection::read_peer_state() const {
+  // The pid stays 0, which /proc does not have, if the peer is in another pid namespace.
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return read_process_state(peer.pid);
 }
 
 void RingConnection::attach_rings(StatusOr<RingMapping> rings) {
@@ -113,7 +123,8 @@ void RingConnection::read_ring() {
 
 void RingConnection::await_input(bool had_input) {
   // Only the proxy's advice counts.
-  if (had_input && !is_accepted() && !is_peer_closed_ && reader_->get_slot_length() > 0s) {
+  if (had_input && !is_accepted() && !is_peer_closed_ && !loop_.is_pacing_suspended() &&
+      reader_->get_slot_length() > 0s) {
     const Duration slot_length = std::min(reader_->get_slot_length(), OutputPacer::kMaxSlotLength);
     return read_timer_.start_at(loop_.delay_next_pass(slot_length), [this] { read_ring(); });
   }
@@ -155,7 +166,8 @@ void RingConnection::write_ring() {
     if (*free_size == 0) {
       loop_.report_unread_input();
       if (writer_->request_wake_up()) return;
-      // Not at once: a peer that keeps changing its position must not hold this thread.
+      // Continues in a later pass, so that a peer that keeps moving its position cannot block this
+      // thread.
       return schedule_read();
     }
     while (*free_size > 0 && !queue.is_empty()) {

@@ -46,6 +46,7 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
     return is_accepted() ? Credential::kClient : Credential::kCluster;
   }
   std::string get_peer_name() const override { return is_accepted() ? "local process" : "proxy"; }
+  PeerState read_peer_state() const override;
 
   // For the accepting side. While `pacer` has slots, the peer's event loop runs once per slot, and
   // handles all its input, disk completions and timers together. `pacer` must outlive the

@@ -17,7 +17,6 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
   TcpConnection(SocketSet& set, FileDescriptor descriptor);
   ~TcpConnection() override;
 
-  Credential get_peer_credential() const override { return Credential::kCluster; }
   bool has_own_socket() const override { return true; }
   std::string get_peer_name() const override;
 
@@ -26,7 +25,7 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
  protected:
   // These four, and release_buffers, let a subclass transform the byte stream.
   // Called when an outgoing socket has connected.
-  virtual void start_stream() { finish_handshake(); }
+  virtual void start_stream() = 0;
   // After this has returned 0, reading resumes only with rearm_socket.
   virtual size_t get_max_read_bytes() const { return SIZE_MAX; }
   // Returns false if the connection was closed or destroyed meanwhile.
@@ -35,6 +34,7 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
   virtual ByteQueue& prepare_output() { return get_send_queue(); }
 
   SocketSet& get_set() { return static_cast<SocketSet&>(FramedConnection::get_set()); }
+  int get_descriptor() const { return descriptor_.get(); }
   // Causes another event if the socket is ready.
   void rearm_socket();
   // The destructor of a subclass must call this, or the base class would write the send queue

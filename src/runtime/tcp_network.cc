@@ -5,12 +5,13 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
 #include "base/errors.h"
 #include "runtime/host_resolver.h"
+#include "runtime/loopback_connection.h"
 #include "runtime/socket.h"
-#include "runtime/tcp_connection.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tls_connection.h"
 
@@ -26,16 +27,40 @@ class LinuxTcpNetwork final : public TcpNetwork {
       : tls_context_(std::move(tls_context)),
         options_(options),
         connections_(loop, options.limits),
-        resolver_(loop) {}
+        resolver_(loop) {
+    if (!tls_context_) owner_resolver_.emplace();
+  }
 
   SocketSet& get_socket_set() override { return connections_; }
 
-  ByteView get_token() const override {
-    return tls_context_ ? tls_context_->get_token() : ByteView();
+  Credential get_credential() const override {
+    return tls_context_ ? tls_context_->get_credential() : Credential::kCluster;
   }
 
-  std::optional<Credential> check_token(ByteView token) const override {
-    return tls_context_ ? tls_context_->check_token(token) : Credential::kCluster;
+  Bytes get_tokens() const override {
+    Bytes tokens;
+    if (!tls_context_) return tokens;
+    for (const Credentials& generation : tls_context_->get_credentials()) {
+      tokens += generation.get_token(get_credential());
+    }
+    return tokens;
+  }
+
+  std::optional<Credential> check_tokens(ByteView tokens) const override {
+    if (!tls_context_) return Credential::kCluster;
+    Credential credential = Credential::kNone;
+    for (size_t index = 0; index < std::min(tokens.size() / kTokenBytes, kMaxGenerationCount);
+         ++index) {
+      for (const Credentials& generation : tls_context_->get_credentials()) {
+        credential = std::max(
+            credential, generation.check_token(tokens.substr(index * kTokenBytes, kTokenBytes)));
+      }
+    }
+    return credential == Credential::kNone ? std::nullopt : std::optional(credential);
+  }
+
+  void set_reload_callback(absl::AnyInvocable<void(const Status&)> callback) override {
+    if (tls_context_) tls_context_->set_reload_callback(std::move(callback));
   }
 
   std::unique_ptr<Connection> connect(const std::string& address,
@@ -78,10 +103,13 @@ class LinuxTcpNetwork final : public TcpNetwork {
   // `origin` is an address or an accepted descriptor.
   template <typename Origin>
   std::unique_ptr<TcpConnection> create_connection(Origin origin) {
-    std::unique_ptr<TcpConnection> connection =
-        tls_context_
-            ? std::make_unique<TlsConnection>(*tls_context_, connections_, std::move(origin))
-            : std::make_unique<TcpConnection>(connections_, std::move(origin));
+    std::unique_ptr<TcpConnection> connection;
+    if (tls_context_) {
+      connection = std::make_unique<TlsConnection>(*tls_context_, connections_, std::move(origin));
+    } else {
+      connection = std::make_unique<LoopbackConnection>(*owner_resolver_, options_.owner_id,
+                                                        connections_, std::move(origin));
+    }
     connection->set_pacer(options_.link_pacer);
     return connection;
   }
@@ -120,7 +148,8 @@ class LinuxTcpNetwork final : public TcpNetwork {
     }
   }
 
-  std::unique_ptr<TlsContext> tls_context_;  // Null without TLS.
+  std::unique_ptr<TlsContext> tls_context_;            // Null without TLS.
+  std::optional<SocketOwnerResolver> owner_resolver_;  // Set without TLS.
   const NetworkOptions options_;
   SocketSet connections_;
   HostResolver resolver_;
@@ -132,10 +161,11 @@ StatusOr<std::unique_ptr<TcpNetwork>> create_tcp_network(EventLoop& loop,
                                                          const NetworkOptions& options) {
   std::unique_ptr<TlsContext> tls_context;
   if (!options.credentials_directory.empty()) {
-    MINITX_ASSIGN_OR_RETURN(auto credentials,
-                            load_credentials(options.credentials_directory, options.credential));
-    tls_context =
-        std::make_unique<TlsContext>(loop, std::move(credentials), options.tls_resumption);
+    const std::string directory = std::filesystem::absolute(options.credentials_directory);
+    MINITX_ASSIGN_OR_RETURN(
+        tls_context,
+        TlsContext::create(loop, directory, select_credential(directory, options.credential),
+                           options.tls_resumption));
   }
   return std::unique_ptr<TcpNetwork>(
       std::make_unique<LinuxTcpNetwork>(loop, options, std::move(tls_context)));

@@ -17,8 +17,10 @@ struct NetworkOptions {
   // refuses to connect to or listen on any address but a loopback address.
   std::string credentials_directory;
   // The credential that this process presents: kCluster for replicas, managers and administrative
-  // commands. Listening with TLS requires kCluster.
+  // commands. Listening with TLS requires kCluster. See also select_credential.
   Credential credential = Credential::kClient;
+  // ClusterConfig::owner_id. Without TLS, only this user, root and this process's user are trusted.
+  uint32_t owner_id = 0;
 
   ConnectionLimits limits;
   // Whether a server issues and accepts session tickets.
@@ -32,10 +34,14 @@ struct NetworkOptions {
 class TcpNetwork : public Network {
  public:
   virtual SocketSet& get_socket_set() = 0;
-  // Returns the proof of this process's credential; empty without TLS.
-  virtual ByteView get_token() const = 0;
-  // Returns what another process's token proves. Without TLS, any token proves kCluster.
-  virtual std::optional<Credential> check_token(ByteView token) const = 0;
+  // Returns the credential that this process has loaded; kCluster without TLS.
+  virtual Credential get_credential() const = 0;
+  // Returns its proof: the token of each generation, concatenated. Empty without TLS.
+  virtual Bytes get_tokens() const = 0;
+  // Returns the most that another process's tokens prove. Without TLS, that is always kCluster.
+  virtual std::optional<Credential> check_tokens(ByteView tokens) const = 0;
+  // `callback` runs when a changed credential file has been loaded, or has failed to load.
+  virtual void set_reload_callback(absl::AnyInvocable<void(const Status&)> callback) = 0;
 };
 
 // Fails if the credentials cannot be loaded. `loop` must outlive the network, and the network its

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <chrono>
+#include <cstring>
 
 namespace minitx {
 namespace {
@@ -12,13 +13,24 @@ constexpr std::chrono::seconds kTicketLifetime = std::chrono::days(7);
 constexpr size_t kTicketKeyBytes = 16 + 32 + 32;
 constexpr ByteView kTicketKeyLabel = "minitx ticket key v1";
 
-int verify_pinned_certificate(X509_STORE_CTX* store_context, void* pinned_certificate) {
-  if (X509_cmp(X509_STORE_CTX_get0_cert(store_context), static_cast<X509*>(pinned_certificate)) ==
-      0) {
+int verify_pinned_certificate(X509_STORE_CTX* store_context, void* set) {
+  if (find_generation(*static_cast<CredentialSet*>(set), X509_STORE_CTX_get0_cert(store_context)) !=
+      nullptr) {
     return 1;
   }
   X509_STORE_CTX_set_error(store_context, X509_V_ERR_CERT_UNTRUSTED);
   return 0;
+}
+
+// The context has the newest certificate.
+int select_certificate(SSL* ssl, int* /*alert*/, void* argument) {
+  const CredentialSet& set = *static_cast<CredentialSet*>(argument);
+  const char* server_name = SSL_get_servername(ssl, TLSEXT_NAMETYPE_host_name);
+  if (server_name != nullptr && strstr(server_name, set.back().generation_id.c_str()) == nullptr) {
+    MINITX_CHECK_OPENSSL(SSL_use_cert_and_key(ssl, set.front().certificate.get(),
+                                              set.front().private_key.get(), nullptr, 1));
+  }
+  return SSL_TLSEXT_ERR_NOACK;
 }
 
 // A client keeps one ticket for all servers, so a resumed connection needs no new one.
@@ -45,8 +57,10 @@ void enable_tickets(SSL_CTX* context, ByteView cluster_token) {
 
 }  // namespace
 
-OpenSslPointer<SSL_CTX> create_ssl_context(const Credentials& credentials,
-                                           bool is_resumption_enabled) {
+OpenSslPointer<SSL_CTX> create_ssl_context(const CredentialSet& set, bool is_resumption_enabled) {
+  const Credentials& credentials = set.back();
+  // The callbacks only read it.
+  auto* callback_argument = const_cast<CredentialSet*>(&set);
   OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
   SSL_CTX* raw = context.get();
   MINITX_CHECK_OPENSSL(raw != nullptr && SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION) &&
@@ -58,15 +72,32 @@ OpenSslPointer<SSL_CTX> create_ssl_context(const Credentials& credentials,
   SSL_CTX_set_mode(raw, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_clear_options(raw, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_session_cache_mode(raw, SSL_SESS_CACHE_CLIENT | SSL_SESS_CACHE_NO_INTERNAL);
-  SSL_CTX_set_cert_verify_callback(raw, verify_pinned_certificate, credentials.certificate.get());
+  SSL_CTX_set_cert_verify_callback(raw, verify_pinned_certificate, callback_argument);
   // Forward secrecy for resumed connections too, whatever the system's openssl.cnf allows.
   SSL_CTX_clear_options(raw, SSL_OP_ALLOW_NO_DHE_KEX);
   if (credentials.private_key != nullptr) {
     MINITX_CHECK_OPENSSL(SSL_CTX_use_certificate(raw, credentials.certificate.get()) &&
                          SSL_CTX_use_PrivateKey(raw, credentials.private_key.get()));
+    SSL_CTX_set_tlsext_servername_callback(raw, select_certificate);
+    SSL_CTX_set_tlsext_servername_arg(raw, callback_argument);
     if (is_resumption_enabled) enable_tickets(raw, credentials.cluster_token);
   }
   return context;
+}
+
+std::string format_server_name(const CredentialSet& set) {
+  std::string name;
+  for (const Credentials& generation : set) name += generation.generation_id + ".";
+  return name + "invalid";
+}
+
+const Credentials* find_generation(const CredentialSet& set, const X509* certificate) {
+  for (const Credentials& generation : set) {
+    if (certificate != nullptr && X509_cmp(certificate, generation.certificate.get()) == 0) {
+      return &generation;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace minitx

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "runtime/tls_configuration.h"
+
 namespace minitx {
 namespace {
 
@@ -11,7 +13,10 @@ constexpr size_t kMaxWireQueueBytes = size_t{256} << 10;
 
 }  // namespace
 
-TlsConnection::~TlsConnection() { flush_and_close(); }
+TlsConnection::~TlsConnection() {
+  context_.remove_observer(*this);
+  flush_and_close();
+}
 
 void TlsConnection::start_stream() { advance_handshake({}); }
 
@@ -48,7 +53,8 @@ bool TlsConnection::advance_handshake(ByteView input) {
   const bool is_first_step = stream_ == nullptr;
   if (is_first_step) stream_ = context_.create_stream(is_accepted());
   if (!is_accepted()) return finish_handshake_step(stream_->advance_handshake(input));
-  // Otherwise no handshake of a burst would finish until all had started.
+  // Later steps have priority. Otherwise no handshake of a burst would finish until all had
+  // started.
   start_worker_step(input, is_first_step ? TaskPriority::kNormal : TaskPriority::kHigh);
   return true;
 }
@@ -64,12 +70,10 @@ bool TlsConnection::finish_handshake_step(const Status& status) {
 
   is_handshake_finished_ = true;
   if (!is_accepted()) {
-    const StatusOr<size_t> size = stream_->encrypt_record(context_.get_token(), wire_queue_);
-    if (!size.ok()) {
-      fail(size.status());
+    if (const Status token_status = send_token(); !token_status.ok()) {
+      fail(token_status);
       return false;
     }
-    peer_credential_ = Credential::kCluster;
     finish_handshake();
   }
   return decrypt_input(stream_->take_remaining_input());
@@ -84,6 +88,7 @@ bool TlsConnection::decrypt_input(ByteView input) {
       return false;
     }
     if (peer_credential_) {
+      if (renewal_->receive_record(*stream_, *plaintext, context_.get_credentials())) continue;
       if (!deliver_messages(*plaintext)) return false;
     } else if (!plaintext->empty()) {
       if (const Status status = check_token(*plaintext); !status.ok()) {
@@ -116,12 +121,44 @@ void TlsConnection::finish_worker_step(const Status& status) {
   if (stream_ != nullptr && finish_handshake_step(status)) rearm_socket();
 }
 
+// The holder of a leaked old key thus never sees a new token.
+Status TlsConnection::send_token() {
+  const Credentials* generation =
+      find_generation(context_.get_credentials(), stream_->get_peer_certificate());
+  if (generation == nullptr) {
+    return {StatusCode::kUnavailable, "the server's certificate was retired during the handshake"};
+  }
+  const Credential credential = context_.get_credential();
+  MINITX_RETURN_IF_ERROR(
+      stream_->encrypt_record(generation->get_token(credential), wire_queue_).status());
+  peer_credential_ = Credential::kCluster;
+  renewal_.emplace(generation->generation_id, credential, false);
+  return send_renewal();
+}
+
 Status TlsConnection::check_token(ByteView token) {
-  peer_credential_ = context_.check_token(token);
-  if (!peer_credential_)
-    return {StatusCode::kPermissionDenied, "the peer presented an unknown token"};
+  for (const Credentials& generation : context_.get_credentials()) {
+    const Credential credential = generation.check_token(token);
+    if (credential == Credential::kNone) continue;
+    peer_credential_ = credential;
+    renewal_.emplace(generation.generation_id, credential, true);
+    return send_renewal();
+  }
+  return {StatusCode::kPermissionDenied, "the peer presented an unknown token"};
+}
+
+Status TlsConnection::send_renewal() {
   schedule_flush();
-  return {};
+  const auto record = renewal_->create_record(*stream_, context_.get_credentials().back());
+  return record ? stream_->encrypt_record(*record, wire_queue_).status() : Status();
+}
+
+void TlsConnection::handle_new_credentials() {
+  if (!renewal_ || is_closed()) return;
+  const Status status = renewal_->check_peer(context_.get_credentials())
+                            ? send_renewal()
+                            : Status(StatusCode::kUnavailable, "the peer's credential is retired");
+  if (!status.ok()) fail(status);
 }
 
 }  // namespace minitx

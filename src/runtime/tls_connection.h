@@ -1,31 +1,35 @@
 // A TcpConnection whose byte stream is TLS 1.3; see docs/security.md.
 //
-// The handshake authenticates the server. The first record from the connecting side is its token.
-// Until the server has accepted the token, it neither delivers nor sends a message.
+// The handshake authenticates the server. The first record from the connecting side is its token,
+// of the certificate's generation. Until the server has accepted the token, it neither delivers nor
+// sends a message.
 #pragma once
 
 #include <optional>
 
+#include "runtime/credential_renewal.h"
 #include "runtime/tcp_connection.h"
 #include "runtime/tls_context.h"
 
 namespace minitx {
 
-class TlsConnection final : public TcpConnection {
+class TlsConnection final : public TcpConnection, private CredentialObserver {
  public:
   // `origin` is an address or an accepted descriptor.
   template <typename Origin>
   TlsConnection(TlsContext& context, SocketSet& set, Origin origin)
       : TcpConnection(set, std::move(origin)),
         wire_queue_(set.get_chunk_pool()),
-        context_(context) {}
+        context_(context) {
+    context.add_observer(*this);
+  }
   ~TlsConnection() override;
 
   size_t get_queued_bytes() const override {
     return TcpConnection::get_queued_bytes() + wire_queue_.get_size();
   }
   Credential get_peer_credential() const override {
-    return peer_credential_.value_or(Credential::kClient);
+    return peer_credential_.value_or(Credential::kNone);
   }
 
  private:
@@ -34,6 +38,7 @@ class TlsConnection final : public TcpConnection {
   bool consume_input(ByteView input) override;
   ByteQueue& prepare_output() override;
   void release_buffers() override;
+  void handle_new_credentials() override;
 
   // These return what consume_input does.
   bool advance_handshake(ByteView input);
@@ -42,7 +47,9 @@ class TlsConnection final : public TcpConnection {
 
   void start_worker_step(ByteView input, TaskPriority priority);
   void finish_worker_step(const Status& status);
+  Status send_token();
   Status check_token(ByteView token);
+  Status send_renewal();
 
   std::optional<Credential> peer_credential_;  // Set once the peer is authenticated.
   bool is_handshake_finished_ = false;
@@ -50,6 +57,7 @@ class TlsConnection final : public TcpConnection {
   ByteQueue wire_queue_;
   std::shared_ptr<TlsStream> stream_;  // Shared with a running worker step.
   TlsContext& context_;
+  std::optional<CredentialRenewal> renewal_;  // Set with peer_credential_.
 };
 
 }  // namespace minitx

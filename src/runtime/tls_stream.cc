@@ -14,10 +14,14 @@ long control_bio(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) 
 
 }  // namespace
 
-TlsStream::TlsStream(SSL_CTX* ssl_context, const SSL_SESSION* ticket) : ssl_context_(ssl_context) {
+TlsStream::TlsStream(SSL_CTX* ssl_context, const SSL_SESSION* ticket,
+                     const std::string& server_name)
+    : ssl_context_(ssl_context) {
   create_ssl();
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(ssl_.get());
+  MINITX_CHECK_OPENSSL(server_name.empty() ||
+                       SSL_set_tlsext_host_name(ssl_.get(), server_name.c_str()));
   if (ticket == nullptr) return;
   // OpenSSL invalidates the session that it has used.
   const OpenSslPointer<SSL_SESSION> session(SSL_SESSION_dup(ticket));
@@ -42,6 +46,13 @@ bool TlsStream::has_forward_secrecy() const {
   const bool has_key = SSL_get_peer_tmp_key(ssl_.get(), &key) == 1;
   EVP_PKEY_free(key);
   return has_key;
+}
+
+Bytes TlsStream::export_secret(ByteView label, size_t size) const {
+  Bytes secret(size, '\0');
+  MINITX_CHECK_OPENSSL(SSL_export_keying_material(ssl_.get(), as_unsigned(secret.data()), size,
+                                                  label.data(), label.size(), nullptr, 0, 0) == 1);
+  return secret;
 }
 
 StatusOr<size_t> TlsStream::encrypt_record(ByteView plaintext, ByteQueue& output,

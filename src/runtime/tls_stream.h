@@ -20,7 +20,7 @@ class TlsStream {
   // The accepting side. OpenSSL's state is allocated by the first advance_handshake.
   explicit TlsStream(SSL_CTX* ssl_context) : ssl_context_(ssl_context) {}
   // The connecting side, which tries to resume `ticket` unless that is null.
-  TlsStream(SSL_CTX* ssl_context, const SSL_SESSION* ticket);
+  TlsStream(SSL_CTX* ssl_context, const SSL_SESSION* ticket, const std::string& server_name = {});
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
 
@@ -34,6 +34,10 @@ class TlsStream {
   bool is_resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
   // Returns whether the handshake had an ephemeral key exchange.
   bool has_forward_secrecy() const;
+  // Of the server, also after a resumption. For the connecting side.
+  const X509* get_peer_certificate() const { return SSL_get0_peer_certificate(ssl_.get()); }
+  // Returns `size` bytes that only the two ends of this stream know (RFC 8446, section 7.5).
+  Bytes export_secret(ByteView label, size_t size) const;
   // Returns the received bytes that follow the handshake.
   Bytes take_remaining_input() { return std::exchange(remaining_input_, {}); }
   // Appends one record with a prefix of `plaintext` to `output`, and returns the prefix's size.

@@ -27,7 +27,9 @@ char* get_heap_end() { return static_cast<char*>(sbrk(0)); }
 size_t count_resident_bytes(char* start) {
   const size_t page_bytes = getpagesize();
   start -= reinterpret_cast<uintptr_t>(start) % page_bytes;
-  std::vector<unsigned char> pages(std::max<ptrdiff_t>(get_heap_end() - start, 0) / page_bytes);
+  const ptrdiff_t page_count = (get_heap_end() - start) / static_cast<ptrdiff_t>(page_bytes);
+  if (page_count <= 0) return 0;
+  std::vector<unsigned char> pages(page_count);
   mincore(start, pages.size() * page_bytes, pages.data());
   return page_bytes *
          std::ranges::count_if(pages, [](unsigned char page) { return (page & 1) != 0; });

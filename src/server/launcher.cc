@@ -1,19 +1,11 @@
 #include "server/launcher.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/syscall.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
-#include <cstring>
-#include <deque>
-#include <filesystem>
-#include <fstream>
 #include <thread>
 
 #include "base/errors.h"
@@ -22,41 +14,17 @@
 #include "proxy/proxy_socket.h"
 #include "runtime/tcp_network.h"
 #include "server/process_lock.h"
-#include "server/program_paths.h"
 
 namespace minitx {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kQuotedLogLineCount = 3;
 constexpr size_t kMaxReportedFailureCount = 5;
 constexpr Duration kKillTimeout = 30s;
-constexpr Duration kProxyStartTimeout = 10s;
-constexpr Duration kProxyPollInterval = 5ms;
-
-std::vector<std::string> build_arguments(const ClusterProcess& process) {
-  const std::string index = std::to_string(process.index);
-  if (process.is_manager()) return {"manager", "--manager", index};
-  return {"node", "--node", std::to_string(*process.node_id), "--replica", index};
-}
-
-std::string describe_exit(const std::string& name, const std::string& log_path, int wait_status,
-                          uint64_t log_offset) {
-  std::ifstream log(log_path, std::ios::ate);
-  const auto start_offset = static_cast<std::streamoff>(log_offset);
-  const bool was_rotated = log.tellg() < start_offset;
-  log.seekg(was_rotated ? 0 : start_offset);
-  std::deque<std::string> lines;
-  for (std::string line; std::getline(log, line);) {
-    lines.push_back(std::move(line));
-    if (lines.size() > kQuotedLogLineCount) lines.pop_front();
-  }
-  const std::string cause = WIFSIGNALED(wait_status)
-                                ? fmt::format("received SIG{}", sigabbrev_np(WTERMSIG(wait_status)))
-                                : fmt::format("exited with code {}", WEXITSTATUS(wait_status));
-  return fmt::format("{} {}; {} ends with:\n  {}", name, cause, log_path, fmt::join(lines, "\n  "));
-}
+// Of the proxy and of an agent.
+constexpr Duration kServiceStartTimeout = 10s;
+constexpr Duration kServicePollInterval = 5ms;
 
 // Succeeds if the process has already exited.
 bool send_signal(const FileDescriptor& process, int signal_number) {
@@ -72,6 +40,13 @@ bool wait_for_exit(const FileDescriptor& process, Clock::time_point deadline) {
 
 // Names and pidfds.
 using Targets = std::vector<std::pair<std::string, FileDescriptor>>;
+
+// Does nothing unless `process` runs.
+Status add_target(const ProcessLockOwner& process, Targets& targets) {
+  MINITX_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_process(process));
+  if (descriptor.is_open()) targets.emplace_back(process.name, std::move(descriptor));
+  return {};
+}
 
 StatusOr<size_t> stop_targets(const Targets& targets, int signal_number, Duration timeout) {
   for (const auto& [name, descriptor] : targets) {
@@ -100,20 +75,15 @@ ProcessLauncher::ProcessLauncher(std::string cluster_file, const ClusterConfig& 
     : cluster_file_(std::move(cluster_file)),
       config_(config),
       processes_(processes.begin(), processes.end()),
-      proxy_{"the proxy",
-             get_parent_directory(processes.front().data_directory) + "/proxy.log",
-             {"proxy"}} {
-  for (const ClusterProcess& process : processes) {
-    children_.push_back(
-        {process.get_name(), process.data_directory + ".log", build_arguments(process)});
-  }
-}
+      children_(processes.begin(), processes.end()),
+      proxy_("the proxy", get_parent_directory(processes.front().data_directory) + "/proxy.log",
+             {"proxy"}) {}
 
 Status ProcessLauncher::start_stopped_processes() {
-  if (config_.settings.use_proxy && proxy_.pid == 0) MINITX_RETURN_IF_ERROR(start_proxy());
+  if (config_.settings.use_proxy && !proxy_.has_started()) MINITX_RETURN_IF_ERROR(start_proxy());
   for (size_t index = 0; index < children_.size(); ++index) {
-    if (children_[index].pid == 0 && !find_process_id(processes_[index])) {
-      MINITX_RETURN_IF_ERROR(spawn_child(children_[index]));
+    if (!children_[index].has_started() && !find_process_id(processes_[index])) {
+      MINITX_RETURN_IF_ERROR(children_[index].start(cluster_file_));
     }
   }
   return {};
@@ -121,63 +91,22 @@ Status ProcessLauncher::start_stopped_processes() {
 
 // Servers that started before the proxy would open direct connections, and replace them later.
 Status ProcessLauncher::start_proxy() {
-  const Clock::time_point deadline = Clock::now() + kProxyStartTimeout;
-  while (!find_proxy_process_id(config_) && proxy_.failure.empty() && Clock::now() < deadline) {
-    if (proxy_.pid == 0) MINITX_RETURN_IF_ERROR(spawn_child(proxy_));
-    std::this_thread::sleep_for(kProxyPollInterval);
-    check_child(proxy_);
+  const Clock::time_point deadline = Clock::now() + kServiceStartTimeout;
+  while (!find_proxy_process_id(config_) && !proxy_.poll_exit() && Clock::now() < deadline) {
+    if (!proxy_.has_started()) MINITX_RETURN_IF_ERROR(proxy_.start(cluster_file_));
+    std::this_thread::sleep_for(kServicePollInterval);
   }
   return {};
 }
 
-Status ProcessLauncher::spawn_child(Child& child) const {
-  const std::string& log_path = child.log_path;
-  MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(log_path)));
-  const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  if (!log.is_open()) return make_system_error("open", log_path);
-  child.log_offset = lseek(log.get(), 0, SEEK_END);
-
-  posix_spawn_file_actions_t actions;
-  posix_spawnattr_t attributes;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawnattr_init(&attributes);
-  const absl::Cleanup destroy_settings = [&] {
-    posix_spawn_file_actions_destroy(&actions);
-    posix_spawnattr_destroy(&attributes);
-  };
-  posix_spawn_file_actions_adddup2(&actions, log.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, log.get(), STDERR_FILENO);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-
-  std::vector<std::string> arguments = {get_server_program_path(), child.arguments.front(),
-                                        "--cluster", cluster_file_};
-  arguments.insert(arguments.end(), child.arguments.begin() + 1, child.arguments.end());
-  arguments.insert(arguments.end(), {"--log-file", log_path});
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::transform(arguments.begin(), arguments.end(), pointers.begin(),
-                 [](std::string& argument) { return argument.data(); });
-  errno = posix_spawn(&child.pid, pointers[0], &actions, &attributes, pointers.data(), environ);
-  return errno == 0 ? Status() : make_system_error("start", child.name);
-}
-
-void ProcessLauncher::check_child(Child& child) {
-  int wait_status = 0;
-  if (child.pid != 0 && child.failure.empty() && waitpid(child.pid, &wait_status, WNOHANG) > 0) {
-    child.failure = describe_exit(child.name, child.log_path, wait_status, child.log_offset);
-  }
-}
-
 Status ProcessLauncher::check_started_processes() {
   std::vector<std::string> failures;
-  for (Child& child : children_) {
-    check_child(child);
-    if (!child.failure.empty()) failures.push_back(child.failure);
+  for (ChildProcess& child : children_) {
+    if (child.poll_exit()) failures.push_back(child.describe_exit());
   }
   // Another command may have started a proxy at the same time.
-  if (failures.empty() && !proxy_.failure.empty() && !find_proxy_process_id(config_)) {
-    return {StatusCode::kUnavailable, proxy_.failure};
+  if (failures.empty() && proxy_.poll_exit() && !find_proxy_process_id(config_)) {
+    return {StatusCode::kUnavailable, proxy_.describe_exit()};
   }
   if (failures.empty()) return {};
   const size_t failure_count = failures.size();
@@ -187,16 +116,35 @@ Status ProcessLauncher::check_started_processes() {
 }
 
 size_t ProcessLauncher::get_started_count() const {
-  return std::count_if(children_.begin(), children_.end(),
-                       [](const Child& child) { return child.pid != 0; });
+  return std::ranges::count_if(children_, &ChildProcess::has_started);
 }
 
-std::vector<ClusterProcess> ProcessLauncher::get_remaining_processes() const {
+std::vector<ClusterProcess> ProcessLauncher::get_remaining_processes() {
   std::vector<ClusterProcess> processes;
   for (size_t index = 0; index < children_.size(); ++index) {
-    if (children_[index].failure.empty()) processes.push_back(processes_[index]);
+    if (!children_[index].poll_exit()) processes.push_back(processes_[index]);
   }
   return processes;
+}
+
+Status start_agents(const std::string& cluster_file, std::span<const AgentHost> hosts) {
+  for (const AgentHost& host : hosts) {
+    const ProcessLockOwner agent = host.get_agent();
+    ChildProcess child(agent.name, agent.path_prefix + ".log", {"agent", "--host", host.name});
+    const Clock::time_point deadline = Clock::now() + kServiceStartTimeout;
+    while (!find_process_id(agent) && Clock::now() < deadline) {
+      if (child.poll_exit()) return {StatusCode::kUnavailable, child.describe_exit()};
+      if (!child.has_started()) MINITX_RETURN_IF_ERROR(child.start(cluster_file));
+      std::this_thread::sleep_for(kServicePollInterval);
+    }
+  }
+  return {};
+}
+
+Status kill_agents(std::span<const AgentHost> hosts) {
+  Targets targets;
+  for (const AgentHost& host : hosts) MINITX_RETURN_IF_ERROR(add_target(host.get_agent(), targets));
+  return stop_targets(targets, SIGKILL, kKillTimeout).status();
 }
 
 StatusOr<size_t> stop_processes(std::span<const ClusterProcess> processes, int signal_number,
@@ -204,8 +152,7 @@ StatusOr<size_t> stop_processes(std::span<const ClusterProcess> processes, int s
   raise_descriptor_limit();
   Targets targets;
   for (const ClusterProcess& process : processes) {
-    MINITX_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_process(process));
-    if (descriptor.is_open()) targets.emplace_back(process.get_name(), std::move(descriptor));
+    MINITX_RETURN_IF_ERROR(add_target(process, targets));
   }
   return stop_targets(targets, signal_number, timeout);
 }

@@ -7,6 +7,8 @@
 
 #include "config/cluster_process.h"
 #include "minitx/status.h"
+#include "server/child_process.h"
+#include "server/rebuilt_replicas.h"
 
 namespace minitx {
 
@@ -28,28 +30,22 @@ class ProcessLauncher {
   // Does not count the proxy.
   size_t get_started_count() const;
   // The processes that have not exited since their start.
-  std::vector<ClusterProcess> get_remaining_processes() const;
+  std::vector<ClusterProcess> get_remaining_processes();
 
  private:
-  struct Child {
-    std::string name;
-    std::string log_path;
-    std::vector<std::string> arguments;
-    pid_t pid = 0;  // 0 unless this object started it.
-    uint64_t log_offset = 0;
-    std::string failure;
-  };
-
   Status start_proxy();
-  Status spawn_child(Child& child) const;
-  static void check_child(Child& child);
 
   std::string cluster_file_;
   const ClusterConfig& config_;
   std::vector<ClusterProcess> processes_;
-  std::vector<Child> children_;  // One for each of processes_.
-  Child proxy_;
+  std::vector<ChildProcess> children_;  // One for each of processes_.
+  ChildProcess proxy_;
 };
+
+// Starts the agent of each host unless it runs, with the log "agent.log" in its directory.
+Status start_agents(const std::string& cluster_file, std::span<const AgentHost> hosts);
+// Sends SIGKILL, so that the agents neither stop their replicas nor restart them.
+Status kill_agents(std::span<const AgentHost> hosts);
 
 // Sends `signal_number` to those of `processes` that run, and waits for their exit. Sends SIGKILL
 // after `timeout`, and then fails. Returns the number of processes that ran.

@@ -14,9 +14,12 @@ namespace minitx {
 // True if `host` resolves to an address of this machine. Blocks while it resolves a name.
 bool is_local_host(const std::string& host);
 
-// Finds free ports, preferring those outside the ephemeral range, which no outgoing connection can
-// take while a server is down. Until this object is destroyed, a server can listen on a reserved
-// port but no other PortReservations can reserve it.
+// True if a server of this machine could listen on `address` now.
+bool is_port_free(const std::string& address);
+
+// Finds ports that are free on every IPv4 address, preferring those outside the ephemeral range,
+// which no outgoing connection can take while a server is down. Until this object is destroyed, a
+// server can listen on a reserved port but no other PortReservations can reserve it.
 class PortReservations {
  public:
   // Avoids the ports of `config`, whose processes may be down.

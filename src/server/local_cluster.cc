@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "administration/health.h"
+#include "config/rebuild_directory.h"
+#include "config/text.h"
 #include "config/units.h"
 #include "control/quorum.h"
 #include "server/launcher.h"
@@ -164,30 +166,33 @@ Status check_successors(const ClusterConfig& config,
   }
 }
 
-}  // namespace
-
-StatusOr<size_t> format_new_replicas(const ClusterConfig& config,
-                                     std::span<const ClusterProcess> processes) {
+// Removes the replicas that the managers have rebuilt elsewhere, if a manager answers.
+Status remove_lost_replicas(const ClusterConfig& config, std::vector<ClusterProcess>& processes) {
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
-  std::vector<ClusterProcess> new_replicas(processes.begin(), processes.end());
-  if (const StatusOr<ManagerState> state = client->get_manager_state(0s); state.ok()) {
-    std::erase_if(new_replicas, [&](const ClusterProcess& process) {
-      return process.is_manager() || state->failure_log.find_latest_entry(*process.node_id);
+  const StatusOr<ManagerState> state = client->get_manager_state(0s);
+  if (!state.ok()) return {};
+  for (const Replacement& moves : state->membership.replacements) {
+    const ReplicaConfig& current =
+        state->membership.nodes.at(moves.node_id).replicas.at(moves.replica_index);
+    if (!is_rebuilt(
+            {moves.node_id, moves.replica_index, current.address, current.data_directory})) {
+      continue;
+    }
+    std::erase_if(processes, [&](const ClusterProcess& process) {
+      if (process.node_id != moves.node_id || process.address == current.address ||
+          std::ranges::count(moves.former_addresses, process.address) == 0) {
+        return false;
+      }
+      fmt::print(stderr, "skipped {}, which was rebuilt at {}; {} can be deleted\n",
+                 process.get_name(), current.address, escape_text(process.data_directory));
+      return true;
     });
   }
-  for (const ClusterProcess& process : new_replicas) {
-    if (process.is_manager() || *process.node_id >= config.restored_node_count) continue;
-    return make_error(StatusCode::kFailedPrecondition,
-                      "{} starts from a backup and cannot be formatted: restored_node_count={}; "
-                      "run `minitx restore` on this host, then `minitx up` without --format",
-                      process.get_name(), config.restored_node_count);
-  }
-  return format_replicas(config.cluster_id, new_replicas);
+  return {};
 }
 
-StatusOr<size_t> start_local_processes(const std::string& cluster_file, const ClusterConfig& config,
-                                       std::span<const ClusterProcess> processes,
-                                       Duration timeout) {
+StatusOr<size_t> start_servers(const std::string& cluster_file, const ClusterConfig& config,
+                               std::span<const ClusterProcess> processes, Duration timeout) {
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
   ProcessLauncher launcher(cluster_file, config, processes);
   StartMonitor monitor(*client);
@@ -216,11 +221,46 @@ StatusOr<size_t> start_local_processes(const std::string& cluster_file, const Cl
   }
 }
 
+}  // namespace
+
+StatusOr<size_t> format_new_replicas(const ClusterConfig& config,
+                                     std::span<const ClusterProcess> processes) {
+  MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
+  std::vector<ClusterProcess> new_replicas(processes.begin(), processes.end());
+  if (const StatusOr<ManagerState> state = client->get_manager_state(0s); state.ok()) {
+    std::erase_if(new_replicas, [&](const ClusterProcess& process) {
+      return process.is_manager() || state->failure_log.find_latest_entry(*process.node_id);
+    });
+  }
+  for (const ClusterProcess& process : new_replicas) {
+    if (process.is_manager() || *process.node_id >= config.restored_node_count) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} starts from a backup and cannot be formatted: restored_node_count={}; "
+                      "run `minitx restore` on this host, then `minitx up` without --format",
+                      process.get_name(), config.restored_node_count);
+  }
+  return format_replicas(config.cluster_id, new_replicas);
+}
+
+StatusOr<size_t> start_local_processes(const std::string& cluster_file, const ClusterConfig& config,
+                                       std::span<const ClusterProcess> processes,
+                                       Duration timeout) {
+  const std::vector<AgentHost> agent_hosts = list_agent_hosts(config, processes);
+  std::vector<ClusterProcess> members(processes.begin(), processes.end());
+  if (!agent_hosts.empty()) MINITX_RETURN_IF_ERROR(remove_lost_replicas(config, members));
+  StatusOr<size_t> count =
+      members.empty() ? size_t{0} : start_servers(cluster_file, config, members, timeout);
+  // Last, because an agent starts those of its replicas that do not run.
+  const Status agent_status = start_agents(cluster_file, agent_hosts);
+  if (count.ok()) MINITX_RETURN_IF_ERROR(agent_status);
+  return count;
+}
+
 StatusOr<size_t> stop_local_processes(const ClusterConfig& config,
                                       std::span<const ClusterProcess> processes, int signal_number,
                                       Duration timeout) {
   // A hand-over needs a manager. If the whole cluster stops, elections would only delay it.
-  const bool stops_managers_first = processes.size() == list_processes(config).size();
+  const bool stops_managers_first = processes.size() >= list_processes(config).size();
   std::vector<ClusterProcess> first_group;
   std::vector<ClusterProcess> second_group;
   for (const ClusterProcess& process : processes) {
@@ -234,9 +274,10 @@ StatusOr<size_t> stop_local_processes(const ClusterConfig& config,
   }
   MINITX_ASSIGN_OR_RETURN(const size_t second_count,
                           stop_processes(second_group, signal_number, timeout));
-  if (std::ranges::none_of(
-          keep_local_processes(list_processes(config)),
-          [](const ClusterProcess& process) { return find_process_id(process).has_value(); })) {
+  MINITX_ASSIGN_OR_RETURN(const auto local_processes, select_host_processes(config, {}));
+  if (std::ranges::none_of(local_processes, [](const ClusterProcess& process) {
+        return find_process_id(process).has_value();
+      })) {
     MINITX_RETURN_IF_ERROR(stop_proxy(config, signal_number, timeout));
   }
   MINITX_RETURN_IF_ERROR(first_count.status());

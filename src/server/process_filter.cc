@@ -9,14 +9,6 @@
 namespace minitx {
 namespace {
 
-bool is_match(const ClusterProcess& process, const ProcessFilter& filter) {
-  return (!filter.host || filter.host == get_address_host(process.address)) &&
-         (!filter.node_id || filter.node_id == process.node_id) &&
-         (!filter.replica_index ||
-          (!process.is_manager() && filter.replica_index == process.index)) &&
-         (!filter.manager_index || (process.is_manager() && filter.manager_index == process.index));
-}
-
 std::string describe_filter(const ProcessFilter& filter) {
   std::string text;
   if (filter.host) text += fmt::format(" with host={}", *filter.host);
@@ -28,10 +20,17 @@ std::string describe_filter(const ProcessFilter& filter) {
 
 }  // namespace
 
+bool ProcessFilter::matches(const ClusterProcess& process) const {
+  return (!host || host == get_address_host(process.address)) &&
+         (!node_id || node_id == process.node_id) &&
+         (!replica_index || (!process.is_manager() && replica_index == process.index)) &&
+         (!manager_index || (process.is_manager() && manager_index == process.index));
+}
+
 StatusOr<std::vector<ClusterProcess>> select_processes(const ClusterConfig& config,
                                                        const ProcessFilter& filter) {
   std::vector<ClusterProcess> processes = list_processes(config);
-  std::erase_if(processes, [&](const auto& process) { return !is_match(process, filter); });
+  std::erase_if(processes, [&](const auto& process) { return !filter.matches(process); });
   if (!processes.empty()) return processes;
   return make_error(StatusCode::kInvalidArgument,
                     "the cluster has no process{}: node_count={} manager_count={}",

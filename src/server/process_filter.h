@@ -16,6 +16,8 @@ struct ProcessFilter {
   std::optional<NodeId> node_id;
   std::optional<size_t> replica_index;
   std::optional<size_t> manager_index;
+
+  bool matches(const ClusterProcess& process) const;
 };
 
 // These fail, naming the filter, if no process matches.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "base/errors.h"
 #include "config/units.h"
@@ -15,6 +16,7 @@
 #include "runtime/linux_disk.h"
 #include "runtime/signal_watcher.h"
 #include "server/heap_trimmer.h"
+#include "server/host_journals.h"
 #include "server/process_lock.h"
 
 namespace minitx {
@@ -22,8 +24,18 @@ namespace {
 
 constexpr size_t kFormatBatchSize = 32;
 
+// Returns 0 at the descriptor limit.
+uint64_t read_resident_bytes() {
+  uint64_t mapped_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  return resident_page_count * getpagesize();
+}
+
 ReplicaOptions get_replica_options(const Settings& settings) {
   ReplicaOptions options;
+  options.version = MINITX_VERSION;
+  options.read_resident_bytes = read_resident_bytes;
   options.primary_timeout = settings.primary_timeout.value_or(options.primary_timeout);
   options.lease_duration = settings.lease_duration.value_or(options.lease_duration);
   for (const Duration timeout : {options.primary_timeout, options.lease_duration}) {
@@ -43,6 +55,15 @@ ReplicaOptions get_replica_options(const Settings& settings) {
   return options;
 }
 
+ManagerOptions get_manager_options(const Settings& settings) {
+  ManagerOptions options;
+  if (settings.rebuild_delay) options.rebuild_delay = settings.rebuild_delay;
+  if (settings.rebuild_lost_replicas == false) options.rebuild_delay.reset();
+  options.slow_host_response_time =
+      settings.slow_host_response_time.value_or(options.slow_host_response_time);
+  return options;
+}
+
 class Server {
  public:
   Server(const ClusterConfig& config, const ClusterProcess& process)
@@ -58,8 +79,13 @@ class Server {
     MINITX_ASSIGN_OR_RETURN(lock_, acquire_process_lock(process_));
     MINITX_ASSIGN_OR_RETURN(disk_,
                             open_disk(*loop_, process_.data_directory, OpenMode::kCreateIfMissing));
-    MINITX_ASSIGN_OR_RETURN(network_,
-                            create_process_network(*loop_, config_, Credential::kCluster));
+    MINITX_ASSIGN_OR_RETURN(
+        network_, create_process_network(
+                      *loop_, config_, Credential::kCluster,
+                      {.relayed_neighbor_addresses = list_journaled_neighbors(config_, process_),
+                       .on_broken_link = [this](std::string_view source_host) {
+                         if (replica_) replica_->record_broken_link(source_host);
+                       }}));
     MINITX_RETURN_IF_ERROR(process_.is_manager() ? start_manager() : start_replica());
     spdlog::info("started {}: pid={} cluster_id={:016x} data_directory={}", process_.get_name(),
                  getpid(), config_.cluster_id, process_.data_directory);
@@ -70,13 +96,15 @@ class Server {
 
  private:
   Status start_manager() {
+    // Every failover waits for several of its passes, and it has little other work.
+    loop_->set_pacing_suspended(true);
     if (config_.etcd_endpoints.empty()) {
       store_ = create_file_state_store(*loop_, *disk_);
     } else {
       MINITX_ASSIGN_OR_RETURN(store_, create_etcd_state_store(*loop_, config_));
     }
-    manager_ =
-        std::make_unique<Manager>(config_, process_.address, getpid(), *loop_, *network_, *store_);
+    manager_ = std::make_unique<Manager>(config_, process_.address, getpid(), *loop_, *network_,
+                                         *store_, get_manager_options(config_.settings));
     return manager_->start([this](Status error) { stop_loop(std::move(error)); });
   }
 
@@ -89,7 +117,15 @@ class Server {
     replica_ =
         std::make_unique<Replica>(config_, *process_.node_id, process_.address, getpid(), *loop_,
                                   *network_, *disk_, get_replica_options(config_.settings));
-    return replica_->start([this](Status error) { stop_loop(std::move(error)); });
+    return replica_->start([this](const Status& error) {
+      // The manager has refused a replaced replica, which systemd must not start again. A node's
+      // only replica gives this code for an empty directory, whose disk may yet be mounted.
+      const NodeId node_id = *process_.node_id;
+      const bool is_replaced =
+          error.code() == StatusCode::kNotFound &&
+          (node_id >= config_.nodes.size() || config_.nodes[node_id].replicas.size() > 1);
+      stop_loop({is_replaced ? StatusCode::kInvalidArgument : error.code(), error.message()});
+    });
   }
 
   void handle_signal(int signal_number) {

@@ -100,6 +100,12 @@ class SimulatedDisk::OpenFile final : public File {
     });
   }
 
+  Status seal() override {
+    content_->seal();
+    return {};
+  }
+  bool is_sealed() const override { return content_->is_sealed(); }
+
   void run_computation(absl::AnyInvocable<Status()> computation, DiskCallback callback) override {
     poster_.post_completion(disk_.options_.transfer_latency, std::move(callback),
                             std::move(computation));
@@ -169,6 +175,11 @@ class SimulatedDisk::MountedDisk final : public Disk {
     });
   }
 
+  void link_file(const std::string& path, const std::string& name, DiskCallback callback) override {
+    poster_.post_completion(disk_.options_.transfer_latency, std::move(callback),
+                            [this, path, name] { return disk_.link_file(path, name); });
+  }
+
   StatusOr<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
     for (const auto& [name, file] : disk_.files_) names.push_back(name);
@@ -211,6 +222,30 @@ void SimulatedDisk::DirectoryChange::apply(Directory& directory) const {
   // A file has one name at most, also if an earlier rename was lost.
   std::erase_if(directory, [&](const auto& entry) { return entry.second == file; });
   if (!new_name.empty()) directory[new_name] = file;
+}
+
+SimulatedDisk::SimulatedDisk(SimulatedWorld& world, std::string directory)
+    : world_(world), directory_(std::move(directory)) {
+  world_.disks_[directory_] = this;
+}
+
+SimulatedDisk::~SimulatedDisk() { world_.disks_.erase(directory_); }
+
+Status SimulatedDisk::link_file(const std::string& path, const std::string& name) {
+  const size_t separator_index = path.rfind('/');
+  const auto source = world_.disks_.find(path.substr(0, separator_index));
+  const std::string source_name = path.substr(separator_index + 1);
+  if (source == world_.disks_.end() || !source->second->files_.contains(source_name)) {
+    return make_error(StatusCode::kNotFound, "no such file: path={}", path);
+  }
+  const FilePointer& file = source->second->files_.at(source_name);
+  if (files_.contains(name)) {
+    if (files_.at(name) == file) return {};
+    return make_error(StatusCode::kIoError, "the file exists: path={}/{}", directory_, name);
+  }
+  if (is_full_) return make_full_error();
+  change_directory(file, name);
+  return {};
 }
 
 std::unique_ptr<Disk> SimulatedDisk::mount(SimulatedProcess& process) {

@@ -31,8 +31,9 @@ class SimulatedDisk {
   using Snapshot = std::map<std::string, FileContent>;
   using Observer = std::function<void(const std::string& file_name, bool is_synced)>;
 
-  SimulatedDisk(SimulatedWorld& world, std::string directory)
-      : world_(world), directory_(std::move(directory)) {}
+  // All disks of a world form one file system for Disk::link_file.
+  SimulatedDisk(SimulatedWorld& world, std::string directory);
+  ~SimulatedDisk();
   SimulatedDisk(const SimulatedDisk&) = delete;
   SimulatedDisk& operator=(const SimulatedDisk&) = delete;
 
@@ -84,6 +85,7 @@ class SimulatedDisk {
     void apply(Directory& directory) const;
   };
 
+  Status link_file(const std::string& path, const std::string& name);
   void change_directory(FilePointer file, std::string new_name);
   WorldTime draw_completion_time(DurationRange latency);
   Status get_sync_status() const;

@@ -37,6 +37,9 @@ class FileContent {
   void write_durably(uint64_t offset, ByteView data);
   // Durable at once. Precondition: size <= get_size().
   void truncate(uint64_t size);
+  // Durable at once.
+  void seal() { is_sealed_ = true; }
+  bool is_sealed() const { return is_sealed_; }
   SyncPoint get_sync_point() const { return {write_count_, size_}; }
   void sync(SyncPoint point);
 
@@ -68,6 +71,7 @@ class FileContent {
   uint64_t size_ = 0;
   uint64_t durable_size_ = 0;
   uint64_t write_count_ = 0;
+  bool is_sealed_ = false;
 };
 
 }  // namespace minitx

@@ -83,6 +83,12 @@ class SimulatedNetwork::SocketConnection final : public Connection {
                                                                : Credential::kCluster;
   }
 
+  PeerState read_peer_state() const override {
+    const SocketPointer peer = socket_->peer.lock();
+    if (!peer || peer->process == nullptr) return PeerState::kExiting;
+    return peer->process->is_paused() ? PeerState::kStopped : PeerState::kAlive;
+  }
+
  private:
   SimulatedNetwork& network_;
   SocketPointer socket_;

@@ -22,7 +22,7 @@ class SimulatedWorld;
 
 using HostIndex = uint32_t;
 
-struct NetworkOptions {
+struct SimulatedNetworkOptions {
   // One way.
   DurationRange delay{20us, 100us};
   // Of one message, and so of the later ones on its connection, as after a lost packet.
@@ -59,7 +59,7 @@ class SimulatedNetwork {
 
   explicit SimulatedNetwork(SimulatedWorld& world) : world_(world) {}
 
-  NetworkOptions& get_options() { return options_; }
+  SimulatedNetworkOptions& get_options() { return options_; }
   // `observer` must not change the world.
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
   void set_message_editor(Editor editor) { editor_ = std::move(editor); }
@@ -126,7 +126,7 @@ class SimulatedNetwork {
   void retry_held_operations();
 
   SimulatedWorld& world_;
-  NetworkOptions options_;
+  SimulatedNetworkOptions options_;
   std::map<std::string, HostIndex> host_indexes_;
   std::vector<std::string> host_names_;
   std::vector<bool> is_host_powered_;

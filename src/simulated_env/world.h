@@ -14,6 +14,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
+#include <string>
 #include <vector>
 
 #include "simulated_env/event_queue.h"
@@ -22,6 +24,7 @@
 
 namespace minitx {
 
+class SimulatedDisk;
 class SimulatedProcess;
 
 class SimulatedWorld {
@@ -47,6 +50,7 @@ class SimulatedWorld {
   uint64_t get_digest() const { return digest_; }
 
  private:
+  friend class SimulatedDisk;
   friend class SimulatedProcess;
 
   // Runs the next pass or task. If there is none until `limit`, advances to it and returns false.
@@ -57,6 +61,7 @@ class SimulatedWorld {
   SimulatedNetwork network_;
   EventQueue tasks_;
   std::vector<SimulatedProcess*> processes_;
+  std::map<std::string, SimulatedDisk*> disks_;  // By directory.
   SimulatedProcess* running_process_ = nullptr;
   uint64_t digest_ = 0;
 };

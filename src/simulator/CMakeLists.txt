@@ -1,7 +1,7 @@
 if(MINITX_BUILD_TESTS)
   find_package(CLI11 REQUIRED)
   minitx_add_module(simulator DEPENDS
-    minitx_backup minitx_coordinator minitx_links minitx_manager minitx_replica
+    minitx_backup minitx_coordinator minitx_host_journal minitx_manager minitx_replica
     minitx_simulated_env)
 
   add_executable(minitx_simulator_program main.cc)

@@ -1,10 +1,12 @@
 #include "simulator/backup_restore.h"
 
+#include "backup/backup_state.h"
 #include "backup/replica_initializer.h"
 #include "backup/restore_plan.h"
 #include "base/errors.h"
 #include "simulator/clients.h"
 #include "simulator/cluster.h"
+#include "storage/vector_image.h"
 
 namespace minitx::simulator {
 namespace {
@@ -44,6 +46,30 @@ Status restore_replica(SimulationState& state, const Backup& backup, const Resto
   return result.value_or(make_violation("no_progress", "restoring"));
 }
 
+// Compares the result of the final read of a restored cluster with the images of a BackupState.
+Status check_backup_state(SimulationState& state, const Backup& backup, const Operation& read) {
+  std::vector<VectorImage> images(backup.directories.size());
+  std::vector<Image*> image_pointers;
+  image_pointers.reserve(images.size());
+  for (VectorImage& image : images) image_pointers.push_back(&image);
+  BackupState backup_state(backup.catalog, image_pointers);
+  for (NodeId node_id = 0; node_id < images.size(); ++node_id) {
+    SimulatedDisk disk(state.world, get_node_directory("/backup", node_id));
+    disk.restore_snapshot(backup.directories[node_id]);
+    SimulatedProcess process(state.world, "restore");
+    MINITX_RETURN_IF_ERROR(backup_state.load_node(node_id, *disk.mount(process)));
+  }
+  MINITX_RETURN_IF_ERROR(backup_state.recover_images());
+  for (const auto& [access, data] : get_shown_bytes(read)) {
+    const CellRange& range = access->range;
+    const uint64_t offset = state.layout.get_offset(range);
+    if (images[range.node_id].read(offset, data.size()) == data) continue;
+    return make_violation("snapshot_differs_from_restore",
+                          fmt::format("node_id={} offset={}", range.node_id, offset));
+  }
+  return {};
+}
+
 }  // namespace
 
 StatusOr<TransactionResult> read_restored_cluster(SimulationState& original, const Backup& backup) {
@@ -62,7 +88,10 @@ StatusOr<TransactionResult> read_restored_cluster(SimulationState& original, con
   };
   state.world.run_until([&] { return has_result() || !state.violation.ok(); }, kRestoreTimeout);
   MINITX_RETURN_IF_ERROR(state.violation);
-  if (has_result()) return *state.history.get_final_read().result;
+  if (has_result()) {
+    MINITX_RETURN_IF_ERROR(check_backup_state(state, backup, state.history.get_final_read()));
+    return *state.history.get_final_read().result;
+  }
   return make_violation("no_progress", "reading a restored cluster" + cluster.describe_replicas());
 }
 

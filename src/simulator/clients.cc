@@ -45,6 +45,13 @@ bool ClientHost::is_settled() const {
                       [](const auto& session) { return session->is_settled(); }));
 }
 
+bool ClientHost::verify_waits() {
+  if (!is_running() || active_fault_count > 0) return true;
+  bool is_verified = true;
+  for (const auto& session : waiting_sessions_) is_verified &= session->verify_wait();
+  return is_verified;
+}
+
 void ClientHost::exit_gracefully() {
   if (!is_running()) return;
   coordinator_->announce_disconnect();
@@ -61,12 +68,17 @@ void ClientHost::start_program() {
     sessions_.push_back(
         std::make_unique<ClientSession>(state_, workload_, *this, *coordinator_, is_reader));
   }
+  while (waiting_sessions_.size() < state_.scenario.waiting_session_count) {
+    waiting_sessions_.push_back(
+        std::make_unique<WaitingSession>(state_, workload_, *this, *coordinator_));
+  }
   post_to_sessions(&ClientSession::submit_operations);
 }
 
 void ClientHost::destroy_program() {
   coordinator_.reset();
   sessions_.clear();
+  waiting_sessions_.clear();
 }
 
 SimulatedClients::SimulatedClients(SimulationState& state) : state_(state), workload_(state) {
@@ -101,6 +113,13 @@ bool SimulatedClients::is_settled() const {
   return workload_.burst_operation_count == 0 &&
          std::all_of(hosts_.begin(), hosts_.end(),
                      [](const auto& host) { return host->is_settled(); });
+}
+
+Status SimulatedClients::check_waits() {
+  for (const auto& host : hosts_) {
+    if (!host->verify_waits()) return make_violation("missed_change", host->get_name());
+  }
+  return {};
 }
 
 void SimulatedClients::exit_gracefully() {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulator/client_session.h"
+#include "simulator/waiting_session.h"
 
 namespace minitx::simulator {
 
@@ -18,6 +19,8 @@ class ClientHost final : public Host {
   // Reads the last byte of each enlarged node, which the client must accept as a valid item.
   void check_membership();
   bool is_settled() const;
+  // See WaitingSession::verify_wait.
+  bool verify_waits();
   // Ends the program as Client's destructor does.
   void exit_gracefully();
 
@@ -29,6 +32,7 @@ class ClientHost final : public Host {
   const Credential credential_;
   std::unique_ptr<Coordinator> coordinator_;
   std::vector<std::unique_ptr<ClientSession>> sessions_;
+  std::vector<std::unique_ptr<WaitingSession>> waiting_sessions_;
 };
 
 class SimulatedClients {
@@ -45,6 +49,8 @@ class SimulatedClients {
   // Returns whether the burst has ended and every operation of a client without a fault has
   // its final result.
   bool is_settled() const;
+  // Passes once no wait has missed a change. Call it repeatedly, after is_settled.
+  Status check_waits();
   // Ends every client.
   void exit_gracefully();
   // Starts one client, which submits the last operation of the history.

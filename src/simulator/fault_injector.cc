@@ -42,7 +42,8 @@ void FaultInjector::run_faults() {
   }
   for (uint32_t index = 0; index < scenario.fault_count && state_.violation.ok(); ++index) {
     clients_.start_burst(scenario.burst_operation_count);
-    // An election or a restart takes long, but only a fault that is still active leads to one.
+    // Waits for an election or a restart only while a fault is active, since nothing else causes
+    // one.
     trigger_.wait_for_event(active_fault_count_ > 0 ? 300ms : 0ms);
     if (random_.draw_chance(0.3)) target_node_id_ = random_.draw_index(scenario.node_count);
     inject_fault(random_.draw_element(scenario.fault_kinds));
@@ -181,7 +182,7 @@ void FaultInjector::inject_fault(FaultKind kind) {
       wait_until_faults_end();
       return revert_node_disks(state_, cluster_, clients_, target_node_id_);
     case FaultKind::kReplaceReplica:
-      return replace_replica();
+      return random_.draw_chance(0.4) ? lose_host() : replace_replica();
     case FaultKind::kEnlargeNode:
       return enlarge_node();
     case FaultKind::kStepWallClock:

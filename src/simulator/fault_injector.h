@@ -69,7 +69,12 @@ class FaultInjector {
   // Returns `hosts`, and those of `candidates` whose proxy is among them.
   std::vector<Host*> add_proxied_hosts(std::vector<Host*> hosts,
                                        const std::vector<Host*>& candidates) const;
+  void isolate_primary_with_proxies();
+  void cut_machine_link(Host& proxy);
   void fail_proxy(bool may_include_machine);
+
+  // In fault_injector_rebuild.cc.
+  void lose_host();
 
   void move_manager();
   void interrupt_shared_store();

@@ -16,9 +16,30 @@ std::vector<Host*> FaultInjector::add_proxied_hosts(std::vector<Host*> hosts,
   return hosts;
 }
 
+// The followers leave their proxies, which still hear the primary, and then elect another.
+void FaultInjector::isolate_primary_with_proxies() {
+  ReplicaHost* primary = cluster_.find_primary(target_node_id_);
+  if (primary == nullptr) return;
+  std::vector<Host*> side = {primary, &draw_host(clients_.get_hosts())};
+  for (const auto& proxy : cluster_.get_proxies()) side.push_back(proxy.get());
+  isolate_hosts(side, state_.scenario.replica.follower_timeout + draw_fault_duration());
+}
+
+// Lasts long enough for a detour.
+void FaultInjector::cut_machine_link(Host& proxy) {
+  Host& other_proxy = *random_.draw_element(cluster_.get_proxies());
+  if (&other_proxy == &proxy) return;
+  const Duration duration = 6 * state_.scenario.proxies->timeouts.ping_interval;
+  block_links(add_proxied_hosts({&proxy}, hosts_), add_proxied_hosts({&other_proxy}, hosts_),
+              duration + draw_fault_duration());
+  state_.world.run_for(duration);
+}
+
 void FaultInjector::fail_proxy(bool may_include_machine) {
   if (cluster_.get_proxies().empty()) return;
+  if (may_include_machine && random_.draw_chance(0.1)) return isolate_primary_with_proxies();
   std::vector<Host*> hosts = {random_.draw_element(cluster_.get_proxies()).get()};
+  if (may_include_machine && random_.draw_chance(0.25)) return cut_machine_link(*hosts.front());
   if (may_include_machine && random_.draw_chance(0.3)) hosts = add_proxied_hosts(hosts, hosts_);
   switch (random_.draw_index(3)) {
     case 0:

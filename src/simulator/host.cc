@@ -75,7 +75,9 @@ void Host::schedule_after_pass(Task task) {
 }
 
 void Host::handle_fatal_error(const Status& error) {
-  if (error.code() != StatusCode::kIoError && !is_out_of_service) {
+  if (!is_out_of_service && state_.has_spare_hosts && error.code() == StatusCode::kNotFound) {
+    is_refused = true;
+  } else if (error.code() != StatusCode::kIoError && !is_out_of_service) {
     state_.report_violation(
         make_violation("fatal_error", fmt::format("host={} {}", name_, error.message())));
   }

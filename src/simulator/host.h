@@ -45,6 +45,8 @@ class Host {
   uint32_t port = 1;
   // It is being replaced: start does nothing, and the program may be refused as a non-member.
   bool is_out_of_service = false;
+  // It has exited as a non-member before the simulation knew of its rebuild.
+  bool is_refused = false;
   // While set, start does nothing.
   bool is_held = false;
 

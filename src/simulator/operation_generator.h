@@ -36,6 +36,7 @@ class OperationGenerator {
   Minitransaction build_minitransaction(const Operation& operation);
   // Remembers the register values that the result of `operation` shows, for later compares.
   void learn_values(const Operation& operation);
+  CellRange draw_read_range(NodeId node_id);
 
  private:
   void append_access(Operation& operation, AccessKind kind, NodeId node_id);
@@ -44,7 +45,6 @@ class OperationGenerator {
   void append_receipts(Minitransaction& transaction, const Operation& operation);
   CellRange draw_cells(NodeId node_id, RegionKind region);
   CellRange draw_registers(NodeId node_id);
-  CellRange draw_read_range(NodeId node_id);
   Access make_compare(const CellRange& range);
   uint32_t& get_known_value(const CellRange& range, uint32_t index);
   NodeId draw_node_id() { return random_.draw_index(add_counts_.size()); }

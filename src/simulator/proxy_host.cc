@@ -24,13 +24,26 @@ ProxyHost::ProxyHost(SimulationState& state, const std::string& machine, bool ha
 
 void ProxyHost::start_program() {
   const ProxyScenario& scenario = *state_.scenario.proxies;
+  journals_ = std::make_unique<JournalSet>(
+      get_process(), get_name(),
+      [this](const std::string& directory) {
+        SimulatedDisk& disk =
+            journal_disks_.try_emplace(directory, state_.world, directory).first->second;
+        disk.get_options() = state_.scenario.disk;
+        return disk.mount(get_process());
+      },
+      scenario.journal);
   relay_ = std::make_unique<Relay>(
       get_process(), get_process(), [](ByteView token) { return decode<Credential>(token); },
       RelayOptions{.cluster_id = state_.config.cluster_id,
                    .port = kProxyPort,
                    .min_local_client_count = scenario.min_local_client_count,
                    .timeouts = scenario.timeouts,
-                   .process_timeout = state_.scenario.replica.primary_timeout});
+                   .process_timeout = state_.scenario.replica.primary_timeout,
+                   .delegates = journals_.get(),
+                   .detour = {.check_interval = scenario.timeouts.ping_interval,
+                              .max_retry_interval = 1s,
+                              .hold_time = scenario.search_interval}});
   for (const TrafficClass traffic_class : {TrafficClass::kClient, TrafficClass::kServer}) {
     listeners_.push_back(*get_process().listen(
         get_local_address(get_machine(), traffic_class), [this, traffic_class](auto connection) {
@@ -42,6 +55,13 @@ void ProxyHost::start_program() {
 void ProxyHost::destroy_program() {
   listeners_.clear();
   relay_.reset();
+  journals_.reset();
+}
+
+void ProxyHost::crash(CrashKind kind) {
+  Host::crash(kind);
+  if (kind != CrashKind::kPowerLoss) return;
+  for (auto& [directory, disk] : journal_disks_) disk.lose_power();
 }
 
 std::unique_ptr<Network> create_routed_network(const SimulationState& state,

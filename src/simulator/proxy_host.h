@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "host_journal/journal_set.h"
 #include "links/relay.h"
 #include "simulator/host.h"
 
@@ -15,10 +16,14 @@ class ProxyHost final : public Host {
   // Unless `has_servers`, it proves only the client credential to other proxies.
   ProxyHost(SimulationState& state, const std::string& machine, bool has_servers);
 
+  void crash(CrashKind kind) override;
+
  private:
   void start_program() override;
   void destroy_program() override;
 
+  std::map<std::string, SimulatedDisk> journal_disks_;  // By directory.
+  std::unique_ptr<JournalSet> journals_;
   std::unique_ptr<Relay> relay_;
   std::vector<std::unique_ptr<Listener>> listeners_;  // By TrafficClass.
 };

@@ -33,7 +33,7 @@ std::vector<FaultKind> generate_fault_kinds(Random& random) {
   return kinds;
 }
 
-NetworkOptions generate_network_options(Random& random) {
+SimulatedNetworkOptions generate_network_options(Random& random) {
   return {
       .delay = random.draw_choice<DurationRange>({{10us, 40us}, {10us, 500us}, {300us, 900us}}),
       .spike_probability = random.draw_choice({0.0, 0.002, 0.02}),
@@ -77,6 +77,7 @@ ReplicaOptions generate_replica_options(Random& random) {
   options.acknowledgment_delay = random.draw_choice<Duration>({20us, 1ms});
   options.lazy_record_delay = random.draw_choice<Duration>({1ms, 5ms, 30ms});
   options.in_memory_replica_count = random.draw_choice<uint32_t>({0, 1, 2, 3});
+  options.max_unloaded_bytes = 0;
   options.eviction_delay = random.draw_choice<Duration>({1ms, 200ms, 30s});
   options.storage = generate_storage_options(random);
   if (random.draw_chance(0.5)) {
@@ -95,6 +96,10 @@ ManagerOptions generate_manager_options(Random& random) {
   options.election_timeout = random.draw_choice<Duration>({150ms, 500ms});
   options.election_grace_period = random.draw_choice<Duration>({100us, 20ms});
   options.failback_delay = random.draw_choice<Duration>({100ms, 1s, 5s});
+  options.host_check_interval = random.draw_choice<Duration>({40ms, 300ms});
+  options.rebuild_delay = random.draw_choice<Duration>({10ms, 500ms});
+  // With the shorter check interval, one pause can make a host slow.
+  options.slow_host_hold_time = 200ms;
   // Heartbeats at the default interval would be most of the messages of all runs.
   if (random.draw_chance(0.7)) {
     options.heartbeat_interval = 100ms;
@@ -154,6 +159,10 @@ Scenario generate_scenario(Random& random) {
   scenario.manager = generate_manager_options(random);
   if (random.draw_chance(0.05)) scenario.backup_interval = {1ms, 300ms};
   scenario.settings.client_confirms_reads = random.draw_chance(0.3);
+  // Nearly every update of one node is then staged.
+  if (scenario.settings.max_requests_per_pass == 1 && scenario.has_final_power_loss) {
+    scenario.settings.write_slice_bytes = 8;
+  }
   return scenario;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "host_journal/journal_set.h"
 #include "links/link.h"
 #include "manager/manager_options.h"
 #include "replica/replica_options.h"
@@ -60,6 +61,7 @@ struct ProxyScenario {
   size_t min_local_client_count = 0;
   LinkTimeouts timeouts;
   Duration search_interval{};
+  JournalOptions journal;
 };
 
 struct Scenario {
@@ -90,6 +92,8 @@ struct Scenario {
   Duration max_fault_duration = 500ms;
   // After the others, one that the cluster must tolerate stays until a burst has finished.
   bool has_lasting_fault = false;
+  // Per client: the sessions that only wait for changes.
+  uint32_t waiting_session_count = 0;
   bool has_final_power_loss = false;
   // Holds unless the scenario configures a read lease, which assumes that clocks run.
   bool may_stop_clocks = true;
@@ -99,7 +103,7 @@ struct Scenario {
   // If set, the programs share a few machines, and connect through their proxies.
   std::optional<ProxyScenario> proxies;
 
-  NetworkOptions network;
+  SimulatedNetworkOptions network;
   DiskOptions disk;
   Settings settings;
   ReplicaOptions replica;

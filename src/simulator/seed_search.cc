@@ -15,6 +15,7 @@
 
 #include "base/errors.h"
 #include "base/shared_array.h"
+#include "simulator/rule_switch.h"
 
 namespace minitx::simulator {
 namespace {
@@ -74,7 +75,7 @@ class SeedSearch {
   }
 
   void run_worker(Worker& worker) {
-    disabled_safety_rule = options_.disabled_rule;
+    set_disabled_safety_rule(options_.disabled_rule);
     while (progress_[0].failure_count < options_.max_failure_count) {
       const uint64_t index = progress_[0].claimed_seed_count++;
       if (index >= options_.seed_count) return;

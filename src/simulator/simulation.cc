@@ -17,11 +17,13 @@ namespace {
 // Once the faults have ended, each step of a run must finish within this simulated time.
 constexpr Duration kProgressTimeout = 15s;
 constexpr double kProxyProbability = 0.3;
+constexpr double kWaitProbability = 0.3;
 constexpr uint32_t kHealedOperationCount = 20;
 
 constexpr std::array kTransactionStatistics = {"lock_count", "waiter_count", "open_vote_count",
                                                "speculative_commit_count"};
-constexpr std::array kClientStatistics = {"kept_outcome_count", "client_count"};
+constexpr std::array kClientStatistics = {"kept_outcome_count", "client_count",
+                                          "change_watch_count"};
 
 class Simulation {
  public:
@@ -37,6 +39,7 @@ class Simulation {
   Status run() {
     faults_.run_faults();
     MINITX_RETURN_IF_ERROR(finish_workload());
+    MINITX_RETURN_IF_ERROR(check_waits());
     clients_.exit_gracefully();
     MINITX_RETURN_IF_ERROR(wait_until_drained());
     if (state_.scenario.has_final_power_loss) {
@@ -94,6 +97,11 @@ class Simulation {
     });
   }
 
+  Status check_waits() {
+    if (state_.scenario.waiting_session_count == 0) return {};
+    return wait_for_success([&] { return clients_.check_waits(); });
+  }
+
   Status check_backups(const std::vector<Outcome>& outcomes) {
     for (Backup backup : backup_tool_.get_backups()) {
       // Otherwise it is restored like a backup of release 0.2.1.
@@ -115,6 +123,8 @@ class Simulation {
     spdlog::debug("healed");
     clients_.declare_healed();
     MINITX_RETURN_IF_ERROR(wait_until_settled());
+    // The next updates would end a wait that has missed a change.
+    MINITX_RETURN_IF_ERROR(check_waits());
     clients_.start_burst(kHealedOperationCount);
     if (state_.scenario.backup_interval) {
       backup_tool_.request_final_backup();
@@ -162,6 +172,9 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   const uint64_t world_seed = scenario_random.draw_bits();
   if (!scenario.proxies && scenario_random.draw_chance(kProxyProbability)) {
     add_proxies(scenario, scenario_random);
+  }
+  if (scenario_random.draw_chance(kWaitProbability)) {
+    scenario.waiting_session_count = scenario_random.draw_integer(1, 3);
   }
   SimulationState state(world_seed, std::move(scenario));
   state.world.get_network().get_options() = state.scenario.network;

@@ -30,6 +30,8 @@ struct SimulationState {
   ClusterConfig config;
   std::vector<NodeConfig> initial_nodes;
   std::vector<std::string> machines;  // Empty in a scenario without proxies.
+  // The managers may replace any replica, which may hear of that before the simulation does.
+  bool has_spare_hosts = false;
   History history;
   Status violation;
 };

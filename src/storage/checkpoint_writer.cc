@@ -98,7 +98,7 @@ void CheckpointWriter::run_step() {
 }
 
 int64_t CheckpointWriter::get_lag_bytes() const {
-  // The log then stops growing, which must not pass for being on schedule.
+  // While updates are blocked the log does not grow, so its size would understate the lag.
   if (is_blocking_updates()) return static_cast<int64_t>(due_bytes_);
   // The schedule is to finish when the log has grown by half of due_bytes_.
   const uint64_t scheduled_bytes = due_bytes_ / 2 * updates_.size() / (chunk_indexes_.size() + 1);

@@ -28,7 +28,7 @@ bool CompactionPolicy::can_merge_deltas(std::span<const Extent> extents,
                                         const ChunkUsage& usage) const {
   const std::span<const Extent> base = get_base_extents(extents, step_bytes_);
   if (!usage.merged_bytes || usage.is_damaged || base.size() == extents.size()) return false;
-  // A merge must leave as much room for new deltas as it writes.
+  // A merged extent must leave at least its own size for new deltas.
   const uint64_t needed_bytes = 2 * round_up_to_block(*usage.merged_bytes);
   const uint64_t full_bytes = estimate_full_bytes(extents, usage);
   return needed_bytes < full_bytes &&
@@ -49,9 +49,9 @@ bool CompactionPolicy::choose_compaction(std::span<const Extent> extents, const 
                                   : full_bytes;
   if (cost_bytes == incremental_bytes) return true;
 
-  const uint64_t earned_bytes =
+  const uint64_t added_credit_bytes =
       std::max(kCompactionRatio * incremental_bytes, cost_bytes / kCompactionPeriod);
-  credit_bytes_ = std::min<int64_t>(credit_bytes_ + earned_bytes, 2 * chunk_bytes_);
+  credit_bytes_ = std::min<int64_t>(credit_bytes_ + added_credit_bytes, 2 * chunk_bytes_);
   const bool needs_compaction =
       extents.size() >= kMaxChunkExtentCount ||
       sum_padded_sizes(extents) + incremental_bytes > get_max_stored_bytes(full_bytes);

@@ -8,7 +8,7 @@
 
 namespace minitx {
 
-// Within this many checkpoints, a changing chunk earns the credit for its own compaction.
+// A changing chunk accumulates the credit for its own compaction within this many checkpoints.
 inline constexpr uint64_t kCompactionPeriod = 32;
 
 class CompactionPolicy {

@@ -1,6 +1,8 @@
 // Read-only verification of a data directory.
 #pragma once
 
+#include <functional>
+
 #include "storage/storage.h"
 
 namespace minitx {
@@ -25,6 +27,8 @@ struct InspectionVisitors {
   // As in Storage::reload.
   absl::FunctionRef<Status(ByteView snapshot)> restore_snapshot;
   RecordVisitor apply_record;
+  // If set, it gets the checkpoint's pages that are not all zeros, before the first record.
+  std::function<void(uint64_t offset, ByteView data)> restore_bytes;
 };
 
 // Verifies every checksum that a start of the replica would, and those of the whole checkpoint.

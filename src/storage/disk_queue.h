@@ -27,7 +27,7 @@ class DiskQueue {
   // `task` runs inside this call if the queue is empty. It may destroy the queue.
   void push_task(Task task);
 
-  // The next three take the pointer by reference, and use it when their turn has come.
+  // The next three take the pointer by reference, and dereference it when the operation starts.
   void push_open(const std::string& name, std::unique_ptr<File>& file);
   void push_create(const std::string& name, std::unique_ptr<File>& file);
   void push_sync(const std::unique_ptr<File>& file);

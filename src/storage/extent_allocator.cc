@@ -7,7 +7,7 @@ namespace {
 
 // Small ranges go to holes of this size or to the end of the file, so that they share writes.
 constexpr uint64_t kMinSequentialBytes = uint64_t{64} << 10;
-// That stops while holes are more than this fraction of the file.
+// Small ranges go to any hole while holes are more than this fraction of the file.
 constexpr uint64_t kMaxHoleDivisor = 16;
 
 }  // namespace

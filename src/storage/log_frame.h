@@ -28,7 +28,7 @@ struct FrameHeader {
   uint64_t get_frame_bytes() const { return round_up_to_block(sizeof(*this) + batch_bytes); }
 };
 
-// Completes `frame`, which holds room for the header followed by batches. Sets the checksum,
+// Completes `frame`, which has space for the header followed by batches. Sets the checksum,
 // batch_bytes and batch_digest of `header`.
 void finish_frame(AlignedBuffer& frame, FrameHeader& header, uint64_t log_id, uint64_t offset);
 

@@ -11,7 +11,7 @@ namespace {
 
 // A new segment has this fraction of the size of the log, so an idle replica uses little disk.
 constexpr uint64_t kGrowthDivisor = 4;
-// Prewriting pauses only while it advances this many times as fast as the log.
+// Prewriting pauses between steps only while it is this many times as fast as the log.
 constexpr uint64_t kPrewriteSpeedFactor = 2;
 
 // Returns 0 if `file_name` has no number.

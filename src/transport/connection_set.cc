@@ -107,7 +107,7 @@ void ConnectionSet::schedule_drain_call(ConnectionId connection_id) {
   schedule_resumption();
 }
 
-// In the next pass, so that a fast peer cannot keep this one from ending.
+// Resumes in the next pass, so that a fast peer cannot keep the current pass from ending.
 void ConnectionSet::schedule_resumption() {
   if (resumption_timer_.is_pending()) return;
   resumption_timer_.start_after(kNextPassDelay, [this] { resume_connections(); });

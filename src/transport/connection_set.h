@@ -47,7 +47,6 @@ class ConnectionSet {
 
   ConnectionId add_connection(FramedConnection& connection);
   void remove_connection(ConnectionId connection_id);
-  size_t get_connection_count() const { return connections_.size(); }
   // Returns nullptr if the connection was destroyed.
   FramedConnection* find_connection(ConnectionId connection_id) const;
 

@@ -18,6 +18,13 @@ inline FrameLength load_message_length(const char* header) {
   return length;
 }
 
+// Returns the start of the message.
+inline char* store_message_length(char* header, size_t size) {
+  const auto length = static_cast<FrameLength>(size);
+  std::memcpy(header, &length, sizeof(length));
+  return header + sizeof(length);
+}
+
 // Copies only the frames that span several inputs. It allocates at most twice the bytes received
 // of the current frame, whatever length that frame announces.
 class FrameReader {

@@ -19,7 +19,7 @@ FramedConnection::FramedConnection(ConnectionSet& set, bool is_accepted, FlushPh
 }
 
 FramedConnection::~FramedConnection() {
-  if (is_destroyed_ != nullptr) *is_destroyed_ = true;
+  if (delivery_ != nullptr) delivery_->is_connection_destroyed = true;
   finish_handshake();
   FramedConnection::release_buffers();
   if (is_flush_scheduled_) set_.cancel_flush(*this);
@@ -38,10 +38,7 @@ char* FramedConnection::append_message(size_t size) {
   set_.enforce_memory_limit();
   if (is_closed_) send_queue_.clear();
   schedule_flush();
-  char* frame = send_queue_.append_bytes(sizeof(FrameLength) + size);
-  const auto length = static_cast<FrameLength>(size);
-  std::memcpy(frame, &length, sizeof(length));
-  return frame + sizeof(length);
+  return store_message_length(send_queue_.append_bytes(kFrameHeaderBytes + size), size);
 }
 
 bool FramedConnection::check_send_capacity(size_t message_bytes, size_t max_queued_bytes) {
@@ -148,7 +145,7 @@ void FramedConnection::schedule_flush() {
 
 bool FramedConnection::deliver_messages(ByteView input) {
   has_input_progress_ = true;
-  while (!input.empty()) {
+  for (bool is_first = true; !input.empty(); is_first = false) {
     const size_t max_length = is_unidentified_ ? kMaxFirstMessageBytes : kMaxMessageBytes;
     const size_t old_frame_bytes = frame_reader_.get_allocated_bytes();
     BufferCache& cache = set_.get_chunk_pool().get_buffer_cache();
@@ -167,15 +164,26 @@ bool FramedConnection::deliver_messages(ByteView input) {
       return false;
     }
     if (is_unidentified_) finish_handshake();
-    bool is_destroyed = false;
-    is_destroyed_ = &is_destroyed;
+    if (is_first && !input.empty()) handler_->preview_messages(input);
+    Delivery delivery{frame.storage};
+    delivery_ = &delivery;
     handler_->handle_message({frame.data, frame.length});
-    if (is_destroyed) return false;
-    is_destroyed_ = nullptr;
+    if (delivery.is_connection_destroyed) return false;
+    delivery_ = nullptr;
     if (frame.storage.data != nullptr) cache.add_buffer(std::move(frame.storage));
     if (is_closed_) return false;
   }
   return true;
+}
+
+std::shared_ptr<const void> FramedConnection::retain_message(ByteView bytes) {
+  if (delivery_ == nullptr || delivery_->storage.data == nullptr) return nullptr;
+  Buffer& storage = delivery_->storage;
+  if (std::less()(bytes.data(), storage.data.get()) ||
+      std::greater()(bytes.data() + bytes.size(), storage.data.get() + storage.capacity)) {
+    return nullptr;
+  }
+  return delivery_->retained_storage = std::make_shared<Buffer>(std::move(storage));
 }
 
 void FramedConnection::close_connection() {

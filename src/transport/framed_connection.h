@@ -21,6 +21,7 @@ class FramedConnection : public Connection {
   size_t get_queued_bytes() const override { return send_queue_.get_size(); }
   bool check_send_capacity(size_t message_bytes, size_t max_queued_bytes) final;
   void set_large_input_paused(bool is_paused) final;
+  std::shared_ptr<const void> retain_message(ByteView bytes) final;
 
   // `pacer` must outlive the connection.
   void set_pacer(OutputPacer* pacer) { pacer_ = pacer; }
@@ -87,7 +88,12 @@ class FramedConnection : public Connection {
   // The members that every message touches come first.
   ConnectionSet& set_;
   ConnectionHandler* handler_ = nullptr;
-  bool* is_destroyed_ = nullptr;  // Points into the stack while a handler runs.
+  struct Delivery {
+    Buffer& storage;  // Empty if the message is in the input, or once it is retained.
+    std::shared_ptr<Buffer> retained_storage;
+    bool is_connection_destroyed = false;
+  };
+  Delivery* delivery_ = nullptr;  // Points into the stack while a handler runs.
   const FlushPhase flush_phase_;
   const bool is_accepted_;
   bool is_unidentified_;

@@ -15,7 +15,9 @@ constexpr int kRoundTripSmoothingDivisor = 4;
 
 TimePoint OutputPacer::record_write(TimePoint now) {
   write_count_.fetch_add(1, std::memory_order_relaxed);
-  return round_up_time(now, get_slot_length(now));
+  // A writer that polls a few times per slot thus finds the time reached at the end of the slot.
+  const Duration slot_length = get_slot_length(now);
+  return now + slot_length - slot_length / 8;
 }
 
 void OutputPacer::record_round_trip(Duration round_trip_time) {

@@ -1,9 +1,9 @@
 // Coalesces the output of busy connections, so that together they stay near a number of writes per
 // second. Each write costs a packet or a wake-up, whatever its size. Thread-safe.
 //
-// Time is divided into slots, and a connection writes at most once per slot: at once if it has not
-// written in this one, and otherwise at the start of the next. The slots have length zero while the
-// connections stay below the rate by themselves. See journal/host-links.md.
+// A connection writes at most once per slot. Each has its own slots, which start with its writes,
+// because common ones would queue all packets behind each other. The slots have length zero while
+// the connections stay below the rate by themselves. See journal/host-links.md.
 #pragma once
 
 #include <atomic>

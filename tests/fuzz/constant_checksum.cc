@@ -4,3 +4,7 @@
 #include <cstdint>
 
 extern "C" uint64_t __wrap_XXH3_64bits_withSeed(const void*, size_t, uint64_t) { return 1; }
+// The name in storage/checksum.h on x86-64.
+extern "C" uint64_t __wrap_XXH3_64bits_withSeed_dispatch(const void*, size_t, uint64_t) {
+  return 1;
+}

@@ -74,6 +74,14 @@ void FuzzedCluster::submit_transactions(Acknowledgment acknowledgment) {
     fuzzed_coordinator_->execute(session_id, transaction, {acknowledgment, kStepTimeout},
                                  [this](const TransactionResult&) { --pending_count_; });
   }
+  // One wait ends with a change, one is cancelled, and one outlasts the client.
+  ChangeWaiter& waiter = fuzzed_coordinator_->get_change_waiter();
+  const Bytes zeros(8, 0);
+  const auto ignore_result = [](const TransactionResult&) {};
+  waiter.start_wait(session_ids_[0], 0, 16, zeros, {.mask = Bytes(8, 1)}, ignore_result);
+  waiter.cancel_wait(session_ids_[1],
+                     waiter.start_wait(session_ids_[1], 0, 128, zeros, {}, ignore_result));
+  waiter.start_wait(session_ids_[2], 1, 128, zeros, {}, ignore_result);
 }
 
 void FuzzedCluster::kill_client() {

@@ -5,6 +5,7 @@
 #include "control/administration_messages.h"
 #include "control/backup_messages.h"
 #include "control/control_messages.h"
+#include "protocol/change_messages.h"
 #include "protocol/channel.h"
 #include "protocol/data_loss.h"
 #include "replica/replication_messages.h"
@@ -50,7 +51,8 @@ const MessageFormats& get_formats() {
     result.merge(
         create_transaction_formats<Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch,
                                    Watermark, Blocking, ExpediteVote, ProgressRequest, Progress,
-                                   Disconnect, RollbackReport, DurableNotice>());
+                                   Disconnect, RollbackReport, DurableNotice, ChangeWatch,
+                                   ChangeWatchCancellation, ChangeNotice>());
     return result;
   }();
   return formats;

@@ -55,7 +55,10 @@ void edit_prepare(const Edit& edit, Bytes& payload) {
 
 void apply_edit(const Edit& edit, NodeLog& log) {
   Bytes& payload = log.records[edit.occurrence % log.records.size()].second;
-  if (edit.operation % 8 <= 4) payload = Bytes(RecordPacker().unpack_record(payload));
+  if (edit.operation % 8 <= 4) {
+    payload = Bytes(RecordPacker().unpack_record(payload));
+    if (payload.empty()) return;  // An earlier edit has made the packed record malformed.
+  }
   switch (edit.operation % 8) {
     case 7:
       return edit_bytes(edit, log.snapshot);
@@ -69,7 +72,8 @@ void apply_edit(const Edit& edit, NodeLog& log) {
     default:
       edit_record<VoteRecord, CommitRecord, VoteCommitRecord, AbortRecord, UndoRecord,
                   FailuresRecord, WatermarksRecord, PeerProgressRecord, ClientArrivalRecord,
-                  ClientConfirmationRecord, ClientExpiryRecord, ResizeRecord>(edit, payload);
+                  ClientConfirmationRecord, ClientExpiryRecord, ResizeRecord, StageRecord,
+                  StagedCommitRecord>(edit, payload);
   }
 }
 

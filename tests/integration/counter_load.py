@@ -1,15 +1,15 @@
 """Background clients whose every answer is checked."""
 
-import threading
-
 import minitx
 from local_cluster import wait_until
+from threaded_load import ThreadedLoad
 
 COUNTER_OFFSET = 8192
+SESSION_COUNT = 4
 TIMEOUT_SECONDS = 60.0
 
 
-class CounterLoad:
+class CounterLoad(ThreadedLoad):
     """While entered, threads add 1 to a counter on every node, in one minitransaction.
 
     Half of them use early acknowledgments. On exit, asserts that no call failed, that nothing was
@@ -17,26 +17,17 @@ class CounterLoad:
     """
 
     def __init__(self, cluster, node_count=3):
-        self.client = minitx.connect(str(cluster.cluster_file))
+        super().__init__(cluster, SESSION_COUNT)
         self.node_ids = range(node_count)
-        self.commit_counts = [0] * 4
+        self.commit_counts = [0] * SESSION_COUNT
         self.errors = []
-        self.stop_event = threading.Event()
-        self.threads = [
-            threading.Thread(target=self.run_session, args=(index,))
-            for index in range(len(self.commit_counts))
-        ]
 
     def __enter__(self):
         self.initial_counters = self.read_counters()
-        for thread in self.threads:
-            thread.start()
-        return self
+        return super().__enter__()
 
     def __exit__(self, error_type, error, traceback):
-        self.stop_event.set()
-        for thread in self.threads:
-            thread.join()
+        self.stop_threads()
         with self.client:
             if error is None:
                 assert self.errors == []
@@ -58,14 +49,13 @@ class CounterLoad:
         result = self.client.create_session().execute(transaction, timeout=TIMEOUT_SECONDS)
         return [int.from_bytes(data, "little") for data in result.reads]
 
-    def run_session(self, index):
-        session = self.client.create_session()
+    def run_session(self, session, index):
         transaction = minitx.Minitransaction()
         for node_id in self.node_ids:
             transaction.add(node_id, COUNTER_OFFSET, 1)
         ack = "early" if index % 2 else "durable"
         try:
-            while not self.stop_event.is_set():
+            while not self.is_stopping:
                 result = session.execute(transaction, ack=ack, timeout=TIMEOUT_SECONDS)
                 self.commit_counts[index] += result.committed
             session.wait_until_durable(timeout=TIMEOUT_SECONDS)

@@ -6,7 +6,6 @@ import os
 import re
 import shutil
 import struct
-import threading
 from pathlib import Path
 
 import pytest
@@ -15,6 +14,7 @@ from local_cluster import (
 )
 from loopback_hosts import reserve_hosts
 from mounts import mount_file_system, requires_fuse
+from threaded_load import ThreadedLoad
 
 import minitx
 
@@ -26,30 +26,14 @@ BLOCK_BYTES = 4096
 FRAME_HEADER = struct.Struct("<40xQ8x")
 
 
-class CounterWorkload:
+class CounterWorkload(ThreadedLoad):
     """Each writer adds 1 to its counter on every node, in one minitransaction."""
 
     def __init__(self, cluster):
-        self.client = minitx.connect(str(cluster.cluster_file))
+        super().__init__(cluster, WRITER_COUNT)
         self.durable_counts = [0] * WRITER_COUNT
-        self.is_stopping = False
-        self.threads = [
-            threading.Thread(target=self.run_writer, args=(index,)) for index in range(WRITER_COUNT)
-        ]
 
-    def __enter__(self):
-        for thread in self.threads:
-            thread.start()
-        return self
-
-    def __exit__(self, *exception):
-        self.is_stopping = True
-        for thread in self.threads:
-            thread.join()
-        self.client.close()
-
-    def run_writer(self, index):
-        session = self.client.create_session()
+    def run_session(self, session, index):
         transaction = minitx.Minitransaction()
         for node_id in range(NODE_COUNT):
             transaction.add(node_id, 8 * index, 1)

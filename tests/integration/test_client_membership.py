@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import minitx
 import pytest
@@ -113,6 +114,23 @@ def test_client_reloads_its_cluster_file_if_every_server_has_moved(start_cluster
         finally:
             process.kill()
     assert cluster.run("read", 0, 0, 1, "--raw").stdout == "x"
+
+
+def test_down_stops_the_agents_of_hosts_that_have_lost_their_replicas(start_cluster):
+    cluster = start_cluster(node_count=1)
+    move_replicas(cluster)
+
+    def list_agents():
+        paths = []
+        for path in Path("/proc").glob("[0-9]*/cmdline"):
+            with contextlib.suppress(OSError):
+                if f"agent\0--cluster\0{cluster.cluster_file}\0".encode() in path.read_bytes():
+                    paths.append(path)
+        return paths
+
+    assert list_agents()
+    cluster.stop()
+    assert list_agents() == []
 
 
 def test_client_with_an_outdated_cluster_file_connects(start_cluster, move_manager):

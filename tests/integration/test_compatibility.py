@@ -105,11 +105,13 @@ def test_file_system_has_every_file(released_cluster, tmp_path):
 
 @requires_fuse
 def test_file_system_gets_shared_locks_and_open_files(released_cluster, tmp_path):
-    def read_format_version():
-        return int(released_cluster.run("read", 0, (4 << 20) + 8, 1).stdout, 16)
+    def read_superblock_byte(offset):
+        return int(released_cluster.run("read", 0, (4 << 20) + offset, 1).stdout, 16)
+
+    version_offset, migration_flag_offset = 8, 24
 
     released_cluster.start()
-    assert read_format_version() == 1
+    assert read_superblock_byte(version_offset) == 1
     with mount_twice(released_cluster, tmp_path, "--client-timeout", "3s") as (left, right):
         with open(left / "sparse", "rb") as holder, open(right / "sparse", "rb") as waiter:
             fcntl.flock(holder, fcntl.LOCK_EX)
@@ -117,7 +119,8 @@ def test_file_system_gets_shared_locks_and_open_files(released_cluster, tmp_path
                 fcntl.flock(waiter, fcntl.LOCK_EX | fcntl.LOCK_NB)
             (right / "sparse").unlink()
             assert holder.read().endswith(b"behind a tree of depth 2")
-        wait_until(lambda: read_format_version() == 2, "the migration")
+        assert read_superblock_byte(version_offset) == 3
+        wait_until(lambda: read_superblock_byte(migration_flag_offset) == 0, "the migration")
 
 
 def test_backup_restores_every_byte(released_directory, allocate_cluster, replica_count):

@@ -70,10 +70,11 @@ def test_durable_updates_survive_killed_servers_and_clients(cluster, tmp_path, k
     assert report["consistent"] and report["journal_file_count"] > 0
 
 
-@pytest.mark.parametrize("ack", ["durable", "early"])
-def test_a_run_continues_across_killed_servers_and_clients(cluster, tmp_path, ack):
+@pytest.mark.parametrize("ack, pool_size", [("durable", "0"), ("early", "0"), ("early", "8GiB")])
+def test_a_run_continues_across_killed_servers_and_clients(cluster, tmp_path, ack, pool_size):
     pids = list_pids(cluster.get_status())
     arguments = ["--duration", "4s", "--timeout", "60s", "--kill-fraction", "0.5", "--ack", ack]
+    arguments += ["--pool-size", pool_size]
     with start_benchmark(cluster, tmp_path / "journal", *arguments) as benchmark:
         kill_servers(random.sample(pids, len(pids) // 2 + 1))
         cluster.start()
@@ -81,6 +82,15 @@ def test_a_run_continues_across_killed_servers_and_clients(cluster, tmp_path, ac
     assert benchmark.returncode == 0, errors
     assert json.loads(output)["verified"]
     assert cluster.run_json("fs", "check", "--journal", tmp_path / "journal")["consistent"]
+
+
+def test_runs_in_a_pool_of_one_petabyte_remove_earlier_extents(start_cluster):
+    cluster = start_cluster(replica_count=1)
+    run_benchmark(cluster, "--pool-size", "1PiB", "--read-ratio", 1)
+    report = cluster.run_json("fs", "check")
+    assert report["consistent"] and report["extent_count"] > 0
+    run_benchmark(cluster)
+    assert cluster.run_json("fs", "check")["extent_count"] == 0
 
 
 def test_check_reports_a_lost_update(start_cluster, tmp_path):

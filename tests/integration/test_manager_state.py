@@ -1,6 +1,8 @@
 """Recovery of a manager's lost or reverted state from the replicas."""
 
+import os
 import shutil
+import signal
 
 import pytest
 from counter_load import CounterLoad
@@ -101,6 +103,28 @@ def test_added_and_enlarged_nodes_recover(start_cluster, replica_count, damage_k
     cluster.wait_until_healthy()
     assert len(cluster.get_status()["nodes"]) == 2
     assert read_value(cluster, 1, 1 << 20) == "new"
+
+
+@pytest.mark.parametrize("damage_kind", ["reverted"])
+def test_up_waits_until_the_manager_knows_an_added_node(start_cluster, damage_kind):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="1MiB")
+    damage_managers = prepare_damage(cluster, damage_kind)
+    cluster.stop("--node", 0)
+    cluster.run("add-nodes", "--nodes", 1)
+    pid = cluster.get_primary(1)["pid"]
+    cluster.stop("--manager", 0)
+    # While node 1 is paused, no running process knows of it.
+    os.kill(pid, signal.SIGSTOP)
+    damage_managers()
+    cluster.start("--manager", 0)
+    cluster.start("--node", 0)
+    assert [node["available"] for node in cluster.get_status()["nodes"]] == [True]
+
+    result = cluster.run("up", "--timeout", "1s", check=False)
+    assert result.returncode == 1 and "does not serve after timeout=1s" in result.stderr
+    os.kill(pid, signal.SIGCONT)
+    cluster.start()
+    assert [node["available"] for node in cluster.get_status()["nodes"]] == [True, True]
 
 
 def test_replaced_replica_recovers(start_cluster, damage_kind):

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import select
 import socket
@@ -94,9 +95,12 @@ def test_top_shows_rates_and_the_contended_range(cluster):
 
     def is_contention_shown():
         screen = cluster.run("top", "--count", 1, "--interval", "300ms").stdout
-        return re.search(r"^ +1 +12288 +5 +[1-9]\d*$", screen, re.MULTILINE) and re.search(
-            r"^ +all +[1-9]\d* +\d+ +[1-9]\d* .* <[\d.]+ms$", screen, re.MULTILINE
-        )
+        client = rf"{re.escape(os.uname().nodename)}:{os.getpid()}/\S+"
+        return all(re.search(row, screen, re.MULTILINE) for row in [
+            rf"^ +1 +12288 +5 +([1-9]\d*)  {client} \(\1\)$",
+            rf"^ +1 +[1-9]\d*  {client}$",
+            r"^ +all +[1-9]\d* +\d+ +[1-9]\d* .* <[\d.]+ms$",
+        ])
 
     thread = threading.Thread(target=fail_compares)
     thread.start()

@@ -102,6 +102,33 @@ def test_appends_of_two_mounts_neither_overwrite_nor_interleave(mount_points):
     )
 
 
+@with_each_cache_mode
+def test_the_append_flag_of_a_write_sees_the_appends_of_another_mount(mount_points):
+    flags = os.O_CREAT | os.O_WRONLY
+    with (open_descriptor(mount_points[0] / "log", flags) as left,
+          open_descriptor(mount_points[1] / "log", flags) as right):
+        for _ in range(20):
+            os.pwritev(left, [b"L"], 0, os.RWF_APPEND)
+            os.pwritev(right, [b"R"], 0, os.RWF_APPEND)
+        # A plain write at the size that this mount last saw does overwrite.
+        size = os.fstat(left).st_size
+        os.pwritev(right, [b"RR"], 0, os.RWF_APPEND)
+        os.pwrite(left, b"x", size)
+    assert (mount_points[1] / "log").read_bytes() == b"LR" * 20 + b"xR"
+
+
+def test_concurrent_writes_with_the_append_flag_lose_nothing(mount_points):
+    def append_records(index):
+        with open_descriptor(mount_points[index % 2] / "log", os.O_CREAT | os.O_WRONLY) as file:
+            for _ in range(100):
+                os.pwritev(file, [bytes([index])], 0, os.RWF_APPEND)
+                os.fstat(file)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(append_records, range(4)))
+    assert sorted((mount_points[0] / "log").read_bytes()) == sorted(list(range(4)) * 100)
+
+
 def test_calls_that_race_the_replacement_of_a_name_succeed(mount_points):
     left, right = mount_points
 

@@ -3,8 +3,10 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
+import select
 import signal
 import subprocess
 from pathlib import Path
@@ -160,6 +162,49 @@ def test_a_sync_waits_for_the_disk(single_node, undo_updates, tmp_path, method):
         # A mount exits with an error if no fsync has reported its rollback.
         with contextlib.suppress(OSError):
             sync_path(left / "file")
+
+
+def try_lock_byte(descriptor, offset):
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset)
+    except BlockingIOError:
+        return False
+    return True
+
+
+@pytest.mark.parametrize("kills_mount", [False, True])
+def test_a_rollback_keeps_locks_and_the_writes_before_a_finished_unlock(
+    single_node, undo_updates, tmp_path, kills_mount
+):
+    script = """
+        import fcntl, os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDWR)
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 2, 0)
+        input("locked\\n")
+        os.write(descriptor, b"new")
+        fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, 0)
+        input("unlocked\\n")
+    """
+    left, right = tmp_path / "left", tmp_path / "right"
+    with contextlib.ExitStack() as stack:
+        mount = stack.enter_context(mount_file_system(single_node, left, "--client-timeout", "3s"))
+        stack.enter_context(mount_file_system(single_node, right, "--sync"))
+        (right / "file").write_bytes(b"old")
+        descriptor = stack.enter_context(open_descriptor(right / "file", os.O_RDWR))
+        holder = stack.enter_context(start_script(script, left / "file"))
+        assert holder.stdout.readline() == "locked\n"
+        with undo_updates():
+            print(file=holder.stdin, flush=True)
+            wait_until(lambda: (left / "file").read_bytes() == b"new", "the early write")
+            has_unlocked = bool(select.select([holder.stdout], [], [], 0.5)[0])
+            if kills_mount:
+                mount.kill()
+                mount.wait()
+        wait_until(lambda: try_lock_byte(descriptor, 0), "the release of offset=0")
+        assert os.read(descriptor, 3) == b"new" or not has_unlocked
+        assert try_lock_byte(descriptor, 1) == kills_mount
+        if not kills_mount:
+            assert_io_error(sync_path, left / "file")
 
 
 @pytest.mark.parametrize("options", [[], ["--page-cache", "--cache-timeout", "1000s"]], ids=str)

@@ -328,13 +328,17 @@ def test_client_that_has_only_failed_a_compare_gets_an_error(cluster):
             read_counter(session, 0)
 
 
-def test_accepted_loss_outlasts_the_loss_of_the_manager_state(cluster):
+def accept_loss_of_updates(cluster):
     write_both_nodes_without_manager(cluster)
     replace_with_old_copy(cluster)
     start_processes(cluster)
     expect_waiting_node(cluster)
     force_recovery(cluster)
     cluster.wait_until_healthy()
+
+
+def test_accepted_loss_outlasts_the_loss_of_the_manager_state(cluster):
+    accept_loss_of_updates(cluster)
     cluster.stop("--kill")
     shutil.rmtree(cluster.directory / "manager-0")
     cluster.start()
@@ -343,12 +347,7 @@ def test_accepted_loss_outlasts_the_loss_of_the_manager_state(cluster):
 
 
 def test_second_revert_is_not_covered_by_an_earlier_forced_recovery(cluster):
-    write_both_nodes_without_manager(cluster)
-    replace_with_old_copy(cluster)
-    start_processes(cluster)
-    expect_waiting_node(cluster)
-    force_recovery(cluster)
-    cluster.wait_until_healthy()
+    accept_loss_of_updates(cluster)
     write_both_nodes_without_manager(cluster)
     cluster.stop("--kill", "--node", 0)
     restore_directories(cluster, "old")

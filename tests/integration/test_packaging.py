@@ -74,6 +74,14 @@ def test_bench_is_a_separate_program_of_the_package(cluster, package_root, tmp_p
     assert result.returncode == 1 and f"{copy}-bench" in result.stderr
 
 
+def test_only_the_simulator_can_disable_a_safety_rule():
+    def has_switch(path):
+        return "disabled_safety_rule" in run_program("nm", BUILD_DIRECTORY / path)
+
+    assert has_switch("bin/minitx_simulator")
+    assert not any(map(has_switch, ["bin/minitx", "bin/minitx-bench", "lib/libminitx.so"]))
+
+
 def test_python_client_runs_from_the_package_and_from_pip(cluster, package_root, tmp_path):
     prefix, source_directory = package_root / "usr", tmp_path / "source"
     shutil.copytree(REPOSITORY / "python", source_directory / "python")
@@ -90,7 +98,8 @@ def test_package_declares_its_libraries_and_units(package_root):
     assert "libssl3" in (package_root / "DEBIAN/control").read_text()
     unit_directory = package_root / "usr/lib/systemd/system"
     assert sorted(path.name for path in unit_directory.iterdir()) == [
-        "minitx-exporter.service", "minitx-manager.service", "minitx-node@.service",
+        "minitx-agent.service", "minitx-exporter.service",
+        "minitx-manager.service", "minitx-node@.service",
         "minitx-proxy.service", "minitx.target"
     ]
     assert "minitx node --node %i" in (unit_directory / "minitx-node@.service").read_text()

@@ -7,7 +7,6 @@ import signal
 import struct
 import subprocess
 import sys
-import threading
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -160,31 +159,46 @@ def test_unknown_outcome_is_resolved_later(cluster, session):
     assert read_word(session, 0) == has_committed
 
 
-@pytest.fixture
-def interrupt_handler():
-    """A shell starts background jobs with SIGINT ignored, and Python then installs no handler."""
-    previous_handler = signal.getsignal(signal.SIGINT)
-    # Installing it otherwise too would hide a library that has replaced Python's handler.
-    if previous_handler == signal.SIG_IGN:
-        signal.signal(signal.SIGINT, signal.default_int_handler)
-    yield
-    signal.signal(signal.SIGINT, previous_handler)
+def run_script(script, *arguments):
+    """Asserts that the interpreter exits without an error, and returns its output."""
+    result = subprocess.run(
+        [sys.executable, "-X", "faulthandler", "-c", script, *map(str, arguments)],
+        env={**os.environ, "PYTHONPATH": str(REPOSITORY / "python")},
+        capture_output=True, text=True, timeout=60,
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+    return result.stdout
 
 
-@pytest.mark.usefixtures("interrupt_handler")
-def test_signal_and_close_end_a_blocked_call(cluster, client, session):
-    assert read_word(session, 0) == 0
-    with pause_node(cluster, 0):
-        with pytest.raises(KeyboardInterrupt):
-            threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
-            session.execute(Minitransaction().add(0, 0, 1), timeout=600)
-        assert read_word(session, 1) == 0
-        threading.Timer(0.1, client.close).start()
-        with pytest.raises((minitx.OutcomeUnknownError, minitx.FailedPreconditionError)):
-            session.execute(Minitransaction().add(0, 0, 1), timeout=600)
-    for call in [lambda: read_word(session, 1), client.create_session, client.get_node_count]:
-        with pytest.raises(minitx.FailedPreconditionError, match="closed"):
-            call()
+# Runs in its own process. Python raises KeyboardInterrupt in the main thread, and pytest-xdist
+# sometimes runs a test in another one. Arguments: the cluster file, and the pids of node 0.
+INTERRUPT_SCRIPT = """
+import os, signal, sys, threading
+# A shell starts background jobs with SIGINT ignored, and Python then installs no handler.
+signal.signal(signal.SIGINT, signal.default_int_handler)
+import minitx, pytest
+client = minitx.connect(sys.argv[1])
+session = client.create_session()
+update, read = minitx.Minitransaction().add(0, 0, 1), minitx.Minitransaction().read(1, 0, 1)
+assert session.execute(minitx.Minitransaction().read(0, 0, 1)).reads == [bytes(1)]
+for pid in sys.argv[2:]:
+    os.kill(int(pid), signal.SIGSTOP)
+with pytest.raises(KeyboardInterrupt):
+    threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
+    session.execute(update, timeout=600)
+assert session.execute(read).reads == [bytes(1)]
+threading.Timer(0.1, client.close).start()
+with pytest.raises((minitx.OutcomeUnknownError, minitx.FailedPreconditionError)):
+    session.execute(update, timeout=600)
+for call in [lambda: session.execute(read), client.create_session, client.get_node_count]:
+    with pytest.raises(minitx.FailedPreconditionError, match="closed"):
+        call()
+"""
+
+
+def test_signal_and_close_end_a_blocked_call(cluster):
+    pids = [replica["pid"] for replica in cluster.get_replicas(0)]
+    run_script(INTERRUPT_SCRIPT, cluster.cluster_file, *pids)
 
 
 FORK_SCRIPT = """
@@ -204,13 +218,8 @@ else:
 
 
 def test_fork_and_exit_without_close(cluster):
-    result = subprocess.run(
-        [sys.executable, "-c", FORK_SCRIPT, cluster.cluster_file],
-        env={**os.environ, "PYTHONPATH": str(REPOSITORY / "python")},
-        capture_output=True, text=True, timeout=60,
-    )
-    assert (result.returncode, result.stderr) == (0, "")
-    assert result.stdout.split() == ["True", r"[b'\x00']", r"[b'\x01']"]
+    output = run_script(FORK_SCRIPT, cluster.cluster_file)
+    assert output.split() == ["True", r"[b'\x00']", r"[b'\x01']"]
 
 
 def test_update_of_more_than_64_nodes_is_durable_despite_early_acknowledgment(start_cluster):

@@ -6,9 +6,7 @@ import subprocess
 
 import minitx
 import pytest
-from local_cluster import (
-    MINITX, REPOSITORY, LocalCluster, kill_process, run_minitx, run_program, wait_until,
-)
+from local_cluster import REPOSITORY, LocalCluster, kill_process, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 
 
@@ -41,6 +39,14 @@ def test_the_client_credential_commits_across_a_failover_but_cannot_administer(c
     assert "cluster.pem" in result.stderr
 
 
+def test_fs_check_takes_a_snapshot_only_with_the_cluster_credential(cluster, tmp_path):
+    client_file = cluster.directory / "credentials" / "client.pem"
+    host = create_client_host(cluster, tmp_path / "client", client_file)
+    host.run("fs", "format")
+    assert "as with --offline" in host.run("fs", "check").stderr
+    assert "as with --offline" not in cluster.run("fs", "check").stderr
+
+
 def test_the_credential_of_another_cluster_is_rejected(cluster, tmp_path):
     run_minitx("init", "--dir", tmp_path / "other", "--nodes", 1, "--replicas", 1, "--tls",
                "--hosts", "127.0.0.1")
@@ -64,14 +70,21 @@ def test_a_credential_that_other_users_can_access_is_refused(cluster, name, argu
     cluster.run(*arguments)
 
 
-def test_the_documented_command_replaces_the_credentials(cluster, tmp_path):
+def test_the_documented_commands_replace_the_credentials(cluster, tmp_path):
     cluster.run("write", 0, 0, "kept")
     directory = cluster.directory / "credentials"
     old_host = create_client_host(cluster, tmp_path / "client", directory / "client.pem")
+    assert old_host.run("read", 0, 0, 4, "--raw").stdout == "kept"
+    text = (REPOSITORY / "docs/security.md").read_text()
+    commands = re.findall(r"^minitx (credentials \w+)", text, re.MULTILINE)
+    assert commands == ["credentials add", "credentials retire"]
+    for command in commands:
+        wait_until(lambda: cluster.run(*command.split(), check=False).returncode == 0, command)
+    wait_until(lambda: old_host.run("read", 0, 0, 4, "--timeout", "1s", check=False).returncode,
+               "the refusal of the old credential")
+    assert cluster.run("read", 0, 0, 4, "--raw", "--timeout", "60s").stdout == "kept"
+    # The refusal above could have been a timeout, and must also outlast a restart.
     cluster.stop()
-    command = re.search(r"^minitx (init .*)$", (REPOSITORY / "docs/security.md").read_text(), re.M)
-    run_program(MINITX, *command[1].split(), directory=tmp_path)
-    shutil.copytree(tmp_path / "scratch/credentials", directory, dirs_exist_ok=True)
     cluster.start()
     assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
     assert old_host.run("read", 0, 0, 4, "--timeout", "1s", check=False).returncode == 1

@@ -3,6 +3,7 @@
 import argparse
 import concurrent.futures
 import contextlib
+import functools
 import gc
 import itertools
 import random
@@ -11,13 +12,14 @@ import tempfile
 import time
 import uuid
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from promises.campaign import Run, RunOptions, execute_run
+from promises.campaign import RunOptions, RunReport, execute_run
 from promises.checks import check_history
 from promises.checks.violation import Violation
 from promises.clients import ClientPool
+from promises.file_system import check_file_system
 from promises.final_state import save_final_state
 from promises.history import load_history
 from promises.images import ImageOptions, check_images
@@ -52,13 +54,16 @@ def run_campaign(arguments: argparse.Namespace) -> int:
             min(arguments.faults_per_run, arguments.faults - first_fault), seed,
             tuple(arguments.only), arguments.max_overlap, arguments.rate, arguments.etcd,
             arguments.keep, restore_count=arguments.restores,
+            share_host_disks=replica_count > 1 and seed // 2 % 2 == 0,
         )
         for first_fault, seed, replica_count in zip(
             first_faults, itertools.count(arguments.seed), itertools.cycle(arguments.replicas)
         )
     ]
-    scenario = Run.inject_faults_during_backups
-    return execute_runs([(options, scenario) for options in runs], arguments.jobs)
+    function: Callable[[RunOptions], RunReport] = execute_run
+    if arguments.file_system:
+        function = check_file_system
+    return execute_runs([functools.partial(function, options) for options in runs], arguments.jobs)
 
 
 def run_scenarios(arguments: argparse.Namespace) -> int:
@@ -77,16 +82,16 @@ def run_scenarios(arguments: argparse.Namespace) -> int:
         ), scenarios[name])
         for seed, (name, replica_count) in enumerate(pairs, arguments.seed)
     ]
-    return execute_runs(runs, arguments.jobs)
+    return execute_runs([functools.partial(execute_run, *run) for run in runs], arguments.jobs)
 
 
-def execute_runs(runs: list[tuple[RunOptions, Callable[[Run], None]]], job_count: int) -> int:
+def execute_runs(runs: Sequence[Callable[[], RunReport]], job_count: int) -> int:
     """Prints the reports, and returns the exit code."""
     fault_counts: Counter[str] = Counter()
     totals: Counter[str] = Counter()
     violation_count = 0
     with concurrent.futures.ProcessPoolExecutor(job_count) as executor:
-        futures = [executor.submit(execute_run, *run) for run in runs]
+        futures = [executor.submit(run) for run in runs]
         for future in concurrent.futures.as_completed(futures):
             report = future.result()
             print(
@@ -169,6 +174,8 @@ def add_local_commands(commands: "argparse._SubParsersAction[argparse.ArgumentPa
     run.add_argument("--only", nargs="+", default=[], metavar="FAULT",
                      choices=[fault.name for fault in ALL_FAULTS], help="inject only these faults")
     run.add_argument("--restores", type=int, default=5, help="backups to check per cluster")
+    run.add_argument("--file-system", action="store_true",
+                     help="replace the recorded workload by benchmarks, mounts and `fs check`")
     run.add_argument("--max-overlap", type=int, choices=[1, 2, 3], default=3)
 
     scenarios = commands.add_parser("scenarios", help="run scripted events under recorded load")

@@ -18,10 +18,11 @@ from promises.checks.violation import Violation
 from promises.clients import ClientPool, start_command
 from promises.cluster import Cluster, ClusterOptions
 from promises.environment import MINITX, get_release_program, wait_until
-from promises.faults import (
-    Fault, FaultContext, cut_power, force_promotion, get_last_follower,
-    remove_latent_damage, start_servers, wait_for_successor,
+from promises.faults.context import (
+    Fault, FaultContext, cut_power, start_servers, wait_for_successor,
 )
+from promises.faults.disk_damage import remove_latent_damage
+from promises.faults.promotion import force_promotion, get_last_follower
 from promises.history import History, load_history
 from promises.recorder import SESSIONS_PER_CLIENT
 from promises.records import RecordWriter
@@ -57,6 +58,7 @@ class RunOptions:
     uses_only_release: bool = False
     # How many of the backups that accompany the faults are restored and checked.
     restore_count: int = 1
+    share_host_disks: bool = False
 
 
 @dataclass
@@ -122,6 +124,10 @@ class Run:
         proxied_count = self.pool.get_proxied_count()
         context.coverage["proxied_client_episodes"] += proxied_count
         context.coverage["direct_client_episodes"] += len(self.pool.clients) - proxied_count
+        followers = [server for server in self.cluster.replicas if server not in context.primaries]
+        for server in followers:
+            kind = "journaled" if server.list_journal_links() else "unjournaled"
+            context.coverage[f"{kind}_follower_episodes"] += 1
         descriptions = []
         active = []
         for fault in faults:
@@ -188,15 +194,19 @@ def compare_state(cluster: Cluster, name: str, expected: bytes, report: RunRepor
 
 
 def promote_last_followers(context: FaultContext) -> None:
-    pairs = [
-        (primary, get_last_follower(context, node_id))
-        for node_id, primary in enumerate(context.primaries)
-    ]
-    for primary, follower in pairs:
-        force_promotion(context, primary, follower)
-    for primary, follower in pairs:
-        wait_for_successor(context.cluster, primary)
-        role = context.cluster.get_replica_status(follower).get("role")
+    """At its first promotion, a follower on disk only loads its image, and hands over."""
+    cluster = context.cluster
+    followers = [get_last_follower(context, node_id) for node_id in range(len(context.primaries))]
+    for _ in range(2):
+        cluster.start_servers()
+        primaries = cluster.wait_until_healthy()
+        pairs = [(old, new) for old, new in zip(primaries, followers) if old != new]
+        for primary, follower in pairs:
+            force_promotion(context, primary, follower)
+        for primary, _follower in pairs:
+            wait_for_successor(cluster, primary)
+    for follower in followers:
+        role = cluster.get_replica_status(follower).get("role")
         context.coverage["compared_follower_images"] += role == "primary"
 
 
@@ -208,6 +218,9 @@ def check_final_state(cluster: Cluster, pool: ClientPool, report: RunReport) -> 
     history.first_upgraded_session_id = pool.first_upgraded_client_id * SESSIONS_PER_CLIENT
     report.violations += check_history(history)
     report.totals.update(summarize_history(history))
+    report.totals["journal_recoveries"] = sum(
+        server.count_journal_recoveries() for server in cluster.replicas
+    )
     cluster.wait_until_unlocked()
     context = create_context(cluster, pool, random.Random(report.options.seed))
     if {"replicas", "network"} <= cluster.get_capabilities():
@@ -226,11 +239,13 @@ def choose_cluster_options(options: RunOptions) -> ClusterOptions:
     settings = {key: value for key, value in OPTIONAL_SETTINGS.items() if generator.random() < 0.5}
     if options.seed % 5 == 4:
         settings["client_confirms_reads"] = True
+    # It has an effect only in the scenario that runs agents.
+    settings["rebuild_delay"] = "2s"
     release = options.release_directory
     program = get_release_program(release) if release else MINITX
     return ClusterOptions(
-        options.replica_count, NODE_SIZE, options.use_etcd,
-        use_proxies=not options.uses_only_release,
+        options.replica_count, NODE_SIZE, use_etcd=options.use_etcd,
+        use_proxies=not options.uses_only_release, share_host_disks=options.share_host_disks,
         manager_count=1 if release or options.seed % 4 == 3 else 3,
         program=program, tool_program=program if options.uses_only_release else MINITX,
         settings={} if release else settings,

@@ -31,12 +31,15 @@ DEFAULT_SETTINGS: dict[str, object] = {"checkpoint_log_bytes": "256KiB"}
 class ClusterOptions:
     replica_count: int
     node_size: str = "8MiB"
+    node_count: int = CLUSTER_SIZE
     use_etcd: bool = False
     # Without etcd. One manager has a host of its own; three share those of the replicas.
     manager_count: int = 1
     # Without namespaces the hosts are loopback addresses, which the calling process can reach.
     use_namespaces: bool = True
     use_fault_disks: bool = True
+    # The replicas of a host have one disk and one parent directory, and so share host journals.
+    share_host_disks: bool = False
     # Hosts in namespaces always use TLS.
     use_tls: bool = False
     # Runs a proxy on every server host, and on some of the client hosts.
@@ -66,6 +69,7 @@ class Cluster:
             raise PermissionError("use_etcd=True requires network namespaces")
         self._use_fault_disks = options.use_fault_disks and can_mount_disks()
         self._network: Network | None = None
+        self._disks: dict[Path, FaultDisk] = {}  # By mount point.
 
     def __enter__(self) -> "Cluster":
         with contextlib.ExitStack() as resources:
@@ -106,6 +110,14 @@ class Cluster:
 
     def get_replicas(self, node_id: int) -> list[Server]:
         return [server for server in self.replicas if server.node_id == node_id]
+
+    def get_disk_neighbors(self, servers: list[Server]) -> list[Server]:
+        """Returns the other running replicas on the disks of `servers`."""
+        disks = {server.disk for server in servers if server.disk}
+        return [
+            server for server in self.replicas
+            if server.disk in disks and server not in servers and server.get_pid()
+        ]
 
     def start_servers(self) -> None:
         for server in self.get_servers():
@@ -180,8 +192,10 @@ class Cluster:
         return leaders[0]
 
     def wait_until_unlocked(self) -> None:
+        node_count = self.options.node_count
+
         def is_unlocked() -> bool:
-            return [node["lock_count"] for node in self.get_status()["nodes"]] == [0] * CLUSTER_SIZE
+            return [node["lock_count"] for node in self.get_status()["nodes"]] == [0] * node_count
 
         wait_until(is_unlocked, "lock_count=0 on every node")
 
@@ -221,7 +235,7 @@ class Cluster:
             }
             server_roles = [(server, roles.get(server.get_pid())) for server in self.replicas]
             primaries[:] = [server for server, role in server_roles if role == "primary"]
-            return len(primaries) == CLUSTER_SIZE and status["healthy"] and all(
+            return len(primaries) == self.options.node_count and status["healthy"] and all(
                 role in ("primary", "follower") for _, role in server_roles
             )
 
@@ -247,7 +261,7 @@ class Cluster:
             "--dir": self.directory,
             "--hosts": ",".join(host.address for host in self.hosts[:REPLICA_HOST_COUNT]),
             "--manager-hosts": ",".join(host.address for host in self._manager_hosts),
-            "--nodes": CLUSTER_SIZE,
+            "--nodes": self.options.node_count,
             "--replicas": self.options.replica_count,
             "--node-size": self.options.node_size,
             "--data-root": data_root,
@@ -259,10 +273,17 @@ class Cluster:
             arguments.append("--tls")
         command = [self.options.program, "init", *arguments]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        text = self.cluster_file.read_text()
+        for node in tomllib.loads(text)["nodes"] if self.options.share_host_disks else ():
+            for replica in node["replicas"]:
+                host_address = replica["address"].rpartition(":")[0]
+                path = data_root / host_address / Path(replica["data_directory"]).name
+                text = text.replace(f'"{replica["data_directory"]}"', f'"{path}"')
+        # A data directory is a subdirectory of its disk, as in a deployment.
+        text = re.sub(r'(data_directory = "[^"]*(mounts|disks)/[^/"]+)"', r'\1/data"', text)
         lines = []
-        for line in self.cluster_file.read_text().splitlines():
-            # A data directory is a subdirectory of its disk, as in a deployment.
-            lines.append(re.sub(r'(data_directory = "[^"]+)', r"\1/data", line))
+        for line in text.splitlines():
+            lines.append(line)
             if line == "[settings]":
                 settings = {**DEFAULT_SETTINGS, **self.options.settings}
                 if self.options.use_proxies and not self._network:
@@ -300,12 +321,14 @@ class Cluster:
             command = [
                 MINITX, "proxy", f"--threads={thread_count}", f"--cluster={self.cluster_file}"
             ]
-            self.proxies.append(self._add_server(f"proxy-{index}", host, command))
+            proxy = self._add_server(f"proxy-{index}", host, command)
+            proxy.local_replicas = [
+                server for server in self.replicas if server.host == host or not self._network
+            ]
+            self.proxies.append(proxy)
 
     def _create_servers(self, config: dict[str, Any]) -> None:
         self.cluster_id: str = config["cluster_id"]
-        if self.options.use_proxies:
-            self._create_proxies()
         if self.options.use_etcd:
             self._create_etcd_servers()
         for index, manager in enumerate(config["managers"]):
@@ -315,6 +338,8 @@ class Cluster:
                 arguments = ("node", "--node", node_id, "--replica", index)
                 self.replicas.append(self._add_minitx_server(replica, *arguments))
                 self.replicas[-1].node_id = node_id
+        if self.options.use_proxies:
+            self._create_proxies()
 
     def _add_minitx_server(self, config: dict[str, str], *arguments: object) -> Server:
         address, _, port = config["address"].rpartition(":")
@@ -322,11 +347,20 @@ class Cluster:
         command = [self.options.program, *map(str, arguments), "--cluster", str(self.cluster_file)]
         if self.options.descriptor_limit:
             command = ["prlimit", f"--nofile={self.options.descriptor_limit}", *command]
-        mount_point = (self.directory / config["data_directory"]).parent
-        server = self._add_server(mount_point.name, host, command)
+        data_directory = self.directory / config["data_directory"]
+        mount_point = data_directory.parent
+        is_shared = data_directory.name != "data"
+        name = data_directory.name if is_shared else mount_point.name
+        server = self._add_server(name, host, command)
         server.port = int(port)
+        disk_directory = self.directory / "disks" / mount_point.name
+        server.backing_data_directory = disk_directory / data_directory.name
+        if is_shared:
+            server.backing_directory = server.backing_data_directory
         if self._use_fault_disks:
-            server.disk = FaultDisk(server.backing_directory, mount_point)
+            if mount_point not in self._disks:
+                self._disks[mount_point] = FaultDisk(disk_directory, mount_point)
+            server.disk = self._disks[mount_point]
         return server
 
     def _add_server(self, name: str, host: Host, command: list[str]) -> Server:

@@ -30,7 +30,8 @@ class FaultDisk:
             raise OSError(f"fault_disk exited: command={command} exit_code={self._process.wait()}")
 
     def close(self) -> None:
-        self._process.communicate()
+        if self._process.returncode is None:
+            self._process.communicate()
 
 
 def can_mount_disks() -> bool:

@@ -41,6 +41,11 @@ def get_modified_nodes(items: Iterable[Item]) -> list[int]:
     return sorted({item.node_id for item in items if item.kind not in OBSERVING_KINDS})
 
 
+class Wait(NamedTuple):
+    is_changed: bool  # As the result reported.
+    is_different: bool  # The bytes of the result differ from the expected ones.
+
+
 @dataclass(slots=True, eq=False)
 class Operation:
     session_id: int
@@ -60,6 +65,8 @@ class Operation:
     accounts: Sequence[Sequence[int]] = ()  # (node_id, balance, transfer_count, maximum)
     bits: Sequence[int] = ()
     notice: "Notice | None" = None
+    # Set if the operation is the read with which a wait for a change has ended.
+    wait: Wait | None = None
     # The nodes whose final state has this operation's marker.
     marked_nodes: Sequence[int] = ()
 
@@ -198,6 +205,8 @@ class SessionParser:
                     session.operations.append(operation)
                 case "result" | "outcome":
                     self._add_result(record)
+                case "wait":
+                    self._add_wait(record)
                 case "durable":
                     self._mark_durable(record["time"])
                 case "notice":
@@ -228,6 +237,12 @@ class SessionParser:
         operation.durable_time = record["time"]
         if not operation.is_late:
             self._mark_durable(record["time"])
+
+    def _add_wait(self, record: Record) -> None:
+        operation = self._session.operations[record["sequence"]]
+        operation.wait = Wait(record["changed"], record["is_different"])
+        if not operation.wait.is_changed:
+            operation.request_time += record["timeout"]
 
     def _mark_durable(self, time: float) -> None:
         for operation in self._undurable:

@@ -115,6 +115,18 @@ class Network:
         finally:
             self._run_nft(f"delete table {table}\n")
 
+    @contextlib.contextmanager
+    def limit_inbound_rate(self, host: Host, rate: str) -> Iterator[None]:
+        """`rate` has the syntax of tc(8)."""
+        prefix = ["tc", "-netns", self._bridge_namespace, "qdisc"]
+        device = ["dev", f"port{self.hosts.index(host)}", "root"]
+        shape = ["tbf", "rate", rate, "burst", "128k", "latency", "50ms"]
+        subprocess.run([*prefix, "add", *device, *shape], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run([*prefix, "delete", *device], check=True)
+
     def _run_nft(self, script: str) -> None:
         command = Host("", self._bridge_namespace).wrap_command(["nft", "-f", "-"])
         subprocess.run(command, input=script, text=True, check=True)

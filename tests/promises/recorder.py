@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 import traceback
+from collections.abc import Callable
 from pathlib import Path
 
 import minitx
@@ -63,7 +64,7 @@ class RecordingSession:
 
     def _has_capacity(self) -> bool:
         return (
-            self._sequence + 8 < layout.MAX_OPERATIONS_PER_SESSION
+            self._sequence + 16 < layout.MAX_OPERATIONS_PER_SESSION
             and self._workload.allocation_count + 8 < layout.MAX_ALLOCATIONS_PER_SESSION
         )
 
@@ -75,6 +76,11 @@ class RecordingSession:
                 self._resolve_outcome(timeout)
             elif choice > 0.98:
                 self._wait_until_durable(timeout)
+            elif choice > 0.975:
+                # The first wait usually returns at once, with the bytes that the second expects.
+                item = self._workload.choose_watched_register()
+                for _ in range(2):
+                    self._wait_for_change(item, timeout)
             else:
                 self._execute_operation(timeout)
         except minitx.RollbackError as notice:
@@ -93,17 +99,38 @@ class RecordingSession:
         raise TimeoutError(f"session did not drain: unknown={self._unknown}")
 
     def _execute_operation(self, timeout: float) -> None:
-        sequence, items = self._sequence, self._workload.generate_items()
-        self._sequence += 1
-        transaction = build_transaction(self._session_id, sequence, items)
+        items = self._workload.generate_items()
+        transaction = build_transaction(self._session_id, self._sequence, items)
         is_early = self._random.random() < self._early_ratio
+        self._record_call(items, is_early, timeout, lambda: self._session.execute(
+            transaction, ack="early" if is_early else "durable", timeout=timeout
+        ))
+
+    def _wait_for_change(self, item: Item, timeout: float) -> None:
+        """Is recorded as a read. If it reports no change, that read starts at the timeout."""
+        if not hasattr(self._session, "wait_for_change"):  # The library of release 0.2.1.
+            return
+        sequence, expected = self._sequence, self._workload.get_cached_register(item)
+        offset = layout.REGISTER_OFFSETS[item.key]
+        result = self._record_call([item], False, timeout, lambda: self._session.wait_for_change(
+            item.node_id, offset, expected, timeout=timeout
+        ))
+        if result is not None:
+            self._writer.append_record(
+                "wait", sequence=sequence, timeout=timeout, changed=result.changed,
+                is_different=result.reads[0] != expected,
+            )
+
+    def _record_call(
+        self, items: list[Item], is_early: bool, timeout: float, call: Callable[[], minitx.Result]
+    ) -> minitx.Result | None:
+        sequence = self._sequence
+        self._sequence += 1
         self._writer.append_record(
             "request", sequence=sequence, early=is_early, timeout=timeout, items=items
         )
         try:
-            result = self._session.execute(
-                transaction, ack="early" if is_early else "durable", timeout=timeout
-            )
+            result = call()
         except minitx.AbortedError as error:
             self._writer.append_record(
                 "result", sequence=sequence, status="aborted", message=str(error)
@@ -118,6 +145,8 @@ class RecordingSession:
             raise
         else:
             self._record_result("result", sequence, items, result)
+            return result
+        return None
 
     def _resolve_outcome(self, timeout: float) -> None:
         transaction_id, (sequence, items) = next(iter(self._unknown.items()))

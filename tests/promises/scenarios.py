@@ -14,16 +14,21 @@ from collections.abc import Callable
 
 from promises.campaign import Run, create_context
 from promises.checks.violation import Violation
+from promises.cluster import REPLICA_HOST_COUNT
 from promises.disk import flip_bits
-from promises.environment import PYTHON_PATH, wait_until
-from promises.faults import (
-    Fault, FaultContext, Steps, cut_power, exhaust_descriptors, is_directory_intact,
-    lose_node_power, start_servers, stop_servers,
+from promises.environment import MINITX, PYTHON_PATH, wait_until
+from promises.faults.context import (
+    Fault, FaultContext, Steps, cut_power, start_servers, stop_servers,
 )
+from promises.faults.disk_damage import is_directory_intact
+from promises.faults.network import get_links
+from promises.faults.power import lose_node_power
+from promises.faults.processes import exhaust_descriptors
 from promises.probes import LARGE_WRITER, STALLED_READER
 from promises.recorder import TIMEOUTS_SECONDS
 from promises.records import read_records
 from promises.resources import get_resident_bytes, has_rings, is_proxied
+from promises.server import Server
 
 STALLED_READER_COUNT = 4
 # The readers request 2 GiB, of which the proxy may hold 1 MiB per stream.
@@ -192,6 +197,43 @@ def move_manager(run: Run) -> None:
     run.inject_faults()
 
 
+def rebuild_lost_host(run: Run) -> None:
+    """A host is cut off until its replicas are rebuilt elsewhere. They run on, and then return."""
+    cluster = run.cluster
+    if not {"replicas", "network"} <= cluster.get_capabilities():
+        return
+    *hosts, lost_host = cluster.hosts[:REPLICA_HOST_COUNT]
+    lost_replicas = [server for server in cluster.replicas if server.host == lost_host]
+
+    def is_rebuilt() -> bool:
+        replicas = [each for node in cluster.get_status()["nodes"] for each in node["replicas"]]
+        return bool(replicas) and all(each["role"] in ("primary", "follower") for each in replicas)
+
+    with contextlib.ExitStack() as agents:
+        for server in lost_replicas:
+            server.is_exit_expected = True
+        with cluster.get_network().drop_packets(get_links(lost_host, cluster.hosts)):
+            for host in hosts:
+                command = [MINITX, "agent", "--host", host.address, "--data-root",
+                           str(cluster.directory), "--cluster", str(cluster.cluster_file)]
+                agent = Server(f"agent-{host.address}", host, command, cluster.directory)
+                agent.start_process()
+                agents.callback(stop_servers, [agent])
+            wait_until(is_rebuilt, "the rebuild of every replica")
+        for server in lost_replicas:
+            server.wait_for_exit()
+        run.pool.wait_for_progress()
+    # From here on the test runs the rebuilt replicas.
+    cluster.run_command("config", "--update")
+    nodes = tomllib.loads(cluster.cluster_file.read_text())["nodes"]
+    for server, replica in zip(cluster.replicas, (each for n in nodes for each in n["replicas"])):
+        address, _, port = replica["address"].rpartition(":")
+        server.host = next(host for host in hosts if host.address == address)
+        server.port = int(port)
+        server.start_process()
+    run.wait_for_recovery()
+
+
 def enlarge_nodes(run: Run) -> None:
     """Each `enlarge` moves the images while a replica has no free descriptor. Faults follow."""
     for size_mib in ENLARGED_NODE_MIBS:
@@ -289,7 +331,7 @@ def index_scenarios(*functions: Callable[[Run], None]) -> dict[str, Callable[[Ru
 
 SCENARIOS = index_scenarios(
     fail_proxies, stall_proxy_clients, kill_ring_writers, damage_idle_replicas, move_manager,
-    enlarge_nodes,
+    enlarge_nodes, rebuild_lost_host,
 )
 RELEASE_SCENARIOS = index_scenarios(
     upgrade_cluster, fail_mixed_versions, fail_during_upgrade, upgrade_stopped_cluster

@@ -11,11 +11,15 @@ from collections.abc import Iterator
 from promises import layout
 from promises.cluster import CLUSTER_SIZE
 from promises.environment import PYTHON_PATH, wait_until
-from promises.faults import (
-    FAULTS, Fault, FaultContext, Steps, choose_proxy, copy_disk, cut_power, erase_disk, get_links,
-    get_names, get_partition_links, install_copy, is_node_available, start_servers,
-    stop_for_damage, wait_for_successor,
+from promises.faults import journals
+from promises.faults.catalog import FAULTS
+from promises.faults.context import (
+    Fault, FaultContext, Steps, cut_power, get_names, is_node_available, start_servers,
+    wait_for_successor,
 )
+from promises.faults.disk_damage import copy_disk, erase_disk, install_copy, stop_for_damage
+from promises.faults.network import get_links, get_partition_links
+from promises.faults.processes import choose_proxy
 
 PROBE_TIMEOUT_SECONDS = 120
 
@@ -223,5 +227,6 @@ SCHEDULES = [
     Fault(stall_proxies_repeatedly),
     Fault(block_proxy_port, ("network",)),
     Fault(flood_node, must_be_first=True),
+    *journals.JOURNAL_FAULTS,
 ]
 ALL_FAULTS = FAULTS + SCHEDULES

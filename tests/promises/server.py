@@ -24,7 +24,10 @@ class Server:
         self.port = 0
         # The real location of the files, also when `disk` mirrors them elsewhere.
         self.backing_directory = directory / "disks" / name
+        self.backing_data_directory = self.backing_directory / "data"
         self.disk: FaultDisk | None = None
+        # Of a proxy: the replicas on whose disks it keeps host journals.
+        self.local_replicas: list[Server] = []
         self.log_file = directory / f"{name}.log"
         # Whether a fault explains an exit of the current process.
         self.is_exit_expected = False
@@ -42,6 +45,8 @@ class Server:
             self.check_process()
             return
         self.kill_process()
+        for replica in self.local_replicas if self.get_pid() else ():
+            replica.send_disk_command("heal")
         self.wait_for_exit()
         self.is_exit_expected = False
         environment = os.environ | self.clock.environment
@@ -80,6 +85,12 @@ class Server:
         if self._process:
             self._process.wait(STOP_TIMEOUT_SECONDS)
 
+    def list_journal_links(self) -> list[Path]:
+        return list(self.backing_data_directory.glob("journal-*"))
+
+    def count_journal_recoveries(self) -> int:
+        return self.log_file.read_bytes().count(b"recovered from the host journal")
+
     def upgrade_program(self, old_program: str) -> None:
         """The next start runs the current build."""
         self.command[self.command.index(old_program)] = MINITX
@@ -98,8 +109,11 @@ class Server:
 
     def close(self) -> None:
         self.send_signal(signal.SIGKILL)
-        if self.disk:
-            self.disk.close()
+        for replica in self.local_replicas:
+            replica.send_signal(signal.SIGKILL)
+        for server in (self, *self.local_replicas):
+            if server.disk:
+                server.disk.close()
         self.wait_for_exit()
 
 

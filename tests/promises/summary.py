@@ -13,6 +13,8 @@ def summarize_history(history: History) -> Counter[str]:
     for operation in history.iterate_operations():
         totals["operations"] += 1
         totals[operation.status] += 1
+        if operation.wait:
+            totals["changed_waits" if operation.wait.is_changed else "unchanged_waits"] += 1
         totals["late_outcomes"] += operation.is_late
         totals["named_in_notices"] += operation.notice is not None
     for session in history.sessions:

@@ -1,4 +1,4 @@
-"""The backup check accepts a correct backup and rejects a planted example of each violation."""
+"""The backup check accepts a correct backup and rejects an injected example of each violation."""
 
 import copy
 

@@ -5,7 +5,8 @@ import itertools
 import pytest
 
 from promises.campaign import RunOptions, execute_run
-from promises.faults import FAULTS
+from promises.faults.catalog import FAULTS
+from promises.faults.journals import JOURNAL_FAULTS
 
 GROUP_COUNT = 4
 
@@ -26,3 +27,15 @@ def test_promises_hold_under_faults(tmp_path, replica_count, group_index):
     assert report.totals["proxied_client_episodes"] > 0
     if report.skipped_faults:
         pytest.skip(f"the other faults passed; no privileges for {report.skipped_faults}")
+
+
+def test_promises_hold_under_faults_of_shared_host_journals(tmp_path):
+    names = tuple(fault.name for fault in JOURNAL_FAULTS)
+    options = RunOptions(
+        tmp_path / "cluster", 3, len(names), 0, names, restore_count=0, share_host_disks=True
+    )
+    report = execute_run(options)
+    assert not report.violations, "\n".join(map(str, report.violations))
+    if report.skipped_faults:
+        pytest.skip(f"no privileges for {report.skipped_faults}")
+    assert report.totals["journaled_follower_episodes"] > 0

@@ -1,4 +1,4 @@
-"""The checks accept correct histories and reject a planted example of each violation."""
+"""The checks accept correct histories and reject an injected example of each violation."""
 
 import random
 
@@ -18,7 +18,7 @@ ALLOCATE = (Item("allocate", 0, value=1), Item("record", 1, 0, 1))
 
 
 def create_model(operation_count):
-    """Returns a model after a random workload, on registers that planted violations reuse."""
+    """Returns a model after a random workload, on registers that injected violations reuse."""
     model = Model()
     generator = random.Random(1)
     workloads = {session_id: Workload(2, generator) for session_id in range(10, 18)}
@@ -48,105 +48,118 @@ def send_notice(model, *results):
     model.append_record(0, "acknowledge")
 
 
-def plant_partial_commit(model):
+def inject_partial_commit(model):
     model.execute_items(0, WRITE_X, WRITE_Y, applied_nodes=[0], status="unknown")
 
 
-def plant_unrequested_write(model):
+def inject_unrequested_write(model):
     model.nodes[0].slots[5][0] = 1
 
 
-def plant_applied_abort(model):
+def inject_applied_abort(model):
     model.execute_items(0, WRITE_X, status="aborted")
 
 
-def plant_false_compare_failure(model):
+def inject_false_compare_failure(model):
     register = get_register(model, 0)
     model.execute_items(0, Item("compare", *register), status="failed", registers=[register])
 
 
-def plant_unrequested_early_failure(model):
+def inject_unrequested_early_failure(model):
     model.execute_items(0, Item("compare", 0, 1, -1), early=False, durable=False)
 
 
-def plant_early_outcome(model):
+def inject_early_outcome(model):
     model.execute_items(0, WRITE_X, durable=False)["event"] = "outcome"
 
 
-def plant_lost_durable_write(model):
+def record_wait(model, **fields):
+    result = model.execute_items(0, READ_X, early=False)
+    model.append_record(0, "wait", sequence=result["sequence"], timeout=1.0, **fields)
+
+
+def inject_unreported_change(model):
+    record_wait(model, changed=False, is_different=True)
+
+
+def inject_wait_that_ends_before_its_timeout(model):
+    record_wait(model, changed=False, is_different=False)
+
+
+def inject_lost_durable_write(model):
     model.execute_items(0, WRITE_X, applied_nodes=[])
     model.record_crash()
 
 
-def plant_silent_loss(model):
+def inject_silent_loss(model):
     execute_lost_write(model)
     model.record_crash()
     model.append_record(0, "durable")
 
 
-def plant_notice_of_survivor(model):
+def inject_notice_of_survivor(model):
     result = model.execute_items(0, WRITE_X, durable=False)
     model.record_crash()
     send_notice(model, result)
 
 
-def plant_rollback_without_crash(model):
+def inject_rollback_without_crash(model):
     model.record_crash()
     model.time += 5
     send_notice(model, execute_lost_write(model))
 
 
-def plant_old_rollback(model):
+def inject_old_rollback(model):
     result = execute_lost_write(model)
     model.time += 0.201
     model.record_crash()
     send_notice(model, result)
 
 
-def plant_session_gap(model):
+def inject_session_gap(model):
     result = execute_lost_write(model)
     model.execute_items(0, WRITE_Y, durable=False)
     model.record_crash()
     send_notice(model, result)
 
 
-def plant_torn_register(model):
+def inject_torn_register(model):
     model.execute_items(0, READ_X, registers=[[0, 1, 1, layout.TORN_TAG]])
 
 
-def plant_fractured_read(model):
+def inject_fractured_read(model):
     old_y = get_register(model, 1)
     model.execute_items(0, WRITE_X, WRITE_Y)
     model.execute_items(1, READ_X, READ_Y, registers=[get_register(model, 0), old_y])
     model.execute_items(2, READ_Y)
 
 
-def plant_fractured_failed_compare(model):
+def inject_fractured_failed_compare(model):
     old_x = get_register(model, 0)
     model.execute_items(0, WRITE_X, Item("write", 0, 2))
     compares = [Item("compare", 0, key, 10**9, 10**9) for key in (1, 2)]
     model.execute_items(1, *compares)["registers"][0] = old_x
 
 
-def plant_write_skew(model):
+def inject_write_skew(model):
     old_x = get_register(model, 0)
     model.execute_items(0, READ_Y, WRITE_X)
     model.execute_items(1, READ_X, WRITE_Y, registers=[old_x])
 
 
-def plant_stale_read(model):
+def inject_stale_read(model):
     old_x = get_register(model, 0)
     model.execute_items(0, WRITE_X)
     model.execute_items(1, READ_X, registers=[old_x])
 
 
-def plant_stale_audit(model):
+def inject_stale_audit(model):
     old_account = [0, *model.nodes[0].account]
     model.execute_items(0, *TRANSFER)
     model.execute_items(1, Item("audit", 0), accounts=[old_account])
 
 
-def plant_read_of_undone_write(model):
+def inject_read_of_undone_write(model):
     result = execute_lost_write(model)
     version = model.nodes[0].registers[1][0] + 1
     model.execute_items(1, READ_X, registers=[[0, 1, version, result["transaction_id"]]])
@@ -154,21 +167,21 @@ def plant_read_of_undone_write(model):
     send_notice(model, result)
 
 
-def plant_lost_update(model):
+def inject_lost_update(model):
     old_x = get_register(model, 0)
     model.execute_items(0, READ_X, WRITE_X)
     model.execute_items(1, READ_X, WRITE_X, registers=[old_x])
 
 
-def plant_partial_audit(model):
+def inject_partial_audit(model):
     model.execute_items(0, Item("audit", 0), Item("audit", 1))["accounts"][0][1] += 5
 
 
-def plant_repeated_add(model):
+def inject_repeated_add(model):
     model.nodes[0].apply_item(TRANSFER[0], 0, 0, [])
 
 
-def plant_double_allocation(model):
+def inject_double_allocation(model):
     bit = model.execute_items(0, *ALLOCATE)["bits"][0]
     model.nodes[0].bitmap &= ~(1 << bit)
     second = model.execute_items(1, *ALLOCATE)
@@ -176,54 +189,56 @@ def plant_double_allocation(model):
     model.nodes[0].bitmap |= 1 << bit
 
 
-def plant_leaked_bit(model):
+def inject_leaked_bit(model):
     model.nodes[0].bitmap |= 1 << 2000
 
 
-def plant_wrong_reference(model):
+def inject_wrong_reference(model):
     model.execute_items(0, *ALLOCATE, bits=[2000])
 
 
-def plant_client_error(model):
+def inject_client_error(model):
     model.append_record(0, "error", message="session did not drain")
 
 
-PLANTED_VIOLATIONS = {
-    plant_partial_commit: "atomicity",
-    plant_unrequested_write: "unrequested_write",
-    plant_applied_abort: "aborted_applied",
-    plant_false_compare_failure: "failed_compare",
-    plant_unrequested_early_failure: "unrequested_early_result",
-    plant_early_outcome: "unrequested_early_result",
-    plant_lost_durable_write: "durable_survival",
-    plant_silent_loss: "silent_loss",
-    plant_notice_of_survivor: "exact_notice",
-    plant_rollback_without_crash: "rollback_without_crash",
-    plant_old_rollback: "rollback_age",
-    plant_session_gap: "session_prefix",
-    plant_torn_register: "partial_read",
-    plant_partial_audit: "partial_read",
-    plant_fractured_read: "serializability",
-    plant_fractured_failed_compare: "serializability",
-    plant_write_skew: "serializability",
-    plant_stale_read: "real_time_order",
-    plant_stale_audit: "real_time_order",
-    plant_read_of_undone_write: "dirty_read",
-    plant_lost_update: "lost_update",
-    plant_repeated_add: "final_account",
-    plant_double_allocation: "allocation",
-    plant_leaked_bit: "allocation",
-    plant_wrong_reference: "allocation",
-    plant_client_error: "client_error",
+INJECTED_VIOLATIONS = {
+    inject_partial_commit: "atomicity",
+    inject_unrequested_write: "unrequested_write",
+    inject_applied_abort: "aborted_applied",
+    inject_false_compare_failure: "failed_compare",
+    inject_unrequested_early_failure: "unrequested_early_result",
+    inject_early_outcome: "unrequested_early_result",
+    inject_unreported_change: "wait_result",
+    inject_wait_that_ends_before_its_timeout: "wait_result",
+    inject_lost_durable_write: "durable_survival",
+    inject_silent_loss: "silent_loss",
+    inject_notice_of_survivor: "exact_notice",
+    inject_rollback_without_crash: "rollback_without_crash",
+    inject_old_rollback: "rollback_age",
+    inject_session_gap: "session_prefix",
+    inject_torn_register: "partial_read",
+    inject_partial_audit: "partial_read",
+    inject_fractured_read: "serializability",
+    inject_fractured_failed_compare: "serializability",
+    inject_write_skew: "serializability",
+    inject_stale_read: "real_time_order",
+    inject_stale_audit: "real_time_order",
+    inject_read_of_undone_write: "dirty_read",
+    inject_lost_update: "lost_update",
+    inject_repeated_add: "final_account",
+    inject_double_allocation: "allocation",
+    inject_leaked_bit: "allocation",
+    inject_wrong_reference: "allocation",
+    inject_client_error: "client_error",
 }
 
 
-@pytest.mark.parametrize("plant_violation", PLANTED_VIOLATIONS, ids=lambda each: each.__name__)
-def test_planted_violation_is_rejected_with_a_small_counterexample(plant_violation):
+@pytest.mark.parametrize("inject_violation", INJECTED_VIOLATIONS, ids=lambda each: each.__name__)
+def test_injected_violation_is_rejected_with_a_small_counterexample(inject_violation):
     model = create_model(500)
-    plant_violation(model)
+    inject_violation(model)
     violation = check_history(model.get_history())[0]
-    assert violation.check == PLANTED_VIOLATIONS[plant_violation]
+    assert violation.check == INJECTED_VIOLATIONS[inject_violation]
     assert len(violation.counterexample) <= 4
 
 

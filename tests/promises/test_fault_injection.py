@@ -65,6 +65,24 @@ def test_power_loss_keeps_only_synced_renames(disk, tmp_path, sync_directory):
     assert outcomes == ({(False, "new")} if sync_directory else {(False, "new"), (True, "old")})
 
 
+@pytest.mark.parametrize("sync_directory", [False, True])
+def test_power_loss_keeps_only_synced_hard_links(disk, tmp_path, sync_directory):
+    source, directory = tmp_path / "mount" / "source", tmp_path / "mount" / "directory"
+    directory.mkdir()
+    source.touch()
+    outcomes = set()
+    for _ in range(40):
+        (directory / "link").unlink(missing_ok=True)
+        disk.send_command("sync")
+        os.link(source, directory / "link")
+        if sync_directory:
+            subprocess.run(["sync", directory], check=True)
+        disk.send_command("power_off")
+        disk.send_command("heal")
+        outcomes.add(source.stat().st_nlink)
+    assert outcomes == ({2} if sync_directory else {1, 2})
+
+
 @pytest.mark.parametrize("mode, code", [("sync_error", errno.EIO), ("full", errno.ENOSPC)])
 def test_failed_write_leaves_no_data(disk, tmp_path, mode, code):
     path = tmp_path / "mount" / "file"

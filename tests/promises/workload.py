@@ -9,6 +9,7 @@ from promises import layout
 from promises.history import Item
 
 MAX_HELD_BIT_COUNT = 3
+WATCHED_REGISTER_COUNT = 2
 # The probability that an operation also uses each of the registers after the Zipf-distributed ones.
 LARGE_REGISTER_PROBABILITIES = (0.01, 0.001)
 
@@ -49,6 +50,13 @@ class Workload:
             [18, 32, 14, 8, 12, 4, 12],
         )[0]
         return generate()
+
+    def choose_watched_register(self) -> Item:
+        """Returns a read of a register that changes often."""
+        return Item("read", self._choose_node(), self._random.randrange(WATCHED_REGISTER_COUNT))
+
+    def get_cached_register(self, item: Item) -> bytes:
+        return layout.encode_register(item.key, *self._cache.get((item.node_id, item.key), (0, 0)))
 
     def observe_result(
         self, tag: int, items: list[Item], registers: Sequence[Sequence[int]], bits: Sequence[int]

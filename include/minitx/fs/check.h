@@ -6,6 +6,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "minitx/fs/file_system.h"
@@ -28,6 +29,9 @@ enum class ProblemKind : uint8_t {
   kSharedSpace,             // In use twice.
   kInvalidReference,        // A malformed record of a client, an open file or a lock.
   kReferenceCountMismatch,  // Differs from the number of holds and locks on the inode.
+  kInvalidExtent,           // A malformed extent tree, or blocks that their pool does not have.
+  kInvalidPool,             // A malformed pool, or a wrong header of one of its bitmaps.
+  kInvalidXattr,            // Malformed extended attributes.
 };
 
 // Returns the name of `kind` in snake case, such as "dangling_entry".
@@ -47,6 +51,12 @@ struct CheckReport {
   uint64_t directory_count = 0;
   uint64_t entry_count = 0;
   uint64_t block_count = 0;
+  uint64_t xattr_count = 0;
+  // The pools and their directory also count as inodes, and their bitmaps as blocks.
+  uint64_t pool_count = 0;
+  uint64_t extent_count = 0;
+  // Allocations of running or dead clients. They are not problems.
+  uint64_t unpublished_extent_count = 0;
   // The records of processes that have used open files or locks, and have not ended or expired.
   uint64_t client_count = 0;
   // One for each inode and client that has it open, and one for each removal in progress.
@@ -63,8 +73,24 @@ struct CheckReport {
 
 using CheckProgressCallback = std::function<void(uint64_t checked_bytes, uint64_t total_bytes)>;
 
+// Has constructors because g++ 12 destroys the members of a temporary aggregate twice in a co_await
+// expression.
+struct CheckOptions {
+  static constexpr size_t kDefaultSortBufferBytes = size_t{16} << 20;
+
+  CheckOptions() = default;
+  CheckOptions(std::string directory, size_t buffer_bytes = kDefaultSortBufferBytes)
+      : temporary_directory(std::move(directory)), sort_buffer_bytes(buffer_bytes) {}
+
+  // For the records that do not fit in memory: about 150 bytes per file and 32 per block. Empty
+  // means $TMPDIR, or else /var/tmp.
+  std::string temporary_directory;
+  // The memory of each of the few sorts that run at a time.
+  size_t sort_buffer_bytes = kDefaultSortBufferBytes;
+};
+
 // Reads all metadata. The report is exact only if no client updates the file system meanwhile.
-Task<CheckReport> check_file_system(FileSystem& file_system,
-                                    CheckProgressCallback on_progress = {});
+Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallback on_progress = {},
+                                    CheckOptions options = {});
 
 }  // namespace minitx::fs

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "minitx/client.h"
+#include "minitx/fs/pool_types.h"
 #include "minitx/fs/result.h"
 #include "minitx/fs/task.h"
 #include "minitx/fs/types.h"
@@ -39,13 +40,33 @@ class FileSystem {
   Task<Attributes> get_attributes(InodeId inode);
   // Returns the next entries, without "." and "..", or none at the end. The first cursor is 0. A
   // listing has each entry that exists throughout it exactly once.
-  Task<std::vector<DirectoryEntry>> read_directory(InodeId directory, uint64_t cursor = 0);
+  Task<std::vector<DirectoryEntry>> read_directory(InodeId directory, uint64_t cursor = 0,
+                                                   ListingMode mode = ListingMode::kNamesOnly);
+  // Also reads the attributes of the entries, with one request to each node that has some. Each
+  // entry's attributes are from an instant of their own.
+  Task<std::vector<EntryWithAttributes>> read_directory_plus(InodeId directory,
+                                                             uint64_t cursor = 0);
   Task<std::string> read_link(InodeId inode);
   // Returns fewer than `length` bytes only at the end of the file.
   Task<Bytes> read(InodeId inode, uint64_t offset, size_t length);
   // Exact up to 1 GiB of address space, and extrapolated from a sample of that size beyond it.
   // The sample omits the nodes that do not answer within 2 seconds.
   Task<Usage> get_usage();
+
+  // Like lookup, open_inode and create, for a path below `directory`. Once its directories are
+  // cached, each takes at most two node requests at any depth. Slashes separate the components.
+  // "." and ".." give EINVAL, and symbolic links are not followed: inside a path they give ENOTDIR.
+  Task<Attributes> lookup_path(InodeId directory, std::string path);
+  Task<Attributes> open_path(InodeId directory, std::string path);
+  Task<Attributes> create_path(InodeId directory, std::string path, CreateOptions options = {});
+
+  // For a caller that learns a path one component at a time, as a FUSE server does. An answer with
+  // a scope was true at some instant since the scope began, so one request validates all
+  // directories that rarely change. Call begin_read_scope where a Task may be started.
+  // `scope` must outlive the task.
+  ReadScope begin_read_scope();
+  Task<Attributes> lookup(InodeId directory, std::string name, ReadScope& scope);
+  Task<Attributes> get_attributes(InodeId inode, const ReadScope& scope);
 
   Task<Attributes> create(InodeId directory, std::string name, CreateOptions options = {});
   Task<Attributes> make_directory(InodeId directory, std::string name,
@@ -64,6 +85,8 @@ class FileSystem {
   // A change of size frees up to 32 MiB of blocks in each minitransaction, from the end of the
   // file.
   Task<> set_attributes(InodeId inode, AttributeChanges changes);
+  // Also returns the resulting attributes, without a further exchange.
+  Task<Attributes> set_and_get_attributes(InodeId inode, AttributeChanges changes);
   Task<> truncate(InodeId inode, uint64_t size);
   Task<> write(InodeId inode, uint64_t offset, Bytes data);
   // Writes at the end of the file, atomically among all processes. Returns the offset of `data`.
@@ -74,6 +97,57 @@ class FileSystem {
   Task<> allocate_bytes(InodeId inode, uint64_t offset, uint64_t length);
   // Turns the range into a hole, up to 32 MiB in each minitransaction. The size does not change.
   Task<> free_blocks(InodeId inode, uint64_t first_block, uint64_t block_count);
+
+  // Extended attributes, in the namespaces "user." and "trusted.", with the errors of Linux. An
+  // absent attribute gives ENODATA. The list is sorted.
+  Task<Bytes> get_xattr(InodeId inode, std::string name);
+  Task<std::vector<std::string>> list_xattrs(InodeId inode);
+  Task<> set_xattr(InodeId inode, std::string name, Bytes value,
+                   XattrMode mode = XattrMode::kCreateOrReplace);
+  Task<> remove_xattr(InodeId inode, std::string name);
+
+  // External pools; see docs/external-pools.md. A pool describes `size` bytes of storage that the
+  // application reads and writes itself. Its name follows the rules for file names.
+  Task<Pool> create_pool(std::string name, uint64_t size, uint64_t block_bytes);
+  Task<Pool> find_pool(std::string name);
+  Task<std::vector<Pool>> list_pools();
+  // Reads 16 bytes of each stored bitmap, so it is exact if nothing changes meanwhile.
+  Task<PoolUsage> get_pool_usage(PoolId pool);
+  // Fails with EBUSY if a block is in use. If one is allocated during the call, or the caller dies,
+  // the pool can stay closed, until a later call removes it.
+  Task<> remove_pool(std::string name);
+
+  // These five need an external file, on which read, write, append, allocate_blocks, allocate_bytes
+  // and free_blocks fail with EREMOTE. See CreateOptions::pool.
+  //
+  // Returns adjacent blocks of the file's pool once their allocation is durable, whatever the
+  // option `ack` is. They cover `length` bytes, or fewer if it finds no such run. They stay
+  // allocated until they are published or cancelled, even if the file is removed or this client
+  // ends.
+  Task<ExtentAllocation> allocate_extent(InodeId inode, uint64_t length);
+  // Makes written and synced allocations part of a file in their pool, atomically and durably.
+  // Frees the blocks that they replace and their unwritten blocks, and extends the file.
+  // `extents` are ascending and disjoint, and each starts at a multiple of the block size. One may
+  // end inside a block only if the file has no later data in that block. Fails with EAGAIN if the
+  // file does not have `expected_data_version`. After any failure, repeat it or cancel the
+  // allocations.
+  Task<> publish_extents(InodeId inode, std::vector<WrittenExtent> extents,
+                         std::optional<uint64_t> expected_data_version = std::nullopt);
+  // Frees an allocation, unless a publication with an unknown outcome has committed. After a
+  // failure, that is repeated in the background. Precondition: no write to it can still complete.
+  Task<> cancel_extent(ExtentAllocation allocation);
+  // Bytes read from the extents are the file's only if it has the same data_version afterwards.
+  Task<ExtentMap> map_extents(InodeId inode, uint64_t offset = 0, uint64_t length = UINT64_MAX);
+  // Turns whole blocks into a hole, up to 256 extents in each minitransaction. The size does not
+  // change.
+  Task<> free_extents(InodeId inode, uint64_t offset, uint64_t length);
+
+  // Reads the state records of all nodes. The result is not a snapshot.
+  Task<std::vector<UnpublishedExtent>> list_unpublished_extents(PoolId pool);
+  // Frees the allocations of a client that has ended or expired, and returns their bytes. Waits for
+  // its heartbeat or timeout, and fails with EBUSY if it is running. Precondition: no write of that
+  // client can still reach the pool.
+  Task<uint64_t> free_abandoned_extents(PoolId pool, uint64_t client_id);
 
   // While an inode is pinned, removing its last name through this object leaves it usable, with a
   // link count of 0. The last unpin frees it. Pins nest, and other processes do not see them.
@@ -90,7 +164,7 @@ class FileSystem {
   // Ends the open even if it fails; the release is then repeated in the background.
   Task<> close_inode(InodeId inode);
 
-  // Sets the mode of a range for one owner, by the rules of POSIX, and returns once that is
+  // Sets the mode of a range for one owner, by the rules of POSIX, and returns once a lock is
   // durable. Fails with EAGAIN on a conflict, or with ENOLCK. Calls on one inode take effect in
   // call order. Unlocking takes no exchange if the owner has no lock, and an unlock that leaves the
   // owner no lock takes effect even if it fails.
@@ -98,7 +172,8 @@ class FileSystem {
   // If this client expires while it has locks, its operations fail with EIO until it has unlocked
   // them all.
   Task<> set_lock(InodeId inode, FileLock lock);
-  // Repeats set_lock while it conflicts, and fails with EINTR once `is_cancelled` returns true.
+  // Like set_lock, but waits for the release of each conflicting lock. Fails with EINTR once
+  // `is_cancelled`, which is called every 10 ms, returns true.
   // While it waits, the owner has no lock of kind kWholeFile. Does not detect deadlocks.
   Task<> wait_for_lock(InodeId inode, FileLock lock, std::function<bool()> is_cancelled = {});
   // The result has no owner, and has a process_id only if it was set through this object.

@@ -15,10 +15,17 @@ namespace minitx::fs {
 
 inline constexpr size_t kBlockBytes = 4096;
 inline constexpr size_t kMaxNameBytes = 255;
+inline constexpr size_t kMaxPathBytes = 4095;
 inline constexpr size_t kMaxLinkTargetBytes = 4095;
 inline constexpr uint64_t kMaxFileBytes = uint64_t{512} << 30;
 // Limit on one read, write or allocation.
 inline constexpr size_t kMaxTransferBytes = size_t{8} << 20;
+// The limits of Linux on extended attributes. The list has each name and a null character.
+inline constexpr size_t kMaxXattrNameBytes = 255;
+inline constexpr size_t kMaxXattrValueBytes = 65536;
+inline constexpr size_t kMaxXattrListBytes = 65536;
+// Limit on all attributes of one inode. Each counts its name, its value and 5 bytes.
+inline constexpr size_t kMaxInodeXattrBytes = size_t{192} << 10;
 
 // Nanoseconds since the Unix epoch.
 using Timestamp = int64_t;
@@ -31,9 +38,21 @@ struct InodeId {
 
   NodeId get_node_id() const { return number >> 32; }
   // Returns the S_IFMT bits of the mode.
-  uint32_t get_type() const { return (generation & 0xf) << 12; }
+  uint32_t get_type() const { return (generation & (is_external() ? 0xe : 0xf)) << 12; }
+  // Returns whether this is a regular file whose contents are in an external pool.
+  bool is_external() const { return (generation & 0xf) == kExternalFileType; }
 
   bool operator==(const InodeId&) const = default;
+
+  // In the low 4 bits of `generation`: S_IFREG >> 12, with the lowest bit set.
+  static constexpr uint64_t kExternalFileType = 9;
+};
+
+// Names one external block pool forever.
+struct PoolId {
+  InodeId inode;
+
+  bool operator==(const PoolId&) const = default;
 };
 
 struct Attributes {
@@ -47,9 +66,11 @@ struct Attributes {
   uint64_t size = 0;
   // Pointer blocks included.
   uint64_t block_count = 0;
+  // External files only: the bytes of their blocks in the pool.
+  uint64_t external_bytes = 0;
   // Directories only. The root is its own parent.
   uint64_t parent_number = 0;
-  // Regular files only. Each write, append, truncation and free_blocks changes it to a random
+  // Regular files only. Each write, append, truncation, publication and free changes it to a random
   // value, so compare it for equality only. It depends on no clock.
   uint64_t data_version = 0;
   Timestamp access_time = 0;
@@ -78,6 +99,8 @@ struct CreateOptions {
   std::optional<NodeId> node_id;
   // Also has the effect of FileSystem::open_inode, in the same minitransaction.
   bool opens_inode = false;
+  // For a regular file: makes it an external file, whose contents are extents of this pool.
+  std::optional<PoolId> pool;
 };
 
 // Where allocate_blocks looks first.
@@ -89,6 +112,9 @@ struct BlockPlacement {
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace };
+
+// kCreate fails with EEXIST if the attribute exists, and kReplace with ENODATA if it does not.
+enum class XattrMode : uint8_t { kCreateOrReplace, kCreate, kReplace };
 
 inline constexpr uint64_t kMaxLockOffset = INT64_MAX;
 
@@ -113,6 +139,24 @@ struct DirectoryEntry {
   InodeId inode;
   // Continues the listing after this entry. Between 1 and 2^62.
   uint64_t next_cursor = 0;
+};
+
+struct EntryWithAttributes {
+  DirectoryEntry entry;
+  // Unset if the inode was freed meanwhile, or is on another node that did not answer within 1 s.
+  std::optional<Attributes> attributes;
+};
+
+enum class ListingMode : uint8_t {
+  kNamesOnly,
+  // Also caches where the entries are stored, which saves two exchanges at the first use of each.
+  kCacheEntries,
+};
+
+// Lets the lookups of one path share their validation. See FileSystem::begin_read_scope.
+struct ReadScope {
+  uint64_t min_sequence = UINT64_MAX;
+  bool has_found_directory = false;
 };
 
 struct Usage {
@@ -145,6 +189,9 @@ struct FileSystemOptions {
   uint32_t split_entry_count = 24;
   // Must equal the client's ClientOptions::use_background_thread.
   bool use_background_thread = true;
+  // Updates and locks fail with EROFS, an open does not keep a file from being freed, and the
+  // client does no maintenance. Set it with the read-only credential.
+  bool is_read_only = false;
   // If set, open() formats a cluster that has no file system and no data in its bitmap ranges.
   std::optional<FormatOptions> format;
   // Called after a rollback, once the cache is dropped. Only early acknowledgments can be lost.

@@ -10,7 +10,6 @@ namespace {
 // which includes round trips, the session's own time, and the sync that a durable one awaits.
 constexpr int kUseDelayFactor = 3;
 constexpr Duration kMinDuration = 1ms;
-constexpr Duration kMaxDuration = 100ms;
 // A used entry tells others of its queue until the next reservation from there has arrived.
 constexpr Duration kUsedRetentionTime = 5ms;
 
@@ -39,11 +38,12 @@ std::optional<AttemptId> ReservationTable::pop_granted_request() {
     const uint64_t offset = *ready_queue_offsets_.begin();
     if (const auto found = queues_.find(offset); found != queues_.end()) {
       const ReservationQueue::Waiter waiter = found->second.choose_waiter(scheduler_.get_time());
-      Reservation* blocker = find_blocker(waiter);
+      const bool is_released = waiter.is_releasable && found->second.take_release();
+      Reservation* blocker = is_released ? nullptr : find_blocker(waiter);
       if (blocker == nullptr) {
-        found->second.record_grant(scheduler_.get_time());
+        found->second.record_grant();
         remove_request(waiter.priority, offset);
-        if (waiter.reserves_offset) {
+        if (waiter.reserves_offset && !is_released) {
           Reservation& reservation = get_reservation(waiter.priority);
           reservation.is_from_local_queue = true;
           reservation.use_delay = waiter.use_delay;
@@ -87,19 +87,40 @@ void ReservationTable::reserve_ranges(const Priority& priority, const NodeAddres
   reservation.start_time = scheduler_.get_time();
   const Duration use_delay = std::max(use_delay_.get_value(), reservation.use_delay);
   reservation.timer.start_after(
-      std::min(kMinDuration + kUseDelayFactor * use_delay, kMaxDuration),
-      [this, &reservation] { end_reservation(reservation, kMaxDuration); });
+      std::min(kMinDuration + kUseDelayFactor * use_delay, kMaxReservationDuration),
+      [this, &reservation] { expire_reservation(reservation); });
+}
+
+ReservationQueue* ReservationTable::find_local_queue(const Reservation& reservation) {
+  if (!reservation.is_from_local_queue) return nullptr;
+  const auto found = queues_.find(reservation.queue.offset);
+  return found == queues_.end() ? nullptr : &found->second;
+}
+
+void ReservationTable::expire_reservation(Reservation& reservation) {
+  if (ReservationQueue* queue = find_local_queue(reservation)) queue->record_unused_reservation();
+  end_reservation(reservation, kMaxReservationDuration);
 }
 
 // A session that is slower than the others loses its first reservation. Its next request has the
 // same name, and gets the time that this use took.
-void ReservationTable::use_reservation(const Priority& priority) {
+void ReservationTable::use_reservation(const Priority& priority, std::span<const Access> accesses) {
   const auto found = reservations_.find(get_key(priority));
   if (found == reservations_.end()) return;
   Reservation& reservation = *found->second;
   reservation.use_delay = scheduler_.get_time() - reservation.start_time;
   use_delay_.add_sample(reservation.use_delay);
-  end_reservation(reservation, reservation.is_active ? kUsedRetentionTime : kMaxDuration);
+  if (ReservationQueue* queue = find_local_queue(reservation)) {
+    // An update that modifies no reserved range has not needed the queue to itself.
+    const auto is_same = [&](const Reservation& other) { return &other == &reservation; };
+    if (index_.find_conflict(accesses, is_same) != nullptr) {
+      queue->record_used_reservation();
+    } else if (reservation.is_active) {
+      queue->record_unused_reservation();
+    }
+  }
+  end_reservation(reservation,
+                  reservation.is_active ? kUsedRetentionTime : kMaxReservationDuration);
 }
 
 void ReservationTable::cancel_reservation(const Priority& priority) {

@@ -7,9 +7,10 @@
 #include <memory>
 #include <optional>
 
+#include "base/smoothed_duration.h"
 #include "env/scheduler.h"
 #include "node/locking/range_index.h"
-#include "node/locking/reservation_queue.h"
+#include "protocol/reservation_queue.h"
 
 namespace minitx {
 
@@ -31,15 +32,18 @@ class ReservationTable {
   // Does nothing if the request is not in the queue of `offset`.
   void remove_request(const Priority& priority, uint64_t offset);
   // Removes a request from its queue, and reserves the byte at its offset if it asks for that.
-  // The queue then waits until that reservation ends.
+  // The queue then waits until that reservation ends. A request that the queue releases gets none.
   std::optional<AttemptId> pop_granted_request();
+  bool has_reservation(const Priority& priority) const {
+    return reservations_.contains(get_key(priority));
+  }
 
   // Creates the reservation if necessary, and restarts its timeout. The whole ranges of `accesses`,
   // if there are any, replace its ranges.
   void reserve_ranges(const Priority& priority, const NodeAddress& queue,
                       std::span<const Access> accesses);
-  // Both end the reservation, if any. The first means that its retry has arrived.
-  void use_reservation(const Priority& priority);
+  // Both end the reservation, if any. The first means that its retry has arrived, with `accesses`.
+  void use_reservation(const Priority& priority, std::span<const Access> accesses);
   void cancel_reservation(const Priority& priority);
   void cancel_client_reservations(ClientId client_id);
 
@@ -71,6 +75,9 @@ class ReservationTable {
   }
   Reservation& get_reservation(const Priority& priority);
   Reservation* find_blocker(const ReservationQueue::Waiter& waiter) const;
+  // Returns the queue that waits for `reservation`, or nullptr.
+  ReservationQueue* find_local_queue(const Reservation& reservation);
+  void expire_reservation(Reservation& reservation);
   void end_reservation(Reservation& reservation, Duration retention_time);
   void remove_reservation(Key key);
   void remove_accesses(Reservation& reservation);

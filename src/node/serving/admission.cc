@@ -25,7 +25,14 @@ bool Admission::check_client_points(const DependencyVector& vector) {
   return is_plausible;
 }
 
-Status Admission::check_arrival(const Request& request, const MemoryUsage& usage) const {
+Status Admission::check_arrival(const Request& request, Credential credential,
+                                const MemoryUsage& usage) const {
+  // validate_prepare rejects an item that modifies bytes unless is_update is set.
+  if (request.prepare.is_update && credential < Credential::kClient) {
+    return make_error(StatusCode::kPermissionDenied,
+                      "the credential is read-only: node_id={}; an update requires client.pem",
+                      context_.node_id);
+  }
   // A client may use as much as remains free. One client thus gets half of the limit, and n clients
   // leave 1/(n+1) of it to the others.
   const size_t max_bytes = context_.settings.max_queued_request_bytes;

@@ -20,8 +20,9 @@ class Admission {
   // Returns whether each remote point of a client's `vector` is within kMaxUnconfirmedRecordCount.
   // Asks the nodes of the others for their persisted LSNs.
   bool check_client_points(const DependencyVector& vector);
-  // Runs once per request.
-  Status check_arrival(const Request& request, const MemoryUsage& usage) const;
+  // Runs once per request. `credential` is the client's.
+  Status check_arrival(const Request& request, Credential credential,
+                       const MemoryUsage& usage) const;
   // Runs before each evaluation. A request takes no locks after its deadline, or if it could not be
   // resolved now.
   Status check_run(const Request& request);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace minitx {
 namespace {
@@ -10,8 +11,6 @@ namespace {
 constexpr size_t kMaxComparedAccessCount = 16;
 // kUnknownOriginTime, even after a clock offset, gives a greater age.
 constexpr Duration kMaxKnownAge = 365 * 24h;
-
-int64_t get_window_index(TimePoint time) { return time.time_since_epoch() / 1s; }
 
 std::span<const Access> get_first_accesses(const LockOwner& owner) {
   return {owner.accesses.data(), std::min(owner.accesses.size(), kMaxComparedAccessCount)};
@@ -25,29 +24,71 @@ void keep_worst_entries(std::vector<Entry>& entries, Rank Entry::*rank) {
   entries.resize(std::min(entries.size(), ContentionReport::kMaxEntryCount));
 }
 
+void add_clients(const InboundConnections& connections, TimePoint now, ContentionReport& report) {
+  // Sorted, so that the report does not depend on the order of a hash table.
+  std::map<ClientId, const InboundConnection*> clients;
+  for (const auto& [token, connection] : connections) {
+    if (!connection->is_client()) continue;
+    const InboundConnection*& latest = clients[connection->get_client_id()];
+    if (latest == nullptr || latest->get_token() < token) latest = connection.get();
+  }
+  for (const auto& [client_id, connection] : clients) {
+    const uint64_t rate = connection->request_rate.get_rate(now);
+    if (rate > 0) report.busiest_clients.push_back({client_id, rate});
+  }
+  keep_worst_entries(report.busiest_clients, &ClientCount::count);
+
+  std::set<ClientId> listed_ids;
+  for (const ClientCount& client : report.busiest_clients) listed_ids.insert(client.client_id);
+  for (const LockHolder& holder : report.holders) listed_ids.insert(holder.client_id);
+  for (const ContendedRange& range : report.ranges) {
+    for (const ClientCount& client : range.clients) listed_ids.insert(client.client_id);
+  }
+  for (const ClientId client_id : listed_ids) {
+    if (!clients.contains(client_id)) continue;
+    report.client_names.push_back({client_id, clients[client_id]->get_client_name()});
+  }
+}
+
 }  // namespace
 
-void ConflictCounter::count_conflict(uint64_t offset, uint64_t length, TimePoint now) {
+void ConflictCounter::Slot::count_client(ClientId client_id) {
+  ClientSlot* weakest = clients.data();
+  for (ClientSlot& slot : clients) {
+    if (slot.client.count > 0 && slot.client.client_id == client_id) {
+      ++slot.client.count;
+      ++slot.majority;
+      return;
+    }
+    if (slot.majority < weakest->majority) weakest = &slot;
+  }
+  if (weakest->majority == 0 || --weakest->majority == 0) *weakest = {{client_id, 1}, 1};
+}
+
+void ConflictCounter::count_conflict(uint64_t offset, uint64_t length, ClientId client_id,
+                                     TimePoint now) {
   const int64_t index = get_window_index(now);
   Window& window = windows_[index & 1];
   if (window.index != index) window = {index};
   Slot& slot = window.slots[hash_to_bits(offset, kSlotBits)];
-  if (slot.range.offset == offset && slot.range.length == length) {
-    ++slot.range.conflict_count;
-    ++slot.majority;
-  } else if (slot.majority == 0) {
-    slot = {{offset, length, 1}, 1};
-  } else {
-    --slot.majority;
+  if (slot.offset != offset || slot.length != length) {
+    if (slot.majority > 0) {
+      --slot.majority;
+      return;
+    }
+    slot = {offset, length};
   }
+  ++slot.conflict_count;
+  ++slot.majority;
+  slot.count_client(client_id);
 }
 
-void ConflictCounter::count_lock_wait(const LockOwner& waiter, const LockOwner& blocker,
+void ConflictCounter::count_lock_wait(const Request& waiter, const LockOwner& blocker,
                                       TimePoint now) {
   for (const Access& access : get_first_accesses(waiter)) {
     for (const Access& held_access : get_first_accesses(blocker)) {
       if (has_conflict(access, held_access))
-        return count_conflict(access.offset, access.length, now);
+        return count_conflict(access.offset, access.length, waiter.get_id().client_id, now);
     }
   }
 }
@@ -57,14 +98,21 @@ std::vector<ContendedRange> ConflictCounter::get_ranges(TimePoint now) const {
   const Window& window = windows_[index & 1];
   std::vector<ContendedRange> ranges;
   for (const Slot& slot : window.slots) {
-    if (window.index == index && slot.range.conflict_count > 0) ranges.push_back(slot.range);
+    if (window.index != index || slot.conflict_count == 0) continue;
+    ContendedRange& range =
+        ranges.emplace_back(ContendedRange{slot.offset, slot.length, slot.conflict_count});
+    for (const ClientSlot& entry : slot.clients) {
+      if (entry.client.count > 0) range.clients.push_back(entry.client);
+    }
+    keep_worst_entries(range.clients, &ClientCount::count);
   }
   return ranges;
 }
 
 ContentionReport create_contention_report(const PrimaryContext& context,
                                           const RequestTable& requests,
-                                          const ConflictCounter& conflicts) {
+                                          const ConflictCounter& conflicts,
+                                          const InboundConnections& connections) {
   const TimePoint now = context.scheduler.get_time();
   ContentionReport report{.ranges = conflicts.get_ranges(now)};
   std::map<NodeId, AwaitedNode> awaited_nodes;
@@ -94,6 +142,7 @@ ContentionReport create_contention_report(const PrimaryContext& context,
   keep_worst_entries(report.ranges, &ContendedRange::conflict_count);
   keep_worst_entries(report.holders, &LockHolder::hold_duration);
   keep_worst_entries(report.awaited_nodes, &AwaitedNode::point_age);
+  add_clients(connections, now, report);
   return report;
 }
 

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "node/serving/inbound_connections.h"
 #include "node/serving/primary_context.h"
 #include "node/serving/request_table.h"
 #include "protocol/contention_report.h"
@@ -11,11 +12,12 @@ namespace minitx {
 
 // Counts conflicts per range in one-second windows, in constant time and space. The ranges that
 // share a slot compete for it by majority vote, so one with most of the slot's conflicts keeps it.
+// The clients of a range compete for a few counters in the same way.
 class ConflictCounter {
  public:
-  void count_conflict(uint64_t offset, uint64_t length, TimePoint now);
+  void count_conflict(uint64_t offset, uint64_t length, ClientId client_id, TimePoint now);
   // Counts the range of `waiter` that `blocker` conflicts with.
-  void count_lock_wait(const LockOwner& waiter, const LockOwner& blocker, TimePoint now);
+  void count_lock_wait(const Request& waiter, const LockOwner& blocker, TimePoint now);
 
   // Returns the ranges of the last full window, in no particular order.
   std::vector<ContendedRange> get_ranges(TimePoint now) const;
@@ -23,9 +25,18 @@ class ConflictCounter {
  private:
   static constexpr int kSlotBits = 6;
 
-  struct Slot {
-    ContendedRange range;
+  struct ClientSlot {
+    ClientCount client;
     uint64_t majority = 0;
+  };
+  struct Slot {
+    void count_client(ClientId client_id);
+
+    uint64_t offset = 0;
+    uint64_t length = 0;
+    uint64_t conflict_count = 0;
+    uint64_t majority = 0;
+    std::array<ClientSlot, 4> clients{};
   };
   struct Window {
     int64_t index = 0;
@@ -36,9 +47,10 @@ class ConflictCounter {
   std::array<Window, 2> windows_;
 };
 
-// Takes time linear in the number of requests and speculative commits.
+// Takes time linear in the number of requests, connections and speculative commits.
 ContentionReport create_contention_report(const PrimaryContext& context,
                                           const RequestTable& requests,
-                                          const ConflictCounter& conflicts);
+                                          const ConflictCounter& conflicts,
+                                          const InboundConnections& connections);
 
 }  // namespace minitx

@@ -39,7 +39,7 @@ bool Evaluator::choose_allocations(Request& request, bool respects_waiters) {
       mark_unavailable(offset, window);
       if (respects_waiters) locks_.mark_awaited_bits(request.get_position(), offset, window);
     };
-    const auto mark_undesirable = [&](uint64_t offset, std::span<uint8_t> window) {
+    const auto mark_contended_or_speculative = [&](uint64_t offset, std::span<uint8_t> window) {
       mark_contended(offset, window);
       context_.state.get_speculative_commits().mark_written_bits(offset, window);
     };
@@ -47,7 +47,7 @@ bool Evaluator::choose_allocations(Request& request, bool respects_waiters) {
     const auto choose_bits = [&](BitAllocator::BitFilter filter) {
       return allocator_.choose_bits(item.offset, bitmap, item.operand, filter, request.allocations);
     };
-    if (!choose_bits(mark_undesirable) && !choose_bits(mark_contended) &&
+    if (!choose_bits(mark_contended_or_speculative) && !choose_bits(mark_contended) &&
         !choose_bits(mark_unavailable)) {
       evaluation_.failed_positions.push_back(position);
       request.allocations.clear();

@@ -6,8 +6,8 @@
 namespace minitx {
 namespace {
 
-// Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
-// member directly follows its leader's.
+// Deadlock detection needs a priority that is not later than that of any waiter behind `waiter`.
+// For a member of a batch, that is the priority directly after the batch leader's.
 Priority get_queue_priority(const Request& waiter) {
   if (!waiter.leader_start_time) return waiter.priority;
   return {*waiter.leader_start_time, {~ClientId{0}, ~uint64_t{0}}};
@@ -37,7 +37,6 @@ ReplyCondition get_success_condition(const Request& request, PrimaryContext& con
 Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies,
                    StateWriter& writer, Task on_resumption)
     : context_(context),
-      links_(links),
       replies_(replies),
       writer_(writer),
       on_resumption_(std::move(on_resumption)),
@@ -60,6 +59,7 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
   request.encoded_prepare = Channel::get_body(message);
   request.token = connection.get_token();
   request.arrival_time = context_.scheduler.get_time();
+  connection.request_rate.count_event(request.arrival_time);
   request.deadline =
       prepare.timeout_us == 0 ? TimePoint::max() : request.arrival_time + 1us * prepare.timeout_us;
   request.priority = {prepare.start_time, {connection.get_client_id(), prepare.sequence}};
@@ -71,13 +71,18 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
   const MemoryUsage usage{.node_bytes = requests_.get_memory_bytes() + replies_.get_held_bytes(),
                           .client_bytes = requests_.get_memory_bytes(connection.get_client_id()) +
                                           connection.held_reply_bytes};
+  const Credential credential = connection.get_channel().get_connection().get_peer_credential();
   if (!connection.admit_sequence(prepare.sequence) ||
       !admission_.check_client_points(prepare.vector)) {
     reply_abort(request);
-  } else if (const Status status = admission_.check_arrival(request, usage); !status.ok()) {
+  } else if (const Status status = admission_.check_arrival(request, credential, usage);
+             !status.ok()) {
     reply_abort(request, status);
   } else if (apply_reservation_step(request)) {
     admitted_request = &request;
+    if (stager_.is_large(request)) {
+      request.retained_message = connection.get_channel().get_connection().retain_message(message);
+    }
   }
   return true;
 }
@@ -87,7 +92,9 @@ bool Executor::apply_reservation_step(Request& request) {
   const Prepare& prepare = request.prepare;
   if (prepare.reservation_step == ReservationStep::kExtend) reserve_items(request, ItemKind::kRead);
   if (prepare.reservation_step == ReservationStep::kUse) {
-    reservations_.use_reservation(request.priority);
+    AccessList accesses;
+    for (const PrepareItem& item : prepare.items) accesses.push_back(get_item_access(item));
+    reservations_.use_reservation(request.priority, accesses);
   }
   if (!prepare.has_queued_step()) return true;
   enter_stage(request, Request::Stage::kAwaitingReservation);
@@ -95,6 +102,8 @@ bool Executor::apply_reservation_step(Request& request) {
       {.priority = request.priority,
        .offset = prepare.reservation_queue.offset,
        .reserves_offset = prepare.reservation_step != ReservationStep::kWait,
+       .is_releasable = prepare.reservation_step != ReservationStep::kAcquire,
+       .client_queue_state = prepare.client_queue_state,
        .arrival_time = request.arrival_time,
        .timeout = 1us * (prepare.timeout_us == 0 ? UINT32_MAX : prepare.timeout_us)});
   return false;
@@ -123,8 +132,7 @@ Request* Executor::pop_resumed_request() {
   const std::optional<AttemptId> granted_id = reservations_.pop_granted_request();
   if (!granted_id) return nullptr;
   Request* request = requests_.find_request(*granted_id);
-  if (request->prepare.reservation_step != ReservationStep::kWait)
-    reserve_items(*request, ItemKind::kCompare);
+  if (reservations_.has_reservation(request->priority)) reserve_items(*request, ItemKind::kCompare);
   return request;
 }
 
@@ -149,7 +157,8 @@ bool Executor::populate_pages(Request& request) {
 
 VoteEvent Executor::run_request(Request& request) {
   leave_stage(request);
-  context_.scheduler.charge_request(request.encoded_prepare.size());
+  context_.scheduler.charge_request(stager_.has_writes(request) ? 0
+                                                                : request.encoded_prepare.size());
   if (!check_preconditions(request) || !acquire_resources(request)) return {};
 
   const Evaluation& evaluation =
@@ -232,7 +241,8 @@ void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
   reply->failed_positions = evaluation.failed_positions;
   for (const uint32_t position : reply->failed_positions) {
     const PrepareItem& item = prepare.items[position];
-    conflicts_.count_conflict(item.offset, item.length, context_.scheduler.get_time());
+    conflicts_.count_conflict(item.offset, item.length, request.get_id().client_id,
+                              context_.scheduler.get_time());
     if (item.kind == ItemKind::kCompare) {
       reply->data.append(context_.state.get_image().read(item.offset, item.length));
     }
@@ -274,13 +284,19 @@ void Executor::read_items(Request& request) {
   const Prepare& prepare = request.prepare;
   read_parts_.clear();
   data_map_.clear();
+  bit_counts_.clear();
   for (const PrepareItem& item : prepare.items) {
     if (item.kind != ItemKind::kRead) continue;
     Image& image = context_.state.get_image();
-    const bool reads_map = is_data_map_read(item);
-    if (reads_map && data_map_.empty()) data_map_ = build_data_map(image, requests_);
-    const ByteView data = reads_map ? ByteView(data_map_).substr(0, item.length)
-                                    : image.read(item.offset, item.length);
+    ByteView data;
+    if (is_data_map_read(item)) {
+      if (data_map_.empty()) data_map_ = build_data_map(image, requests_);
+      data = ByteView(data_map_).substr(0, item.length);
+    } else if (const std::optional<BitCountQuery> query = find_bit_count_query(item)) {
+      data = bit_counts_.emplace_back(encode(count_image_bits(*query, image)));
+    } else {
+      data = image.read(item.offset, item.length);
+    }
     // An update changes the image before it replies, and a vote keeps its reads.
     if (prepare.is_update || request.is_distributed()) {
       request.reads.append(data);
@@ -310,7 +326,8 @@ void Executor::commit_request(Request& request) {
   if (!substitute_allocations(request, votes)) {
     return reply_abort(request, {StatusCode::kInvalidArgument, "malformed allocation reference"});
   }
-  if (request.prepare.is_update) writer_.commit_request(request, votes);
+  if (request.prepare.is_update)
+    writer_.commit_request(request, votes, stager_.take_writes(request));
   if (request.prepare.reservation_step == ReservationStep::kAcquireAndUse)
     cancel_reservation(request);
   replies_.send_commit(request, std::move(votes), get_success_condition(request, context_),
@@ -360,6 +377,7 @@ void Executor::release_locks(Request& request) {
 void Executor::finish_request(Request& request) {
   leave_stage(request);
   release_locks(request);
+  stager_.release_request(request);
   requests_.remove_request(request);
 }
 
@@ -417,6 +435,7 @@ std::vector<AttemptId> Executor::close_connection(ClientId client_id, Token toke
 }
 
 void Executor::restore_votes() {
+  stager_.discard_writes();
   for (const NodeState::OpenVote* open_vote : context_.state.list_open_votes()) {
     Request& request = requests_.start_request();
     restore_vote(*open_vote, context_.node_id, request);

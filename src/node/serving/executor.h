@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <vector>
 
 #include "node/locking/reservation_table.h"
@@ -11,6 +12,7 @@
 #include "node/serving/output_gate.h"
 #include "node/serving/queue_policy.h"
 #include "node/serving/reply_queue.h"
+#include "node/serving/write_stager.h"
 
 namespace minitx {
 
@@ -66,7 +68,7 @@ class Executor {
   // Aborts the connection's requests that have not voted, and returns those that have.
   std::vector<AttemptId> close_connection(ClientId client_id, Token token);
 
-  // Retakes the locks of the votes in the log (S4).
+  // Retakes the locks of the votes in the log (S4), and discards its staged writes.
   void restore_votes();
   // Resumes the requests that await a lost point.
   void handle_failure_entries();
@@ -80,6 +82,7 @@ class Executor {
   const LockTable& get_locks() const { return locks_; }
   const ConflictCounter& get_conflicts() const { return conflicts_; }
   Admission& get_admission() { return admission_; }
+  WriteStager& get_stager() { return stager_; }
 
  private:
   bool apply_reservation_step(Request& request);
@@ -103,7 +106,6 @@ class Executor {
   void report_resumed_requests();
 
   PrimaryContext& context_;
-  NodeLinks& links_;
   ReplyQueue& replies_;
   StateWriter& writer_;
   Task on_resumption_;
@@ -116,12 +118,14 @@ class Executor {
   Evaluator evaluator_;
   QueuePolicy queue_policy_;
   DependencyGate dependency_gate_;
+  WriteStager stager_{context_};
   absl::btree_set<Priority> resource_waiters_;
   // The requests whose points or resources have arrived, with the stage in which they waited.
   std::deque<std::pair<AttemptId, Request::Stage>> resumed_requests_;
-  // Views of the image and of data_map_, from read_items to commit_request.
+  // Views of the image and of the next two members, from read_items to commit_request.
   std::vector<ByteView> read_parts_;
   Bytes data_map_;
+  std::list<Bytes> bit_counts_;
 };
 
 }  // namespace minitx

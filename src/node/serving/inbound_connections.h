@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "node/serving/rate_counter.h"
 #include "protocol/channel.h"
 
 namespace minitx {
@@ -34,7 +35,8 @@ class InboundConnection final : private ConnectionHandler {
         delayed_input_timer_(scheduler),
         token_(token),
         sender_id_(hello.sender_id),
-        is_client_(hello.purpose == ConnectionPurpose::kClient) {
+        is_client_(hello.purpose == ConnectionPurpose::kClient),
+        client_name_(hello.client_name, 0, kMaxClientNameBytes) {
     channel_.get_connection().set_handler(*this);
     channel_.set_peer_log(hello.failure_log);
   }
@@ -44,6 +46,7 @@ class InboundConnection final : private ConnectionHandler {
   bool is_client() const { return is_client_; }
   // Precondition: is_client().
   ClientId get_client_id() const { return sender_id_; }
+  const std::string& get_client_name() const { return client_name_; }
 
   // Makes admit_sequence refuse `sequence` if its prepare has not arrived yet (S1).
   void forbid_sequence(uint64_t sequence) {
@@ -68,8 +71,10 @@ class InboundConnection final : private ConnectionHandler {
   Lsn reported_lsn = 0;
   // The memory of its replies in the ReplyQueue.
   size_t held_reply_bytes = 0;
+  RateCounter request_rate;
 
  private:
+  static constexpr size_t kMaxClientNameBytes = 128;
   static constexpr size_t kMaxForbiddenSequenceCount = 4096;
   // Well below the liveness timeout of a NodeLink.
   static constexpr Duration kDelayedInputInterval = 1s;
@@ -99,6 +104,7 @@ class InboundConnection final : private ConnectionHandler {
   const bool is_client_;
   uint64_t last_sequence_ = 0;
   absl::btree_set<uint64_t> forbidden_sequences_;
+  const std::string client_name_;
 };
 
 using InboundConnections = absl::flat_hash_map<Token, std::unique_ptr<InboundConnection>>;

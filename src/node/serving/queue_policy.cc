@@ -5,7 +5,8 @@
 namespace minitx {
 namespace {
 
-// A batch ends when its bits are taken. This ends one whose members keep aborting instead.
+// A batch normally ends when its bits are allocated. This limit ends one whose members keep
+// aborting.
 constexpr Duration kMaxBatchSpan = 2s;
 
 // Does nothing if `member` is null or its batch is too old.
@@ -18,7 +19,8 @@ void join_batch(Request& request, const LockOwner* member) {
   if (span_ticks <= uint64_t{kMaxBatchSpan.count()}) request.leader_start_time = start_time;
 }
 
-// A failure reads the compare items only, but shows every bit of the failed ones.
+// A failed request accesses only its compare items. Its reply has all bits of the failed items, so
+// those count as unmasked.
 void collect_failure_accesses(Request& request, const std::vector<uint32_t>& failed_positions) {
   const Prepare& prepare = request.prepare;
   request.accesses.clear();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace minitx {
 
 void ReplyQueue::count_held_bytes(const HeldReply& held_reply, int sign) {
@@ -134,24 +136,36 @@ void ReplyQueue::send_watermark(InboundConnection& connection) {
   connection.get_channel().send(Watermark{connection.reported_lsn});
 }
 
-void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {
-  while (!queue.empty() && queue.front().lsn <= end_lsn) {
-    count_held_bytes(queue.front(), -1);
+void ReplyQueue::pop_replies(Queue& queue, size_t count) {
+  // The cache misses of this short loop overlap each other.
+  for (size_t index = 0; index < count; ++index) {
+    const HeldReply& held_reply = queue[index];
+    count_held_bytes(held_reply, -1);
+    if (held_reply.reply) prefetch_object(held_reply.reply->data.data());
+    if (InboundConnection* connection = find_connection(connections_, held_reply.token)) {
+      prefetch_object(&connection->get_channel().get_connection());
+    }
+  }
+  for (; count > 0; --count) {
     send_when_replicated(std::move(queue.front()));
     queue.pop_front();
   }
 }
 
+void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {
+  if (queue.empty() || queue.front().lsn > end_lsn) return;
+  pop_replies(queue, find_position(queue, end_lsn + 1) - queue.begin());
+}
+
 void ReplyQueue::handle_log_progress() {
   const Lsn persisted_lsn = context_.get_persisted_lsn();
-  while (!awaiting_confirmation_.empty() &&
-         context_.log.is_read_confirmed(awaiting_confirmation_.front().read_ticket)) {
-    HeldReply held_reply = std::move(awaiting_confirmation_.front());
-    awaiting_confirmation_.pop_front();
-    count_held_bytes(held_reply, -1);
+  size_t confirmed_count = 0;
+  for (HeldReply& held_reply : awaiting_confirmation_) {
+    if (!context_.log.is_read_confirmed(held_reply.read_ticket)) break;
     held_reply.lsn = held_reply.read_ticket = 0;
-    send_when_replicated(std::move(held_reply));
+    ++confirmed_count;
   }
+  pop_replies(awaiting_confirmation_, confirmed_count);
   release_replies(awaiting_replication_, context_.log.get_replicated_lsn());
   release_replies(awaiting_persistence_, persisted_lsn);
   while (!watches_.empty() && watches_.begin()->first <= persisted_lsn) {

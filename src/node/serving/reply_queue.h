@@ -75,6 +75,8 @@ class ReplyQueue {
   void count_held_bytes(const HeldReply& held_reply, int sign);
   static Queue::iterator find_position(Queue& queue, Lsn lsn);
   void hold_reply(Queue& queue, HeldReply&& held_reply, DataParts data_parts);
+  // Removes the first `count` replies, and passes each to send_when_replicated.
+  void pop_replies(Queue& queue, size_t count);
   void release_replies(Queue& queue, Lsn end_lsn);
   void send_when_replicated(HeldReply&& held_reply, DataParts data_parts = {});
   void send_watermark(InboundConnection& connection);

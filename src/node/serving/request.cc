@@ -4,6 +4,7 @@
 #include <cstring>
 #include <functional>
 
+#include "base/bit_count.h"
 #include "base/data_map.h"
 #include "base/errors.h"
 #include "protocol/item_validation.h"
@@ -25,18 +26,6 @@ void visit_accesses(const Request& request, Visitor visitor) {
     for (uint64_t count = 0; count < item.operand; ++count) {
       visitor(make_bit_access(item.offset, *bit_index++), item);
     }
-  }
-}
-
-// `access` is a copy, so the compiler knows that no store changes it, and vectorizes the loop.
-void write_bits(char* target, const char* data, Access access) {
-  if (access.mask == nullptr) {
-    std::memcpy(target, data, access.length);
-    return;
-  }
-  for (size_t index = 0; index < access.length; ++index) {
-    const char mask = access.mask[index];
-    target[index] = static_cast<char>((target[index] & ~mask) | (data[index] & mask));
   }
 }
 
@@ -108,9 +97,26 @@ bool load_items(const Prepare& prepare, Image& image) {
   bool is_loaded = true;
   for (const PrepareItem& item : prepare.items) {
     if (is_data_map_read(item)) continue;
+    if (const std::optional<BitCountQuery> query = find_bit_count_query(item)) [[unlikely]] {
+      for (uint64_t index = 0; index < query->bitmap_count; ++index) {
+        is_loaded = image.load_range(query->get_bitmap_offset(index), query->length) && is_loaded;
+      }
+      continue;
+    }
     is_loaded = image.load_range(item.offset, item.length) && is_loaded;
   }
   return is_loaded;
+}
+
+uint64_t count_image_bits(const BitCountQuery& query, Image& image) {
+  uint64_t count = 0;
+  for (uint64_t index = 0; index < query.bitmap_count; ++index) {
+    const uint64_t offset = query.get_bitmap_offset(index);
+    // A read of an untouched page would cost a page fault and a page table.
+    if (image.may_have_data(offset, query.length))
+      count += count_set_bits(image.read(offset, query.length));
+  }
+  return count;
 }
 
 Access get_item_access(const PrepareItem& item) {
@@ -152,7 +158,20 @@ bool substitute_allocations(Request& request, std::span<const VoteSummary> votes
   return true;
 }
 
-void apply_modifications(const Request& request, Image& image, CommitRecord& record) {
+// `access` is a copy, so the compiler knows that no store changes it, and vectorizes the loop.
+void write_bits(char* target, const char* data, Access access) {
+  if (access.mask == nullptr) {
+    std::memcpy(target, data, access.length);
+    return;
+  }
+  for (size_t index = 0; index < access.length; ++index) {
+    const char mask = access.mask[index];
+    target[index] = static_cast<char>((target[index] & ~mask) | (data[index] & mask));
+  }
+}
+
+void apply_modifications(const Request& request, Image& image, CommitRecord& record,
+                         bool is_staged) {
   record.writes.clear();
   record.undo_items.clear();
   visit_accesses(request, [&](const Access& access, const PrepareItem& item) {
@@ -168,6 +187,7 @@ void apply_modifications(const Request& request, Image& image, CommitRecord& rec
     } else {
       write_bits(target, item.kind == ItemKind::kAllocate ? access.mask : item.data.data(), access);
     }
+    if (is_staged && item.kind == ItemKind::kWrite) return;
     record.writes.push_back({access.offset, {target, access.length}});
   });
 }

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/bit_count.h"
 #include "node/locking/lock_table.h"
 #include "node/node_state.h"
 #include "node/state/page_populator.h"
@@ -27,6 +28,8 @@ struct Request : LockOwner {
   Token token = 0;
   // Holds `encoded_prepare`. Empty while that is still in the connection's buffer.
   Bytes message;
+  // In place of `message`, for a request that WriteStager::is_large: the connection's buffer.
+  std::shared_ptr<const void> retained_message;
   ByteView encoded_prepare;
   Prepare prepare;
 
@@ -57,6 +60,8 @@ void fill_vote_reply(const Request& vote, NodeId node_id, bool include_reads, Re
 
 // Starts loading every range of `prepare`, and returns whether all are accessible.
 bool load_items(const Prepare& prepare, Image& image);
+// Precondition: load_items has returned true for the item of `query`.
+uint64_t count_image_bits(const BitCountQuery& query, Image& image);
 
 // For an allocate item, returns a write of its whole range.
 Access get_item_access(const PrepareItem& item);
@@ -69,8 +74,12 @@ void find_failed_compares(const Prepare& prepare, Image& image, std::vector<uint
 // `votes` lacks one.
 bool substitute_allocations(Request& request, std::span<const VoteSummary> votes);
 
-// Applies the modifications of `request`, and sets the writes and undo items of `record`.
-void apply_modifications(const Request& request, Image& image, CommitRecord& record);
+// Copies the bits of `access` from `data` to `target`. Both point to its first byte.
+void write_bits(char* target, const char* data, Access access);
+// Applies the modifications of `request`, and sets the writes and undo items of `record`. With
+// `is_staged`, the writes omit the write items.
+void apply_modifications(const Request& request, Image& image, CommitRecord& record,
+                         bool is_staged = false);
 // Returns the changed bytes as a view of the image.
 ImageWrite revert_modification(const UndoItem& item, Image& image);
 

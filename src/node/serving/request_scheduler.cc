@@ -15,20 +15,9 @@ constexpr size_t kMinBulkBytes = size_t{16} << 10;
 constexpr size_t kMaxBulkBytes = size_t{32} << 20;
 constexpr size_t kMaxSharedBulkBytes = size_t{4} << 20;
 constexpr Duration kSharingDuration = 10s;
-// Orders the requests with longer timeouts, so that those with short ones cannot starve them.
+// A longer timeout counts as this one in the queue order, so that requests with short timeouts
+// cannot starve the others.
 constexpr Duration kMaxOrderingTimeout = 10s;
-
-bool is_bulk(const Request& request) {
-  return request.prepare.is_update && request.encoded_prepare.size() >= kMinBulkBytes;
-}
-
-bool bypasses_queue(const Request& request) {
-  if (is_bulk(request)) return false;
-  // Other sessions wait for the user of a reservation. A large query would cost as much to copy as
-  // to run, and its arrival has already taken several passes.
-  return request.prepare.reservation_step == ReservationStep::kUse ||
-         request.encoded_prepare.size() >= kLargeMessageBytes;
-}
 
 // The last quarter of a timeout is left for the sync, and for the later steps of the operation.
 bool is_late(const Request& request, TimePoint now) {
@@ -38,10 +27,23 @@ bool is_late(const Request& request, TimePoint now) {
 
 }  // namespace
 
+bool RequestScheduler::is_bulk(const Request& request) const {
+  return (request.prepare.is_update && request.encoded_prepare.size() >= kMinBulkBytes) ||
+         executor_.get_stager().is_large(request);
+}
+
+bool RequestScheduler::bypasses_queue(const Request& request) const {
+  if (is_bulk(request)) return false;
+  // Other sessions wait for the request that uses a reservation. A large read-only request would
+  // cost as much to copy as to run, and its arrival has already taken several passes.
+  return request.prepare.reservation_step == ReservationStep::kUse ||
+         request.encoded_prepare.size() >= kLargeMessageBytes;
+}
+
 void RequestScheduler::submit_request(Request& request) {
   if (!is_bulk(request)) sharing_end_time_ = request.arrival_time + kSharingDuration;
   const FairQueue& queue = select_queue(request);
-  if (bypasses_queue(request) || (queue.is_empty() && !is_blocked(queue) && has_budget())) {
+  if (bypasses_queue(request) || (!is_runnable(queue) && !is_blocked(queue) && has_budget())) {
     run_request(request);
   } else {
     queue_request(request);
@@ -129,13 +131,10 @@ void RequestScheduler::run_queue(FairQueue& queue) {
             std::min(usage_.run_count, max_count - 1 - (max_count - 1) / kMinShareDivisor)};
   context_.scheduler.read_clock();
   while (is_runnable(queue) && has_budget()) {
-    const AttemptId attempt_id = queue.pop_request();
-    if (&queue == &bulk_queue_ && !queue.has_requests(attempt_id.client_id)) {
-      resume_large_input(attempt_id.client_id);
-    }
-    Request* request = executor_.get_requests().find_request(attempt_id);
+    Request* request = executor_.get_requests().find_request(pop_request(queue));
     if (request == nullptr || request->stage != Request::Stage::kQueued) continue;
-    // The refusal waits until now because it makes the client send its next request.
+    // A late request is refused only when it reaches the head of the queue, because an earlier
+    // refusal would make the client send its next request sooner.
     if (const TimePoint now = context_.scheduler.get_time();
         is_late(*request, now) && !queue.is_empty()) {
       executor_.reply_abort(
@@ -149,19 +148,35 @@ void RequestScheduler::run_queue(FairQueue& queue) {
   }
 }
 
+AttemptId RequestScheduler::pop_request(FairQueue& queue) {
+  if (&queue != &bulk_queue_) return queue.pop_request();
+  if (staging_id_) return *std::exchange(staging_id_, std::nullopt);
+  const AttemptId attempt_id = queue.pop_request();
+  if (!queue.has_requests(attempt_id.client_id)) resume_large_input(attempt_id.client_id);
+  return attempt_id;
+}
+
 Duration RequestScheduler::run_request(Request& request) {
   const TimePoint start_time = context_.scheduler.get_time();
   const Lsn previous_lsn = context_.log.get_last_lsn();
-  const size_t bulk_bytes = is_bulk(request) ? request.encoded_prepare.size() : 0;
-  if (executor_.populate_pages(request)) {
+  size_t bulk_bytes = is_bulk(request) ? request.encoded_prepare.size() : 0;
+  WriteStager& stager = executor_.get_stager();
+  const bool is_populated = executor_.populate_pages(request);
+  if (is_populated && !stager.needs_slice(request)) {
+    // A staged commit also counts in full. The next request then waits until it is persisted, and
+    // every replica can start a checkpoint without staged writes.
     resolver_.handle_vote_event(executor_.run_request(request));
+  } else if (is_populated && request.stage == Request::Stage::kQueued) {
+    stager.stage_slice(request);
+    staging_id_ = request.get_id();
+    bulk_bytes = context_.settings.write_slice_bytes;
   } else {
     queue_request(request);
   }
   if (bulk_bytes > 0 && context_.log.get_last_lsn() > previous_lsn) {
     bulk_window_.add_bytes(context_.log.get_last_lsn(), bulk_bytes);
   }
-  // The process may have been paused meanwhile, which is not the client's debt.
+  // The cost is capped, so that a pause of this process is not charged to the client.
   const Duration cost = std::min(context_.scheduler.read_clock() - start_time, 100 * kPassBudget);
   usage_.time += cost;
   ++usage_.run_count;

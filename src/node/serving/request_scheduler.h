@@ -16,7 +16,8 @@ namespace minitx {
 //   3. New requests with several participants, which may hold locks on other nodes.
 //   4. New requests with one participant.
 //   5. Large updates. They also wait for the log, since every later record would wait for theirs.
-//      Their clients' further large messages stay in the network meanwhile.
+//      Their clients' further large messages stay in the network meanwhile. The largest run in
+//      slices.
 //
 // Each of the last three is a FairQueue, and gets a part of every pass. See journal/scheduler.md.
 class RequestScheduler {
@@ -39,17 +40,22 @@ class RequestScheduler {
     uint64_t run_count = 0;
   };
 
+  bool is_bulk(const Request& request) const;
+  bool bypasses_queue(const Request& request) const;
   FairQueue& select_queue(const Request& request);
   void queue_request(Request& request);
   void pause_large_input(ClientId client_id, Token token);
   void resume_large_input(ClientId client_id);
   // Returns whether `queue` may not run now, whatever the budget.
   bool is_blocked(const FairQueue& queue) const;
-  bool is_runnable(const FairQueue& queue) const { return !queue.is_empty() && !is_blocked(queue); }
+  bool is_runnable(const FairQueue& queue) const {
+    return (!queue.is_empty() || (&queue == &bulk_queue_ && staging_id_)) && !is_blocked(queue);
+  }
   bool has_budget() const;
   void schedule_pass_end();
   void finish_pass();
   void run_queue(FairQueue& queue);
+  AttemptId pop_request(FairQueue& queue);
   // Returns its CPU time.
   Duration run_request(Request& request);
 
@@ -63,6 +69,8 @@ class RequestScheduler {
   bool has_resumed_requests_ = false;
   // The connection of each client in bulk_queue_.
   absl::flat_hash_map<ClientId, Token> paused_tokens_;
+  // The request of bulk_queue_ that has run a slice of the WriteStager. It runs next.
+  std::optional<AttemptId> staging_id_;
   // The large updates that are not persisted yet.
   ByteWindow bulk_window_;
   // Until this time, the log is shared with small requests.

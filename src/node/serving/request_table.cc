@@ -4,7 +4,7 @@ namespace minitx {
 namespace {
 
 size_t get_request_bytes(const Request& request) {
-  return sizeof(request) + request.message.size() +
+  return sizeof(request) + request.encoded_prepare.size() +
          request.prepare.items.size() * (sizeof(PrepareItem) + sizeof(Access));
 }
 
@@ -32,13 +32,14 @@ Request& RequestTable::start_request() {
 
 void RequestTable::retain_request(Request& request) {
   if (&request != scratch_request_.get()) return;
-  copy_borrowed_message(request);
+  if (!request.retained_message) copy_borrowed_message(request);
   memory_bytes_ += get_request_bytes(request);
   client_bytes_[request.get_id().client_id] += get_request_bytes(request);
   requests_.emplace(request.get_id(), std::move(scratch_request_));
 }
 
 void RequestTable::remove_request(Request& request) {
+  request.retained_message.reset();
   if (&request == scratch_request_.get()) {
     if (get_buffer_bytes(request) > kMaxPooledBufferBytes) scratch_request_.reset();
     return;

@@ -160,7 +160,8 @@ void Resolver::schedule_round(Resolution& resolution, TimePoint deadline) {
   });
 }
 
-// Uses the decision time without the limit of get_round_trip_time, since overload is no stall.
+// Uses the decision time without the cap of get_round_trip_time, so that overload does not count as
+// a stall.
 void Resolver::check_for_stall(Request& vote) {
   if (!vote.is_stalled && has_stalled(vote.hold_time, decision_time_.get_value())) {
     executor_.handle_stalled_vote(vote);
@@ -328,7 +329,7 @@ bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
       return true;
     }
     if (!has_voted && may_keep_waiting(*request, query)) {
-      // Its locks on another node block a request, so it leaves the RequestScheduler's queue.
+      // The attempt's locks on another node block a request, so its queued prepare runs now.
       if (request->stage == Request::Stage::kQueued && query.waiter_priority != kNoWaiterPriority) {
         executor_.resume_request(*request);
       }
@@ -358,7 +359,7 @@ bool Resolver::may_keep_waiting(const Request& request, const Query& query) cons
     return false;
   }
   const LockOwner* holder = find_root_holder(request);
-  // Its queue has no holder, and continues in the next pass.
+  // A lock queue without a holder continues in the next pass.
   if (holder == nullptr && request.stage == Request::Stage::kAwaitingLocks) return true;
   const TimePoint progress_time = holder != nullptr ? holder->hold_time : request.stage_time;
   return !has_stalled(progress_time, get_round_trip_time());

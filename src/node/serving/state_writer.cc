@@ -9,8 +9,8 @@ namespace {
 
 // Followers keep undo items this much longer than the primary.
 constexpr Duration kWatermarkLogDelay = 20ms;
-// Far above any normal sync, so that overload does not bring the watches back. A request that
-// conflicts with the commit watches its points sooner.
+// Far above a normal sync, so that overload does not make the participants watch each other's
+// points. A request that conflicts with the commit starts those watches sooner.
 constexpr Duration kNoticeTimeout = 500ms;
 
 }  // namespace
@@ -24,7 +24,7 @@ void StateWriter::log_vote(Request& request) {
                         Urgency::kImmediate);
 }
 
-void StateWriter::commit_request(Request& request, std::vector<VoteSummary> votes) {
+void StateWriter::commit_request(Request& request, std::vector<VoteSummary> votes, bool is_staged) {
   const DurabilityTable& durability = context_.get_durability();
   if (!request.is_distributed()) {
     durability.merge_point(context_.make_local_point(context_.log.get_last_lsn() + 1),
@@ -42,14 +42,8 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
   }
   record.reads = request.reads;
   record.votes = std::move(votes);
-  apply_modifications(request, context_.state.get_image(), record);
-
-  // The votes make a distributed commit durable, so nobody waits for its commit record.
-  const Urgency urgency = request.is_distributed() ? Urgency::kLazy : Urgency::kImmediate;
-  const Lsn lsn = request.is_distributed() && omit_vote_writes(request.prepare, commit_record_)
-                      ? context_.append_record(commit_record_, urgency)
-                      : context_.append_record(record, urgency);
-  context_.state.update_tables(lsn, record);
+  apply_modifications(request, context_.state.get_image(), record, is_staged);
+  const Lsn lsn = is_staged ? log_staged_commit(request) : log_commit(request);
   if (request.is_distributed()) closed_votes_.push_back({lsn, request.vote_lsn, request.get_id()});
   if (record.local_lsn > context_.get_persisted_lsn()) {
     unpersisted_writes_.add_writes(request.accesses, record.local_lsn);
@@ -60,7 +54,36 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
   } else {
     links_.watch_points(record.remote_points);
   }
+  notifier_.handle_commit(request.accesses);
   ++context_.statistics.commit_count;
+}
+
+Lsn StateWriter::log_commit(const Request& request) {
+  CommitRecord& record = commit_record_.commit;
+  // The votes make a distributed commit durable, so nobody waits for its commit record.
+  const Urgency urgency = request.is_distributed() ? Urgency::kLazy : Urgency::kImmediate;
+  const Lsn lsn = request.is_distributed() && omit_vote_writes(request.prepare, commit_record_)
+                      ? context_.append_record(commit_record_, urgency)
+                      : context_.append_record(record, urgency);
+  context_.state.update_tables(lsn, record);
+  return lsn;
+}
+
+Lsn StateWriter::log_staged_commit(const Request& request) {
+  StagedCommitRecord record{std::move(commit_record_.commit)};
+  // Without masks and substitutions, the staged writes in their order give the same bytes as the
+  // write items.
+  const auto is_masked = [](const PrepareItem& item) { return !item.mask.empty(); };
+  if (!request.prepare.substitutions.empty() ||
+      std::ranges::any_of(request.prepare.items, is_masked)) {
+    for (const NodeState::StagedWrite& write : context_.state.get_staged_writes()) {
+      const ByteView bytes = context_.state.get_image().read(write.offset, write.data.size());
+      if (bytes != write.data) record.commit.writes.push_back({write.offset, bytes});
+    }
+  }
+  const Lsn lsn = context_.apply_record(record, Urgency::kImmediate);
+  commit_record_.commit = std::move(record.commit);
+  return lsn;
 }
 
 void StateWriter::retire_commit(const AttemptId& attempt_id) {
@@ -103,6 +126,7 @@ void StateWriter::undo_lost_commits() {
     context_.append_record(record, Urgency::kLazy);
     ++depth;
   }
+  if (depth > 0) notifier_.queue_all_conditions();
   ParticipantStatistics& statistics = context_.statistics;
   statistics.undone_count += depth;
   statistics.rollback_count += depth > 0;

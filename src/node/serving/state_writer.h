@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "node/serving/change_notifier.h"
 #include "node/serving/primary_context.h"
 #include "node/serving/request.h"
 #include "node/serving/unpersisted_writes.h"
@@ -14,9 +15,10 @@ namespace minitx {
 
 class StateWriter {
  public:
-  StateWriter(PrimaryContext& context, NodeLinks& links)
+  StateWriter(PrimaryContext& context, NodeLinks& links, ChangeNotifier& notifier)
       : context_(context),
         links_(links),
+        notifier_(notifier),
         watermark_timer_(context.scheduler),
         notice_timer_(context.scheduler) {}
 
@@ -24,7 +26,8 @@ class StateWriter {
   void log_vote(Request& request);
   // Applies the modifications, whose dependencies are `request.vector`. With one participant the
   // commit record is the vote, and is added to the vector.
-  void commit_request(Request& request, std::vector<VoteSummary> votes);
+  // `is_staged`: its write items are the node's staged writes.
+  void commit_request(Request& request, std::vector<VoteSummary> votes, bool is_staged = false);
   void abort_vote(const Request& request, bool is_revocation);
   // Handles a DurableNotice.
   void retire_commit(const AttemptId& attempt_id);
@@ -48,6 +51,8 @@ class StateWriter {
   void extend_log_to(Lsn lsn);
 
  private:
+  Lsn log_commit(const Request& request);
+  Lsn log_staged_commit(const Request& request);
   // A vote whose outcome record is not persisted yet.
   struct ClosedVote {
     Lsn outcome_lsn;
@@ -61,6 +66,7 @@ class StateWriter {
 
   PrimaryContext& context_;
   NodeLinks& links_;
+  ChangeNotifier& notifier_;
   UnpersistedWrites unpersisted_writes_;
   std::deque<ClosedVote> closed_votes_;
   absl::btree_map<AttemptId, Lsn> revocation_lsns_;

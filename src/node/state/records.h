@@ -29,6 +29,8 @@ enum class RecordType : uint8_t {
   kRetirement = 12,
   kPacked = 13 | kCompactRecordFlag,
   kVoteCommit = 14 | kCompactRecordFlag,
+  kStage = 15 | kCompactRecordFlag,
+  kStagedCommit = 16 | kCompactRecordFlag,
 };
 
 struct ImageWrite {
@@ -87,6 +89,21 @@ struct VoteCommitRecord {
   // `commit.writes` lacks them.
   std::vector<uint32_t> item_positions;
   MINITX_COMPACT_FIELDS(commit, item_positions)
+};
+
+// Adds to the node's staged writes. It does not change the image.
+struct StageRecord {
+  static constexpr RecordType kType = RecordType::kStage;
+  bool is_first = false;  // Discards the earlier ones.
+  std::vector<ImageWrite> pieces;
+  MINITX_COMPACT_FIELDS(is_first, pieces)
+};
+
+// A commit with one participant. It applies the staged writes in their order, then its own.
+struct StagedCommitRecord {
+  static constexpr RecordType kType = RecordType::kStagedCommit;
+  CommitRecord commit;
+  MINITX_COMPACT_FIELDS(commit)
 };
 
 // Closes a vote that was aborted, revoked or lost.

@@ -56,6 +56,35 @@ class CApiTest : public testing::Test {
   char* error_ = nullptr;
 };
 
+TEST_F(CApiTest, WaitEndsWithAChangeATimeoutOrACancellation) {
+  const Result unchanged(minitx_session_wait_for_change(session_, 0, kOffset, "\x01", "\x02", 1, 1),
+                         minitx_result_destroy);
+  EXPECT_EQ(minitx_result_get_code(unchanged.get()), MINITX_OK);
+  EXPECT_FALSE(minitx_result_is_changed(unchanged.get()));
+
+  using Outcome = std::promise<std::string>;
+  const auto set_outcome = [](void* context, const minitx_result_t* result) {
+    size_t length = 0;
+    const char* data = minitx_result_get_read(result, 0, &length);
+    static_cast<Outcome*>(context)->set_value(minitx_result_is_changed(result)
+                                                  ? std::string(data, length)
+                                                  : minitx_result_get_message(result));
+  };
+  Outcome changed;
+  Outcome cancelled;
+  uint64_t wait_id = 0;
+  for (Outcome* outcome : {&changed, &cancelled}) {
+    ASSERT_EQ(minitx_session_wait_for_change_async(session_, 0, kOffset, "", nullptr, 1, kTimeoutUs,
+                                                   set_outcome, outcome, &wait_id, &error_),
+              MINITX_OK);
+  }
+  minitx_session_cancel_wait(session_, wait_id);
+  EXPECT_THAT(cancelled.get_future().get(), HasSubstr("cancelled"));
+  minitx_transaction_write(transaction_, 0, kOffset, "x", nullptr, 1);
+  execute();
+  EXPECT_EQ(changed.get_future().get(), "x");
+}
+
 TEST_F(CApiTest, EveryItemKindApplies) {
   const minitx_allocation_reference_t reference = {0, 1, 1, 1, 'a', 1};
   minitx_transaction_allocate(transaction_, 0, kOffset, 1, 2);

@@ -50,6 +50,19 @@ class CppApiTest : public testing::TestWithParam<bool> {
   std::unique_ptr<Session> session_;
 };
 
+TEST_P(CppApiTest, WaitReturnsTheChangedBytes) {
+  const Bytes zero(1, '\0');
+  EXPECT_THAT(session_->wait_for_change(1, 0, zero, {.timeout = 1ms}).reads, ElementsAre(zero));
+  client_->schedule_callback(5ms, [this] {
+    session_->execute_async(Minitransaction().write(1, 0, "x"), {},
+                            [](const TransactionResult&) {});
+  });
+  const TransactionResult result =
+      session_->wait_for_change(1, 0, zero, {.timeout = Duration::max()});
+  EXPECT_TRUE(result.changed && result.durable);
+  EXPECT_THAT(result.reads, ElementsAre("x"));
+}
+
 TEST_P(CppApiTest, FailedCompareAppliesNothingAndReturnsTheBytes) {
   ASSERT_TRUE(session_->execute(Minitransaction().write(0, 0, "old")).durable);
   const TransactionResult result =

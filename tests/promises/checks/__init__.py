@@ -15,6 +15,7 @@ CHECK_FUNCTIONS = (
     outcomes.check_rejected_operations,
     outcomes.check_failed_compares,
     outcomes.check_early_results,
+    outcomes.check_waits,
     outcomes.check_survival,
     rollback.check_notices,
     rollback.check_rollback_causes,

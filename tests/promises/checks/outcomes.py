@@ -67,6 +67,17 @@ def check_early_results(history: History) -> Iterator[Violation]:
             yield Violation("unrequested_early_result", "the result was not durable", [operation])
 
 
+def check_waits(history: History) -> Iterator[Violation]:
+    """The request_time of a wait that reports no change is the end of its timeout."""
+    for operation in history.iterate_operations():
+        if operation.wait is None:
+            continue
+        if operation.wait.is_changed != operation.wait.is_different:
+            yield Violation("wait_result", str(operation.wait), [operation])
+        elif operation.result_time < operation.request_time:
+            yield Violation("wait_result", "unchanged before the timeout", [operation])
+
+
 def check_survival(history: History) -> Iterator[Violation]:
     """An early acknowledgment counts as durable once its session is told so without a notice."""
     for operation in history.iterate_operations():

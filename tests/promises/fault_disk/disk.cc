@@ -156,10 +156,13 @@ void Disk::discard_entries() {
     const UnsyncedEntry& entry = entries_.back();
     std::filesystem::remove_all(entry.path);
     if (!entry.old_file) continue;
-    // Fails if the test has deleted the parent directory.
-    std::error_code error;
-    std::filesystem::copy_file("/proc/self/fd/" + std::to_string(entry.old_file->descriptor),
-                               entry.path, error);
+    const std::string source = "/proc/self/fd/" + std::to_string(entry.old_file->descriptor);
+    // Only a file that still has a name can be linked.
+    if (linkat(AT_FDCWD, source.c_str(), AT_FDCWD, entry.path.c_str(), AT_SYMLINK_FOLLOW) != 0) {
+      // Fails if the test has deleted the parent directory.
+      std::error_code error;
+      std::filesystem::copy_file(source, entry.path, error);
+    }
   }
   entries_.clear();
 }

@@ -14,8 +14,8 @@
 //   sync          treats all changes so far as durable, like sync(1)
 //   heal          returns to normal operation
 //
-// A write with O_DSYNC syncs only its own range. A new, renamed or removed file needs a sync of
-// its directory. File sizes are durable at once.
+// A write with O_DSYNC syncs only its own range. A new, linked, renamed or removed file needs a
+// sync of its directory. File sizes are durable at once.
 #define FUSE_USE_VERSION 35
 #include <fcntl.h>
 #include <fuse.h>
@@ -127,6 +127,11 @@ void add_directory_operations(fuse_operations& operations) {
                        get_relative_path(target).c_str(), flags);
     });
   };
+  operations.link = [](const char* source, const char* target) {
+    return disk.change_metadata({get_relative_path(target)}, true, [&] {
+      return link(get_relative_path(source).c_str(), get_relative_path(target).c_str());
+    });
+  };
   operations.fsyncdir = [](const char* path, int, fuse_file_info*) {
     return disk.sync_directory(get_relative_path(path));
   };
@@ -167,6 +172,8 @@ int main(int argument_count, char** arguments) {
     config->direct_io = 1;
     config->attr_timeout = config->entry_timeout = 0;
     config->hard_remove = 1;
+    // The names of one file then have the same inode number.
+    config->use_ino = 1;
     return nullptr;
   };
   add_file_operations(operations);

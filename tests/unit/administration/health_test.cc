@@ -46,6 +46,24 @@ TEST(HealthTest, LostHostIsOneProblem) {
   EXPECT_THAT(format_report(report), HasSubstr("minitx replace --host host7"));
 }
 
+TEST(HealthTest, LaggingFollowerIsAProblemAndASlowHostAWarning) {
+  ClusterReport report = make_healthy_report();
+  NodeStatus& node = report.status.nodes[0];
+  node.replicas[0].is_serving = true;
+  node.replicas[0].followers = {{"host1:2", 999ms}, {"host2:2", 2500ms}};
+  node.replicas[1].is_on_slow_host = true;
+  EXPECT_EQ(assess_health(report).problems.size(), 1);
+  EXPECT_THAT(format_report(report),
+              HasSubstr("(host2:2): lagging: has not synced records of 2.5 s ago"));
+  EXPECT_THAT(format_report(report), HasSubstr("warning: host host1: answers many times slower"));
+}
+
+TEST(HealthTest, HostWithAMajorityOfANodeIsAProblem) {
+  ClusterReport report = make_healthy_report();
+  report.status.nodes[0].config.replicas[2].address = "host1:999";
+  EXPECT_THAT(format_report(report), HasSubstr("node 0: would stop with host1, which has 2 of"));
+}
+
 TEST(HealthTest, UnavailableNodeComesBeforeRecoveringReplica) {
   ClusterReport report = make_healthy_report();
   report.status.nodes[2].replicas[1] = {

@@ -64,14 +64,21 @@ TEST(PlacementTest, SeparatesReplicasAndBalancesHosts) {
   }
 }
 
-TEST(PlacementTest, PrimariesOfOneHostHaveDifferentSuccessors) {
-  const ClusterConfig config = *plan_test_cluster(make_options(40, 1, 200));
-  std::set<std::pair<std::string, std::string>> host_pairs;
+TEST(PlacementTest, FourHostsHoldTheFollowersOfAHostAndShareItsFailoverEqually) {
+  const ClusterConfig config = *plan_test_cluster(make_options(16, 1, 192));
+  using HostPair = std::pair<std::string, std::string>;
+  std::map<HostPair, int> successor_counts;
+  std::set<HostPair> links;
   for (const NodeConfig& node : config.nodes) {
-    host_pairs.emplace(get_address_host(node.replicas[0].address),
-                       get_address_host(node.replicas[1].address));
+    const auto get_pair = [&](size_t index) {
+      return HostPair(get_address_host(node.replicas[0].address),
+                      get_address_host(node.replicas[index].address));
+    };
+    ++successor_counts[get_pair(1)];
+    links.insert({get_pair(1), get_pair(2)});
   }
-  EXPECT_EQ(host_pairs.size(), 200);
+  EXPECT_EQ(links.size(), 16 * 4);
+  EXPECT_THAT(successor_counts, Each(Pair(_, 3)));
 }
 
 TEST(PlacementTest, NewNodesGoToNewHostsAndUnusedPorts) {

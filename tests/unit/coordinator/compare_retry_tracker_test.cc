@@ -16,7 +16,8 @@ class CompareRetryTrackerTest : public testing::Test {
  protected:
   Transaction& start_transaction(ByteView expected, SessionId session_id = 1) {
     Minitransaction items;
-    items.compare(0, 0, "-", "\x0f").compare(1, 0, expected).write(0, 0, "x").write(1, 0, "x");
+    items.compare(0, 0, "-", "\x0f").compare(1, 0, expected).write(0, 0, "x");
+    items.write(1, written_offset_, "x");
     Transaction& transaction = transactions_.emplace_back(process_);
     const std::vector<NodeConfig> nodes(2, {.size_bytes = 4096});
     EXPECT_TRUE(transaction.plan.assign_transaction(items, nodes).ok());
@@ -58,7 +59,19 @@ class CompareRetryTrackerTest : public testing::Test {
   std::deque<Transaction> transactions_;
   std::map<SessionId, uint64_t> failed_hashes_;
   TimePoint now_;
+  uint64_t written_offset_ = 0;  // On node 1.
 };
+
+TEST_F(CompareRetryTrackerTest, AnUnmodifiedRangeCausesARequestOnlyIfItChangesAgain) {
+  written_offset_ = 8;
+  // Two operations of one client have the same stale copy.
+  fail_attempt(start_transaction("a"), true);
+  fail_attempt(start_transaction("a"), true);
+  Transaction& retry = start_transaction("b");
+  EXPECT_EQ(retry.reservation.step, ReservationStep::kNone);
+  fail_attempt(retry);
+  EXPECT_EQ(get_first_step("c"), ReservationStep::kAcquire);
+}
 
 TEST_F(CompareRetryTrackerTest, OnlyTheSecondIsolatedFailureCausesARequest) {
   fail_attempt(start_transaction("a"));

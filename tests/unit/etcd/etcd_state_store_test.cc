@@ -41,6 +41,16 @@ class EtcdStateStoreTest : public RuntimeTest {
     }
   }
 
+  // The server presents etcd_ca.pem, whose key is in `key_file_name`, and trusts it as authority.
+  void start_etcd_with_tls(const char* key_file_name) {
+    config_.credentials_directory = directory_;
+    config_.etcd_endpoints = {"https://" + reserve_address()};
+    start_etcd(
+        fmt::format("--client-cert-auth --trusted-ca-file {0}/etcd_ca.pem --cert-file "
+                    "{0}/etcd_ca.pem --key-file {0}/{1}",
+                    directory_, key_file_name));
+  }
+
   void kill_etcd() {
     if (etcd_pid_ <= 0) return;
     kill(etcd_pid_, SIGKILL);
@@ -135,12 +145,7 @@ TEST_F(EtcdStateStoreTest, UsesMutualTlsForHttpsEndpoints) {
       "umask 077 && cat etcd_ca.pem key.pem >etcd_client.pem",
       directory_);
   ASSERT_EQ(std::system(command.c_str()), 0);
-  config_.credentials_directory = directory_;
-  config_.etcd_endpoints = {"https://" + reserve_address()};
-  ASSERT_NO_FATAL_FAILURE(
-      start_etcd(fmt::format("--client-cert-auth --trusted-ca-file {0}/etcd_ca.pem --cert-file "
-                             "{0}/etcd_ca.pem --key-file {0}/key.pem",
-                             directory_)));
+  ASSERT_NO_FATAL_FAILURE(start_etcd_with_tls("key.pem"));
   EXPECT_TRUE(swap_values(*create_store(), 0, {{"a", "1"}}).ok());
 
   std::filesystem::remove(directory_ + "/etcd_client.pem");
@@ -158,12 +163,7 @@ TEST_F(EtcdStateStoreTest, PresentsTheIntermediateAuthorityOfItsCertificate) {
       "cat leaf.pem middle.pem leaf.key >etcd_client.pem",
       directory_, "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc");
   ASSERT_EQ(std::system(command.c_str()), 0);
-  config_.credentials_directory = directory_;
-  config_.etcd_endpoints = {"https://" + reserve_address()};
-  ASSERT_NO_FATAL_FAILURE(
-      start_etcd(fmt::format("--client-cert-auth --trusted-ca-file {0}/etcd_ca.pem --cert-file "
-                             "{0}/etcd_ca.pem --key-file {0}/root.key",
-                             directory_)));
+  ASSERT_NO_FATAL_FAILURE(start_etcd_with_tls("root.key"));
   EXPECT_TRUE(swap_values(*create_store(), 0, {{"a", "1"}}).ok());
 }
 

@@ -2,10 +2,12 @@
 
 #include <utility>
 
+#include "asynchronous_session.h"
+
 namespace minitx::fs {
 
 // The library uses only the asynchronous methods, and takes a transaction's id from its result.
-class FaultyClient::FaultySession : public Session {
+class FaultyClient::FaultySession : public AsynchronousSession {
  public:
   FaultySession(FaultyClient& client, std::unique_ptr<Session> session)
       : client_(client), session_(std::move(session)) {}
@@ -33,18 +35,20 @@ class FaultyClient::FaultySession : public Session {
   void wait_until_durable_async(Duration timeout, StatusCallback callback) override {
     session_->wait_until_durable_async(timeout, std::move(callback));
   }
+  WaitId wait_for_change_async(NodeId node_id, uint64_t offset, ByteView expected,
+                               const WaitOptions& options, ResultCallback callback) override {
+    return session_->wait_for_change_async(
+        node_id, offset, expected, options, [this, callback](const TransactionResult& result) {
+          client_.run_unless_paused(bind_to_session([=] { callback(result); }));
+        });
+  }
+  void cancel_wait(WaitId id) override { session_->cancel_wait(id); }
   std::optional<RollbackNotice> get_rollback_notice() override {
     return session_->get_rollback_notice();
   }
   Status acknowledge_rollback(FailureEpoch failure_epoch) override {
     return session_->acknowledge_rollback(failure_epoch);
   }
-
-  TransactionResult execute(const Minitransaction&, const ExecuteOptions&) override {
-    std::abort();
-  }
-  Status wait_until_durable(Duration) override { std::abort(); }
-  TransactionResult get_outcome(TransactionId, Duration) override { std::abort(); }
 
  private:
   // The result does nothing once this session is destroyed.

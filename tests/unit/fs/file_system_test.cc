@@ -40,8 +40,19 @@ TEST(OpenTest, RefusesAnUnformattedSmallOrOccupiedCluster) {
 
 TEST_F(FileSystemTest, RefusesAnotherFormatVersion) {
   cluster_.execute_now(
-      Minitransaction().write(0, kSuperblockAddress + offsetof(Superblock, version), "\x03"));
+      Minitransaction().write(0, kSuperblockAddress + offsetof(Superblock, version), "\x04"));
   EXPECT_EQ(FileSystem::open(cluster_, {.use_background_thread = false}).error().number, ENOTSUP);
+}
+
+TEST_F(FileSystemTest, OpeningRaisesFormatVersion2) {
+  const InodeId file = create_file(root_, "file");
+  cluster_.execute_now(
+      Minitransaction().write(0, kSuperblockAddress + offsetof(Superblock, version), "\x02"));
+  ASSERT_EQ(run_task(read_format_version(fs_->get_volume())), 2);
+  fs_ = open_file_system();
+  EXPECT_EQ(run_task(read_format_version(fs_->get_volume())), kFormatVersion);
+  EXPECT_EQ(run_task(fs_->lookup(root_, "file")).inode, file);
+  expect_consistent();
 }
 
 TEST_F(FileSystemTest, UpdatesTakeOneExchange) {

@@ -56,15 +56,17 @@ TEST_F(LockTest, CallsTakeEffectInOrder) {
   expect_no_references(2);
 }
 
-TEST_F(LockTest, GrantsAreDurableAndFencingAddsNoParticipant) {
+TEST_F(LockTest, GrantsAndUnlocksAreDurableAndFencingAddsNoParticipant) {
   const InodeId data = run_task(fs_->create(root_, "data", {.node_id = 2})).inode;
   Acknowledgment last_ack = Acknowledgment::kEarly;
   first_.client.on_execute = [&](const Minitransaction&, const ExecuteOptions& options) {
     last_ack = options.ack;
   };
   run_task(first_->set_lock(file_, kExclusiveLock));
-  first_.client.on_execute = nullptr;
   EXPECT_EQ(last_ack, Acknowledgment::kDurable);
+  run_task(first_->set_lock(file_, {.last_offset = 0}));
+  EXPECT_EQ(last_ack, Acknowledgment::kDurable);
+  first_.client.on_execute = nullptr;
   run_task(first_->write(data, 0, "x"));
   Trace trace;
   run_task(first_->write(data, 0, "y").record_trace(trace));
@@ -77,6 +79,35 @@ TEST_F(LockTest, AWaitCanBeCancelled) {
   const Duration end_time = cluster_.get_time() + kRecoveryTime;
   const auto is_cancelled = [&] { return cluster_.get_time() > end_time; };
   EXPECT_EQ(get_errno(second_->wait_for_lock(file_, kExclusiveLock, is_cancelled)), EINTR);
+}
+
+TEST_F(LockTest, AWaiterDoesNotPollAndNoticesALaterDeath) {
+  run_task(first_->set_lock(file_, kExclusiveLock));
+  bool is_granted = false;
+  start_task(second_->wait_for_lock(file_, kExclusiveLock),
+             [&](const Result<>& result) { is_granted = result.ok(); });
+  cluster_.run_for(kClientTimeout / 10);
+  int request_count = 0;
+  second_.client.on_execute = [&](const auto&, const auto&) { ++request_count; };
+  cluster_.run_for(kClientTimeout * 23 / 10);
+  second_.client.on_execute = nullptr;
+  // Its own heartbeats, and the reads of the holder's.
+  EXPECT_LT(request_count, 80);
+  EXPECT_FALSE(is_granted);
+  first_.kill();
+  cluster_.run_for(kClientTimeout * 12 / 10);
+  EXPECT_TRUE(is_granted);
+}
+
+TEST_F(LockTest, AWaiterGetsTheLockWithoutATimer) {
+  run_task(first_->set_lock(file_, kExclusiveLock));
+  bool is_granted = false;
+  start_task(second_->wait_for_lock(file_, kExclusiveLock),
+             [&](const Result<>& result) { is_granted = result.ok(); });
+  cluster_.run_for(kClientTimeout / 7);
+  run_task(first_->set_lock(file_, kUnlock));
+  cluster_.run_for(std::chrono::microseconds(500));
+  EXPECT_TRUE(is_granted);
 }
 
 TEST_F(LockTest, TwoOwnersCanBothConvertASharedWholeFileLock) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "asynchronous_session.h"
+#include "base/bit_count.h"
 #include "base/data_map.h"
 #include "base/errors.h"
 #include "fs/layout.h"
@@ -26,7 +28,7 @@ Bytes merge_bits(ByteView background, ByteView data, ByteView mask) {
 }  // namespace
 
 // The library uses only the asynchronous methods.
-class MemoryCluster::MemorySession : public Session {
+class MemoryCluster::MemorySession : public AsynchronousSession {
  public:
   explicit MemorySession(MemoryCluster& cluster)
       : cluster_(cluster), acknowledged_epoch_(cluster.failure_epoch_) {}
@@ -64,6 +66,27 @@ class MemoryCluster::MemorySession : public Session {
       callback(get_rollback_notice() ? Status(StatusCode::kRollback, "injected") : Status());
     });
   }
+  WaitId wait_for_change_async(NodeId node_id, uint64_t offset, ByteView expected,
+                               const WaitOptions& options, ResultCallback callback) override {
+    const WaitId id = ++transaction_count_;
+    waits_[id] = std::move(callback);
+    const auto check = [=, this, expected = Bytes(expected), mask = Bytes(options.mask),
+                        token = std::weak_ptr(token_)](bool is_expired) {
+      if (token.expired() || !waits_.contains(id)) return true;
+      const Bytes actual = cluster_.read_bytes(node_id, offset, expected.size());
+      const bool is_changed = merge_bits(actual, expected, mask) != actual;
+      if (!is_changed && !is_expired) return false;
+      finish_wait(id, {.committed = true, .changed = is_changed, .reads = {actual}});
+      return true;
+    };
+    if (check(false)) return id;
+    cluster_.wait_checks_.emplace_back([check] { return check(false); });
+    cluster_.schedule_callback(options.timeout, [check] { check(true); });
+    return id;
+  }
+  void cancel_wait(WaitId id) override {
+    if (waits_.contains(id)) finish_wait(id, {.status = {StatusCode::kAborted, "cancelled"}});
+  }
   std::optional<RollbackNotice> get_rollback_notice() override {
     if (acknowledged_epoch_ == cluster_.failure_epoch_) return std::nullopt;
     return RollbackNotice{cluster_.failure_epoch_};
@@ -73,13 +96,10 @@ class MemoryCluster::MemorySession : public Session {
     return {};
   }
 
-  TransactionResult execute(const Minitransaction&, const ExecuteOptions&) override {
-    std::abort();
-  }
-  Status wait_until_durable(Duration) override { std::abort(); }
-  TransactionResult get_outcome(TransactionId, Duration) override { std::abort(); }
-
  private:
+  void finish_wait(WaitId id, const TransactionResult& result) {
+    schedule_event([result, callback = waits_.extract(id).mapped()] { callback(result); });
+  }
   void schedule_event(std::function<void()> event) {
     cluster_.events_.emplace_back([event = std::move(event), token = std::weak_ptr(token_)] {
       if (!token.expired()) event();
@@ -90,6 +110,7 @@ class MemoryCluster::MemorySession : public Session {
   FailureEpoch acknowledged_epoch_;
   TransactionId transaction_count_ = 0;
   std::map<TransactionId, TransactionResult> outcomes_;
+  std::map<WaitId, ResultCallback> waits_;
   std::shared_ptr<int> token_ = std::make_shared<int>();
 };
 
@@ -136,6 +157,7 @@ void MemoryCluster::resize_node(NodeId node_id, uint64_t node_bytes) {
 void MemoryCluster::roll_back() {
   nodes_ = saved_nodes_;
   ++failure_epoch_;
+  check_waits();
 }
 
 Bytes MemoryCluster::read_bytes(NodeId node_id, uint64_t offset, uint64_t length) {
@@ -166,10 +188,10 @@ TransactionResult MemoryCluster::execute_now(const Minitransaction& transaction)
   uint32_t compare_count = 0;
   uint64_t total_bytes = 0;
   for (const Minitransaction::Item& item : items) {
-    MINITX_CHECK(
-        item.node_id < nodes_.size() && item.length > 0 &&
-            (item.offset + item.length <= nodes_[item.node_id].size || is_data_map_read(item)),
-        "node_id={} offset={} length={}", item.node_id, item.offset, item.length);
+    MINITX_CHECK(item.node_id < nodes_.size() && item.length > 0 &&
+                     (item.offset + item.length <= nodes_[item.node_id].size ||
+                      is_data_map_read(item) || find_bit_count_query(item)),
+                 "node_id={} offset={} length={}", item.node_id, item.offset, item.length);
     total_bytes += item.length;
     evaluate_item(transaction, item, compare_count, result);
   }
@@ -182,6 +204,7 @@ TransactionResult MemoryCluster::execute_now(const Minitransaction& transaction)
   }
   uint32_t allocate_count = 0;
   for (const auto& item : items) apply_item(transaction, item, allocate_count, result);
+  check_waits();
   return result;
 }
 
@@ -196,6 +219,14 @@ void MemoryCluster::evaluate_item(const Minitransaction& transaction,
       map[index / 8] = static_cast<char>(map[index / 8] | 1 << index % 8);
     }
     map.resize(item.length);
+  } else if (const auto query = find_bit_count_query(item)) {
+    MINITX_CHECK(query->get_end() <= nodes_[item.node_id].size, "end={}", query->get_end());
+    uint64_t count = 0;
+    for (uint64_t index = 0; index < query->bitmap_count; ++index) {
+      count +=
+          count_set_bits(read_bytes(item.node_id, query->get_bitmap_offset(index), query->length));
+    }
+    result.reads.emplace_back(reinterpret_cast<const char*>(&count), sizeof(count));
   } else if (item.kind == ItemKind::kRead) {
     result.reads.push_back(current);
   } else if (item.kind == ItemKind::kCompare) {

@@ -57,9 +57,14 @@ class MemoryCluster : public Client {
                      uint32_t& compare_count, TransactionResult& result);
   void apply_item(const Minitransaction& transaction, const Minitransaction::Item& item,
                   uint32_t& allocate_count, const TransactionResult& result);
+  void check_waits() {
+    std::erase_if(wait_checks_, [](const auto& check) { return check(); });
+  }
   bool draw(double probability) { return std::bernoulli_distribution(probability)(random_); }
 
   std::vector<Node> nodes_;
+  // Each runs after every change, and returns true once its wait has ended.
+  std::vector<std::function<bool()>> wait_checks_;
   std::vector<Node> saved_nodes_;
   FailureEpoch failure_epoch_ = 0;
   std::mt19937_64 random_;

@@ -264,6 +264,8 @@ TEST_F(OpenFileTest, FreesTheUnlinkedInodesOfFormatVersion1) {
   EXPECT_EQ(expect_consistent().unlinked_inodes.size(), 2);
 
   EXPECT_EQ(get_errno(start_process()->open_inode(large)), ESTALE);
+  // That process has raised the version, and the sweep is still to come.
+  EXPECT_EQ(run_task(read_format_version(fs_->get_volume())), 1);
   cluster_.run_for(kRecoveryTime);
   EXPECT_THAT(expect_consistent().unlinked_inodes, ElementsAre(file_));
   EXPECT_EQ(run_task(read_format_version(fs_->get_volume())), kFormatVersion);

@@ -108,9 +108,9 @@ TEST_F(StreamTest, ADeadClientClosesOnlyItsStreams) {
   RoutedProcess& server = start_hosts();
   Endpoint& live = start_client().connect();
   ASSERT_TRUE(is_echoed(live));
-  RoutedProcess& dying_client = start_client();
-  ASSERT_TRUE(is_echoed(dying_client.connect()));
-  dying_client.process.kill();
+  RoutedProcess& killed_client = start_client();
+  ASSERT_TRUE(is_echoed(killed_client.connect()));
+  killed_client.process.kill();
   EXPECT_TRUE(wait_until([&] { return server.endpoints[1].is_closed(); }, 1ms));
   EXPECT_TRUE(is_echoed(live));
 }

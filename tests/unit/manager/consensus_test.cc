@@ -232,6 +232,36 @@ TEST_F(ConsensusTest, AddedManagersJoinTheRunningOneAndNeverLeadWithoutIt) {
   EXPECT_FALSE(wait_for_leader({0}));
 }
 
+TEST_F(ConsensusTest, ManagerThatIsLoadingItsStateAdoptsNewAddresses) {
+  start_all();
+  for (const size_t index : {0, 1, 2}) machines_[index].kill();
+  machines_[0].disk.set_stalled(true);
+  start_manager(0);
+  machines_.emplace_back(world_, "fourth:1");
+  config_.managers[2].address = machines_[3].address;
+  const SetManagers request{list_manager_addresses(config_.managers)};
+  std::optional<ManagerAddresses> reply;
+  MessageChannel channel(
+      [&](ByteView message) {
+        reply = decode_message<ManagerAddresses>(message);
+        return false;
+      },
+      [] {});
+  channel.connect(tool_, machines_[0].address);
+  channel.send(Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kConsensus});
+  channel.send(request);
+  world_.run_for(100ms);
+  EXPECT_FALSE(reply.has_value());
+
+  machines_[0].disk.set_stalled(false);
+  for (const size_t index : {1, 3}) start_manager(index);
+  world_.run_for(5s);
+  ASSERT_TRUE(wait_for_leader({0, 1, 3}));
+  EXPECT_TRUE(get_status().lagging_managers.empty());
+  ASSERT_TRUE(reply.has_value());
+  EXPECT_EQ(reply->addresses, request.addresses);
+}
+
 TEST_F(ConsensusTest, DirectoryOfAnotherClusterIsRefused) {
   start_all();
   machines_[1].kill();

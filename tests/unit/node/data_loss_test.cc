@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "node/node_state.h"
-#include "unit/node/vector_image.h"
+#include "storage/vector_image.h"
 
 namespace minitx {
 namespace {

@@ -23,8 +23,8 @@ class ReservationTest : public testing::Test {
     return start_attempt(Minitransaction().compare(0, 0, "x").write(0, 0, "y"),
                          ReservationStep::kAcquireAndUse);
   }
-  std::optional<Verdict> use_reservation(const Attempt& request) {
-    Attempt attempt = client_.create_attempt(Minitransaction().write(0, 0, "u"));
+  std::optional<Verdict> use_reservation(const Attempt& request, uint64_t offset = 0) {
+    Attempt attempt = client_.create_attempt(Minitransaction().write(0, offset, "u"));
     attempt.prepare.start_time = request.prepare.start_time;
     attempt.prepare.reservation_step = ReservationStep::kUse;
     return client_.deliver_prepare(attempt, 0);
@@ -98,6 +98,54 @@ TEST_F(ReservationTest, ExtensionBlocksTheQueueOfAnotherNode) {
   EXPECT_EQ(get_verdict(request), std::nullopt);
   use_reservation(extension);
   EXPECT_EQ(get_verdict(request), Verdict::kFailed);
+}
+
+class ReservationBatchTest : public ReservationTest {
+ protected:
+  ReservationBatchTest() {
+    while (requests_.size() < 200) {
+      Attempt& request = requests_.emplace_back(
+          client_.create_attempt(Minitransaction().compare(0, 0, "x").write(0, 0, "y")));
+      request.prepare.reservation_step = ReservationStep::kAcquireAndUse;
+      client_.send_prepare(request, 0);
+    }
+    cluster_.deliver_messages();
+  }
+
+  size_t count_answered_requests() const {
+    return std::ranges::count_if(
+        requests_, [&](const Attempt& request) { return get_verdict(request).has_value(); });
+  }
+  // Returns the number of requests that the next expiry lets through.
+  size_t wait_for_expiry() {
+    const size_t initial_count = count_answered_requests();
+    for (int step = 0; step < 1000 && count_answered_requests() == initial_count; ++step) {
+      cluster_.run_for(100us);
+    }
+    return count_answered_requests() - initial_count;
+  }
+
+  std::vector<Attempt> requests_;
+};
+
+TEST_F(ReservationBatchTest, AbandonedReservationsReleaseTheQueueInGrowingBatches) {
+  EXPECT_EQ(wait_for_expiry(), 1);
+  EXPECT_EQ(wait_for_expiry(), 16);
+  EXPECT_EQ(wait_for_expiry(), 182);
+}
+
+TEST_F(ReservationBatchTest, UsedReservationEndsTheBatches) {
+  wait_for_expiry();
+  wait_for_expiry();
+  ASSERT_EQ(use_reservation(requests_[17]), Verdict::kCommitted);
+  EXPECT_EQ(count_answered_requests(), 19);
+  EXPECT_EQ(wait_for_expiry(), 1);
+}
+
+TEST_F(ReservationBatchTest, UpdateOfOtherBytesLeavesItsReservationUnused) {
+  use_reservation(requests_[0], 8);
+  use_reservation(requests_[1], 8);
+  EXPECT_EQ(count_answered_requests(), 18);
 }
 
 TEST_F(ReservationTest, AbandonedReservationExpires) {

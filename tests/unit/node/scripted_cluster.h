@@ -10,7 +10,7 @@
 #include "coordinator/transaction_plan.h"
 #include "node/participant.h"
 #include "simulated_env/process.h"
-#include "unit/node/vector_image.h"
+#include "storage/vector_image.h"
 
 namespace minitx {
 

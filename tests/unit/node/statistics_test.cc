@@ -16,10 +16,12 @@ using ::testing::IsEmpty;
 TEST(ConflictCounterTest, FindsAHotRangeAmongManyOthersForOneWindow) {
   ConflictCounter counter;
   for (uint64_t index = 0; index < 10'000; ++index) {
-    counter.count_conflict(index * 24, 24, TimePoint(5s));
-    if (index % 10 == 0) counter.count_conflict(4096, 8, TimePoint(5s));
+    counter.count_conflict(index * 24, 24, index, TimePoint(5s));
+    if (index % 10 == 0)
+      counter.count_conflict(4096, 8, index % 20 == 0 ? 7 : index, TimePoint(5s));
   }
-  EXPECT_THAT(counter.get_ranges(TimePoint(6s)), Contains(FieldsAre(4096, 8, Ge(990))));
+  EXPECT_THAT(counter.get_ranges(TimePoint(6s)),
+              Contains(FieldsAre(4096, 8, Ge(990), Contains(FieldsAre(7, Ge(490))))));
   EXPECT_THAT(counter.get_ranges(TimePoint(8s)), IsEmpty());
 }
 
@@ -33,7 +35,8 @@ TEST(StatisticsTest, ReportsTheHolderAndTheRangeThatItsWaiterNeeds) {
   EXPECT_THAT(cluster.get_contention_report(0).holders, ElementsAre(FieldsAre(7, 64, 2, _, 1)));
 
   cluster.run_for(1s);
-  EXPECT_THAT(cluster.get_contention_report(0).ranges, ElementsAre(FieldsAre(65, 3, 1)));
+  EXPECT_THAT(cluster.get_contention_report(0).ranges,
+              ElementsAre(FieldsAre(65, 3, 1, ElementsAre(FieldsAre(7, 1)))));
   EXPECT_THAT(cluster.get_contention_report(0).holders, IsEmpty());
   EXPECT_THAT(cluster.get_statistics(0).resolution_latency.bucket_counts, Contains(1));
 }

@@ -9,6 +9,11 @@
 namespace minitx {
 namespace {
 
+std::unique_ptr<StreamDelegateFactory> create_no_delegates(const ClusterConfig&, EventLoop&,
+                                                           size_t) {
+  return nullptr;
+}
+
 using testing::ElementsAre;
 
 class ProxyTest : public EchoTest {
@@ -20,7 +25,7 @@ class ProxyTest : public EchoTest {
     EXPECT_TRUE(generate_credentials(config_.credentials_directory).ok());
   }
 
-  void start_proxy() { proxy_ = unwrap(Proxy::start(*loop_, config_, 2)); }
+  void start_proxy() { proxy_ = unwrap(Proxy::start(*loop_, config_, 2, create_no_delegates)); }
 
   void start_routed_server() {
     server_network_ = create_network(Credential::kCluster);
@@ -56,6 +61,23 @@ TEST(ProxyThreadTest, FillsThreadsInOrderAndThenEvenly) {
   EXPECT_EQ(select_proxy_thread(std::vector<size_t>{kFull - 1, 0, 0}), 0);
   EXPECT_EQ(select_proxy_thread(std::vector<size_t>{kFull, 1, 0}), 1);
   EXPECT_EQ(select_proxy_thread(std::vector<size_t>{kFull + 1, kFull + 1, kFull}), 2);
+}
+
+TEST(ProxyThreadTest, EachLaneHasItsOwnThreadsAndTakesMoreClients) {
+  constexpr size_t kFull = 2 * kMinClientsPerThread;
+  EXPECT_EQ(select_proxy_thread(std::vector<size_t>{0, kFull - 1, 0, 0}, 1, 2), 1);
+  EXPECT_EQ(select_proxy_thread(std::vector<size_t>{0, kFull, 0, 0}, 1, 2), 3);
+  EXPECT_EQ(select_proxy_thread(std::vector<size_t>{kFull, 0, kFull + 1, 0}, 0, 2), 0);
+}
+
+TEST_F(ProxyTest, AClientOfManyHostsUsesBothThreads) {
+  for (const char* host : {"127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"}) {
+    config_.managers.push_back({std::string(host) + ":7400"});
+  }
+  start_proxy();
+  start_routed_server();
+  open_stream(create_client());
+  EXPECT_TRUE(wait_until([&] { return proxy_->get_client_counts() == std::vector<size_t>{1, 1}; }));
 }
 
 TEST_F(ProxyTest, ClientsOfEveryThreadReachTheServer) {
@@ -114,7 +136,8 @@ TEST_F(ProxyTest, ASettingDisablesTheProxy) {
 
 TEST_F(ProxyTest, ASecondProxyIsRefused) {
   start_proxy();
-  EXPECT_EQ(Proxy::start(*loop_, config_, 1).status().code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(Proxy::start(*loop_, config_, 1, create_no_delegates).status().code(),
+            StatusCode::kFailedPrecondition);
   EXPECT_EQ(find_proxy_process_id(config_), getpid());
 }
 

@@ -26,6 +26,18 @@ class CatchUpTest : public TestCluster {
     EXPECT_EQ(read_counter(), 2);
   }
 
+  // Starts the cluster, and returns while replica 2 copies a checkpoint. The counter is 1.
+  void start_slow_copy_to_replica_2() {
+    replica_options_.catch_up_bytes_per_second = 1 << 20;
+    start_cluster(3);
+    isolate_machine(get_replica(2));
+    world_.run_for(replica_options_.follower_timeout * 2);
+    write_bulk_data();
+    increment_counter();
+    world_.get_network().heal_partitions();
+    wait_until([&] { return get_replica(2).get_status().copied_bytes > (128 << 10); });
+  }
+
   void expect_fatal_error(TestMachine& machine, const std::string& text) {
     wait_until([&] { return !machine.fatal_error.ok(); });
     EXPECT_THAT(machine.fatal_error.message(), HasSubstr(text));
@@ -95,15 +107,8 @@ TEST_F(CatchUpTest, CopyIsRepeatedIfItsLogIsRecycledMeanwhile) {
 }
 
 TEST_F(CatchUpTest, ImportFromSilentPrimaryDoesNotBlockElection) {
-  replica_options_.catch_up_bytes_per_second = 1 << 20;
   world_.get_network().get_options().keepalive_timeout = 2 * kTimeout;
-  start_cluster(3);
-  isolate_machine(get_replica(2));
-  world_.run_for(replica_options_.follower_timeout * 2);
-  write_bulk_data();
-  increment_counter();
-  world_.get_network().heal_partitions();
-  wait_until([&] { return get_replica(2).get_status().copied_bytes > (128 << 10); });
+  start_slow_copy_to_replica_2();
   // With no reply left to send, the follower gets no reset from the restarted machine.
   world_.run_for(5ms);
   get_replica(0).lose_power();
@@ -113,14 +118,7 @@ TEST_F(CatchUpTest, ImportFromSilentPrimaryDoesNotBlockElection) {
 }
 
 TEST_F(CatchUpTest, LaggingFollowerStaysAVoterDuringItsCopy) {
-  replica_options_.catch_up_bytes_per_second = 1 << 20;
-  start_cluster(3);
-  isolate_machine(get_replica(2));
-  world_.run_for(replica_options_.follower_timeout * 2);
-  write_bulk_data();
-  increment_counter();
-  world_.get_network().heal_partitions();
-  wait_until([&] { return get_replica(2).get_status().copied_bytes > (128 << 10); });
+  start_slow_copy_to_replica_2();
   get_replica(0).kill();
   EXPECT_EQ(read_counter(), 1);
 }

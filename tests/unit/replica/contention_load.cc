@@ -59,6 +59,7 @@ void ContentionLoad::start_clients() {
   for (TestMachine& machine : machines_) {
     machine.disk.get_options().sync_latency = {options_.sync_latency * 9 / 10,
                                                options_.sync_latency * 11 / 10};
+    machine.process->set_cpu_costs({.per_message = options_.message_cost});
   }
   while (clients_.size() < options_.client_count) {
     clients_.emplace_back(world_, config_, clients_.size());
@@ -134,8 +135,10 @@ void ContentionLoad::update_words(Worker& worker) {
 // Calls `callback` if the result has no error, and otherwise ends the operation.
 void ContentionLoad::execute_step(Worker& worker, const Minitransaction& transaction,
                                   ResultCallback callback) {
-  const Duration timeout = *worker.start_time + options_.timeout - world_.get_time();
-  if (timeout <= Duration::zero()) return finish_operation(worker, false);
+  const Duration remaining_time = *worker.start_time + options_.timeout - world_.get_time();
+  if (remaining_time <= Duration::zero()) return finish_operation(worker, false);
+  // As in execute_with_retry.
+  const Duration timeout = std::max(remaining_time, options_.timeout / 8);
   worker.coordinator.execute(
       worker.session_id, transaction,
       {options_.ack, options_.repeats_timeout ? options_.timeout : timeout},

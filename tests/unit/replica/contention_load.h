@@ -32,7 +32,7 @@ struct ContentionOptions {
   double rate = 0;
   double recovery_rate = 0;
   Duration timeout = 10s;  // Of an operation, with its retries.
-  // Each call gets the whole timeout, and an abort is retried. Such a loop abandons reservations.
+  // Each call gets the whole timeout. Such a loop abandons reservations.
   bool repeats_timeout = false;
   // That a message is delayed by 1 to 30 ms, as on a busy machine.
   double spike_probability = 0;
@@ -40,6 +40,7 @@ struct ContentionOptions {
   Duration duration = 200ms;
   Duration recovery_duration{};
   Duration sync_latency = 250us;
+  Duration message_cost{};  // The CPU time of a replica per message.
   // Another session updates other words of the hot nodes. Its syncs delay a durable loop.
   bool has_bystander = true;
 };

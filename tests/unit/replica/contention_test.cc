@@ -1,4 +1,5 @@
 // Throughput and fairness at hot words, in simulated time.
+#include "protocol/reservation_queue.h"
 #include "unit/replica/contention_load.h"
 
 namespace minitx {
@@ -60,6 +61,19 @@ TEST_P(HotWordTest, OverloadKeepsTheGoodputAndSparesOtherRanges) {
   }
 }
 
+// The node could not even receive and refuse all these requests.
+TEST_P(HotWordTest, RequestsThatTimeOutCostTheNodeNothing) {
+  options_.message_cost = 10us;
+  options_.private_node_count = 1;
+  const ContentionResult closed_loop = measure_contention(options_);
+  options_.rate = 10 * closed_loop.commits_per_second;
+  options_.timeout = 100ms;
+  options_.warm_up = 200ms;
+  const ContentionResult result = measure_contention(options_);
+  EXPECT_GT(result.commits_per_second, 0.8 * closed_loop.commits_per_second);
+  EXPECT_LT(result.bystander_latency, 2 * closed_loop.bystander_latency);
+}
+
 TEST_P(HotWordTest, SharedWordWithoutACompareWaitsForNoDependency) {
   options_.private_node_count = 4;
   options_.compares_words = false;
@@ -107,6 +121,51 @@ TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
                                                         .has_bystander = false});
     EXPECT_GT(result.commits_per_second, 0.85 * (1s / sync_latency));
   }
+}
+
+// Each transaction follows a failed compare of the word at offset 0, so it requests a reservation.
+class ReservationWindowTest : public TestCluster {
+ protected:
+  static Minitransaction compare_word(uint64_t value) {
+    return Minitransaction().compare(0, 0, encode(value));
+  }
+  void fail_compare() {
+    ASSERT_FALSE(execute(compare_word(7).write(0, 8, "x"), {Acknowledgment::kEarly}).committed);
+  }
+};
+
+TEST_F(ReservationWindowTest, RequestsThatCommitFromTheQueueShareTheirSyncs) {
+  constexpr size_t kRequestCount = 200;
+  constexpr Duration kSyncLatency = 10ms;
+  start_cluster(1);
+  increment_counter();
+  get_replica(0).disk.get_options().sync_latency = {kSyncLatency, kSyncLatency};
+  fail_compare();
+  const WorldTime start_time = world_.get_time();
+  size_t commit_count = 0;
+  for (size_t index = 1; index <= kRequestCount; ++index) {
+    coordinator_->execute(
+        session_id_, compare_word(1).write(0, 8 * index, "x"), {},
+        [&](const TransactionResult& result) { commit_count += result.committed; });
+  }
+  wait_until([&] { return commit_count == kRequestCount; });
+  EXPECT_LT(world_.get_time() - start_time, 20 * kSyncLatency);
+}
+
+TEST_F(ReservationWindowTest, RequestThatAwaitsAnotherNodeDoesNotBlockItsClient) {
+  start_cluster(1, 2);
+  for (const NodeId node_id : {0, 1}) increment_counter(node_id);
+  get_replica(0, 1).disk.get_options().sync_latency = {3s, 3s};
+  const SessionId dependent_id = coordinator_->create_session({});
+  coordinator_->execute(dependent_id, Minitransaction().write(1, 8, "x"), {Acknowledgment::kEarly},
+                        [](const TransactionResult&) {});
+  world_.run_for(2 * kSpeculationLimit);
+  fail_compare();
+  coordinator_->execute(dependent_id, compare_word(1).write(0, 16, "x"), {Acknowledgment::kEarly},
+                        [](const TransactionResult&) {});
+  const WorldTime start_time = world_.get_time();
+  EXPECT_TRUE(execute(compare_word(1).write(0, 8, "x"), {Acknowledgment::kEarly}).committed);
+  EXPECT_LT(world_.get_time() - start_time, 2 * kMaxReservationDuration);
 }
 
 class EarlyUpdateTest : public TestCluster {

@@ -45,27 +45,6 @@ TEST_F(FailoverTest, PrimaryWithoutPowerIsReplaced) {
   expect_failover_without_loss();
 }
 
-TEST_F(FailoverTest, ClientConnectsToSuccessorBeforeItsElection) {
-  constexpr Duration kOneWayDelay = 5ms;
-  world_.run_for(1s);  // The client subscribes meanwhile.
-  world_.get_network().get_options().delay = {kOneWayDelay, kOneWayDelay};
-  std::optional<WorldTime> notice_time;
-  std::optional<WorldTime> hello_time;
-  world_.get_network().add_observer([&](const MessageEvent& event) {
-    if (!event.is_delivery || hello_time) return;
-    const MessageType type = get_message_type(event.data);
-    if (event.destination_host == "client" && type == FailureEntries::kType) {
-      notice_time = world_.get_time();
-    } else if (event.source_host == "client" && type == Hello::kType) {
-      hello_time = world_.get_time();
-    }
-  });
-  get_replica(0).lose_power();
-  increment_counter();
-  // Opening a connection only now would add a round trip.
-  EXPECT_LT(hello_time.value() - notice_time.value(), 2 * kOneWayDelay);
-}
-
 TEST_F(FailoverTest, PausedPrimaryIsReplacedAndRejoins) {
   get_replica(0).process->pause();
   expect_failover_without_loss();

@@ -37,6 +37,22 @@ TEST_F(ImageLocationTest, ByDefaultAMajorityIsInMemoryAndHoldsTheSuccessor) {
   EXPECT_TRUE(is_primary(1));
 }
 
+TEST_F(ImageLocationTest, FollowerInMemoryServesAlthoughTheOneOnDiskHasALongerLog) {
+  replica_options_.max_unloaded_bytes = 0;
+  replica_options_.storage.background_load_delay = 1s;
+  start_with_data();
+  world_.get_network().block_link(get_replica(0).address, get_replica(1).address);
+  increment_counter();
+  ASSERT_GT(get_replica(2).get_status().last_lsn, get_replica(1).get_status().last_lsn);
+  const FailureEpoch old_epoch = get_failure_epoch();
+  get_replica(0).lose_power();
+  EXPECT_LT(increment_counter(), replica_options_.primary_timeout + 100ms);
+  EXPECT_TRUE(is_primary(1));
+  EXPECT_EQ(get_failure_epoch(), old_epoch + 1);
+  EXPECT_EQ(read_counter(), 3);
+  EXPECT_EQ(rollback_count_, 0);
+}
+
 TEST_F(ImageLocationTest, PromotedFollowerLoadsAndEvictsAfterItsTerm) {
   replica_options_.in_memory_replica_count = 1;
   replica_options_.eviction_delay = 3s;

@@ -17,6 +17,16 @@ class ManagerStateTest : public TestCluster {
     machine.kill();
     start_machine(machine);
   }
+  template <typename Request>
+  void send_request_from_other_host(const Request& request) {
+    tool_.connect(tool_process_, get_manager().address);
+    tool_.send(
+        Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+    tool_.send(request);
+  }
+
+  SimulatedProcess tool_process_{world_, "tool"};
+  MessageChannel tool_{[](ByteView) { return true; }, [] {}};
 };
 
 TEST_F(ManagerStateTest, UnreachableNodeDelaysNoFailoverOfAnother) {
@@ -57,13 +67,9 @@ TEST_F(ManagerStateTest, ClientKeepsWorkingWithEntriesThatNoServerHas) {
   start_machine(get_replica(0));
   wait_until([&] { return get_failure_epoch() == 2; });
   get_replica(0).lose_power();
-  SimulatedProcess tool_process(world_, "tool");
-  MessageChannel tool([](ByteView) { return true; }, [] {});
-  tool.connect(tool_process, get_manager().address);
-  tool.send(Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
-  tool.send(AppendMarker{});
+  send_request_from_other_host(AppendMarker{});
   wait_until([&] { return coordinator_->get_failure_epoch() == 3; });
-  tool.close();
+  tool_.close();
   restart_manager({});
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     restart_machine(get_replica(0));
@@ -122,6 +128,24 @@ TEST_F(ManagerStateTest, ChangesOnBothSidesOfARevertMerge) {
   wait_until_healthy();
   EXPECT_TRUE(execute(Minitransaction().add(0, 2 * kNodeBytes, 1).add(1, kNodeBytes, 1)).committed);
   EXPECT_TRUE(execute_request(addition).ok());
+}
+
+TEST_F(ManagerStateTest, ReconnectingClientGetsAnotherMembershipOfItsVersion) {
+  start_cluster(1, 2);
+  const SimulatedDisk::Snapshot old_disk = get_manager().disk.take_snapshot();
+  get_replica(0).kill();
+  ASSERT_TRUE(execute_request(EnlargeNode{1, 2 * kNodeBytes}).ok());
+  ASSERT_TRUE(execute(Minitransaction().add(1, kNodeBytes, 1)).committed);
+  get_replica(0, 1).kill();
+  client_process_.pause();
+  restart_manager(old_disk);
+  start_machine(get_replica(0));
+  world_.run_for(5s);
+  send_request_from_other_host(EnlargeNode{0, 2 * kNodeBytes});
+  world_.run_for(1s);
+  client_process_.resume();
+  world_.run_for(5s);
+  EXPECT_TRUE(execute(Minitransaction().add(0, kNodeBytes, 1)).committed);
 }
 
 TEST_F(ManagerStateTest, RepeatedAdditionDoesNotWaitForTheAddedNode) {

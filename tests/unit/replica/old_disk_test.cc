@@ -60,6 +60,10 @@ class OldDiskTest : public TestCluster, public testing::WithParamInterface<size_
     get_manager().kill();
     increment_both_counters();
     world_.run_for(delay);
+    replace_client();
+  }
+
+  void replace_client() {
     coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
     session_id_ = coordinator_->create_session({});
   }
@@ -116,6 +120,24 @@ TEST_P(OldDiskTest, ManagerWaitsForAPeerThatRestartsLater) {
   expect_wait_reason("the data directory is old");
   swap_disks(current_disks);
   EXPECT_EQ(read_counter(), 2);
+}
+
+TEST_P(OldDiskTest, StoppingManagerWaitsForThePersistedLsnOfASlowNode) {
+  // Neither node 1 nor the client may expose the old disks, and no periodic report may be due.
+  kill_node(1);
+  world_.run_for(replica_options_.report_interval / 3);
+  increment_counter();
+  replace_client();
+  for (size_t index = 0; index < GetParam(); ++index) {
+    SimulatedProcess& process = *get_replica(index).process;
+    process.pause();
+    world_.schedule_task(3 * manager_options_.poll_timeout, [&process] { process.resume(); });
+  }
+  stop_gracefully(get_manager());
+  world_.run_for(1s);
+  swap_disks(old_disks_);
+  start_machine(get_manager());
+  expect_wait_reason("the data directory is old");
 }
 
 TEST_P(OldDiskTest, RestartDoesNotWaitForAPeerThatStoppedEarlier) {

@@ -75,6 +75,16 @@ class OverloadTest : public TestCluster {
     return result_;
   }
 
+  // One client repeats `operation`, one at a time.
+  void expect_no_delay_of_small_requests(const Operation& operation) {
+    const LoadResult result = measure_load(
+        {.create_operation = [&] { return operation; }, .client_count = 1, .max_open_count = 1});
+    EXPECT_GT(result.goodput, 0);
+    EXPECT_EQ(result.failure_count, 0);
+    EXPECT_LE(result.max_probe_latency, kMaxSmallLatency);
+    expect_equal_images();
+  }
+
   uint64_t draw_offset() { return 8 * (1 + random_() % (kWordCount - 1)); }
 
   // A read of node 0, then an update of it, and in one of four cases of node 1 too.
@@ -202,17 +212,79 @@ TEST_F(OverloadTest, PipelineOfLargeWritesDelaysASmallUpdateLittle) {
   EXPECT_LE(result.max_probe_latency, kMaxSmallLatency);
 }
 
+TEST_F(OverloadTest, LargestWriteRunsInSlices) {
+  start_servers();
+  Operation operation(1);
+  const Bytes data(kProbeOffset - 8, 'x');
+  while ((operation[0].get_items().size() + 1) * data.size() <= kMaxTransactionBytes) {
+    operation[0].write(0, 8, data);
+  }
+  expect_no_delay_of_small_requests(operation);
+}
+
+class StagedWriteTest : public OverloadTest {
+ protected:
+  static constexpr uint64_t kSliceBytes = 4096;
+  static constexpr uint64_t kWriteBytes = 200 * kSliceBytes;
+
+  // Returns when the first slices of the update are staged.
+  void start_update(const Minitransaction& transaction) {
+    config_.settings.write_slice_bytes = kSliceBytes;
+    start_servers();
+    get_replica(0).process->set_cpu_costs({.per_request = 1ms});
+    increment_counter();
+    const Lsn start_lsn = get_replica(1).get_status().last_lsn;
+    coordinator_->execute(coordinator_->create_session({}), transaction, {},
+                          [this](const TransactionResult& result) { result_ = result; });
+    wait_until([&] { return get_replica(1).get_status().last_lsn > start_lsn + 10; });
+  }
+  const TransactionResult& wait_for_result() {
+    EXPECT_FALSE(result_);
+    wait_until([&] { return result_.has_value(); });
+    return *result_;
+  }
+  Bytes read_range() { return execute(Minitransaction().read(0, 8, kWriteBytes)).reads.at(0); }
+
+  std::optional<TransactionResult> result_;
+};
+
+TEST_F(StagedWriteTest, KeepsTheOtherBitsThatChangeDuringTheStaging) {
+  start_update(
+      Minitransaction().write(0, 8, Bytes(kWriteBytes, '\xff'), Bytes(kWriteBytes, '\x0f')));
+  ASSERT_TRUE(execute(Minitransaction().write(0, 8, "\xa0")).committed);
+  ASSERT_TRUE(wait_for_result().committed);
+  expect_equal_images();
+  get_replica(0).kill();
+  EXPECT_TRUE(read_range() == "\xaf" + Bytes(kWriteBytes - 1, '\x0f'));
+}
+
+TEST_F(StagedWriteTest, ChangesNothingIfACompareFailsAfterTheStaging) {
+  start_update(
+      Minitransaction().compare(0, 0, encode(uint64_t{1})).write(0, 8, Bytes(kWriteBytes, 'x')));
+  increment_counter();
+  EXPECT_EQ(wait_for_result().failed_compares.size(), 1);
+  expect_equal_images();
+  get_replica(0).kill();
+  EXPECT_TRUE(read_range() == Bytes(kWriteBytes, '\0'));
+}
+
+TEST_F(StagedWriteTest, IsInvisibleUntilItCommitsOnTheNextPrimary) {
+  start_update(Minitransaction().write(0, 8, Bytes(kWriteBytes, 'x')));
+  EXPECT_EQ(execute(Minitransaction().read(0, 8, 1)).reads.at(0), Bytes(1, '\0'));
+  get_replica(0).kill();
+  ASSERT_TRUE(wait_for_result().committed);
+  EXPECT_TRUE(read_range() == Bytes(kWriteBytes, 'x'));
+  start_machine(get_replica(0));
+  wait_until_healthy();
+  expect_equal_images();
+}
+
 // Its page faults take 0.2 s on each replica.
 TEST_F(OverloadTest, ScatteredUpdateRunsInSlicesOnEveryReplica) {
   start_servers();
   Operation operation(1);
   for (size_t index = 1; index <= kMaxItemCount; ++index) operation[0].add(0, 8 * index, 1);
-  const LoadResult result = measure_load(
-      {.create_operation = [&] { return operation; }, .client_count = 1, .max_open_count = 1});
-  EXPECT_GT(result.goodput, 0);
-  EXPECT_EQ(result.failure_count, 0);
-  EXPECT_LE(result.max_probe_latency, kMaxSmallLatency);
-  expect_equal_images();
+  expect_no_delay_of_small_requests(operation);
 }
 
 TEST_F(OverloadTest, FollowerWhoseStateLagsServesEveryUpdateAfterAFailover) {
@@ -233,6 +305,8 @@ TEST_F(OverloadTest, FollowerWhoseStateLagsServesEveryUpdateAfterAFailover) {
 }
 
 TEST_F(OverloadTest, LongStepOfALargeRequestCausesNoFailover) {
+  // It runs in one step, as it would with several participants.
+  config_.settings.write_slice_bytes = kMaxTransactionBytes;
   start_servers();
   increment_counter();
   const FailureEpoch start_epoch = get_failure_epoch();

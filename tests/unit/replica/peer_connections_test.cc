@@ -121,54 +121,66 @@ TEST_F(PeerConnectionsTest, VoteOfADeadClientIsResolvedRightAfterTheFailover) {
   EXPECT_EQ(get_replica(0, 1).get_status().lock_count, 0);
 }
 
-TEST_F(PeerConnectionsTest, FailureEntryGoesFirstToTheClientThatHasWaitedLongest) {
-  start_cluster(3);
-  std::deque<SimulatedProcess> processes;
-  std::deque<Coordinator> clients;
-  const auto start_update = [&](size_t index) {
-    clients[index].execute(clients[index].create_session({}), create_wide_update(), {},
-                           [](const TransactionResult&) {});
-    world_.run_for(20ms);
-  };
-  for (const char* host : {"second", "former", "first"}) {
-    SimulatedProcess& process = processes.emplace_back(world_, host);
-    clients.emplace_back(config_, process, process);
-    start_update(clients.size() - 1);
-  }
-  const std::string& primary = get_replica(0).address;
-  world_.get_network().partition_hosts("former", primary);
-  start_update(1);
-  world_.run_for(100ms);
-  world_.get_network().heal_partitions();
-  world_.run_for(5s);
-
-  std::vector<std::string> hosts;
-  world_.get_network().add_observer([&](const MessageEvent& event) {
-    if (!event.is_delivery && event.source_host == get_manager().address &&
-        get_message_type(event.data) == FailureEntries::kType &&
-        !event.destination_host.starts_with("node")) {
-      hosts.push_back(event.destination_host);
-    }
-  });
-  get_replica(0).lose_power();
-  start_update(2);
-  start_update(0);
-  world_.run_for(400ms);
-  EXPECT_EQ(hosts, (std::vector<std::string>{"first", "second", "client", "former"}));
-}
-
-// The kernel takes over 100 ms to close 4,000 sockets of a killed process, and its listener last.
-TEST_F(PeerConnectionsTest, ClientSuspectsAPrimaryThatClosesAndThenIgnoresItsConnections) {
+TEST_F(PeerConnectionsTest, IdleClientConnectsToTheNewPrimaryBeforeItsNextRequest) {
   start_cluster(3);
   increment_counter();
+  get_replica(0).kill();
   world_.run_for(1s);
   record_deliveries();
-  get_replica(0).process->pause();
-  coordinator_->execute(session_id_, create_wide_update(), {}, [](const TransactionResult&) {});
-  world_.run_for(10ms);
-  world_.get_network().reset_connections("client");
-  world_.run_for(100ms);
-  EXPECT_EQ(std::ranges::count(deliveries_, SubscriptionProbe::kType, &Delivery::type), 2);
+  increment_counter();
+  EXPECT_EQ(std::ranges::count(deliveries_, ConnectionPurpose::kClient, &Delivery::purpose), 0);
+}
+
+TEST_F(PeerConnectionsTest, FailureEntriesInQuickSuccessionShareABroadcastToManySubscribers) {
+  constexpr size_t kSubscriberCount = 2000;
+  constexpr size_t kMarkerCount = 4;
+  start_cluster(1);
+  const FailureEpoch start_epoch = get_failure_epoch();
+  std::vector<size_t> entry_counts;  // Of each broadcast, at the first subscriber.
+  std::deque<MessageChannel> channels;
+  for (size_t index = 0; index < kSubscriberCount; ++index) {
+    const auto on_message = [&, index](ByteView message) {
+      const auto entries = decode_message<FailureEntries>(message);
+      if (index == 0 && entries && entries->start_epoch >= start_epoch) {
+        entry_counts.push_back(entries->entries.size());
+      }
+      return true;
+    };
+    MessageChannel& channel = channels.emplace_back(on_message, [] {});
+    channel.connect(client_process_, get_manager().address);
+    channel.send(
+        Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kSubscriber});
+  }
+  world_.run_for(1s);
+  for (size_t index = 0; index < kMarkerCount; ++index) {
+    ASSERT_TRUE(execute_request(AppendMarker{}).ok());
+  }
+  world_.run_for(1s);
+  EXPECT_EQ(entry_counts, (std::vector<size_t>{1, kMarkerCount - 1}));
+}
+
+TEST_F(PeerConnectionsTest, ClientReplacesAConnectionThatAnswersOnlyTheFirstOfTwoRequests) {
+  start_cluster(1);
+  increment_counter();
+  TestMachine& primary = get_replica(0);
+  Minitransaction read;
+  read.read(0, 64, 8);
+  std::vector<TransactionResult> results;
+  for (const Minitransaction& transaction : {read, create_wide_update()}) {
+    coordinator_->execute(coordinator_->create_session({}), transaction, {.timeout = 1h},
+                          [&](TransactionResult result) { results.push_back(std::move(result)); });
+  }
+  wait_until([&] { return results.size() == 1; });
+  primary.process->pause();
+  bool has_reconnected = false;
+  world_.get_network().add_observer([&](const MessageEvent& event) {
+    const std::optional<Hello> hello = decode_message<Hello>(event.data);
+    has_reconnected |= hello && hello->purpose == ConnectionPurpose::kClient;
+  });
+  wait_until([&] { return has_reconnected; });
+  primary.process->resume();
+  wait_until([&] { return results.size() == 2; });
+  EXPECT_TRUE(results.back().committed);
 }
 
 class FailoverRoundTripTest : public PeerConnectionsTest {
@@ -189,13 +201,6 @@ TEST_F(FailoverRoundTripTest, RevocationDoesNotWaitForTheWelcome) {
   const std::string& successor = get_replica(1).address;
   EXPECT_LT(find_delivery_time(Query::kType, "client", successor),
             find_delivery_time(Welcome::kType, successor, "client"));
-}
-
-TEST_F(FailoverRoundTripTest, SuccessorConnectsToItsFollowerDuringTheElection) {
-  const std::string& successor = get_replica(1).address;
-  EXPECT_LT(find_delivery_time(Hello::kType, successor, get_replica(2).address) -
-                find_delivery_time(Promote::kType, get_manager().address, successor),
-            2 * kOneWayDelay);
 }
 
 TEST_F(PeerConnectionsTest, RevocationWaitsAtAPrimaryThatLoadsTheRangeOfARecoveredVote) {

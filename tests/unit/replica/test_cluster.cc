@@ -44,7 +44,7 @@ TestCluster::TestCluster() {
 void TestCluster::start_cluster(size_t replica_count, size_t node_count) {
   add_machine(config_.managers[0].address, std::nullopt);
   for (NodeId node_id = 0; node_id < node_count; ++node_id) {
-    config_.nodes.push_back({kNodeBytes});
+    config_.nodes.push_back({node_bytes_});
     for (size_t index = 0; index < replica_count; ++index) {
       TestMachine& machine = add_machine(fmt::format("node{}-{}:1", node_id, index), node_id);
       config_.nodes.back().replicas.push_back({machine.address});

@@ -81,6 +81,7 @@ class TestCluster : public testing::Test {
 
   SimulatedWorld world_{1};
   ClusterConfig config_;
+  uint64_t node_bytes_ = kNodeBytes;
   ReplicaOptions replica_options_;
   ManagerOptions manager_options_;
   std::deque<TestMachine> machines_;

@@ -18,7 +18,7 @@ class TlsTest : public EchoTest {
   TlsTest() { EXPECT_TRUE(generate_credentials(directory_).ok()); }
 
   NetworkOptions get_options(Credential credential) const { return {directory_, credential}; }
-  Credentials get_credentials(Credential credential) const {
+  CredentialSet get_credentials(Credential credential) const {
     return unwrap(load_credentials(directory_, credential));
   }
 
@@ -68,7 +68,8 @@ TEST_F(TlsTest, GeneratesPrivateFilesOnceAndKeepsClusterSecretsFromClients) {
 
 TEST_F(TlsTest, ReportsTheCredentialOfEachPeer) {
   start_server(get_options(Credential::kCluster));
-  for (const Credential credential : {Credential::kClient, Credential::kCluster}) {
+  for (const Credential credential :
+       {Credential::kReadOnly, Credential::kClient, Credential::kCluster}) {
     Endpoint& client = connect_client(get_options(credential), address_);
     ASSERT_TRUE(is_echoed(client));
     EXPECT_EQ(accepted_.back().connection->get_peer_credential(), credential);
@@ -107,7 +108,7 @@ TEST_F(TlsTest, APlaintextPeerIsRejected) {
 
 TEST_F(TlsTest, APeerWithAWrongTokenGetsNothing) {
   start_server(get_options(Credential::kCluster));
-  Bytes token = get_credentials(Credential::kClient).client_token;
+  Bytes token = get_credentials(Credential::kClient)[0].client_token;
   token.back() ^= 1;
   connect_openssl_client(token);
   accepted_.at(0).send_message("secret");
@@ -131,7 +132,7 @@ TEST_F(TlsTest, DestructionDuringTheHandshakeSendsNoPlaintext) {
 TEST_F(TlsTest, AcceptsPaddingAndKeyUpdates) {
   start_server(get_options(Credential::kCluster));
   SSL_set_block_padding(ssl_.get(), 64);
-  connect_openssl_client(get_credentials(Credential::kClient).client_token);
+  connect_openssl_client(get_credentials(Credential::kClient)[0].client_token);
   for (size_t index = 0; index < 600; ++index) {
     if (index == 300) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_REQUESTED);
     if (index == 400) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
@@ -148,11 +149,66 @@ TEST_F(TlsTest, ServesManySimultaneousHandshakes) {
   for (Endpoint& client : clients_) EXPECT_TRUE(is_echoed(client));
 }
 
+class RotationTest : public TlsTest {
+ protected:
+  // Stands for one process, whose directory has the generations from `first` to `last`.
+  NetworkOptions write_generations(const char* name, size_t first, size_t last) {
+    const std::string directory = directory_ + "/" + name;
+    EXPECT_TRUE(
+        save_credentials(directory, std::span(generations_).subspan(first, last - first + 1)).ok());
+    return {directory, Credential::kCluster};
+  }
+
+  // Returns once the server or the client has loaded its changed file.
+  void change_generations(const char* name, size_t first, size_t last) {
+    Network& network = name == ByteView("server") ? *server_network_ : *client_networks_.at(0);
+    bool is_loaded = false;
+    static_cast<TcpNetwork&>(network).set_reload_callback(
+        [&](const Status& status) { is_loaded = status.ok(); });
+    write_generations(name, first, last);
+    ASSERT_TRUE(wait_until([&] { return is_loaded; }));
+  }
+
+  Endpoint& start_both() {
+    start_server(write_generations("server", 0, 0));
+    Endpoint& client = connect_client(write_generations("client", 0, 0), address_);
+    EXPECT_TRUE(is_echoed(client));
+    return client;
+  }
+
+  const std::array<Credentials, 2> generations_ = {generate_generation(), generate_generation()};
+};
+
+class RotationOrderTest : public RotationTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RotationOrderTest, NoConnectionClosesAndNewOnesOpenAtEachStep) {
+  start_both();
+  for (const size_t first : {0, 1}) {
+    for (const bool is_server : {GetParam(), !GetParam()}) {
+      change_generations(is_server ? "server" : "client", first, 1);
+      connect_client(*client_networks_[0], address_);
+      for (Endpoint& client : clients_) ASSERT_TRUE(is_echoed(client)) << "first=" << first;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ServerFirst, RotationOrderTest, testing::Bool());
+
+TEST_P(RotationOrderTest, EachEndClosesAPeerThatHasOnlyTheRetiredGeneration) {
+  Endpoint& client = start_both();
+  const char* name = GetParam() ? "server" : "client";
+  change_generations(name, 0, 1);
+  ASSERT_TRUE(is_echoed(client));
+  change_generations(name, 1, 1);
+  EXPECT_FALSE(is_echoed(client));
+  EXPECT_FALSE(is_echoed(connect_client(*client_networks_[0], address_)));
+}
+
 // Two streams that exchange their bytes in memory.
 class TlsStreamTest : public TlsTest {
  protected:
   // Each call stands for another server process.
-  void connect_streams(const Credentials& server_credentials, bool is_resumption_enabled = true) {
+  void connect_streams(const CredentialSet& server_credentials, bool is_resumption_enabled = true) {
     server_context_ = create_ssl_context(server_credentials, is_resumption_enabled);
     server_.emplace(server_context_.get());
     client_.emplace(client_context_.get(), ticket_.get());
@@ -179,7 +235,7 @@ class TlsStreamTest : public TlsTest {
     return Bytes(queue.get_front());
   }
 
-  const Credentials credentials_ = get_credentials(Credential::kCluster);
+  const CredentialSet credentials_ = get_credentials(Credential::kCluster);
   OpenSslPointer<SSL_CTX> client_context_ = create_ssl_context(credentials_, true);
   OpenSslPointer<SSL_CTX> server_context_;
   OpenSslPointer<SSL_SESSION> ticket_;
@@ -211,8 +267,8 @@ TEST_F(TlsStreamTest, ARejectedTicketLeadsToAFullHandshake) {
   connect_streams(credentials_, /*is_resumption_enabled=*/false);
   EXPECT_FALSE(server_->is_resumed());
 
-  Credentials other_credentials = get_credentials(Credential::kCluster);
-  other_credentials.cluster_token.back() ^= 1;
+  CredentialSet other_credentials = get_credentials(Credential::kCluster);
+  other_credentials[0].cluster_token.back() ^= 1;
   connect_streams(other_credentials);
   EXPECT_FALSE(server_->is_resumed());
 }

@@ -1,4 +1,4 @@
-// Plants each kind of violation in a small history, and expects the checker that names it.
+// Injects each kind of violation in a small history, and expects the checker that names it.
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
