@@ -12,7 +12,8 @@ target_link_options(minitx PRIVATE
 set_target_properties(minitx PROPERTIES
   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map
   VERSION ${PROJECT_VERSION}
-  SOVERSION ${PROJECT_VERSION_MAJOR})
+  # A minor release may change the layout of public types.
+  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 if(MINITX_BUILD_TESTS)
   # Needs a cluster, so tests/integration/test_client_api.py runs it.

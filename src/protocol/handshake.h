@@ -19,7 +19,7 @@ namespace minitx {
 using MessageType = uint8_t;
 
 inline constexpr uint32_t kProtocolMagic = 0x58544e4d;  // "MNTX"
-inline constexpr uint16_t kProtocolVersion = 2;
+inline constexpr uint16_t kProtocolVersion = 3;
 
 // Only kClient, kSubscriber, kLeaderWatch and kBallotCheck are open to Credential::kClient.
 enum class ConnectionPurpose : uint8_t {

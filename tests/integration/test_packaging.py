@@ -65,6 +65,19 @@ def test_pkg_config_client_builds_against_the_package(cluster, source_directory,
     assert read_counter(prefix, cluster) == "01\n"
 
 
+def test_application_of_an_earlier_release_does_not_load_the_library(package_root, tmp_path):
+    """Releases up to 0.3.0 share one soname, although their public types differ."""
+    source_file, program = tmp_path / "main.c", tmp_path / "application"
+    source_file.write_text("int main(void) { return 0; }")
+    run_program("gcc", "-shared", "-Wl,-soname,libminitx.so.0", "-o", tmp_path / "libminitx.so",
+                source_file)
+    run_program("gcc", source_file, f"-L{tmp_path}", "-Wl,--no-as-needed", "-lminitx",
+                "-o", program)
+    result = subprocess.run([program], env={"LD_LIBRARY_PATH": package_root / "usr/lib"},
+                            capture_output=True, text=True, timeout=60)
+    assert "libminitx.so.0: cannot open shared object file" in result.stderr
+
+
 def test_bench_is_a_separate_program_of_the_package(cluster, package_root, tmp_path):
     program = package_root / "usr/bin/minitx"
     arguments = ["bench", "kv", "--cluster", cluster.cluster_file, "--duration", "100ms"]
