@@ -104,12 +104,13 @@ def test_file_system_has_every_file(released_cluster, tmp_path):
 
 
 @requires_fuse
-def test_file_system_gets_shared_locks_and_open_files(released_cluster, tmp_path):
+def test_file_system_gets_shared_locks_and_open_files(released_cluster, tmp_path, request):
     def read_format_version():
         return int(released_cluster.run("read", 0, (4 << 20) + 8, 1).stdout, 16)
 
     released_cluster.start()
-    assert read_format_version() == 1
+    archive_name = request.node.callspec.params["released_directory"].name
+    assert read_format_version() == (1 if archive_name < "0.3.0" else 2)
     with mount_twice(released_cluster, tmp_path, "--client-timeout", "3s") as (left, right):
         with open(left / "sparse", "rb") as holder, open(right / "sparse", "rb") as waiter:
             fcntl.flock(holder, fcntl.LOCK_EX)
