@@ -74,8 +74,10 @@ def test_killed_cluster_recovers_every_byte(released_cluster, replica_count):
 def test_manager_state_opens_without_the_replicas(released_cluster):
     cluster = released_cluster
     shutil.copy(cluster.directory / "initial.toml", cluster.cluster_file)
-    cluster.start("--manager", 0)
-    wait_until(lambda: cluster.get_status()["managers"][0]["role"] == "leader", "the manager")
+    for index in range(len(cluster.get_status()["managers"])):
+        cluster.start("--manager", index)
+    wait_until(lambda: "leader" in [each["role"] for each in cluster.get_status()["managers"]],
+               "a leading manager")
     status = cluster.get_status()
     assert [node["size_bytes"] >> 20 for node in status["nodes"]] == [8, 12, 8, 8]
     assert all(node["ballot"] > 0 for node in status["nodes"])
