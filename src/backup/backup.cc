@@ -70,7 +70,8 @@ StatusOr<Catalog> copy_cluster(const ClusterConfig& config, const BackupOptions&
   MINITX_ASSIGN_OR_RETURN(
       const auto network,
       create_tcp_network(*loop, {.credentials_directory = config.credentials_directory,
-                                 .credential = Credential::kCluster}));
+                                 .credential = Credential::kCluster,
+.owner_id = config.owner_id}));
   return BackupRunner(options, *client, *loop).run_job(*network);
 }
 

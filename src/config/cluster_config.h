@@ -116,6 +116,8 @@ struct ClusterConfig {
   // Holds the TLS credentials. May be empty only if every address is a loopback address.
   std::string credentials_directory;
   Settings settings;
+  // The user who owns the file. Without credentials, that user's processes are trusted.
+  uint32_t owner_id = 0;
 };
 
 }  // namespace minitx

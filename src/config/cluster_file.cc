@@ -86,7 +86,9 @@ StatusOr<ClusterConfig> load_cluster_config(const std::string& path) {
   const std::string file = resolve_cluster_file(path);
   const StatusOr<std::string> text = read_text_file(file);
   if (!text.ok()) return text.status();
-  return parse_cluster_config(*text, file);
+  StatusOr<ClusterConfig> config = parse_cluster_config(*text, file);
+  if (config.ok()) config->owner_id = find_file_owner(file);
+  return config;
 }
 
 Status save_cluster_config(const ClusterConfig& config, const std::string& path) {

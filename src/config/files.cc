@@ -93,6 +93,11 @@ Status replace_file(const std::string& link_path, std::string_view contents) {
   return write_and_sync(get_parent_directory(path), O_RDONLY | O_DIRECTORY, {});
 }
 
+uid_t find_file_owner(const std::string& path) {
+  struct stat attributes {};
+  return stat(path.c_str(), &attributes) == 0 ? attributes.st_uid : 0;
+}
+
 std::string get_parent_directory(const std::string& path) {
   return std::filesystem::absolute(path).lexically_normal().parent_path();
 }

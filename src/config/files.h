@@ -1,6 +1,8 @@
 // Whole-file I/O for small files outside the commit path.
 #pragma once
 
+#include <sys/types.h>
+
 #include <string>
 #include <string_view>
 
@@ -23,6 +25,8 @@ std::string_view strip_byte_order_mark(std::string_view text);
 // After a crash the file has either its old or its new contents. Follows symbolic links, and keeps
 // the owner and the permissions.
 Status replace_file(const std::string& link_path, std::string_view contents);
+// Returns root's id if there is no such file.
+uid_t find_file_owner(const std::string& path);
 std::string get_parent_directory(const std::string& path);
 // Creates missing parents too.
 Status create_directory(const std::string& path);

@@ -18,8 +18,9 @@ inline constexpr size_t kLargeMessageBytes = size_t{64} << 10;
 // A sender that can wait adds nothing to a send queue of this size.
 inline constexpr size_t kSendBacklogBytes = size_t{4} << 20;
 
-// What the peer of a connection has proven. Without TLS, on loopback, every peer has kCluster.
-enum class Credential : uint8_t { kClient, kCluster };
+// What the peer of a connection has proven. Without TLS, on loopback, a peer of a trusted user has
+// kCluster, and any other kNone.
+enum class Credential : uint8_t { kNone, kClient, kCluster };
 
 class ConnectionHandler {
  public:

@@ -5,6 +5,11 @@
 namespace minitx {
 
 StatusOr<Hello> check_hello(ByteView message, const Connection& connection, ClusterId cluster_id) {
+  if (connection.get_peer_credential() == Credential::kNone) {
+    return Status(StatusCode::kPermissionDenied,
+                  "a cluster without credentials serves only root, the user of its servers and "
+                  "the owner of their cluster.toml");
+  }
   // Every version starts its Hello with these three fields.
   Decoder decoder(message);
   MessageType type = 0;

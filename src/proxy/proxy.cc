@@ -51,28 +51,36 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::start(EventLoop& loop, const ClusterConf
         RelayThread::start(config, serves_servers ? Credential::kCluster : Credential::kClient,
                            may_have_few_clients ? kMinRelayedLocalClientCount : 0, proxy->pacers_));
   }
-  // In descending order, because a server takes the first missing name for the end of the list. The
-  // name for clients comes last, so that it shows that the proxy is ready.
-  for (size_t index = serves_servers ? thread_count : 0; index-- > 0;) {
+  MINITX_ASSIGN_OR_RETURN(
+      ProxyListeners listeners,
+      create_proxy_listeners(config.cluster_id, find_trusted_owner(config, Credential::kClient),
+                             serves_servers ? thread_count : 0));
+  for (size_t index = 0; index < listeners.relays.size(); ++index) {
     MINITX_RETURN_IF_ERROR(
-        proxy->add_listener(get_proxy_socket_name(config.cluster_id, index),
+        proxy->add_listener(config, std::move(listeners.relays[index]),
                             [&thread = *proxy->threads_[index]](FileDescriptor socket) {
                               thread.add_process(std::move(socket), TrafficClass::kServer);
                             }));
   }
   MINITX_RETURN_IF_ERROR(proxy->add_listener(
-      get_proxy_socket_name(config.cluster_id), [&self = *proxy](FileDescriptor socket) {
+      config, std::move(listeners.clients), [&self = *proxy](FileDescriptor socket) {
         self.threads_[select_proxy_thread(self.get_client_counts())]->add_process(
             std::move(socket), TrafficClass::kClient);
       }));
   return proxy;
 }
 
-Status Proxy::add_listener(const std::string& socket_name,
+Status Proxy::add_listener(const ClusterConfig& config, FileDescriptor listener,
                            absl::AnyInvocable<void(FileDescriptor)> callback) {
-  MINITX_ASSIGN_OR_RETURN(FileDescriptor socket, create_proxy_listener(socket_name));
-  MINITX_ASSIGN_OR_RETURN(listeners_.emplace_back(),
-                          TcpListener::create(no_sockets_, std::move(socket), std::move(callback)));
+  // Without tokens, the user is the only proof of a process.
+  auto accept_process = [has_tokens = !config.credentials_directory.empty(),
+                         owner_id = config.owner_id,
+                         callback = std::move(callback)](FileDescriptor socket) mutable {
+    if (has_tokens || find_trusted_peer(socket, owner_id)) callback(std::move(socket));
+  };
+  MINITX_ASSIGN_OR_RETURN(
+      listeners_.emplace_back(),
+      TcpListener::create(no_sockets_, std::move(listener), std::move(accept_process)));
   return {};
 }
 

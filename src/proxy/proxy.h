@@ -32,7 +32,7 @@ class Proxy {
 
  private:
   Proxy(EventLoop& loop, const Settings& settings) : pacers_(settings), no_sockets_(loop, {}) {}
-  Status add_listener(const std::string& socket_name,
+  Status add_listener(const ClusterConfig& config, FileDescriptor listener,
                       absl::AnyInvocable<void(FileDescriptor)> callback);
 
   ProxyPacers pacers_;

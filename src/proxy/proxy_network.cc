@@ -4,7 +4,6 @@
 
 #include "base/errors.h"
 #include "config/cluster_process.h"
-#include "proxy/proxy.h"
 #include "proxy/proxy_socket.h"
 #include "runtime/credentials.h"
 #include "runtime/ring_connection.h"
@@ -14,16 +13,11 @@ namespace {
 
 std::vector<std::unique_ptr<Connection>> connect_to_relays(SocketSet& sockets, ClusterId cluster_id,
                                                            bool is_server,
-                                                           const std::string& credential_path) {
+                                                           uid_t owner_id) {
   std::vector<std::unique_ptr<Connection>> connections;
-  while (connections.size() < (is_server ? kMaxProxyThreadCount : 1)) {
-    StatusOr<ProxySocket> socket = connect_to_proxy(
-        get_proxy_socket_name(cluster_id,
-                              is_server ? std::optional(connections.size()) : std::nullopt),
-        credential_path);
-    if (!socket.ok()) break;
+  for (ProxySocket& socket : connect_to_proxy(cluster_id, owner_id, is_server)) {
     connections.push_back(
-        std::make_unique<RingConnection>(sockets, std::move(socket->descriptor), false));
+        std::make_unique<RingConnection>(sockets, std::move(socket.descriptor), false));
   }
   return connections;
 }
@@ -33,7 +27,8 @@ std::vector<std::unique_ptr<Connection>> connect_to_relays(SocketSet& sockets, C
 NetworkOptions get_network_options(const ClusterConfig& config, Credential credential) {
   const Settings& settings = config.settings;
   NetworkOptions options{.credentials_directory = config.credentials_directory,
-                         .credential = credential};
+                         .credential = credential,
+                         .owner_id = config.owner_id};
   // A client's buffers follow from its own requests.
   if (credential == Credential::kCluster && settings.max_buffer_bytes) {
     options.limits.max_buffer_bytes = *settings.max_buffer_bytes;
@@ -62,8 +57,8 @@ StatusOr<std::unique_ptr<Network>> create_process_network(EventLoop& loop,
     network = std::make_unique<RoutedNetwork>(
         loop, std::move(network),
         [&sockets, cluster_id = config.cluster_id, is_server,
-         path = find_credential_path(config, credential)] {
-          return connect_to_relays(sockets, cluster_id, is_server, path);
+         owner_id = find_trusted_owner(config, credential)] {
+          return connect_to_relays(sockets, cluster_id, is_server, owner_id);
         },
         std::move(routing));
   }

@@ -1,15 +1,21 @@
 #include "proxy/proxy_socket.h"
 
-#include <sys/stat.h>
 #include <sys/un.h>
+
+#include <fstream>
+#include <random>
+#include <set>
 
 #include "base/errors.h"
 #include "config/files.h"
 #include "runtime/address.h"
 #include "runtime/credentials.h"
+#include "runtime/socket_owner.h"
 
 namespace minitx {
 namespace {
+
+constexpr size_t kSuffixLength = 17;  // A period and 16 hexadecimal digits.
 
 SocketAddress make_abstract_address(const std::string& name) {
   SocketAddress address{.size =
@@ -24,21 +30,57 @@ FileDescriptor create_unix_socket() {
   return FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
-// Each of these users could already replace the certificate that the client trusts.
-bool is_trusted_user(const std::string& credential_path, uid_t user_id) {
-  struct stat file {};
-  return user_id == 0 || user_id == geteuid() ||
-         (stat(credential_path.c_str(), &file) == 0 && file.st_uid == user_id);
+std::string get_usual_name(ClusterId cluster_id) {
+  return fmt::format("@minitx-proxy-{:016x}", cluster_id);
 }
 
-}  // namespace
-
-std::string get_proxy_socket_name(ClusterId cluster_id, std::optional<size_t> relay_index) {
-  return fmt::format("@minitx-proxy-{:016x}{}", cluster_id,
-                     relay_index ? fmt::format("-{}", *relay_index) : "");
+std::string get_relay_name(const std::string& name, size_t relay_index) {
+  return fmt::format("{}-{}", name, relay_index);
 }
 
-StatusOr<FileDescriptor> create_proxy_listener(const std::string& name) {
+// Returns nothing unless a trusted user listens at `name`.
+std::optional<ProxySocket> connect_to_name(const std::string& name, uid_t owner_id) {
+  const SocketAddress address = make_abstract_address(name);
+  FileDescriptor socket = create_unix_socket();
+  if (connect(socket.get(), address.get(), address.size) != 0) return std::nullopt;
+  const std::optional<ucred> peer = find_trusted_peer(socket, owner_id);
+  if (!peer) return std::nullopt;
+  return ProxySocket{std::move(socket), *peer};
+}
+
+std::vector<ProxySocket> connect_to_sockets(const std::string& name, uid_t owner_id,
+                                            bool is_server) {
+  std::vector<ProxySocket> sockets;
+  do {
+    auto socket = connect_to_name(is_server ? get_relay_name(name, sockets.size()) : name, owner_id);
+    if (!socket) break;
+    sockets.push_back(*std::move(socket));
+  } while (is_server);
+  return sockets;
+}
+
+// Returns the bound names that consist of `usual_name` and a random suffix.
+std::set<std::string> list_suffixed_names(const std::string& usual_name) {
+  std::set<std::string> names;
+  std::ifstream file("/proc/net/unix");
+  const std::string prefix = usual_name + ".";
+  for (std::string line; std::getline(file, line);) {
+    const size_t position = line.find(prefix);
+    if (position != std::string::npos) {
+      names.insert(line.substr(position, usual_name.size() + kSuffixLength));
+    }
+  }
+  return names;
+}
+
+Status make_running_error(const ProxySocket& socket) {
+  return make_error(StatusCode::kFailedPrecondition,
+                    "a proxy of this cluster is already running: pid={}", socket.peer.pid);
+}
+
+// Fails with kFailedPrecondition if a trusted process has the name, and with kUnavailable if
+// another one has.
+StatusOr<FileDescriptor> create_listener(const std::string& name, uid_t owner_id) {
   const SocketAddress address = make_abstract_address(name);
   FileDescriptor descriptor = create_unix_socket();
   if (descriptor.is_open() && bind(descriptor.get(), address.get(), address.size) == 0 &&
@@ -46,32 +88,71 @@ StatusOr<FileDescriptor> create_proxy_listener(const std::string& name) {
     return descriptor;
   }
   if (errno != EADDRINUSE) return make_system_error("listen on", name);
-  return make_error(StatusCode::kFailedPrecondition,
-                    "a proxy of this cluster is already running: socket={}", name);
+  if (const auto socket = connect_to_name(name, owner_id)) return make_running_error(*socket);
+  return make_error(StatusCode::kUnavailable, "another user has the name: socket={}", name);
 }
 
-StatusOr<ProxySocket> connect_to_proxy(const std::string& name,
-                                       const std::string& credential_path) {
-  const SocketAddress address = make_abstract_address(name);
-  ProxySocket socket{create_unix_socket()};
-  socklen_t size = sizeof(socket.peer);
-  if (!socket.descriptor.is_open() ||
-      connect(socket.descriptor.get(), address.get(), address.size) != 0 ||
-      getsockopt(socket.descriptor.get(), SOL_SOCKET, SO_PEERCRED, &socket.peer, &size) != 0) {
-    if (errno != ECONNREFUSED) return make_system_error("connect to", name);
-    return make_error(StatusCode::kNotFound, "no proxy is running: socket={}", name);
+StatusOr<ProxyListeners> create_listeners(const std::string& name, uid_t owner_id,
+                                          size_t relay_count) {
+  ProxyListeners listeners;
+  listeners.relays.resize(relay_count);
+  // In descending order, because a server takes the first missing name for the end of the list. The
+  // name for clients comes last, so that it shows that the proxy is ready.
+  for (size_t index = relay_count; index-- > 0;) {
+    MINITX_ASSIGN_OR_RETURN(listeners.relays[index],
+                            create_listener(get_relay_name(name, index), owner_id));
   }
-  if (is_trusted_user(credential_path, socket.peer.uid)) return socket;
-  return make_error(StatusCode::kPermissionDenied,
-                    "the proxy runs as an untrusted user: socket={} uid={}", name, socket.peer.uid);
+  MINITX_ASSIGN_OR_RETURN(listeners.clients, create_listener(name, owner_id));
+  return listeners;
+}
+
+}  // namespace
+
+StatusOr<ProxyListeners> create_proxy_listeners(ClusterId cluster_id, uid_t owner_id,
+                                                size_t relay_count) {
+  if (const auto sockets = connect_to_proxy(cluster_id, owner_id, false); !sockets.empty()) {
+    return make_running_error(sockets[0]);
+  }
+  const std::string name = get_usual_name(cluster_id);
+  StatusOr<ProxyListeners> listeners = create_listeners(name, owner_id, relay_count);
+  if (listeners.status().code() != StatusCode::kUnavailable) return listeners;
+  std::random_device random;
+  return create_listeners(fmt::format("{}.{:08x}{:08x}", name, random(), random()), owner_id,
+                          relay_count);
+}
+
+std::vector<ProxySocket> connect_to_proxy(ClusterId cluster_id, uid_t owner_id, bool is_server) {
+  const std::string usual_name = get_usual_name(cluster_id);
+  std::vector<ProxySocket> sockets = connect_to_sockets(usual_name, owner_id, is_server);
+  if (!sockets.empty()) return sockets;
+  for (const std::string& name : list_suffixed_names(usual_name)) {
+    sockets = connect_to_sockets(name, owner_id, is_server);
+    if (!sockets.empty()) break;
+  }
+  return sockets;
+}
+
+std::optional<ucred> find_trusted_peer(const FileDescriptor& socket, uid_t owner_id) {
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 ||
+      !is_trusted_user(peer.uid, owner_id)) {
+    return std::nullopt;
+  }
+  return peer;
+}
+
+uid_t find_trusted_owner(const ClusterConfig& config, Credential credential) {
+  const std::string path = find_credential_path(config, credential);
+  return path.empty() ? config.owner_id : find_file_owner(path);
 }
 
 std::optional<pid_t> find_proxy_process_id(const ClusterConfig& config) {
-  const StatusOr<ProxySocket> socket = connect_to_proxy(
-      get_proxy_socket_name(config.cluster_id), find_credential_path(config, Credential::kClient));
+  const std::vector<ProxySocket> sockets =
+      connect_to_proxy(config.cluster_id, find_trusted_owner(config, Credential::kClient), false);
   // The pid is 0 if the proxy is in another pid namespace.
-  if (!socket.ok() || socket->peer.pid == 0) return std::nullopt;
-  return socket->peer.pid;
+  if (sockets.empty() || sockets[0].peer.pid == 0) return std::nullopt;
+  return sockets[0].peer.pid;
 }
 
 std::string find_credential_path(const ClusterConfig& config, Credential credential) {

@@ -17,7 +17,6 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
   TcpConnection(SocketSet& set, FileDescriptor descriptor);
   ~TcpConnection() override;
 
-  Credential get_peer_credential() const override { return Credential::kCluster; }
   bool has_own_socket() const override { return true; }
   std::string get_peer_name() const override;
 
@@ -35,6 +34,7 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
   virtual ByteQueue& prepare_output() { return get_send_queue(); }
 
   SocketSet& get_set() { return static_cast<SocketSet&>(FramedConnection::get_set()); }
+  int get_descriptor() const { return descriptor_.get(); }
   // Causes another event if the socket is ready.
   void rearm_socket();
   // The destructor of a subclass must call this, or the base class would write the send queue

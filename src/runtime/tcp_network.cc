@@ -9,8 +9,8 @@
 
 #include "base/errors.h"
 #include "runtime/host_resolver.h"
+#include "runtime/loopback_connection.h"
 #include "runtime/socket.h"
-#include "runtime/tcp_connection.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tls_connection.h"
 
@@ -26,7 +26,9 @@ class LinuxTcpNetwork final : public TcpNetwork {
       : tls_context_(std::move(tls_context)),
         options_(options),
         connections_(loop, options.limits),
-        resolver_(loop) {}
+        resolver_(loop) {
+    if (!tls_context_) owner_resolver_.emplace();
+  }
 
   SocketSet& get_socket_set() override { return connections_; }
 
@@ -78,10 +80,13 @@ class LinuxTcpNetwork final : public TcpNetwork {
   // `origin` is an address or an accepted descriptor.
   template <typename Origin>
   std::unique_ptr<TcpConnection> create_connection(Origin origin) {
-    std::unique_ptr<TcpConnection> connection =
-        tls_context_
-            ? std::make_unique<TlsConnection>(*tls_context_, connections_, std::move(origin))
-            : std::make_unique<TcpConnection>(connections_, std::move(origin));
+    std::unique_ptr<TcpConnection> connection;
+    if (owner_resolver_) {
+      connection = std::make_unique<LoopbackConnection>(*owner_resolver_, options_.owner_id,
+                                                        connections_, std::move(origin));
+    } else {
+      connection = std::make_unique<TlsConnection>(*tls_context_, connections_, std::move(origin));
+    }
     connection->set_pacer(options_.link_pacer);
     return connection;
   }
@@ -121,6 +126,7 @@ class LinuxTcpNetwork final : public TcpNetwork {
   }
 
   std::unique_ptr<TlsContext> tls_context_;  // Null without TLS.
+  std::optional<SocketOwnerResolver> owner_resolver_;  // Set without TLS.
   const NetworkOptions options_;
   SocketSet connections_;
   HostResolver resolver_;

@@ -26,6 +26,7 @@ struct NetworkOptions {
   // Set for a proxy's links between hosts. It paces every connection, the kernel queues few unsent
   // bytes, and several networks can listen on one port. Must outlive the network.
   OutputPacer* link_pacer = nullptr;
+  uid_t owner_id = 0;  // ClusterConfig::owner_id.
 };
 
 // Adds what a proxy and its processes need.
