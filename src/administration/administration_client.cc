@@ -128,7 +128,8 @@ StatusOr<std::unique_ptr<AdministrationClient>> AdministrationClient::create(Clu
       client->network_,
       create_tcp_network(*client->loop_,
                          {.credentials_directory = client->config_.credentials_directory,
-                          .credential = Credential::kCluster}));
+                          .credential = Credential::kCluster,
+                          .owner_id = client->config_.owner_id}));
   return client;
 }
 

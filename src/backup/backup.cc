@@ -71,7 +71,7 @@ StatusOr<Catalog> copy_cluster(const ClusterConfig& config, const BackupOptions&
       const auto network,
       create_tcp_network(*loop, {.credentials_directory = config.credentials_directory,
                                  .credential = Credential::kCluster,
-.owner_id = config.owner_id}));
+                                 .owner_id = config.owner_id}));
   return BackupRunner(options, *client, *loop).run_job(*network);
 }
 

@@ -1,7 +1,4 @@
 // minitx up, down and format: act on the processes of this machine.
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <csignal>
 #include <filesystem>
 
@@ -15,6 +12,7 @@
 #include "server/address_space.h"
 #include "server/local_addresses.h"
 #include "server/local_cluster.h"
+#include "server/process_lock.h"
 #include "server/server.h"
 
 namespace minitx::cli {
@@ -29,12 +27,10 @@ struct LifecycleOptions {
   Duration timeout = 120s;
 };
 
-// Makes concurrent `up` and `down` commands on one cluster run one after the other.
-StatusOr<FileDescriptor> lock_cluster_directory(const std::string& cluster_file) {
-  const std::string directory = get_parent_directory(cluster_file);
-  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (descriptor.is_open() && flock(descriptor.get(), LOCK_EX) == 0) return descriptor;
-  return make_system_error("lock", directory);
+// The directory of cluster.toml may be read-only, and any user who can read it could lock it.
+StatusOr<FileDescriptor> lock_data_root(const ClusterConfig& config) {
+  MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, {}));
+  return acquire_command_lock(get_parent_directory(processes.front().data_directory));
 }
 
 Status create_loopback_cluster(const std::string& cluster_file, PlacementOptions placement,
@@ -43,6 +39,8 @@ Status create_loopback_cluster(const std::string& cluster_file, PlacementOptions
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, plan_loopback_cluster(placement, ports));
   const std::vector<ClusterProcess> processes = list_processes(config);
   MINITX_RETURN_IF_ERROR(check_local_address_space(config, processes));
+  MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock, acquire_command_lock(placement.data_root));
+  if (std::filesystem::exists(cluster_file)) return {};  // A concurrent command has created it.
   for (const ClusterProcess& process : processes) {
     if (std::filesystem::exists(process.data_directory) &&
         !std::filesystem::is_empty(process.data_directory)) {
@@ -91,13 +89,13 @@ Status run_up(const CLI::App& command, const LifecycleOptions& options) {
     return make_error(StatusCode::kInvalidArgument,
                       "{} does not exist; pass --nodes N to create a cluster", cluster_file);
   }
-  MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(cluster_file));
   PortReservations ports;
   if (!std::filesystem::exists(cluster_file)) {
     MINITX_RETURN_IF_ERROR(create_loopback_cluster(cluster_file, options.placement, ports));
   }
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(cluster_file));
   MINITX_RETURN_IF_ERROR(check_existing_shape(command, options.placement, config));
+  MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_data_root(config));
   if (options.should_format) MINITX_RETURN_IF_ERROR(run_format(options));
   MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
   MINITX_ASSIGN_OR_RETURN(const size_t started_count,
@@ -112,8 +110,7 @@ Status run_up(const CLI::App& command, const LifecycleOptions& options) {
 
 Status run_down(const LifecycleOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
-  MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock,
-                          lock_cluster_directory(resolve_cluster_file(options.cluster_file)));
+  MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_data_root(config));
   MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
   MINITX_ASSIGN_OR_RETURN(
       const size_t count,

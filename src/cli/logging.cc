@@ -3,13 +3,63 @@
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include "base/errors.h"
+#include "config/files.h"
+#include "runtime/file_descriptor.h"
 
 namespace minitx::cli {
 namespace {
 
 constexpr size_t kMaxLogFileBytes = size_t{10} << 20;
 constexpr size_t kRotatedFileCount = 2;
+
+// Writes to stderr, which it points to the log file. spdlog's rotating sink would open each file by
+// a path that another user may control.
+class RotatingSink final : public spdlog::sinks::base_sink<std::mutex> {
+ public:
+  explicit RotatingSink(const std::string& path)
+      : path_(std::filesystem::absolute(path)),
+        directory_(open_path(path_.parent_path(), O_PATH | O_DIRECTORY)) {}
+
+  Status open_log_file() const {
+    const FileDescriptor file(open_path(path_, O_WRONLY | O_CREAT | O_APPEND, 0644));
+    if (!file.is_open()) return make_system_error("open", path_.native());
+    dup2(file.get(), STDOUT_FILENO);
+    dup2(file.get(), STDERR_FILENO);
+    return {};
+  }
+
+ private:
+  // A failure of the log has nowhere to be reported. The next line tries again.
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    struct stat attributes {};
+    if (!needs_new_file_ && fstat(STDERR_FILENO, &attributes) == 0 &&
+        attributes.st_size + line.size() > kMaxLogFileBytes) {
+      for (size_t index = kRotatedFileCount; index > 0; --index) {
+        renameat(directory_.get(), get_file_name(index - 1).c_str(), directory_.get(),
+                 get_file_name(index).c_str());
+      }
+      needs_new_file_ = true;
+    }
+    if (needs_new_file_) needs_new_file_ = !open_log_file().ok();
+    std::fwrite(line.data(), 1, line.size(), stderr);
+  }
+
+  void flush_() override {}
+
+  std::string get_file_name(size_t index) const {
+    return spdlog::sinks::rotating_file_sink_mt::calc_filename(path_.filename(), index);
+  }
+
+  const std::filesystem::path path_;
+  const FileDescriptor directory_;
+  bool needs_new_file_ = false;
+};
 
 void set_log_sink(spdlog::sink_ptr sink) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("minitx", std::move(sink)));
@@ -22,18 +72,11 @@ void set_log_sink(spdlog::sink_ptr sink) {
 void log_to_stderr() { set_log_sink(std::make_shared<spdlog::sinks::stderr_color_sink_mt>()); }
 
 Status log_to_file(const std::string& path) {
-  spdlog::file_event_handlers handlers;
-  handlers.after_open = [](const std::string&, std::FILE* file) {
-    dup2(fileno(file), STDOUT_FILENO);
-    dup2(fileno(file), STDERR_FILENO);
-  };
-  try {
-    set_log_sink(std::make_shared<spdlog::sinks::rotating_file_sink_mt>(
-        path, kMaxLogFileBytes, kRotatedFileCount, false, handlers));
-    return {};
-  } catch (const spdlog::spdlog_ex& error) {
-    return {StatusCode::kIoError, error.what()};
-  }
+  MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(path)));
+  auto sink = std::make_shared<RotatingSink>(path);
+  MINITX_RETURN_IF_ERROR(sink->open_log_file());
+  set_log_sink(std::move(sink));
+  return {};
 }
 
 }  // namespace minitx::cli

@@ -2,13 +2,16 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
+#include <random>
 #include <system_error>
 
 #include "base/errors.h"
@@ -30,28 +33,55 @@ StatusOr<std::string> read_descriptor(int descriptor, std::string_view name) {
   return contents;
 }
 
-Status write_and_sync(const std::string& path, int flags, std::string_view contents) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
-  if (descriptor < 0) return make_system_error("open", path);
-  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+bool write_and_sync(int descriptor, std::string_view contents) {
   while (!contents.empty()) {
     const ssize_t written = write(descriptor, contents.data(), contents.size());
-    if (written < 0) return make_system_error("write", path);
+    if (written < 0) return false;
     contents.remove_prefix(written);
   }
-  return fsync(descriptor) == 0 ? Status() : make_system_error("sync", path);
+  return fsync(descriptor) == 0;
+}
+
+bool copy_access_control_list(int source, int target) {
+  constexpr const char* kName = "system.posix_acl_access";
+  std::string list(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = fgetxattr(source, kName, list.data(), list.size());
+  if (size >= 0) return fsetxattr(target, kName, list.data(), size, 0) == 0;
+  // The target may have inherited a list from its directory.
+  return errno == ENOTSUP ||
+         (errno == ENODATA && (fremovexattr(target, kName) == 0 || errno == ENODATA));
 }
 
 // Only a privileged process can set another owner, but any member of the group can set the group.
-Status copy_permissions(const std::string& source_path, const std::string& path) {
-  struct stat source {};
-  if (stat(source_path.c_str(), &source) != 0) return {};
-  if ((chown(path.c_str(), -1, source.st_gid) != 0 && errno != EPERM) ||
-      (chown(path.c_str(), source.st_uid, -1) != 0 && errno != EPERM) ||
-      chmod(path.c_str(), source.st_mode & ACCESSPERMS) != 0) {
-    return make_system_error("set the permissions of", path);
+bool copy_permissions(int directory, const char* source_name, int target) {
+  const int source = openat(directory, source_name, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
+  if (source < 0) return errno == ENOENT;
+  const absl::Cleanup close_source = [source] { close(source); };
+  struct stat attributes {};
+  return fstat(source, &attributes) == 0 &&
+         (fchown(target, -1, attributes.st_gid) == 0 || errno == EPERM) &&
+         (fchown(target, attributes.st_uid, -1) == 0 || errno == EPERM) &&
+         copy_access_control_list(source, target) &&
+         fchmod(target, attributes.st_mode & ACCESSPERMS) == 0;
+}
+
+bool replace_entry(int directory, const char* name, std::string_view contents) {
+  const std::string temporary_name = fmt::format("{}.{:08x}.tmp", name, std::random_device()());
+  const int file =
+      openat(directory, temporary_name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
+  if (file < 0) return false;
+  const absl::Cleanup close_file = [file] { close(file); };
+  if (!copy_permissions(directory, name, file) || !write_and_sync(file, contents) ||
+      renameat(directory, temporary_name.c_str(), directory, name) != 0) {
+    const int error = errno;
+    unlinkat(directory, temporary_name.c_str(), 0);
+    errno = error;
+    return false;
   }
-  return {};
+  const int parent = openat(directory, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (parent < 0) return false;
+  const absl::Cleanup close_parent = [parent] { close(parent); };
+  return fsync(parent) == 0;
 }
 
 }  // namespace
@@ -64,7 +94,9 @@ Status make_system_error(std::string_view action, std::string_view subject) {
                           : is_exhausted    ? StatusCode::kResourceExhausted
                                             : StatusCode::kIoError;
   return make_error(code, "cannot {} {}: {}", action, subject,
-                    std::generic_category().message(error));
+                    error == ELOOP && geteuid() == 0
+                        ? "a symbolic link in the path does not belong to root, or forms a loop"
+                        : std::generic_category().message(error));
 }
 
 StatusOr<std::string> read_file(const std::string& path) {
@@ -84,13 +116,10 @@ std::string_view strip_byte_order_mark(std::string_view text) {
 }
 
 Status replace_file(const std::string& link_path, std::string_view contents) {
-  const std::string path = std::filesystem::weakly_canonical(link_path);
-  const std::string temporary_path = fmt::format("{}.{}.tmp", path, getpid());
-  const absl::Cleanup remove_temporary = [&] { unlink(temporary_path.c_str()); };
-  MINITX_RETURN_IF_ERROR(write_and_sync(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, contents));
-  MINITX_RETURN_IF_ERROR(copy_permissions(path, temporary_path));
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_system_error("replace", path);
-  return write_and_sync(get_parent_directory(path), O_RDONLY | O_DIRECTORY, {});
+  const auto replace = [&](int directory, const char* name, int /*link_flags*/) {
+    return replace_entry(directory, name, contents) ? 0 : -1;
+  };
+  return apply_to_path(link_path, replace) == 0 ? Status() : make_system_error("write", link_path);
 }
 
 uid_t find_file_owner(const std::string& path) {
@@ -102,11 +131,9 @@ std::string get_parent_directory(const std::string& path) {
   return std::filesystem::absolute(path).lexically_normal().parent_path();
 }
 
-Status create_directory(const std::string& path) {
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  errno = error.value();
-  return error ? make_system_error("create directory", path) : Status();
+Status create_directory(const std::string& path, DirectoryOwner owner, mode_t mode) {
+  return create_path(path, owner, mode) == 0 ? Status()
+                                             : make_system_error("create directory", path);
 }
 
 }  // namespace minitx

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "config/paths.h"
 #include "minitx/status.h"
 
 namespace minitx {
@@ -22,13 +23,14 @@ StatusOr<std::string> read_file(const std::string& path);
 StatusOr<std::string> read_standard_input();
 // Returns `text` without the UTF-8 byte order mark that some editors put first.
 std::string_view strip_byte_order_mark(std::string_view text);
-// After a crash the file has either its old or its new contents. Follows symbolic links, and keeps
-// the owner and the permissions.
+// After a crash the file has either its old or its new contents. Follows symbolic links as
+// open_path does, and keeps the owner, the permissions and the access control list.
 Status replace_file(const std::string& link_path, std::string_view contents);
 // Returns root's id if there is no such file.
 uid_t find_file_owner(const std::string& path);
 std::string get_parent_directory(const std::string& path);
-// Creates missing parents too.
-Status create_directory(const std::string& path);
+// See create_path.
+Status create_directory(const std::string& path, DirectoryOwner owner = DirectoryOwner::kCaller,
+                        mode_t mode = 0777);
 
 }  // namespace minitx

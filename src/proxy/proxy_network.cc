@@ -12,8 +12,7 @@ namespace minitx {
 namespace {
 
 std::vector<std::unique_ptr<Connection>> connect_to_relays(SocketSet& sockets, ClusterId cluster_id,
-                                                           bool is_server,
-                                                           uid_t owner_id) {
+                                                           bool is_server, uid_t owner_id) {
   std::vector<std::unique_ptr<Connection>> connections;
   for (ProxySocket& socket : connect_to_proxy(cluster_id, owner_id, is_server)) {
     connections.push_back(

@@ -52,7 +52,8 @@ std::vector<ProxySocket> connect_to_sockets(const std::string& name, uid_t owner
                                             bool is_server) {
   std::vector<ProxySocket> sockets;
   do {
-    auto socket = connect_to_name(is_server ? get_relay_name(name, sockets.size()) : name, owner_id);
+    auto socket =
+        connect_to_name(is_server ? get_relay_name(name, sockets.size()) : name, owner_id);
     if (!socket) break;
     sockets.push_back(*std::move(socket));
   } while (is_server);

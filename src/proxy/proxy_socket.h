@@ -20,7 +20,7 @@
 namespace minitx {
 
 struct ProxyListeners {
-  FileDescriptor clients;  // The proxy assigns each client to a relay.
+  FileDescriptor clients;              // The proxy assigns each client to a relay.
   std::vector<FileDescriptor> relays;  // A server connects to all of them.
 };
 
@@ -33,8 +33,8 @@ struct ProxySocket {
   ucred peer{};
 };
 
-// Returns the sockets of a trusted proxy, if there is one: one for a client, and one per relay for a
-// server. Never blocks, and succeeds even if the proxy is stopped.
+// Returns the sockets of a trusted proxy, if there is one: one for a client, and one per relay for
+// a server. Never blocks, and succeeds even if the proxy is stopped.
 std::vector<ProxySocket> connect_to_proxy(ClusterId cluster_id, uid_t owner_id, bool is_server);
 
 // Returns the other end of a connected Unix socket if is_trusted_user accepts its user.

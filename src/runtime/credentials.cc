@@ -56,7 +56,7 @@ Bytes read_token(const std::string& text, const char* label) {
 }
 
 Status write_secret_file(const std::string& path, ByteView contents) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const FileDescriptor file(open_path(path, O_WRONLY | O_CREAT | O_EXCL, 0600));
   if (file.is_open() &&
       write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
       fsync(file.get()) == 0) {

@@ -5,6 +5,8 @@
 
 #include <cerrno>
 
+#include "config/paths.h"
+
 namespace minitx {
 
 DescriptorReserve::DescriptorReserve(size_t descriptor_count)
@@ -19,7 +21,7 @@ DescriptorReserve::DescriptorReserve(size_t descriptor_count)
 FileDescriptor DescriptorReserve::open_at(int directory_descriptor, const char* name, int flags) {
   // Another thread may take the released descriptor first.
   while (true) {
-    FileDescriptor descriptor(openat(directory_descriptor, name, flags | O_CLOEXEC, 0600));
+    FileDescriptor descriptor(open_path(name, flags, 0600, directory_descriptor));
     if (descriptor.is_open() || errno != EMFILE) return descriptor;
     const std::lock_guard lock(mutex_);
     if (descriptors_.empty()) return descriptor;

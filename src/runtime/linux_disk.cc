@@ -273,18 +273,6 @@ class LinuxDisk final : public Disk {
   OperationGroup operations_{loop_, pool_};
 };
 
-// Precondition: `path` is absolute.
-Status create_directory_durably(const std::filesystem::path& path) {
-  if (access(path.c_str(), F_OK) == 0) return {};
-  MINITX_RETURN_IF_ERROR(create_directory_durably(path.parent_path()));
-  if (mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) {
-    return make_system_error("create directory", path.native());
-  }
-  const FileDescriptor parent(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (parent.is_open() && fsync(parent.get()) == 0) return {};
-  return make_system_error("sync the parent of", path.native());
-}
-
 Status lock_directory(int descriptor, const std::string& directory) {
   for (Duration waited_time = 0s; waited_time < kLockTimeout; waited_time += kLockRetryDelay) {
     if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return {};
@@ -300,13 +288,10 @@ Status lock_directory(int descriptor, const std::string& directory) {
 StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& directory,
                                           OpenMode mode) {
   if (mode == OpenMode::kCreateIfMissing) {
-    std::error_code error;
-    const auto path = std::filesystem::absolute(directory, error);
-    errno = error.value();
-    if (error) return make_system_error("create directory", directory);
-    MINITX_RETURN_IF_ERROR(create_directory_durably(path));
+    MINITX_RETURN_IF_ERROR(create_directory(directory, DirectoryOwner::kCaller, S_IRWXU | S_IRWXG));
   }
-  DirectoryStream stream(opendir(directory.c_str()));
+  const int descriptor = open_path(directory, O_RDONLY | O_DIRECTORY);
+  DirectoryStream stream(descriptor < 0 ? nullptr : fdopendir(descriptor));
   if (stream == nullptr) return make_system_error("open data directory", directory);
   MINITX_RETURN_IF_ERROR(lock_directory(dirfd(stream.get()), directory));
   return std::unique_ptr<Disk>(std::make_unique<LinuxDisk>(loop, directory, std::move(stream)));

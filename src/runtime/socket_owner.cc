@@ -49,8 +49,8 @@ std::optional<uid_t> SocketOwnerResolver::find_peer_user(int descriptor, bool is
   if (entry->state != TCP_LISTEN && (entry->inode != 0 || entry->user_id != 0)) {
     return entry->user_id;
   }
-  const bool awaits_accept = entry->state == TCP_LISTEN || entry->state == TCP_SYN_RECV ||
-                             entry->state == TCP_ESTABLISHED;
+  const bool awaits_accept =
+      entry->state == TCP_LISTEN || entry->state == TCP_SYN_RECV || entry->state == TCP_ESTABLISHED;
   if (is_accepted || !awaits_accept) return std::nullopt;
   const SocketAddress unspecified{.storage = {.ss_family = own.storage.ss_family}};
   const std::optional<SocketEntry> listener = find_socket(peer, unspecified);
@@ -83,8 +83,7 @@ std::optional<SocketOwnerResolver::SocketEntry> SocketOwnerResolver::find_socket
       reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
     return std::nullopt;
   }
-  return SocketEntry{reply.body.idiag_state, reply.body.idiag_uid,
-                     reply.body.idiag_inode};
+  return SocketEntry{reply.body.idiag_state, reply.body.idiag_uid, reply.body.idiag_inode};
 }
 
 }  // namespace minitx

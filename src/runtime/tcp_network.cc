@@ -125,7 +125,7 @@ class LinuxTcpNetwork final : public TcpNetwork {
     }
   }
 
-  std::unique_ptr<TlsContext> tls_context_;  // Null without TLS.
+  std::unique_ptr<TlsContext> tls_context_;            // Null without TLS.
   std::optional<SocketOwnerResolver> owner_resolver_;  // Set without TLS.
   const NetworkOptions options_;
   SocketSet connections_;

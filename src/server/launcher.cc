@@ -132,8 +132,8 @@ Status ProcessLauncher::start_proxy() {
 
 Status ProcessLauncher::spawn_child(Child& child) const {
   const std::string& log_path = child.log_path;
-  MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(log_path)));
-  const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(log_path), DirectoryOwner::kParent));
+  const FileDescriptor log(open_path(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644));
   if (!log.is_open()) return make_system_error("open", log_path);
   child.log_offset = lseek(log.get(), 0, SEEK_END);
 

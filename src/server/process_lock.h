@@ -13,6 +13,13 @@
 
 namespace minitx {
 
+// Creates the directory unless it exists, for the owner of its parent, and closes it to other
+// users.
+Status create_data_directory(const ClusterProcess& process);
+
+// Makes concurrent `up` and `down` commands run one after the other. Waits for the lock.
+StatusOr<FileDescriptor> acquire_command_lock(const std::string& data_root);
+
 // The calling process holds the lock until the descriptor is closed.
 StatusOr<FileDescriptor> acquire_process_lock(const ClusterProcess& process);
 

@@ -56,6 +56,7 @@ class Server {
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
                                                   [this](int number) { handle_signal(number); }));
     MINITX_ASSIGN_OR_RETURN(lock_, acquire_process_lock(process_));
+    MINITX_RETURN_IF_ERROR(create_data_directory(process_));
     MINITX_ASSIGN_OR_RETURN(disk_,
                             open_disk(*loop_, process_.data_directory, OpenMode::kCreateIfMissing));
     MINITX_ASSIGN_OR_RETURN(network_,
@@ -131,6 +132,7 @@ StatusOr<size_t> format_batch(ClusterId cluster_id, std::span<const ClusterProce
   std::vector<std::pair<NodeId, std::unique_ptr<Disk>>> disks;
   for (const ClusterProcess& process : processes) {
     if (process.is_manager() || find_process_id(process).has_value()) continue;
+    MINITX_RETURN_IF_ERROR(create_data_directory(process));
     MINITX_ASSIGN_OR_RETURN(auto disk,
                             open_disk(*loop, process.data_directory, OpenMode::kCreateIfMissing));
     disks.emplace_back(*process.node_id, std::move(disk));

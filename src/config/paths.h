@@ -1,0 +1,33 @@
+// Opens and creates the files that a process writes. Root follows only symbolic links that root
+// owns, in every component of a path, so the owner of a directory cannot redirect root's writes.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <fcntl.h>
+
+#include <filesystem>
+
+namespace minitx {
+
+// Like a system call, each function returns -1 and sets errno on failure: ELOOP for a refused link.
+
+// `link_flags` is O_NOFOLLOW, except for a link of /proc, which only the kernel can follow.
+using PathOperation = absl::FunctionRef<int(int directory, const char* name, int link_flags)>;
+
+// Follows the links of `path`, and returns the result of `operation` on the last directory entry,
+// which need not exist.
+int apply_to_path(const std::filesystem::path& path, PathOperation operation,
+                  int directory = AT_FDCWD);
+
+// Like openat with O_CLOEXEC. With O_CREAT, a file that root creates gets the owner of its
+// directory, unless O_EXCL is set.
+int open_path(const std::filesystem::path& path, int flags, mode_t mode = 0,
+              int directory = AT_FDCWD);
+
+// kParent affects only root.
+enum class DirectoryOwner : uint8_t { kCaller, kParent };
+
+// Creates a directory and its missing parents durably. `mode` applies to the last one.
+int create_path(const std::filesystem::path& path, DirectoryOwner owner, mode_t mode);
+
+}  // namespace minitx
