@@ -30,6 +30,11 @@ StatusOr<FileDescriptor> bind_socket(const std::string& host, uint16_t port) {
   return make_system_error("bind", join_address(host, port));
 }
 
+bool is_bound_on_any_address(uint16_t port) {
+  const StatusOr<FileDescriptor> socket = bind_socket("0.0.0.0", port);
+  return socket.ok() && !socket->is_open();
+}
+
 }  // namespace
 
 bool is_local_host(const std::string& host) { return bind_socket(host, 0).ok(); }
@@ -57,6 +62,7 @@ PortReservations::PortReservations(const ClusterConfig& config)
 StatusOr<std::string> PortReservations::reserve_address(const std::string& host) {
   while (next_index_ < candidate_ports_.size()) {
     const uint16_t port = candidate_ports_[next_index_++];
+    if (is_bound_on_any_address(port)) continue;
     MINITX_ASSIGN_OR_RETURN(FileDescriptor socket, bind_socket(host, port));
     if (!socket.is_open()) continue;
     // Set after bind, the option admits the server's socket, which has it too.

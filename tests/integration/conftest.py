@@ -29,6 +29,7 @@ def allocate_cluster(tmp_path):
     for cluster in clusters:
         if cluster.cluster_file.exists():
             cluster.stop("--kill")
+        cluster.release_ports()
         # pytest shows this output only if the test fails.
         for log_file in sorted(cluster.directory.glob("*.log")):
             lines = log_file.read_text(errors="replace").splitlines()

@@ -14,6 +14,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("MINITX_BUILD_DIRECTORY", REPOSITORY / "build"))
 MINITX = BUILD_DIRECTORY / "bin" / "minitx"
+RESERVATION_HOST = "127.255.255.254"
 
 
 def run_minitx(*arguments, check=True, input=None, text=True, timeout=120):
@@ -89,10 +90,29 @@ class LocalCluster:
     def __init__(self, directory):
         self.directory = Path(directory)
         self.cluster_file = self.directory / "cluster.toml"
+        self._port_reservations = {}
+
+    def reserve_ports(self):
+        """Keeps a concurrent `minitx up` from choosing the port of a stopped process.
+
+        It avoids each port that is bound on any address, and no server uses RESERVATION_HOST.
+        """
+        text = self.cluster_file.read_text(errors="replace") if self.cluster_file.is_file() else ""
+        ports = set(map(int, re.findall(r'"127\.0\.0\.1:(\d+)"', text)))
+        for port in ports - self._port_reservations.keys():
+            reservation = self._port_reservations[port] = socket.socket()
+            # Another test may hold the same fixed port.
+            with contextlib.suppress(OSError, OverflowError):
+                reservation.bind((RESERVATION_HOST, port))
+
+    def release_ports(self):
+        while self._port_reservations:
+            self._port_reservations.popitem()[1].close()
 
     def start(self, *arguments):
         """Creates the cluster, or starts its stopped processes."""
         run_minitx("up", "--dir", self.directory, *arguments)
+        self.reserve_ports()
 
     def stop(self, *arguments):
         run_minitx("down", "--dir", self.directory, *arguments)
@@ -105,7 +125,9 @@ class LocalCluster:
 
     def run(self, *arguments, **options):
         """Runs a command with --cluster; takes the options of run_minitx."""
-        return run_minitx(*arguments, "--cluster", self.cluster_file, **options)
+        result = run_minitx(*arguments, "--cluster", self.cluster_file, **options)
+        self.reserve_ports()
+        return result
 
     def run_json(self, *arguments, **options):
         return json.loads(self.run(*arguments, "--json", **options).stdout)
