@@ -174,9 +174,7 @@ void register_mount_command(CLI::App& parent) {
       *parent.add_subcommand("mount", "Mount the file system with FUSE, in the foreground");
   add_cluster_option(command, *cluster_file);
   command.add_option("mount-point", options->mount_point, "An existing directory")->required();
-  command.add_flag_callback(
-      "--sync", [options] { options->ack = Acknowledgment::kDurable; },
-      "Make every change durable before it returns, not only at fsync");
+  command.add_flag("--sync")->description("Has no effect: each change is durable when it returns");
   add_duration_option(
       command, "--cache-timeout", options->cache_timeout,
       "Let the kernel cache names and attributes, hiding other mounts' changes for this long");

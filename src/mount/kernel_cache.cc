@@ -47,15 +47,6 @@ void KernelCache::invalidate_attributes(const Node& node) {
   if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, node.id, -1, 0);
 }
 
-fs::Task<> KernelCache::expire_names(std::vector<Name> names) {
-  return run_on_new_thread([session = session_, names = std::move(names)] {
-    for (const Name& name : names) {
-      fuse_lowlevel_notify_expire_entry(session, name.parent_id, name.name.c_str(),
-                                        name.name.size(), FUSE_LL_EXPIRE_ONLY);
-    }
-  });
-}
-
 fs::Task<> KernelCache::run_on_new_thread(std::function<void()> notify) {
   struct Awaiter : std::suspend_always {
     void await_suspend(std::coroutine_handle<> awaiting) {

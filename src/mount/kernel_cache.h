@@ -37,8 +37,6 @@ class KernelCache {
   // Calls invalidate_pages unless the pages have `data_version`, which was just read.
   fs::Task<> revalidate_pages(NodePointer node, uint64_t data_version);
   void invalidate_attributes(const Node& node);
-  // Makes the kernel look each name up again at its next use.
-  fs::Task<> expire_names(std::vector<Name> names);
 
  private:
   // A notification can block until the mount has served other requests.

@@ -81,30 +81,18 @@ Status mount_and_serve(Client& client, Server& server, const MountOptions& optio
 }  // namespace
 
 Status run_mount(Client& client, const MountOptions& options) {
-  // Outlives the file system, whose rollback callback refers to it.
-  std::optional<Server> server;
-
-  const auto handle_rollback = [&](const RollbackNotice& notice) {
-    spdlog::error("a crash undid unsynced changes: failure_epoch={}", notice.failure_epoch);
-    if (server) server->handle_rollback();
-  };
   MINITX_ASSIGN_OR_RETURN(
       const auto file_system,
-      make_status_or(fs::FileSystem::open(client, {.ack = options.ack,
+      make_status_or(fs::FileSystem::open(client, {.ack = Acknowledgment::kDurable,
                                                    .timeout = options.timeout,
                                                    .client_timeout = options.client_timeout,
                                                    .use_background_thread = false,
-                                                   .format = fs::FormatOptions(),
-                                                   .on_rollback = handle_rollback})));
+                                                   .format = fs::FormatOptions()})));
   // With a pin, even an idle mount soon notices when the process that reclaims space has died.
   MINITX_RETURN_IF_ERROR(
       make_status(file_system->wait(file_system->pin(file_system->get_root())).error()));
-  server.emplace(client, *file_system, options);
-
-  const Status status = mount_and_serve(client, *server, options);
-
-  const fs::Result<> shut_down = file_system->wait(server->shut_down());
-  return status.ok() ? make_status(shut_down.error()) : status;
+  Server server(client, *file_system, options);
+  return mount_and_serve(client, server, options);
 }
 
 }  // namespace minitx::mount

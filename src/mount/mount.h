@@ -9,8 +9,6 @@ namespace minitx::mount {
 
 struct MountOptions {
   std::string mount_point;
-  // With kEarly, only fsync waits for durability, as on a local disk.
-  Acknowledgment ack = Acknowledgment::kEarly;
   // How long the kernel may use names and attributes without asking. With 0, each system call sees
   // the changes of other mounts.
   Duration cache_timeout = Duration::zero();

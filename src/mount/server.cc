@@ -75,7 +75,7 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
   const fs::Result<> changed =
       co_await run_update(request, file_system_.set_attributes(node->get_inode(), changes), node)
           .capture();
-  // No mount frees an open file, so a rollback or an expiry of this mount has lost it.
+  // No mount frees an open file, so an expiry of this mount has lost it.
   const bool is_open_file = node->is_regular_file() && node->open_count > 0;
   if (!changed.ok() && (is_open_file || !is_removal_race(changed.error()))) {
     co_return changed.error();
@@ -121,26 +121,6 @@ Task<> Server::get_usage(Request& request) {
   co_return kDone;
 }
 
-Task<> Server::make_updates_durable() {
-  const uint64_t update_count = updates_.get_update_count();
-  const fs::Result<> synced = co_await file_system_.sync().capture();
-  if (synced.error().number == EIO) {
-    // The library reports each rollback once, and handle_rollback has recorded it.
-    co_await file_system_.sync();
-  } else if (!synced.ok()) {
-    co_return synced.error();
-  }
-  updates_.confirm_updates(update_count);
-  co_return kDone;
-}
-
-Task<> Server::sync_in_background() {
-  is_background_sync_running_ = true;
-  (void)co_await make_updates_durable().capture();
-  is_background_sync_running_ = false;
-  co_return kDone;
-}
-
 // An access to a mapped page sends no request.
 Task<> Server::revalidate_mappings() {
   next_revalidation_time_ = Clock::time_point::max();
@@ -156,10 +136,6 @@ Task<> Server::revalidate_mappings() {
 
 void Server::run_periodic_tasks() {
   requests_.abandon_requests_of_killed_processes();
-  // Limits the inodes whose fsync fails after a rollback to the recently updated ones.
-  if (updates_.has_unsynced_updates() && !is_background_sync_running_) {
-    requests_.start_background_task(sync_in_background());
-  }
   const Clock::time_point now = Clock::now();
   if (now >= next_revalidation_time_) requests_.start_background_task(revalidate_mappings());
   std::vector<pid_t> expired_thread_ids;
@@ -169,29 +145,9 @@ void Server::run_periodic_tasks() {
   for (const pid_t thread_id : expired_thread_ids) end_open_retry(thread_id);
 }
 
-void Server::handle_rollback() {
-  if (options_.ack == Acknowledgment::kEarly) updates_.handle_rollback();
-  for (const NodePointer& node : kernel_cache_.list_cached_nodes()) {
-    requests_.start_background_task(kernel_cache_.invalidate_pages(node));
-  }
-  if (options_.cache_timeout == Duration::zero()) return;
-  std::vector<Name> names;
-  for (const auto& [id, node] : nodes_.get_nodes()) {
-    kernel_cache_.invalidate_attributes(*node);
-    if (id != FUSE_ROOT_ID) names.push_back(node->name);
-  }
-  requests_.start_background_task(kernel_cache_.expire_names(std::move(names)));
-}
-
 void Server::stop() {
   is_stopping_ = true;
   kernel_cache_.stop();
-}
-
-Task<> Server::shut_down() {
-  co_await make_updates_durable();
-  if (reported_rollback_count_ == updates_.get_rollback_count()) co_return kDone;
-  co_return fs::make_errno(EIO, "a crash undid unsynced changes, and no fsync has reported it");
 }
 
 }  // namespace minitx::mount

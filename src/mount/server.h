@@ -1,6 +1,9 @@
 // The FUSE requests, as tasks. Each sends its reply if it succeeds; RequestTable replies to an
 // error. Only the thread that polls the client runs them.
 //
+// Each update is durable before its reply. An fsync cannot tell whose updates its caller relies on,
+// so it could not report a rollback to the right process.
+//
 // A path-based system call is a lookup and then further requests, and another mount can free the
 // inode in between. Those requests then answer as if they had run just before the removal, or on
 // the removed inode. Only an open needs the inode itself; see OpenRetry.
@@ -24,7 +27,6 @@
 #include "mount/node_table.h"
 #include "mount/reclaim_tracker.h"
 #include "mount/requests.h"
-#include "mount/update_tracker.h"
 
 namespace minitx::mount {
 
@@ -68,12 +70,8 @@ class Server {
 
   // Call about every 100 ms.
   void run_periodic_tasks();
-  void handle_rollback();
   // Ends the waits for locks, and makes further invalidations fail.
   void stop();
-  // Waits for durability. Fails if no fsync
-  // has reported the last rollback.
-  Task<> shut_down();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -81,8 +79,6 @@ class Server {
   struct Handle {
     NodePointer node;
     bool bypasses_page_cache = false;
-    // UpdateTracker::get_rollback_count() at the open or the last fsync.
-    uint64_t rollback_count = 0;
     // For a directory: the last page of entries, and the cursor at which it starts.
     std::vector<fs::DirectoryEntry> entries;
     uint64_t first_cursor = 0;
@@ -111,8 +107,6 @@ class Server {
   // Waits until the files that are unlinked and closed now have been freed. Their forget requests
   // are asynchronous, so later requests can pass them.
   Task<> wait_for_freed_space();
-  Task<> make_updates_durable();
-  Task<> sync_in_background();
   Task<> revalidate_mappings();
 
   // Counts one lookup.
@@ -137,7 +131,6 @@ class Server {
   void close_handle(uint64_t handle_id);
 
   Task<> release_locks(NodePointer node, LockOwner owner);
-  Task<> sync_handle(Request& request, std::shared_ptr<Handle> handle);
   Task<> clear_set_id_bits(Request& request, NodePointer node);
 
   fs::FileSystem& file_system_;
@@ -145,15 +138,11 @@ class Server {
   RequestTable requests_;
   NodeTable nodes_;
   KernelCache kernel_cache_;
-  UpdateTracker updates_;
-  // UpdateTracker::get_rollback_count() at the last fsync that failed.
-  uint64_t reported_rollback_count_ = 0;
   ReclaimTracker reclaims_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
   uint64_t last_handle_id_ = 0;
   // By thread id.
   absl::flat_hash_map<pid_t, OpenRetry> open_retries_;
-  bool is_background_sync_running_ = false;
   bool is_stopping_ = false;
   // Clock::time_point::max() while revalidate_mappings runs.
   Clock::time_point next_revalidation_time_;
@@ -165,12 +154,7 @@ Task<T> Server::run_update(Request& request, Task<T> update, NodePointer node,
   NodeIds node_ids(1, node->id);
   if (other_node) node_ids.push_back(other_node->id);
   co_await requests_.begin_update(request, std::move(node_ids));
-  const uint64_t rollback_count = updates_.get_rollback_count();
-  T result = co_await update;
-  const pid_t thread_id = request.get_caller().pid;
-  updates_.record_update(node->get_inode(), thread_id, rollback_count);
-  if (other_node) updates_.record_update(other_node->get_inode(), thread_id, rollback_count);
-  co_return result;
+  co_return co_await update;
 }
 
 }  // namespace minitx::mount

@@ -43,9 +43,7 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
   file.fh = ++last_handle_id_;
   if (node->open_count++ == 0) node->page_data_version = node->attributes.data_version;
   handles_[file.fh] =
-      std::make_shared<Handle>(Handle{.node = node,
-                                      .bypasses_page_cache = bypasses_page_cache,
-                                      .rollback_count = updates_.get_rollback_count()});
+      std::make_shared<Handle>(Handle{.node = node, .bypasses_page_cache = bypasses_page_cache});
 }
 
 void Server::close_handle(uint64_t handle_id) {
@@ -81,27 +79,14 @@ Task<> Server::release(Request& request, uint64_t handle_id) {
   co_return kDone;
 }
 
-Task<> Server::sync_handle(Request& request, std::shared_ptr<Handle> handle) {
-  const fs::InodeId inode = handle->node->get_inode();
-  // The read makes the sync include the updates of other mounts to this inode.
-  const auto attributes = co_await file_system_.get_attributes(inode).capture();
+Task<> Server::sync(Request& request, uint64_t handle_id) {
+  const NodePointer node = handles_.at(handle_id)->node;
+  // The read waits for the early acknowledgments that library clients got for this inode.
+  const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
   if (!attributes.ok() && attributes.error().number != ESTALE) co_return attributes.error();
-  co_await make_updates_durable();
-  const uint64_t rollback_count = updates_.get_rollback_count();
-  const bool was_open_at_rollback =
-      std::exchange(handle->rollback_count, rollback_count) != rollback_count;
-  if (updates_.report_loss(inode, request.get_caller().pid) || was_open_at_rollback) {
-    reported_rollback_count_ = rollback_count;
-    co_return fs::make_errno(EIO, "fsync fails after a rollback: inode_number={}", inode.number);
-  }
-  if (!attributes.ok() && handle->node->is_regular_file()) {
+  if (!attributes.ok() && node->is_regular_file()) {
     co_return fs::make_errno(EIO, "fsync fails: {}", attributes.error().message);
   }
-  co_return kDone;
-}
-
-Task<> Server::sync(Request& request, uint64_t handle_id) {
-  co_await sync_handle(request, handles_.at(handle_id));
   request.send_success();
   co_return kDone;
 }
@@ -130,7 +115,7 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
   const NodePointer& node = handle->node;
   const size_t length = data.size();
   const bool is_writeback = file.writepage != 0;
-  // The kernel then leaves the set-id bits and O_DSYNC to the file system.
+  // The kernel then leaves the set-id bits to the file system.
   const bool is_direct = handle->bypasses_page_cache && !is_writeback;
   if (!is_direct && !is_writeback) kernel_cache_.record_page_fill(node);
   if (is_direct && request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {
@@ -144,7 +129,6 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
     co_await run_update(request, std::move(update), node);
   }
   node->attributes.size = std::max<uint64_t>(node->attributes.size, offset + length);
-  if (is_direct && (file.flags & O_DSYNC) != 0) co_await sync_handle(request, handle);
   request.send_reply(fuse_reply_write, length);
   co_return kDone;
 }

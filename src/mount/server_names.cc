@@ -123,13 +123,9 @@ Task<> Server::look_up(Request& request, Name name) {
 
 Task<fs::Attributes> Server::create_inode(Request& request, NodePointer parent, std::string name,
                                           fs::CreateOptions options, std::string link_target) {
-  const uint64_t rollback_count = updates_.get_rollback_count();
   auto creation = start_creation(file_system_, parent->get_inode(), std::move(name), options,
                                  std::move(link_target));
-  const fs::Attributes attributes =
-      co_await run_update(request, run_in_directory(std::move(creation)), parent);
-  updates_.record_update(attributes.inode, request.get_caller().pid, rollback_count);
-  co_return attributes;
+  return run_update(request, run_in_directory(std::move(creation)), std::move(parent));
 }
 
 Task<> Server::make_node(Request& request, Name name, mode_t mode, dev_t device,
@@ -158,13 +154,11 @@ Task<std::optional<fs::Attributes>> Server::open_existing_file(Request& request,
   if (opened.error().number == ESTALE) co_return std::nullopt;
   if (!opened.ok()) co_return opened.error();
   if ((flags & O_TRUNC) == 0) co_return *found;
-  const uint64_t rollback_count = updates_.get_rollback_count();
   const fs::Result<> truncated = co_await file_system_.truncate(found->inode, 0).capture();
   if (!truncated.ok()) {
     close_in_background(found->inode);
     co_return truncated.error();
   }
-  updates_.record_update(found->inode, caller.pid, rollback_count);
   found->size = found->block_count = 0;
   co_return *found;
 }

@@ -28,11 +28,6 @@ uint64_t parse_field(const std::string& status, std::string_view name, int base)
 
 }  // namespace
 
-std::optional<pid_t> find_process_id(pid_t thread_id) {
-  const auto process_id = static_cast<pid_t>(parse_field(read_status(thread_id), "Tgid", 10));
-  return process_id != 0 ? std::optional(process_id) : std::nullopt;
-}
-
 bool has_fatal_signal(pid_t thread_id) {
   const std::string status = read_status(thread_id);
   const auto parse_mask = [&](std::string_view name) { return parse_field(status, name, 16); };

@@ -4,12 +4,8 @@
 
 #include <sys/types.h>
 
-#include <optional>
-
 namespace minitx::mount {
 
-// Returns std::nullopt if the thread does not exist.
-std::optional<pid_t> find_process_id(pid_t thread_id);
 // Returns whether a pending signal ends the thread's process when the system call returns.
 bool has_fatal_signal(pid_t thread_id);
 

@@ -1,6 +1,7 @@
 """Runs `minitx fs mount`."""
 
 import contextlib
+import errno
 import itertools
 import os
 import signal
@@ -108,3 +109,18 @@ def wait_until_blocked_in_mount(process):
         lambda: wchan.read_text().startswith(("request_wait_answer", "fuse_", "__fuse_")),
         f"a FUSE request of pid={process.pid}",
     )
+
+
+def retry_after_timeout(function, *arguments):
+    """Repeats an idempotent call while a short --timeout makes it fail. Returns its result."""
+    results = []
+
+    def try_call():
+        try:
+            results.append(function(*arguments))
+        except OSError as error:
+            assert error.errno == errno.EIO
+        return results
+
+    wait_until(try_call, f"the success of function={function.__name__}")
+    return results[0]

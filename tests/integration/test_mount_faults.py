@@ -3,12 +3,13 @@
 import contextlib
 import ctypes
 import errno
-import mmap
 import os
+import select
 import signal
 import subprocess
 from pathlib import Path
 
+import minitx
 import pytest
 from local_cluster import is_process_running, run_minitx, wait_until
 from mounts import (
@@ -16,12 +17,15 @@ from mounts import (
     open_descriptor,
     pause_process,
     requires_fuse,
+    retry_after_timeout,
     start_script,
     wait_until_blocked_in_mount,
 )
 from promises.disk import FaultDisk
 
 pytestmark = requires_fuse
+# Of `struct Inode` in src/fs/layout.h.
+INODE_BYTES, INODE_POINTERS_OFFSET, INODE_SIZE_OFFSET = 256, 24, 184
 
 
 @pytest.fixture
@@ -71,65 +75,63 @@ def assert_io_error(function, *arguments):
     assert raised.value.errno == errno.EIO
 
 
-def test_fsync_fails_on_each_inode_that_lost_an_update(single_node, undo_updates, tmp_path):
-    root = tmp_path / "mount"
-    with mount_file_system(single_node, root), contextlib.ExitStack() as stack:
-        directory_names = ["source", "destination", "created", "unlinked", "linked", "made"]
-        file_names = ["written", "truncated", "chmodded"]
-        for name in directory_names + ["unchanged"]:
-            (root / name).mkdir()
-        for name in file_names + ["other", "source/file", "unlinked/file"]:
-            (root / name).write_bytes(b"old")
-        other = stack.enter_context(open_descriptor(root / "other"))
-        os.fsync(other)
-        with undo_updates():
-            (root / "source/file").rename(root / "destination/file")
-            lost = stack.enter_context(open_descriptor(root / "created/file", os.O_CREAT))
-            (root / "unlinked/file").unlink()
-            os.link(root / "written", root / "linked/file")
-            (root / "made/directory").mkdir()
-            (root / "written").write_bytes(b"new")
-            os.truncate(root / "truncated", 0)
-            (root / "chmodded").chmod(0o600)
+def test_no_update_returns_before_it_is_durable(single_node, undo_updates, tmp_path):
+    """Each update runs on a thread that then exits, and its process never calls fsync."""
+    script = """
+        import mmap, os, sys, threading
+        os.chdir(sys.argv[1])
+        files = {name: os.open(name, os.O_RDWR) for name in ["written", "mapped"]}
+        reader, memory = os.open("mapped", os.O_RDONLY), mmap.mmap(files["mapped"], 0)
+        memory[:] = b"new"
+        updates = {
+            "rename": lambda: os.rename("source/file", "destination/file"),
+            "create": lambda: os.open("created/file", os.O_CREAT),
+            "unlink": lambda: os.unlink("unlinked/file"),
+            "link": lambda: os.link("target", "linked/file"),
+            "mkdir": lambda: os.mkdir("made/directory"),
+            "write": lambda: os.write(files["written"], b"new"),
+            "writeback": lambda: os.close(reader),
+            "truncate": lambda: os.truncate("truncated", 0),
+            "chmod": lambda: os.chmod("chmodded", 0o600),
+        }
 
-        assert_io_error(os.fsync, other)
-        os.fsync(other)
-        assert (root / "source/file").exists() and (root / "written").read_bytes() == b"old"
-        for _ in range(2):
-            assert_io_error(os.fsync, lost)
-            for name in directory_names + file_names:
-                assert_io_error(sync_path, root / name)
-        sync_path(root / "unchanged")
+        def run_update(name):
+            updates[name]()
+            os.write(1, f"{name}\\n".encode())
 
-        (root / "source/file").rename(root / "destination/file")
-        sync_path(root / "source")
-        sync_path(root / "destination")
-
-
-def test_another_process_cannot_consume_the_fsync_error(single_node, undo_updates, tmp_path):
+        input("opened\\n")
+        for name in updates:
+            threading.Thread(target=run_update, args=[name]).start()
+    """
     root = tmp_path / "mount"
     with mount_file_system(single_node, root):
-        sync_path(root)
-        with undo_updates():
-            (root / "lost").mkdir()
-        assert os.listdir(root) == []
-        assert subprocess.run(["sync", root]).returncode != 0
-        (root / "kept").mkdir()
-        assert subprocess.run(["sync", root]).returncode == 0
-        assert_io_error(sync_path, root)
-        sync_path(root)
-        assert os.listdir(root) == ["kept"]
-
-
-def test_a_mount_exits_with_an_error_after_an_unreported_rollback(
-    single_node, undo_updates, tmp_path
-):
-    root = tmp_path / "mount"
-    with mount_file_system(single_node, root) as process:
-        with undo_updates():
-            (root / "lost").mkdir()
-        process.terminate()
-        assert process.wait(timeout=60) != 0
+        directory_names = ["source", "destination", "created", "unlinked", "linked", "made"]
+        file_names = ["written", "mapped", "truncated", "chmodded", "target"]
+        for name in directory_names:
+            (root / name).mkdir()
+        for name in file_names + ["source/file", "unlinked/file"]:
+            (root / name).write_bytes(b"old")
+        with start_script(script, root) as process:
+            assert process.stdout.readline() == "opened\n"
+            sync_path(root)
+            with undo_updates():
+                print(file=process.stdin, flush=True)
+                assert not select.select([process.stdout], [], [], 1)[0]
+            finished_names = set(process.stdout.read().split())
+        is_applied = {
+            "rename": (root / "destination/file").exists() and not (root / "source/file").exists(),
+            "create": (root / "created/file").exists(),
+            "unlink": not (root / "unlinked/file").exists(),
+            "link": (root / "linked/file").exists(),
+            "mkdir": (root / "made/directory").exists(),
+            "write": (root / "written").read_bytes() == b"new",
+            "writeback": (root / "mapped").read_bytes() == b"new",
+            "truncate": (root / "truncated").read_bytes() == b"",
+            "chmod": (root / "chmodded").stat().st_mode & 0o777 == 0o600,
+        }
+        assert is_applied == dict.fromkeys(finished_names, True)
+        for name in directory_names + file_names:
+            sync_path(root / name)
 
 
 @pytest.mark.parametrize("method", ["O_SYNC", "O_DSYNC", "fsync-of-another-mount"])
@@ -155,28 +157,8 @@ def test_a_sync_waits_for_the_disk(single_node, undo_updates, tmp_path, method):
             assert process.stdout.readline() == "opened\n"
             with undo_updates():
                 print(file=process.stdin, flush=True)
-                wait_until(lambda: (left / "file").read_bytes() == b"new", "the early write")
+                assert not select.select([process.stdout], [], [], 1)[0]
             assert process.stdout.readline().strip() in ["failed", (left / "file").read_text()]
-        # A mount exits with an error if no fsync has reported its rollback.
-        with contextlib.suppress(OSError):
-            sync_path(left / "file")
-
-
-@pytest.mark.parametrize("options", [[], ["--page-cache", "--cache-timeout", "1000s"]], ids=str)
-def test_a_rollback_invalidates_the_kernel_caches(single_node, undo_updates, tmp_path, options):
-    root = tmp_path / "mount"
-    with mount_file_system(single_node, root, *options):
-        (root / "file").write_bytes(b"old")
-        with open(root / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-            os.fsync(file.fileno())
-            with undo_updates():
-                os.pwrite(file.fileno(), b"new and longer", 0)
-                (root / "file").rename(root / "renamed")
-                assert memory[:] == b"new" and (root / "renamed").stat().st_size == 14
-            assert_io_error(os.fsync, file.fileno())
-            wait_until(lambda: memory[:] == b"old", "the old bytes in the mapping")
-            wait_until(lambda: not (root / "renamed").exists(), "the expiry of the name")
-            assert os.fstat(file.fileno()).st_size == 3
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT, signal.SIGQUIT], ids=str)
@@ -310,23 +292,30 @@ def test_a_bad_mount_point_is_refused(tmp_path, path, reason):
 
 
 def test_durable_callers_see_nothing_of_an_unsynced_update(single_node, undo_updates, tmp_path):
-    """The commands and a mount with --sync wait, although each answer is a failure or a read."""
-    early, durable = tmp_path / "early", tmp_path / "durable"
+    """The commands and a mount wait, although each answer is a failure or a read."""
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root):
+        (root / "file").write_bytes(b"old")
+        (root / "empty").mkdir()
+        pointer_offset = (root / "file").stat().st_ino * INODE_BYTES + INODE_POINTERS_OFFSET
+        entry_count_offset = (root / "empty").stat().st_ino * INODE_BYTES + INODE_SIZE_OFFSET
     with contextlib.ExitStack() as stack:
-        stack.enter_context(mount_file_system(single_node, early))
-        stack.enter_context(mount_file_system(single_node, durable, "--sync", "--timeout", "300ms"))
-        (early / "file").write_bytes(b"old")
-        sync_path(early / "file")
-        descriptor = stack.enter_context(open_descriptor(durable / "file"))
+        stack.enter_context(mount_file_system(single_node, root, "--timeout", "300ms"))
+        session = stack.enter_context(minitx.connect(single_node.cluster_file)).create_session()
+        [pointer] = session.execute(minitx.Minitransaction().read(0, pointer_offset, 8)).reads
+        update = minitx.Minitransaction().write(0, 0, b"\xff").write(0, entry_count_offset, b"\1")
+        update.write(0, int.from_bytes(pointer, "little"), b"new")
+        descriptor = retry_after_timeout(os.open, root / "file", os.O_RDONLY)
+        stack.callback(os.close, descriptor)
         with undo_updates():
-            (early / "file").write_bytes(b"new")
-            (early / "lost").mkdir()
-            single_node.run("write", 0, 0, "hex:ff", "--ack", "early")
+            assert session.execute(update, ack="early").committed
             for item in ["read 0 0 1", "compare 0 0 hex:00", "allocate 0 0 1"]:
                 result = single_node.run("exec", item, "--timeout", "200ms", check=False)
                 assert result.returncode in (1, 4) and result.stdout == "", item
             assert_io_error(os.pread, descriptor, 3, 0)
-            assert_io_error(os.mkdir, durable / "lost")
-        assert os.pread(descriptor, 3, 0) == b"old"
-        os.fsync(descriptor)
-        assert_io_error(sync_path, early)
+            assert_io_error(os.rmdir, root / "empty")
+        assert retry_after_timeout(os.pread, descriptor, 3, 0) == b"old"
+        retry_after_timeout(os.fsync, descriptor)
+        with pytest.raises(minitx.RollbackError):
+            session.wait_until_durable()
+        session.acknowledge_rollback(session.get_rollback_notice().failure_epoch)
