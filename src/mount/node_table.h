@@ -23,12 +23,23 @@ struct Name {
   }
 };
 
+// The kernel's id is the hash of an address, which a later process can reuse.
 using LockOwner = std::pair<fs::LockKind, uint64_t>;
+
+// Lasts from the first lock of an owner on a node to the close that releases its locks.
+struct LockHolder {
+  uint64_t id = 0;         // FileLock::owner for the library. Never reused, and never 0.
+  uint64_t handle_id = 0;  // Of the last lock request.
+};
 
 // Its inode is pinned: the kernel may open it after this mount removes its last name.
 struct Node {
   fs::InodeId get_inode() const { return attributes.inode; }
   bool is_regular_file() const { return S_ISREG(attributes.mode); }
+  // Returns 0 if `owner` has no lock.
+  uint64_t get_lock_holder_id(const LockOwner& owner) const {
+    return lock_holders.contains(owner) ? lock_holders.at(owner).id : 0;
+  }
 
   fuse_ino_t id = 0;
   fs::Attributes attributes;  // As the kernel last learned them.
@@ -38,8 +49,8 @@ struct Node {
   uint64_t open_count = 0;
   // It has no name, but a working directory or an O_PATH descriptor seems to refer to it.
   bool is_held = false;
-  // The owners that may have a lock, each with the handle of its last lock request.
-  absl::flat_hash_map<LockOwner, uint64_t> lock_handle_ids;
+  // The owners that may have a lock.
+  absl::flat_hash_map<LockOwner, LockHolder> lock_holders;
 
   // The requests that added pages to the kernel's page cache, and how many of them an invalidation
   // has followed. No cached page is older than `page_data_version`.

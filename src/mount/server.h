@@ -130,7 +130,9 @@ class Server {
   void open_handle(const Request& request, const NodePointer& node, fuse_file_info& file);
   void close_handle(uint64_t handle_id);
 
+  Task<> wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock lock);
   Task<> release_locks(NodePointer node, LockOwner owner);
+  Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
   Task<> clear_set_id_bits(Request& request, NodePointer node);
 
   fs::FileSystem& file_system_;
@@ -141,6 +143,7 @@ class Server {
   ReclaimTracker reclaims_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
   uint64_t last_handle_id_ = 0;
+  uint64_t last_lock_holder_id_ = 0;
   // By thread id.
   absl::flat_hash_map<pid_t, OpenRetry> open_retries_;
   bool is_stopping_ = false;

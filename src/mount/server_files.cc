@@ -52,8 +52,8 @@ void Server::close_handle(uint64_t handle_id) {
   if (!node->is_regular_file()) return;
   // These are the owners of flock and OFD locks. A flush has released the POSIX locks.
   std::vector<LockOwner> lock_owners;
-  for (const auto& [owner, lock_handle_id] : node->lock_handle_ids) {
-    if (lock_handle_id == handle_id) lock_owners.push_back(owner);
+  for (const auto& [owner, holder] : node->lock_holders) {
+    if (holder.handle_id == handle_id) lock_owners.push_back(owner);
   }
   for (const LockOwner& owner : lock_owners) {
     requests_.start_background_task(release_locks(node, owner));

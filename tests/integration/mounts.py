@@ -124,3 +124,12 @@ def retry_after_timeout(function, *arguments):
 
     wait_until(try_call, f"the success of function={function.__name__}")
     return results[0]
+
+
+def make_directory_on_node(path, node_id):
+    """Repeats mkdir until the random placement selects `node_id`. Returns `path`."""
+    path.mkdir()
+    while path.stat().st_ino >> 32 != node_id:
+        path.rmdir()
+        path.mkdir()
+    return path

@@ -5,14 +5,17 @@ import errno
 import fcntl
 import mmap
 import os
+import select
 import signal
 import sqlite3
 import struct
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import kill_process, wait_until
 from mounts import (
+    make_directory_on_node,
     mount_file_system,
     mount_twice,
     open_descriptor,
@@ -313,3 +316,46 @@ def test_a_mount_whose_clock_stood_still_cannot_use_its_lost_lock(
                 call()
             assert raised.value.errno == errno.EIO
         assert (left / "file").read_bytes() == b"new"
+
+
+@with_each_lock_kind
+def test_the_delayed_unlock_of_a_killed_process_keeps_a_later_lock(
+    small_cluster, mount_points, lock_kind
+):
+    """The owner id is a kernel address, which the next allocation on the same CPU reuses."""
+    script = """
+        import fcntl, os, sys
+        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+        set_lock = getattr(fcntl, sys.argv[2])
+        if os.fork() == 0:
+            output = os.open(sys.argv[3], os.O_WRONLY)
+            set_lock(os.open(sys.argv[1], os.O_RDWR), fcntl.LOCK_EX)
+            input(f"{os.getpid()}\\n")
+            os.write(output, b"data")
+        os.wait()
+        if os.fork() == 0:
+            descriptor = os.open(sys.argv[1], os.O_RDWR)
+            print("opened")
+            set_lock(descriptor, fcntl.LOCK_EX)
+            input("locked\\n")
+        else:
+            os.wait()
+    """
+    left, right = mount_points
+    output = make_directory_on_node(left / "directory", 1) / "output"
+    output.write_bytes(b"none")
+    with start_script(script, left / "file", lock_kind, output) as process:
+        writer = types.SimpleNamespace(pid=int(process.stdout.readline()))
+        with pause_process(small_cluster.get_primary(1)["pid"]):
+            print(file=process.stdin, flush=True)
+            wait_until_blocked_in_mount(writer)
+            os.kill(writer.pid, signal.SIGKILL)
+            assert process.stdout.readline() == "opened\n"
+            # The write of the killed holder has no outcome yet.
+            assert not select.select([process.stdout], [], [], 0.5)[0]
+        assert process.stdout.readline() == "locked\n"
+        output.write_bytes(b"later")
+        with open_descriptor(right / "file", os.O_RDWR) as descriptor:
+            assert not try_lock(descriptor, lock_kind)
+        print(file=process.stdin, flush=True)
+        assert process.wait(timeout=60) == 0
