@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "fs/status.h"
 #include "mount/direct_io.h"
+#include "mount/mount_point.h"
 #include "mount/operations.h"
 #include "mount/request_loop.h"
 #include "mount/server.h"
@@ -68,13 +69,15 @@ Status mount_and_serve(Client& client, Server& server, const MountOptions& optio
   if (fuse_session_mount(session.get(), options.mount_point.c_str()) != 0) {
     return make_error(StatusCode::kIoError, "cannot mount: mount_point={}", options.mount_point);
   }
+  const std::optional<dev_t> device_number = find_device_number(options.mount_point);
   Status status = {StatusCode::kIoError, "cannot set the I/O functions of the FUSE session"};
   if (request_direct_io_mappings(*session)) {
     const Watchdog watchdog(options.mount_point);
     spdlog::info("mounted: mount_point={}", options.mount_point);
     status = serve_until_stopped(client, server, *session);
   }
-  fuse_session_unmount(session.get());
+  // libfuse unmounts by path. After a lazy unmount, another file system can be there.
+  if (find_device_number(options.mount_point) == device_number) fuse_session_unmount(session.get());
   return status;
 }
 

@@ -5,7 +5,9 @@
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -70,10 +72,20 @@ Status prepare_mount_point(const std::string& path) {
     }
     spdlog::info("detached the mount of a process that has ended: mount_point={}", path);
   }
+  if (find_mount_type(resolve_path(path)) == "fuse.minitx") {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "mount_point={} already has a minitx mount whose process is running", path);
+  }
   std::error_code error;
   if (std::filesystem::is_directory(path, error)) return {};
   return make_error(StatusCode::kInvalidArgument, "cannot use mount_point={}: {}", path,
                     error ? error.message() : std::strerror(ENOTDIR));
+}
+
+std::optional<dev_t> find_device_number(const std::string& path) {
+  struct statx values = {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &values) != 0) return std::nullopt;
+  return makedev(values.stx_dev_major, values.stx_dev_minor);
 }
 
 }  // namespace minitx::mount

@@ -4,12 +4,13 @@
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 
+#include "mount/mount_point.h"
 #include "runtime/file_descriptor.h"
 
 namespace minitx::mount {
@@ -17,10 +18,9 @@ namespace {
 
 // The result is not open on an error.
 FileDescriptor open_abort_file(const std::string& mount_point) {
-  // Sends no request, which nothing would answer yet.
-  struct statx values = {};
-  if (statx(AT_FDCWD, mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &values) != 0) return {};
-  const std::string name = fmt::format("{}/abort", values.stx_dev_minor);
+  const std::optional<dev_t> device_number = find_device_number(mount_point);
+  if (!device_number) return {};
+  const std::string name = fmt::format("{}/abort", minor(*device_number));
   FileDescriptor file(open(("/sys/fs/fuse/connections/" + name).c_str(), O_WRONLY | O_CLOEXEC));
   if (file.is_open()) return file;
   // Without systemd, fusectl is usually not mounted. This instance is attached to no directory.

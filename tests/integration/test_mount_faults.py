@@ -282,6 +282,25 @@ def test_a_mount_replaces_a_killed_one(single_node, tmp_path):
         assert os.listdir(root) == []
 
 
+def test_a_detached_mount_does_not_unmount_its_successor(single_node, tmp_path):
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root) as detached, open_descriptor(root):
+        (root / "file").touch()
+        subprocess.run(["fusermount3", "-uz", root], check=True)
+        with mount_file_system(single_node, root):
+            detached.terminate()
+            assert detached.wait(timeout=60) == 0
+            assert os.listdir(root) == ["file"]
+
+
+def test_a_mount_point_with_a_running_mount_is_refused(single_node, tmp_path):
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root):
+        result = single_node.run("fs", "mount", root, check=False, timeout=30)
+        assert result.returncode != 0 and "already has a minitx mount" in result.stderr
+        assert os.path.ismount(root)
+
+
 @pytest.mark.parametrize("path, reason", [("absent", "No such file"), ("file", "Not a directory")])
 def test_a_bad_mount_point_is_refused(tmp_path, path, reason):
     (tmp_path / "file").touch()
