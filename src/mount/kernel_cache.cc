@@ -1,11 +1,34 @@
 #include "mount/kernel_cache.h"
 
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <array>
 #include <coroutine>
 #include <thread>
 
 #include "fs/errors.h"
 
 namespace minitx::mount {
+namespace {
+
+// A FUSE_NOTIFY_STORE that takes longer waits for a page, and has already set the size.
+constexpr Duration kRaiseTimeout = std::chrono::seconds(1);
+
+// FUSE_NOTIFY_STORE extends the file to the end of its data before it copies the data, and ignores
+// a length of 0. Any byte could overwrite a store through a mapping, so the buffer is unreadable,
+// and the call ends with EFAULT.
+void send_size_notification(int descriptor, fuse_ino_t node_id, uint64_t size) {
+  struct Notification {
+    fuse_out_header header;
+    fuse_notify_store_out arguments;
+  } notification = {{.len = sizeof(Notification) + 1, .error = FUSE_NOTIFY_STORE},
+                    {.nodeid = node_id, .offset = size - 1, .size = 1}};
+  const std::array<iovec, 2> pieces = {{{&notification, sizeof(notification)}, {nullptr, 1}}};
+  std::ignore = writev(descriptor, pieces.data(), pieces.size());
+}
+
+}  // namespace
 
 void KernelCache::record_page_fill(const NodePointer& node) {
   ++node->page_fill_count;
@@ -25,13 +48,14 @@ std::vector<NodePointer> KernelCache::list_cached_nodes() const {
 }
 
 fs::Task<> KernelCache::invalidate_pages(NodePointer node) {
+  if (node->page_fill_count == node->invalidated_fill_count) co_return fs::kDone;
+  co_await wait_for_delivery(node);
   const uint64_t fill_count = node->page_fill_count;
-  if (fill_count == node->invalidated_fill_count) co_return fs::kDone;
   // Fails only if the kernel has forgotten the node, and with it the pages.
   const std::function<void()> notify = [session = session_, id = node->id] {
     fuse_lowlevel_notify_inval_inode(session, id, 0, 0);
   };
-  co_await run_on_new_thread(notify);
+  co_await notify_inode(node, notify);
   if (node->page_fill_count == fill_count) forget_pages(*node);
   co_return fs::kDone;
 }
@@ -42,9 +66,64 @@ fs::Task<> KernelCache::revalidate_pages(NodePointer node, uint64_t data_version
   co_return fs::kDone;
 }
 
-void KernelCache::invalidate_attributes(const Node& node) {
+void KernelCache::invalidate_attributes(Node& node) {
+  node.kernel_size.max_reply_size = 0;
   // With a negative offset, the call leaves the pages alone and does not block.
   if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, node.id, -1, 0);
+}
+
+fs::Task<> KernelCache::raise_size(NodePointer node, uint64_t size, uint64_t truncation_count) {
+  KernelSize& kernel_size = node->kernel_size;
+  if (size <= kernel_size.min_size) co_return fs::kDone;
+  // The last page has zeros beyond the old size.
+  co_await invalidate_pages(node);
+  co_await wait_for_delivery(node);
+  if (kernel_size.has_truncation_since(truncation_count)) co_return fs::kDone;
+  const std::function<void()> notify = [session = session_, id = node->id, size] {
+    send_size_notification(fuse_session_fd(session), id, size);
+  };
+  kernel_size.is_being_raised = true;
+  const fs::Result<> notified = co_await notify_inode(node, notify).capture();
+  kernel_size.is_being_raised = false;
+  if (!notified.ok()) co_return notified.error();
+  if (!kernel_size.has_truncation_since(truncation_count)) {
+    kernel_size.min_size = std::max(kernel_size.min_size, size);
+  }
+  co_return co_await invalidate_pages(node);
+}
+
+fs::Task<> KernelCache::wait_for_raised_size(NodePointer node) {
+  return wait_while([node = std::move(node)] { return node->kernel_size.is_being_raised; },
+                    std::chrono::steady_clock::now() + kRaiseTimeout);
+}
+
+fs::Task<> KernelCache::start_delivery(NodePointer node, pid_t thread_id) {
+  if (!node->delivery.start_delivery(thread_id)) co_return fs::kDone;
+  const std::function<bool()> may_discard_reply = [&node] {
+    return node->running_notification_count > 0 || node->delivery.has_unprocessed_write_reply();
+  };
+  co_return co_await wait_while(may_discard_reply, node->delivery.get_end_time());
+}
+
+fs::Task<> KernelCache::wait_for_delivery(NodePointer node) {
+  // Later deliveries do not extend the wait, so they cannot starve a writer.
+  const fs::Deadline deadline = node->delivery.get_end_time();
+  return wait_while([node = std::move(node)] { return node->delivery.is_running(); }, deadline);
+}
+
+fs::Task<> KernelCache::wait_while(std::function<bool()> condition, fs::Deadline deadline) {
+  while (condition() && std::chrono::steady_clock::now() < deadline) {
+    co_await channel_.sleep_for(std::chrono::milliseconds(1));
+  }
+  co_return fs::kDone;
+}
+
+fs::Task<> KernelCache::notify_inode(NodePointer node, std::function<void()> notify) {
+  ++node->running_notification_count;
+  const fs::Result<> notified = co_await run_on_new_thread(std::move(notify)).capture();
+  --node->running_notification_count;
+  if (!notified.ok()) co_return notified.error();
+  co_return fs::kDone;
 }
 
 fs::Task<> KernelCache::run_on_new_thread(std::function<void()> notify) {
@@ -62,7 +141,7 @@ fs::Task<> KernelCache::run_on_new_thread(std::function<void()> notify) {
   if (session_ == nullptr) co_return fs::make_errno(ENOTCONN, "the mount is stopping");
   std::thread thread;
   ++thread_count_;
-  co_await Awaiter{{}, client_, notify, thread};
+  co_await Awaiter{{}, channel_.get_client(), notify, thread};
   thread.join();
   --thread_count_;
   co_return fs::kDone;

@@ -1,4 +1,4 @@
-// Invalidates what the kernel caches: pages, attributes and names.
+// Invalidates and corrects what the kernel caches: pages and attributes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -7,7 +7,7 @@
 #include <functional>
 #include <vector>
 
-#include "minitx/client.h"
+#include "fs/channel.h"
 #include "minitx/fs/task.h"
 #include "mount/node_table.h"
 
@@ -15,7 +15,7 @@ namespace minitx::mount {
 
 class KernelCache {
  public:
-  explicit KernelCache(Client& client) : client_(client) {}
+  explicit KernelCache(fs::Channel& channel) : channel_(channel) {}
 
   // Call before the first request.
   void attach(fuse_session& session) { session_ = &session; }
@@ -36,13 +36,27 @@ class KernelCache {
   fs::Task<> invalidate_pages(NodePointer node);
   // Calls invalidate_pages unless the pages have `data_version`, which was just read.
   fs::Task<> revalidate_pages(NodePointer node, uint64_t data_version);
-  void invalidate_attributes(const Node& node);
+  // Also makes the kernel discard the attributes from the requests that are in flight.
+  void invalidate_attributes(Node& node);
+
+  // Makes the kernel's size at least `size`, unless a truncation has run since that was read, when
+  // `truncation_count` of them had finished. Has the precondition of invalidate_pages.
+  fs::Task<> raise_size(NodePointer node, uint64_t size, uint64_t truncation_count);
+  // Await before the reply to a truncation, which raise_size must not undo.
+  fs::Task<> wait_for_raised_size(NodePointer node);
+
+  // See AttributeDelivery. Await the first before the reply to a lookup or a lock request, and the
+  // second before the reply to a write.
+  fs::Task<> start_delivery(NodePointer node, pid_t thread_id);
+  fs::Task<> wait_for_delivery(NodePointer node);
 
  private:
+  fs::Task<> wait_while(std::function<bool()> condition, fs::Deadline deadline);
+  fs::Task<> notify_inode(NodePointer node, std::function<void()> notify);
   // A notification can block until the mount has served other requests.
   fs::Task<> run_on_new_thread(std::function<void()> notify);
 
-  Client& client_;
+  fs::Channel& channel_;
   fuse_session* session_ = nullptr;  // Null before attach and after stop.
   absl::flat_hash_map<fuse_ino_t, NodePointer> cached_nodes_;
   uint32_t thread_count_ = 0;

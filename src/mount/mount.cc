@@ -94,7 +94,7 @@ Status run_mount(Client& client, const MountOptions& options) {
   // With a pin, even an idle mount soon notices when the process that reclaims space has died.
   MINITX_RETURN_IF_ERROR(
       make_status(file_system->wait(file_system->pin(file_system->get_root())).error()));
-  Server server(client, *file_system, options);
+  Server server(*file_system, options);
   return mount_and_serve(client, server, options);
 }
 

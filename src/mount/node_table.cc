@@ -1,5 +1,7 @@
 #include "mount/node_table.h"
 
+#include "mount/attributes.h"
+
 namespace minitx::mount {
 namespace {
 
@@ -11,6 +13,14 @@ void erase_entry(absl::flat_hash_map<Key, fuse_ino_t>& index, const Key& key, fu
 }
 
 }  // namespace
+
+void Node::update_attributes(const fs::Attributes& current) {
+  if (is_regular_file() && open_count > 0 &&
+      (current.size < attributes.size || !has_same_permissions(current, attributes))) {
+    delivery.record_change();
+  }
+  attributes = current;
+}
 
 NodeTable::NodeTable(fs::InodeId root) {
   nodes_[FUSE_ROOT_ID] = std::make_shared<Node>(
@@ -29,10 +39,10 @@ NodePointer NodeTable::find_node(fuse_ino_t parent_id, fs::InodeId inode) const 
 NodePointer NodeTable::add_lookup(const Name& name, const fs::Attributes& attributes) {
   NodePointer node = find_node(name.parent_id, attributes.inode);
   if (!node) {
-    node = std::make_shared<Node>(Node{.id = ++last_id_});
+    node = std::make_shared<Node>(Node{.id = ++last_id_, .attributes = attributes});
     nodes_[node->id] = node;
   }
-  node->attributes = attributes;
+  node->update_attributes(attributes);
   ++node->lookup_count;
   set_name(*node, name);
   return node;

@@ -4,11 +4,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <utility>
 
 #include "minitx/fs/types.h"
+#include "mount/attribute_delivery.h"
 
 namespace minitx::mount {
 
@@ -32,19 +34,44 @@ struct LockHolder {
   uint64_t handle_id = 0;  // Of the last lock request.
 };
 
+// Bounds of the kernel's size of a file. The kernel may discard a reply, or process it late.
+struct KernelSize {
+  void record_reply(uint64_t size) {
+    min_size = std::min(min_size, size);
+    max_reply_size = std::max(max_reply_size, size);
+  }
+  // Call at the reply to a write or an allocation.
+  void record_extension(uint64_t end_offset) { min_size = std::max(min_size, end_offset); }
+  bool has_truncation_since(uint64_t finished_count) const {
+    return running_truncation_count > 0 || finished_truncation_count != finished_count;
+  }
+
+  uint64_t min_size = UINT64_MAX;
+  // Among the replies since the last KernelCache::invalidate_attributes.
+  uint64_t max_reply_size = 0;
+  uint64_t running_truncation_count = 0;
+  uint64_t finished_truncation_count = 0;
+  bool is_being_raised = false;
+};
+
 // Its inode is pinned: the kernel may open it after this mount removes its last name.
 struct Node {
   fs::InodeId get_inode() const { return attributes.inode; }
   bool is_regular_file() const { return S_ISREG(attributes.mode); }
+  // Stores attributes that were just read.
+  void update_attributes(const fs::Attributes& current);
   // Returns 0 if `owner` has no lock.
   uint64_t get_lock_holder_id(const LockOwner& owner) const {
     return lock_holders.contains(owner) ? lock_holders.at(owner).id : 0;
   }
 
   fuse_ino_t id = 0;
-  fs::Attributes attributes;  // As the kernel last learned them.
+  fs::Attributes attributes;  // As last read.
   Name name;                  // Of the last lookup or rename.
   std::string link_target;
+  KernelSize kernel_size;
+  AttributeDelivery delivery;
+  uint32_t running_notification_count = 0;
   uint64_t lookup_count = 0;
   uint64_t open_count = 0;
   // It has no name, but a working directory or an O_PATH descriptor seems to refer to it.

@@ -1,9 +1,12 @@
 #include "mount/server.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <utility>
 
 #include "base/durations.h"
 #include "fs/errors.h"
+#include "fs/volume.h"
 #include "mount/attributes.h"
 
 namespace minitx::mount {
@@ -16,11 +19,11 @@ constexpr Duration kMappingRevalidationInterval = std::chrono::milliseconds(500)
 
 }  // namespace
 
-Server::Server(Client& client, fs::FileSystem& file_system, const MountOptions& options)
+Server::Server(fs::FileSystem& file_system, const MountOptions& options)
     : file_system_(file_system),
       options_(options),
       nodes_(file_system.get_root()),
-      kernel_cache_(client) {}
+      kernel_cache_(file_system.get_volume().channel) {}
 
 bool Server::is_removal_race(const fs::Error& error) const {
   return error.number == ESTALE && options_.cache_timeout == Duration::zero();
@@ -42,7 +45,7 @@ Task<> Server::forget(Request& request, fuse_ino_t node_id, uint64_t lookup_coun
 Task<> Server::refresh_attributes(NodePointer node) {
   const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
   if (attributes.ok()) {
-    node->attributes = *attributes;
+    node->update_attributes(*attributes);
   } else if (is_removal_race(attributes.error())) {
     node->attributes.link_count = 0;
   } else {
@@ -51,27 +54,56 @@ Task<> Server::refresh_attributes(NodePointer node) {
   co_return kDone;
 }
 
-void Server::reply_attributes(Request& request, const Node& node) const {
-  const struct stat values = make_stat(node.attributes);
+Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precedes_reply) {
+  const fs::KeyedMutex::Guard guard = co_await refresh_mutex_.acquire(node->id);
+  const uint64_t truncation_count = node->kernel_size.finished_truncation_count;
+  const uint64_t old_size = node->attributes.size;
+  co_await refresh_attributes(node);
+  const fs::Attributes attributes = node->attributes;
+  // Only the reply can lower the size, which also drops the pages. An invalidation would make the
+  // kernel discard it.
+  if (precedes_reply && attributes.size < old_size) co_return attributes;
+  co_await kernel_cache_.raise_size(node, attributes.size, truncation_count);
+  co_await kernel_cache_.revalidate_pages(node, attributes.data_version);
+  // If the kernel processed an older reply late, it would discard the next one.
+  if (!precedes_reply && attributes.size < node->kernel_size.max_reply_size) {
+    kernel_cache_.invalidate_attributes(*node);
+  }
+  co_return attributes;
+}
+
+void Server::reply_attributes(Request& request, Node& node,
+                              const fs::Attributes& attributes) const {
+  node.kernel_size.record_reply(attributes.size);
+  const struct stat values = make_stat(attributes);
   request.send_reply(fuse_reply_attr, &values, to_seconds(options_.cache_timeout));
 }
 
-Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_handle) {
+Task<> Server::get_attributes(Request& request, fuse_ino_t node_id) {
   const NodePointer node = nodes_.get_node(node_id);
-  const fs::Attributes old_attributes = node->attributes;
-  co_await refresh_attributes(node);
-  // After an invalidation the kernel discards this reply, which must then have no new size, and no
-  // new permissions for a permission check. For a new size it drops the pages by itself.
-  if (node->attributes.size == old_attributes.size &&
-      (has_handle || has_same_permissions(node->attributes, old_attributes))) {
-    co_await kernel_cache_.revalidate_pages(node, node->attributes.data_version);
+  const pid_t thread_id = request.get_caller().pid;
+  if (node->is_regular_file() && node->open_count > 0 &&
+      !node->delivery.awaits_getattr(thread_id)) {
+    node->delivery.record_request(thread_id);
+    const fs::Attributes attributes = co_await refresh_kernel_cache(node, /*precedes_reply=*/true);
+    reply_attributes(request, *node, attributes);
+  } else {
+    co_await refresh_attributes(node);
+    node->delivery.record_getattr_reply(thread_id);
+    reply_attributes(request, *node, node->attributes);
   }
-  reply_attributes(request, *node);
   co_return kDone;
 }
 
 Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes) {
   const NodePointer node = nodes_.get_node(node_id);
+  node->delivery.record_request(request.get_caller().pid);
+  const uint64_t truncation_count = changes.size ? 1 : 0;
+  node->kernel_size.running_truncation_count += truncation_count;
+  const absl::Cleanup end_truncation = [&node, truncation_count] {
+    node->kernel_size.running_truncation_count -= truncation_count;
+    node->kernel_size.finished_truncation_count += truncation_count;
+  };
   const fs::Result<> changed =
       co_await run_update(request, file_system_.set_attributes(node->get_inode(), changes), node)
           .capture();
@@ -82,7 +114,10 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
   }
   apply_changes(changes, node->attributes);
   co_await refresh_attributes(node);
-  reply_attributes(request, *node);
+  if (changes.size) co_await kernel_cache_.wait_for_raised_size(node);
+  // The kernel never discards this reply.
+  if (!request.is_abandoned()) node->kernel_size.min_size = node->attributes.size;
+  reply_attributes(request, *node, node->attributes);
   co_return kDone;
 }
 

@@ -21,6 +21,7 @@
 #include <string>
 #include <vector>
 
+#include "fs/keyed_mutex.h"
 #include "minitx/fs/file_system.h"
 #include "mount/kernel_cache.h"
 #include "mount/mount.h"
@@ -33,14 +34,13 @@ namespace minitx::mount {
 class Server {
  public:
   // The arguments must outlive the server.
-  Server(Client& client, fs::FileSystem& file_system, const MountOptions& options);
+  Server(fs::FileSystem& file_system, const MountOptions& options);
 
   RequestTable& get_requests() { return requests_; }
   KernelCache& get_kernel_cache() { return kernel_cache_; }
 
   Task<> forget(Request& request, fuse_ino_t node_id, uint64_t lookup_count);
-  // `has_handle` is true before a read from the page cache.
-  Task<> get_attributes(Request& request, fuse_ino_t node_id, bool has_handle);
+  Task<> get_attributes(Request& request, fuse_ino_t node_id);
   Task<> set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes);
   Task<> read_link(Request& request, fuse_ino_t node_id);
   Task<> get_usage(Request& request);
@@ -102,7 +102,10 @@ class Server {
   Task<T> run_in_directory(Task<T> task);
 
   Task<> refresh_attributes(NodePointer node);
-  void reply_attributes(Request& request, const Node& node) const;
+  // Reads the attributes of a regular file, raises the kernel's size to theirs, and drops stale
+  // pages. `precedes_reply` says that the kernel gets the result next.
+  Task<fs::Attributes> refresh_kernel_cache(NodePointer node, bool precedes_reply);
+  void reply_attributes(Request& request, Node& node, const fs::Attributes& attributes) const;
   Task<> drop_lookups(NodePointer node, uint64_t lookup_count);
   // Waits until the files that are unlinked and closed now have been freed. Their forget requests
   // are asynchronous, so later requests can pass them.
@@ -111,7 +114,7 @@ class Server {
 
   // Counts one lookup.
   Task<NodePointer> add_node(Name name, fs::Attributes attributes, std::string link_target);
-  fuse_entry_param make_entry(const Node& node) const;
+  fuse_entry_param make_entry(Node& node) const;
   Task<> reply_entry(Request& request, Name name, fs::Attributes attributes,
                      std::string link_target);
   Task<fs::Attributes> create_inode(Request& request, NodePointer parent, std::string name,
@@ -133,6 +136,8 @@ class Server {
   Task<> wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock lock);
   Task<> release_locks(NodePointer node, LockOwner owner);
   Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
+  // Await before the reply to a write or an allocation.
+  Task<> finish_write(Request& request, NodePointer node, uint64_t end_offset);
   Task<> clear_set_id_bits(Request& request, NodePointer node);
 
   fs::FileSystem& file_system_;
@@ -140,6 +145,8 @@ class Server {
   RequestTable requests_;
   NodeTable nodes_;
   KernelCache kernel_cache_;
+  // By node id. Keeps an older size from being raised after a newer one was read.
+  fs::KeyedMutex refresh_mutex_;
   ReclaimTracker reclaims_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
   uint64_t last_handle_id_ = 0;

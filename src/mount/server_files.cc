@@ -63,7 +63,12 @@ void Server::close_handle(uint64_t handle_id) {
 
 Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   const NodePointer node = nodes_.get_node(node_id);
+  node->delivery.record_request(request.get_caller().pid);
   if (node->is_regular_file()) {
+    // The kernel may have discarded the replies to the lookup and the getattr of this open.
+    if (node->attributes.size > node->kernel_size.min_size) {
+      co_await refresh_kernel_cache(node, /*precedes_reply=*/false);
+    }
     const fs::Result<> opened = co_await file_system_.open_inode(node->get_inode()).capture();
     if (opened.error().number == ESTALE) start_open_retry(request);
     if (!opened.ok()) co_return opened.error();
@@ -110,6 +115,16 @@ Task<> Server::clear_set_id_bits(Request& request, NodePointer node) {
   co_return kDone;
 }
 
+Task<> Server::finish_write(Request& request, NodePointer node, uint64_t end_offset) {
+  node->attributes.size = std::max(node->attributes.size, end_offset);
+  co_await kernel_cache_.wait_for_delivery(node);
+  if (!request.is_abandoned()) node->kernel_size.record_extension(end_offset);
+  node->delivery.record_write_reply(request.get_caller().pid);
+  // The kernel extends its size to `end_offset`, even if the file was truncated during the wait.
+  if (node->attributes.size < end_offset) node->delivery.record_change();
+  co_return kDone;
+}
+
 Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t offset) {
   const std::shared_ptr<Handle> handle = handles_.at(file.fh);
   const NodePointer& node = handle->node;
@@ -117,6 +132,7 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
   const bool is_writeback = file.writepage != 0;
   // The kernel then leaves the set-id bits to the file system.
   const bool is_direct = handle->bypasses_page_cache && !is_writeback;
+  if (!is_writeback) node->delivery.record_write_request(request.get_caller().pid);
   if (!is_direct && !is_writeback) kernel_cache_.record_page_fill(node);
   if (is_direct && request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {
     co_await clear_set_id_bits(request, node);
@@ -128,7 +144,7 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
     auto update = file_system_.write(node->get_inode(), offset, std::move(data));
     co_await run_update(request, std::move(update), node);
   }
-  node->attributes.size = std::max<uint64_t>(node->attributes.size, offset + length);
+  if (!is_writeback) co_await finish_write(request, node, offset + length);
   request.send_reply(fuse_reply_write, length);
   co_return kDone;
 }
@@ -137,6 +153,7 @@ Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t of
                         off_t length) {
   if (mode != 0) co_return fs::make_errno(EOPNOTSUPP, "unsupported fallocate mode={}", mode);
   const NodePointer node = nodes_.get_node(node_id);
+  node->delivery.record_write_request(request.get_caller().pid);
   const uint64_t end_offset = offset + length;
   constexpr off_t kStepBytes = fs::kMaxTransferBytes;
   for (; length > 0; offset += kStepBytes, length -= kStepBytes) {
@@ -144,7 +161,7 @@ Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t of
     auto update = file_system_.allocate_bytes(node->get_inode(), offset, step_bytes);
     co_await run_update(request, std::move(update), node);
   }
-  node->attributes.size = std::max(node->attributes.size, end_offset);
+  co_await finish_write(request, node, end_offset);
   request.send_success();
   co_return kDone;
 }

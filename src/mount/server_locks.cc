@@ -37,6 +37,7 @@ Task<> Server::wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock l
 Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock, bool waits) {
   const NodePointer node = handles_.at(handle_id)->node;
   const LockOwner owner = {lock.kind, lock.owner};
+  node->delivery.record_request(request.get_caller().pid);
   lock.owner = node->get_lock_holder_id(owner);
   if (lock.owner != 0) {
     // The call may release bytes, and their next owner has to see every change made under the lock.
@@ -64,9 +65,8 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
     co_await unlock_holder(node->get_inode(), lock.kind, lock.owner);
     if (request.is_abandoned()) co_return kDone;
   }
-  // Also makes the kernel discard the sizes in replies that precede the grant.
-  kernel_cache_.invalidate_attributes(*node);
-  co_await kernel_cache_.invalidate_pages(node);
+  co_await refresh_kernel_cache(node, /*precedes_reply=*/false);
+  co_await kernel_cache_.start_delivery(node, request.get_caller().pid);
   request.send_success();
   co_return kDone;
 }

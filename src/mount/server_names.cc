@@ -79,7 +79,8 @@ Task<NodePointer> Server::add_node(Name name, fs::Attributes attributes, std::st
   co_return node;
 }
 
-fuse_entry_param Server::make_entry(const Node& node) const {
+fuse_entry_param Server::make_entry(Node& node) const {
+  node.kernel_size.record_reply(node.attributes.size);
   return {.ino = node.id,
           .attr = make_stat(node.attributes),
           .attr_timeout = to_seconds(options_.cache_timeout),
@@ -89,6 +90,7 @@ fuse_entry_param Server::make_entry(const Node& node) const {
 Task<> Server::reply_entry(Request& request, Name name, fs::Attributes attributes,
                            std::string link_target) {
   const NodePointer node = co_await add_node(std::move(name), attributes, std::move(link_target));
+  co_await kernel_cache_.start_delivery(node, request.get_caller().pid);
   const fuse_entry_param entry = make_entry(*node);
   if (!request.send_reply(fuse_reply_entry, &entry)) co_await drop_lookups(node, 1);
   co_return kDone;

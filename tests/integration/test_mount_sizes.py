@@ -1,0 +1,85 @@
+"""The kernel has the size that another mount set, although it discards racing attribute replies."""
+
+import contextlib
+import fcntl
+import os
+
+import pytest
+from mounts import mount_twice, open_descriptor, requires_fuse, start_script
+
+pytestmark = requires_fuse
+ROUND_COUNT = 100
+# Arguments: the path, and a statement to repeat.
+LOOP_SCRIPT = """
+    import fcntl, os, sys
+    descriptor = os.open(sys.argv[1], os.O_RDWR)
+    statement = compile(sys.argv[2], "statement", "exec")
+    print("opened")
+    while True:
+        exec(statement)
+"""
+STATEMENTS = {
+    "write": "os.pwrite(descriptor, b'h', 0)",
+    "fstat": "os.fstat(descriptor)",
+    "lock": "[fcntl.lockf(descriptor, mode, 1, 1) for mode in (fcntl.LOCK_SH, fcntl.LOCK_UN)]",
+}
+
+
+@pytest.fixture(params=[[], ["--page-cache"]], ids=["default", "page-cache"])
+def file_paths(start_cluster, tmp_path, request):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    with mount_twice(cluster, tmp_path, *request.param) as (left, right):
+        (left / "file").write_bytes(b"header")
+        yield left / "file", right / "file"
+
+
+@contextlib.contextmanager
+def repeat_statements(path, *names):
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            process = stack.enter_context(start_script(LOOP_SCRIPT, path, STATEMENTS[name]))
+            assert process.stdout.readline() == "opened\n"
+        yield
+
+
+def read_with_sendfile(descriptor):
+    with open(os.memfd_create("copy"), "rb") as copy:
+        while os.sendfile(copy.fileno(), descriptor, os.fstat(copy.fileno()).st_size, 1 << 20):
+            pass
+        return os.pread(copy.fileno(), 1 << 20, 0)
+
+
+def test_an_open_sees_each_append_beside_a_local_writer(file_paths):
+    left, right = file_paths
+    expected = b"header"
+    with repeat_statements(left, "write"), open(right, "ab", buffering=0) as appender:
+        for index in range(ROUND_COUNT):
+            record = bytes([index + 1]) * 1000
+            appender.write(record)
+            expected += record
+            with open_descriptor(left) as reader:
+                assert read_with_sendfile(reader) == expected
+                assert os.pread(reader, 1 << 20, 0) == expected
+
+
+def test_a_lock_holder_sees_each_append_beside_other_users(file_paths):
+    left, right = file_paths
+    with repeat_statements(left, "lock", "fstat"), open(right, "ab", buffering=0) as appender:
+        with open_descriptor(left, os.O_RDWR) as descriptor:
+            for _ in range(ROUND_COUNT):
+                appender.write(b"record")
+                fcntl.lockf(descriptor, fcntl.LOCK_EX, 1)
+                assert len(read_with_sendfile(descriptor)) == appender.tell()
+                assert os.lseek(descriptor, 0, os.SEEK_END) == appender.tell()
+                fcntl.lockf(descriptor, fcntl.LOCK_UN, 1)
+
+
+def test_a_lock_holder_sees_each_truncation_beside_other_users(file_paths):
+    left, right = file_paths
+    with repeat_statements(left, "lock", "lock", "lock"):
+        with open_descriptor(left, os.O_RDWR) as descriptor:
+            for size in range(ROUND_COUNT, 0, -1):
+                os.truncate(right, size)
+                fcntl.lockf(descriptor, fcntl.LOCK_EX, 1)
+                assert os.lseek(descriptor, 0, os.SEEK_END) == size
+                fcntl.lockf(descriptor, fcntl.LOCK_UN, 1)
