@@ -142,7 +142,8 @@ Task<Bytes> read_contents(Transaction& transaction, InodeId id, uint64_t offset,
   co_return output;
 }
 
-Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, ByteView data) {
+Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, ByteView data,
+                      ByteView mask) {
   if (auto error = check_range(offset, data.size())) co_return *error;
   const Inode inode = co_await load_regular_file(transaction, id);
   BlockMap map(transaction, id, inode);
@@ -151,10 +152,12 @@ Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, Byt
   for (const MappedBlock& mapped : blocks) {
     const size_t begin = offset % kBlockBytes;
     const ByteView piece = data.substr(0, kBlockBytes - begin);
+    const ByteView piece_mask = mask.substr(0, piece.size());
     data.remove_prefix(piece.size());
+    mask.remove_prefix(piece_mask.size());
     offset += piece.size();
     if (mapped.has_data()) {
-      transaction.write_uncached(mapped.pointer + begin, piece);
+      transaction.write_uncached(mapped.pointer + begin, piece, piece_mask);
       continue;
     }
     Address block = mapped.pointer & ~kUnwrittenFlag;
@@ -165,8 +168,11 @@ Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, Byt
     }
     // The block still has the bytes of its previous use.
     Bytes padded;
-    if (piece.size() < kBlockBytes)
+    if (piece.size() < kBlockBytes || !piece_mask.empty())
       padded.assign(get_zero_block()).replace(begin, piece.size(), piece);
+    for (size_t index = 0; index < piece_mask.size(); ++index) {
+      padded[begin + index] = static_cast<char>(piece[index] & piece_mask[index]);
+    }
     transaction.write_uncached(block, padded.empty() ? piece : ByteView(padded));
   }
   if (!blocks.empty()) {

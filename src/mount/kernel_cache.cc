@@ -12,6 +12,7 @@
 namespace minitx::mount {
 namespace {
 
+constexpr size_t kMaxPageCopyBytes = size_t{256} << 20;
 // A FUSE_NOTIFY_STORE that takes longer waits for a page, and has already set the size.
 constexpr Duration kRaiseTimeout = std::chrono::seconds(1);
 
@@ -37,6 +38,7 @@ void KernelCache::record_page_fill(const NodePointer& node) {
 
 void KernelCache::forget_pages(Node& node) {
   node.invalidated_fill_count = node.page_fill_count;
+  node.page_copies.erase_pages(node.page_copies.get_sequence());
   cached_nodes_.erase(node.id);
 }
 
@@ -51,12 +53,27 @@ fs::Task<> KernelCache::invalidate_pages(NodePointer node) {
   if (node->page_fill_count == node->invalidated_fill_count) co_return fs::kDone;
   co_await wait_for_delivery(node);
   const uint64_t fill_count = node->page_fill_count;
+  const uint64_t copy_sequence = node->page_copies.get_sequence();
   // Fails only if the kernel has forgotten the node, and with it the pages.
   const std::function<void()> notify = [session = session_, id = node->id] {
     fuse_lowlevel_notify_inval_inode(session, id, 0, 0);
   };
   co_await notify_inode(node, notify);
+  node->page_copies.erase_pages(copy_sequence);
   if (node->page_fill_count == fill_count) forget_pages(*node);
+  co_return fs::kDone;
+}
+
+fs::Task<> KernelCache::limit_page_copies() {
+  if (is_limiting_page_copies_) co_return fs::kDone;
+  std::vector<NodePointer> nodes = list_cached_nodes();
+  std::erase_if(nodes, [](const auto& node) { return node->page_copies.get_byte_count() == 0; });
+  size_t byte_count = 0;
+  for (const NodePointer& node : nodes) byte_count += node->page_copies.get_byte_count();
+  if (byte_count <= kMaxPageCopyBytes) co_return fs::kDone;
+  is_limiting_page_copies_ = true;
+  for (const NodePointer& node : nodes) (void)co_await invalidate_pages(node).capture();
+  is_limiting_page_copies_ = false;
   co_return fs::kDone;
 }
 
@@ -75,6 +92,7 @@ void KernelCache::invalidate_attributes(Node& node) {
 fs::Task<> KernelCache::raise_size(NodePointer node, uint64_t size, uint64_t truncation_count) {
   KernelSize& kernel_size = node->kernel_size;
   if (size <= kernel_size.min_size) co_return fs::kDone;
+  kernel_size.max_size = std::max(kernel_size.max_size, size);
   // The last page has zeros beyond the old size.
   co_await invalidate_pages(node);
   co_await wait_for_delivery(node);

@@ -34,6 +34,8 @@ class KernelCache {
   // before the reply to a read, write, setattr or fsync, during which the kernel holds locks that
   // this needs. The kernel discards the attributes from the requests that are in flight.
   fs::Task<> invalidate_pages(NodePointer node);
+  // Drops the copied pages if they exceed 256 MiB. The kernel does not report its evictions.
+  fs::Task<> limit_page_copies();
   // Calls invalidate_pages unless the pages have `data_version`, which was just read.
   fs::Task<> revalidate_pages(NodePointer node, uint64_t data_version);
   // Also makes the kernel discard the attributes from the requests that are in flight.
@@ -60,6 +62,7 @@ class KernelCache {
   fuse_session* session_ = nullptr;  // Null before attach and after stop.
   absl::flat_hash_map<fuse_ino_t, NodePointer> cached_nodes_;
   uint32_t thread_count_ = 0;
+  bool is_limiting_page_copies_ = false;
 };
 
 }  // namespace minitx::mount

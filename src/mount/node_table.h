@@ -11,6 +11,7 @@
 
 #include "minitx/fs/types.h"
 #include "mount/attribute_delivery.h"
+#include "mount/page_copies.h"
 
 namespace minitx::mount {
 
@@ -38,15 +39,20 @@ struct LockHolder {
 struct KernelSize {
   void record_reply(uint64_t size) {
     min_size = std::min(min_size, size);
+    max_size = std::max(max_size, size);
     max_reply_size = std::max(max_reply_size, size);
   }
   // Call at the reply to a write or an allocation.
-  void record_extension(uint64_t end_offset) { min_size = std::max(min_size, end_offset); }
+  void record_extension(uint64_t end_offset) {
+    min_size = std::max(min_size, end_offset);
+    max_size = std::max(max_size, end_offset);
+  }
   bool has_truncation_since(uint64_t finished_count) const {
     return running_truncation_count > 0 || finished_truncation_count != finished_count;
   }
 
   uint64_t min_size = UINT64_MAX;
+  uint64_t max_size = 0;
   // Among the replies since the last KernelCache::invalidate_attributes.
   uint64_t max_reply_size = 0;
   uint64_t running_truncation_count = 0;
@@ -84,6 +90,10 @@ struct Node {
   uint64_t page_fill_count = 0;
   uint64_t invalidated_fill_count = 0;
   uint64_t page_data_version = 0;
+  // A writable shared mapping needs a handle with O_RDWR, whose open drops all earlier pages. So
+  // pages are copied only while there is such a handle.
+  uint64_t read_write_handle_count = 0;
+  PageCopies page_copies;
 };
 
 // A task holds one, since the kernel may forget the node of an abandoned request.

@@ -116,7 +116,9 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
   co_await refresh_attributes(node);
   if (changes.size) co_await kernel_cache_.wait_for_raised_size(node);
   // The kernel never discards this reply.
-  if (!request.is_abandoned()) node->kernel_size.min_size = node->attributes.size;
+  if (!request.is_abandoned()) {
+    node->kernel_size.min_size = node->kernel_size.max_size = node->attributes.size;
+  }
   reply_attributes(request, *node, node->attributes);
   co_return kDone;
 }
@@ -171,6 +173,7 @@ Task<> Server::revalidate_mappings() {
 
 void Server::run_periodic_tasks() {
   requests_.abandon_requests_of_killed_processes();
+  requests_.start_background_task(kernel_cache_.limit_page_copies());
   const Clock::time_point now = Clock::now();
   if (now >= next_revalidation_time_) requests_.start_background_task(revalidate_mappings());
   std::vector<pid_t> expired_thread_ids;

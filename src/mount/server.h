@@ -79,6 +79,7 @@ class Server {
   struct Handle {
     NodePointer node;
     bool bypasses_page_cache = false;
+    bool is_read_write = false;
     // For a directory: the last page of entries, and the cursor at which it starts.
     std::vector<fs::DirectoryEntry> entries;
     uint64_t first_cursor = 0;
@@ -136,6 +137,7 @@ class Server {
   Task<> wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock lock);
   Task<> release_locks(NodePointer node, LockOwner owner);
   Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
+  Task<> write_back(Request& request, NodePointer node, Bytes data, off_t offset);
   // Await before the reply to a write or an allocation.
   Task<> finish_write(Request& request, NodePointer node, uint64_t end_offset);
   Task<> clear_set_id_bits(Request& request, NodePointer node);

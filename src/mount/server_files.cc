@@ -5,6 +5,7 @@
 #include "fs/errors.h"
 #include "mount/attributes.h"
 #include "mount/direct_io.h"
+#include "mount/file_updates.h"
 #include "mount/server.h"
 
 namespace minitx::mount {
@@ -14,6 +15,9 @@ using fs::kDone;
 
 // Ends an OpenRetry whose open never arrives, as after a failed permission check.
 constexpr Duration kOpenRetryTimeout = std::chrono::seconds(10);
+
+// Only a read or write that bypasses the page cache has a lock owner.
+bool uses_pages(const fuse_file_info& file) { return file.lock_owner == 0; }
 
 }  // namespace
 
@@ -42,12 +46,16 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
   file.direct_io = bypasses_page_cache ? 1 : 0;
   file.fh = ++last_handle_id_;
   if (node->open_count++ == 0) node->page_data_version = node->attributes.data_version;
-  handles_[file.fh] =
-      std::make_shared<Handle>(Handle{.node = node, .bypasses_page_cache = bypasses_page_cache});
+  const bool is_read_write = (file.flags & O_ACCMODE) == O_RDWR;
+  if (is_read_write) ++node->read_write_handle_count;
+  handles_[file.fh] = std::make_shared<Handle>(Handle{
+      .node = node, .bypasses_page_cache = bypasses_page_cache, .is_read_write = is_read_write});
 }
 
 void Server::close_handle(uint64_t handle_id) {
-  const NodePointer node = handles_.extract(handle_id).mapped()->node;
+  const std::shared_ptr<Handle> handle = handles_.extract(handle_id).mapped();
+  const NodePointer& node = handle->node;
+  if (handle->is_read_write) --node->read_write_handle_count;
   if (--node->open_count == 0) kernel_cache_.forget_pages(*node);
   if (!node->is_regular_file()) return;
   // These are the owners of flock and OFD locks. A flush has released the POSIX locks.
@@ -97,10 +105,15 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
 }
 
 Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t offset) {
-  const std::shared_ptr<Handle> handle = handles_.at(file.fh);
-  // Only a read that bypasses the page cache has a lock owner.
-  if (file.lock_owner == 0) kernel_cache_.record_page_fill(handle->node);
-  const Bytes data = co_await file_system_.read(handle->node->get_inode(), offset, length);
+  const NodePointer node = handles_.at(file.fh)->node;
+  if (uses_pages(file)) kernel_cache_.record_page_fill(node);
+  Bytes data = co_await file_system_.read(node->get_inode(), offset, length);
+  if (uses_pages(file) && node->read_write_handle_count > 0 && !request.is_abandoned()) {
+    // The kernel may zero the bytes beyond its size, which would look like a store of a mapping.
+    const uint64_t end_offset = std::max<uint64_t>(node->kernel_size.max_size, offset);
+    data.resize(std::min<uint64_t>(data.size(), end_offset - offset));
+    node->page_copies.record_fill(offset, length, data);
+  }
   request.send_reply(fuse_reply_buf, data.data(), data.size());
   co_return kDone;
 }
@@ -125,26 +138,41 @@ Task<> Server::finish_write(Request& request, NodePointer node, uint64_t end_off
   co_return kDone;
 }
 
+Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t offset) {
+  const size_t length = data.size();
+  Bytes mask = node->page_copies.record_writeback(offset, data);
+  auto update = write_masked_bytes(file_system_.get_volume(), node->get_inode(), offset,
+                                   std::move(data), std::move(mask));
+  co_await run_update(request, std::move(update), node);
+  if (request.send_reply(fuse_reply_write, length)) {
+    node->page_copies.confirm_writeback(offset, length);
+  }
+  co_return kDone;
+}
+
 Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t offset) {
   const std::shared_ptr<Handle> handle = handles_.at(file.fh);
   const NodePointer& node = handle->node;
+  if (file.writepage != 0) co_return co_await write_back(request, node, std::move(data), offset);
   const size_t length = data.size();
-  const bool is_writeback = file.writepage != 0;
+  node->delivery.record_write_request(request.get_caller().pid);
+  if (uses_pages(file)) {
+    kernel_cache_.record_page_fill(node);
+    if (node->read_write_handle_count > 0) node->page_copies.record_write(offset, data);
+  }
   // The kernel then leaves the set-id bits to the file system.
-  const bool is_direct = handle->bypasses_page_cache && !is_writeback;
-  if (!is_writeback) node->delivery.record_write_request(request.get_caller().pid);
-  if (!is_direct && !is_writeback) kernel_cache_.record_page_fill(node);
+  const bool is_direct = handle->bypasses_page_cache;
   if (is_direct && request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {
     co_await clear_set_id_bits(request, node);
   }
-  if ((file.flags & O_APPEND) != 0 && !is_writeback) {
+  if ((file.flags & O_APPEND) != 0) {
     // `offset` is the size that the kernel last saw.
     co_await run_update(request, file_system_.append(node->get_inode(), std::move(data)), node);
   } else {
     auto update = file_system_.write(node->get_inode(), offset, std::move(data));
     co_await run_update(request, std::move(update), node);
   }
-  if (!is_writeback) co_await finish_write(request, node, offset + length);
+  co_await finish_write(request, node, offset + length);
   request.send_reply(fuse_reply_write, length);
   co_return kDone;
 }

@@ -1,0 +1,60 @@
+#include "mount/page_copies.h"
+
+#include <algorithm>
+
+namespace minitx::mount {
+
+void PageCopies::record_fill(uint64_t offset, size_t length, ByteView data) {
+  for (size_t position = 0; position < length; position += kPageBytes) {
+    Page& page = pages_[offset + position] = {.sequence = ++sequence_};
+    if (position < data.size()) data.copy(page.bytes.data(), kPageBytes, position);
+  }
+}
+
+void PageCopies::record_write(uint64_t offset, ByteView data) {
+  while (!data.empty()) {
+    const size_t begin = offset % kPageBytes;
+    const ByteView piece = data.substr(0, kPageBytes - begin);
+    // After a partial write of an absent page, the kernel still has to read it.
+    if (piece.size() == kPageBytes || pages_.contains(offset - begin)) {
+      Page& page = pages_[offset - begin];
+      page.sequence = ++sequence_;
+      page.known_length = std::max(page.known_length, begin + piece.size());
+      piece.copy(page.bytes.data() + begin, piece.size());
+    }
+    offset += piece.size();
+    data.remove_prefix(piece.size());
+  }
+}
+
+Bytes PageCopies::record_writeback(uint64_t offset, ByteView data) {
+  Bytes mask(data.size(), '\xff');
+  for (size_t position = 0; position < data.size(); position += kPageBytes) {
+    const auto entry = pages_.find(offset + position);
+    if (entry == pages_.end()) continue;
+    Page& page = entry->second;
+    const ByteView piece = data.substr(position, kPageBytes);
+    for (size_t index = 0; index < piece.size(); ++index) {
+      if (piece[index] != page.bytes[index] && (index < page.known_length || piece[index] != 0)) {
+        page.is_unconfirmed.set(index);
+      }
+      if (!page.is_unconfirmed[index]) mask[position + index] = 0;
+    }
+    page.known_length = piece.copy(page.bytes.data(), kPageBytes);
+  }
+  return mask;
+}
+
+void PageCopies::confirm_writeback(uint64_t offset, size_t length) {
+  for (size_t position = 0; position < length; position += kPageBytes) {
+    const auto entry = pages_.find(offset + position);
+    if (entry != pages_.end()) entry->second.is_unconfirmed.reset();
+  }
+}
+
+void PageCopies::erase_pages(uint64_t sequence) {
+  absl::erase_if(pages_, [&](const auto& entry) { return entry.second.sequence <= sequence; });
+  if (pages_.empty()) pages_.rehash(0);
+}
+
+}  // namespace minitx::mount

@@ -1,0 +1,47 @@
+// Copies of the kernel's pages of one file, as the mount last saw them. The kernel writes back
+// whole pages, and the difference to the copy shows which bytes a mapping has changed.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+#include <bitset>
+
+#include "minitx/fs/types.h"
+
+namespace minitx::mount {
+
+class PageCopies {
+ public:
+  // Divides the page size of every architecture.
+  static constexpr size_t kPageBytes = 4096;
+
+  size_t get_byte_count() const { return pages_.size() * kPageBytes; }
+  uint64_t get_sequence() const { return sequence_; }
+
+  // The kernel fills the pages of a read with `data`, and then with zeros up to `length`.
+  void record_fill(uint64_t offset, size_t length, ByteView data);
+  // The kernel has copied a write into its pages.
+  void record_write(uint64_t offset, ByteView data);
+  // Returns a mask with 0xff for each byte of `data` that has to be stored. Without a call of
+  // confirm_writeback, the next mask has those bytes too.
+  Bytes record_writeback(uint64_t offset, ByteView data);
+  void confirm_writeback(uint64_t offset, size_t length);
+  // Erases the pages that were not filled after get_sequence() had returned `sequence`.
+  void erase_pages(uint64_t sequence);
+
+ private:
+  struct Page {
+    uint64_t sequence = 0;
+    // The file ended here at the last writeback, so the kernel may have zeroed the rest.
+    size_t known_length = kPageBytes;
+    std::array<char, kPageBytes> bytes = {};
+    std::bitset<kPageBytes> is_unconfirmed;
+  };
+
+  // By offset.
+  absl::node_hash_map<uint64_t, Page> pages_;
+  uint64_t sequence_ = 0;
+};
+
+}  // namespace minitx::mount
