@@ -15,8 +15,10 @@ void erase_entry(absl::flat_hash_map<Key, fuse_ino_t>& index, const Key& key, fu
 }  // namespace
 
 void Node::update_attributes(const fs::Attributes& current) {
+  const bool has_new_permissions = !has_same_permissions(current, attributes);
+  if (has_new_permissions) needs_permission_checks = true;
   if (is_regular_file() && open_count > 0 &&
-      (current.size < attributes.size || !has_same_permissions(current, attributes))) {
+      (current.size < attributes.size || has_new_permissions)) {
     delivery.record_change();
   }
   attributes = current;

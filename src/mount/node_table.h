@@ -82,6 +82,8 @@ struct Node {
   uint64_t open_count = 0;
   // It has no name, but a working directory or an O_PATH descriptor seems to refer to it.
   bool is_held = false;
+  // Another client has changed the permissions, so the kernel may have old ones.
+  bool needs_permission_checks = false;
   // The owners that may have a lock.
   absl::flat_hash_map<LockOwner, LockHolder> lock_holders;
 

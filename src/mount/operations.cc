@@ -64,8 +64,9 @@ void add_inode_operations(fuse_lowlevel_ops& operations) {
     dispatch(request, &Server::get_attributes, node);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
-                          fuse_file_info*) {
-    dispatch(request, &Server::set_attributes, node, make_changes(*values, field_mask));
+                          fuse_file_info* file) {
+    dispatch(request, &Server::set_attributes, node, make_changes(*values, field_mask),
+             file != nullptr);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
     dispatch(request, &Server::read_link, node);

@@ -8,6 +8,7 @@
 #include "fs/errors.h"
 #include "fs/volume.h"
 #include "mount/attributes.h"
+#include "mount/permissions.h"
 
 namespace minitx::mount {
 namespace {
@@ -54,6 +55,15 @@ Task<> Server::refresh_attributes(NodePointer node) {
   co_return kDone;
 }
 
+Task<> Server::check_access(Request& request, NodePointer node, uint32_t mask) {
+  if (!node->needs_permission_checks ||
+      get_access(request.get_caller(), node->attributes, mask) != Access::kDenied) {
+    co_return kDone;
+  }
+  co_return fs::make_errno(EACCES, "user_id={} lacks access_mask={} to inode_number={}",
+                           request.get_caller().uid, mask, node->get_inode().number);
+}
+
 Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precedes_reply) {
   const fs::KeyedMutex::Guard guard = co_await refresh_mutex_.acquire(node->id);
   const uint64_t truncation_count = node->kernel_size.finished_truncation_count;
@@ -95,9 +105,21 @@ Task<> Server::get_attributes(Request& request, fuse_ino_t node_id) {
   co_return kDone;
 }
 
-Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes) {
+Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes,
+                              bool has_handle) {
   const NodePointer node = nodes_.get_node(node_id);
   node->delivery.record_request(request.get_caller().pid);
+  if (changes.size && !has_handle) co_await check_access(request, node, W_OK);
+  if (request.get_caller().uid != 0 &&
+      (changes.permissions || changes.user_id || changes.group_id)) {
+    // The kernel requests no attributes for its check of the owner.
+    co_await refresh_attributes(node);
+    if (node->needs_permission_checks &&
+        is_change_denied(request.get_caller(), node->attributes, changes)) {
+      co_return fs::make_errno(EPERM, "user_id={} does not own inode_number={}",
+                               request.get_caller().uid, node->get_inode().number);
+    }
+  }
   const uint64_t truncation_count = changes.size ? 1 : 0;
   node->kernel_size.running_truncation_count += truncation_count;
   const absl::Cleanup end_truncation = [&node, truncation_count] {

@@ -41,7 +41,9 @@ class Server {
 
   Task<> forget(Request& request, fuse_ino_t node_id, uint64_t lookup_count);
   Task<> get_attributes(Request& request, fuse_ino_t node_id);
-  Task<> set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes);
+  // `has_handle` is true for ftruncate.
+  Task<> set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes,
+                        bool has_handle);
   Task<> read_link(Request& request, fuse_ino_t node_id);
   Task<> get_usage(Request& request);
 
@@ -103,6 +105,8 @@ class Server {
   Task<T> run_in_directory(Task<T> task);
 
   Task<> refresh_attributes(NodePointer node);
+  // Repeats the kernel's permission check, with the attributes that it has just requested for it.
+  static Task<> check_access(Request& request, NodePointer node, uint32_t mask);
   // Reads the attributes of a regular file, raises the kernel's size to theirs, and drops stale
   // pages. `precedes_reply` says that the kernel gets the result next.
   Task<fs::Attributes> refresh_kernel_cache(NodePointer node, bool precedes_reply);

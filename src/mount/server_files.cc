@@ -6,6 +6,7 @@
 #include "mount/attributes.h"
 #include "mount/direct_io.h"
 #include "mount/file_updates.h"
+#include "mount/permissions.h"
 #include "mount/server.h"
 
 namespace minitx::mount {
@@ -72,6 +73,7 @@ void Server::close_handle(uint64_t handle_id) {
 Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   const NodePointer node = nodes_.get_node(node_id);
   node->delivery.record_request(request.get_caller().pid);
+  co_await check_access(request, node, get_open_mask(file.flags));
   if (node->is_regular_file()) {
     // The kernel may have discarded the replies to the lookup and the getattr of this open.
     if (node->attributes.size > node->kernel_size.min_size) {

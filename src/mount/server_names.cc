@@ -98,6 +98,7 @@ Task<> Server::reply_entry(Request& request, Name name, fs::Attributes attribute
 
 Task<> Server::look_up(Request& request, Name name) {
   const fs::InodeId directory = nodes_.get_node(name.parent_id)->get_inode();
+  co_await check_access(request, nodes_.get_node(name.parent_id), X_OK);
   // Repeats if another mount frees the inode between the two operations.
   while (true) {
     const auto found = co_await file_system_.lookup(directory, name.name).capture();
@@ -125,9 +126,10 @@ Task<> Server::look_up(Request& request, Name name) {
 
 Task<fs::Attributes> Server::create_inode(Request& request, NodePointer parent, std::string name,
                                           fs::CreateOptions options, std::string link_target) {
+  co_await check_access(request, parent, W_OK);
   auto creation = start_creation(file_system_, parent->get_inode(), std::move(name), options,
                                  std::move(link_target));
-  return run_update(request, run_in_directory(std::move(creation)), std::move(parent));
+  co_return co_await run_update(request, run_in_directory(std::move(creation)), parent);
 }
 
 Task<> Server::make_node(Request& request, Name name, mode_t mode, dev_t device,
@@ -197,6 +199,7 @@ Task<> Server::create(Request& request, Name name, mode_t mode, fuse_file_info f
 Task<> Server::link(Request& request, fuse_ino_t node_id, Name name) {
   const NodePointer node = nodes_.get_node(node_id);
   const NodePointer parent = nodes_.get_node(name.parent_id);
+  co_await check_access(request, parent, W_OK);
   auto update = file_system_.link(node->get_inode(), parent->get_inode(), name.name);
   co_await run_update(request, run_in_directory(std::move(update)), parent, node);
   co_await refresh_attributes(node);
@@ -205,6 +208,8 @@ Task<> Server::link(Request& request, fuse_ino_t node_id, Name name) {
 
 Task<> Server::run_removal(Request& request, Task<> removal, NodePointer parent,
                            NodePointer new_parent) {
+  co_await check_access(request, parent, W_OK);
+  if (new_parent) co_await check_access(request, new_parent, W_OK);
   if (reclaims_.get_running_count() >= ReclaimTracker::kMaxRunningCount) {
     co_await reclaims_.wait_for_running_reclaims();
   }

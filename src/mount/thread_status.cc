@@ -1,36 +1,72 @@
 #include "mount/thread_status.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdint>
 #include <cstdlib>
 #include <fstream>
+#include <iterator>
+#include <sstream>
 #include <string>
 
 namespace minitx::mount {
 namespace {
 
 // Returns an empty string if the thread does not exist.
-std::string read_status(pid_t thread_id) {
-  std::string status;
-  std::getline(std::ifstream(fmt::format("/proc/{}/status", thread_id)), status, '\0');
-  return status;
+std::string read_thread_file(pid_t thread_id, std::string_view name) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/{}", thread_id, name)), text, '\0');
+  return text;
 }
 
-// Returns 0 if `status` has no field `name`.
-uint64_t parse_field(const std::string& status, std::string_view name, int base) {
+// Returns an empty string if `status` has no field `name`.
+std::string find_field(const std::string& status, std::string_view name) {
   const std::string prefix = fmt::format("\n{}:", name);
   const size_t position = status.find(prefix);
-  if (position == std::string::npos) return 0;
-  return std::strtoull(status.c_str() + position + prefix.size(), nullptr, base);
+  if (position == std::string::npos) return {};
+  const size_t begin = position + prefix.size();
+  return status.substr(begin, status.find('\n', begin) - begin);
+}
+
+uint64_t parse_mask_field(const std::string& status, std::string_view name) {
+  return std::strtoull(find_field(status, name).c_str(), nullptr, 16);
+}
+
+std::vector<uint32_t> parse_ids(const std::string& text) {
+  std::istringstream stream(text);
+  return {std::istream_iterator<uint32_t>(stream), std::istream_iterator<uint32_t>()};
+}
+
+// The capabilities of another user namespace apply only to the files of the users that it maps.
+bool is_user_mapped(pid_t thread_id, uid_t user_id) {
+  const std::string text = read_thread_file(thread_id, "uid_map");
+  if (text == read_thread_file(getpid(), "uid_map")) return true;
+  const std::vector<uint32_t> ids = parse_ids(text);
+  // Each line has the first id inside, the first id outside, and a count.
+  for (size_t index = 0; index + 2 < ids.size(); index += 3) {
+    if (user_id - ids[index + 1] < ids[index + 2]) return true;
+  }
+  return false;
 }
 
 }  // namespace
 
+std::optional<Credentials> find_credentials(pid_t thread_id, uid_t user_id, uid_t owner_id) {
+  const std::string status = read_thread_file(thread_id, "status");
+  const std::vector<uint32_t> user_ids = parse_ids(find_field(status, "Uid"));
+  if (user_ids.empty() || user_ids.back() != user_id) return std::nullopt;
+  Credentials credentials = {parse_ids(find_field(status, "Groups"))};
+  if (is_user_mapped(thread_id, owner_id)) {
+    credentials.capability_mask = parse_mask_field(status, "CapEff");
+  }
+  return credentials;
+}
+
 bool has_fatal_signal(pid_t thread_id) {
-  const std::string status = read_status(thread_id);
-  const auto parse_mask = [&](std::string_view name) { return parse_field(status, name, 16); };
+  const std::string status = read_thread_file(thread_id, "status");
+  const auto parse_mask = [&](std::string_view name) { return parse_mask_field(status, name); };
   uint64_t signal_mask = (parse_mask("SigPnd") | parse_mask("ShdPnd")) &
                          ~(parse_mask("SigBlk") | parse_mask("SigIgn") | parse_mask("SigCgt"));
   // The default action of these does not end the process.

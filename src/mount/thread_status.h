@@ -4,8 +4,20 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
+#include <optional>
+#include <vector>
+
 namespace minitx::mount {
 
+struct Credentials {
+  std::vector<gid_t> group_ids;  // The supplementary ones.
+  uint64_t capability_mask = 0;
+};
+
+// Returns the credentials that apply to a file of `owner_id`. Returns std::nullopt unless the
+// thread exists and accesses files as `user_id`.
+std::optional<Credentials> find_credentials(pid_t thread_id, uid_t user_id, uid_t owner_id);
 // Returns whether a pending signal ends the thread's process when the system call returns.
 bool has_fatal_signal(pid_t thread_id);
 

@@ -1,0 +1,77 @@
+"""Permissions that another mount changes are enforced at once."""
+
+import contextlib
+import os
+
+import pytest
+from mounts import mount_twice, requires_fuse, start_script
+
+pytestmark = [
+    requires_fuse,
+    pytest.mark.skipif(os.getuid() != 0, reason="only root can change its user id"),
+]
+USER_ID, SUPPLEMENTARY_GROUP_ID = 1000, 2000
+
+
+@pytest.fixture
+def mount_points(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    with mount_twice(cluster, tmp_path, "--allow-other") as (left, right):
+        (left / "file").touch()
+        (left / "file").chmod(0o666)
+        yield left, right
+
+
+@contextlib.contextmanager
+def start_user(directory, user_id=USER_ID):
+    """Yields a function that runs a statement as the user, and returns "OK" or an errno name."""
+    script = """
+        import errno, os, sys
+        os.chdir(sys.argv[1])
+        os.setgroups([int(sys.argv[3])]), os.setgid(int(sys.argv[2])), os.setuid(int(sys.argv[2]))
+
+        def run_statement(statement):
+            try:
+                exec(statement, globals())
+                return "OK"
+            except OSError as error:
+                return errno.errorcode[error.errno]
+
+        def repeat_statements(*statements):
+            print("OK")
+            while True:
+                list(map(run_statement, statements))
+
+        for line in sys.stdin:
+            print(run_statement(line))
+    """
+    with start_script(script, directory, user_id, SUPPLEMENTARY_GROUP_ID) as process:
+
+        def run_statement(statement):
+            print(statement, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
+
+        yield run_statement
+
+
+def test_a_revoked_permission_is_enforced_beside_a_local_writer(mount_points):
+    left, right = mount_points
+    os.chown(left / "file", 0, SUPPLEMENTARY_GROUP_ID)
+    with start_user(left) as run_as_user, start_user(left, 0) as run_as_root:
+        assert run_as_root("log = os.open('file', os.O_WRONLY)") == "OK"
+        assert run_as_root("""repeat_statements("os.pwrite(log, b'x', 0)")""") == "OK"
+        for statement in ["open('file', 'r+b').close()", "os.truncate('file', 1)"] * 10:
+            (left / "file").chmod(0o660)
+            assert run_as_user(statement) == "OK"
+            (right / "file").chmod(0o606)
+            assert run_as_user(statement) == "EACCES"
+
+
+def test_a_former_owner_cannot_change_the_mode(mount_points):
+    left, right = mount_points
+    os.chown(right / "file", USER_ID, USER_ID)
+    with start_user(left) as run_as_user:
+        assert run_as_user("file = os.open('file', os.O_RDONLY); os.fchmod(file, 0o600)") == "OK"
+        os.chown(right / "file", 0, 0)
+        assert run_as_user("os.fchmod(file, 0o666)") == "EPERM"
+        assert run_as_user(f"os.fchown(file, {USER_ID}, -1)") == "EPERM"
