@@ -19,16 +19,6 @@ namespace {
 constexpr std::chrono::milliseconds kMinClientTimeout(10);
 constexpr std::chrono::milliseconds kMaxClientTimeout = std::chrono::hours(1);
 
-// Runs a transaction that may remove an inode's last name, and then frees the inode unless in use.
-template <typename Stage>
-Task<> run_removal(Volume& volume, Stage stage) {
-  UnlinkedInode unlinked = co_await run_transaction(volume, std::ref(stage));
-  if (!unlinked) co_return kDone;
-  // The name is gone even if this fails, and the rest is repeated in the background.
-  (void)co_await finish_removal(volume, unlinked->inode, std::move(unlinked->hold)).capture();
-  co_return kDone;
-}
-
 Task<> open_volume(Volume& volume) {
   co_await load_superblock(volume);
   co_return co_await start_sweeper(volume);
@@ -165,23 +155,17 @@ Task<> FileSystem::link(InodeId inode, InodeId directory, std::string name) {
 }
 
 Task<> FileSystem::unlink(InodeId directory, std::string name) {
-  return run_removal(*volume_, [=, name = std::move(name)](Transaction& transaction) {
-    return remove_name(transaction, {directory, name}, /*expects_directory=*/false);
-  });
+  return run_name_removal(*volume_, directory, std::move(name), /*expects_directory=*/false);
 }
 
 Task<> FileSystem::remove_directory(InodeId directory, std::string name) {
-  return run_removal(*volume_, [=, name = std::move(name)](Transaction& transaction) {
-    return remove_name(transaction, {directory, name}, /*expects_directory=*/true);
-  });
+  return run_name_removal(*volume_, directory, std::move(name), /*expects_directory=*/true);
 }
 
 Task<> FileSystem::rename(InodeId old_directory, std::string old_name, InodeId new_directory,
                           std::string new_name, RenameMode mode) {
-  return run_removal(*volume_, [=, old_name = std::move(old_name),
-                                new_name = std::move(new_name)](Transaction& transaction) {
-    return move_name(transaction, {old_directory, old_name}, {new_directory, new_name}, mode);
-  });
+  return run_rename(*volume_, old_directory, std::move(old_name), new_directory,
+                    std::move(new_name), mode);
 }
 
 Task<> FileSystem::set_attributes(InodeId inode, AttributeChanges changes) {

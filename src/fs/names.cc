@@ -98,6 +98,24 @@ Task<> expect_outside_subtree(Transaction& transaction, InodeId directory, Inode
   co_return kDone;
 }
 
+Task<> check_removal(Transaction& transaction, InodeId id, const RemovalCheck& check) {
+  const Inode inode = co_await load_inode(transaction, id);
+  transaction.expect(MINITX_INODE_FIELD(id, user_id), view_bytes(inode.user_id));
+  if (check(inode.user_id)) co_return kDone;
+  co_return make_errno(EPERM, "may not remove a name of inode_number={} with user_id={}", id.number,
+                       inode.user_id);
+}
+
+// Runs a transaction that may remove an inode's last name, and then frees the inode unless in use.
+template <typename Stage>
+Task<> run_removal(Volume& volume, Stage stage) {
+  UnlinkedInode unlinked = co_await run_transaction(volume, std::ref(stage));
+  if (!unlinked) co_return kDone;
+  // The name is gone even if this fails, and the rest is repeated in the background.
+  (void)co_await finish_removal(volume, unlinked->inode, std::move(unlinked->hold)).capture();
+  co_return kDone;
+}
+
 }  // namespace
 
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
@@ -149,8 +167,12 @@ Task<> link_inode(Transaction& transaction, InodeId inode, Name name) {
   co_return kDone;
 }
 
-Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expects_directory) {
+namespace {
+
+Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expects_directory,
+                                const RemovalCheck& check) {
   const Probe probe = co_await find_entry(transaction, name.directory, name.name);
+  if (check) co_await check_removal(transaction, *probe.target, check);
   if (auto error = check_removed_type(*probe.target, expects_directory, name.name))
     co_return *error;
   UnlinkedInode unlinked = co_await drop_link(transaction, *probe.target);
@@ -161,7 +183,8 @@ Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expect
 }
 
 Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_name,
-                              RenameMode mode) {
+                              RenameMode mode, const RemovalCheck& old_check,
+                              const RemovalCheck& new_check) {
   const Probe source = co_await find_entry(transaction, old_name.directory, old_name.name);
   const auto find_destination = mode == RenameMode::kReplace ? probe_name : probe_absent_name;
   const Probe destination =
@@ -173,6 +196,10 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
   }
   if (!transaction.is_valid_address(Table::kInodes, get_inode_address(moved))) {
     co_return make_errno(EIO, "entry names an invalid inode: number={}", moved.number);
+  }
+  if (old_check) co_await check_removal(transaction, moved, old_check);
+  if (new_check && destination.target) {
+    co_await check_removal(transaction, *destination.target, new_check);
   }
   if (is_directory(moved)) {
     const uint64_t name_version = transaction.get_volume().random();
@@ -204,6 +231,27 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
   update_change_time(transaction, moved);
   co_await transaction.commit();
   co_return unlinked;
+}
+
+}  // namespace
+
+Task<> run_name_removal(Volume& volume, InodeId directory, std::string name, bool expects_directory,
+                        RemovalCheck check) {
+  return run_removal(
+      volume, [=, name = std::move(name), check = std::move(check)](Transaction& transaction) {
+        return remove_name(transaction, {directory, name}, expects_directory, check);
+      });
+}
+
+Task<> run_rename(Volume& volume, InodeId old_directory, std::string old_name,
+                  InodeId new_directory, std::string new_name, RenameMode mode,
+                  RemovalCheck old_check, RemovalCheck new_check) {
+  return run_removal(volume, [=, old_name = std::move(old_name), new_name = std::move(new_name),
+                              old_check = std::move(old_check),
+                              new_check = std::move(new_check)](Transaction& transaction) {
+    return move_name(transaction, {old_directory, old_name}, {new_directory, new_name}, mode,
+                     old_check, new_check);
+  });
 }
 
 }  // namespace minitx::fs

@@ -1,7 +1,9 @@
 // One attempt of each update of names. FileSystem documents them.
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "fs/transaction.h"
@@ -24,8 +26,16 @@ using UnlinkedInode = std::optional<HeldInode>;
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
                               const CreateOptions& options, std::string_view link_target);
 Task<> link_inode(Transaction& transaction, InodeId inode, Name name);
-Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expects_directory);
-Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_name,
-                              RenameMode mode);
+
+// Decides whether an inode may lose a name, by its user_id. An empty one allows every removal.
+using RemovalCheck = std::function<bool(uint32_t user_id)>;
+
+// These two run all attempts, and free an inode that loses its last name unless it is in use. They
+// fail with EPERM if a check refuses the inode that has the name.
+Task<> run_name_removal(Volume& volume, InodeId directory, std::string name, bool expects_directory,
+                        RemovalCheck check = {});
+Task<> run_rename(Volume& volume, InodeId old_directory, std::string old_name,
+                  InodeId new_directory, std::string new_name, RenameMode mode,
+                  RemovalCheck old_check = {}, RemovalCheck new_check = {});
 
 }  // namespace minitx::fs

@@ -48,10 +48,10 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
     dispatch(request, &Server::link, node, {parent, name});
   };
   operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    dispatch(request, &Server::unlink, {parent, name});
+    dispatch(request, &Server::remove_name, {parent, name}, false);
   };
   operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    dispatch(request, &Server::remove_directory, {parent, name});
+    dispatch(request, &Server::remove_name, {parent, name}, true);
   };
   operations.rename = [](fuse_req_t request, fuse_ino_t old_parent, const char* old_name,
                          fuse_ino_t new_parent, const char* new_name, unsigned flags) {

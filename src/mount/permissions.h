@@ -4,6 +4,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include "fs/names.h"
 #include "minitx/fs/types.h"
 
 namespace minitx::mount {
@@ -21,5 +22,7 @@ uint32_t get_open_mask(int open_flags);
 // and the times.
 bool is_change_denied(const fuse_ctx& caller, const fs::Attributes& attributes,
                       const fs::AttributeChanges& changes);
+// Returns the rule of the sticky bit for the names in `directory`.
+fs::RemovalCheck make_removal_check(const fuse_ctx& caller, const fs::Attributes& directory);
 
 }  // namespace minitx::mount

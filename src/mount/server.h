@@ -52,8 +52,7 @@ class Server {
   Task<> make_node(Request& request, Name name, mode_t mode, dev_t device, std::string link_target);
   Task<> create(Request& request, Name name, mode_t mode, fuse_file_info file);
   Task<> link(Request& request, fuse_ino_t node_id, Name name);
-  Task<> unlink(Request& request, Name name);
-  Task<> remove_directory(Request& request, Name name);
+  Task<> remove_name(Request& request, Name name, bool expects_directory);
   Task<> rename(Request& request, Name old_name, Name new_name, unsigned flags);
   Task<> read_directory(Request& request, uint64_t handle_id, size_t max_bytes, off_t offset);
 

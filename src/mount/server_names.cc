@@ -6,6 +6,7 @@
 #include "base/durations.h"
 #include "fs/errors.h"
 #include "mount/attributes.h"
+#include "mount/permissions.h"
 #include "mount/server.h"
 
 namespace minitx::mount {
@@ -216,17 +217,12 @@ Task<> Server::run_removal(Request& request, Task<> removal, NodePointer parent,
   co_return co_await run_update(request, run_in_directory(std::move(removal)), parent, new_parent);
 }
 
-Task<> Server::unlink(Request& request, Name name) {
+Task<> Server::remove_name(Request& request, Name name, bool expects_directory) {
   const NodePointer parent = nodes_.get_node(name.parent_id);
-  co_await run_removal(request, file_system_.unlink(parent->get_inode(), name.name), parent);
-  request.send_success();
-  co_return kDone;
-}
-
-Task<> Server::remove_directory(Request& request, Name name) {
-  const NodePointer parent = nodes_.get_node(name.parent_id);
-  co_await run_removal(request, file_system_.remove_directory(parent->get_inode(), name.name),
-                       parent);
+  auto update = fs::run_name_removal(file_system_.get_volume(), parent->get_inode(), name.name,
+                                     expects_directory,
+                                     make_removal_check(request.get_caller(), parent->attributes));
+  co_await run_removal(request, std::move(update), parent);
   request.send_success();
   co_return kDone;
 }
@@ -237,8 +233,10 @@ Task<> Server::rename(Request& request, Name old_name, Name new_name, unsigned f
   const auto mode = flags == 0 ? fs::RenameMode::kReplace : fs::RenameMode::kNoReplace;
   const NodePointer old_parent = nodes_.get_node(old_name.parent_id);
   const NodePointer new_parent = nodes_.get_node(new_name.parent_id);
-  auto update = file_system_.rename(old_parent->get_inode(), old_name.name, new_parent->get_inode(),
-                                    new_name.name, mode);
+  auto update = fs::run_rename(file_system_.get_volume(), old_parent->get_inode(), old_name.name,
+                               new_parent->get_inode(), new_name.name, mode,
+                               make_removal_check(request.get_caller(), old_parent->attributes),
+                               make_removal_check(request.get_caller(), new_parent->attributes));
   co_await run_removal(request, std::move(update), old_parent, new_parent);
   if (request.send_success()) nodes_.move_name(old_name, new_name);
   co_return kDone;

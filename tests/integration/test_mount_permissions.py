@@ -75,3 +75,18 @@ def test_a_former_owner_cannot_change_the_mode(mount_points):
         os.chown(right / "file", 0, 0)
         assert run_as_user("os.fchmod(file, 0o666)") == "EPERM"
         assert run_as_user(f"os.fchown(file, {USER_ID}, -1)") == "EPERM"
+
+
+def test_the_sticky_bit_protects_a_file_that_is_created_during_a_call(mount_points):
+    left, right = mount_points
+    left.chmod(0o1777)
+    with start_user(left) as run_as_user:
+        statements = "os.mknod('own')", "os.rename('own', 'result')", "os.unlink('result')"
+        assert run_as_user(f"repeat_statements{statements}") == "OK"
+        created_count = 0
+        while created_count < 200:
+            with contextlib.suppress(FileExistsError):
+                os.mknod(right / "result")
+                created_count += 1
+                assert (right / "result").stat().st_uid == 0
+                (right / "result").unlink()
