@@ -63,6 +63,13 @@ using ByteParts = std::span<const ByteView>;
 inline constexpr size_t kMaxCompactStructCount = size_t{1} << 18;
 static_assert(kMaxCompactStructCount >= 2 * (kMaxItemCount + kMaxAllocatedBitCount));
 
+// The encoders abort the process instead of writing a `length` that the decoder would refuse or
+// misread. A stored value would otherwise replace readable data by unreadable data.
+[[noreturn]] void fail_length_check(size_t length, size_t max_length);
+inline void check_length(size_t length, size_t max_length = UINT32_MAX) {
+  if (length > max_length) fail_length_check(length, max_length);
+}
+
 // The two sinks of the encoders.
 struct SizeCounter {
   void write_bytes(const void* /*data*/, size_t byte_count) { size += byte_count; }
@@ -187,11 +194,14 @@ inline void write_compact(const T& value, Sink& sink) {
   } else if constexpr (std::is_same_v<T, ByteParts>) {
     size_t total_bytes = 0;
     for (const ByteView part : value) total_bytes += part.size();
+    check_length(total_bytes);
     sink.write_varint(total_bytes);
     for (const ByteView part : value) {
       if (!part.empty()) sink.write_bytes(part.data(), part.size());
     }
   } else {
+    check_length(value.size(),
+                 Scalar<typename T::value_type> ? UINT32_MAX : kMaxCompactStructCount);
     sink.write_varint(value.size());
     if constexpr (ByteString<T>) {
       if (!value.empty()) sink.write_bytes(value.data(), value.size());
@@ -212,6 +222,7 @@ inline void write_fixed(const T& value, Sink& sink) {
     std::apply([&](const auto&... fields) { (write_fixed(fields, sink), ...); },
                value.get_fields());
   } else {
+    check_length(value.size());
     write_fixed(static_cast<uint32_t>(value.size()), sink);
     if constexpr (ByteString<T>) {
       if (!value.empty()) sink.write_bytes(value.data(), value.size());

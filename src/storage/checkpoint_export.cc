@@ -8,6 +8,14 @@ namespace {
 // The size of a piece, in units of step_bytes.
 constexpr uint64_t kPieceStepCount = 4;
 
+Bytes encode_header(const Manifest& manifest) {
+  const uint64_t manifest_bytes = get_manifest_size(manifest);
+  Bytes header = encode(manifest_bytes);
+  header.resize(sizeof(manifest_bytes) + manifest_bytes);
+  encode_manifest(manifest, header.data() + sizeof(manifest_bytes));
+  return header;
+}
+
 }  // namespace
 
 CheckpointExport::CheckpointExport(StorageContext& context, CheckpointStore& store)
@@ -16,7 +24,7 @@ CheckpointExport::CheckpointExport(StorageContext& context, CheckpointStore& sto
       pinned_version_(store.pin_extents()),
       lsn_(store.get_manifest().anchor.checkpoint_lsn),
       consistent_lsn_(store.get_manifest().consistent_lsn),
-      header_(encode(uint64_t{get_encoded_size(store.get_manifest())}, store.get_manifest())),
+      header_(encode_header(store.get_manifest())),
       extents_(store.get_manifest().list_extents()),
       total_bytes_(header_.size() + sum_padded_sizes(extents_)),
       timer_(context.scheduler) {}

@@ -4,11 +4,6 @@
 #include "storage/checksum.h"
 
 namespace minitx {
-namespace {
-
-constexpr uint64_t kMaxManifestBytes = uint64_t{4} << 30;
-
-}  // namespace
 
 CheckpointImport::CheckpointImport(StorageContext& context, StorageCallback on_done)
     : context_(context), on_done_(std::move(on_done)), timer_(context.scheduler), queue_(context) {}
@@ -41,10 +36,6 @@ Status CheckpointImport::add_header_piece(ByteView piece) {
   if (header_.size() < sizeof(uint64_t)) return {};
   const auto manifest_bytes = load_fixed<uint64_t>(header_);
   const ByteView payload = ByteView(header_).substr(sizeof(uint64_t));
-  if (manifest_bytes > kMaxManifestBytes) {
-    return make_error(StatusCode::kCorruption, "imported manifest too large: size={} limit={}",
-                      manifest_bytes, kMaxManifestBytes);
-  }
   if (payload.size() < manifest_bytes) return {};
   StatusOr<Manifest> manifest = decode_manifest(payload);
   if (!manifest.ok()) return manifest.status();

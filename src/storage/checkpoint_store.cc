@@ -69,9 +69,9 @@ void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate
   }
   std::move(old_chunk, manifest_.chunks.end(), std::back_inserter(manifest.chunks));
   manifest_ = std::move(manifest);
-  const size_t manifest_bytes = get_encoded_size(manifest_);
+  const size_t manifest_bytes = get_manifest_size(manifest_);
   manifest_file_.store_encoded(manifest_bytes,
-                               [this](char* output) { encode_to(output, manifest_); });
+                               [this](char* output) { encode_manifest(manifest_, output); });
   wait_until_durable([this, manifest_bytes, retired = std::move(retired),
                       on_durable = std::move(on_durable)]() mutable {
     context_.statistics.checkpoint_written_bytes += 2 * manifest_bytes;

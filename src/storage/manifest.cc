@@ -29,6 +29,11 @@ bool has_valid_chunks(const Manifest& manifest) {
   return true;
 }
 
+Bytes encode_prefix(const Manifest& manifest) {
+  return encode(manifest.anchor, manifest.consistent_lsn,
+                static_cast<uint32_t>(manifest.snapshot.size()));
+}
+
 }  // namespace
 
 const ChunkRecord* Manifest::find_chunk(uint32_t chunk_index) const {
@@ -50,17 +55,49 @@ std::vector<Extent> Manifest::list_extents() const {
   return extents;
 }
 
+size_t get_manifest_size(const Manifest& manifest) {
+  const size_t suffix_bytes =
+      get_encoded_size(manifest.image_bytes, manifest.chunk_bytes, manifest.chunks);
+  codec::check_length(suffix_bytes);
+  return encode_prefix(manifest).size() + manifest.snapshot.size() + suffix_bytes;
+}
+
+void encode_manifest(const Manifest& manifest, char* output) {
+  output = std::ranges::copy(encode_prefix(manifest), output).out;
+  output += manifest.snapshot.copy(output, manifest.snapshot.size());
+  encode_to(output, manifest.image_bytes, manifest.chunk_bytes, manifest.chunks);
+}
+
+std::optional<ByteView> decode_manifest_fields(ByteView payload, Manifest& manifest) {
+  Decoder prefix(payload);
+  uint32_t stored_size = 0;
+  if (!prefix.read(manifest.anchor) || !prefix.read(manifest.consistent_lsn) ||
+      !prefix.read(stored_size) || stored_size > prefix.get_remainder().size()) {
+    return std::nullopt;
+  }
+  const ByteView remainder = prefix.get_remainder();
+  const size_t snapshot_bytes =
+      remainder.size() - static_cast<uint32_t>(remainder.size() - stored_size);
+  Decoder suffix(remainder.substr(snapshot_bytes));
+  if (!suffix.read(manifest.image_bytes) || !suffix.read(manifest.chunk_bytes) ||
+      !suffix.read(manifest.chunks) || !suffix.get_remainder().empty()) {
+    return std::nullopt;
+  }
+  return remainder.substr(0, snapshot_bytes);
+}
+
 StatusOr<Manifest> decode_manifest(ByteView payload) {
-  std::optional<Manifest> manifest = decode<Manifest>(payload);
-  if (!manifest || !std::has_single_bit(manifest->chunk_bytes) ||
-      manifest->chunk_bytes < kDiskBlockBytes || manifest->chunk_bytes > kMaxChunkBytes ||
-      manifest->image_bytes > kMaxNodeBytes || manifest->anchor.first_segment_sequence == 0 ||
-      manifest->anchor.synced_lsn < manifest->anchor.checkpoint_lsn ||
-      !has_valid_chunks(*manifest)) {
+  Manifest manifest;
+  const std::optional<ByteView> snapshot = decode_manifest_fields(payload, manifest);
+  if (!snapshot || !std::has_single_bit(manifest.chunk_bytes) ||
+      manifest.chunk_bytes < kDiskBlockBytes || manifest.chunk_bytes > kMaxChunkBytes ||
+      manifest.image_bytes > kMaxNodeBytes || manifest.anchor.first_segment_sequence == 0 ||
+      manifest.anchor.synced_lsn < manifest.anchor.checkpoint_lsn || !has_valid_chunks(manifest)) {
     return make_error(StatusCode::kCorruption, "malformed checkpoint manifest: size={}",
                       payload.size());
   }
-  return *std::move(manifest);
+  manifest.snapshot = *snapshot;
+  return manifest;
 }
 
 }  // namespace minitx

@@ -36,6 +36,14 @@ struct Manifest {
   std::vector<Extent> list_extents() const;
 };
 
+// A manifest has the fixed encoding, except that the size of the snapshot is stored modulo 2^32.
+// The fields after the snapshot are smaller than that, so the size of the payload gives the rest.
+
+size_t get_manifest_size(const Manifest& manifest);
+// Precondition: `output` has get_manifest_size(manifest) bytes.
+void encode_manifest(const Manifest& manifest, char* output);
+// Returns the snapshot inside untrusted `payload`, and decodes the other fields into `manifest`.
+std::optional<ByteView> decode_manifest_fields(ByteView payload, Manifest& manifest);
 // Decodes and validates untrusted `payload`. Fails with kCorruption.
 StatusOr<Manifest> decode_manifest(ByteView payload);
 

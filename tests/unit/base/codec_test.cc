@@ -1,7 +1,9 @@
 #include "base/codec.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
+#include <csignal>
 #include <vector>
 
 namespace minitx {
@@ -107,9 +109,25 @@ TEST(CompactCodecTest, RejectsTooManyStructsBeforeAllocating) {
   EXPECT_TRUE(decode<CompactSample>(encode(sample)));
   CompactSample decoded;
   EXPECT_FALSE(decode_into(encode(sample).substr(0, 100), decoded));
-  sample.samples.emplace_back();
-  EXPECT_FALSE(decode_into(encode(sample), decoded));
+  // One more empty element. The count follows the presence bits.
+  Bytes input = encode(sample) + '\0';
+  ASSERT_EQ(input.substr(1, 3), "\x80\x80\x10");
+  input[1] = '\x81';
+  EXPECT_FALSE(decode_into(input, decoded));
   EXPECT_EQ(decoded.samples.capacity(), 0);
+}
+
+TEST(CodecDeathTest, EncodesNoLengthThatItCannotDecode) {
+  const CompactSample sample{.samples = std::vector<Sample>(codec::kMaxCompactStructCount + 1)};
+  EXPECT_EXIT(encode(sample), testing::KilledBySignal(SIGABRT), "");
+
+  constexpr size_t kLength = size_t{1} << 32;
+  void* address = mmap(nullptr, kLength, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(address, MAP_FAILED);
+  const ByteView zeros(static_cast<const char*>(address), kLength);
+  EXPECT_EQ(get_encoded_size(zeros.substr(1)), kLength + 3);
+  EXPECT_EXIT(get_encoded_size(zeros), testing::KilledBySignal(SIGABRT), "");
+  munmap(address, kLength);
 }
 
 }  // namespace
