@@ -3,7 +3,6 @@
 #include "base/errors.h"
 #include "config/units.h"
 #include "node/state/records.h"
-#include "storage/manifest.h"
 
 namespace minitx {
 namespace {
@@ -70,9 +69,7 @@ void NodeCopier::restart_copy() {
 Status NodeCopier::finish_import() {
   received_lsn_ = get_last_lsn();
   if (storage_.get_checkpoint_lsn() == 0) return {};
-  MirroredValue stored;
-  MINITX_ASSIGN_OR_RETURN(const Manifest manifest, read_manifest(*disk_, stored));
-  return votes_.restore_snapshot(node_id_, manifest.snapshot);
+  return votes_.restore_snapshot(node_id_, storage_.get_snapshot());
 }
 
 void NodeCopier::set_cut(FailureEpoch epoch, NodeConfig node) {

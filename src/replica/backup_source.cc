@@ -25,6 +25,10 @@ bool BackupSource::handle_request(ByteView message) {
 void BackupSource::start_request(const ReadCheckpointPiece& request) {
   if (request.offset == 0) {
     release_data();
+    if (copy_.get_storage().is_repairing() ||
+        copy_.get_persisted_lsn() < copy_.get_storage().get_consistent_lsn()) {
+      return refuse_request({StatusCode::kUnavailable, "the replica is repairing a damaged file"});
+    }
     export_ = copy_.get_storage().export_checkpoint();
     sent_lsn_ = export_->get_lsn();
     reader_ = std::make_unique<LogReader>(copy_.get_log(), sent_lsn_);
@@ -33,7 +37,7 @@ void BackupSource::start_request(const ReadCheckpointPiece& request) {
         make_error(StatusCode::kNotFound, "no checkpoint is pinned at offset={}", request.offset));
   }
   export_->read_piece([this](StatusOr<Bytes> piece) {
-    if (!piece.ok()) return refuse_request(piece.status());
+    if (!piece.ok()) return handle_read_failure(piece.status());
     has_request_ = false;
     channel_.send(CheckpointPieceReply{export_->get_total_bytes(), *piece});
     if (export_->is_finished()) export_.reset();
@@ -53,7 +57,7 @@ void BackupSource::start_request(const ReadPersistedLog& request) {
   }
   if (!unsent_batches_.empty()) return send_persisted_batches();
   reader_->read_batches([this](StatusOr<std::vector<Bytes>> batches) {
-    if (!batches.ok()) return refuse_request(batches.status());
+    if (!batches.ok()) return handle_read_failure(batches.status());
     std::ranges::move(*batches, std::back_inserter(unsent_batches_));
     send_persisted_batches();
   });
@@ -72,9 +76,15 @@ void BackupSource::send_persisted_batches() {
   unsent_batches_.erase(unsent_batches_.begin(), unsent_batches_.begin() + reply.batches.size());
 }
 
+void BackupSource::handle_read_failure(const Status& failure) {
+  copy_.handle_read_failure(failure);
+  // kNotFound makes the tool start again, with the repaired checkpoint.
+  const bool is_damage = failure.code() == StatusCode::kCorruption;
+  refuse_request({is_damage ? StatusCode::kNotFound : failure.code(), failure.message()});
+}
+
 void BackupSource::refuse_request(const Status& reason) {
   send_refusal(channel_.get_connection(), reason);
-  copy_.handle_read_failure(reason);
   release_data();
 }
 

@@ -23,6 +23,7 @@ class BackupSource {
   void start_request(const ReadCheckpointPiece& request);
   void start_request(const ReadPersistedLog& request);
   void send_persisted_batches();
+  void handle_read_failure(const Status& failure);
   void refuse_request(const Status& reason);
   void release_data();
 

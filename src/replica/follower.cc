@@ -65,7 +65,8 @@ void Follower::disconnect() {
   silence_detector_.cancel();
   acknowledgment_timer_.cancel();
   ++session_id_;
-  if (std::exchange(session_, {}).phase == Phase::kImporting) copy_.abort_import();
+  session_ = {};
+  if (copy_.has_incomplete_import()) copy_.abort_import();
   if (lease_expiry_time_ > scheduler_.get_time() &&
       is_rule_enabled(SafetyRule::kLeaseExpiryBeforeFailover)) {
     lease_timer_.start_at(lease_expiry_time_, [this] { observer_.handle_follower_change(); });
@@ -87,12 +88,18 @@ void Follower::check_membership() {
 }
 
 bool Follower::handle_message(const Lead& lead) {
-  if (session_.phase != Phase::kAwaitingLead || copy_.is_busy() ||
+  if (session_.phase != Phase::kAwaitingLead || copy_.is_busy() || copy_.is_import_staged() ||
       !observer_.is_member(lead.primary_address)) {
     return false;
   }
   session_.primary_address = lead.primary_address;
   session_.phase = Phase::kPreparing;
+  session_.primary_lsn = lead.ballot_ends.empty() ? 0 : lead.ballot_ends.back();
+  if (copy_.is_damaged()) {
+    session_.phase = Phase::kPrepared;
+    channel_.send(Follow{.incarnation = incarnation_, .needs_copy = true});
+    return true;
+  }
   if (!copy_.is_loaded()) {
     copy_.erase();
     return true;
@@ -119,19 +126,19 @@ void Follower::handle_copy_change() {
   channel_.send(Follow{copy_.get_log().get_last_lsn(), incarnation_});
 }
 
-// A voter stays one: the others have persisted a later record without it, and so all that it held.
+// A voter stays one: it keeps its data until the copy has all that it held.
 bool Follower::handle_message(const BeginCopy& begin) {
   if (session_.phase != Phase::kPrepared) return false;
   session_.phase = Phase::kImporting;
   session_.copy_total_bytes = begin.total_bytes;
   session_.was_intact = copy_.is_intact();
-  copy_.begin_import();
+  copy_.begin_import(session_.primary_lsn);
   observer_.handle_follower_change();
   return true;
 }
 
 bool Follower::handle_message(const BeginLog& begin) {
-  if (session_.phase != Phase::kPrepared) return false;
+  if (session_.phase != Phase::kPrepared || !copy_.is_loaded()) return false;
   session_.phase = Phase::kStreaming;
   session_.rejoin_lsn = std::max(begin.rejoin_lsn, copy_.get_storage().get_consistent_lsn());
   if (!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum)) is_voter_ = true;
@@ -276,7 +283,8 @@ void Follower::send_acknowledgment() {
   if (session_.phase == Phase::kStreaming) {
     acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
     acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();
-    acknowledgment.is_voter = is_voter_;
+    // A disconnection drops the records of an incomplete import.
+    acknowledgment.is_voter = is_voter_ && !copy_.has_incomplete_import();
   }
   session_.acknowledged_synced_lsn = acknowledgment.synced_lsn;
   ++acknowledgment_count_;

@@ -60,6 +60,7 @@ class Follower {
     Phase phase = Phase::kAwaitingLead;
     Ballot ballot = 0;
     std::string primary_address;
+    Lsn primary_lsn = 0;  // The end of its log at Lead.
     Lsn rejoin_lsn = 0;
     bool is_marking_intact = false;
     bool is_reported_silent = false;  // By the connection.

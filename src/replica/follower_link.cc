@@ -117,7 +117,7 @@ bool FollowerLink::handle_message(const Follow& follow) {
   // Follow is the only answer to the last piece of a copy.
   session_.window = {};
   session_.sent_piece_count = 0;
-  if (follow.last_lsn >= log.get_start_lsn()) {
+  if (!follow.needs_copy && follow.last_lsn >= log.get_start_lsn()) {
     begin_log(follow.last_lsn);
   } else {
     begin_copy();
@@ -126,6 +126,12 @@ bool FollowerLink::handle_message(const Follow& follow) {
 }
 
 void FollowerLink::begin_copy() {
+  if (context_.copy.get_storage().is_repairing()) {
+    // Without this follower, no majority may exist that persists the log.
+    context_.copy.get_storage().expedite_repair();
+    session_.phase = Phase::kAwaitingRepair;
+    return timer_.start_after(context_.options.reconnect_interval, [this] { begin_copy(); });
+  }
   session_.phase = Phase::kCopying;
   session_.checkpoint = context_.copy.get_storage().export_checkpoint();
   // Keeps the log after the checkpoint until begin_log.

@@ -73,7 +73,14 @@ class FollowerLink {
   void send_resignation() { channel_.send(Resign{}); }
 
  private:
-  enum class Phase : uint8_t { kConnecting, kAwaitingFollow, kCopying, kReading, kStreaming };
+  enum class Phase : uint8_t {
+    kConnecting,
+    kAwaitingFollow,
+    kAwaitingRepair,
+    kCopying,
+    kReading,
+    kStreaming
+  };
   // The state of one connection.
   struct Session {
     Phase phase = Phase::kConnecting;
@@ -128,7 +135,7 @@ class FollowerLink {
   uint64_t missed_bytes_ = 0;
   Duration extra_timeout_{};
   TimePoint extra_timeout_end_time_ = TimePoint::min();
-  // Reconnects, or resumes reading.
+  // Reconnects, or begins or resumes reading.
   Timer timer_;
 };
 

@@ -55,6 +55,8 @@ void LocalCopy::open() {
     // An interrupted erasure may have left another node's log under this metadata.
     status = make_error(StatusCode::kNotFound, "the copy is incomplete: directory={}",
                         disk_.get_directory());
+  } else if (status.code() == StatusCode::kCorruption) {
+    foreign_file_prefix_ = fmt::format("{}unknown-", kForeignPrefix);
   }
   if (!status.ok()) return operation_timer_.defer([this, status] { finish_operation(status); });
   ballot_ = metadata->promised_ballot;
@@ -86,14 +88,22 @@ void LocalCopy::erase() {
                   [this](Status status) { finish_operation(std::move(status)); });
 }
 
-void LocalCopy::begin_import() {
+void LocalCopy::begin_import(Lsn primary_lsn) {
   begin_operation();
-  storage_.begin_import([this](Status status) { finish_operation(std::move(status)); });
+  is_importing_ = true;
+  storage_.begin_import(
+      [this](const Status& status) {
+        if (status.ok()) return finish_operation(status);
+        spdlog::warn("the copy from the primary has failed: node_id={}: {}", node_id_,
+                     status.message());
+        abort_import();
+      },
+      is_damaged() ? primary_lsn : 0);
 }
 
 void LocalCopy::abort_import() {
-  const ReplicaMetadata metadata = storage_.get_metadata();
-  storage_.format(metadata, [this](Status status) { finish_operation(std::move(status)); });
+  begin_operation();
+  storage_.open([this](const Status& status) { finish_operation(status.ok() ? damage_ : status); });
 }
 
 void LocalCopy::import_piece(ByteView piece, Task on_written) {
@@ -102,6 +112,7 @@ void LocalCopy::import_piece(ByteView piece, Task on_written) {
 
 void LocalCopy::begin_operation() {
   is_busy_ = true;
+  is_importing_ = false;
   missing_reason_ = {};
   applier_.reset();
   state_.reset();
@@ -114,8 +125,9 @@ void LocalCopy::begin_operation() {
 }
 
 void LocalCopy::finish_operation(Status status) {
-  is_busy_ = false;
+  is_busy_ = is_importing_ = false;
   if (status.ok()) status = reload();
+  if (status.ok() && !is_import_staged()) damage_ = {};
   if (!status.ok()) {
     applier_.reset();
     state_.reset();
@@ -124,6 +136,11 @@ void LocalCopy::finish_operation(Status status) {
       return observer_.handle_fatal_error(std::move(status));
     }
     spdlog::warn("no usable copy: node_id={}: {}", node_id_, status.message());
+    // Without its manifest, no data can be interpreted.
+    MirroredValue stored;
+    const bool holds_data = status.code() == StatusCode::kCorruption &&
+                            foreign_file_prefix_.empty() && read_manifest(disk_, stored).ok();
+    damage_ = holds_data ? status : Status();
   }
   observer_.handle_copy_change();
 }
@@ -178,7 +195,7 @@ Status LocalCopy::apply_record(Lsn lsn, ByteView payload) {
 }
 
 bool LocalCopy::is_intact() const {
-  return is_loaded() && storage_.get_metadata().replica_state.empty();
+  return is_loaded() && !is_damaged() && storage_.get_metadata().replica_state.empty();
 }
 
 void LocalCopy::mark_intact(Task on_durable) {
@@ -231,6 +248,7 @@ void LocalCopy::raise_persisted_lsn(Lsn lsn) {
 
 void LocalCopy::handle_storage_progress() {
   if (!is_loaded()) return;
+  if (is_damaged() && !is_import_staged()) damage_ = {};
   const Lsn synced_lsn = get_log().get_synced_lsn();
   if (pending_sync_ && pending_sync_->lsn <= synced_lsn) {
     const TimePoint now = scheduler_.get_time();
@@ -252,7 +270,8 @@ void LocalCopy::start_due_checkpoint() {
 
 void LocalCopy::handle_read_failure(const Status& failure) {
   const StatusCode code = failure.code();
-  if (code != StatusCode::kNotFound && code != StatusCode::kResourceExhausted) {
+  if (code != StatusCode::kNotFound && code != StatusCode::kResourceExhausted &&
+      code != StatusCode::kCorruption) {
     handle_storage_failure(failure);
   }
 }

@@ -36,14 +36,23 @@ class LocalCopy final : private StorageHandler {
   // The copy is busy from each of these calls until handle_copy_change.
   void open();
   void truncate_log(Lsn last_lsn);
-  // Leaves an empty copy that is not intact until mark_intact. Foreign files are only renamed.
+  // Leaves an empty copy that is not intact until mark_intact. Foreign files, and those without
+  // valid metadata, are only renamed.
   void erase();
-  // These keep an intact copy intact, although it may end up empty.
-  void begin_import();
+  // The old data stays on disk until the imported copy is consistent and synced. If the old data is
+  // damaged, that includes the log up to `primary_lsn`, the primary's last record.
+  void begin_import(Lsn primary_lsn);
+  // Returns to the old data. Precondition: has_incomplete_import().
   void abort_import();
   void import_piece(ByteView piece, Task on_written);
 
   bool is_busy() const { return is_busy_; }
+  // Returns whether an import lacks pieces or records.
+  bool has_incomplete_import() { return is_importing_ || (is_import_staged() && !is_consistent()); }
+  // See Storage::begin_import.
+  bool is_import_staged() const { return is_loaded() && storage_.is_import_staged(); }
+  // Returns whether the directory holds damaged data of this node, which an import can replace.
+  bool is_damaged() const { return !damage_.ok(); }
   bool is_loaded() const { return state_ != nullptr; }
   // Returns why the directory holds no usable copy; ok if it is loaded or busy.
   const Status& get_missing_reason() const { return missing_reason_; }
@@ -78,7 +87,7 @@ class LocalCopy final : private StorageHandler {
   void raise_persisted_lsn(Lsn lsn);
   void mark_intact(Task on_durable);
   // For the failure of a LogReader or CheckpointExport. Recycled records and a lack of descriptors
-  // concern only that reader.
+  // concern only that reader, and the storage repairs damage.
   void handle_read_failure(const Status& failure);
 
  private:
@@ -104,7 +113,10 @@ class LocalCopy final : private StorageHandler {
   std::unique_ptr<NodeState> state_;
   std::optional<BatchApplier> applier_;  // Set with state_.
   bool is_busy_ = false;
+  bool is_importing_ = false;
   Status missing_reason_;
+  // Set until an import has replaced the damaged data.
+  Status damage_;
   // Set while the directory holds another node's files.
   std::string foreign_file_prefix_;
   Ballot ballot_ = 0;

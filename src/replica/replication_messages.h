@@ -4,7 +4,7 @@
 //   primary                          follower
 //   Lead                       ->    truncates what diverges
 //                              <-    Follow
-//   BeginCopy, Append (pieces) ->    only if the primary no longer has the log after that point
+//   BeginCopy, Append (pieces) ->    only if the log after that point does not suffice
 //                              <-    Follow
 //   BeginLog, Append (batches) ->
 //                              <-    AppendReply
@@ -31,7 +31,9 @@ struct Follow {
   static constexpr MessageType kType = 65;
   Lsn last_lsn = 0;
   uint64_t incarnation = 0;  // See BallotReply.
-  MINITX_FIELDS(last_lsn, incarnation)
+  // The follower's data is damaged, so it needs the checkpoint whatever `last_lsn` is.
+  bool needs_copy = false;
+  MINITX_FIELDS(last_lsn, incarnation, needs_copy)
 };
 
 struct BeginCopy {

@@ -18,9 +18,10 @@ Bytes encode_header(const Manifest& manifest) {
 
 }  // namespace
 
-CheckpointExport::CheckpointExport(StorageContext& context, CheckpointStore& store)
+CheckpointExport::CheckpointExport(StorageContext& context, CheckpointStore& store, Task on_damage)
     : context_(context),
       store_(store),
+      on_damage_(std::move(on_damage)),
       pinned_version_(store.pin_extents()),
       lsn_(store.get_manifest().anchor.checkpoint_lsn),
       consistent_lsn_(store.get_manifest().consistent_lsn),
@@ -48,6 +49,7 @@ void CheckpointExport::start_read() {
     auto file = open_extent_file(context_.disk);
     if (!file.ok()) {
       read_status_ = file.status();
+      if (read_status_->code() == StatusCode::kCorruption) on_damage_();
       return;
     }
     file_ = std::move(*file);
@@ -58,10 +60,10 @@ void CheckpointExport::start_read() {
   }
   const auto extents = std::span(extents_).subspan(first_index, next_extent_index_ - first_index);
   read_extents(*file_, extents, buffer_, [this, extents](const Status& status) {
-    read_status_ = !status.ok() ? status
+    read_status_ = !status.ok() ? convert_read_error(status)
                                 : verify_extents(context_.disk, extents, buffer_.get_view(),
                                                  store_.get_manifest().chunk_bytes);
-    if (!read_status_->ok()) ++context_.statistics.damaged_chunk_count;
+    if (!read_status_->ok()) on_damage_();
     deliver_piece();
   });
 }

@@ -16,7 +16,8 @@ class CheckpointExport {
  public:
   using Callback = absl::AnyInvocable<void(StatusOr<Bytes> piece)>;
 
-  CheckpointExport(StorageContext& context, CheckpointStore& store);
+  // Calls `on_damage` when it has read a damaged extent.
+  CheckpointExport(StorageContext& context, CheckpointStore& store, Task on_damage);
   ~CheckpointExport();
 
   // The copy needs the log after this LSN: create a LogReader for it together with the export.
@@ -29,7 +30,7 @@ class CheckpointExport {
   bool is_finished() const { return exported_bytes_ == total_bytes_; }
 
   // Delivers the next piece, at most a few MiB. Fails with kCorruption if the checkpoint is
-  // damaged. Precondition: !is_finished(), and no read is in progress.
+  // damaged; see Storage::is_repairing. Precondition: !is_finished(), and no read is in progress.
   void read_piece(Callback callback);
 
  private:
@@ -40,6 +41,7 @@ class CheckpointExport {
 
   StorageContext& context_;
   CheckpointStore& store_;
+  Task on_damage_;
   const uint64_t pinned_version_;
   const Lsn lsn_;
   const Lsn consistent_lsn_;

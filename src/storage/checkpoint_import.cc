@@ -40,10 +40,9 @@ Status CheckpointImport::add_header_piece(ByteView piece) {
   StatusOr<Manifest> manifest = decode_manifest(payload);
   if (!manifest.ok()) return manifest.status();
   manifest_ = *std::move(manifest);
-  uint64_t file_offset = 0;
   for (ChunkRecord& chunk : manifest_->chunks) {
     for (Extent& extent : chunk.extents) {
-      extent.file_offset = std::exchange(file_offset, file_offset + extent.get_padded_size());
+      extent.file_offset = store_->get_allocator().allocate_range(extent.get_padded_size());
     }
   }
   extents_ = manifest_->list_extents();
@@ -77,12 +76,13 @@ void CheckpointImport::finish_piece() {
   }
   queue_.push_sync(file_);
   queue_.push_task([this] {
-    // The imported checkpoint continues with this directory's own, empty log.
+    // The imported checkpoint continues with a new, empty log.
     LogAnchor& anchor = manifest_->anchor;
-    anchor.log_id = store_->get_manifest().anchor.log_id;
-    anchor.first_segment_sequence = store_->get_manifest().anchor.first_segment_sequence;
+    anchor.log_id = context_.scheduler.generate_random();
+    anchor.first_segment_sequence = 1;
     anchor.synced_lsn = anchor.checkpoint_lsn;
-    store_->commit_manifest(*std::move(manifest_), {}, [this] { on_done_({}); });
+    store_->stage_manifest(*std::move(manifest_));
+    on_done_({});
   });
 }
 

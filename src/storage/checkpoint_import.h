@@ -1,4 +1,5 @@
-// Writes the pieces of a CheckpointExport to an erased data directory.
+// Writes the pieces of a CheckpointExport to the free space of a CheckpointStore, and stages its
+// manifest.
 #pragma once
 
 #include "storage/checkpoint_store.h"
@@ -7,13 +8,14 @@ namespace minitx {
 
 class CheckpointImport {
  public:
-  // `on_done` runs once: when the imported manifest is durable, or at the first invalid piece.
+  // `on_done` runs once: when the extents are durable and the manifest is staged, or at the first
+  // invalid piece.
   CheckpointImport(StorageContext& context, StorageCallback on_done);
 
   // Queues untrusted `piece`. `on_written` runs unless it is invalid or the last one, and may
   // destroy this object.
   void add_piece(ByteView piece, Task on_written);
-  // Starts to write. Precondition: `store` is empty and durable.
+  // Starts to write. Precondition: `store` is durable.
   void start(CheckpointStore& store);
 
  private:
@@ -34,7 +36,7 @@ class CheckpointImport {
   bool is_busy_ = true;
   Bytes header_;
   std::optional<Manifest> manifest_;
-  // The extents of `manifest_`, which have their offsets in the new file.
+  // The extents of `manifest_`, which have their offsets in this directory.
   std::vector<Extent> extents_;
   size_t next_extent_index_ = 0;
   std::unique_ptr<File> file_;

@@ -9,12 +9,17 @@ namespace minitx {
 
 class CheckpointScrubber {
  public:
-  // Receives each chunk that is damaged (kCorruption) or unreadable.
+  // Receives each chunk that is damaged or unreadable.
   using DamageCallback = absl::AnyInvocable<void(uint32_t chunk_index, const Status& damage)>;
 
   // Starts at a random chunk, so that frequent restarts do not keep it from reaching the last ones.
   CheckpointScrubber(StorageContext& context, CheckpointStore& store, DamageCallback on_damage);
   ~CheckpointScrubber();
+
+  // Verifies every chunk without pauses. Damage that the scrubber finds also starts such a pass,
+  // because one fault can damage many chunks.
+  void start_full_pass();
+  bool is_in_full_pass() const { return remaining_chunk_count_ > 0; }
 
  private:
   void schedule_next_chunk();
@@ -26,6 +31,8 @@ class CheckpointScrubber {
   DamageCallback on_damage_;
   // Modulo the number of chunks in the manifest.
   uint64_t next_record_index_;
+  // Of the full pass, including the chunk in progress.
+  size_t remaining_chunk_count_ = 0;
   // The chunk in progress, if `pinned_version_` is set.
   ChunkRecord chunk_;
   std::optional<uint64_t> pinned_version_;

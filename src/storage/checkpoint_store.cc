@@ -31,6 +31,10 @@ CheckpointStore::CheckpointStore(StorageContext& context, const MirroredValue& s
       allocator_(manifest_.list_extents()),
       free_timer_(context.scheduler),
       manifest_file_(context, kManifestName, stored) {
+  count_stored_bytes();
+}
+
+void CheckpointStore::count_stored_bytes() {
   uint64_t& stored_bytes = context_.statistics.checkpoint_stored_bytes;
   stored_bytes = 0;
   for (const ChunkRecord& chunk : manifest_.chunks) stored_bytes += sum_padded_sizes(chunk.extents);
@@ -48,7 +52,7 @@ Extent CheckpointStore::allocate_extent(ByteView runs) {
 
 void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate> updates,
                                       Task on_durable) {
-  RetiredExtents retired{++version_};
+  std::vector<Extent> retired_extents;
   manifest.chunks.reserve(manifest_.chunks.size() + updates.size());
   auto old_chunk = manifest_.chunks.begin();
   for (ChunkUpdate& update : updates) {
@@ -61,7 +65,7 @@ void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate
     manifest.chunks.back().is_dense = update.is_dense;
     std::vector<Extent>& extents = manifest.chunks.back().extents;
     const auto replaced = std::span(extents).subspan(update.kept_extent_count);
-    retired.extents.insert(retired.extents.end(), replaced.begin(), replaced.end());
+    retired_extents.insert(retired_extents.end(), replaced.begin(), replaced.end());
     context_.statistics.checkpoint_stored_bytes -= sum_padded_sizes(replaced);
     context_.statistics.checkpoint_stored_bytes += update.added_bytes;
     extents = std::move(update.extents);
@@ -69,6 +73,16 @@ void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate
   }
   std::move(old_chunk, manifest_.chunks.end(), std::back_inserter(manifest.chunks));
   manifest_ = std::move(manifest);
+  store_manifest(std::move(retired_extents), std::move(on_durable));
+}
+
+void CheckpointStore::stage_manifest(Manifest manifest) {
+  replaced_extents_ = std::exchange(manifest_, std::move(manifest)).list_extents();
+  count_stored_bytes();
+}
+
+void CheckpointStore::store_manifest(std::vector<Extent> retired_extents, Task on_durable) {
+  RetiredExtents retired{++version_, std::move(retired_extents)};
   const size_t manifest_bytes = get_manifest_size(manifest_);
   manifest_file_.store_encoded(manifest_bytes,
                                [this](char* output) { encode_manifest(manifest_, output); });

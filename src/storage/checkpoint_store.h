@@ -34,10 +34,18 @@ class CheckpointStore {
 
   // Returns an extent for `runs` in free space.
   Extent allocate_extent(ByteView runs);
+  ExtentAllocator& get_allocator() { return allocator_; }
   // Replaces the manifest by `manifest`, with the chunks of the current one changed by `updates`,
   // which are in ascending order. Precondition: the new extents are synced, and the previous
   // manifest is durable.
   void commit_manifest(Manifest manifest, std::vector<ChunkUpdate> updates, Task on_durable);
+
+  // Replaces the manifest in memory only, by one that shares no extent with it. The stored one
+  // keeps its extents until commit_staged_manifest, which must precede any commit_manifest.
+  void stage_manifest(Manifest manifest);
+  void commit_staged_manifest(Task on_durable) {
+    store_manifest(std::exchange(replaced_extents_, {}), std::move(on_durable));
+  }
 
   // Keeps the extents of the current manifest from being reused, until the result is unpinned.
   uint64_t pin_extents();
@@ -50,12 +58,16 @@ class CheckpointStore {
     std::vector<Extent> extents;
   };
 
+  void count_stored_bytes();
+  void store_manifest(std::vector<Extent> retired_extents, Task on_durable);
   void free_retired_extents();
 
   StorageContext& context_;
   Manifest manifest_;
   uint64_t version_ = 0;
   ExtentAllocator allocator_;
+  // Of the stored manifest, while another is staged.
+  std::vector<Extent> replaced_extents_;
   std::multiset<uint64_t> pinned_versions_;
   std::deque<RetiredExtents> retired_;
   Timer free_timer_;

@@ -46,14 +46,14 @@ bool CheckpointWriter::is_due() const {
   const Manifest& manifest = store_.get_manifest();
   const bool is_log_full =
       log_.get_replay_bytes() >= due_bytes_ && log_.get_last_lsn() > manifest.anchor.checkpoint_lsn;
-  return !is_running() && (is_log_full || is_requested_) &&
+  return !is_running() && (is_log_full || is_requested_ || log_.awaits_checkpoint()) &&
          log_.get_last_lsn() >= manifest.consistent_lsn;
 }
 
 void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
   MINITX_CHECK(!is_running(), "a checkpoint is running: lsn={}", manifest_.anchor.checkpoint_lsn);
   phase_ = Phase::kCopying;
-  is_requested_ = false;
+  is_request_running_ = std::exchange(is_requested_, false);
   log_.seal_batch();
   manifest_ = {.anchor = {.checkpoint_lsn = log_.get_last_lsn()},
                .snapshot = std::move(snapshot),
@@ -62,7 +62,8 @@ void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
   begin_position_ = log_.get_position();
   begin_written_bytes_ = context_.statistics.checkpoint_written_bytes;
   chunk_indexes_ = image_.take_changed_chunks();
-  if (file_ == nullptr) {
+  // The damage may be that the file has been removed.
+  if (file_ == nullptr || is_request_running_) {
     queue_.push_create(kExtentFileName, file_);
     queue_.push_directory_sync();
   }
@@ -173,14 +174,22 @@ void CheckpointWriter::commit_if_persisted(Lsn persisted_lsn) {
   persisted_lsn_ = std::max(persisted_lsn_, persisted_lsn);
   const Lsn required_lsn = manifest_.consistent_lsn;
   if (phase_ != Phase::kWaitingForLog || log_.get_synced_lsn() < required_lsn) return;
-  if (persisted_lsn_ < required_lsn && is_rule_enabled(SafetyRule::kPersistLogBeforeCheckpoint)) {
+  if (persisted_lsn_ < required_lsn && !is_repair_expedited_ &&
+      is_rule_enabled(SafetyRule::kPersistLogBeforeCheckpoint)) {
     return;
   }
   commit_manifest();
 }
 
+void CheckpointWriter::expedite_repair() {
+  is_repair_expedited_ = is_repairing();
+  commit_if_persisted(persisted_lsn_);
+}
+
 void CheckpointWriter::commit_manifest() {
   phase_ = Phase::kCommitting;
+  manifest_.persisted_lsn = std::max(store_.get_manifest().persisted_lsn,
+                                     std::min(persisted_lsn_, manifest_.consistent_lsn));
   manifest_.anchor = log_.make_anchor(manifest_.anchor.checkpoint_lsn, manifest_.consistent_lsn);
   for (const ChunkUpdate& update : updates_) {
     if (image_.is_chunk_loaded(update.chunk_index)) continue;
@@ -193,6 +202,7 @@ void CheckpointWriter::commit_manifest() {
 
 void CheckpointWriter::finish_checkpoint() {
   phase_ = Phase::kIdle;
+  is_request_running_ = is_repair_expedited_ = false;
   StorageStatistics& statistics = context_.statistics;
   set_due_bytes(statistics.checkpoint_written_bytes - begin_written_bytes_);
   ++statistics.checkpoint_count;

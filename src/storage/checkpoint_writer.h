@@ -20,8 +20,10 @@ class CheckpointWriter {
                    Task on_finished);
 
   bool is_due() const;
-  // Makes a checkpoint due, however short the log is.
+  // Makes a checkpoint due for a damaged chunk, however short the log is.
   void request_checkpoint() { is_requested_ = true; }
+  bool is_repairing() const { return is_requested_ || is_request_running_ || log_.is_damaged(); }
+  void expedite_repair();
   bool is_running() const { return phase_ != Phase::kIdle; }
   // Returns whether updates must wait for the running checkpoint, to bound the time of a restart.
   bool is_blocking_updates() const {
@@ -53,6 +55,8 @@ class CheckpointWriter {
   Task on_finished_;
   Phase phase_ = Phase::kIdle;
   bool is_requested_ = false;
+  bool is_request_running_ = false;
+  bool is_repair_expedited_ = false;
   Lsn persisted_lsn_ = 0;
   // The log volume after which a checkpoint is due.
   uint64_t due_bytes_ = 0;

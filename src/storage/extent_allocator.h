@@ -20,6 +20,8 @@ class ExtentAllocator {
   // Returns the offset of `size` free bytes.
   uint64_t allocate_range(uint64_t size);
   void free_range(uint64_t offset, uint64_t size);
+  // Everything from this offset on is free.
+  uint64_t get_end_offset() const { return end_offset_; }
 
  private:
   // Each entry is a size and an offset.

@@ -1,6 +1,7 @@
 #include "storage/log.h"
 
 #include <absl/base/optimization.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -119,13 +120,24 @@ void Log::truncate_suffix(Lsn last_lsn, Task on_done) {
   flush();
 }
 
+void Log::mark_damaged(const LogSpan& span, const Status& damage) {
+  spdlog::warn("a checkpoint replaces the log up to lsn={:#x}: {}", span.last_lsn,
+               damage.message());
+  damaged_sequence_ = std::max(damaged_sequence_, span.segment_sequence);
+  damaged_lsn_ = std::max(damaged_lsn_, span.last_lsn);
+  start_next_write();
+  context_.handler.handle_storage_progress();
+}
+
 void Log::start_next_write() {
   if (written_frame_.get_size() > 0) return;
+  if (is_segment_damaged() && !pool_.is_empty()) is_write_requested_ = true;
   if (is_write_requested_) {
     if (!segment_.file_name.empty() || !pool_.is_empty()) start_write();
   } else if (truncation_ && !pool_.is_empty()) {
     // The first frame of a new segment removes the later records atomically.
     sealed_lsn_ = last_lsn_ = truncation_->last_lsn;
+    damaged_lsn_ = std::min(damaged_lsn_, last_lsn_);
     truncate_ballot_ends(ballot_ends_, last_lsn_);
     Task on_done = std::move(truncation_->on_done);
     truncation_.reset();
@@ -142,7 +154,7 @@ void Log::start_write() {
   open_frame_.extend(sizeof(FrameHeader));
   // Without a free segment the frame extends the current one, which is slower but does not wait.
   const bool is_full = offset_ > 0 && offset_ + written_frame_.get_size() > segment_.file_bytes;
-  if (segment_.file_name.empty() || (is_full && !pool_.is_empty())) {
+  if (segment_.file_name.empty() || ((is_full || is_segment_damaged()) && !pool_.is_empty())) {
     switch_segment(index_.get_end_lsn());
   }
   frame_ = {.previous_checksum = offset_ == 0 ? 0 : frame_.checksum,
@@ -153,6 +165,10 @@ void Log::start_write() {
   queue_.push([this](DiskCallback callback) {
     file_->write_and_sync(offset_, written_frame_.get_view(), std::move(callback));
   });
+  if (sync_barrier_ && sync_barrier_->lsn <= last_lsn_) {
+    queue_.push(std::move(sync_barrier_->operation));
+    sync_barrier_.reset();
+  }
   queue_.push_task([this] { finish_write(); });
 }
 
@@ -255,8 +271,13 @@ void Log::advance_anchor(const LogAnchor& anchor, uint64_t checkpoint_position) 
          (segments[1].previous_lsn <= retained_lsn ||
           obsolete_bytes > context_.options.max_retained_log_bytes)) {
     obsolete_bytes -= segments.front().file_bytes;
-    pool_.recycle_segment(index_.remove_first_segment(),
-                          frame_.batch_bytes >= context_.options.step_bytes);
+    LogSegment segment = index_.remove_first_segment();
+    if (segment.sequence > damaged_sequence_) {
+      pool_.recycle_segment(std::move(segment), frame_.batch_bytes >= context_.options.step_bytes);
+    } else {
+      // The damage may be that the file is missing.
+      std::ignore = context_.disk.remove_file(segment.file_name);
+    }
   }
   start_next_write();
 }

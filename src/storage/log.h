@@ -1,6 +1,7 @@
 // The redo log of one replica, with group commit. Record payloads are opaque.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -37,8 +38,8 @@ class Log {
   // The last record of the last batch.
   Lsn get_sealed_lsn() const { return sealed_lsn_; }
   Lsn get_synced_lsn() const { return index_.get_end_lsn(); }
-  // The records after this LSN can be read. At most the LSN of the checkpoint.
-  Lsn get_start_lsn() const { return index_.get_start_lsn(); }
+  // The records after this LSN can be read. At most the LSN of the checkpoint, unless is_damaged().
+  Lsn get_start_lsn() const { return std::max(index_.get_start_lsn(), damaged_lsn_); }
   // The last LSN of each ballot that has a record, ascending, also before get_start_lsn().
   const std::vector<Lsn>& get_ballot_ends() const { return ballot_ends_; }
 
@@ -63,6 +64,16 @@ class Log {
   void truncate_suffix(Lsn last_lsn, Task on_done);
   // Visits the records after `after_lsn`, synced or not. Blocks.
   Status replay_records(Lsn after_lsn, RecordVisitor visitor);
+  // `operation` runs after the write that reaches `lsn`, which counts as synced only afterwards.
+  void set_sync_barrier(Lsn lsn, DiskQueue::Operation operation) {
+    sync_barrier_ = {lsn, std::move(operation)};
+  }
+  // Returns whether a LogReader has found damage in a segment that a restart needs.
+  bool is_damaged() const { return damaged_sequence_ >= first_segment_sequence_; }
+  // Returns whether a checkpoint would now make the damaged segments obsolete.
+  bool awaits_checkpoint() const {
+    return is_damaged() && index_.get_segments().back().sequence > damaged_sequence_;
+  }
 
  private:
   friend class LogReader;
@@ -72,6 +83,13 @@ class Log {
     Task on_done;
   };
 
+  struct SyncBarrier {
+    Lsn lsn;
+    DiskQueue::Operation operation;
+  };
+
+  void mark_damaged(const LogSpan& span, const Status& damage);
+  bool is_segment_damaged() const { return is_damaged() && segment_.sequence == damaged_sequence_; }
   void start_next_write();
   void start_write();
   void switch_segment(Lsn previous_lsn);
@@ -102,6 +120,10 @@ class Log {
   BatchHeader batch_;
   bool is_write_requested_ = false;
   std::optional<Truncation> truncation_;
+  std::optional<SyncBarrier> sync_barrier_;
+  // Of the last span that is known to be damaged, or 0.
+  uint64_t damaged_sequence_ = 0;
+  Lsn damaged_lsn_ = 0;
 
   // The frame in flight, if it is not empty, at `offset_` of `segment_`.
   AlignedBuffer written_frame_;

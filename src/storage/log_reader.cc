@@ -34,7 +34,8 @@ void LogReader::start_read() {
       });
     }
     deliver_result({});
-  } else if (const LogSpan* span = log_.index_.find_span_after(lsn_)) {
+  } else if (const LogSpan* span = log_.index_.find_span_after(lsn_);
+             span != nullptr && lsn_ >= log_.get_start_lsn()) {
     read_span(*span);
   } else {
     deliver_result(make_error(StatusCode::kNotFound,
@@ -46,6 +47,7 @@ void LogReader::start_read() {
 void LogReader::read_span(const LogSpan& span) {
   const std::string& file_name = log_.index_.get_file_name(span);
   auto file = log_.context_.disk.open_file(file_name, OpenMode::kExisting);
+  if (file.status().code() == StatusCode::kNotFound) log_.mark_damaged(span, file.status());
   if (!file.ok()) return deliver_result(file.status());
   file_ = std::move(*file);
   file_->read(span.offset, buffer_.reset(span.size), [this, span, file_name](Status status) {
@@ -56,7 +58,8 @@ void LogReader::read_span(const LogSpan& span) {
           visit_span_batches(log_.context_.disk, file_name, log_.log_id_, span, buffer_.get_view(),
                              lsn_, [this](ByteView batch) { return collect_batch(batch); });
     }
-    deliver_result(status);
+    if (!status.ok()) log_.mark_damaged(span, status);
+    deliver_result(convert_read_error(status));
   });
 }
 

@@ -20,7 +20,8 @@ class LogReader {
   // Delivers the next sealed batches, synced or not: about step_bytes, or none at the end of the
   // log. If get_lsn() == Log::get_sealed_lsn() inside the callback, the next
   // StorageHandler::handle_sealed_batch continues without a gap. Fails with kNotFound if the
-  // records were recycled, or kCorruption. Precondition: no read is in progress.
+  // records were recycled, or kCorruption; see Storage::is_repairing. Precondition: no read is in
+  // progress.
   void read_batches(Callback callback);
   // The last record delivered.
   Lsn get_lsn() const { return lsn_; }

@@ -23,10 +23,8 @@ class LogScanner {
         reader_(kReadSpanCount * span_bytes) {}
 
   StatusOr<LogScan> scan_directory() {
-    MINITX_ASSIGN_OR_RETURN(const auto file_names, disk_.list_files());
-    for (const std::string& name : file_names) {
-      if (is_segment_name(name)) MINITX_RETURN_IF_ERROR(classify_file(name));
-    }
+    MINITX_ASSIGN_OR_RETURN(scan_.file_names, list_segment_files(disk_));
+    for (const std::string& name : scan_.file_names) MINITX_RETURN_IF_ERROR(classify_file(name));
     std::ranges::sort(live_segments_, {}, &LogSegment::sequence);
     for (size_t index = 0; index < live_segments_.size(); ++index) {
       MINITX_RETURN_IF_ERROR(check_segment_start(live_segments_[index], index));
@@ -150,6 +148,12 @@ class LogScanner {
 };
 
 }  // namespace
+
+StatusOr<std::vector<std::string>> list_segment_files(Disk& disk) {
+  MINITX_ASSIGN_OR_RETURN(std::vector<std::string> names, disk.list_files());
+  std::erase_if(names, [](const std::string& name) { return !is_segment_name(name); });
+  return names;
+}
 
 StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes,
                            uint64_t max_cache_bytes) {

@@ -38,7 +38,11 @@ struct LogScan {
   std::string torn_file_name;
   // Lacks the frames that end at or before the checkpoint.
   SpanCache span_cache;
+  // Of all segments in the directory, including those of other logs.
+  std::vector<std::string> file_names;
 };
+
+StatusOr<std::vector<std::string>> list_segment_files(Disk& disk);
 
 // Verifies every frame. An invalid frame ends the log, unless a later frame or `anchor` shows that
 // it was synced: then the scan fails with kCorruption, naming file and offset.

@@ -56,8 +56,8 @@ std::vector<Extent> Manifest::list_extents() const {
 }
 
 size_t get_manifest_size(const Manifest& manifest) {
-  const size_t suffix_bytes =
-      get_encoded_size(manifest.image_bytes, manifest.chunk_bytes, manifest.chunks);
+  const size_t suffix_bytes = get_encoded_size(manifest.image_bytes, manifest.chunk_bytes,
+                                               manifest.chunks, manifest.persisted_lsn);
   codec::check_length(suffix_bytes);
   return encode_prefix(manifest).size() + manifest.snapshot.size() + suffix_bytes;
 }
@@ -65,7 +65,14 @@ size_t get_manifest_size(const Manifest& manifest) {
 void encode_manifest(const Manifest& manifest, char* output) {
   output = std::ranges::copy(encode_prefix(manifest), output).out;
   output += manifest.snapshot.copy(output, manifest.snapshot.size());
-  encode_to(output, manifest.image_bytes, manifest.chunk_bytes, manifest.chunks);
+  encode_to(output, manifest.image_bytes, manifest.chunk_bytes, manifest.chunks,
+            manifest.persisted_lsn);
+}
+
+Bytes encode_manifest(const Manifest& manifest) {
+  Bytes payload(get_manifest_size(manifest), '\0');
+  encode_manifest(manifest, payload.data());
+  return payload;
 }
 
 std::optional<ByteView> decode_manifest_fields(ByteView payload, Manifest& manifest) {
@@ -80,7 +87,12 @@ std::optional<ByteView> decode_manifest_fields(ByteView payload, Manifest& manif
       remainder.size() - static_cast<uint32_t>(remainder.size() - stored_size);
   Decoder suffix(remainder.substr(snapshot_bytes));
   if (!suffix.read(manifest.image_bytes) || !suffix.read(manifest.chunk_bytes) ||
-      !suffix.read(manifest.chunks) || !suffix.get_remainder().empty()) {
+      !suffix.read(manifest.chunks)) {
+    return std::nullopt;
+  }
+  manifest.persisted_lsn = manifest.consistent_lsn;
+  if (!suffix.get_remainder().empty() &&
+      !decode_into(suffix.get_remainder(), manifest.persisted_lsn)) {
     return std::nullopt;
   }
   return remainder.substr(0, snapshot_bytes);

@@ -27,7 +27,9 @@ struct Manifest {
   uint64_t chunk_bytes = 0;
   // The chunks that have extents, by ascending index.
   std::vector<ChunkRecord> chunks;
-  MINITX_FIELDS(anchor, consistent_lsn, snapshot, image_bytes, chunk_bytes, chunks)
+  // A majority had synced the log up to this LSN. It equals consistent_lsn, except after
+  // Storage::expedite_repair. Format version 2 and earlier lack it.
+  Lsn persisted_lsn = 0;
 
   // Returns nullptr if the chunk has no extents.
   const ChunkRecord* find_chunk(uint32_t chunk_index) const;
@@ -42,6 +44,7 @@ struct Manifest {
 size_t get_manifest_size(const Manifest& manifest);
 // Precondition: `output` has get_manifest_size(manifest) bytes.
 void encode_manifest(const Manifest& manifest, char* output);
+Bytes encode_manifest(const Manifest& manifest);
 // Returns the snapshot inside untrusted `payload`, and decodes the other fields into `manifest`.
 std::optional<ByteView> decode_manifest_fields(ByteView payload, Manifest& manifest);
 // Decodes and validates untrusted `payload`. Fails with kCorruption.

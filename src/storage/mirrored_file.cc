@@ -11,7 +11,8 @@ namespace {
 constexpr uint32_t kMirroredMagic = 0x4d58544d;  // "MTXM"
 // The version of the whole data directory, because these files are read first. Version 2 adds
 // the compact log records, which a release that writes version 1 would take for damage.
-constexpr uint32_t kFormatVersion = 2;
+// Version 3 adds Manifest::persisted_lsn.
+constexpr uint32_t kFormatVersion = 3;
 constexpr uint32_t kMinFormatVersion = 1;
 
 struct CopyHeader {

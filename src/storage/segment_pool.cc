@@ -30,11 +30,9 @@ SegmentPool::SegmentPool(StorageContext& context, const LogScan& scan, Task on_a
       queue_(context),
       remover_(context) {
   for (const LogSegment& segment : scan.free_segments) recycle_segment(segment, false);
-  const auto skip_number = [&](const LogSegment& segment) {
-    next_file_number_ = std::max(next_file_number_, parse_file_number(segment.file_name) + 1);
-  };
-  std::ranges::for_each(scan.free_segments, skip_number);
-  std::ranges::for_each(scan.index.get_segments(), skip_number);
+  for (const std::string& file_name : scan.file_names) {
+    next_file_number_ = std::max(next_file_number_, parse_file_number(file_name) + 1);
+  }
 }
 
 LogSegment SegmentPool::take_segment() {

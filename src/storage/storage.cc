@@ -70,6 +70,7 @@ void Storage::begin_exclusive_operation(StorageCallback callback) {
   evictor_.reset();
   loader_.reset();
   import_.reset();
+  import_commit_lsn_.reset();
   store_.reset();
   erased_manifest_.reset();
   recovered_file_.reset();
@@ -98,7 +99,8 @@ void Storage::open(StorageCallback callback) {
   }
   open_checkpoint([this] {
     wait_for_metadata();
-    open_log();
+    trim_extent_file();
+    queue_->push_task([this] { open_log(); });
   });
 }
 
@@ -108,6 +110,16 @@ void Storage::open_checkpoint(Task on_open) {
   if (!manifest.ok()) return finish_exclusive_operation(manifest.status());
   store_ = std::make_unique<CheckpointStore>(context_, stored, *std::move(manifest));
   store_->wait_until_durable(std::move(on_open));
+}
+
+void Storage::trim_extent_file() {
+  queue_->push([this](DiskCallback callback) {
+    auto file = open_extent_file(context_.disk);
+    const uint64_t size = store_->get_allocator().get_end_offset();
+    if (!file.ok() || (*file)->get_size() <= size) return callback({});
+    recovered_file_ = *std::move(file);
+    recovered_file_->truncate(size, std::move(callback));
+  });
 }
 
 void Storage::open_log() {
@@ -133,11 +145,15 @@ void Storage::open_log() {
     queue_->push_sync(recovered_file_);
   }
   queue_->push_task([this, scan = *std::move(scan)]() mutable {
-    log_ = std::make_unique<Log>(context_, store_->get_manifest().anchor, std::move(scan), [this] {
-      if (writer_ != nullptr) writer_->commit_if_persisted(0);
-      if (!callback_) context_.handler.handle_storage_progress();
-    });
+    create_log(std::move(scan));
     finish_exclusive_operation({});
+  });
+}
+
+void Storage::create_log(LogScan scan) {
+  log_ = std::make_unique<Log>(context_, store_->get_manifest().anchor, std::move(scan), [this] {
+    if (writer_ != nullptr) writer_->commit_if_persisted(0);
+    if (!callback_) context_.handler.handle_storage_progress();
   });
 }
 
@@ -176,8 +192,8 @@ void Storage::erase_data(Task on_erased) {
   if (!stored.ok()) return finish_exclusive_operation(stored.status());
   erased_manifest_ = std::make_unique<MirroredFile>(context_, kManifestName, *stored);
   // The new log id invalidates every existing frame.
-  erased_manifest_->store(encode(Manifest{.anchor = {context_.scheduler.generate_random()},
-                                          .chunk_bytes = context_.options.chunk_bytes}));
+  erased_manifest_->store(encode_manifest({.anchor = {context_.scheduler.generate_random()},
+                                           .chunk_bytes = context_.options.chunk_bytes}));
   erased_manifest_->wait_until_durable([this, on_erased = std::move(on_erased)]() mutable {
     const Status status = remove_data_files(context_.disk);
     if (!status.ok()) return finish_exclusive_operation(status);
@@ -189,6 +205,7 @@ void Storage::erase_data(Task on_erased) {
 void Storage::truncate_log(Lsn last_lsn, StorageCallback callback) {
   MINITX_CHECK(last_lsn <= log_->get_last_lsn(), "truncation after the end: last_lsn={} end_lsn={}",
                last_lsn, log_->get_last_lsn());
+  MINITX_CHECK(!is_import_staged(), "truncation of a staged import: last_lsn={}", last_lsn);
   begin_exclusive_operation(std::move(callback));
   open_checkpoint([this, last_lsn] {
     const Manifest& manifest = store_->get_manifest();
@@ -203,17 +220,46 @@ void Storage::truncate_log(Lsn last_lsn, StorageCallback callback) {
   });
 }
 
-void Storage::begin_import(StorageCallback callback) {
+void Storage::begin_import(StorageCallback callback, Lsn required_lsn) {
   begin_exclusive_operation(std::move(callback));
   log_.reset();
   image_.reset({.chunk_bytes = context_.options.chunk_bytes});
-  import_ = std::make_unique<CheckpointImport>(context_, [this](const Status& status) {
-    if (!status.ok()) return finish_exclusive_operation(status);
-    // Reopening registers the imported extents with the allocator.
-    callback_timer_.defer([this] { open_checkpoint([this] { open_log(); }); });
-  });
+  import_ =
+      std::make_unique<CheckpointImport>(context_, [this, required_lsn](const Status& status) {
+        if (!status.ok()) return finish_exclusive_operation(status);
+        open_imported_log(required_lsn);
+      });
   wait_for_metadata();
-  queue_->push_task([this] { erase_data([this] { import_->start(*store_); }); });
+  queue_->push_task([this] { open_checkpoint([this] { import_->start(*store_); }); });
+}
+
+void Storage::open_imported_log(Lsn required_lsn) {
+  const StatusOr<std::vector<std::string>> old_names = list_segment_files(context_.disk);
+  if (!old_names.ok()) return finish_exclusive_operation(old_names.status());
+  const Manifest& manifest = store_->get_manifest();
+  create_log({.index = LogIndex(get_checkpoint_lsn(), kSpanStepCount * context_.options.step_bytes),
+              .ballot_ends = manifest.anchor.ballot_ends,
+              .file_names = *old_names});
+  const Lsn commit_lsn = std::max(manifest.consistent_lsn, required_lsn);
+  import_commit_lsn_ = commit_lsn;
+  if (commit_lsn <= get_checkpoint_lsn()) {
+    return commit_import(*old_names,
+                         [this](Status status) { finish_exclusive_operation(std::move(status)); });
+  }
+  log_->set_sync_barrier(commit_lsn, [this, names = *old_names](DiskCallback callback) {
+    commit_import(names, std::move(callback));
+  });
+  finish_exclusive_operation({});
+}
+
+void Storage::commit_import(std::vector<std::string> old_segment_names, DiskCallback callback) {
+  store_->commit_staged_manifest(
+      [this, names = std::move(old_segment_names), callback = std::move(callback)]() mutable {
+        import_commit_lsn_.reset();
+        // A file that remains is a free segment after the next start.
+        for (const std::string& name : names) std::ignore = context_.disk.remove_file(name);
+        callback({});
+      });
 }
 
 void Storage::import_piece(ByteView piece, Task on_written) {
@@ -327,10 +373,19 @@ void Storage::set_persisted_lsn(Lsn lsn) {
 
 Lsn Storage::get_checkpoint_lsn() const { return store_->get_manifest().anchor.checkpoint_lsn; }
 
-Lsn Storage::get_consistent_lsn() const { return store_->get_manifest().consistent_lsn; }
+Lsn Storage::get_consistent_lsn() const {
+  return import_commit_lsn_.value_or(store_->get_manifest().consistent_lsn);
+}
 
 std::unique_ptr<CheckpointExport> Storage::export_checkpoint() {
-  return std::make_unique<CheckpointExport>(context_, *store_);
+  return std::make_unique<CheckpointExport>(context_, *store_,
+                                            [this] { scrubber_->start_full_pass(); });
 }
+
+bool Storage::is_repairing() const {
+  return writer_ != nullptr && (writer_->is_repairing() || scrubber_->is_in_full_pass());
+}
+
+void Storage::expedite_repair() { writer_->expedite_repair(); }
 
 }  // namespace minitx

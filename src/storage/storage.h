@@ -47,9 +47,9 @@ class Storage {
 
   // open, format, truncate_log and begin_import are exclusive operations. Destroy every LogReader
   // and CheckpointExport first. Until the callback runs, call only save_metadata, get_metadata,
-  // get_statistics, format or the destructor; afterwards call reload before using the image. Each
-  // abandons a running checkpoint, and invalidates the reference from get_log. The callback may
-  // call any method. It does not run after StorageHandler::handle_storage_failure.
+  // get_statistics, open, format or the destructor; afterwards call reload before using the image.
+  // Each abandons a running checkpoint, and invalidates the reference from get_log. The callback
+  // may call any method. It does not run after StorageHandler::handle_storage_failure.
 
   // Verifies the log, cuts a torn tail, and syncs what it found. Fails with kCorruption, naming
   // file and offset, if synced data is damaged.
@@ -60,10 +60,15 @@ class Storage {
   // Durably removes the records after `last_lsn`, which is 0 or the LSN of a record. Fails with
   // kFailedPrecondition if the checkpoint depends on a later record; format or import then.
   void truncate_log(Lsn last_lsn, StorageCallback callback);
-  // Erases log and checkpoint, and replaces them with the pieces of a CheckpointExport. A crash
-  // leaves the old state, the empty state or the imported one. Call import_piece for each piece,
-  // at once if convenient. Afterwards the log ends at CheckpointExport::get_lsn().
-  void begin_import(StorageCallback callback);
+  // Replaces log and checkpoint with the pieces of a CheckpointExport. Call import_piece for each
+  // piece, at once if convenient. Afterwards the log ends at CheckpointExport::get_lsn().
+  //
+  // The import is staged beside the old data until its log is synced up to get_consistent_lsn(),
+  // which is at least `required_lsn` meanwhile. A crash, open or begin_import before that returns
+  // to the old data, and truncate_log is not allowed. Of the old data, only the manifest must be
+  // valid.
+  void begin_import(StorageCallback callback, Lsn required_lsn = 0);
+  bool is_import_staged() const { return import_commit_lsn_.has_value(); }
   // `on_written` is for flow control, and runs in call order. It does not run for the last piece
   // or after an error, which the callback of begin_import reports.
   void import_piece(ByteView piece, Task on_written);
@@ -108,17 +113,31 @@ class Storage {
   // The checkpoint is fuzzy: the image is consistent only once the log has reached this LSN. It
   // exceeds the last LSN only after an import.
   Lsn get_consistent_lsn() const;
+  // Meaningless if there is no checkpoint.
+  ByteView get_snapshot() const { return store_->get_manifest().snapshot; }
   // Also works without a checkpoint: the export then has LSN 0.
   std::unique_ptr<CheckpointExport> export_checkpoint();
+
+  // Returns whether damage that a CheckpointExport, a LogReader or the scrubber has found is being
+  // repaired from memory, by a checkpoint. Start no export meanwhile.
+  bool is_repairing() const;
+  // Lets the next checkpoint of a repair complete although its records are not persisted, for an
+  // owner that cannot get them persisted first. truncate_log may then fail.
+  void expedite_repair();
 
  private:
   // Destroys every component but the log and the metadata file.
   void begin_exclusive_operation(StorageCallback callback);
   void finish_exclusive_operation(Status status);
-  // The next three report a failure through finish_exclusive_operation.
+  // The next four report a failure through finish_exclusive_operation.
   void open_checkpoint(Task on_open);
   void open_log();
+  void open_imported_log(Lsn required_lsn);
   void erase_data(Task on_erased);
+  void create_log(LogScan scan);
+  void commit_import(std::vector<std::string> old_segment_names, DiskCallback callback);
+  // Frees the space that an abandoned import or checkpoint has added to the extent file.
+  void trim_extent_file();
   // Makes `queue_` wait until the metadata is durable.
   void wait_for_metadata();
   void run_metadata_callback();
@@ -143,6 +162,8 @@ class Storage {
   std::unique_ptr<CheckpointStore> store_;
   std::unique_ptr<Log> log_;
   std::unique_ptr<CheckpointImport> import_;
+  // Set while an import is staged.
+  std::optional<Lsn> import_commit_lsn_;
   std::unique_ptr<ImageLoader> loader_;
   std::unique_ptr<ImageEvictor> evictor_;
   std::unique_ptr<CheckpointWriter> writer_;

@@ -10,4 +10,9 @@ Status make_damage_error(const Disk& disk, const std::string& file_name, uint64_
                     disk.get_directory(), file_name, offset, reason);
 }
 
+Status convert_read_error(const Status& status) {
+  if (status.code() != StatusCode::kIoError) return status;
+  return make_error(StatusCode::kCorruption, "damaged data: {}", status.message());
+}
+
 }  // namespace minitx

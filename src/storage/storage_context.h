@@ -40,5 +40,8 @@ struct StorageContext {
 // Returns a kCorruption status that names the file and the offset.
 Status make_damage_error(const Disk& disk, const std::string& file_name, uint64_t offset,
                          const std::string& reason);
+// Returns the result of a read, with kCorruption in place of kIoError: a disk reports a bad sector,
+// and a file system with checksums any damaged block, as an I/O error.
+Status convert_read_error(const Status& status);
 
 }  // namespace minitx

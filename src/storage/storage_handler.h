@@ -24,8 +24,8 @@ class StorageHandler {
   virtual void handle_storage_progress() = 0;
   // A range that Image::load_range has refused may now be loaded.
   virtual void handle_image_progress() = 0;
-  // kCorruption: the checkpoint is damaged at the file and offset in the message; format the
-  // directory and copy a peer, or stop. Any other code: an I/O operation failed; stop.
+  // kCorruption: the checkpoint is damaged at the file and offset in the message, and memory has no
+  // copy; import one, or stop. Any other code: an I/O operation failed; stop.
   virtual void handle_storage_failure(const Status& failure) = 0;
 };
 

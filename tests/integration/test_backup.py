@@ -228,13 +228,13 @@ def test_unsafe_backup_and_restore_requests_are_refused(
         assert f"{number} is not an unsigned integer" in get_error(*restore, tmp_path / "new")
     catalog_path.write_text(catalog_text)
 
-    segment_path = backup_directory / "node-1" / "log-000001"
+    segment_path = min((backup_directory / "node-1").glob("log-*"))
     content_offsets = list_frame_content_offsets(segment_path)
     assert len(content_offsets) > 100
     for offset in content_offsets[::4]:
         flip_bit(segment_path, offset)
         error = get_error(*restore, tmp_path / "new")
-        assert re.search("node-1/log-000001|node 1 does not match", error)
+        assert re.search(f"node-1/{segment_path.name}|node 1 does not match", error)
         assert not (tmp_path / "new").exists()
         flip_bit(segment_path, offset)
 

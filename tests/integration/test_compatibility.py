@@ -60,7 +60,7 @@ def test_killed_cluster_recovers_every_byte(released_cluster, replica_count):
 
     # An earlier release must refuse the directories: it would take the new records for damage.
     for path in [directory / f"metadata.{index}" for directory in directories for index in [0, 1]]:
-        assert path.read_bytes()[8:16] == b"MTXM" + (2).to_bytes(4, "little"), path
+        assert path.read_bytes()[8:16] == b"MTXM" + (3).to_bytes(4, "little"), path
 
     # The directories now mix the release's files with this build's.
     for node_id in range(4):

@@ -1,0 +1,161 @@
+// No copy is discarded before its replacement is durable, and damage is repaired from memory first.
+#include <gmock/gmock.h>
+
+#include "storage/directory_inspection.h"
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class DamageTest : public TestCluster {
+ protected:
+  // Leaves the counter at 1, and data in every checkpoint.
+  void start_loaded_cluster(size_t replica_count) {
+    replica_options_.storage.scrub_interval = 1000s;
+    replica_options_.catch_up_bytes_per_second = 1 << 20;
+    start_cluster(replica_count);
+    write_bulk_data();
+    increment_counter();
+    world_.run_for(1s);
+  }
+
+  // Flips a bit in each block of the files whose names start with `prefix`.
+  static void damage_files(TestMachine& machine, std::string_view prefix) {
+    for (const auto& [name, content] : machine.disk.take_snapshot()) {
+      if (!name.starts_with(prefix)) continue;
+      for (uint64_t offset = 0; offset < content.get_size(); offset += kDiskBlockBytes) {
+        machine.disk.find_file(name)->flip_bit(offset + 60, 0);
+      }
+    }
+  }
+
+  void restart_on_empty_disk(TestMachine& machine) {
+    machine.kill();
+    machine.disk.restore_snapshot();
+    start_machine(machine);
+  }
+
+  void wait_until_copying(const TestMachine& machine) {
+    wait_until([&] { return machine.get_status().copied_bytes > (128 << 10); });
+  }
+
+  StatusOr<DirectoryReport> inspect_files(const SimulatedDisk::Snapshot& files) {
+    SimulatedDisk disk(world_, "/copy");
+    disk.restore_snapshot(files);
+    return inspect_directory(
+        *disk.mount(client_process_),
+        {[](ByteView) { return Status(); }, [](Lsn, ByteView) { return Status(); }});
+  }
+
+  void expect_intact_directory(const TestMachine& machine) {
+    EXPECT_EQ(inspect_files(machine.disk.take_snapshot()).status().message(), "");
+  }
+
+  void expect_repair_without_failover() {
+    wait_until_healthy();
+    EXPECT_EQ(get_node_status().ballot, 1);
+    expect_equal_images();
+    expect_intact_directory(get_replica(0));
+  }
+};
+
+TEST_F(DamageTest, CatchUpRepairsTheCheckpointOfThePrimaryFromMemory) {
+  start_loaded_cluster(3);
+  damage_files(get_replica(0), "extents");
+  restart_on_empty_disk(get_replica(2));
+  expect_repair_without_failover();
+}
+
+TEST_F(DamageTest, CatchUpReplacesARemovedExtentFile) {
+  start_loaded_cluster(3);
+  ASSERT_TRUE(get_replica(0).mount->remove_file("extents").ok());
+  restart_on_empty_disk(get_replica(2));
+  expect_repair_without_failover();
+}
+
+TEST_F(DamageTest, CatchUpReplacesTheDamagedLogOfThePrimary) {
+  start_loaded_cluster(3);
+  get_replica(2).kill();
+  increment_counter();
+  world_.run_for(1s);
+  damage_files(get_replica(0), "log-");
+  start_machine(get_replica(2));
+  expect_repair_without_failover();
+}
+
+TEST_F(DamageTest, RepairNeedsNoMajority) {
+  start_loaded_cluster(2);
+  get_replica(1).kill();
+  EXPECT_FALSE(execute(Minitransaction().add(0, 8, 1), {.timeout = 100ms}).committed);
+  damage_files(get_replica(0), "extents");
+  restart_on_empty_disk(get_replica(1));
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), 1);
+  expect_intact_directory(get_replica(0));
+}
+
+TEST_F(DamageTest, DirectoryHoldsAUsableCopyThroughoutACatchUp) {
+  start_loaded_cluster(3);
+  const Lsn old_lsn = get_replica(2).get_status().synced_lsn;
+  get_replica(2).kill();
+  write_bulk_data();
+  start_machine(get_replica(2));
+  size_t write_count = 0;
+  get_replica(2).disk.set_observer([&](const std::string&, bool) { ++write_count; });
+  const auto has_caught_up = [&] {
+    return get_replica(2).get_status().role == ReplicaRole::kFollower;
+  };
+  while (!has_caught_up()) {
+    wait_until([&, old_count = write_count] { return write_count > old_count || has_caught_up(); });
+    const StatusOr<DirectoryReport> report = inspect_files(get_replica(2).disk.take_snapshot());
+    ASSERT_EQ(report.status().message(), "");
+    ASSERT_GE(report->last_lsn, std::max(old_lsn, report->consistent_lsn));
+  }
+  expect_equal_images();
+}
+
+TEST_F(DamageTest, ForcedRecoveryAfterAnInterruptedCopyHasTheOldData) {
+  start_loaded_cluster(3);
+  get_replica(2).kill();
+  write_bulk_data();
+  start_machine(get_replica(2));
+  wait_until_copying(get_replica(2));
+  get_replica(0).kill();
+  restart_on_empty_disk(get_replica(1));
+  wait_until_operator_is_needed();
+  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+  wait_until([&] { return get_replica(2).get_status().is_serving; });
+  Image& image = *get_replica(2).replica->get_image();
+  wait_until([&] { return image.load_range(0, sizeof(uint64_t)); });
+  EXPECT_EQ(decode<uint64_t>(image.read(0, sizeof(uint64_t))), 1);
+}
+
+TEST_F(DamageTest, DamagedDirectoryIsKeptUntilItsReplacementIsComplete) {
+  start_loaded_cluster(3);
+  for (const char* prefix : {"extents", "log-"}) {
+    increment_counter();
+    world_.run_for(1s);
+    const Lsn old_lsn = get_replica(1).get_status().synced_lsn;
+    get_replica(1).kill();
+    const SimulatedDisk::Snapshot intact_files = get_replica(1).disk.take_snapshot();
+    damage_files(get_replica(1), prefix);
+    start_machine(get_replica(1));
+    wait_until_copying(get_replica(1));
+
+    SimulatedDisk::Snapshot files = get_replica(1).disk.take_snapshot();
+    for (const auto& [name, content] : intact_files) {
+      if (name.starts_with(prefix)) files.insert_or_assign(name, content);
+    }
+    const StatusOr<DirectoryReport> report = inspect_files(files);
+    ASSERT_EQ(report.status().message(), "");
+    EXPECT_EQ(report->last_lsn, old_lsn);
+
+    world_.get_network().reset_connections(get_replica(1).address);
+    wait_until_healthy();
+    expect_equal_images();
+    expect_intact_directory(get_replica(1));
+  }
+}
+
+}  // namespace
+}  // namespace minitx
