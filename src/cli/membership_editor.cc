@@ -25,12 +25,25 @@ StatusOr<MembershipEditor> MembershipEditor::create(const std::string& cluster_f
   return MembershipEditor(resolve_cluster_file(cluster_file), skips_start, std::move(client));
 }
 
+Status MembershipEditor::fetch_membership() {
+  MINITX_ASSIGN_OR_RETURN(const ManagerState state, client_->get_manager_state());
+  for (const Replacement& replacement : state.membership.replacements) {
+    former_addresses_.insert(replacement.former_addresses.begin(),
+                             replacement.former_addresses.end());
+  }
+  return {};
+}
+
 AddressAllocator MembershipEditor::create_allocator() {
   // The editor keeps the ports reserved until their processes have started.
   auto ports = port_reservations_.emplace_back(std::make_shared<PortReservations>(get_config()));
-  return [ports, allocate_next = create_sequential_allocator(get_config(), kDefaultBasePort)](
+  return [this, ports, allocate_next = create_sequential_allocator(get_config(), kDefaultBasePort)](
              const std::string& host) {
-    return is_loopback_host(host) ? ports->reserve_address(host) : allocate_next(host);
+    while (true) {
+      StatusOr<std::string> address =
+          is_loopback_host(host) ? ports->reserve_address(host) : allocate_next(host);
+      if (!address.ok() || !former_addresses_.contains(*address)) return address;
+    }
   };
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,8 +23,9 @@ class MembershipEditor {
   const std::string& get_cluster_file() const { return cluster_file_; }
 
   // Brings the nodes of get_config() up to date.
-  Status fetch_membership() { return client_->get_manager_state().status(); }
-  // Loopback hosts get free ports, and other hosts the ports after those in use.
+  Status fetch_membership();
+  // Loopback hosts get free ports, and other hosts the ports after those in use. No address
+  // of a replaced process is used again.
   AddressAllocator create_allocator();
 
   // Sends `request` only if `expected_config`, its result, is a valid cluster file.
@@ -52,6 +54,7 @@ class MembershipEditor {
   bool skips_start_;
   std::unique_ptr<AdministrationClient> client_;
   std::vector<std::shared_ptr<PortReservations>> port_reservations_;
+  std::set<std::string> former_addresses_;
 };
 
 }  // namespace minitx::cli

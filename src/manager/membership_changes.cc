@@ -51,6 +51,17 @@ Status check_membership(const Membership& membership) {
   return {};
 }
 
+// A process that still runs at a former address would count as the new replica, with an old log.
+Status check_new_address(const std::string& address, const Membership& membership) {
+  for (const Replacement& replacement : membership.replacements) {
+    if (std::ranges::count(replacement.former_addresses, address) == 0) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "the address of a replaced process cannot be used again: address={}",
+                      address);
+  }
+  return {};
+}
+
 // By node id and replica index.
 using Replacements = std::map<std::pair<NodeId, uint32_t>, Replacement>;
 
@@ -140,6 +151,7 @@ Status change_membership(const ReplaceReplica& request, Membership& membership) 
     moves.version = membership.version + 1;
     moves.former_addresses.push_back(request.old_address);
     set_replacements(replacements, membership);
+    MINITX_RETURN_IF_ERROR(check_new_address(replica.address, membership));
     return check_membership(membership);
   }
   const bool is_repeated = std::any_of(replicas.begin(), replicas.end(), [&](const auto& replica) {
@@ -153,6 +165,11 @@ Status change_membership(const ReplaceReplica& request, Membership& membership) 
 Status change_membership(const AddNodes& request, Membership& membership) {
   std::vector<NodeConfig>& nodes = membership.nodes;
   if (request.first_node_id == nodes.size()) {
+    for (const NodeConfig& node : request.nodes) {
+      for (const ReplicaConfig& replica : node.replicas) {
+        MINITX_RETURN_IF_ERROR(check_new_address(replica.address, membership));
+      }
+    }
     nodes.insert(nodes.end(), request.nodes.begin(), request.nodes.end());
     return check_membership(membership);
   }

@@ -49,9 +49,21 @@ TEST(MembershipMergeTest, MoveByAnEmptiedManagerSupersedesTheMoveThatItFollows) 
   EXPECT_EQ(merge_both_ways(earlier, later).nodes[0].replicas[0].address, "e:1");
 }
 
-TEST(MembershipMergeTest, ReplicaMayReturnToAFormerAddress) {
+TEST(MembershipMergeTest, FormerAddressIsNeverAssignedAgain) {
   const Membership moved = apply_request(make_membership("a:1"), ReplaceReplica{0, "a:1", {"d:1"}});
-  const Membership returned = apply_request(moved, ReplaceReplica{0, "d:1", {"a:1"}});
+  const auto try_change = [&](const auto& request) {
+    Membership membership = moved;
+    return change_membership(request, membership).code();
+  };
+  EXPECT_EQ(try_change(ReplaceReplica{0, "d:1", {"a:1"}}), StatusCode::kInvalidArgument);
+  EXPECT_EQ(try_change(ReplaceReplica{0, "b:1", {"a:1"}}), StatusCode::kInvalidArgument);
+  EXPECT_EQ(try_change(AddNodes{1, {{5, {{"a:1"}}}}}), StatusCode::kInvalidArgument);
+}
+
+// Version 0.3.0 allowed such a move.
+TEST(MembershipMergeTest, StoredReturnToAFormerAddressIsKept) {
+  const Membership moved = apply_request(make_membership("a:1"), ReplaceReplica{0, "a:1", {"d:1"}});
+  const Membership returned{3, make_membership("a:1").nodes, {{0, 0, 3, {"a:1", "d:1"}}}};
   EXPECT_EQ(encode(merge_both_ways(moved, returned)), encode(returned));
 }
 
