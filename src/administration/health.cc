@@ -9,6 +9,7 @@
 #include "config/cluster_process.h"
 #include "config/text.h"
 #include "config/units.h"
+#include "control/replacement_rule.h"
 
 namespace minitx {
 namespace {
@@ -16,18 +17,35 @@ namespace {
 struct HostState {
   size_t replica_count = 0;
   size_t down_count = 0;
+  bool is_replaceable = true;
 
   bool is_down() const { return replica_count > 1 && down_count == replica_count; }
 };
 using HostStates = std::map<std::string, HostState>;
 
-HostStates get_host_states(const ClusterStatus& status) {
+// Without a quorum, the silent processes may be the serving side of a partition.
+bool is_replaceable(const ClusterReport& report, NodeId node_id, size_t replica_index) {
+  return (report.has_leader() || report.managers.size() == 1) &&
+         check_replacement(node_id, report.status.nodes[node_id].replicas, replica_index).ok();
+}
+
+std::string describe_restart(std::string_view host, bool is_replaceable,
+                             std::string_view selection) {
+  if (!is_replaceable) return fmt::format("run `minitx up` on {}, or repair its network", host);
+  return fmt::format(
+      "run `minitx up` on {}; if the host is lost, run `minitx replace {} --with NEW_HOST`", host,
+      selection);
+}
+
+HostStates get_host_states(const ClusterReport& report) {
   HostStates hosts;
-  for (const NodeStatus& node : status.nodes) {
+  for (NodeId node_id = 0; node_id < report.status.nodes.size(); ++node_id) {
+    const NodeStatus& node = report.status.nodes[node_id];
     for (size_t index = 0; index < node.replicas.size(); ++index) {
       HostState& host = hosts[get_address_host(node.config.replicas[index].address)];
       ++host.replica_count;
       host.down_count += node.replicas[index].role == ReplicaRole::kDown;
+      host.is_replaceable = host.is_replaceable && is_replaceable(report, node_id, index);
     }
   }
   return hosts;
@@ -41,9 +59,9 @@ void find_manager_problems(const ClusterReport& report, std::vector<Problem>& pr
       problems.push_back({name,
                           fmt::format("down: {}{}", manager.problem,
                                       report.has_leader() ? "" : "; failovers and restarts wait"),
-                          fmt::format("run `minitx up` on {}; if the host is lost, run `minitx "
-                                      "replace --manager {} --with NEW_HOST`",
-                                      get_address_host(manager.address), index)});
+                          describe_restart(get_address_host(manager.address),
+                                           report.has_leader() || report.managers.size() == 1,
+                                           fmt::format("--manager {}", index))});
     } else if (!report.has_leader()) {
       problems.push_back({name, fmt::format("not leading: {}", manager.problem),
                           "start the other managers; if they run, wait a few seconds, and then "
@@ -67,7 +85,7 @@ Problem describe_unavailable_node(NodeId node_id, const NodeStatus& node) {
         "bring back the missing replica or its disk; if that is impossible, `minitx force-recovery "
         "--node {}` resumes from the remaining replicas and may lose durable updates",
         node_id);
-    if (std::ranges::none_of(node.replicas, &ReplicaStatus::is_intact)) {
+    if (std::ranges::none_of(node.replicas, has_usable_copy)) {
       next_step += ". That needs one intact copy; without any, `minitx restore` a backup";
     }
   }
@@ -84,17 +102,14 @@ Problem describe_claimed_loss(NodeId node_id, const NodeStatus& node) {
 }
 
 std::optional<Problem> find_replica_problem(const ClusterProcess& process,
-                                            const ReplicaStatus& replica, size_t replica_count) {
+                                            const ReplicaStatus& replica, bool is_replaceable) {
   const std::string detail = replica.problem.empty() ? "" : ": " + replica.problem;
   const std::string host = get_address_host(process.address);
   if (replica.role == ReplicaRole::kDown) {
-    std::string next_step = fmt::format("read its log, then run `minitx up` on {}", host);
-    if (replica_count > 1) {
-      next_step += fmt::format(
-          "; if the host is lost, run `minitx replace --node {} --replica {} --with NEW_HOST`",
-          *process.node_id, process.index);
-    }
-    return Problem{process.get_name(), "down" + detail, next_step};
+    const std::string selection =
+        fmt::format("--node {} --replica {}", *process.node_id, process.index);
+    return Problem{process.get_name(), "down" + detail,
+                   "read its log, then " + describe_restart(host, is_replaceable, selection)};
   }
   if (replica.copy_total_bytes > 0) {
     return Problem{process.get_name(),
@@ -123,14 +138,12 @@ ClusterHealth assess_health(const ClusterReport& report) {
   }
   find_manager_problems(report, health.problems);
 
-  HostStates hosts = get_host_states(report.status);
+  HostStates hosts = get_host_states(report);
   for (const auto& [name, host] : hosts) {
     if (!host.is_down()) continue;
-    health.problems.push_back(
-        {"host " + name, fmt::format("all {} replicas are down", host.replica_count),
-         fmt::format("run `minitx up` there; if the host is lost, run `minitx replace --host {} "
-                     "--with NEW_HOST`",
-                     name)});
+    health.problems.push_back({"host " + name,
+                               fmt::format("all {} replicas are down", host.replica_count),
+                               describe_restart(name, host.is_replaceable, "--host " + name)});
   }
 
   std::vector<Problem> replica_problems;
@@ -146,11 +159,11 @@ ClusterHealth assess_health(const ClusterReport& report) {
       const ReplicaRole role = node.replicas[index].role;
       ++health.replica_count;
       health.running_replica_count += role != ReplicaRole::kDown;
-      health.current_replica_count += is_voter(node.replicas[index]);
+      health.current_replica_count += is_current(node.replicas[index]);
       if (hosts[get_address_host(config.address)].is_down()) continue;
-      if (auto problem =
-              find_replica_problem({node_id, index, config.address, config.data_directory},
-                                   node.replicas[index], node.replicas.size())) {
+      if (auto problem = find_replica_problem(
+              {node_id, index, config.address, config.data_directory}, node.replicas[index],
+              node.replicas.size() > 1 && is_replaceable(report, node_id, index))) {
         replica_problems.push_back(*std::move(problem));
       }
     }

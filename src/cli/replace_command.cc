@@ -8,7 +8,7 @@
 #include "config/address.h"
 #include "config/files.h"
 #include "config/text.h"
-#include "control/quorum.h"
+#include "control/replacement_rule.h"
 #include "server/address_space.h"
 
 namespace minitx::cli {
@@ -20,6 +20,7 @@ struct ReplaceOptions {
   std::vector<std::string> new_hosts;
   std::string data_directory;
   bool skips_start = false;
+  bool accepts_data_loss = false;
 };
 
 // Returns the other managers, or the other replicas of the same node.
@@ -32,27 +33,20 @@ std::vector<ClusterProcess> list_siblings(const ClusterConfig& config,
   return siblings;
 }
 
-// A new replica starts empty, so the replicas that stay must keep the node's data.
-Status check_replacement(const ClusterProcess& replica, const NodeStatus& node,
-                         bool has_copied_directory) {
-  const bool is_running = node.replicas[replica.index].role != ReplicaRole::kDown;
-  if (node.replicas.size() == 1) {
-    if (has_copied_directory && !is_running) return {};
+// Predicts the manager's answer, so that a command that would be refused moves no replica at all.
+Status check_replica_move(const ClusterProcess& replica, const NodeStatus& node,
+                          const ReplaceOptions& options) {
+  Status status = check_replacement(*replica.node_id, node.replicas, replica.index);
+  if (node.replicas.size() == 1 && (!status.ok() || options.data_directory.empty())) {
     return make_error(StatusCode::kInvalidArgument,
                       "{} is the only copy of its node; stop it, copy {} to the new host, and "
                       "pass that path as --data-directory",
                       replica.get_name(), replica.data_directory);
   }
-  if (!is_running || !node.replicas[replica.index].is_intact) return {};
-  const size_t current_count = std::count_if(node.replicas.begin(), node.replicas.end(), is_voter) -
-                               is_voter(node.replicas[replica.index]);
-  const size_t required_count =
-      std::min(get_majority_count(node.replicas.size()), node.replicas.size() - 1);
-  if (current_count >= required_count) return {};
-  return make_error(StatusCode::kFailedPrecondition,
-                    "node {} needs the data of {}: other_current_count={} required_count={}; first "
-                    "repair its other replicas, and wait until `minitx status` shows them current",
-                    *replica.node_id, replica.get_name(), current_count, required_count);
+  if (status.ok() || node.replicas[replica.index].role != ReplicaRole::kDown) return status;
+  if (options.accepts_data_loss) return {};
+  return make_error(status.code(), "{}. If they are lost for good, pass --accept-data-loss",
+                    status.message());
 }
 
 class Replacer {
@@ -188,14 +182,16 @@ class Replacer {
     const AddressAllocator allocate_address = editor_.create_allocator();
     std::vector<ReplaceReplica> requests;
     for (const ClusterProcess& replica : replicas) {
-      MINITX_RETURN_IF_ERROR(check_replacement(replica, report.status.nodes[*replica.node_id],
-                                               !options_.data_directory.empty()));
+      const NodeStatus& node = report.status.nodes.at(*replica.node_id);
+      MINITX_RETURN_IF_ERROR(check_replica_move(replica, node, options_));
       MINITX_ASSIGN_OR_RETURN(ReplicaConfig destination,
                               plan_replacement(replica, allocate_address));
       ClusterProcess moved_replica = replica;
       moved_replica.address = destination.address;
       MINITX_RETURN_IF_ERROR(check_local_address_space(editor_.get_config(), {&moved_replica, 1}));
-      requests.push_back({*replica.node_id, replica.address, std::move(destination)});
+      requests.push_back(
+          {*replica.node_id, replica.address, std::move(destination),
+           options_.accepts_data_loss && node.replicas[replica.index].role == ReplicaRole::kDown});
     }
     for (size_t index = 0; index < replicas.size(); ++index) {
       ClusterProcess& replica = replicas[index];
@@ -242,6 +238,9 @@ void register_replace_command(CLI::App& app) {
   command.add_option("--data-directory", options->data_directory,
                      "Default: a new directory beside the old path");
   command.add_flag("--no-start", options->skips_start, "Do not start this machine's new processes");
+  command.add_flag("--accept-data-loss", options->accepts_data_loss,
+                   "Replace unreachable processes although no quorum remains; if they still run, "
+                   "the cluster can split");
   set_action(command, [options] { return run_replace(*options); });
 }
 

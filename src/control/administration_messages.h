@@ -49,7 +49,7 @@ struct GetClusterStatus {
 struct NodeStatus {
   NodeConfig config;
   Ballot ballot = 0;
-  // A primary serves, and a majority of the replicas counts toward its quorum.
+  // A primary serves, and it and a majority of the replicas are current.
   bool is_available = false;
   // Why the node is unavailable, with the missing replicas' addresses; otherwise empty.
   std::string wait_reason;
@@ -87,13 +87,16 @@ struct ChangeReply {
 };
 
 // The new replica starts on an empty directory and catches up. If it is the node's only replica,
-// it must start on the old replica's files.
+// it must start on the old replica's files. Refused if check_replacement fails, or if a replica has
+// ever had the new address.
 struct ReplaceReplica {
   static constexpr MessageType kType = 197;
   NodeId node_id = 0;
   std::string old_address;
   ReplicaConfig new_replica;
-  MINITX_FIELDS(node_id, old_address, new_replica)
+  // Skips check_replacement.
+  bool accepts_data_loss = false;
+  MINITX_FIELDS(node_id, old_address, new_replica, accepts_data_loss)
 };
 
 // The new nodes get the next node ids. Their replicas start on formatted directories.

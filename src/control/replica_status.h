@@ -49,6 +49,11 @@ struct ReplicaStatus {
   bool is_fenced = false;
   // The data directory holds a checkpoint and a log that passed recovery. They may be old.
   bool is_intact = false;
+  // The data directory has received no record or checkpoint since it was formatted.
+  bool is_blank = false;
+  // The replica is copying the checkpoint, or its log is far behind the primary's.
+  bool is_catching_up = false;
+  bool is_disk_full = false;
   // The replica is stopping, catching up or loading its image, or its disk is full or stalled.
   bool declines_promotion = false;
   // The replica keeps its role until it receives ExitPermission.
@@ -70,15 +75,26 @@ struct ReplicaStatus {
   std::vector<Statistic> statistics;
   std::vector<HistogramStatistic> histograms;
   ContentionReport contention;
-  MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact,
-                declines_promotion, is_stopping, last_lsn, synced_lsn, persisted_lsn,
-                checkpoint_lsn, copied_bytes, copy_total_bytes, problem, lock_count, statistics,
-                histograms, contention)
+  MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact, is_blank,
+                is_catching_up, is_disk_full, declines_promotion, is_stopping, last_lsn, synced_lsn,
+                persisted_lsn, checkpoint_lsn, copied_bytes, copy_total_bytes, problem, lock_count,
+                statistics, histograms, contention)
 };
 
 // Returns whether the replica counts toward a quorum.
 inline bool is_voter(const ReplicaStatus& replica) {
   return replica.role == ReplicaRole::kFollower || replica.role == ReplicaRole::kPrimary;
+}
+
+// Returns whether the replica could sync the next record now. Only elections count other voters.
+inline bool is_current(const ReplicaStatus& replica) {
+  return is_voter(replica) && !replica.is_catching_up && !replica.is_disk_full;
+}
+
+// Returns whether the replica could serve from its copy. An unfinished import has last_lsn 0.
+inline bool has_usable_copy(const ReplicaStatus& replica) {
+  return replica.role != ReplicaRole::kDown && replica.is_intact &&
+         (replica.last_lsn != 0 || replica.is_blank);
 }
 
 }  // namespace minitx

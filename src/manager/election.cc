@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/safety_rules.h"
 #include "control/quorum.h"
@@ -37,13 +38,25 @@ QuorumKind find_quorum(std::span<const ReplicaStatus> replicas, bool is_forced) 
   const size_t majority_count = get_majority_count(replicas.size());
   const size_t present_count = count_replicas(replicas, is_present);
   const size_t copy_count = count_replicas(replicas, has_copy);
-  if (copy_count == 0) return QuorumKind::kNone;
-  if (count_replicas(replicas, is_voter) >= majority_count) return QuorumKind::kVoters;
-  if (is_forced && present_count >= majority_count) return QuorumKind::kForced;
-  if (present_count == replicas.size() && copy_count >= majority_count) {
+  const size_t usable_voter_count = count_replicas(replicas, [](const ReplicaStatus& replica) {
+    return is_voter(replica) && has_usable_copy(replica);
+  });
+  if (usable_voter_count > 0 && count_replicas(replicas, is_voter) >= majority_count) {
+    return QuorumKind::kVoters;
+  }
+  const bool has_record = std::ranges::any_of(replicas, [](const ReplicaStatus& replica) {
+    return has_copy(replica) && replica.last_lsn != 0;
+  });
+  if (is_forced && has_record && present_count >= majority_count) return QuorumKind::kForced;
+  if (present_count == replicas.size() && std::ranges::any_of(replicas, has_usable_copy) &&
+      (copy_count >= majority_count || usable_voter_count >= get_blocking_count(replicas.size()))) {
     return QuorumKind::kAllPresent;
   }
   return QuorumKind::kNone;
+}
+
+void discount_blank_copy(ReplicaStatus& replica) {
+  if (std::exchange(replica.is_blank, false) && !is_voter(replica)) replica.is_intact = false;
 }
 
 size_t choose_primary(std::span<const ReplicaStatus> replicas, QuorumKind quorum,
@@ -51,7 +64,7 @@ size_t choose_primary(std::span<const ReplicaStatus> replicas, QuorumKind quorum
   const auto get_rank = [&](size_t index) {
     const ReplicaStatus& replica = replicas[index];
     const Lsn log_rank = is_rule_enabled(SafetyRule::kBestLogElection) ? replica.last_lsn : 0;
-    return std::tuple(has_copy(replica), has_best_log(replicas, quorum, replica),
+    return std::tuple(has_usable_copy(replica), has_best_log(replicas, quorum, replica),
                       !replica.is_stopping, !replica.declines_promotion, index != suspect_index,
                       log_rank);
   };

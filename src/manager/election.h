@@ -12,14 +12,18 @@ enum class QuorumKind : uint8_t {
   kNone,
   // A majority has run since it last caught up, so it has every replicated record.
   kVoters,
-  // All replicas are present and a majority is intact, so one of them has every persisted record.
+  // All replicas are present, and a majority is intact or half are voters, so one of them has every
+  // persisted record.
   kAllPresent,
-  // A majority is present, and the operator accepts the loss of data.
+  // A majority is present, one of them has records, and the operator accepts the loss of data.
   kForced,
 };
 
 // In all functions, `replicas` has one element per replica of the node. An absent one is kDown.
 QuorumKind find_quorum(std::span<const ReplicaStatus> replicas, bool is_forced);
+
+// Call for each replica of a node that has served: a formatted directory may replace a lost disk.
+void discount_blank_copy(ReplicaStatus& replica);
 
 // Returns the index of the replica to promote. Its log is the best of some quorum (S13). Among
 // such replicas it avoids those that stop or decline, and `suspect_index`, then prefers the better

@@ -11,16 +11,23 @@ bool awaits_permission(const ReplicaStatus& replica) {
   return replica.is_stopping && replica.role != ReplicaRole::kDown;
 }
 
+bool is_unresponsive(const ReplicaStatus& replica) {
+  return replica.role == ReplicaRole::kDown && replica.pid != 0;
+}
+
 }  // namespace
 
-StopAction choose_stop_action(const NodeStatus& node, size_t replica_index) {
+StopAction choose_stop_action(const NodeStatus& node, size_t replica_index, Lsn stop_lsn) {
   size_t staying_count = 0;
   size_t ready_count = 0;
   bool has_successor = false;
   for (const ReplicaStatus& replica : node.replicas) {
     if (replica.role == ReplicaRole::kDown || replica.is_stopping) continue;
     ++staying_count;
-    if (!is_voter(replica) || !replica.has_primary || replica.ballot != node.ballot) continue;
+    if (!is_current(replica) || !replica.has_primary || replica.ballot != node.ballot ||
+        replica.synced_lsn < stop_lsn) {
+      continue;
+    }
     ++ready_count;
     has_successor |= replica.is_serving;
   }
@@ -35,7 +42,7 @@ uint64_t get_catch_up_position(const NodeStatus& node) {
   if (std::ranges::none_of(node.replicas, awaits_permission)) return 0;
   uint64_t position = 0;
   for (const ReplicaStatus& replica : node.replicas) {
-    if (replica.role != ReplicaRole::kRecovering) continue;
+    if (replica.role != ReplicaRole::kRecovering && !replica.is_catching_up) continue;
     position += replica.copied_bytes + replica.synced_lsn;
   }
   return position;
@@ -43,7 +50,8 @@ uint64_t get_catch_up_position(const NodeStatus& node) {
 
 bool needs_manager(const NodeStatus& node) {
   return std::ranges::any_of(node.replicas, awaits_permission) ||
-         (std::ranges::none_of(node.replicas, &ReplicaStatus::is_serving) && !node.needs_operator);
+         (std::ranges::none_of(node.replicas, &ReplicaStatus::is_serving) &&
+          (!node.needs_operator || std::ranges::any_of(node.replicas, is_unresponsive)));
 }
 
 }  // namespace minitx

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "control/replacement_rule.h"
 #include "manager/membership_changes.h"
 
 namespace minitx {
@@ -89,6 +90,21 @@ Status Leader::check_confirmation() const {
                     *node_id);
 }
 
+Status Leader::check_remaining_replicas(const ReplaceReplica& request) {
+  const NodeId node_id = request.node_id;
+  const std::vector<NodeConfig>& stored_nodes = keeper_.get_stored_state().membership.nodes;
+  // The supervisor still counts a replica whose replacement is not stored.
+  if (node_id >= stored_nodes.size() ||
+      encode(stored_nodes[node_id]) != encode(keeper_.get_state().membership.nodes[node_id])) {
+    return make_error(StatusCode::kUnavailable,
+                      "another change of the node is being stored: node_id={}", node_id);
+  }
+  if (request.accepts_data_loss) return {};
+  const NodeSupervisor& supervisor = replicas_.get_supervisor(node_id);
+  return check_replacement(node_id, supervisor.get_status().replicas,
+                           *supervisor.find_replica(request.old_address));
+}
+
 Status Leader::handle_request(ChannelId id, const GetClusterStatus&) {
   replicas_.poll_replicas([this, id] { send_reply(id, get_cluster_status()); });
   return {};
@@ -124,6 +140,9 @@ Status Leader::handle_request(ChannelId id, const MembershipRequest& request) {
   }
   MINITX_RETURN_IF_ERROR(change_status);
   if (!is_repeated) {
+    if constexpr (std::is_same_v<MembershipRequest, ReplaceReplica>) {
+      MINITX_RETURN_IF_ERROR(check_remaining_replicas(request));
+    }
     ++membership.version;
     ClusterState& state = keeper_.modify_state();
     state.ballots.resize(membership.nodes.size());

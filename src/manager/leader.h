@@ -37,6 +37,8 @@ class Leader {
   Status handle_request(ChannelId id, const MembershipRequest& request);
   Status check_adoption() const;
   Status check_confirmation() const;
+  // Precondition: the request changes the membership.
+  Status check_remaining_replicas(const ReplaceReplica& request);
   void reply_when_stored(ChannelId id);
   template <typename Reply>
   void send_reply(ChannelId id, const Reply& reply);

@@ -16,9 +16,11 @@ namespace {
 // Repeated elections slow down by up to this factor, so that they cannot use up the ballots.
 constexpr int kMaxElectionTimeoutFactor = 16;
 constexpr int kMaxFailbackDelayFactor = 128;
+// A follower that has not synced a record this long after a majority is not current.
+constexpr Duration kMaxFollowerLag = 1s;
 
 bool is_following(const ReplicaStatus& status) {
-  return status.role == ReplicaRole::kFollower && status.has_primary;
+  return status.role == ReplicaRole::kFollower && status.has_primary && is_current(status);
 }
 
 void move_statistics(ReplicaStatus& source, ReplicaStatus& destination) {
@@ -41,7 +43,8 @@ NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Sc
       host_(host),
       replicas_(get_config().replicas.size()),
       announced_ballot_(get_stored_ballot()),
-      is_state_confirmed_(!may_be_old || !is_rule_enabled(SafetyRule::kBallotConfirmation)),
+      may_be_old_(may_be_old && is_rule_enabled(SafetyRule::kBallotConfirmation)),
+      lag_sample_time_(scheduler.get_time()),
       election_timer_(scheduler),
       failback_timer_(scheduler) {}
 
@@ -65,6 +68,7 @@ std::vector<ReplicaStatus> NodeSupervisor::select_statuses(Predicate predicate) 
   statuses.reserve(replicas_.size());
   for (const ReplicaView& replica : replicas_) {
     statuses.push_back(predicate(replica) ? replica.report.status : ReplicaStatus{});
+    if (get_entry_ballot() != 0) discount_blank_copy(statuses.back());
   }
   return statuses;
 }
@@ -104,7 +108,8 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   // Only the answer to a Poll has statistics, and other reports may follow it before the poll ends.
   if (report.status.statistics.empty()) move_statistics(old_status, replica.report.status);
   replica.is_unresponsive = false;
-  replica.channel->send(CurrentBallot{get_stored_ballot(), is_state_confirmed_});
+  detect_lag(replica.report.status);
+  replica.channel->send(CurrentBallot{get_stored_ballot(), is_ballot_confirmed_});
   detector_.raise_persisted_lsn(node_id_, report.status.persisted_lsn);
   detector_.record_presence(node_id_, has_reporting_quorum());
   if (report.status.is_serving) detector_.record_primary_report(node_id_);
@@ -112,15 +117,42 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
     keeper_.modify_state().ballots[node_id_].ballot = std::min(report.status.ballot, kMaxBallot);
   }
   if (has_reporting_quorum()) confirm_state();
+  if (!is_ballot_confirmed_ && find_attached_quorum() != QuorumKind::kNone) confirm_ballot();
   advance();
 }
 
-// Until then a restarted replica follows nobody. With an old ballot from this manager, it could
-// give a deposed primary a majority (S14).
+// A follower behind a slow link cannot know what it lacks.
+void NodeSupervisor::detect_lag(ReplicaStatus& status) {
+  if (status.is_serving && scheduler_.get_time() - lag_sample_time_ >= kMaxFollowerLag) {
+    previous_lag_sample_lsn_ = std::exchange(lag_sample_lsn_, status.persisted_lsn);
+    lag_sample_time_ = scheduler_.get_time();
+  }
+  if (!is_following(status) || status.synced_lsn >= previous_lag_sample_lsn_) return;
+  status.is_catching_up = true;
+  if (status.problem.empty()) status.problem = "lagging behind the primary";
+}
+
+void NodeSupervisor::request_reports() {
+  for (ReplicaView& replica : replicas_) {
+    if (replica.channel != nullptr && !replica.report.status.is_stopping)
+      replica.channel->send(Poll{});
+  }
+}
+
 void NodeSupervisor::confirm_state() {
   if (is_state_confirmed_ || std::exchange(is_confirming_state_, true)) return;
   keeper_.run_when_stored([this] {
     is_state_confirmed_ = true;
+    host_.handle_node_confirmation();
+  });
+}
+
+// Until then a restarted replica follows nobody. With an old ballot from this manager, it could
+// give a deposed primary a majority (S14), so this needs the same quorum as an election.
+void NodeSupervisor::confirm_ballot() {
+  if (is_ballot_confirmed_ || std::exchange(is_confirming_ballot_, true)) return;
+  keeper_.run_when_stored([this] {
+    is_ballot_confirmed_ = true;
     announce_ballot();
   });
 }
@@ -129,7 +161,7 @@ void NodeSupervisor::announce_ballot() {
   announced_ballot_ = get_stored_ballot();
   for (ReplicaView& replica : replicas_) {
     if (replica.channel == nullptr) continue;
-    replica.channel->send(CurrentBallot{announced_ballot_, is_state_confirmed_});
+    replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_});
   }
 }
 
@@ -144,6 +176,7 @@ void NodeSupervisor::advance() {
   if (ballot != get_stored_ballot()) return;
   // A majority of voters has all that concerns this node, so it need not wait for other nodes.
   if (host_.is_adopting_state() && find_attached_quorum() != QuorumKind::kVoters) return;
+  if (find_first_start_witness()) return;
   if (open_ballot_ != 0 && open_ballot_ == ballot) return finish_election();
   if (has_primary_with_majority()) {
     promoted_index_.reset();
@@ -162,6 +195,15 @@ void NodeSupervisor::advance() {
 
 QuorumKind NodeSupervisor::find_attached_quorum() const {
   return find_quorum(select_statuses([](const ReplicaView&) { return true; }), is_forced_);
+}
+
+std::optional<NodeId> NodeSupervisor::find_first_start_witness() const {
+  const bool is_first_start =
+      get_entry_ballot() == 0 && std::ranges::all_of(replicas_, [](const ReplicaView& replica) {
+        return replica.report.status.last_lsn == 0;
+      });
+  return is_first_start && may_be_old_ && !is_forced_ ? host_.find_unconfirmed_node()
+                                                      : std::nullopt;
 }
 
 // A peer's answer can arrive after the promotion, and even after the failure entry.
@@ -339,8 +381,9 @@ std::string NodeSupervisor::describe_missing_replicas(
   std::vector<std::string> descriptions;
   for (size_t index = 0; index < statuses.size(); ++index) {
     const ReplicaStatus& status = statuses[index];
-    if (is_voter(status)) continue;
+    if (is_current(status)) continue;
     const char* condition = status.role == ReplicaRole::kDown ? "is down"
+                            : status.is_disk_full             ? "has a full disk"
                             : status.is_intact                ? "has not caught up"
                                                               : "has no intact copy";
     descriptions.push_back(
@@ -375,6 +418,7 @@ Status NodeSupervisor::force_recovery() {
   spdlog::warn("recovery is forced: node_id={}", node_id_);
   is_forced_ = true;
   confirm_state();
+  confirm_ballot();
   advance();
   return {};
 }
@@ -392,12 +436,15 @@ NodeStatus NodeSupervisor::get_status() const {
   const bool is_serving = primary_index && status.replicas[*primary_index].is_serving;
   const size_t follower_count =
       std::count_if(status.replicas.begin(), status.replicas.end(), is_following);
-  status.is_available = is_serving && follower_count + 1 >= get_majority_count(replicas_.size());
+  status.is_available = is_serving && is_current(status.replicas[*primary_index]) &&
+                        follower_count + 1 >= get_majority_count(replicas_.size());
   if (status.is_available) return status;
 
   if (is_serving) {
     status.wait_reason = "the primary has no quorum: " + describe_missing_replicas(status.replicas);
-    if (!is_state_confirmed_) {
+    if (!is_ballot_confirmed_) {
+      // The primary may be deposed, and the replicas that knew of that may have lost their disks.
+      status.needs_operator = has_lost_primary() && find_attached_quorum() == QuorumKind::kNone;
       status.wait_reason +=
           "; since the manager has restarted too, the missing replica must return or be replaced";
     }
@@ -411,6 +458,12 @@ NodeStatus NodeSupervisor::get_status() const {
     status.needs_operator = true;
   } else if (host_.is_adopting_state()) {
     status.wait_reason = "the manager is collecting the replicas' state";
+  } else if (const std::optional<NodeId> witness_id = find_first_start_witness()) {
+    status.wait_reason = fmt::format(
+        "the first start waits for the replicas of node {}, which may know that this node has "
+        "served before",
+        *witness_id);
+    status.needs_operator = true;
   } else if (status.ballot == kMaxBallot && open_ballot_ == 0 && has_lost_primary()) {
     status.wait_reason = fmt::format(
         "the node has used all its ballots; restore a backup into a new cluster: ballot={}",

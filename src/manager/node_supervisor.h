@@ -22,6 +22,10 @@ class NodeSupervisor {
     // Returns whether the replicas may still be connecting to a manager that has just started.
     virtual bool is_adopting_state() const = 0;
     virtual bool is_stopping() const = 0;
+    // Returns a node whose replicas may have failure entries or membership changes that this
+    // manager has not heard of.
+    virtual std::optional<NodeId> find_unconfirmed_node() const = 0;
+    virtual void handle_node_confirmation() = 0;
   };
 
   // The node must be in the keeper's stored membership. The references must outlive the supervisor.
@@ -37,15 +41,17 @@ class NodeSupervisor {
   void handle_report(size_t index, const Report& report);
   // The replica counts as down in get_status until its next report.
   void mark_unresponsive(size_t index) { replicas_[index].is_unresponsive = true; }
+  // Asks every attached replica that is not stopping for a Report.
+  void request_reports();
   // Sends a newly stored ballot to the replicas.
   void handle_stored_ballot();
   // Takes the next step, if there is one.
   void advance();
 
-  // Returns whether the attached replicas include a holder of every replicated record and of every
-  // ballot that had a primary: they are all replicas, or a majority of voters.
+  // Returns whether no absent replica can know more than the attached ones: they are all replicas,
+  // or a majority of voters.
   bool has_reporting_quorum() const;
-  // Returns whether the stored state certainly has the node's highest ballot and all its entries.
+  // Returns whether the stored state has all that the node's replicas know.
   bool is_state_confirmed() const { return is_state_confirmed_; }
   Status force_recovery();
   NodeStatus get_status() const;
@@ -77,7 +83,12 @@ class NodeSupervisor {
   std::optional<std::string> find_missing_updates() const;
   std::string describe_missing_replicas(std::span<const ReplicaStatus> statuses) const;
 
+  // Returns a node that may know that this one, whose copies are blank, has served before.
+  std::optional<NodeId> find_first_start_witness() const;
+
+  void detect_lag(ReplicaStatus& status);
   void confirm_state();
+  void confirm_ballot();
   void announce_ballot();
   void append_failure_entry();
   void start_election();
@@ -97,8 +108,16 @@ class NodeSupervisor {
   Host& host_;
   std::vector<ReplicaView> replicas_;
   Ballot announced_ballot_ = 0;
-  bool is_state_confirmed_;
+  const bool may_be_old_;
+  bool is_state_confirmed_ = !may_be_old_;
   bool is_confirming_state_ = false;
+  // No primary has had a higher ballot than the stored one.
+  bool is_ballot_confirmed_ = !may_be_old_;
+  bool is_confirming_ballot_ = false;
+  // The node's persisted LSN at lag_sample_time_, and at the sample before that.
+  Lsn lag_sample_lsn_ = 0;
+  Lsn previous_lag_sample_lsn_ = 0;
+  TimePoint lag_sample_time_;
   TimePoint last_attach_time_;
   bool is_forced_ = false;
 

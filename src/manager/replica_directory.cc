@@ -54,6 +54,10 @@ std::optional<NodeId> ReplicaDirectory::find_unconfirmed_node() const {
   return found - supervisors_.begin();
 }
 
+void ReplicaDirectory::handle_node_confirmation() {
+  if (!find_unconfirmed_node()) advance_supervisors();
+}
+
 bool ReplicaDirectory::has_enough_reports() const {
   if (attached_sessions_.size() == replica_count_) return true;
   return !min_adoption_timer_.is_pending() &&
@@ -130,10 +134,14 @@ bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
 }
 
 void ReplicaDirectory::answer_stopping_replica(Session& session) {
-  const NodeStatus node = supervisors_[session.hello.node_id].get_status();
-  const StopAction action = choose_stop_action(node, *session.replica_index);
-  if (action == StopAction::kWait)
+  NodeSupervisor& supervisor = supervisors_[session.hello.node_id];
+  const NodeStatus node = supervisor.get_status();
+  if (!session.stop_lsn) session.stop_lsn = node.replicas[*session.replica_index].persisted_lsn;
+  const StopAction action = choose_stop_action(node, *session.replica_index, *session.stop_lsn);
+  if (action == StopAction::kWait) {
     session.channel.send(CatchUpProgress{get_catch_up_position(node)});
+    supervisor.request_reports();
+  }
   if (action == StopAction::kHandOver) session.channel.send(HandOver{node.ballot});
   if (action == StopAction::kExit) session.channel.send(ExitPermission{});
 }

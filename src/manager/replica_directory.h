@@ -24,9 +24,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void prepare_stop() { is_stopping_ = true; }
 
   bool is_adopting_state() const override { return adoption_timer_.is_pending(); }
-  // Returns a node whose replicas may have failure entries or membership changes that this manager
-  // has not heard of.
-  std::optional<NodeId> find_unconfirmed_node() const;
+  std::optional<NodeId> find_unconfirmed_node() const override;
   bool is_stopping() const override { return is_stopping_; }
   // Precondition: the node is in the stored membership.
   NodeSupervisor& get_supervisor(NodeId node_id) { return supervisors_[node_id]; }
@@ -47,7 +45,11 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
     // Set once the session is attached to its node's supervisor.
     std::optional<size_t> replica_index;
     TimePoint last_message_time;
+    // The persisted LSN in the replica's first report that it is stopping.
+    std::optional<Lsn> stop_lsn;
   };
+
+  void handle_node_confirmation() override;
 
   bool handle_message(SessionId id, const Registration& registration);
   bool handle_message(SessionId id, const Report& report);

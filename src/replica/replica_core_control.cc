@@ -185,6 +185,9 @@ Report ReplicaCore::create_report() {
   status.is_fenced = !primary_ && follower_.is_fenced() && !copy_.is_busy();
   // Only an election ends an import from a primary that has lost power.
   status.is_intact = copy_.is_intact() || follower_.is_replacing_intact_copy();
+  status.is_catching_up = follower_.is_catching_up();
+  status.is_disk_full = copy_.is_loaded() && copy_.get_storage().get_write_status().code() ==
+                                                 StatusCode::kResourceExhausted;
   // A load postpones the failback. In an election, a partial image is better than one on disk.
   const bool awaits_load = follower_.has_primary() && copy_.is_loading_image();
   status.is_stopping = is_stopping_;
@@ -197,6 +200,7 @@ Report ReplicaCore::create_report() {
   // An inconsistent copy stands for election as an empty one, and so never wins.
   if (copy_.is_loaded() && copy_.is_consistent()) {
     status.last_lsn = copy_.get_log().get_last_lsn();
+    status.is_blank = status.last_lsn == 0;
     status.synced_lsn = copy_.get_log().get_synced_lsn();
     status.checkpoint_lsn = copy_.get_storage().get_checkpoint_lsn();
     report.end_lsn = find_end_lsn(copy_.get_log());

@@ -30,6 +30,11 @@ constexpr size_t kMaxReportedProblemCount = 5;
 // Ordered from the furthest from ready.
 enum class Readiness : uint8_t { kStarting, kNeedsOperator, kCatchingUp, kReady };
 
+bool is_waiting_for_replica(const NodeStatus& node) {
+  return !node.is_available &&
+         std::ranges::count(node.replicas, ReplicaRole::kDown, &ReplicaStatus::role) != 0;
+}
+
 // Observes the start of some of a cluster's processes.
 class StartMonitor {
  public:
@@ -127,6 +132,12 @@ class StartMonitor {
     }
     if (node.is_available) return is_catching_up ? Readiness::kCatchingUp : Readiness::kReady;
     if (!has_local_replica || has_down_replica) return Readiness::kReady;
+    // A node's first start waits for the other nodes, whose hosts may start later.
+    if (std::ranges::all_of(node.replicas, &ReplicaStatus::is_blank)) {
+      return std::ranges::any_of(report_.status.nodes, is_waiting_for_replica)
+                 ? Readiness::kReady
+                 : Readiness::kStarting;
+    }
     return node.needs_operator ? Readiness::kNeedsOperator : Readiness::kStarting;
   }
 
@@ -219,15 +230,15 @@ StatusOr<size_t> start_local_processes(const std::string& cluster_file, const Cl
 StatusOr<size_t> stop_local_processes(const ClusterConfig& config,
                                       std::span<const ClusterProcess> processes, int signal_number,
                                       Duration timeout) {
-  // A hand-over needs a manager. If the whole cluster stops, elections would only delay it.
-  const bool stops_managers_first = processes.size() == list_processes(config).size();
+  // The managers stop last: they run the hand-overs, and store the replicas' last persisted LSNs.
+  const bool stops_whole_cluster = processes.size() == list_processes(config).size();
   std::vector<ClusterProcess> first_group;
   std::vector<ClusterProcess> second_group;
   for (const ClusterProcess& process : processes) {
-    (process.is_manager() == stops_managers_first ? first_group : second_group).push_back(process);
+    (process.is_manager() ? second_group : first_group).push_back(process);
   }
   StatusOr<size_t> first_count = stop_processes(first_group, signal_number, timeout);
-  if (!stops_managers_first && signal_number != SIGKILL && first_count.ok() && *first_count > 0) {
+  if (!stops_whole_cluster && signal_number != SIGKILL && first_count.ok() && *first_count > 0) {
     if (Status status = check_successors(config, first_group); !status.ok()) {
       first_count = std::move(status);
     }

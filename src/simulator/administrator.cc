@@ -1,5 +1,6 @@
 #include "simulator/administrator.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "control/administration_messages.h"
@@ -61,7 +62,13 @@ void Administrator::handle_message(ByteView message) {
     send_request();
   } else if (const auto refusal = decode_message<Refusal>(message);
              refusal && refusal->code != StatusCode::kUnavailable) {
-    state_.report_violation(make_violation("request_refused", refusal->message));
+    if (refusal->code != StatusCode::kFailedPrecondition ||
+        get_message_type(requests_.front().message) != ReplaceReplica::kType) {
+      return state_.report_violation(make_violation("request_refused", refusal->message));
+    }
+    // The node's other replicas must return first, which may take a later request.
+    connection_.reset();
+    std::rotate(requests_.begin(), requests_.begin() + 1, requests_.end());
   }
 }
 

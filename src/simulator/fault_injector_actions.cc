@@ -229,6 +229,8 @@ void FaultInjector::replace_replica() {
 
   ReplaceReplica request{host.get_node_id(), host.get_address()};
   request.new_replica.address = host.get_address(1);
+  // The manager cannot know that the disk moves with the replica.
+  request.accepts_data_loss = !loses_disk;
   const auto start_new_replica = [this, &host, loses_disk] {
     host.crash(CrashKind::kKill);
     if (loses_disk) host.get_disk().restore_snapshot();

@@ -16,8 +16,9 @@ ClusterReport make_healthy_report() {
     for (size_t index = 0; index < 3; ++index) {
       node.config.replicas.push_back(
           {fmt::format("host{}:{}", (node_id + index) % 20, node_id + 2)});
-      node.replicas.push_back(
-          {.role = index == 0 ? ReplicaRole::kPrimary : ReplicaRole::kFollower});
+      node.replicas.push_back({.role = index == 0 ? ReplicaRole::kPrimary : ReplicaRole::kFollower,
+                               .is_intact = true,
+                               .last_lsn = 1});
     }
   }
   return report;

@@ -36,6 +36,25 @@ TEST(ElectionTest, ForcedRecoveryNeedsAMajorityAndACopy) {
   EXPECT_EQ(find_quorum(Replicas{kEmpty, kEmpty, kEmpty}, true), QuorumKind::kNone);
 }
 
+TEST(ElectionTest, UnfinishedImportIsNeverPromoted) {
+  EXPECT_EQ(find_quorum(Replicas{make_restarted(0), kEmpty, kDown}, true), QuorumKind::kNone);
+  EXPECT_EQ(find_quorum(Replicas{make_voter(0), make_restarted(0), kEmpty}, false),
+            QuorumKind::kNone);
+}
+
+TEST(ElectionTest, BlankCopyIsNeverForced) {
+  ReplicaStatus blank = make_restarted(0);
+  blank.is_blank = true;
+  EXPECT_EQ(find_quorum(Replicas{blank, blank, kDown}, true), QuorumKind::kNone);
+  EXPECT_EQ(find_quorum(Replicas{blank, blank, blank}, false), QuorumKind::kAllPresent);
+}
+
+TEST(ElectionTest, HalfOfTheReplicasSufficeOnlyAsVotersWithAllPresent) {
+  EXPECT_EQ(find_quorum(Replicas{make_voter(1), kEmpty}, false), QuorumKind::kAllPresent);
+  EXPECT_EQ(find_quorum(Replicas{make_voter(1), kDown}, false), QuorumKind::kNone);
+  EXPECT_EQ(find_quorum(Replicas{make_restarted(1), kEmpty}, false), QuorumKind::kNone);
+}
+
 TEST(ElectionTest, LaterBallotBeatsLongerLog) {
   const Replicas replicas{kDown, make_voter(make_lsn(1, 900)), make_voter(make_lsn(2, 0))};
   EXPECT_EQ(choose_primary(replicas, QuorumKind::kVoters, std::nullopt), 2);

@@ -1,0 +1,40 @@
+#include "control/replacement_rule.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "control/quorum.h"
+
+namespace minitx {
+
+Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas,
+                         size_t replica_index) {
+  const ReplicaStatus& replaced = replicas[replica_index];
+  const bool is_running = replaced.role != ReplicaRole::kDown;
+  if (replicas.size() == 1) {
+    if (!is_running) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the only replica of node {} is running; stop it and copy its directory",
+                      node_id);
+  }
+  if (is_running && !replaced.is_intact) return {};
+
+  size_t copy_count = 0;
+  size_t current_count = 0;
+  for (const ReplicaStatus& other : replicas) {
+    if (&other == &replaced || !has_usable_copy(other)) continue;
+    ++copy_count;
+    current_count += is_current(other);
+  }
+  const size_t majority_count = get_majority_count(replicas.size());
+  // Each voter of two replicas has every replicated record.
+  const size_t required_count = std::min(majority_count, replicas.size() - 1);
+  if (current_count >= required_count || (!is_running && copy_count >= majority_count)) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "node {} needs the data of replica {}: other_intact_count={} "
+                    "other_current_count={} required_count={}; first start or repair its other "
+                    "replicas, and wait until `minitx status` shows them current",
+                    node_id, replica_index, copy_count, current_count, required_count);
+}
+
+}  // namespace minitx

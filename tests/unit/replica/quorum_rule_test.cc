@@ -1,0 +1,122 @@
+// Replacements, lost disks and formatted directories that would leave a node without a quorum.
+#include <fmt/core.h>
+
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class QuorumRuleTest : public TestCluster {
+ protected:
+  void restart_on_empty_disk(TestMachine& machine, bool is_formatted = false) {
+    machine.kill();
+    machine.disk.restore_snapshot();
+    if (is_formatted) format_directory(machine, config_.cluster_id);
+    start_machine(machine);
+  }
+  ReplaceReplica make_replacement(size_t index) {
+    return {0, get_replica(index).address, {fmt::format("spare{}:1", index)}};
+  }
+};
+
+TEST_F(QuorumRuleTest, OnlyOneOfConcurrentReplacementsIsStored) {
+  start_cluster(3);
+  increment_counter();
+  size_t stored_count = 0;
+  std::deque<MessageChannel> channels;
+  get_manager().disk.set_stalled(true);
+  for (const size_t index : {0, 1, 2}) {
+    MessageChannel& channel = channels.emplace_back(
+        [&](ByteView message) {
+          stored_count += decode_message<ChangeReply>(message).has_value();
+          return false;
+        },
+        [] {});
+    channel.connect(client_process_, get_manager().address);
+    channel.send(
+        Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+    channel.send(make_replacement(index));
+  }
+  world_.run_for(10ms);
+  get_manager().disk.set_stalled(false);
+  wait_until([&] { return std::ranges::none_of(channels, &MessageChannel::is_open); });
+  EXPECT_EQ(stored_count, 1);
+}
+
+TEST_F(QuorumRuleTest, ReplacementWithoutARemainingMajorityNeedsTheOverride) {
+  start_cluster(3);
+  increment_counter();
+  for (const size_t index : {1, 2}) get_replica(index).kill();
+  world_.run_for(1s);
+  ReplaceReplica request = make_replacement(1);
+  EXPECT_EQ(execute_request(request).code(), StatusCode::kFailedPrecondition);
+  request.accepts_data_loss = true;
+  EXPECT_TRUE(execute_request(request).ok());
+}
+
+TEST_F(QuorumRuleTest, EmptyReplicasDoNotReviveADeposedPrimary) {
+  start_cluster(3);
+  get_replica(0).process->pause();
+  isolate_machine(get_replica(0));
+  increment_counter();
+  for (TestMachine* machine : {&get_manager(), &get_replica(1), &get_replica(2)}) {
+    restart_on_empty_disk(*machine);
+  }
+  world_.get_network().reset_connections(get_replica(0).address, 1.0);
+  coordinator_.reset();
+  world_.get_network().heal_partitions();
+  get_replica(0).process->resume();
+  world_.run_for(10s);
+  ASSERT_TRUE(get_replica(0).get_status().is_serving);
+  wait_until_operator_is_needed();
+  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
+  wait_until_healthy();
+}
+
+TEST_F(QuorumRuleTest, PrimaryOfTwoReplicasIsReplacedWithoutAForcedRecovery) {
+  start_cluster(2);
+  increment_counter();
+  ASSERT_TRUE(execute_request(make_replacement(0)).ok());
+  start_machine(add_machine("spare0:1", 0));
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(QuorumRuleTest, EmptyFollowerOfTwoReplicasCatchesUpAfterAManagerRestart) {
+  start_cluster(2);
+  increment_counter();
+  restart_on_empty_disk(get_manager());
+  restart_on_empty_disk(get_replica(1));
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(QuorumRuleTest, FormattedDirectoriesOfANodeThatHasServedAreNotIntact) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(1s);
+  get_replica(0).kill();
+  increment_counter();
+  coordinator_.reset();
+  for (TestMachine& machine : machines_) machine.kill();
+  for (const size_t index : {1, 2}) restart_on_empty_disk(get_replica(index), true);
+  restart_on_empty_disk(get_manager());
+  start_machine(get_replica(0));
+  wait_until_operator_is_needed();
+}
+
+TEST_F(QuorumRuleTest, FormattedNodeWaitsForTheNodeThatKnowsThatItHasServed) {
+  start_cluster(1, 2);
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
+  coordinator_.reset();
+  for (TestMachine& machine : machines_) machine.kill();
+  restart_on_empty_disk(get_replica(0), true);
+  restart_on_empty_disk(get_manager());
+  wait_until_operator_is_needed();
+  start_machine(get_replica(0, 1));
+  wait_until_operator_is_needed();
+  EXPECT_TRUE(get_node_status(1).is_available);
+}
+
+}  // namespace
+}  // namespace minitx
