@@ -158,7 +158,7 @@ bool FramedConnection::deliver_messages(ByteView input) {
       reserve_input_memory();
       const size_t length = frame_reader_.get_announced_length();
       if (length >= kLargeMessageBytes) handler_->handle_partial_message(length);
-      break;
+      return !is_closed_;
     }
     if (reserved_input_bytes_ != 0) release_input_memory();
     if (frame.outcome == FrameReader::Outcome::kTooLarge) {
