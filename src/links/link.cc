@@ -11,6 +11,8 @@ namespace {
 // Above this many queued bytes, streams take turns. A small message therefore waits for this much,
 // plus one frame of each busy stream.
 constexpr size_t kMaxQueuedBytes = size_t{128} << 10;
+// Pings and pongs wait behind data, so this much received data counts as both.
+constexpr size_t kBytesPerImplicitPing = size_t{8} << 10;
 constexpr size_t kFrameHeaderSize = sizeof(FrameType) + sizeof(StreamId);
 
 }  // namespace
@@ -215,11 +217,20 @@ Status Link::handle_hello(ByteView message) {
   return {};
 }
 
+void Link::record_received_data(size_t size) {
+  if (!timeouts_ || (unanswered_bytes_ += size) < kBytesPerImplicitPing) return;
+  unanswered_bytes_ = 0;
+  // One pong per write suffices.
+  if (connection_->get_queued_bytes() == 0) send_frame({FrameType::kPong});
+  if (monitor_) monitor_->record_pong();
+}
+
 bool Link::dispatch_frame(LinkFrameHeader header, ByteView payload) {
   const auto entry = streams_.find(header.stream_id);
   LinkStream* stream = entry == streams_.end() ? nullptr : entry->second;
   switch (header.type) {
     case FrameType::kData:
+      record_received_data(payload.size());
       return stream == nullptr || stream->handle_data(payload);
     case FrameType::kOpen:
       return stream == nullptr && handle_open_frame(header.stream_id, payload);

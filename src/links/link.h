@@ -125,6 +125,7 @@ class Link : private ConnectionHandler {
 
   Status handle_hello(ByteView message);
   void send_hello(ByteView token);
+  void record_received_data(size_t size);
   bool dispatch_frame(LinkFrameHeader header, ByteView payload);
   bool handle_open_frame(StreamId stream_id, ByteView payload);
   void add_stream(LinkStream& stream, StreamId stream_id, TrafficClass traffic_class);
@@ -144,6 +145,7 @@ class Link : private ConnectionHandler {
   bool is_established_ = false;
   bool awaits_frame_ = false;  // Has sent a frame since it last received one.
   uint32_t silent_interval_count_ = 0;
+  size_t unanswered_bytes_ = 0;
   const std::optional<LinkTimeouts> timeouts_;
   Timer silence_timer_;
 

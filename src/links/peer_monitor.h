@@ -5,8 +5,9 @@
 
 namespace minitx {
 
-// Only a pong counts as progress, so a cut in either direction is a silence. A ping does not wait
-// for the previous pong, so a long round trip or queue is none.
+// Only a pong or bulk data, which flow control bounds, counts as progress, so a cut in either
+// direction is a silence. A ping does not wait for the previous pong, so a long round trip or queue
+// is none.
 class PeerMonitor {
  public:
   // `on_change` runs after each change of is_silent, except that of stop_pings.

@@ -110,7 +110,7 @@ class Relay::OutgoingHostLink final : public RelayLink {
 
   void handle_failure(const Status& reason) override {
     Host& host = relay_.hosts_.at(host_);
-    const bool is_silent = has_timed_out() && !is_established();
+    const bool is_silent = has_timed_out();
     const bool is_new_problem = is_established() || (is_silent && !host.is_silent);
     spdlog::log(is_new_problem ? spdlog::level::warn : spdlog::level::debug,
                 "the link to host={} port={} failed: {}", host_, relay_.options_.port,

@@ -60,7 +60,7 @@ class Relay {
 
   struct Host {
     OutgoingHostLink* link = nullptr;
-    // The last link timed out before it was established, as behind a firewall. Streams do not wait
+    // The last link timed out, as behind a firewall or at a hung proxy. Streams do not wait
     // for the next one.
     bool is_silent = false;
     // Set if the host is this one.

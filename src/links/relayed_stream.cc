@@ -12,10 +12,14 @@ class RelayedStreams::End final : public LinkStream {
  public:
   explicit End(Stream& stream) : stream_(stream) {}
 
+  // Discards the backlog, and destroys both ends.
+  void abort_stream(const Status& reason);
+
  private:
   struct Backlog {
     Bytes bytes;
     size_t sent_size = 0;
+    std::optional<std::list<End*>::iterator> position;  // In congested_ends_.
   };
 
   bool handle_data(ByteView payload) override;
@@ -34,6 +38,7 @@ class RelayedStreams::End final : public LinkStream {
 
   End& get_other_end();
   void queue_output(ByteView payload);
+  void record_congestion();
 
   // What this link's peer may still send. The relay's queues are bounded only if it complies.
   uint32_t credit_bytes_ = kStreamWindowBytes;
@@ -70,31 +75,47 @@ bool RelayedStreams::End::handle_data(ByteView payload) {
 void RelayedStreams::End::queue_output(ByteView payload) {
   RelayedStreams& owner = stream_.owner;
   if (payload.empty()) return;
-  // Only a stream that already has a frame's worth is closed, so small messages survive the limit.
-  if (owner.backlog_bytes_ > owner.max_backlog_bytes_ &&
-      peek_output().size() >= kMaxFramePayloadBytes) {
-    const Status reason =
-        make_error(StatusCode::kResourceExhausted,
-                   "the proxy's buffers are full: max_buffer_bytes={}", owner.max_backlog_bytes_);
-    consume_output(peek_output().size());
-    get_link()->close_stream(*this, reason);
-    return handle_end(reason);
-  }
   if (!backlog_) backlog_ = std::make_unique<Backlog>();
   backlog_->bytes += payload;
   owner.backlog_bytes_ += payload.size();
+  record_congestion();
   get_link()->send_output(*this);
+  owner.enforce_backlog_limit();
+}
+
+void RelayedStreams::End::record_congestion() {
+  if (peek_output().size() < kMaxFramePayloadBytes || backlog_->position) return;
+  std::list<End*>& ends = stream_.owner.congested_ends_;
+  backlog_->position = ends.insert(ends.end(), this);
+}
+
+void RelayedStreams::enforce_backlog_limit() {
+  while (backlog_bytes_ > max_backlog_bytes_ && !congested_ends_.empty()) {
+    congested_ends_.front()->abort_stream(
+        make_error(StatusCode::kResourceExhausted,
+                   "the proxy's buffers are full: max_buffer_bytes={}", max_backlog_bytes_));
+  }
+}
+
+void RelayedStreams::End::abort_stream(const Status& reason) {
+  consume_output(peek_output().size());
+  get_link()->close_stream(*this, reason);
+  handle_end(reason);
 }
 
 void RelayedStreams::End::consume_output(size_t size) {
   if (size == 0) return;
   stream_.owner.backlog_bytes_ -= size;
   backlog_->sent_size += size;
+  if (const auto position = std::exchange(backlog_->position, std::nullopt)) {
+    stream_.owner.congested_ends_.erase(*position);
+  }
   if (backlog_->sent_size == backlog_->bytes.size()) {
     backlog_.reset();
   } else if (backlog_->sent_size > backlog_->bytes.size() / 2) {
     backlog_->bytes.erase(0, std::exchange(backlog_->sent_size, 0));
   }
+  record_congestion();
 }
 
 bool RelayedStreams::End::handle_credit(uint32_t credit_bytes) {

@@ -1,6 +1,7 @@
 // The streams that pass through a relay. Each has an end on two links.
 #pragma once
 
+#include <list>
 #include <tuple>
 
 #include "links/link.h"
@@ -19,8 +20,13 @@ class RelayedStreams {
   class End;
   struct Stream;
 
+  void enforce_backlog_limit();
+
   const size_t max_backlog_bytes_;
   size_t backlog_bytes_ = 0;
+  // The ends with a backlog of a frame or more, ordered by their last progress. Only these are
+  // closed at the limit, so small messages survive it.
+  std::list<End*> congested_ends_;
 };
 
 }  // namespace minitx
