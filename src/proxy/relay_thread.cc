@@ -42,6 +42,12 @@ StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(const ClusterConfig& c
   MINITX_ASSIGN_OR_RETURN(thread->network_, create_tcp_network(*thread->loop_, options));
   TcpNetwork& network = *thread->network_;
   for (const ClusterProcess& peer : list_processes(config)) network.prepare_route(peer.address);
+  const Duration process_timeout =
+      config.settings.primary_timeout.value_or(RelayOptions().process_timeout);
+  // A failed link closes its streams, which starts a failover.
+  LinkTimeouts timeouts;
+  timeouts.max_silent_interval_count = std::clamp<int64_t>(
+      process_timeout / 2 / timeouts.ping_interval, timeouts.max_silent_interval_count, INT32_MAX);
   thread->relay_ = std::make_unique<Relay>(
       *thread->loop_, network, [&network](ByteView token) { return network.check_token(token); },
       RelayOptions{.cluster_id = config.cluster_id,
@@ -49,8 +55,8 @@ StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(const ClusterConfig& c
                    .max_backlog_bytes =
                        config.settings.max_buffer_bytes.value_or(options.limits.max_buffer_bytes),
                    .min_local_client_count = min_local_client_count,
-                   .process_timeout =
-                       config.settings.primary_timeout.value_or(RelayOptions().process_timeout)});
+                   .timeouts = timeouts,
+                   .process_timeout = process_timeout});
   MINITX_ASSIGN_OR_RETURN(
       thread->thread_,
       start_background_thread("minitx-relay", [pointer = thread.get()] { pointer->run_loop(); }));

@@ -25,6 +25,7 @@ constexpr size_t kFormatBatchSize = 32;
 ReplicaOptions get_replica_options(const Settings& settings) {
   ReplicaOptions options;
   options.primary_timeout = settings.primary_timeout.value_or(options.primary_timeout);
+  options.follower_timeout = std::max(options.follower_timeout, options.primary_timeout);
   options.lease_duration = settings.lease_duration.value_or(options.lease_duration);
   for (const Duration timeout : {options.primary_timeout, options.lease_duration}) {
     if (timeout > 0s)

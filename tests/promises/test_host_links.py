@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import signal
 
 import pytest
 
@@ -69,3 +70,24 @@ def test_blocked_proxy_port_falls_back_to_direct_connections(cluster, pool):
         pool.wait_for_progress()
     wait_until_only_proxies_connect_hosts(cluster, pool)
     pool.wait_for_progress()
+
+
+@pytest.mark.parametrize("pauses_proxy", [False, True], ids=["process", "host"])
+def test_pause_below_a_long_primary_timeout_causes_no_failover(tmp_path, pauses_proxy):
+    if not can_create_namespaces():
+        pytest.skip("creating network namespaces is not permitted")
+    options = ClusterOptions(
+        3, "16MiB", use_fault_disks=False, use_proxies=True, settings={"primary_timeout": "120s"}
+    )
+    with Cluster(tmp_path / "cluster", options) as cluster, contextlib.ExitStack() as pauses:
+        primary = cluster.wait_until_healthy()[0]
+        wait_until(lambda: not any(map(list_remote_peers, cluster.get_servers())), "the proxies")
+        expected_epoch = cluster.get_status()["failure_epoch"]
+        proxies = [each for each in cluster.proxies if pauses_proxy and each.host == primary.host]
+        for server in [primary, *proxies]:
+            server.send_signal(signal.SIGSTOP)
+            pauses.callback(server.send_signal, signal.SIGCONT)
+        cluster.run_command("write", 0, 0, "x", "--timeout", "4s", check=False)
+        pauses.close()
+        cluster.wait_until_healthy()
+        assert cluster.get_status()["failure_epoch"] == expected_epoch
