@@ -25,12 +25,15 @@ std::string find_credential_file(const std::string& directory, const char* name)
   return !directory.empty() && access(path.c_str(), F_OK) == 0 ? path : std::string();
 }
 
-Status check_url(std::string_view url) {
-  constexpr std::string_view kPlainScheme = "http://";
-  constexpr std::string_view kTlsScheme = "https://";
-  if ((url.starts_with(kPlainScheme) && is_loopback_address(url.substr(kPlainScheme.size()))) ||
-      (url.starts_with(kTlsScheme) && split_address(url.substr(kTlsScheme.size())).ok())) {
-    return {};
+constexpr std::string_view kPlainScheme = "http://";
+constexpr std::string_view kTlsScheme = "https://";
+
+StatusOr<HostAndPort> parse_url(std::string_view url) {
+  if (url.starts_with(kPlainScheme) && is_loopback_address(url.substr(kPlainScheme.size()))) {
+    return split_address(url.substr(kPlainScheme.size()));
+  }
+  if (url.starts_with(kTlsScheme)) {
+    if (auto address = split_address(url.substr(kTlsScheme.size())); address.ok()) return address;
   }
   return make_error(StatusCode::kInvalidArgument,
                     "invalid etcd endpoint \"{}\": expected https://HOST:PORT, or http://HOST:PORT "
@@ -38,18 +41,26 @@ Status check_url(std::string_view url) {
                     url);
 }
 
-StatusOr<std::unique_ptr<httplib::Client>> create_client(const std::string& url,
-                                                         const std::string& credentials_directory) {
-  MINITX_RETURN_IF_ERROR(check_url(url));
+StatusOr<std::unique_ptr<httplib::ClientImpl>> create_client(
+    const std::string& url, const std::string& credentials_directory) {
+  // The URL parser of httplib accepts no letter in an IPv6 address.
+  MINITX_ASSIGN_OR_RETURN(const HostAndPort address, parse_url(url));
   const std::string client_path = find_credential_file(credentials_directory, kEtcdClientFile);
   if (!client_path.empty()) MINITX_RETURN_IF_ERROR(read_secret_file(client_path).status());
-  auto client = std::make_unique<httplib::Client>(url, client_path, client_path);
-  // httplib loads only the file's first certificate.
-  if (!client->is_valid() ||
-      (!client_path.empty() && client->ssl_context() != nullptr &&
-       SSL_CTX_use_certificate_chain_file(client->ssl_context(), client_path.c_str()) != 1)) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "cannot load the etcd client certificate and key: path={}", client_path);
+  std::unique_ptr<httplib::ClientImpl> client;
+  if (url.starts_with(kTlsScheme)) {
+    auto tls_client =
+        std::make_unique<httplib::SSLClient>(address.host, address.port, client_path, client_path);
+    // httplib loads only the file's first certificate.
+    if (!tls_client->is_valid() ||
+        (!client_path.empty() &&
+         SSL_CTX_use_certificate_chain_file(tls_client->ssl_context(), client_path.c_str()) != 1)) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "cannot load the etcd client certificate and key: path={}", client_path);
+    }
+    client = std::move(tls_client);
+  } else {
+    client = std::make_unique<httplib::ClientImpl>(address.host, address.port);
   }
   client->set_ca_cert_path(find_credential_file(credentials_directory, kEtcdAuthorityFile));
   client->set_connection_timeout(kConnectTimeout);
@@ -76,8 +87,8 @@ StatusOr<std::string> make_authentication_body(const std::string& credentials_di
       .dump();
 }
 
-httplib::Result post_json(httplib::Client& client, const std::string& path, const std::string& body,
-                          const std::string& token) {
+httplib::Result post_json(httplib::ClientImpl& client, const std::string& path,
+                          const std::string& body, const std::string& token) {
   httplib::Request request;
   request.method = "POST";
   request.path = path;
@@ -143,7 +154,8 @@ httplib::Result EtcdGateway::post_as_user(Endpoint& endpoint, const std::string&
     if (result->status != 200 && !is_optional) return result;
   }
   httplib::Result result = post_json(*endpoint.client, path, body, endpoint.token);
-  if (result && result->status / 100 == 4) endpoint.token.clear();
+  // A restored etcd does not refuse a token that is newer than its state, but holds the request.
+  if (!result || result->status != 200) endpoint.token.clear();
   if (result && result->status == 401 && has_old_token)
     return post_as_user(endpoint, path, body, was_sent);
   was_sent = !was_never_sent(result.error());

@@ -9,7 +9,7 @@
 #include "minitx/status.h"
 
 namespace httplib {
-class Client;
+class ClientImpl;
 class Result;
 }  // namespace httplib
 
@@ -40,7 +40,7 @@ class EtcdGateway {
  private:
   struct Endpoint {
     std::string url;
-    std::unique_ptr<httplib::Client> client;
+    std::unique_ptr<httplib::ClientImpl> client;
     std::string token;  // Empty until a user has been authenticated there.
   };
 
