@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/logging.h"
 #include "fs/status.h"
 #include "fs/volume.h"
 #include "fs_journal/journal.h"
@@ -187,6 +188,7 @@ void register_mount_command(CLI::App& parent) {
   command.add_flag("--page-cache", options->uses_page_cache,
                    "Read through the kernel's page cache, revalidated before each read call");
   set_action(command, [=]() -> Status {
+    MINITX_RETURN_IF_ERROR(log_to_stderr_in_background());
     MINITX_RETURN_IF_ERROR(mount::prepare_mount_point(options->mount_point));
     MINITX_ASSIGN_OR_RETURN(const auto client,
                             Client::connect(*cluster_file, {.use_background_thread = false}));

@@ -50,7 +50,8 @@ CLI::App& add_server_command(CLI::App& app, const std::string& name, const std::
                   "Log to this file and rotate it; default: stderr")
       ->type_name("FILE");
   set_action(command, [options, action]() -> Status {
-    if (!options->log_file.empty()) MINITX_RETURN_IF_ERROR(log_to_file(options->log_file));
+    MINITX_RETURN_IF_ERROR(options->log_file.empty() ? log_to_stderr_in_background()
+                                                     : log_to_file(options->log_file));
     spdlog::set_level(spdlog::level::from_str(options->log_level));
     MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options->cluster_file));
     return action(*options, config);

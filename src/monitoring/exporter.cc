@@ -10,13 +10,14 @@
 #include "administration/health.h"
 #include "config/files.h"
 #include "monitoring/metrics.h"
+#include "runtime/file_descriptor.h"
 
 namespace minitx {
 namespace {
 
 // httplib waits with select, which takes only descriptors below 1,024.
 constexpr ptrdiff_t kMaxConnectionCount = 512;
-constexpr size_t kMaxRequestBodyBytes = 1024;
+constexpr size_t kMaxRequestBytes = size_t{32} << 10;
 constexpr size_t kMaxReportedProblemCount = 20;
 // Bounds the load that HTTP requests can put on the cluster.
 constexpr Duration kMinPollInterval = 200ms;
@@ -70,15 +71,54 @@ class ThreadPerConnection final : public httplib::TaskQueue {
   std::shared_ptr<Semaphore> free_slots_ = std::make_shared<Semaphore>(kMaxConnectionCount);
 };
 
+// Ends after kMaxRequestBytes of input. httplib has set the timeouts of the blocking socket.
+class BoundedStream final : public httplib::Stream {
+ public:
+  explicit BoundedStream(socket_t descriptor) : socket_(descriptor) {}
+
+  bool is_readable() const override { return true; }
+  bool is_writable() const override { return true; }
+  ssize_t read(char* data, size_t size) override {
+    if (remaining_bytes_ == 0) return -1;
+    const ssize_t length = recv(socket_.get(), data, std::min(size, remaining_bytes_), 0);
+    if (length > 0) remaining_bytes_ -= length;
+    return length;
+  }
+  ssize_t write(const char* data, size_t size) override {
+    return send(socket_.get(), data, size, MSG_NOSIGNAL);
+  }
+  // No handler uses the addresses.
+  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  socket_t socket() const override { return socket_.get(); }
+
+ private:
+  FileDescriptor socket_;
+  size_t remaining_bytes_ = kMaxRequestBytes;
+};
+
+// Serves one request per connection, because an idle persistent connection would occupy a thread.
+class BoundedServer final : public httplib::Server {
+  bool process_and_close_socket(socket_t socket) override {
+    BoundedStream stream(socket);
+    bool is_closed = false;
+    return process_request(stream, /*close_connection=*/true, is_closed, nullptr);
+  }
+};
+
 }  // namespace
 
 Status run_exporter(AdministrationClient& client, const HostAndPort& address) {
   ReportCache cache(client);
-  httplib::Server server;
+  BoundedServer server;
   server.new_task_queue = [] { return new ThreadPerConnection(); };
-  server.set_payload_max_length(kMaxRequestBodyBytes);
-  // An idle persistent connection would occupy a thread.
-  server.set_keep_alive_max_count(1);
+  // httplib would decompress the body of any other method.
+  server.set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
+    using enum httplib::Server::HandlerResponse;
+    if (request.method == "GET" || request.method == "HEAD") return Unhandled;
+    response.status = 405;
+    return Handled;
+  });
   // The default, SO_REUSEPORT, would let two exporters share a port without an error.
   int listening_socket = -1;
   server.set_socket_options([&](int socket) {

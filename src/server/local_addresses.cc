@@ -1,8 +1,12 @@
 #include "server/local_addresses.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <ifaddrs.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <cstring>
 #include <fstream>
 #include <numeric>
 #include <random>
@@ -37,7 +41,26 @@ bool is_bound_on_any_address(uint16_t port) {
 
 }  // namespace
 
-bool is_local_host(const std::string& host) { return bind_socket(host, 0).ok(); }
+// A successful bind would prove nothing with net.ipv4.ip_nonlocal_bind.
+bool is_local_host(const std::string& host) {
+  const StatusOr<SocketAddress> address = resolve_address({host, 0});
+  if (!address.ok()) return false;
+  const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(address->storage);
+  if (ipv4.sin_family == AF_INET &&
+      ntohl(ipv4.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) {
+    return true;
+  }
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) return false;
+  const absl::Cleanup free_interfaces = [interfaces] { freeifaddrs(interfaces); };
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == address->storage.ss_family &&
+        std::memcmp(entry->ifa_addr, address->get(), address->size) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
 
 PortReservations::PortReservations(const ClusterConfig& config)
     : candidate_ports_(UINT16_MAX - kMinPort + 1) {
