@@ -160,25 +160,41 @@ def test_unknown_outcome_is_resolved_later(cluster, session):
     assert read_word(session, 0) == has_committed
 
 
-@pytest.fixture
-def interrupt_handler():
-    """A shell starts background jobs with SIGINT ignored, and Python then installs no handler."""
-    previous_handler = signal.getsignal(signal.SIGINT)
-    # Installing it otherwise too would hide a library that has replaced Python's handler.
-    if previous_handler == signal.SIG_IGN:
-        signal.signal(signal.SIGINT, signal.default_int_handler)
-    yield
-    signal.signal(signal.SIGINT, previous_handler)
+INTERRUPT_SCRIPT = """
+import os, signal, sys, threading, minitx
+# A shell starts background jobs with SIGINT ignored, and Python then installs no handler.
+signal.signal(signal.SIGINT, signal.default_int_handler)
+session = minitx.connect(sys.argv[1]).create_session()
+session.execute(minitx.Minitransaction().read(0, 0, 1))
+print("connected", flush=True)
+sys.stdin.readline()
+try:
+    threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
+    session.execute(minitx.Minitransaction().add(0, 0, 1), timeout=600)
+except KeyboardInterrupt:
+    print("interrupted", session.execute(minitx.Minitransaction().read(1, 0, 1)).reads[0][0])
+"""
 
 
-@pytest.mark.usefixtures("interrupt_handler")
-def test_signal_and_close_end_a_blocked_call(cluster, client, session):
+def test_signal_ends_a_blocked_call(cluster):
+    """Uses a subprocess, because a pytest worker may run its tests outside the main thread."""
+    with subprocess.Popen(
+        [sys.executable, "-c", INTERRUPT_SCRIPT, cluster.cluster_file], text=True,
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+        env={**os.environ, "PYTHONPATH": str(REPOSITORY / "python")},
+    ) as process:
+        try:
+            assert process.stdout.readline() == "connected\n"
+            with pause_node(cluster, 0):
+                output, _ = process.communicate("\n", timeout=60)
+            assert (process.returncode, output) == (0, "interrupted 0\n")
+        finally:
+            process.kill()
+
+
+def test_close_ends_a_blocked_call(cluster, client, session):
     assert read_word(session, 0) == 0
     with pause_node(cluster, 0):
-        with pytest.raises(KeyboardInterrupt):
-            threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
-            session.execute(Minitransaction().add(0, 0, 1), timeout=600)
-        assert read_word(session, 1) == 0
         threading.Timer(0.1, client.close).start()
         with pytest.raises((minitx.OutcomeUnknownError, minitx.FailedPreconditionError)):
             session.execute(Minitransaction().add(0, 0, 1), timeout=600)
