@@ -21,4 +21,10 @@ if(MINITX_BUILD_TESTS)
   add_executable(client_api_test ${api_test_sources})
   target_link_libraries(client_api_test PRIVATE minitx GTest::gmock GTest::gtest_main)
   set_target_properties(client_api_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+  # tests/integration/test_client_scenarios.py runs each of its tests in a process of its own.
+  file(GLOB scenario_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/integration/client_scenarios/*.cc)
+  add_executable(client_scenario_test ${scenario_sources})
+  target_link_libraries(client_scenario_test PRIVATE minitx GTest::gmock GTest::gtest_main)
+  set_target_properties(client_scenario_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endif()

@@ -1,20 +1,13 @@
 #include "minitx/client.h"
 
-#include <spdlog/spdlog.h>
-
 #include "client/client_session.h"
 
 namespace minitx {
 namespace {
 
-// The methods without a status fail only if the caller breaks the contract of minitx/client.h.
-void log_error(const Status& status) {
-  if (!status.ok()) spdlog::error("minitx ignored a call: {}", status.message());
-}
-
 template <typename T>
 T get_value_or_log(const StatusOr<T>& value) {
-  log_error(value.status());
+  log_ignored_call(value.status());
   return value.ok() ? *value : T{};
 }
 
@@ -38,11 +31,11 @@ class OwningClient final : public Client {
   }
 
   void schedule_callback(Duration delay, std::function<void()> callback) override {
-    if (callback) log_error(client_->schedule_callback(delay, std::move(callback)));
+    if (callback) log_ignored_call(client_->schedule_callback(delay, std::move(callback)));
   }
   void poll(Duration timeout) override {
     // The copy keeps the state alive if a callback destroys this client.
-    log_error(std::shared_ptr(client_)->poll(timeout));
+    log_ignored_call(std::shared_ptr(client_)->poll(timeout));
   }
 
  private:

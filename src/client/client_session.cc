@@ -1,10 +1,15 @@
 #include "client/client_session.h"
 
-#include <spdlog/spdlog.h>
+#include <cstdio>
 
 #include "base/errors.h"
 
 namespace minitx {
+
+void log_ignored_call(const Status& status) {
+  // Not spdlog, whose logger is a static object that the caller may outlive.
+  if (!status.ok()) std::fprintf(stderr, "minitx ignored a call: %s\n", status.message().c_str());
+}
 
 ClientSession::ClientSession(std::shared_ptr<SharedClient> client, SessionOptions options)
     : client_(std::move(client)), options_(std::make_shared<SessionOptions>(std::move(options))) {
@@ -140,7 +145,7 @@ StatusOr<TransactionId> ClientSession::start_with_callback(const Request& reques
 TransactionId ClientSession::start_or_log(const Request& request, ResultCallback callback) {
   const StatusOr<TransactionId> transaction_id = start_with_callback(request, std::move(callback));
   if (transaction_id.ok()) return *transaction_id;
-  spdlog::error("minitx dropped an asynchronous request: {}", transaction_id.status().message());
+  log_ignored_call(transaction_id.status());
   return 0;
 }
 

@@ -9,6 +9,10 @@
 
 namespace minitx {
 
+// Prints `status` unless it is ok. The methods without a status fail only if the caller breaks the
+// contract of minitx/client.h.
+void log_ignored_call(const Status& status);
+
 // The result of a request, for which a thread can wait. The result of wait_until_durable has only a
 // status.
 struct Future {

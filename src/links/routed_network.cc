@@ -27,7 +27,8 @@ std::string find_host(std::string_view address) {
 }  // namespace
 
 ConnectionHandler& get_idle_handler() {
-  static IdleHandler handler;
+  // Never destroyed, because clients may outlive static objects.
+  static IdleHandler& handler = *new IdleHandler;
   return handler;
 }
 

@@ -1,6 +1,7 @@
 #include "protocol/channel.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/zero_runs.h"
 
@@ -53,13 +54,14 @@ void Channel::send(const Prepare& prepare) {
   if (body_bytes < kMinPackedPrepareBytes || body_bytes > kMaxPackedPrepareBytes) {
     return encode_to(append_header(Prepare::kType, body_bytes), prepare);
   }
-  // Reused for their capacity. A client has a channel for each node.
-  thread_local Bytes body;
-  thread_local Bytes packed_body;
-  body.resize(body_bytes);
-  encode_to(body.data(), prepare);
+  // Not thread-local: a destructor of the application may send after those are destroyed.
+  std::array<char, kMaxPackedPrepareBytes> body_buffer;
+  encode_to(body_buffer.data(), prepare);
+  const ByteView body(body_buffer.data(), body_bytes);
+  Bytes packed_body;
+  packed_body.reserve(body_bytes);
   const bool is_packed = pack_zero_runs(body, packed_body);
-  const Bytes& sent_body = is_packed ? packed_body : body;
+  const ByteView sent_body = is_packed ? ByteView(packed_body) : body;
   sent_body.copy(append_header(Prepare::kType, sent_body.size(), is_packed ? body_bytes : 0),
                  sent_body.size());
 }

@@ -1,0 +1,32 @@
+"""Runs each test of client_scenarios/ in its own process, and injects the faults it requests."""
+
+import os
+import subprocess
+
+import pytest
+from local_cluster import BUILD_DIRECTORY
+
+PROGRAM = os.environ.get(
+    "MINITX_CLIENT_SCENARIO_TEST", BUILD_DIRECTORY / "tests" / "client_scenario_test"
+)
+
+
+def run_scenario(cluster, name, *fault_functions):
+    functions_by_line = {f"fault: {function.__name__}\n": function for function in fault_functions}
+    output = ""
+    with subprocess.Popen(
+        ["timeout", "--signal=KILL", "300", PROGRAM, f"--gtest_filter={name}"], text=True,
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+        env={**os.environ, "MINITX_CLUSTER": str(cluster.cluster_file)},
+    ) as process:
+        for line in process.stdout:
+            output += line
+            if line.startswith("fault: "):
+                functions_by_line[line](cluster)
+                print(file=process.stdin, flush=True)
+    assert process.returncode == 0 and "[  PASSED  ] 1 test." in output, output
+
+
+@pytest.mark.parametrize("name", ["StaticDestructorWrites", "ThreadLocalDestructorWrites"])
+def test_calls_during_exit(start_cluster, name):
+    run_scenario(start_cluster(2, 1), f"ExitTest.{name}")
