@@ -5,6 +5,19 @@
 #include "base/errors.h"
 
 namespace minitx {
+namespace {
+
+void abort_lost_result(TransactionResult& result) {
+  result = {
+      .status = make_error(
+          StatusCode::kAborted,
+          "a crash undid the minitransaction before its result was delivered: transaction_id={}",
+          result.transaction_id),
+      .transaction_id = result.transaction_id,
+      .attempt_count = result.attempt_count};
+}
+
+}  // namespace
 
 void log_ignored_call(const Status& status) {
   // Not spdlog, whose logger is a static object that the caller may outlive.
@@ -28,7 +41,8 @@ ClientSession::ClientSession(std::shared_ptr<SharedClient> client, SessionOption
           this, [options = options_, id] { options->on_durability_overdue(id); });
     };
   }
-  session_id_ = client_->get_coordinator().create_session(std::move(forwarders));
+  session_id_ = client_->get_coordinator().create_session(
+      std::move(forwarders), std::bind_front(&ClientSession::withdraw_lost_results, this));
   client_->register_session(*this);
 }
 
@@ -79,8 +93,8 @@ TransactionId ClientSession::submit_request(const Request& request, PendingReque
   Coordinator& coordinator = client_->get_coordinator();
   const Duration timeout = clamp_timeout(request.timeout);
   if (const auto* execute = std::get_if<ExecuteRequest>(&request.operation)) {
-    return coordinator.execute(*session_id_, execute->transaction, {execute->ack, timeout},
-                               complete);
+    return pending_requests_[index].transaction_id = coordinator.execute(
+               *session_id_, execute->transaction, {execute->ack, timeout}, complete);
   }
   if (const auto* outcome = std::get_if<OutcomeRequest>(&request.operation)) {
     coordinator.get_outcome(*session_id_, outcome->transaction_id, timeout, complete);
@@ -94,12 +108,42 @@ TransactionId ClientSession::submit_request(const Request& request, PendingReque
 void ClientSession::complete_request(size_t request_index, TransactionResult&& result) {
   PendingRequest pending = std::exchange(pending_requests_[request_index], {});
   free_request_indexes_.push_back(request_index);
+  if (pending.is_lost) abort_lost_result(result);
   if (pending.future != nullptr) {
+    if (result.status.ok() && !result.durable) {
+      std::erase_if(early_futures_, [](const std::weak_ptr<Future>& reference) {
+        const std::shared_ptr<Future> future = reference.lock();
+        return future == nullptr || future->is_received;
+      });
+      early_futures_.push_back(pending.future);
+    }
     pending.future->result = std::move(result);
     client_->get_driver().set_flag(pending.future->is_done);
   } else if (pending.callback) {
     client_->get_driver().queue_result(this, std::move(pending.callback), std::move(result));
   }
+}
+
+bool ClientSession::withdraw_lost_results(std::vector<TransactionId>& lost_ids) {
+  absl::flat_hash_set<TransactionId> received_ids(lost_ids.begin(), lost_ids.end());
+  const auto withdraw_result = [&](TransactionResult& result) {
+    if (result.status.ok() && received_ids.erase(result.transaction_id) > 0)
+      abort_lost_result(result);
+  };
+  for (PendingRequest& pending : pending_requests_) {
+    if (received_ids.erase(pending.transaction_id) > 0) pending.is_lost = true;
+  }
+  for (const std::weak_ptr<Future>& reference : early_futures_) {
+    const std::shared_ptr<Future> future = reference.lock();
+    if (future != nullptr && !future->is_received) withdraw_result(future->result);
+  }
+  LoopDriver& driver = client_->get_driver();
+  driver.visit_queued_results(this, withdraw_result);
+  std::erase_if(lost_ids, [&](TransactionId id) { return !received_ids.contains(id); });
+  if (!received_ids.contains(driver.get_running_transaction_id())) return true;
+  driver.set_callback_epilogue(
+      [this] { client_->get_coordinator().publish_rollback(*session_id_); });
+  return false;
 }
 
 ClientSession::StartedFuture ClientSession::start_future(const Request& request,
@@ -116,16 +160,18 @@ ClientSession::StartedFuture ClientSession::start_future(const Request& request,
   }
   future->result.transaction_id = submit_request(request, {.future = future});
   driver.wait_for_flag(*lock, future->is_done, wait_time);
+  future->is_received = future->is_done;
   return {future, future->is_done};
 }
 
-bool ClientSession::wait_for_future(const Future& future, Duration wait_time) {
+bool ClientSession::wait_for_future(Future& future, Duration wait_time) {
   if (client_->is_inherited()) return future.is_done;
   LoopDriver& driver = client_->get_driver();
   LoopDriver::Lock lock = driver.lock();
   if (!future.is_done && !driver.is_in_callback()) {
     driver.wait_for_flag(lock, future.is_done, clamp_timeout(wait_time));
   }
+  future.is_received = future.is_done;
   return future.is_done;
 }
 

@@ -17,6 +17,8 @@ void log_ignored_call(const Status& status);
 // status.
 struct Future {
   bool is_done = false;
+  // A wait has seen `is_done`. Until then, a rollback can still change `result`.
+  bool is_received = false;
   TransactionResult result;
 };
 
@@ -50,7 +52,7 @@ class ClientSession final : public Session {
   // Starts `request` and waits for it for up to `wait_time`.
   StartedFuture start_future(const Request& request, Duration wait_time);
   // Returns future.is_done. Another thread may write `future` until it is known to be done.
-  bool wait_for_future(const Future& future, Duration wait_time);
+  bool wait_for_future(Future& future, Duration wait_time);
   TransactionResult run_request(const Request& request);
   // Returns the transaction id of an ExecuteRequest. After an error, `callback` is never called.
   StatusOr<TransactionId> start_with_callback(const Request& request, ResultCallback callback);
@@ -73,11 +75,15 @@ class ClientSession final : public Session {
   struct PendingRequest {
     std::shared_ptr<Future> future;
     ResultCallback callback;
+    TransactionId transaction_id = 0;  // Of an ExecuteRequest.
+    bool is_lost = false;              // A crash has undone the result in the coordinator's queue.
   };
 
   StatusOr<LoopDriver::Lock> lock_if_open();
   TransactionId submit_request(const Request& request, PendingRequest&& pending);
   void complete_request(size_t request_index, TransactionResult&& result);
+  // The session's RollbackFilter.
+  bool withdraw_lost_results(std::vector<TransactionId>& lost_ids);
   TransactionId start_or_log(const Request& request, ResultCallback callback);
 
   const std::shared_ptr<SharedClient> client_;
@@ -87,6 +93,8 @@ class ClientSession final : public Session {
   // The elements at `free_request_indexes_` are empty.
   std::vector<PendingRequest> pending_requests_;
   std::vector<size_t> free_request_indexes_;
+  // Includes each future that has an early result and is not received yet.
+  std::vector<std::weak_ptr<Future>> early_futures_;
 };
 
 }  // namespace minitx

@@ -111,6 +111,16 @@ void LoopDriver::queue_result(const void* owner, ResultCallback&& callback,
   schedule_callbacks();
 }
 
+void LoopDriver::visit_queued_results(const void* owner,
+                                      absl::FunctionRef<void(TransactionResult&)> visit_result) {
+  for (const std::span<QueuedCallback> queue :
+       {std::span(running_callbacks_).subspan(next_running_index_), std::span(callbacks_)}) {
+    for (QueuedCallback& callback : queue) {
+      if (callback.owner == owner && callback.callback) visit_result(callback.result);
+    }
+  }
+}
+
 void LoopDriver::schedule_callbacks() {
   if (has_background_thread()) return wake_background_thread();
   if (callback_timer_.is_pending()) return;
@@ -131,6 +141,7 @@ void LoopDriver::run_callbacks() {
     // cancel_callbacks changes only the later elements.
     QueuedCallback& callback = running_callbacks_[next_running_index_++];
     running_owner_ = callback.owner;
+    running_transaction_id_ = callback.result.transaction_id;
     const bool is_dropped = is_stopped_;
     mutex_.unlock();
     [&]() noexcept {
@@ -144,6 +155,8 @@ void LoopDriver::run_callbacks() {
     }();
     mutex_.lock();
     running_owner_ = nullptr;
+    running_transaction_id_ = 0;
+    if (callback_epilogue_) std::exchange(callback_epilogue_, nullptr)();
     callback_finished_.notify_all();
   }
   running_callbacks_.clear();
@@ -165,6 +178,7 @@ std::vector<LoopDriver::QueuedCallback> LoopDriver::cancel_callbacks(Lock& lock,
   };
   remove_matches(running_callbacks_, next_running_index_);
   remove_matches(callbacks_, 0);
+  if (matches(running_owner_)) callback_epilogue_ = nullptr;
   callback_finished_.wait(lock, [&] {
     return running_owner_ == nullptr || !matches(running_owner_) || is_in_callback();
   });

@@ -59,6 +59,14 @@ class LoopDriver {
 
   void queue_callback(const void* owner, Task callback);
   void queue_result(const void* owner, ResultCallback&& callback, TransactionResult&& result);
+  // Calls `visit_result` with each result of `owner` whose callback has not started.
+  void visit_queued_results(const void* owner,
+                            absl::FunctionRef<void(TransactionResult&)> visit_result);
+  // Returns the id of the result whose callback is running, or 0.
+  TransactionId get_running_transaction_id() const { return running_transaction_id_; }
+  // Runs `task` under the mutex when the running callback returns, unless cancel_callbacks is
+  // called for its owner first. Replaces an earlier task.
+  void set_callback_epilogue(Task task) { callback_epilogue_ = std::move(task); }
   // Removes the queued callbacks of `owner` and waits for one that runs on another thread. The
   // caller destroys the result after it unlocks, because the destructors are the application's.
   [[nodiscard]] std::vector<QueuedCallback> cancel_callbacks(Lock& lock, const void* owner);
@@ -100,6 +108,8 @@ class LoopDriver {
   Timer callback_timer_;
   std::thread::id callback_thread_id_;
   const void* running_owner_ = nullptr;
+  TransactionId running_transaction_id_ = 0;
+  Task callback_epilogue_;
   std::condition_variable callback_finished_;
   bool has_run_callback_ = false;
 

@@ -136,9 +136,10 @@ void Coordinator::handle_blocking(NodeId /*node_id*/, const Blocking& message) {
   runner_.handle_blocking(message.sequence);
 }
 
-SessionId Coordinator::create_session(SessionOptions options) {
+SessionId Coordinator::create_session(SessionOptions options, RollbackFilter rollback_filter) {
   const SessionId id = ++last_session_id_;
-  sessions_.emplace(id, std::make_unique<SessionState>(id, std::move(options), session_context_));
+  sessions_.emplace(id, std::make_unique<SessionState>(
+                            id, std::move(options), std::move(rollback_filter), session_context_));
   return id;
 }
 
@@ -216,8 +217,9 @@ TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& 
   transaction.session_id = session_id;
   transaction.ack = options.ack;
   transaction.callback = std::move(callback);
+  transaction.notice_epoch = session.get_last_notice().failure_epoch;
 
-  Status status = session.check_rollback();
+  Status status = session.check_new_work();
   if (status.ok() && options.timeout <= Duration::zero()) {
     status = make_error(StatusCode::kInvalidArgument, "timeout must be positive: timeout_ns={}",
                         options.timeout.count());
@@ -374,12 +376,15 @@ void Coordinator::finish_transaction(Transaction& transaction) {
 
 void Coordinator::deliver_result(Transaction& transaction, SessionState& session) {
   TransactionResult& result = transaction.result;
-  if (transaction.is_overdue) {
-    if (result.status.code() == StatusCode::kRollback) {
+  if (result.status.code() == StatusCode::kRollback) {
+    // The RollbackFilter may have postponed the notice, or removed all of its ids.
+    const bool has_notice = session.get_rollback_notice() ||
+                            session.get_last_notice().failure_epoch != transaction.notice_epoch;
+    if (transaction.is_overdue || !has_notice) {
       result.status = {StatusCode::kAborted, result.status.message()};
     }
-    return session.set_outcome(std::move(result));
   }
+  if (transaction.is_overdue) return session.set_outcome(std::move(result));
   if (result.status.ok()) {
     if (!result.durable) session.add_early_result(transaction.id, transaction.vector);
     retry_tracker_.record_result(transaction, session.get_failed_compare_hash(),

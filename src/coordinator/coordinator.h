@@ -31,7 +31,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   // Lets the nodes drop this client's outcomes. Call it once, before destruction.
   void announce_disconnect() { links_.broadcast_message(Disconnect{}); }
 
-  SessionId create_session(SessionOptions options);
+  SessionId create_session(SessionOptions options, RollbackFilter rollback_filter = nullptr);
   // Drops the session's callbacks. Its transactions run to completion.
   void close_session(SessionId session_id) { sessions_.erase(session_id); }
 
@@ -42,6 +42,8 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
                    ResultCallback callback);
   std::optional<RollbackNotice> get_rollback_notice(SessionId session_id) const;
   Status acknowledge_rollback(SessionId session_id, FailureEpoch failure_epoch);
+  // See RollbackFilter.
+  void publish_rollback(SessionId session_id) { sessions_.at(session_id)->publish_rollback(); }
 
   const std::vector<NodeConfig>& get_nodes() const { return links_.get_nodes(); }
   FailureEpoch get_failure_epoch() const { return durability_.get_failure_log().get_epoch(); }

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kDurabilityDeadline = 2 * kSpeculationLimit;
 // get_outcome forgets the oldest of more transactions than this.
 constexpr size_t kMaxLateOutcomeCount = 65536;
+constexpr const char* kPostponedNoticeMessage =
+    "a rollback notice follows when the session's running callback returns";
 
 }  // namespace
 
@@ -22,8 +24,13 @@ TransactionResult make_unknown_result(TransactionId transaction_id) {
       .transaction_id = transaction_id};
 }
 
-SessionState::SessionState(SessionId id, SessionOptions options, Context& context)
-    : id_(id), options_(std::move(options)), context_(context), overdue_timer_(context.scheduler) {}
+SessionState::SessionState(SessionId id, SessionOptions options, RollbackFilter rollback_filter,
+                           Context& context)
+    : id_(id),
+      options_(std::move(options)),
+      rollback_filter_(std::move(rollback_filter)),
+      context_(context),
+      overdue_timer_(context.scheduler) {}
 
 SessionState::~SessionState() { stop_awaiting_point(); }
 
@@ -55,6 +62,7 @@ void SessionState::handle_persisted_point() {
     context_.point_waiters.add_waiter(vector.front(), id_);
     break;
   }
+  if (!unpublished_ids_.empty()) return;
   while (
       !durability_waiters_.empty() &&
       (early_results_.empty() || durability_waiters_.front().key < early_results_.front().serial)) {
@@ -65,11 +73,10 @@ void SessionState::handle_persisted_point() {
 
 void SessionState::handle_failure_entries(absl::btree_set<NodeId>& lost_node_ids) {
   const DurabilityTable& durability = context_.durability;
-  std::vector<TransactionId> lost_ids;
   vector_.clear();
   std::erase_if(early_results_, [&](const EarlyResult& result) {
     if (durability.is_lost(result.vector)) {
-      lost_ids.push_back(result.transaction_id);
+      unpublished_ids_.push_back(result.transaction_id);
       for (const Point& point : result.vector) {
         if (durability.get_failure_log().is_lost(point.node_id, point.lsn)) {
           lost_node_ids.insert(point.node_id);
@@ -80,7 +87,14 @@ void SessionState::handle_failure_entries(absl::btree_set<NodeId>& lost_node_ids
     durability.merge_vector(result.vector, vector_);
     return false;
   });
-  if (!lost_ids.empty()) raise_rollback(lost_ids);
+  publish_rollback();
+}
+
+void SessionState::publish_rollback() {
+  const bool is_postponed =
+      !unpublished_ids_.empty() && rollback_filter_ && !rollback_filter_(unpublished_ids_);
+  if (!is_postponed && !unpublished_ids_.empty())
+    raise_rollback(std::exchange(unpublished_ids_, {}));
   handle_persisted_point();
 }
 
@@ -122,7 +136,7 @@ void SessionState::report_overdue_results() {
 }
 
 void SessionState::wait_until_durable(Duration timeout, StatusCallback callback) {
-  if (notice_ || early_results_.empty()) {
+  if (notice_ || (early_results_.empty() && unpublished_ids_.empty())) {
     return context_.callbacks.post_call(id_, std::move(callback), check_rollback());
   }
   const auto waiter = durability_waiters_.emplace(durability_waiters_.end(), last_serial_,
@@ -130,8 +144,9 @@ void SessionState::wait_until_durable(Duration timeout, StatusCallback callback)
   waiter->timer.start_after(timeout, [this, waiter, timeout] {
     context_.callbacks.post_call(
         id_, std::move(waiter->callback),
-        make_error(StatusCode::kTimeout, "not durable yet: timeout_ms={} awaited_node_id={}",
-                   timeout / 1ms, awaited_point_->node_id));
+        make_error(StatusCode::kTimeout, "not durable yet: timeout_ms={}{}", timeout / 1ms,
+                   awaited_point_ ? fmt::format(" awaited_node_id={}", awaited_point_->node_id)
+                                  : fmt::format(": {}", kPostponedNoticeMessage)));
     durability_waiters_.erase(waiter);
   });
 }
@@ -144,6 +159,11 @@ Status SessionState::check_rollback() const {
                     notice_->failure_epoch, notice_->transaction_ids.size());
 }
 
+Status SessionState::check_new_work() const {
+  if (notice_ || unpublished_ids_.empty()) return check_rollback();
+  return {StatusCode::kAborted, kPostponedNoticeMessage};
+}
+
 Status SessionState::acknowledge_rollback(FailureEpoch failure_epoch) {
   const FailureEpoch current_epoch = context_.durability.get_failure_log().get_epoch();
   if (failure_epoch > current_epoch) {
@@ -151,7 +171,9 @@ Status SessionState::acknowledge_rollback(FailureEpoch failure_epoch) {
                       "no such failure epoch: failure_epoch={} current_failure_epoch={}",
                       failure_epoch, current_epoch);
   }
-  if (notice_ && failure_epoch >= notice_->failure_epoch) notice_.reset();
+  if (notice_ && failure_epoch >= notice_->failure_epoch) {
+    acknowledged_notice_ = *std::exchange(notice_, std::nullopt);
+  }
   return check_rollback();
 }
 

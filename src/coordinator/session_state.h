@@ -14,6 +14,12 @@
 
 namespace minitx {
 
+// For an owner that passes results to the application later than the coordinator's callback. Gets
+// the ids of lost early results. Removes those that the application has not received, which the
+// owner must then report as aborted. Returns false if the application is still receiving another;
+// the owner must then call publish_rollback afterwards.
+using RollbackFilter = std::function<bool(std::vector<TransactionId>& lost_ids)>;
+
 // Tracks the results that were acknowledged before they were durable, until they become durable or
 // enter a rollback notice, and the outcomes that were unknown at their timeout.
 class SessionState {
@@ -26,7 +32,8 @@ class SessionState {
     PointWaiters<SessionId> point_waiters;
   };
 
-  SessionState(SessionId id, SessionOptions options, Context& context);
+  SessionState(SessionId id, SessionOptions options, RollbackFilter rollback_filter,
+               Context& context);
   SessionState(const SessionState&) = delete;
   SessionState& operator=(const SessionState&) = delete;
   ~SessionState();
@@ -45,11 +52,18 @@ class SessionState {
   void handle_persisted_point();
   // Adds the nodes whose failure undid an early result to `lost_node_ids`.
   void handle_failure_entries(absl::btree_set<NodeId>& lost_node_ids);
+  // Moves the lost results into the notice, unless the RollbackFilter postpones that.
+  void publish_rollback();
   void wait_until_durable(Duration timeout, StatusCallback callback);
 
   const std::optional<RollbackNotice>& get_rollback_notice() const { return notice_; }
-  // Fails with kRollback while a notice is unacknowledged.
-  Status check_rollback() const;
+  // Returns the latest notice, acknowledged or not. Its epoch is 0 if there was none.
+  const RollbackNotice& get_last_notice() const {
+    return notice_ ? *notice_ : acknowledged_notice_;
+  }
+  // Fails with kRollback while a notice is unacknowledged, and with kAborted while one is
+  // postponed.
+  Status check_new_work() const;
   Status acknowledge_rollback(FailureEpoch failure_epoch);
 
   void add_unknown_outcome(TransactionId transaction_id);
@@ -74,12 +88,14 @@ class SessionState {
     Timer timer;
   };
 
+  Status check_rollback() const;
   void stop_awaiting_point();
   void raise_rollback(const std::vector<TransactionId>& lost_ids);
   void report_overdue_results();
 
   const SessionId id_;
   const SessionOptions options_;
+  const RollbackFilter rollback_filter_;
   Context& context_;
   uint64_t failed_compare_hash_ = 0;
 
@@ -91,7 +107,10 @@ class SessionState {
   std::list<Waiter<StatusCallback>> durability_waiters_;
   uint64_t last_overdue_serial_ = 0;
   Timer overdue_timer_;
+  // Lost results whose notice is postponed.
+  std::vector<TransactionId> unpublished_ids_;
   std::optional<RollbackNotice> notice_;
+  RollbackNotice acknowledged_notice_;
 
   absl::btree_map<TransactionId, std::optional<TransactionResult>> late_outcomes_;
   std::list<Waiter<ResultCallback>> outcome_waiters_;

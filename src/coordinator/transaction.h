@@ -49,6 +49,7 @@ struct Transaction {
   TransactionPlan plan;
   bool has_large_data = false;      // Too large for an ObjectPool.
   DependencyVector session_vector;  // At submission (S8).
+  FailureEpoch notice_epoch = 0;    // Of the session's last rollback notice at submission.
   // The wall time that orders the transaction in all queues. Unique within the client, except that
   // the retry which uses a reservation takes it over.
   Duration start_time{};
