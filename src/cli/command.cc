@@ -60,7 +60,7 @@ std::string check_nonzero_duration(const std::string& text) {
 void configure_options(CLI::App& app) {
   std::vector<std::pair<CLI::Option*, std::string>> environment_names;
   for (CLI::Option* option : app.get_options()) {
-    if (option->nonpositional()) option->check(CLI::Validator(check_not_empty, ""));
+    option->check(CLI::Validator(check_not_empty, ""));
     if (option->get_type_name().starts_with("UINT")) {
       option->transform(CLI::Validator(normalize_unsigned_integer, ""));
     }
