@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <deque>
+
 #include "base/data_map.h"
 #include "base/durations.h"
 #include "base/errors.h"
@@ -20,6 +22,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kProgressInterval = std::chrono::seconds(1);
+// The compare items of a guarded chunk count toward kMaxTransactionBytes too.
+constexpr uint64_t kMaxGuardedChunkBytes = kMaxTransactionBytes / 4;
 
 struct LoadOptions {
   std::string cluster_file;
@@ -58,15 +62,26 @@ class OverwriteGuard {
       MINITX_ASSIGN_OR_RETURN(
           const Bytes current,
           execute_read(Minitransaction().read(options_.node_id, range.offset, range.length)));
-      for (size_t index = 0; index < input.size(); ++index) {
-        if (current[index] == '\0' || current[index] == input[index]) continue;
-        return make_error(StatusCode::kFailedPrecondition,
-                          "the load would overwrite other data: node_id={} offset={}; pass "
-                          "--overwrite to replace it",
-                          options_.node_id, range.offset + index);
-      }
+      MINITX_RETURN_IF_ERROR(check_bytes(range.offset, current, input));
     }
     return {};
+  }
+
+  Status check_bytes(uint64_t offset, ByteView current, ByteView input) const {
+    for (size_t index = 0; index < input.size(); ++index) {
+      if (current[index] == '\0' || current[index] == input[index]) continue;
+      return make_error(StatusCode::kFailedPrecondition,
+                        "the load would overwrite other data: node_id={} offset={}; pass "
+                        "--overwrite to replace it",
+                        options_.node_id, offset + index);
+    }
+    return {};
+  }
+
+  // Makes `transaction` commit only if the node has the checked bytes `expected` at `offset`.
+  Status append_compares(uint64_t offset, ByteView expected, Minitransaction& transaction) {
+    transaction.compare(options_.node_id, offset, expected);
+    return file_system_.check_no_overlap(options_.node_id, offset, offset + expected.size());
   }
 
  private:
@@ -85,12 +100,18 @@ class OverwriteGuard {
 
 class Loader {
  public:
-  Loader(const LoadOptions& options, Client& client, uint64_t offset)
-      : options_(options), client_(client), session_(client.create_session()), offset_(offset) {}
-
   // Checks each chunk with `guard`, unless that is null.
-  Status load_file(const FileDescriptor& input, OverwriteGuard* guard) {
-    Bytes buffer(options_.chunk_bytes, '\0');
+  Loader(const LoadOptions& options, Client& client, uint64_t offset, OverwriteGuard* guard)
+      : options_(options),
+        client_(client),
+        guard_(guard),
+        session_(client.create_session()),
+        offset_(offset) {}
+
+  Status load_file(const FileDescriptor& input) {
+    Bytes buffer(
+        guard_ ? std::min(options_.chunk_bytes, kMaxGuardedChunkBytes) : options_.chunk_bytes,
+        '\0');
     while (error_.ok()) {
       const StatusOr<size_t> length = fill_buffer(input, buffer);
       if (!length.ok()) record_failure(offset_, length.status());
@@ -98,12 +119,13 @@ class Loader {
       const auto get_input = [&](const DataRange& range) -> StatusOr<Bytes> {
         return buffer.substr(range.offset - offset_, range.length);
       };
-      const Status conflict = guard ? guard->check_range(offset_, *length, get_input) : Status();
+      const Status conflict = guard_ ? guard_->check_range(offset_, *length, get_input) : Status();
       if (!conflict.ok()) {
         record_failure(offset_, conflict);
         break;
       }
-      submit_chunk(ByteView(buffer).substr(0, *length));
+      submit_chunk({offset_, buffer.substr(0, *length), Bytes(guard_ ? *length : 0, '\0')});
+      offset_ += *length;
       wait_for_chunks(options_.depth - 1);
     }
     wait_for_chunks(0);
@@ -116,6 +138,12 @@ class Loader {
   }
 
  private:
+  struct Chunk {
+    uint64_t offset;
+    Bytes data;
+    Bytes expected;  // The node's presumed bytes, if there is a guard.
+  };
+
   StatusOr<size_t> fill_buffer(const FileDescriptor& input, Bytes& buffer) const {
     size_t length = 0;
     while (length < buffer.size()) {
@@ -127,18 +155,42 @@ class Loader {
     return length;
   }
 
-  void submit_chunk(ByteView chunk) {
+  void submit_chunk(Chunk chunk) {
     transaction_.clear();
-    transaction_.write(options_.node_id, offset_, chunk);
+    if (guard_ != nullptr) {
+      const Status conflict = guard_->append_compares(chunk.offset, chunk.expected, transaction_);
+      if (!conflict.ok()) return record_failure(chunk.offset, conflict);
+    }
+    transaction_.write(options_.node_id, chunk.offset, chunk.data);
     ++pending_count_;
     session_->execute_async(
         transaction_, {.timeout = options_.timeout},
-        [this, offset = offset_, length = chunk.size()](const TransactionResult& result) {
-          --pending_count_;
-          if (!result.status.ok()) return record_failure(offset, result.status);
-          loaded_bytes_ += length;
+        [this, chunk = std::move(chunk)](const TransactionResult& result) mutable {
+          handle_result(std::move(chunk), result);
         });
-    offset_ += chunk.size();
+  }
+
+  void handle_result(Chunk chunk, const TransactionResult& result) {
+    --pending_count_;
+    if (!result.status.ok()) return record_failure(chunk.offset, result.status);
+    if (result.committed) {
+      loaded_bytes_ += chunk.data.size();
+      return;
+    }
+    for (const FailedCompare& failure : result.failed_compares) {
+      if (failure.index == 0) chunk.expected = failure.actual;
+    }
+    const Status conflict = guard_->check_bytes(chunk.offset, chunk.expected, chunk.data);
+    if (!conflict.ok()) return record_failure(chunk.offset, conflict);
+    retry_chunks_.push_back(std::move(chunk));
+  }
+
+  // The guard may block, so the callbacks cannot submit the retries.
+  void poll_client(Duration timeout) {
+    client_.poll(timeout);
+    for (; !retry_chunks_.empty(); retry_chunks_.pop_front()) {
+      submit_chunk(std::move(retry_chunks_.front()));
+    }
   }
 
   void record_failure(uint64_t offset, const Status& failure) {
@@ -148,8 +200,8 @@ class Loader {
   }
 
   void wait_for_chunks(uint32_t max_pending_count) {
-    client_.poll(Duration::zero());
-    while (pending_count_ > max_pending_count) client_.poll(kProgressInterval);
+    poll_client(Duration::zero());
+    while (pending_count_ > max_pending_count) poll_client(kProgressInterval);
     if (Clock::now() >= progress_time_) {
       fmt::print(stderr, "loading: {}\n", describe_progress());
       progress_time_ = Clock::now() + kProgressInterval;
@@ -164,11 +216,13 @@ class Loader {
 
   const LoadOptions& options_;
   Client& client_;
+  OverwriteGuard* const guard_;
   std::unique_ptr<Session> session_;
   Minitransaction transaction_;
   uint64_t offset_;
   uint64_t loaded_bytes_ = 0;
   uint32_t pending_count_ = 0;
+  std::deque<Chunk> retry_chunks_;
   // Of the failed chunk with the lowest offset.
   uint64_t failed_offset_ = UINT64_MAX;
   Status error_;
@@ -201,8 +255,7 @@ Status run_load(const LoadOptions& options) {
                       "{} does not fit: node_id={} offset={} length={} address_space_bytes={}",
                       options.input_path, options.node_id, offset, length, node_bytes);
   }
-  Loader loader(options, *client, offset);
-  if (options.overwrites_data) return loader.load_file(input, nullptr);
+  if (options.overwrites_data) return Loader(options, *client, offset, nullptr).load_file(input);
   OverwriteGuard guard(options, *client, node_bytes);
   // A file is checked before the first write. A pipe, and whatever is appended to a file meanwhile,
   // can only be checked as it arrives.
@@ -214,7 +267,7 @@ Status run_load(const LoadOptions& options) {
     return bytes;
   };
   MINITX_RETURN_IF_ERROR(guard.check_range(offset, length, get_input));
-  return loader.load_file(input, &guard);
+  return Loader(options, *client, offset, &guard).load_file(input);
 }
 
 }  // namespace
