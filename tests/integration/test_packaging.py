@@ -78,6 +78,16 @@ def test_application_of_an_earlier_release_does_not_load_the_library(package_roo
     assert "libminitx.so.0: cannot open shared object file" in result.stderr
 
 
+@pytest.mark.parametrize("options", ["-O2", "-O3 -flto"])
+def test_coroutine_needs_no_compiler_option(cluster, source_directory, options):
+    program, library_directory = source_directory / "program", BUILD_DIRECTORY / "lib"
+    run_program(
+        "g++", "-std=c++20", *options.split(), source_directory / "coroutine_loop.cc", "-o",
+        program, f"-I{REPOSITORY / 'include'}", f"-L{library_directory}", "-lminitx", timeout=600,
+    )
+    assert run_program(program, cluster.cluster_file, LD_LIBRARY_PATH=library_directory) == "8\n"
+
+
 def test_bench_is_a_separate_program_of_the_package(cluster, package_root, tmp_path):
     program = package_root / "usr/bin/minitx"
     arguments = ["bench", "kv", "--cluster", cluster.cluster_file, "--duration", "100ms"]

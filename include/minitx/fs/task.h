@@ -16,6 +16,12 @@
 #include "minitx/fs/result.h"
 #include "minitx/types.h"
 
+// The SLP vectorizer of g++ 12 miscompiles some loops in coroutines. This turns it off for the rest
+// of the translation unit, whatever options the application's build passes.
+#if defined(__GNUC__) && !defined(__clang__)
+#pragma GCC optimize("no-tree-slp-vectorize")
+#endif
+
 namespace minitx::fs {
 
 // What a task, and the tasks that it awaits, sent to the cluster.
