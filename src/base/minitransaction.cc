@@ -1,6 +1,23 @@
 #include "minitx/minitransaction.h"
 
+#include <functional>
+
 namespace minitx {
+namespace {
+
+// `data` and `mask` may point into `buffer`.
+void append_data_and_mask(Bytes& buffer, ByteView data, ByteView mask) {
+  const std::less<> is_before;
+  if (is_before(mask.data(), buffer.data()) ||
+      !is_before(mask.data(), buffer.data() + buffer.size())) {
+    buffer.append(data).append(mask);
+    return;
+  }
+  const size_t mask_position = mask.data() - buffer.data();
+  buffer.append(data).append(buffer, mask_position, mask.size());
+}
+
+}  // namespace
 
 Minitransaction& Minitransaction::append_item(ItemKind kind, NodeId node_id, uint64_t offset,
                                               uint64_t length, uint64_t operand) {
@@ -20,7 +37,7 @@ Minitransaction& Minitransaction::compare(NodeId node_id, uint64_t offset, ByteV
                                           ByteView mask) {
   append_item(ItemKind::kCompare, node_id, offset, expected.size(), 0);
   items_.back().mask_length = mask.size();
-  data_.append(expected).append(mask);
+  append_data_and_mask(data_, expected, mask);
   return *this;
 }
 
@@ -34,8 +51,10 @@ Minitransaction& Minitransaction::write(NodeId node_id, uint64_t offset, ByteVie
   append_item(ItemKind::kWrite, node_id, offset, data.size(), 0);
   items_.back().mask_length = mask.size();
   items_.back().reference_count = static_cast<uint32_t>(references.size());
-  data_.append(data).append(mask);
-  references_.insert(references_.end(), references.begin(), references.end());
+  append_data_and_mask(data_, data, mask);
+  // `references` may point into references_.
+  const std::vector<AllocationReference> copies(references.begin(), references.end());
+  references_.insert(references_.end(), copies.begin(), copies.end());
   return *this;
 }
 
