@@ -80,7 +80,7 @@ void set_action(CLI::App& command, std::function<Status()> action) {
     Status status = action();
     if (Status flushed = write_output(""); status.ok()) status = std::move(flushed);
     if (status.ok()) return;
-    fmt::print(stderr, "minitx: {}\n", escape_lines(status.message()));
+    write_diagnostic("minitx: " + escape_lines(status.message()));
     exit_with_code(get_exit_code(status));
   });
 }
@@ -92,6 +92,14 @@ Status write_output(std::string_view text) {
       std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0;
   return is_written ? Status() : make_system_error("write", "the output");
 }
+
+bool write_commit_output(std::string_view text) {
+  const Status status = write_output(text);
+  if (!status.ok()) write_diagnostic("minitx: the update committed, but " + status.message());
+  return status.ok();
+}
+
+void write_diagnostic(const std::string& line) { std::fprintf(stderr, "%s\n", line.c_str()); }
 
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file) {
   return command.add_option("--cluster", cluster_file, "cluster.toml, or its directory")

@@ -34,6 +34,11 @@ void set_action(CLI::App& command, std::function<Status()> action);
 [[noreturn]] void exit_with_code(ExitCode code);
 // Writes `text` to stdout and flushes it.
 Status write_output(std::string_view text);
+// Writes the result of a committed update. Returns false, after a message, if that fails; the exit
+// code must then be kResultNotPrinted, because after kFailure a script may repeat the update.
+[[nodiscard]] bool write_commit_output(std::string_view text);
+// Writes `line` and a line break to stderr. Unlike fmt::print, it ignores a failure.
+void write_diagnostic(const std::string& line);
 
 // Call once every command is registered. Makes each option refuse an empty value and read integers
 // as decimal, and each environment variable apply only to the command that runs.

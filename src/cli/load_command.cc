@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <deque>
 
 #include "base/data_map.h"
@@ -133,7 +134,9 @@ class Loader {
       return make_error(error_.code(), "the load is complete only below offset={}: {}",
                         failed_offset_, error_.message());
     }
-    fmt::print("loaded {}\n", describe_progress());
+    if (!write_commit_output("loaded " + describe_progress() + "\n")) {
+      exit_with_code(ExitCode::kResultNotPrinted);
+    }
     return {};
   }
 
@@ -203,7 +206,7 @@ class Loader {
     poll_client(Duration::zero());
     while (pending_count_ > max_pending_count) poll_client(kProgressInterval);
     if (Clock::now() >= progress_time_) {
-      fmt::print(stderr, "loading: {}\n", describe_progress());
+      write_diagnostic("loading: " + describe_progress());
       progress_time_ = Clock::now() + kProgressInterval;
     }
   }
@@ -231,6 +234,7 @@ class Loader {
 };
 
 Status run_load(const LoadOptions& options) {
+  std::signal(SIGPIPE, SIG_IGN);  // The exit code must tell the outcome.
   MINITX_ASSIGN_OR_RETURN(const uint64_t offset,
                           parse_number(options.offset, "offset", kMaxNodeBytes));
   if (options.chunk_bytes == 0 || options.chunk_bytes > kMaxTransactionBytes) {

@@ -1,6 +1,6 @@
 #include "cli/program.h"
 
-#include <fmt/core.h>
+#include <cstdio>
 
 #include "config/text.h"
 
@@ -16,11 +16,11 @@ int run_command_line(CLI::App& app, int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     return static_cast<int>(app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kInvalidArgument);
   } catch (const std::system_error& error) {
-    fmt::print(stderr, "minitx: {}\n", escape_text(error.what()));
+    write_diagnostic("minitx: " + escape_text(error.what()));
     return static_cast<int>(ExitCode::kFailure);
   }
   if (!app.get_subcommands().empty()) return static_cast<int>(ExitCode::kSuccess);
-  fmt::print(stderr, "{}", app.help());
+  std::fputs(app.help().c_str(), stderr);
   return static_cast<int>(ExitCode::kInvalidArgument);
 }
 

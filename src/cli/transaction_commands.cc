@@ -7,6 +7,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
@@ -91,6 +92,8 @@ bool is_modification(const Minitransaction::Item& item) {
 
 Status execute_and_print(const Minitransaction& transaction, const TransactionOptions& options,
                          std::string (*format_default)(const TransactionResult&)) {
+  const bool is_update = absl::c_any_of(transaction.get_items(), is_modification);
+  if (is_update) std::signal(SIGPIPE, SIG_IGN);  // The exit code must tell the outcome.
   MINITX_ASSIGN_OR_RETURN(
       const auto client,
       Client::connect(options.cluster_file, {.connect_timeout = options.execution.timeout,
@@ -98,15 +101,18 @@ Status execute_and_print(const Minitransaction& transaction, const TransactionOp
   const TransactionResult result =
       client->create_session()->execute(transaction, options.execution);
   MINITX_RETURN_IF_ERROR(result.status);
-  Status output_status = write_output(options.prints_json  ? format_json(result)
-                                      : options.prints_raw ? absl::StrJoin(result.reads, "")
-                                                           : format_default(result));
-  if (!result.committed) exit_with_code(ExitCode::kNotCommitted);
-  if (output_status.ok() || absl::c_none_of(transaction.get_items(), is_modification))
-    return output_status;
-  // After ExitCode::kFailure, a script may repeat the update.
-  fmt::print(stderr, "minitx: the minitransaction committed, but {}\n", output_status.message());
-  exit_with_code(ExitCode::kResultNotPrinted);
+  const std::string output = options.prints_json  ? format_json(result)
+                             : options.prints_raw ? absl::StrJoin(result.reads, "")
+                                                  : format_default(result);
+  ExitCode exit_code = result.committed ? ExitCode::kSuccess : ExitCode::kNotCommitted;
+  Status output_status;
+  if (!is_update || !result.committed) {
+    output_status = write_output(output);
+  } else if (!write_commit_output(output)) {
+    exit_code = ExitCode::kResultNotPrinted;
+  }
+  if (exit_code != ExitCode::kSuccess) exit_with_code(exit_code);
+  return output_status;
 }
 
 Status run_single_item(const std::string& kind, const TransactionOptions& options) {

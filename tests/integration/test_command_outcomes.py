@@ -1,6 +1,7 @@
 """The exit codes of write, exec and load are true, and they lose no other data."""
 
 import contextlib
+import os
 import signal
 import subprocess
 
@@ -58,3 +59,26 @@ def test_load_accepts_the_largest_chunk_size(cluster):
     data = bytes(17 << 20) + b"end"
     cluster.run("load", 0, 0, "-", "--chunk-size", "32MiB", input=data, text=False)
     assert read_bytes(cluster, 17 << 20, 3) == b"end"
+
+
+def open_closed_pipe():
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    return open(write_descriptor, "wb")
+
+
+def open_full_device():
+    return open("/dev/full", "wb")
+
+
+@pytest.mark.parametrize("open_output", [open_closed_pipe, open_full_device])
+def test_exit_code_tells_the_outcome_if_both_outputs_fail(cluster, open_output):
+    for arguments, expected_code in [
+        (["load", "0", "0", "-"], 5), (["exec", "write 0 1 b"], 5), (["write", "0", "2", "c"], 5),
+        (["exec", "compare 0 0 x", "write 0 0 x"], 3), (["write", "0", "1TiB", "x"], 2),
+    ]:
+        with open_output() as output:
+            result = subprocess.run([MINITX, *arguments, "--cluster", cluster.cluster_file],
+                                    input=b"a", stdout=output, stderr=output, timeout=60)
+        assert result.returncode == expected_code, arguments
+    assert read_bytes(cluster, 0, 3) == b"abc"
