@@ -1,6 +1,7 @@
 // minitx load: copies a file into a node with pipelined minitransactions.
 #include <absl/functional/function_ref.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -147,9 +148,18 @@ class Loader {
     Bytes expected;  // The node's presumed bytes, if there is a guard.
   };
 
-  StatusOr<size_t> fill_buffer(const FileDescriptor& input, Bytes& buffer) const {
+  // The client has no thread, so a read must not block while chunks are in flight.
+  void wait_for_input(const FileDescriptor& input) {
+    pollfd entry = {.fd = input.get(), .events = POLLIN};
+    do {
+      poll_client(Duration::zero());
+    } while (pending_count_ > 0 && poll(&entry, 1, /*timeout=*/1) == 0);
+  }
+
+  StatusOr<size_t> fill_buffer(const FileDescriptor& input, Bytes& buffer) {
     size_t length = 0;
     while (length < buffer.size()) {
+      wait_for_input(input);
       const ssize_t count = read(input.get(), buffer.data() + length, buffer.size() - length);
       if (count < 0) return make_system_error("read", options_.input_path);
       if (count == 0) break;

@@ -82,3 +82,11 @@ def test_exit_code_tells_the_outcome_if_both_outputs_fail(cluster, open_output):
                                     input=b"a", stdout=output, stderr=output, timeout=60)
         assert result.returncode == expected_code, arguments
     assert read_bytes(cluster, 0, 3) == b"abc"
+
+
+def test_load_commits_its_chunks_while_its_pipe_is_idle(cluster):
+    with start_command(cluster, "load", 0, 0, "-", "--overwrite", "--chunk-size", "4B") as load:
+        print("head", end="", file=load.stdin, flush=True)
+        wait_until(lambda: read_bytes(cluster, 0, 4) == b"head", "the first chunk", 30)
+        load.communicate("tail", timeout=60)
+    assert (load.returncode, read_bytes(cluster, 0, 8)) == (0, b"headtail")
