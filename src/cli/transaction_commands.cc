@@ -90,6 +90,19 @@ bool is_modification(const Minitransaction::Item& item) {
   return item.kind != ItemKind::kCompare && item.kind != ItemKind::kRead;
 }
 
+// The process must not exit before this, or nobody would get the rollback notice.
+Status confirm_early_result(Session& session, Duration timeout) {
+  const Status status = session.wait_until_durable(timeout);
+  if (status.ok()) return {};
+  if (const std::optional<RollbackNotice> notice = session.get_rollback_notice()) {
+    return make_error(StatusCode::kRollback,
+                      "a crash rolled back the printed result: failure_epoch={}",
+                      notice->failure_epoch);
+  }
+  return make_error(StatusCode::kOutcomeUnknown,
+                    "a crash can still roll back the printed result: {}", status.message());
+}
+
 Status execute_and_print(const Minitransaction& transaction, const TransactionOptions& options,
                          std::string (*format_default)(const TransactionResult&)) {
   const bool is_update = absl::c_any_of(transaction.get_items(), is_modification);
@@ -98,8 +111,8 @@ Status execute_and_print(const Minitransaction& transaction, const TransactionOp
       const auto client,
       Client::connect(options.cluster_file, {.connect_timeout = options.execution.timeout,
                                              .use_background_thread = false}));
-  const TransactionResult result =
-      client->create_session()->execute(transaction, options.execution);
+  const std::unique_ptr<Session> session = client->create_session();
+  const TransactionResult result = session->execute(transaction, options.execution);
   MINITX_RETURN_IF_ERROR(result.status);
   const std::string output = options.prints_json  ? format_json(result)
                              : options.prints_raw ? absl::StrJoin(result.reads, "")
@@ -110,6 +123,9 @@ Status execute_and_print(const Minitransaction& transaction, const TransactionOp
     output_status = write_output(output);
   } else if (!write_commit_output(output)) {
     exit_code = ExitCode::kResultNotPrinted;
+  }
+  if (!result.durable) {
+    MINITX_RETURN_IF_ERROR(confirm_early_result(*session, options.execution.timeout));
   }
   if (exit_code != ExitCode::kSuccess) exit_with_code(exit_code);
   return output_status;
@@ -189,7 +205,8 @@ CLI::App& add_transaction_command(CLI::App& app, const std::string& name,
     command.add_option("node", options.node_id, "Node id")->required();
     command.add_option("offset", options.offset, "Byte offset in the node")->required();
   }
-  add_execute_options(command, options.execution, "Limit on connecting, and on executing");
+  add_execute_options(command, options.execution,
+                      "Limit on each of connecting, executing and becoming durable");
   CLI::Option* json = command.add_flag("--json", options.prints_json, "Print the result as JSON");
   if (name != "write") {
     command.add_flag("--raw", options.prints_raw, "Print only the bytes read")->excludes(json);

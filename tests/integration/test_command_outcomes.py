@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import select
 import signal
 import subprocess
 
 import pytest
 from local_cluster import MINITX, wait_until
+from unsynced_updates import UnsyncedUpdates
 
 
 @pytest.fixture
@@ -90,3 +92,22 @@ def test_load_commits_its_chunks_while_its_pipe_is_idle(cluster):
         wait_until(lambda: read_bytes(cluster, 0, 4) == b"head", "the first chunk", 30)
         load.communicate("tail", timeout=60)
     assert (load.returncode, read_bytes(cluster, 0, 8)) == (0, b"headtail")
+
+
+def test_early_write_reports_its_rollback(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=3)
+    updates = UnsyncedUpdates(cluster)
+
+    def crash_after_early_result():
+        cluster.run("write", 0, 0, "old")
+        updates.pause_followers()
+        options = ["--ack", "early", "--timeout", "120s"]
+        with start_command(cluster, "write", 0, 0, "new", *options) as write:
+            is_early = select.select([write.stdout], [], [], 2)[0]
+            updates.restart_without_primary()
+            output, error = write.communicate(timeout=120)
+        return is_early and (write.returncode, output, error)
+
+    exit_code, output, error = wait_until(crash_after_early_result, "an early result", 300)
+    assert (exit_code, output, read_bytes(cluster, 0, 3)) == (1, "committed\n", b"old")
+    assert "rolled back the printed result: failure_epoch=" in error

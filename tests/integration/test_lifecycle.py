@@ -7,6 +7,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import minitx
 from local_cluster import (
     is_process_running, kill_process, list_pids, list_replicas, run_minitx, wait_until,
 )
@@ -30,7 +31,9 @@ def test_up_returns_a_healthy_cluster(cluster, replica_count):
 
 def test_down_stops_everything_and_keeps_early_acknowledged_writes(cluster):
     pids = list_pids(cluster.get_status())
-    cluster.run("exec", "write 0 0 a", "write 2 0 b", "--ack", "early")
+    with minitx.connect(cluster.cluster_file) as client:
+        update = minitx.Minitransaction().write(0, 0, b"a").write(2, 0, b"b")
+        client.create_session().execute(update, ack="early")
     cluster.stop()
     assert not any(map(is_process_running, pids))
     assert cluster.run("status", check=False).returncode == 1
