@@ -17,7 +17,8 @@
  *                5 allocate: u64 length, u64 count
  *   reference  u32 allocate_index, u32 result_index, u32 data_offset, u8 width, u64 base, u64 scale
  *   reply      u8 code, u64 transaction_id, u8 committed, u8 durable, u32 attempt_count, and then
- *                if code is not 0: bytes message
+ *                if code is MINITX_ROLLBACK: bytes message, u32 failure_epoch, u64[] ids
+ *                else if code is not 0: bytes message
  *                else if committed: bytes[] reads, u64[][] allocations
  *                else: (u32 index, bytes actual)[] failed_compares, u32[] failed_allocations
  */

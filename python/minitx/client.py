@@ -198,8 +198,10 @@ class Session:
         try:
             function = self._library.minitx_session_acknowledge_rollback
             call_checked(function, self._handle, failure_epoch)
-        except RollbackError as error:
-            raise self.get_rollback_notice() or error from None
+        except RollbackError:
+            # Without a notice, another thread has acknowledged the later epoch meanwhile.
+            if notice := self.get_rollback_notice():
+                raise notice from None
 
     def _run_request(self, request: bytes) -> Result:
         library = self._library
@@ -210,7 +212,5 @@ class Session:
             while not call.reply:
                 library.minitx_call_wait(handle, _WAIT_INTERVAL_US)
             return decode_reply(ctypes.string_at(call.reply, call.reply_length))
-        except RollbackError as error:
-            raise self.get_rollback_notice() or error from None
         finally:
             library.minitx_call_destroy(handle)

@@ -7,7 +7,7 @@ import struct
 from typing import NamedTuple
 
 from minitx._library import MIN_INDIRECT_LENGTH
-from minitx.errors import create_error
+from minitx.errors import RollbackError, create_error
 
 # The fixed part of a reply, and the length or count that always follows it.
 _HEADER = struct.Struct("<BQ??II")
@@ -42,10 +42,19 @@ def decode_reply(reply: bytes) -> Result:
     """Raises the reply's error, if it has one. The reply's call must not be destroyed yet."""
     code, transaction_id, committed, durable, attempt_count, count = _HEADER.unpack_from(reply)
     if code != 0:
-        raise create_error(code, reply[_HEADER.size:], transaction_id)
+        raise _decode_error(reply, code, count, transaction_id)
     result = Result(committed, transaction_id, durable, attempt_count, [], [], [], [])
     (_decode_commit if committed else _decode_failure)(reply, count, result)
     return result
+
+
+def _decode_error(reply: bytes, code: int, message_length: int, transaction_id: int) -> Exception:
+    end = _HEADER.size + message_length
+    error = create_error(code, reply[_HEADER.size:end], transaction_id)
+    if isinstance(error, RollbackError):
+        error.failure_epoch, id_count = _unpack_two_counts(reply, end)
+        error.transaction_ids = list(struct.unpack_from(f"<{id_count}Q", reply, end + 8))
+    return error
 
 
 def _decode_commit(reply: bytes, read_count: int, result: Result) -> None:

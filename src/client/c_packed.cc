@@ -137,6 +137,10 @@ Bytes encode_reply(const TransactionResult& result, bool is_indirect) {
 
 void set_reply(Call& call, const TransactionResult& result) {
   call.reply_bytes = encode_reply(result, call.is_indirect);
+  if (result.status.code() == StatusCode::kRollback) {
+    call.reply_bytes +=
+        encode(call.future->notice.failure_epoch, call.future->notice.transaction_ids);
+  }
   call.reply = call.reply_bytes.data();
   call.reply_length = call.reply_bytes.size();
   if (!call.is_indirect) call.future.reset();

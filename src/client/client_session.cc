@@ -117,6 +117,9 @@ void ClientSession::complete_request(size_t request_index, TransactionResult&& r
       });
       early_futures_.push_back(pending.future);
     }
+    if (result.status.code() == StatusCode::kRollback) {
+      pending.future->notice = client_->get_coordinator().get_last_notice(*session_id_);
+    }
     pending.future->result = std::move(result);
     client_->get_driver().set_flag(pending.future->is_done);
   } else if (pending.callback) {

@@ -20,6 +20,7 @@ struct Future {
   // A wait has seen `is_done`. Until then, a rollback can still change `result`.
   bool is_received = false;
   TransactionResult result;
+  RollbackNotice notice;  // If the status is kRollback.
 };
 
 class ClientSession final : public Session {

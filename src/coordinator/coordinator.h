@@ -41,6 +41,9 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void get_outcome(SessionId session_id, TransactionId transaction_id, Duration timeout,
                    ResultCallback callback);
   std::optional<RollbackNotice> get_rollback_notice(SessionId session_id) const;
+  const RollbackNotice& get_last_notice(SessionId session_id) const {
+    return sessions_.at(session_id)->get_last_notice();
+  }
   Status acknowledge_rollback(SessionId session_id, FailureEpoch failure_epoch);
   // See RollbackFilter.
   void publish_rollback(SessionId session_id) { sessions_.at(session_id)->publish_rollback(); }
