@@ -1,16 +1,19 @@
 """A bounded first-in, first-out task queue that many processes can share.
 
-The head and tail positions are on node 0, and the slots are spread over all nodes. A task and its
-position change in one minitransaction, so no task is lost or delivered twice.
+The head and tail positions are on node 0, and the slots are spread over the nodes that existed at
+the queue's first use. A task and its position change in one minitransaction, so no task is lost or
+delivered twice.
 
 Usage: PYTHONPATH=python python3 examples/task_queue.py CLUSTER_FILE [TASK_COUNT]
 """
 
 from __future__ import annotations
 
+import contextlib
 import struct
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from queue import Empty, Full
 
@@ -20,6 +23,7 @@ WORD = struct.Struct("<Q")
 SLOT = struct.Struct("<128p")
 HEAD_OFFSET, TAIL_OFFSET, FIRST_SLOT_OFFSET = 0, 8, 16
 CAPACITY = 64
+NODE_COUNT_OFFSET = FIRST_SLOT_OFFSET + CAPACITY * SLOT.size
 THREAD_COUNT = 4
 
 
@@ -28,12 +32,15 @@ class TaskQueue:
 
     def __init__(self, client: minitx.Client) -> None:
         self._session = client.create_session()
-        self._node_count = client.get_node_count()
+        self._node_count = self._agree_on_node_count(client.get_node_count())
         # The last known positions. Both only grow, so a stale value errs toward full and empty.
         self._positions = {HEAD_OFFSET: 0, TAIL_OFFSET: 0}
 
     def clear(self) -> None:
-        self._session.execute(minitx.Minitransaction().write(0, 0, bytes(FIRST_SLOT_OFFSET)))
+        """Pops every task. Resetting the positions would invalidate those that handles know."""
+        with contextlib.suppress(Empty):
+            while True:
+                self.pop_task()
 
     def push_task(self, task: bytes) -> None:
         """Raises queue.Full."""
@@ -46,7 +53,7 @@ class TaskQueue:
                 raise Full
             return transaction.write(*self._locate_slot(tail), SLOT.pack(task))
 
-        minitx.execute_with_retry(self._session, build_transaction)
+        self._commit_update(build_transaction)
         self._positions[TAIL_OFFSET] += 1
 
     def pop_task(self) -> bytes:
@@ -58,9 +65,29 @@ class TaskQueue:
                 raise Empty
             return transaction.read(*self._locate_slot(head), SLOT.size)
 
-        result = minitx.execute_with_retry(self._session, build_transaction)
+        result = self._commit_update(build_transaction)
         self._positions[HEAD_OFFSET] += 1
         return bytes(SLOT.unpack(result.reads[0])[0])
+
+    def _agree_on_node_count(self, node_count: int) -> int:
+        """Returns the count that the first handle stored. The cluster may have grown since."""
+        transaction = minitx.Minitransaction().compare(0, NODE_COUNT_OFFSET, WORD.pack(0))
+        transaction.write(0, NODE_COUNT_OFFSET, WORD.pack(node_count))
+        for failure in self._session.execute(transaction).failed_compares:
+            (node_count,) = WORD.unpack(failure.actual)
+        return node_count
+
+    def _commit_update(
+        self, build_transaction: Callable[[list[minitx.FailedCompare]], minitx.Minitransaction]
+    ) -> minitx.Result:
+        """Waits for an unknown outcome: a pop that has committed holds its task's only copy."""
+        while True:
+            try:
+                return minitx.execute_with_retry(self._session, build_transaction)
+            except minitx.OutcomeUnknownError as error:
+                result = self._session.get_outcome(error.transaction_id, timeout=float("inf"))
+                if result.committed:
+                    return result
 
     def _advance_position(
         self, offset: int, failures: list[minitx.FailedCompare]
