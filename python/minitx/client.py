@@ -14,6 +14,7 @@ from typing import Any, Literal
 
 from minitx._arguments import UINT32, UINT64, check_integer, convert_timeout, create_argument_error
 from minitx._callbacks import CallbackRegistry, SessionCallbacks, convert_notice
+from minitx._handle import Handle
 from minitx._library import Call, call_checked, load_library
 from minitx.errors import RollbackError
 from minitx.minitransaction import Minitransaction, pack_request
@@ -38,11 +39,6 @@ def _close_clients() -> None:
         client.close()
 
 
-def _destroy_with_owner(owner: object, destroy: Callable[[], object]) -> None:
-    """Frees a handle once no thread can be using it; close() alone never frees it."""
-    weakref.finalize(owner, destroy).atexit = False
-
-
 def connect(cluster_file: str | os.PathLike[str], timeout: float = DEFAULT_TIMEOUT) -> Client:
     """Connects to the cluster that `cluster_file` (a cluster.toml, or its directory) describes."""
     is_path = isinstance(cluster_file, (str, os.PathLike))
@@ -53,11 +49,11 @@ def connect(cluster_file: str | os.PathLike[str], timeout: float = DEFAULT_TIMEO
     future: Future[Client] = Future()
 
     def run_connect() -> None:
-        handle = ctypes.c_void_p()
+        handle = Handle(library.minitx_client_destroy)
         try:
-            path = os.fsencode(cluster_file)
-            call_checked(library.minitx_client_connect, path, timeout_us, ctypes.byref(handle))
-            future.set_result(Client(handle.value))
+            path, output = os.fsencode(cluster_file), ctypes.byref(handle.pointer)
+            call_checked(library.minitx_client_connect, path, timeout_us, output)
+            future.set_result(Client(handle))
         except Exception as error:
             future.set_exception(error)
 
@@ -69,11 +65,10 @@ def connect(cluster_file: str | os.PathLike[str], timeout: float = DEFAULT_TIMEO
 class Client:
     """The connections of this process to one cluster. Create it with minitx.connect."""
 
-    def __init__(self, handle: int | None) -> None:
-        self._library = library = load_library()
+    def __init__(self, handle: Handle) -> None:
+        self._library = load_library()
         self._handle = handle
         self._callback_registry = CallbackRegistry()
-        _destroy_with_owner(self, lambda: library.minitx_client_destroy(handle))
         _live_clients.add(self)
 
     def __enter__(self) -> Client:
@@ -87,7 +82,8 @@ class Client:
 
     def close(self) -> None:
         """Closes the client and its sessions. Idempotent."""
-        self._library.minitx_client_close(self._handle)
+        if self._handle.pointer:
+            self._library.minitx_client_close(self._handle.pointer)
         self._callback_registry.remove_all_callbacks()
 
     def create_session(
@@ -117,7 +113,7 @@ class Client:
         return self._get_integer(self._library.minitx_client_get_failure_epoch, ctypes.c_uint32())
 
     def _get_integer(self, function: Any, output: Any, *arguments: int) -> int:
-        call_checked(function, self._handle, *arguments, ctypes.byref(output))
+        call_checked(function, self._handle.get_address(), *arguments, ctypes.byref(output))
         return int(output.value)
 
 
@@ -130,16 +126,14 @@ class Session:
         registry = client._callback_registry
         pointers, key = registry.add_callbacks(callbacks)
         self._callback_key = key
-        handle = ctypes.c_void_p()
 
-        def destroy_session() -> None:
-            library.minitx_session_destroy(handle)
+        def destroy_session(address: int | None) -> None:
+            library.minitx_session_destroy(address)
             registry.remove_callbacks(key)
 
-        _destroy_with_owner(self, destroy_session)
-        create = library.minitx_session_create
-        call_checked(create, client._handle, *pointers, key, ctypes.byref(handle))
-        self._handle = handle.value
+        self._handle = Handle(destroy_session)
+        create, output = library.minitx_session_create, ctypes.byref(self._handle.pointer)
+        call_checked(create, client._handle.get_address(), *pointers, key, output)
 
     def __enter__(self) -> Session:
         return self
@@ -152,7 +146,8 @@ class Session:
 
     def close(self) -> None:
         """Minitransactions in flight run to completion. Idempotent."""
-        self._library.minitx_session_close(self._handle)
+        if self._handle.pointer:
+            self._library.minitx_session_close(self._handle.pointer)
         self._client._callback_registry.remove_callbacks(self._callback_key)
 
     def execute(
@@ -186,7 +181,7 @@ class Session:
 
     def get_rollback_notice(self) -> RollbackError | None:
         """Returns the unacknowledged notice, if there is one."""
-        handle = self._library.minitx_session_get_rollback_notice(self._handle)
+        handle = self._library.minitx_session_get_rollback_notice(self._handle.get_address())
         try:
             return convert_notice(handle) if handle else None
         finally:
@@ -197,7 +192,7 @@ class Session:
         failure_epoch = check_integer("failure_epoch", failure_epoch, UINT32)
         try:
             function = self._library.minitx_session_acknowledge_rollback
-            call_checked(function, self._handle, failure_epoch)
+            call_checked(function, self._handle.get_address(), failure_epoch)
         except RollbackError:
             # Without a notice, another thread has acknowledged the later epoch meanwhile.
             if notice := self.get_rollback_notice():
@@ -206,7 +201,7 @@ class Session:
     def _run_request(self, request: bytes) -> Result:
         library = self._library
         start_call = library.minitx_call_start_indirect
-        handle = start_call(self._handle, request, len(request), _WAIT_INTERVAL_US)
+        handle = start_call(self._handle.get_address(), request, len(request), _WAIT_INTERVAL_US)
         try:
             call = Call.from_address(handle)
             while not call.reply:
