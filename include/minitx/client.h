@@ -21,7 +21,8 @@ namespace minitx {
 // asynchronous methods, but not the blocking ones.
 class Session {
  public:
-  // Minitransactions in flight run to completion without their callbacks.
+  // Minitransactions in flight run to completion without their callbacks. Calls of these methods
+  // that are already blocked in other threads return kOutcomeUnknown.
   virtual ~Session() = default;
 
   virtual TransactionResult execute(const Minitransaction& transaction,

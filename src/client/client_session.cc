@@ -152,8 +152,10 @@ bool ClientSession::withdraw_lost_results(std::vector<TransactionId>& lost_ids) 
 ClientSession::StartedFuture ClientSession::start_future(const Request& request,
                                                          Duration wait_time) {
   auto future = std::make_shared<Future>();
+  // Another thread may destroy the session and its client during the wait.
+  const std::shared_ptr<SharedClient> client = client_;
   auto lock = lock_if_open();
-  LoopDriver& driver = client_->get_driver();
+  LoopDriver& driver = client->get_driver();
   if (!lock.ok() || driver.is_in_callback()) {
     future->result.status = !lock.ok() ? lock.status()
                                        : Status(StatusCode::kFailedPrecondition,

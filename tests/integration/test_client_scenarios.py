@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from local_cluster import BUILD_DIRECTORY
-from unsynced_updates import UnsyncedUpdates
+from unsynced_updates import UnsyncedUpdates, pause_process
 
 PROGRAM = os.environ.get(
     "MINITX_CLIENT_SCENARIO_TEST", BUILD_DIRECTORY / "tests" / "client_scenario_test"
@@ -42,3 +42,12 @@ def test_order_of_result_and_rollback_notice(start_cluster, name):
     updates = UnsyncedUpdates(cluster)
     run_scenario(cluster, f"RollbackOrderTest.{name}", updates.pause_followers,
                  updates.restart_without_primary)
+
+
+def test_destruction_ends_blocked_calls(start_cluster):
+    cluster = start_cluster(1, 1)
+
+    def pause_node():
+        pause_process(cluster.get_primary(0)["pid"])
+
+    run_scenario(cluster, "BlockedCallTest.DestructionEndsTheCalls", pause_node)
