@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "base/errors.h"
 #include "client/shared_client.h"
@@ -23,13 +24,14 @@ TransactionResult execute_with_retry(Session& session, const TransactionBuilder&
   Duration abort_delay = kMinAbortDelay;
   uint32_t attempt_count = 0;
   ExecuteOptions attempt_options = options;
+  bool is_retry = false;
   do {
     transaction.clear();
     Status status = build_transaction(transaction, result.failed_compares);
     // With more time, the attempt could get a reservation after the loop has ended.
-    attempt_options.timeout =
-        attempt_count == 0 ? options.timeout
-                           : std::max<Duration>(deadline - Clock::now(), options.timeout / 8);
+    if (std::exchange(is_retry, true)) {
+      attempt_options.timeout = std::max<Duration>(deadline - Clock::now(), options.timeout / 8);
+    }
     result = status.ok() ? session.execute(transaction, attempt_options)
                          : TransactionResult{std::move(status)};
     result.attempt_count = attempt_count += result.attempt_count;
