@@ -18,5 +18,5 @@ Two atomic operations for each blocking call. Not measured.
 
 ## Test
 
-`test_destruction_ends_blocked_calls` in `tests/integration/test_client_scenarios.py`, which also runs under both
+`test_destruction_or_fork_during_a_call` in `tests/integration/test_client_scenarios.py`, which also runs under both
 sanitizers.

@@ -17,6 +17,13 @@ void abort_lost_result(TransactionResult& result) {
       .attempt_count = result.attempt_count};
 }
 
+// In the child of a fork, ends `future` with an error. Returns whether it did.
+bool fail_if_inherited(SharedClient& client, Future& future) {
+  if (!client.is_inherited()) return false;
+  future = {.is_done = true, .result = {client.lock().status()}};
+  return true;
+}
+
 }  // namespace
 
 void log_ignored_call(const Status& status) {
@@ -165,12 +172,13 @@ ClientSession::StartedFuture ClientSession::start_future(const Request& request,
   }
   future->result.transaction_id = submit_request(request, {.future = future});
   driver.wait_for_flag(*lock, future->is_done, wait_time);
+  fail_if_inherited(*client, *future);
   future->is_received = future->is_done;
   return {future, future->is_done};
 }
 
 bool ClientSession::wait_for_future(Future& future, Duration wait_time) {
-  if (client_->is_inherited()) return future.is_done;
+  if (fail_if_inherited(*client_, future)) return true;
   LoopDriver& driver = client_->get_driver();
   LoopDriver::Lock lock = driver.lock();
   if (!future.is_done && !driver.is_in_callback()) {

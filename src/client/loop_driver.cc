@@ -13,6 +13,10 @@
 namespace minitx {
 namespace {
 
+// Unwinds the event loop in the child of a callback that has forked. The rest of the pass would use
+// closed descriptors, and memory that is shared with the parent.
+struct ForkedInCallback {};
+
 int update_epoll(int epoll_descriptor, int operation, int descriptor, uint32_t events) {
   epoll_event event{.events = events, .data = {.fd = descriptor}};
   return epoll_ctl(epoll_descriptor, operation, descriptor, &event);
@@ -23,7 +27,9 @@ int update_epoll(int epoll_descriptor, int operation, int descriptor, uint32_t e
 StatusOr<std::shared_ptr<LoopDriver>> LoopDriver::create(bool use_background_thread) {
   auto loop = EventLoop::create();
   if (!loop.ok()) return loop.status();
-  std::shared_ptr<LoopDriver> driver(new LoopDriver(*std::move(loop)));
+  std::shared_ptr<LoopDriver> driver(new LoopDriver(*std::move(loop)), [](auto* pointer) {
+    if (!pointer->is_inherited()) delete pointer;
+  });
   driver->loop_->set_polled(use_background_thread);
   if (use_background_thread) MINITX_RETURN_IF_ERROR(driver->create_background_thread(driver));
   return driver;
@@ -38,7 +44,7 @@ void LoopDriver::flush() {
   if (!is_in_callback()) loop_->flush();
 }
 
-void LoopDriver::wait_for_flag(Lock& lock, const bool& flag, Duration timeout) {
+void LoopDriver::wait_for_flag(Lock& lock, const bool& flag, Duration timeout) try {
   const TimePoint deadline =
       timeout == Duration::max() ? TimePoint::max() : loop_->read_clock() + timeout;
   do {
@@ -54,6 +60,7 @@ void LoopDriver::wait_for_flag(Lock& lock, const bool& flag, Duration timeout) {
     std::erase(followers_, &waiter);
   } while (!flag && loop_->read_clock() < deadline);
   hand_over_loop();
+} catch (const ForkedInCallback&) {
 }
 
 void LoopDriver::set_flag(bool& flag) {
@@ -154,6 +161,7 @@ void LoopDriver::run_callbacks() {
       }
     }();
     mutex_.lock();
+    if (is_inherited()) throw ForkedInCallback();
     running_owner_ = nullptr;
     running_transaction_id_ = 0;
     if (callback_epilogue_) std::exchange(callback_epilogue_, nullptr)();
@@ -213,7 +221,7 @@ Status LoopDriver::create_background_thread(std::shared_ptr<LoopDriver> self) {
   return {};
 }
 
-void LoopDriver::run_background_thread() {
+void LoopDriver::run_background_thread() try {
   Lock lock = this->lock();
   while (!is_stopped_) {
     const int timeout_ms = callbacks_.empty() ? -1 : 0;
@@ -237,6 +245,7 @@ void LoopDriver::run_background_thread() {
     run_callbacks();
     loop_->flush();
   }
+} catch (const ForkedInCallback&) {
 }
 
 void LoopDriver::set_standby_enabled(bool is_enabled) {

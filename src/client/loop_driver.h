@@ -51,7 +51,8 @@ class LoopDriver {
 
   // Sends the queued messages. A callback's messages wait for the callbacks behind it.
   void flush();
-  // Flushes and waits until set_flag(flag) or `timeout`. Precondition: !is_in_callback().
+  // Flushes and waits until set_flag(flag) or `timeout`. If a callback forks, it also returns in
+  // the child. Precondition: !is_in_callback().
   void wait_for_flag(Lock& lock, const bool& flag, Duration timeout);
   void set_flag(bool& flag);
   // Waits until a callback has run or `timeout` expires. Precondition: !is_in_callback().

@@ -44,10 +44,14 @@ def test_order_of_result_and_rollback_notice(start_cluster, name):
                  updates.restart_without_primary)
 
 
-def test_destruction_ends_blocked_calls(start_cluster):
+@pytest.mark.parametrize("name", [
+    "BlockedCallTest.DestructionEndsTheCalls", "ForkTest.InheritedCallFails",
+    "ForkTest.ChildOfAPolledCallbackRunsNoOther", "ForkTest.ChildOfABackgroundCallbackRunsNoOther",
+])
+def test_destruction_or_fork_during_a_call(start_cluster, name):
     cluster = start_cluster(1, 1)
 
     def pause_node():
         pause_process(cluster.get_primary(0)["pid"])
 
-    run_scenario(cluster, "BlockedCallTest.DestructionEndsTheCalls", pause_node)
+    run_scenario(cluster, name, pause_node)

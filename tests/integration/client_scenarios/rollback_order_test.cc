@@ -106,8 +106,7 @@ TEST_F(RollbackOrderTest, BlockedThreadGetsNoLostResult) {
     minitx_client_connect(std::getenv("MINITX_CLUSTER"), kTimeoutMicroseconds, &client, nullptr);
     minitx_session_create(client, nullptr, nullptr, nullptr, &session, nullptr);
     const auto start_increment = [&](char ack, uint64_t timeout_us, uint64_t wait_us) {
-      const Bytes request = '\0' + Bytes(reinterpret_cast<const char*>(&timeout_us), 8) + ack +
-                            '\3' + Bytes(12, '\0') + '\1' + Bytes(7, '\0');
+      const Bytes request = pack_increment(ack, timeout_us);
       return minitx_call_start(session, request.data(), request.size(), wait_us);
     };
     const auto finish_call = [](minitx_call_t* call) {

@@ -22,6 +22,12 @@ inline std::unique_ptr<Client> connect_client(bool use_background_thread = true)
   std::_Exit(1);
 }
 
+// Returns the request of minitx/c_packed.h that adds 1 to the first word of node 0.
+inline Bytes pack_increment(char ack, uint64_t timeout_us) {
+  const Bytes header = '\0' + Bytes(reinterpret_cast<const char*>(&timeout_us), 8) + ack;
+  return header + '\3' + Bytes(12, '\0') + '\1' + Bytes(7, '\0');
+}
+
 // Returns once test_client_scenarios.py has run its function `name`.
 inline void request_fault(const std::string& name) {
   std::cout << "fault: " << name << std::endl;
