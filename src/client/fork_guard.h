@@ -1,4 +1,4 @@
-// Makes fork safe while other threads use clients.
+// Makes fork and exit safe while other threads use clients.
 //
 // A client calls OpenSSL only under its mutex. fork waits for the mutex of every client, so the
 // child inherits none of OpenSSL's locks in a locked state. The child closes its copies of the
@@ -20,8 +20,11 @@ class ForkGuard {
   ForkGuard& operator=(const ForkGuard&) = delete;
   ~ForkGuard();
 
-  // Returns whether this process is a descendant of the one that created the guard.
+  // Returns whether this process is a descendant of the one that created the guard, or
+  // is_process_exiting().
   bool is_inherited() const;
+  // Returns whether OpenSSL has shut down, after which no client works.
+  static bool is_process_exiting();
 
   // OpenSSL takes a global lock when a thread that has used it exits. After this call, the calling
   // thread's exit does not overlap a fork.

@@ -8,6 +8,14 @@
 #include "proxy/proxy_network.h"
 
 namespace minitx {
+namespace {
+
+Status check_process_is_running() {
+  if (!ForkGuard::is_process_exiting()) return {};
+  return {StatusCode::kFailedPrecondition, "the process is exiting, and OpenSSL has shut down"};
+}
+
+}  // namespace
 
 StatusOr<std::shared_ptr<SharedClient>> SharedClient::connect(const std::string& cluster_file,
                                                               const ClientOptions& options) {
@@ -34,6 +42,7 @@ SharedClient::SharedClient(std::shared_ptr<LoopDriver> driver) : driver_(std::mo
 
 Status SharedClient::start_coordinator(const ClusterConfig& config, Duration timeout) {
   LoopDriver::Lock lock = driver_->lock();
+  MINITX_RETURN_IF_ERROR(check_process_is_running());
   auto network = create_process_network(driver_->get_loop(), config, Credential::kClient);
   if (!network.ok()) return network.status();
   network_ = *std::move(network);
@@ -68,6 +77,7 @@ bool SharedClient::is_inherited() const { return driver_->is_inherited(); }
 
 StatusOr<LoopDriver::Lock> SharedClient::lock() {
   if (is_inherited()) {
+    MINITX_RETURN_IF_ERROR(check_process_is_running());
     return Status(StatusCode::kFailedPrecondition,
                   "the client was created before a fork; connect again in the child process");
   }

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from local_cluster import BUILD_DIRECTORY
+from loopback_hosts import reserve_hosts, start_on_hosts
 from unsynced_updates import UnsyncedUpdates, pause_process
 
 PROGRAM = os.environ.get(
@@ -26,6 +27,12 @@ def run_scenario(cluster, name, *fault_functions):
                 functions_by_line[line]()
                 print(file=process.stdin, flush=True)
     assert process.returncode == 0 and "[  PASSED  ] 1 test." in output, output
+
+
+def test_tls_handshake_during_exit(allocate_cluster):
+    cluster = start_on_hosts(allocate_cluster(), reserve_hosts(), "--tls")
+    cluster.add_settings("use_proxy = false")
+    run_scenario(cluster, "ExitTest.StaticDestructorWrites")
 
 
 @pytest.mark.parametrize("name", ["StaticDestructorWrites", "ThreadLocalDestructorWrites"])

@@ -3,6 +3,7 @@
 import sys
 
 from local_cluster import REPOSITORY, run_program
+from loopback_hosts import reserve_hosts, start_on_hosts
 
 FINALIZER_SCRIPT = """
 import gc, os, sys, time, minitx
@@ -35,3 +36,26 @@ def test_finalizers_in_a_cycle_use_the_client_before_it_is_freed(start_cluster):
     run_program(sys.executable, "-c", FINALIZER_SCRIPT, cluster.cluster_file,
                 PYTHONPATH=REPOSITORY / "python")
     assert cluster.run("read", 0, 0, 1, "--raw", text=False).stdout == bytes([40])
+
+
+OPENSSL_CLEANUP_SCRIPT = """
+import ctypes, os, ssl, sys, minitx
+session = minitx.connect(sys.argv[1], timeout=60).create_session()
+ctypes.CDLL("libcrypto.so.3").OPENSSL_cleanup()
+for call in [lambda: session.execute(minitx.Minitransaction().add(1, 0, 1)),
+             lambda: minitx.connect(sys.argv[1])]:
+    try:
+        call()
+    except minitx.FailedPreconditionError as error:
+        print(error, flush=True)
+os._exit(0)
+"""
+
+
+def test_no_client_uses_openssl_after_its_exit_handler(allocate_cluster):
+    """That handler is registered if OpenSSL starts before the library loads."""
+    cluster = start_on_hosts(allocate_cluster(), reserve_hosts(), "--tls")
+    cluster.add_settings("use_proxy = false")
+    output = run_program(sys.executable, "-c", OPENSSL_CLEANUP_SCRIPT, cluster.cluster_file,
+                         PYTHONPATH=REPOSITORY / "python")
+    assert output.count("OpenSSL has shut down") == 2
