@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/host_resolver.h"
+
 namespace minitx {
 
 struct ForkGuard::Registry {
@@ -26,6 +28,7 @@ struct ForkGuard::Registry {
   }
 
   static void lock_clients() {
+    HostResolver::suspend_lookups();  // First, so that the clients run during a slow lookup.
     instance.mutex.lock();
     for (ForkGuard* guard : instance.guards) guard->mutex_.lock();
   }
@@ -33,6 +36,7 @@ struct ForkGuard::Registry {
   static void unlock_clients() {
     for (ForkGuard* guard : instance.guards) guard->mutex_.unlock();
     instance.mutex.unlock();
+    HostResolver::resume_lookups();
   }
 
   static void abandon_clients() {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <mutex>
+#include <shared_mutex>
 #include <utility>
 
 #include "runtime/background_thread.h"
@@ -15,6 +16,27 @@ constexpr size_t kMaxThreadCount = 4;
 constexpr Duration kRefreshInterval = 1s;
 // For the hosts that have no address yet.
 constexpr Duration kRetryInterval = 5s;
+
+struct LookupLocks {
+  std::mutex admission;       // Keeps new lookups from starving suspend_lookups.
+  std::shared_mutex running;  // Shared by the running lookups.
+};
+LookupLocks lookup_locks;
+static_assert(std::is_trivially_destructible_v<LookupLocks>, "lookups outlive static objects");
+
+// Uses a thread of its own, because glibc also takes its resolver's lock when that thread exits.
+StatusOr<SocketAddress> look_up_host(const std::string& host) {
+  std::unique_lock admission_lock(lookup_locks.admission);
+  const std::shared_lock running_lock(lookup_locks.running);
+  admission_lock.unlock();
+  std::optional<StatusOr<SocketAddress>> address;
+  auto thread = start_background_thread("minitx-lookup", [&] {
+    address = resolve_address({host, 0});
+  });
+  if (!thread.ok()) return thread.status();
+  thread->join();
+  return *std::move(address);
+}
 
 }  // namespace
 
@@ -64,6 +86,13 @@ void HostResolver::prefetch_host(const std::string& host) {
   if (!entry.address && entry.refresh_time <= loop_.get_time()) start_lookup(host, entry);
 }
 
+void HostResolver::suspend_lookups() {
+  lookup_locks.admission.lock();
+  const std::lock_guard wait_for_lookups(lookup_locks.running);
+}
+
+void HostResolver::resume_lookups() { lookup_locks.admission.unlock(); }
+
 HostResolver::Entry& HostResolver::get_entry(const std::string& host) {
   const auto [position, is_new] = entries_.try_emplace(host);
   Entry& entry = position->second;
@@ -96,7 +125,7 @@ void HostResolver::run_lookups(const std::shared_ptr<LookupQueue>& queue) {
     std::string host = std::move(queue->hosts.front());
     queue->hosts.pop_front();
     lock.unlock();
-    StatusOr<SocketAddress> address = minitx::resolve_address({host, 0});
+    StatusOr<SocketAddress> address = look_up_host(host);
     lock.lock();
     LookupQueue::post_result(queue, std::move(host), std::move(address));
   }

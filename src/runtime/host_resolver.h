@@ -28,6 +28,11 @@ class HostResolver {
   // Looks `host` up in the background, repeatedly until that succeeds.
   void prefetch_host(const std::string& host);
 
+  // For fork, whose child would inherit the locks that glibc holds during a lookup. Waits for the
+  // running lookups of all resolvers, and starts none until resume_lookups.
+  static void suspend_lookups();
+  static void resume_lookups();
+
  private:
   struct LookupQueue;
   struct Entry {
