@@ -1,12 +1,14 @@
 """Runs each test of client_scenarios/ in its own process, and injects the faults it requests."""
 
+import contextlib
 import os
 import subprocess
 
 import pytest
 from local_cluster import BUILD_DIRECTORY
 from loopback_hosts import reserve_hosts, start_on_hosts
-from unsynced_updates import UnsyncedUpdates, pause_process
+from mounts import pause_process, requires_fuse
+from unsynced_updates import UnsyncedUpdates
 
 PROGRAM = os.environ.get(
     "MINITX_CLIENT_SCENARIO_TEST", BUILD_DIRECTORY / "tests" / "client_scenario_test"
@@ -40,15 +42,16 @@ def test_calls_during_exit(start_cluster, name):
     run_scenario(start_cluster(2, 1), f"ExitTest.{name}")
 
 
+@requires_fuse
 @pytest.mark.parametrize("name", [
     "QueuedCallbackGetsNoLostResult", "NoticeFollowsTheRunningCallback",
     "BlockedThreadGetsNoLostResult",
 ])
 def test_order_of_result_and_rollback_notice(start_cluster, name):
-    cluster = start_cluster(1, 3)
-    updates = UnsyncedUpdates(cluster)
-    run_scenario(cluster, f"RollbackOrderTest.{name}", updates.pause_followers,
-                 updates.restart_without_primary)
+    cluster = start_cluster(1, 1)
+    with UnsyncedUpdates(cluster) as updates:
+        run_scenario(cluster, f"RollbackOrderTest.{name}", updates.freeze_disk,
+                     updates.restart_after_power_loss)
 
 
 @pytest.mark.parametrize("name", [
@@ -59,6 +62,7 @@ def test_destruction_or_fork_during_a_call(start_cluster, name):
     cluster = start_cluster(1, 1)
 
     def pause_node():
-        pause_process(cluster.get_primary(0)["pid"])
+        stack.enter_context(pause_process(cluster.get_primary(0)["pid"]))
 
-    run_scenario(cluster, name, pause_node)
+    with contextlib.ExitStack() as stack:
+        run_scenario(cluster, name, pause_node)

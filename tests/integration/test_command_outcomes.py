@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 from local_cluster import MINITX, wait_until
+from mounts import requires_fuse
 from unsynced_updates import UnsyncedUpdates
 
 
@@ -94,20 +95,19 @@ def test_load_commits_its_chunks_while_its_pipe_is_idle(cluster):
     assert (load.returncode, read_bytes(cluster, 0, 8)) == (0, b"headtail")
 
 
-def test_early_write_reports_its_rollback(start_cluster):
-    cluster = start_cluster(node_count=1, replica_count=3)
-    updates = UnsyncedUpdates(cluster)
-
+@requires_fuse
+def test_early_write_reports_its_rollback(cluster):
     def crash_after_early_result():
         cluster.run("write", 0, 0, "old")
-        updates.pause_followers()
+        updates.freeze_disk()
         options = ["--ack", "early", "--timeout", "120s"]
         with start_command(cluster, "write", 0, 0, "new", *options) as write:
             is_early = select.select([write.stdout], [], [], 2)[0]
-            updates.restart_without_primary()
+            updates.restart_after_power_loss()
             output, error = write.communicate(timeout=120)
         return is_early and (write.returncode, output, error)
 
-    exit_code, output, error = wait_until(crash_after_early_result, "an early result", 300)
-    assert (exit_code, output, read_bytes(cluster, 0, 3)) == (1, "committed\n", b"old")
+    with UnsyncedUpdates(cluster) as updates:
+        exit_code, output, error = wait_until(crash_after_early_result, "an early result", 300)
+        assert (exit_code, output, read_bytes(cluster, 0, 3)) == (1, "committed\n", b"old")
     assert "rolled back the printed result: failure_epoch=" in error

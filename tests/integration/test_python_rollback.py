@@ -4,12 +4,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import minitx
 from local_cluster import wait_until
+from mounts import requires_fuse
 from unsynced_updates import UnsyncedUpdates
 
 
+@requires_fuse
 def test_rollback_error_has_the_notice_that_a_callback_acknowledged(start_cluster):
-    cluster = start_cluster(node_count=1, replica_count=3)
-    updates = UnsyncedUpdates(cluster)
+    cluster = start_cluster(node_count=1, replica_count=1)
     increment = minitx.Minitransaction().add(0, 0, 1)
 
     def crash_during_wait():
@@ -18,16 +19,17 @@ def test_rollback_error_has_the_notice_that_a_callback_acknowledged(start_cluste
                 on_rollback=lambda notice: session.acknowledge_rollback(notice.failure_epoch)
             )
             session.execute(increment, timeout=60)
-            updates.pause_followers()
+            updates.freeze_disk()
             try:
                 result = session.execute(increment, ack="early", timeout=1)
             except (minitx.OutcomeUnknownError, minitx.AbortedError):
                 result = None
             waits = [pool.submit(session.wait_until_durable, 120) for _ in range(16)]
-            updates.restart_without_primary()
+            updates.restart_after_power_loss()
             errors = [wait.exception() for wait in waits if wait.exception()]
         for error in errors:
             assert error.failure_epoch > 0 and error.transaction_ids == [result.transaction_id]
         return errors
 
-    wait_until(crash_during_wait, "a rollback", 300)
+    with UnsyncedUpdates(cluster) as updates:
+        wait_until(crash_during_wait, "a rollback", 300)

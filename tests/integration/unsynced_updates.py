@@ -1,40 +1,45 @@
-"""Makes node 0, of three replicas, acknowledge updates early and then lose them."""
+"""Makes a cluster of one replica acknowledge updates early and then lose them."""
 
 import os
 import signal
-from pathlib import Path
 
-from local_cluster import kill_process, wait_until
+from local_cluster import is_process_running, wait_until
 
-
-def pause_process(pid):
-    os.kill(pid, signal.SIGSTOP)
-    wait_until(lambda: ") T " in Path(f"/proc/{pid}/stat").read_text(), f"the stop of pid={pid}")
+from promises.disk import FaultDisk
 
 
 class UnsyncedUpdates:
-    """Early results end 100 ms after the first unsynced update, which a busy machine can miss."""
+    """Early results end 100 ms after the first unsynced record, which a busy machine can miss."""
 
     def __init__(self, cluster):
         self._cluster = cluster
-        self._replicas = []
+        self._mount_point = cluster.directory / "node-0-0"
+        self._backing_directory = cluster.directory / "disk"
+        cluster.stop()
+        self._mount_point.rename(self._backing_directory)
+        self._start_replica()
 
-    def pause_followers(self):
-        def list_current_replicas():
-            status = self._cluster.get_status()
-            return status["healthy"] and status["nodes"][0]["replicas"]
+    def __enter__(self):
+        return self
 
-        self._replicas = wait_until(list_current_replicas, "a healthy cluster")
-        for replica in self._replicas:
-            if replica["role"] != "primary":
-                pause_process(replica["pid"])
+    def __exit__(self, *exception):
+        self._cut_power()
 
-    def restart_without_primary(self):
-        """Undoes every update since pause_followers, and then starts the old primary too."""
-        for replica in self._replicas:
-            kill_process(replica["pid"])
-        for index, replica in enumerate(self._replicas):
-            if replica["role"] != "primary":
-                self._cluster.start("--node", 0, "--replica", index)
-        self._cluster.run("read", 0, 0, 1, "--timeout", "60s")
+    def freeze_disk(self):
+        self._disk.send_command("freeze")
+
+    def restart_after_power_loss(self):
+        """Undoes every update since freeze_disk."""
+        self._cut_power()
+        self._start_replica()
+
+    def _start_replica(self):
+        self._disk = FaultDisk(self._backing_directory, self._mount_point)
         self._cluster.start()
+        self._pid = self._cluster.get_primary(0)["pid"]
+
+    def _cut_power(self):
+        os.kill(self._pid, signal.SIGKILL)
+        self._disk.send_command("power_off")
+        wait_until(lambda: not is_process_running(self._pid), f"the exit of pid={self._pid}")
+        self._disk.close()

@@ -9,7 +9,7 @@ namespace {
 
 constexpr ExecuteOptions kEarly = {Acknowledgment::kEarly, kTimeout};
 
-// Each test increments the first word of node 0 while its followers are paused.
+// Each test increments the first word of node 0 while its disk is frozen.
 class RollbackOrderTest : public testing::Test {
  protected:
   // A node gives early results only for 100 ms after its first unsynced update, which a busy
@@ -26,7 +26,7 @@ class RollbackOrderTest : public testing::Test {
 
   // Returns the first byte of node 0 after its recovery, of which the client then knows.
   char crash_node() {
-    request_fault("restart_without_primary");
+    request_fault("restart_after_power_loss");
     return client_->create_session()
         ->execute(Minitransaction().read(0, 0, 1), {.timeout = kTimeout})
         .reads.at(0)
@@ -48,7 +48,7 @@ TEST_F(RollbackOrderTest, QueuedCallbackGetsNoLostResult) {
       future.wait();
     });
     started.get_future().wait();
-    request_fault("pause_followers");
+    request_fault("freeze_disk");
     session_->execute_async(increment_, kEarly,
                             [&](const auto& result) { delivered.set_value(result); });
     const TransactionResult received = session_->execute(
@@ -71,7 +71,7 @@ TEST_F(RollbackOrderTest, NoticeFollowsTheRunningCallback) {
   repeat_until_early([&] {
     std::promise<void> started;
     std::promise<void> resumed;
-    request_fault("pause_followers");
+    request_fault("freeze_disk");
     const TransactionId id = session_->execute_async(
         increment_, kEarly, [&, future = resumed.get_future().share()](const auto&) {
           started.set_value();
@@ -116,7 +116,7 @@ TEST_F(RollbackOrderTest, BlockedThreadGetsNoLostResult) {
       return code;
     };
     EXPECT_EQ(finish_call(start_increment(MINITX_ACK_DURABLE, kTimeoutMicroseconds, 0)), MINITX_OK);
-    request_fault("pause_followers");
+    request_fault("freeze_disk");
     minitx_call_t* call = start_increment(MINITX_ACK_EARLY, kTimeoutMicroseconds, 0);
     const bool is_early = call->reply == nullptr &&
                           finish_call(start_increment(MINITX_ACK_EARLY, 1'000'000, 0)) == MINITX_OK;
