@@ -13,6 +13,7 @@ a callback freed the C object.
 The weak reference is created in the `__del__` of a handle object, so its callback runs at the deallocation, after every
 finalizer of the cycle. It also clears the pointer, so an object that is resurrected and collected again gets
 `FailedPreconditionError`.
+At exit, the package collects garbage before it closes the clients.
 
 ## Cost
 

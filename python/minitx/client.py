@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import ctypes
+import gc
 import os
 import struct
 import threading
@@ -35,6 +36,7 @@ _live_clients: weakref.WeakSet[Client] = weakref.WeakSet()
 @atexit.register
 def _close_clients() -> None:
     """Stops the callbacks before the interpreter shuts down."""
+    gc.collect()  # Otherwise the finalizers of cyclic garbage would find their clients closed.
     for client in list(_live_clients):
         client.close()
 

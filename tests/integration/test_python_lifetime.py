@@ -28,6 +28,8 @@ for _ in range(20):
     gc.collect()
 while len(os.listdir("/proc/self/fd")) > descriptor_count:
     time.sleep(0.01)
+gc.disable()
+Store()
 """
 
 
@@ -35,7 +37,7 @@ def test_finalizers_in_a_cycle_use_the_client_before_it_is_freed(start_cluster):
     cluster = start_cluster(1, 1)
     run_program(sys.executable, "-c", FINALIZER_SCRIPT, cluster.cluster_file,
                 PYTHONPATH=REPOSITORY / "python")
-    assert cluster.run("read", 0, 0, 1, "--raw", text=False).stdout == bytes([40])
+    assert cluster.run("read", 0, 0, 1, "--raw", text=False).stdout == bytes([42])
 
 
 OPENSSL_CLEANUP_SCRIPT = """
