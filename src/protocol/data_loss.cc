@@ -1,7 +1,5 @@
 #include "protocol/data_loss.h"
 
-#include <algorithm>
-
 namespace minitx {
 
 FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot) {
@@ -9,10 +7,7 @@ FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot) {
 }
 
 bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn) {
-  return std::ranges::any_of(failure_log.get_entries_after(0), [&](const FailureEntry& entry) {
-    return entry.node_id == kMarkerNodeId && entry.end_lsn == node_id &&
-           entry.ballot > get_lsn_ballot(lsn);
-  });
+  return failure_log.get_accepted_ballot(node_id) > get_lsn_ballot(lsn);
 }
 
 bool is_data_loss(const FailureLog& failure_log, NodeId node_id, Lsn persisted_lsn) {

@@ -26,8 +26,12 @@ void reset_origin_times(DependencyVector& vector) {
 
 void DurabilityTable::append_failure_entries(std::span<const FailureEntry> entries) {
   for (const FailureEntry& entry : entries) {
+    const FailureEntry* previous_entry = failure_log_.find_latest_entry(entry.node_id);
+    const Lsn previous_end_lsn = previous_entry == nullptr ? 0 : previous_entry->end_lsn;
     failure_log_.append_entry(entry);
     if (entry.node_id == kMarkerNodeId) continue;
+    // The persisted LSN may be only the start of the previous ballot, which proves no loss.
+    check_for_data_loss(entry.node_id, previous_end_lsn);
     check_for_data_loss(entry.node_id, get_persisted_lsn(entry.node_id));
     if (advance_persisted_lsn(entry.node_id, make_lsn(entry.ballot, 0))) continue;
     // A reverted manager may have used the ballot again. The end of each entry was persisted.

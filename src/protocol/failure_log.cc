@@ -52,12 +52,13 @@ const FailureEntry* FailureLog::find_latest_entry(NodeId node_id) const {
 
 bool FailureLog::is_lost(NodeId node_id, Lsn lsn) const {
   if (node_id >= entry_indexes_.size()) return false;
-  // The first takeover after the point's ballot decides: later ones keep all that it kept.
+  // A takeover from an old disk can lose records that an earlier takeover has kept.
   const std::vector<uint32_t>& indexes = entry_indexes_[node_id];
   const auto takeover = std::partition_point(indexes.begin(), indexes.end(), [&](uint32_t index) {
     return entries_[index].ballot <= get_lsn_ballot(lsn);
   });
-  return takeover != indexes.end() && lsn > entries_[*takeover].end_lsn;
+  return std::any_of(takeover, indexes.end(),
+                     [&](uint32_t index) { return lsn > entries_[index].end_lsn; });
 }
 
 void FailureLog::append_entry(FailureEntry entry) {
@@ -76,6 +77,9 @@ void FailureLog::append_entry(FailureEntry entry) {
       return std::tie(other.ballot, other.end_lsn) <= std::tie(entry.ballot, entry.end_lsn);
     });
     indexes.insert(position, get_epoch());
+  } else if (entry.ballot != 0 && entry.end_lsn < kMaxNodeCount) {
+    if (entry.end_lsn >= accepted_ballots_.size()) accepted_ballots_.resize(entry.end_lsn + 1);
+    accepted_ballots_[entry.end_lsn] = std::max(accepted_ballots_[entry.end_lsn], entry.ballot);
   }
   entries_.push_back(std::move(entry));
 }

@@ -69,7 +69,12 @@ class FailureLog {
   FailureEpoch get_entry_epoch(const FailureEntry& entry) const {
     return static_cast<FailureEpoch>(&entry - entries_.data()) + 1;
   }
+  // Returns whether any entry of a later ballot ends before `lsn`.
   bool is_lost(NodeId node_id, Lsn lsn) const;
+  // Returns the highest ballot of the loss acceptances of `node_id`, or 0; see data_loss.h.
+  Ballot get_accepted_ballot(NodeId node_id) const {
+    return node_id < accepted_ballots_.size() ? accepted_ballots_[node_id] : 0;
+  }
 
   // Sets the entry's digest and appends it. Only the manager creates entries.
   void append_entry(FailureEntry entry);
@@ -87,6 +92,7 @@ class FailureLog {
   absl::flat_hash_set<uint64_t> entry_hashes_;
   // For each node, the indexes of its entries, in ballot order.
   std::vector<std::vector<uint32_t>> entry_indexes_;
+  std::vector<Ballot> accepted_ballots_;  // By node id.
 };
 
 }  // namespace minitx

@@ -54,6 +54,14 @@ TEST_F(DataLossTest, ReusedBallotContradictsTheEndOfItsFirstEntry) {
   EXPECT_EQ(get_losses(), (Losses{{1, kEndLsn + 1}}));
 }
 
+TEST_F(DataLossTest, EarlierFailoverHidesNoLaterLoss) {
+  append_entry({1, 2, kEndLsn + 1});
+  append_entry({1, 3, kEndLsn});
+  EXPECT_EQ(get_losses(), (Losses{{1, kEndLsn + 1}}));
+  append_entry(make_loss_acceptance(1, 3));
+  EXPECT_EQ(get_losses(), Losses());
+}
+
 TEST_F(DataLossTest, ProofOutlastsLaterLsnsAndACheckpoint) {
   apply_record(WatermarksRecord{{{1, kEndLsn + 1}}});
   append_entry({1, 2, kEndLsn});

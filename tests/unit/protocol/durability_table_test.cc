@@ -24,6 +24,14 @@ TEST(DurabilityTableTest, PointsAfterTheEndOfTheirBallotAreLost) {
   EXPECT_FALSE(table.is_lost({{0, make_lsn(4, 1)}}));
 }
 
+TEST(DurabilityTableTest, EarlierFailoverHidesNoLaterLoss) {
+  DurabilityTable table = make_table();
+  table.append_failure_entries(std::vector<FailureEntry>{{0, 5, make_lsn(1, 20)}});
+  EXPECT_FALSE(table.is_lost({{0, make_lsn(1, 20)}}));
+  EXPECT_TRUE(table.is_lost({{0, make_lsn(1, 21)}}));
+  EXPECT_FALSE(table.is_persisted({0, make_lsn(1, 21)}));
+}
+
 TEST(DurabilityTableTest, NewerLsnHidesNoLoss) {
   const DurabilityTable table = make_table();
   const Point lost{0, make_lsn(1, 101)};
