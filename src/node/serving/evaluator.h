@@ -10,6 +10,7 @@
 namespace minitx {
 
 struct Evaluation {
+  // With kBitShortage, compare items may have failed too.
   enum class Result : uint8_t { kSuccess, kFailedCompare, kBitShortage };
 
   Result result = Result::kSuccess;
@@ -28,11 +29,14 @@ class Evaluator {
   const Evaluation& evaluate_items(Request& request, bool respects_waiters);
 
  private:
-  bool choose_allocations(Request& request, bool respects_waiters);
+  void collect_demands(Request& request);
+  void choose_allocations(const Request& request, bool respects_waiters,
+                          std::span<AllocationDemand> demands, uint64_t end_offset);
 
   PrimaryContext& context_;
   const LockTable& locks_;
   BitAllocator allocator_;
+  std::vector<AllocationDemand> demands_;  // Reused for its capacity.
   Evaluation evaluation_;
 };
 

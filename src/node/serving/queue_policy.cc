@@ -49,6 +49,7 @@ LockOwner* QueuePolicy::find_blocker(Request& request, const Evaluation& evaluat
                                                   : locks_.find_holder(request.accesses);
       break;
     case Evaluation::Result::kBitShortage:
+      collect_failure_accesses(request, evaluation.failed_positions);
       blocker = find_shortage_blocker(request);
       break;
   }
@@ -61,16 +62,12 @@ LockOwner* QueuePolicy::find_blocker(Request& request, const Evaluation& evaluat
 // never happens by itself, since each freed bit makes another waiter a holder. So these waiters
 // form a batch at the position of the first, which no later update of the range passes: they take
 // the remaining bits, and then fail together. See journal/exhausted-bitmaps.md.
+// Precondition: `request.accesses` are those of its compare items.
 LockOwner* QueuePolicy::find_shortage_blocker(Request& request) const {
-  const auto add_accesses = [&](ItemKind kind) {
-    for (const PrepareItem& item : request.prepare.items) {
-      if (item.kind == kind) request.accesses.push_back(get_item_access(item));
-    }
-  };
-  request.accesses.clear();
-  add_accesses(ItemKind::kCompare);
   const bool has_locked_compare = locks_.find_holder(request.accesses) != nullptr;
-  add_accesses(ItemKind::kAllocate);
+  for (const PrepareItem& item : request.prepare.items) {
+    if (item.kind == ItemKind::kAllocate) request.accesses.push_back(get_item_access(item));
+  }
   LockOwner* holder = locks_.find_holder(request.accesses);
   if (holder == nullptr) return nullptr;
 
