@@ -16,8 +16,10 @@ constexpr Duration kMaxSilenceCheckInterval = 100ms;
 // Replies also wait for locks and syncs, which say nothing about the node's liveness.
 constexpr Duration kMaxResponseTimeSample = 25ms;
 
-// Results of this size are confirmed at once, and not only with the next prepare.
+// Outcomes of this total size are confirmed at once, and not only with a later prepare.
 constexpr uint64_t kEagerConfirmationBytes = 16384;
+// What an outcome counts besides its reads and allocations.
+constexpr uint64_t kOutcomeOverheadBytes = 32;
 
 Status make_malformed_reply_error(const Transaction& transaction, StatusCode code) {
   return make_error(code, "a reply does not match the items: transaction_id={}", transaction.id);
@@ -203,6 +205,28 @@ void AttemptRunner::fill_confirmation(NodeId node_id, Confirmation& confirmation
                                      traffic.resolving_sequences.end());
 }
 
+// Unlike fill_confirmation, this lists the voting attempts too, since one can wait for a lock until
+// its timeout. The threshold grows with that list, which keeps the cost per outcome constant.
+void AttemptRunner::confirm_if_due(NodeId node_id) {
+  NodeTraffic& traffic = get_traffic(node_id);
+  NodeLink& link = links_.get_link(node_id);
+  const size_t open_count =
+      traffic.voting_sequences.get_size() + traffic.resolving_sequences.size();
+  if (traffic.unconfirmed_bytes < kEagerConfirmationBytes + open_count * sizeof(uint64_t) ||
+      !link.is_ready()) {
+    return;
+  }
+  Confirmation confirmation{
+      traffic.unconfirmed_end_sequence,
+      traffic.voting_sequences.list_sequences(traffic.unconfirmed_end_sequence)};
+  std::vector<uint64_t>& open_sequences = confirmation.open_sequences;
+  open_sequences.insert(open_sequences.end(), traffic.resolving_sequences.begin(),
+                        traffic.resolving_sequences.end());
+  std::ranges::sort(open_sequences);
+  link.send(confirmation);
+  traffic.unconfirmed_bytes = 0;
+}
+
 void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
   BallotChecker* checker =
       ballot_check_network_ == nullptr ? nullptr : get_traffic(node_id).ballot_checker.get();
@@ -382,6 +406,10 @@ void AttemptRunner::close_attempt(Transaction& transaction, const Decision* deci
   // With one participant, only a prepare that is still queued needs to hear of an abort.
   const bool is_announced =
       decision != nullptr && (transaction.participants.size() > 1 || !decision->is_commit);
+  uint64_t outcome_bytes = kOutcomeOverheadBytes;
+  for (const VoteSummary& vote : transaction.tally.get_decision().votes) {
+    outcome_bytes += vote.allocations.size() * sizeof(uint64_t);
+  }
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
     const TransactionPlan::Share& share = transaction.plan.get_shares()[index];
     NodeTraffic& traffic = get_traffic(share.node_id);
@@ -391,12 +419,13 @@ void AttemptRunner::close_attempt(Transaction& transaction, const Decision* deci
       traffic.voting_sequences.erase_sequence(transaction.sequence);
     }
     NodeLink& link = links_.get_link(share.node_id);
-    if (!link.is_ready() || index == skipped_index) continue;
-    if (is_announced) link.send(*decision);
-    if (transaction.plan.is_update() && share.read_bytes >= kEagerConfirmationBytes) {
-      fill_confirmation(share.node_id, prepare_.confirmation);
-      link.send(prepare_.confirmation);
-    }
+    if (index == skipped_index) continue;
+    if (is_announced && link.is_ready()) link.send(*decision);
+    if (!transaction.plan.is_update()) continue;
+    traffic.unconfirmed_bytes += outcome_bytes + share.read_bytes;
+    traffic.unconfirmed_end_sequence =
+        std::max(traffic.unconfirmed_end_sequence, transaction.sequence + 1);
+    confirm_if_due(share.node_id);
   }
 }
 
@@ -515,6 +544,7 @@ void AttemptRunner::handle_new_connection(NodeId node_id) {
 }
 
 void AttemptRunner::handle_link_up(NodeId node_id) {
+  confirm_if_due(node_id);
   for (const auto& [id, transaction] : gate_.take_link_waiters(node_id)) {
     start_attempt(*transaction);
   }

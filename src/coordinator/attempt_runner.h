@@ -52,6 +52,10 @@ class AttemptRunner final : private BallotChecker::Observer {
     // The sequences of the unfinished attempts on the node, by stage.
     SequenceSet voting_sequences;
     absl::btree_set<uint64_t> resolving_sequences;
+    // Of the finished updates since the last Confirmation message: an estimate of their
+    // outcomes' size, and the sequence after the highest.
+    uint64_t unconfirmed_bytes = 0;
+    uint64_t unconfirmed_end_sequence = 0;
     std::unique_ptr<BallotChecker> ballot_checker;  // Null until it is first needed.
   };
 
@@ -60,6 +64,7 @@ class AttemptRunner final : private BallotChecker::Observer {
   void send_prepares(Transaction& transaction);
   void start_ballot_check(const Transaction& transaction);
   void fill_confirmation(NodeId node_id, Confirmation& confirmation);
+  void confirm_if_due(NodeId node_id);
   void start_resolution(Transaction& transaction);
   void send_revocation(const Transaction& transaction, size_t participant_index);
   void schedule_silence_check(Transaction& transaction, Duration delay);

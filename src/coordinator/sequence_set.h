@@ -12,13 +12,14 @@ namespace minitx {
 class SequenceSet {
  public:
   bool is_empty() const { return lowest_ == 0; }
+  size_t get_size() const { return is_empty() ? 0 : 1 + others_.size(); }
   // Precondition: !is_empty().
   uint64_t get_lowest() const { return lowest_; }
-  // Ascending.
-  std::vector<uint64_t> list_sequences() const {
-    if (is_empty()) return {};
+  // Returns the elements below `end_sequence`, ascending.
+  std::vector<uint64_t> list_sequences(uint64_t end_sequence = UINT64_MAX) const {
+    if (is_empty() || lowest_ >= end_sequence) return {};
     std::vector<uint64_t> sequences = {lowest_};
-    sequences.insert(sequences.end(), others_.begin(), others_.end());
+    sequences.insert(sequences.end(), others_.begin(), others_.lower_bound(end_sequence));
     return sequences;
   }
 

@@ -14,15 +14,25 @@ namespace {
 // Of the snapshot. Version 1 differs only in the encoding of the open votes.
 constexpr uint16_t kStateFormatVersion = 2;
 
-struct Snapshot {
+// Has the encoding of `*value`.
+template <typename Value>
+struct EncodedReference {
+  const Value* value;
+  auto get_fields() const { return value->get_fields(); }
+};
+
+// With EncodedReference as `Element`, the encoder makes the only copy of the large data.
+template <template <typename> class Element>
+struct BasicSnapshot {
   uint64_t image_bytes = 0;
   FailureEntries failures;
   std::vector<Lsn> persisted_lsns;
-  std::vector<NodeState::OpenVote> open_votes;
-  std::vector<SpeculativeCommits::Commit> speculative_commits;
+  std::vector<Element<NodeState::OpenVote>> open_votes;
+  std::vector<Element<SpeculativeCommits::Commit>> speculative_commits;
   OutcomeSnapshot outcomes;
   MINITX_FIELDS(image_bytes, failures, persisted_lsns, open_votes, speculative_commits, outcomes)
 };
+using Snapshot = BasicSnapshot<std::type_identity_t>;
 
 template <typename Elements>
 bool has_valid_node_ids(const Elements& elements) {
@@ -32,12 +42,25 @@ bool has_valid_node_ids(const Elements& elements) {
 
 }  // namespace
 
+void NodeState::add_open_vote(const AttemptId& attempt_id, OpenVote vote) {
+  OpenVote& entry = open_votes_[attempt_id];
+  open_vote_bytes_ = open_vote_bytes_ - entry.record.size() + vote.record.size();
+  entry = std::move(vote);
+}
+
+void NodeState::remove_open_vote(const AttemptId& attempt_id) {
+  const auto found = open_votes_.find(attempt_id);
+  if (found == open_votes_.end()) return;
+  open_vote_bytes_ -= found->second.record.size();
+  open_votes_.erase(found);
+}
+
 void NodeState::update_tables(Lsn lsn, const VoteRecord& record) {
-  open_votes_[record.attempt_id] = {lsn, encode(record)};
+  add_open_vote(record.attempt_id, {lsn, encode(record)});
 }
 
 void NodeState::update_tables(Lsn lsn, CommitRecord& record) {
-  if (record.votes.size() > 1) open_votes_.erase(record.attempt_id);
+  if (record.votes.size() > 1) remove_open_vote(record.attempt_id);
   outcomes_.add_outcome(lsn, record);
   if (!record.remote_points.empty() || !record.undo_items.empty()) {
     speculative_commits_.add_commit(
@@ -46,7 +69,7 @@ void NodeState::update_tables(Lsn lsn, CommitRecord& record) {
 }
 
 void NodeState::update_tables(Lsn /*lsn*/, const AbortRecord& record) {
-  open_votes_.erase(record.attempt_id);
+  remove_open_vote(record.attempt_id);
 }
 
 void NodeState::update_tables(Lsn /*lsn*/, const FailuresRecord& record) {
@@ -217,17 +240,17 @@ Status NodeState::apply_record(Lsn lsn, ByteView payload) {
 
 Bytes NodeState::serialize_snapshot() const {
   const std::span<const FailureEntry> entries = get_failure_log().get_entries_after(0);
-  Snapshot snapshot{.image_bytes = image_.get_size(),
-                    .failures = {0, {entries.begin(), entries.end()}},
-                    .persisted_lsns = durability_.get_persisted_lsns(),
-                    .outcomes = outcomes_.make_snapshot()};
+  BasicSnapshot<EncodedReference> snapshot{.image_bytes = image_.get_size(),
+                                           .failures = {0, {entries.begin(), entries.end()}},
+                                           .persisted_lsns = durability_.get_persisted_lsns(),
+                                           .outcomes = outcomes_.make_snapshot()};
   // The proof of a data loss outlives the log. A lower persisted LSN is always safe.
   for (const auto& [node_id, lsn] : durability_.get_data_losses()) {
     snapshot.persisted_lsns[node_id] = lsn;
   }
-  for (const OpenVote* vote : list_open_votes()) snapshot.open_votes.push_back(*vote);
+  for (const OpenVote* vote : list_open_votes()) snapshot.open_votes.push_back({vote});
   for (const SpeculativeCommits::Commit* commit : speculative_commits_.get_commits()) {
-    snapshot.speculative_commits.push_back(*commit);
+    snapshot.speculative_commits.push_back({commit});
   }
   return encode(kStateFormatVersion, snapshot);
 }
@@ -258,7 +281,7 @@ Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
     if (version == 1) vote.record = convert_version1_vote(vote.record).value_or(Bytes());
     const std::optional<VoteRecord> record = decode<VoteRecord>(vote.record);
     if (!record || !is_valid_record(*record)) return malformed;
-    open_votes_[record->attempt_id] = std::move(vote);
+    add_open_vote(record->attempt_id, std::move(vote));
   }
   Lsn previous_lsn = 0;
   for (SpeculativeCommits::Commit& commit : snapshot->speculative_commits) {

@@ -62,8 +62,15 @@ class NodeState {
   std::vector<const OpenVote*> list_open_votes() const;
   const SpeculativeCommits& get_speculative_commits() const { return speculative_commits_; }
   const OutcomeTable& get_outcomes() const { return outcomes_; }
+  // The memory of the outcomes, the open votes and the undo items, which every snapshot copies.
+  size_t get_retained_bytes() const {
+    return outcomes_.get_retained_bytes() + open_vote_bytes_ +
+           speculative_commits_.get_retained_bytes();
+  }
 
  private:
+  void add_open_vote(const AttemptId& attempt_id, OpenVote vote);
+  void remove_open_vote(const AttemptId& attempt_id);
   template <typename Record>
   bool replay_record(Lsn lsn, ByteView payload, Record& record);
   bool replay_vote_commit(Lsn lsn, ByteView payload);
@@ -79,6 +86,7 @@ class NodeState {
   Image& image_;
   DurabilityTable durability_;
   absl::flat_hash_map<AttemptId, OpenVote> open_votes_;
+  size_t open_vote_bytes_ = 0;
   SpeculativeCommits speculative_commits_;
   OutcomeTable outcomes_;
   // Reused for their capacity.

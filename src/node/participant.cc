@@ -285,8 +285,11 @@ bool Participant::dispatch_message(InboundConnection& connection, ByteView messa
         return true;
       });
     case ProgressRequest::kType:
-      if (!connection.is_client()) connection.get_channel().send(writer_.get_progress());
-      return !connection.is_client();
+      return !connection.is_client() &&
+             receive_message(connection, message, ProgressRequest{},
+                             [&](const ProgressRequest& request) {
+                               connection.get_channel().send(writer_.get_progress(request));
+                             });
     default:
       return connection.is_client() && dispatch_client_message(connection, message);
   }
@@ -360,7 +363,7 @@ void Participant::handle_reply(NodeId node_id, Reply& reply) {
 }
 
 void Participant::handle_progress(NodeId node_id, const Progress& message) {
-  context_.apply_record(PeerProgressRecord{node_id, message}, Urgency::kLazy);
+  collector_.handle_progress(node_id, message);
 }
 
 }  // namespace minitx

@@ -239,7 +239,8 @@ struct ExpediteVote {
 
 struct ProgressRequest {
   static constexpr MessageType kType = 26;
-  MINITX_COMPACT_FIELDS()
+  Lsn requester_lsn = 0;  // The sender's last record.
+  MINITX_COMPACT_FIELDS(requester_lsn)
 };
 
 // Between primaries (S5): each vote of the sender up to `persisted_lsn` has a persisted outcome
@@ -248,7 +249,11 @@ struct Progress {
   static constexpr MessageType kType = 27;
   Lsn persisted_lsn = 0;
   std::vector<Lsn> unresolved_lsns;  // Ascending.
-  MINITX_COMPACT_FIELDS(persisted_lsn, unresolved_lsns)
+  // The sender's last record. A higher vote LSN in a commit that the receiver has logged up to
+  // `requester_lsn`, which is that of the request, is false.
+  Lsn last_lsn = 0;
+  Lsn requester_lsn = 0;
+  MINITX_COMPACT_FIELDS(persisted_lsn, unresolved_lsns, last_lsn, requester_lsn)
 };
 
 // The client has closed and will ask for no outcome.

@@ -1,5 +1,7 @@
 #include "node/serving/admission.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "node/state/prepare_validation.h"
 
@@ -9,6 +11,33 @@ namespace {
 constexpr Duration kMinPeerSilence = 50ms;
 // Each client may use this fraction of max_queued_request_bytes, whatever the others use.
 constexpr size_t kGuaranteedShareDivisor = 4096;
+// Every checkpoint copies the retained bytes in one step, which must be shorter than
+// primary_timeout.
+constexpr size_t kMaxRetainedBytes = size_t{128} << 20;
+// An update leaves this multiple of its own retained bytes free, so that large results cannot stop
+// small updates.
+constexpr size_t kHeadroomFactor = 16;
+constexpr size_t kMaxHeadroomBytes = size_t{32} << 20;
+static_assert(2 * kMaxTransactionBytes +
+                      (kMaxItemCount + kMaxAllocatedBitCount) *
+                          (sizeof(UndoItem) + sizeof(PrepareItem)) +
+                      kMaxHeadroomBytes <
+                  kMaxRetainedBytes,
+              "the largest update must fit on an idle node");
+
+// Returns an estimate of the most that the update keeps, as a vote or as a commit.
+size_t estimate_retained_bytes(const Request& request, NodeId node_id) {
+  size_t byte_count = sizeof(ClientOutcomes::Entry) + request.allocations.size() * sizeof(uint64_t);
+  for (const PrepareItem& item : request.prepare.items) {
+    if (item.kind == ItemKind::kRead) byte_count += item.length;
+  }
+  const auto is_remote = [&](const Point& point) { return point.node_id != node_id; };
+  if (request.is_distributed() || std::ranges::any_of(request.vector, is_remote)) {
+    byte_count += request.encoded_prepare.size() + request.accesses.size() * sizeof(UndoItem) +
+                  request.prepare.participants.size() * sizeof(PendingVote);
+  }
+  return byte_count;
+}
 
 }  // namespace
 
@@ -38,6 +67,20 @@ Status Admission::check_arrival(const Request& request, const MemoryUsage& usage
   }
   return validate_prepare(request.prepare, context_.node_id, request.token,
                           context_.state.get_image().get_size(), context_.get_durability());
+}
+
+Status Admission::check_retention(const Request& request) const {
+  const size_t request_bytes = estimate_retained_bytes(request, context_.node_id);
+  const size_t node_bytes = context_.state.get_retained_bytes();
+  // The client's outcomes count twice, so it may use as much as remains free.
+  const size_t client_bytes =
+      context_.state.get_outcomes().get_retained_bytes(request.get_id().client_id);
+  const size_t headroom_bytes = std::min(kHeadroomFactor * request_bytes, kMaxHeadroomBytes);
+  if (node_bytes + client_bytes + request_bytes + headroom_bytes <= kMaxRetainedBytes) return {};
+  return make_error(StatusCode::kUnavailable,
+                    "too many unconfirmed results and open votes: node_id={} request_bytes={} "
+                    "retained_bytes={} client_retained_bytes={} max_retained_bytes={}",
+                    context_.node_id, request_bytes, node_bytes, client_bytes, kMaxRetainedBytes);
 }
 
 Status Admission::check_run(const Request& request) {

@@ -25,6 +25,8 @@ class Admission {
   // Runs before each evaluation. A request takes no locks after its deadline, or if it could not be
   // resolved now.
   Status check_run(const Request& request);
+  // Runs before the vote or the commit of an update, and bounds NodeState::get_retained_bytes.
+  Status check_retention(const Request& request) const;
 
  private:
   const PrimaryContext& context_;

@@ -167,6 +167,8 @@ VoteEvent Executor::run_request(Request& request) {
     await_points(request);
   } else if (!is_success) {
     reply_failure(request, evaluation);
+  } else if (const Status status = check_retention(request); !status.ok()) {
+    reply_abort(request, status);
   } else if (request.is_distributed()) {
     cast_vote(request);
     return {.vote = &request};
@@ -204,6 +206,17 @@ bool Executor::acquire_resources(Request& request) {
   }
   release_locks(request);
   return false;
+}
+
+Status Executor::check_retention(const Request& request) {
+  if (!request.prepare.is_update || admission_.check_retention(request).ok()) return {};
+  // Otherwise only a commit would apply the confirmation that makes room for it.
+  const ClientId client_id = request.get_id().client_id;
+  if (context_.state.get_outcomes().get_retained_bytes(client_id) > 0) {
+    context_.apply_record(ClientConfirmationRecord{client_id, request.prepare.confirmation},
+                          Urgency::kLazy);
+  }
+  return admission_.check_retention(request);
 }
 
 VoteEvent Executor::await_locks(Request& request, LockOwner& blocker) {

@@ -30,7 +30,7 @@ struct VoteEvent {
 //   4. QueuePolicy     finds the lock owner that it must wait for
 //   5. reservations    abort an update of a range that an older request has reserved
 //   6. DependencyGate  collects the points that it depends on
-//   7. execution       fails it, commits it, or votes
+//   7. execution       fails it, commits it or votes, or refuses it if the node retains too much
 //
 // A request that acquires a reservation gets its first run only when that is granted.
 // A request that must wait ends its run, holds no locks, and later gets a new run. Only the
@@ -88,6 +88,7 @@ class Executor {
   void cancel_reservation(const Request& request);
   bool check_preconditions(Request& request);
   bool acquire_resources(Request& request);
+  Status check_retention(const Request& request);
   VoteEvent await_locks(Request& request, LockOwner& blocker);
   void await_points(Request& request);
   void reply_failure(Request& request, const Evaluation& evaluation);

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kProgressInterval = 250ms;
 constexpr uint32_t kRoundsPerPeer = 16;
 constexpr uint32_t kUrgentOutcomeCount = 256;
+// With this many bytes of outcomes, each round asks every peer that holds one up.
+constexpr size_t kUrgentOutcomeBytes = size_t{16} << 20;
 
 }  // namespace
 
@@ -71,6 +73,26 @@ void OutcomeCollector::schedule_progress_requests() {
   progress_timer_.start_after(kProgressInterval, [this] { send_progress_requests(); });
 }
 
+void OutcomeCollector::handle_progress(NodeId node_id, const Progress& message) {
+  const OutcomeTable& outcomes = context_.state.get_outcomes();
+  if (node_id >= outcomes.get_pending_votes().size()) return;
+  const std::vector<PendingVote>& votes = outcomes.get_pending_votes()[node_id];
+  const auto is_false_vote = [&](const PendingVote& vote) {
+    return vote.lsn > message.last_lsn &&
+           outcomes.find_peer_commit_lsn(vote.attempt_id) <= message.requester_lsn;
+  };
+  PeerProgress progress{message.persisted_lsn, message.unresolved_lsns};
+  if (std::ranges::any_of(votes, is_false_vote)) {
+    // The peer's log may never reach such an LSN, so the record lists every vote that stays.
+    std::vector<Lsn> kept_lsns;
+    for (const PendingVote& vote : votes) {
+      if (!progress.is_resolved(vote.lsn) && !is_false_vote(vote)) kept_lsns.push_back(vote.lsn);
+    }
+    progress = {votes.back().lsn, std::move(kept_lsns)};
+  }
+  context_.apply_record(PeerProgressRecord{node_id, std::move(progress)}, Urgency::kLazy);
+}
+
 void OutcomeCollector::send_progress_requests() {
   const auto& pending_votes = context_.state.get_outcomes().get_pending_votes();
   ++round_count_;
@@ -80,8 +102,9 @@ void OutcomeCollector::send_progress_requests() {
     if (!link.is_ready()) {
       link.open_if_closed();
     } else if (pending_votes[node_id].size() >= kUrgentOutcomeCount ||
+               context_.state.get_outcomes().get_retained_bytes() >= kUrgentOutcomeBytes ||
                (node_id + round_count_) % kRoundsPerPeer == 0) {
-      link.send(ProgressRequest{});
+      link.send(ProgressRequest{context_.log.get_last_lsn()});
     }
   }
   schedule_progress_requests();

@@ -22,6 +22,7 @@ class OutcomeCollector {
   void expire_client(ClientId client_id);
   // Starts asking for progress if any outcome waits for it. Cheap enough to call per commit.
   void schedule_progress_requests();
+  void handle_progress(NodeId node_id, const Progress& message);
 
  private:
   struct Presence {

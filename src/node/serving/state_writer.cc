@@ -164,8 +164,10 @@ Lsn StateWriter::find_revocation_lsn(const AttemptId& attempt_id) const {
   return found == revocation_lsns_.end() ? 0 : found->second;
 }
 
-Progress StateWriter::get_progress() const {
-  Progress progress{.persisted_lsn = context_.get_persisted_lsn()};
+Progress StateWriter::get_progress(const ProgressRequest& request) const {
+  Progress progress{.persisted_lsn = context_.get_persisted_lsn(),
+                    .last_lsn = context_.log.get_last_lsn(),
+                    .requester_lsn = request.requester_lsn};
   const auto add_vote = [&](Lsn lsn) {
     if (lsn <= progress.persisted_lsn) progress.unresolved_lsns.push_back(lsn);
   };

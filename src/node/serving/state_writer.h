@@ -41,7 +41,7 @@ class StateWriter {
   void inherit_local_point(std::span<const Access> accesses, DependencyVector& vector);
   // Returns the LSN of the attempt's revocation if that is unpersisted (S3), otherwise 0.
   Lsn find_revocation_lsn(const AttemptId& attempt_id) const;
-  Progress get_progress() const;
+  Progress get_progress(const ProgressRequest& request) const;
 
   // Appends empty records up to `lsn`, which a client has made up and another node has accepted.
   // Does nothing unless the gap is at most kMaxUnconfirmedRecordCount.

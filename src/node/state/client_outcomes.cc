@@ -18,13 +18,17 @@ const ClientOutcomes::Entry* ClientOutcomes::find_entry(uint64_t sequence) const
 }
 
 void ClientOutcomes::add_entry(Entry entry) {
+  retained_bytes_ += entry.get_retained_bytes();
   const size_t position = find_position(entry.sequence);
   if (position == entries_.size()) return entries_.push_back(std::move(entry));
   entries_.insert(entries_.begin() + position, std::move(entry));
 }
 
 void ClientOutcomes::remove_entry(uint64_t sequence) {
-  if (find_entry(sequence) != nullptr) entries_.erase(entries_.begin() + find_position(sequence));
+  const Entry* entry = find_entry(sequence);
+  if (entry == nullptr) return;
+  retained_bytes_ -= entry->get_retained_bytes();
+  entries_.erase(entry);
 }
 
 void ClientOutcomes::remove_confirmed_entries(const Confirmation& confirmation) {
@@ -38,6 +42,7 @@ void ClientOutcomes::remove_confirmed_entries(const Confirmation& confirmation) 
     if (std::binary_search(open_sequences.begin(), open_sequences.end(), entry.sequence)) {
       std::swap(entries_[--begin_], entry);
     } else {
+      retained_bytes_ -= entry.get_retained_bytes();
       Bytes().swap(entry.results);
     }
   }

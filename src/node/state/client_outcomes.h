@@ -21,6 +21,8 @@ class ClientOutcomes {
     // The encoded reads and votes, or empty if there are none. They are hardly ever asked for, so
     // one allocation holds them all.
     Bytes results;
+
+    size_t get_retained_bytes() const { return sizeof(Entry) + results.size(); }
   };
 
   // By sequence.
@@ -28,6 +30,7 @@ class ClientOutcomes {
     return {entries_.data() + begin_, entries_.size() - begin_};
   }
   const Entry* find_entry(uint64_t sequence) const;
+  size_t get_retained_bytes() const { return retained_bytes_; }
 
   void add_entry(Entry entry);
   void remove_entry(uint64_t sequence);
@@ -39,6 +42,7 @@ class ClientOutcomes {
   // The first `begin_` elements are removed ones. Most clients have one outcome on a node.
   absl::InlinedVector<Entry, 1> entries_;
   size_t begin_ = 0;
+  size_t retained_bytes_ = 0;
 };
 
 }  // namespace minitx

@@ -28,7 +28,7 @@ ClientOutcomes::Entry make_entry(const Source& source, Lsn commit_lsn, ByteView 
 
 Outcome expand_entry(ClientId client_id, const ClientOutcomes::Entry& entry) {
   Outcome outcome{{client_id, entry.sequence}, entry.token, entry.commit_lsn, entry.local_lsn};
-  Results<Bytes, std::vector<VoteSummary>> results{outcome.reads, outcome.votes};
+  Results<ByteView, std::vector<VoteSummary>> results{outcome.reads, outcome.votes};
   MINITX_CHECK(entry.results.empty() || decode_into(entry.results, results),
                "malformed results: commit_lsn={:#x}", entry.commit_lsn);
   return outcome;
@@ -40,9 +40,20 @@ void OutcomeTable::add_client(ClientId client_id, Token first_token) {
   clients_.try_emplace(client_id, Client{first_token, {}});
 }
 
-void OutcomeTable::confirm_outcomes(ClientId client_id, const Confirmation& confirmation) {
+bool OutcomeTable::update_client(ClientId client_id,
+                                 absl::FunctionRef<void(ClientOutcomes&)> update) {
   const auto client = clients_.find(client_id);
-  if (client != clients_.end()) client->second.outcomes.remove_confirmed_entries(confirmation);
+  if (client == clients_.end()) return false;
+  ClientOutcomes& outcomes = client->second.outcomes;
+  retained_bytes_ -= outcomes.get_retained_bytes();
+  update(outcomes);
+  retained_bytes_ += outcomes.get_retained_bytes();
+  return true;
+}
+
+void OutcomeTable::confirm_outcomes(ClientId client_id, const Confirmation& confirmation) {
+  update_client(client_id,
+                [&](ClientOutcomes& outcomes) { outcomes.remove_confirmed_entries(confirmation); });
 }
 
 void OutcomeTable::expire_client(ClientId client_id) {
@@ -51,65 +62,81 @@ void OutcomeTable::expire_client(ClientId client_id) {
   for (const ClientOutcomes::Entry& entry : client->second.outcomes.get_entries()) {
     expired_token_ = std::max(expired_token_, entry.token);
   }
+  retained_bytes_ -= client->second.outcomes.get_retained_bytes();
   clients_.erase(client);
 }
 
 void OutcomeTable::add_outcome(Lsn commit_lsn, const CommitRecord& record) {
   const AttemptId& attempt_id = record.attempt_id;
-  if (const auto client = clients_.find(attempt_id.client_id); client != clients_.end()) {
-    ClientOutcomes& outcomes = client->second.outcomes;
+  const bool is_kept = update_client(attempt_id.client_id, [&](ClientOutcomes& outcomes) {
     outcomes.remove_confirmed_entries(record.confirmation);
     outcomes.add_entry(make_entry(record, commit_lsn, record.reads));
-  } else {
-    expired_token_ = std::max(expired_token_, record.token);
-  }
+  });
+  if (!is_kept) expired_token_ = std::max(expired_token_, record.token);
   if (record.votes.size() <= 1 || !is_rule_enabled(SafetyRule::kOutcomeRetention)) return;
-  PeerOutcome& peer_outcome = peer_outcomes_[attempt_id];
-  peer_outcome.entry = make_entry(record, commit_lsn, {});
+  PeerOutcome& peer_outcome = set_peer_outcome(attempt_id, make_entry(record, commit_lsn, {}));
   for (const VoteSummary& vote : record.votes) {
-    if (vote.node_id == node_id_) continue;
-    peer_outcome.pending_vote_count += add_pending_vote({vote.node_id, vote.lsn, attempt_id});
+    if (vote.node_id != node_id_)
+      add_pending_vote({vote.node_id, vote.lsn, attempt_id}, peer_outcome);
   }
-  if (peer_outcome.pending_vote_count == 0) peer_outcomes_.erase(attempt_id);
+  remove_unawaited_outcome(attempt_id, peer_outcome);
 }
 
-bool OutcomeTable::add_pending_vote(const PendingVote& vote) {
+OutcomeTable::PeerOutcome& OutcomeTable::set_peer_outcome(const AttemptId& attempt_id,
+                                                          ClientOutcomes::Entry entry) {
+  const auto [found, is_new] = peer_outcomes_.try_emplace(attempt_id);
+  PeerOutcome& outcome = found->second;
+  if (!is_new) retained_bytes_ -= outcome.entry.get_retained_bytes();
+  outcome.entry = std::move(entry);
+  retained_bytes_ += outcome.entry.get_retained_bytes();
+  return outcome;
+}
+
+void OutcomeTable::remove_unawaited_outcome(const AttemptId& attempt_id,
+                                            const PeerOutcome& outcome) {
+  if (outcome.pending_vote_count > 0) return;
+  retained_bytes_ -= outcome.entry.get_retained_bytes();
+  peer_outcomes_.erase(attempt_id);
+}
+
+// Two attempts can have the same LSN, because a client may have reported a false one.
+void OutcomeTable::add_pending_vote(const PendingVote& vote, PeerOutcome& outcome) {
   if (vote.node_id >= pending_votes_.size()) pending_votes_.resize(vote.node_id + 1);
   std::vector<PendingVote>& votes = pending_votes_[vote.node_id];
   // Decisions arrive in nearly the order of their votes.
   const auto previous = std::find_if(votes.rbegin(), votes.rend(), [&](const PendingVote& other) {
     return other.lsn <= vote.lsn;
   });
-  if (previous != votes.rend() && previous->lsn == vote.lsn) return false;
   votes.insert(previous.base(), vote);
-  return true;
+  ++outcome.pending_vote_count;
+  retained_bytes_ += sizeof(vote);
 }
 
 void OutcomeTable::remove_outcome(const AttemptId& attempt_id) {
-  if (const auto client = clients_.find(attempt_id.client_id); client != clients_.end()) {
-    client->second.outcomes.remove_entry(attempt_id.sequence);
-  }
+  update_client(attempt_id.client_id,
+                [&](ClientOutcomes& outcomes) { outcomes.remove_entry(attempt_id.sequence); });
   const std::optional<Outcome> outcome = find_peer_outcome(attempt_id);
   if (!outcome) return;
   for (const VoteSummary& vote : outcome->votes) {
-    remove_pending_votes(vote.node_id, [&](Lsn lsn) { return lsn == vote.lsn; });
+    remove_pending_votes(vote.node_id,
+                         [&](const PendingVote& other) { return other.attempt_id == attempt_id; });
   }
 }
 
-void OutcomeTable::apply_peer_progress(NodeId node_id, const Progress& progress) {
-  remove_pending_votes(node_id, [&](Lsn lsn) {
-    const std::vector<Lsn>& unresolved_lsns = progress.unresolved_lsns;
-    return lsn <= progress.persisted_lsn &&
-           !std::binary_search(unresolved_lsns.begin(), unresolved_lsns.end(), lsn);
-  });
+void OutcomeTable::apply_peer_progress(NodeId node_id, const PeerProgress& progress) {
+  remove_pending_votes(node_id,
+                       [&](const PendingVote& vote) { return progress.is_resolved(vote.lsn); });
 }
 
-void OutcomeTable::remove_pending_votes(NodeId node_id, absl::FunctionRef<bool(Lsn)> is_selected) {
+void OutcomeTable::remove_pending_votes(NodeId node_id,
+                                        absl::FunctionRef<bool(const PendingVote&)> is_selected) {
   if (node_id >= pending_votes_.size()) return;
   std::erase_if(pending_votes_[node_id], [&](const PendingVote& vote) {
-    if (!is_selected(vote.lsn)) return false;
-    const auto peer_outcome = peer_outcomes_.find(vote.attempt_id);
-    if (--peer_outcome->second.pending_vote_count == 0) peer_outcomes_.erase(peer_outcome);
+    if (!is_selected(vote)) return false;
+    PeerOutcome& outcome = peer_outcomes_.at(vote.attempt_id);
+    --outcome.pending_vote_count;
+    retained_bytes_ -= sizeof(vote);
+    remove_unawaited_outcome(vote.attempt_id, outcome);
     return true;
   });
 }
@@ -146,6 +173,11 @@ size_t OutcomeTable::count_outcomes() const {
   return count;
 }
 
+size_t OutcomeTable::get_retained_bytes(ClientId client_id) const {
+  const auto client = clients_.find(client_id);
+  return client == clients_.end() ? 0 : client->second.outcomes.get_retained_bytes();
+}
+
 std::vector<ClientId> OutcomeTable::get_client_ids() const { return get_sorted_keys(clients_); }
 
 OutcomeSnapshot OutcomeTable::make_snapshot() const {
@@ -172,18 +204,19 @@ bool OutcomeTable::restore_snapshot(const OutcomeSnapshot& snapshot) {
     add_client(client.client_id, client.token);
   }
   for (const Outcome& outcome : snapshot.client_outcomes) {
-    const auto client = clients_.find(outcome.attempt_id.client_id);
-    if (client == clients_.end()) return false;
-    client->second.outcomes.add_entry(make_entry(outcome, outcome.commit_lsn, outcome.reads));
+    const bool is_known =
+        update_client(outcome.attempt_id.client_id, [&](ClientOutcomes& outcomes) {
+          outcomes.add_entry(make_entry(outcome, outcome.commit_lsn, outcome.reads));
+        });
+    if (!is_known) return false;
   }
   for (const Outcome& outcome : snapshot.peer_outcomes) {
-    peer_outcomes_[outcome.attempt_id].entry =
-        make_entry(outcome, outcome.commit_lsn, outcome.reads);
+    set_peer_outcome(outcome.attempt_id, make_entry(outcome, outcome.commit_lsn, outcome.reads));
   }
   for (const PendingVote& vote : snapshot.pending_votes) {
     const auto peer_outcome = peer_outcomes_.find(vote.attempt_id);
     if (peer_outcome == peer_outcomes_.end() || vote.node_id >= kMaxNodeCount) return false;
-    peer_outcome->second.pending_vote_count += add_pending_vote(vote);
+    add_pending_vote(vote, peer_outcome->second);
   }
   return true;
 }

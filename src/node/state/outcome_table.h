@@ -17,7 +17,7 @@ struct Outcome {
   Token token = 0;
   Lsn commit_lsn = 0;
   Lsn local_lsn = 0;
-  Bytes reads;
+  ByteView reads;  // Valid until the table, or the encoded snapshot, changes.
   std::vector<VoteSummary> votes;
   MINITX_FIELDS(attempt_id, token, commit_lsn, local_lsn, reads, votes)
 };
@@ -50,7 +50,7 @@ class OutcomeTable {
   void expire_client(ClientId client_id);
   void add_outcome(Lsn commit_lsn, const CommitRecord& record);
   void remove_outcome(const AttemptId& attempt_id);
-  void apply_peer_progress(NodeId node_id, const Progress& progress);
+  void apply_peer_progress(NodeId node_id, const PeerProgress& progress);
 
   // A hint that add_outcome follows for the client.
   void prefetch_client(ClientId client_id) const { clients_.prefetch(client_id); }
@@ -70,6 +70,9 @@ class OutcomeTable {
   size_t get_client_count() const { return clients_.size(); }
   size_t get_peer_outcome_count() const { return peer_outcomes_.size(); }
   size_t count_outcomes() const;
+  // The memory of all outcomes, and of those that are kept for one client.
+  size_t get_retained_bytes() const { return retained_bytes_; }
+  size_t get_retained_bytes(ClientId client_id) const;
 
   OutcomeSnapshot make_snapshot() const;
   // Returns false if `snapshot` is inconsistent.
@@ -85,10 +88,14 @@ class OutcomeTable {
     size_t pending_vote_count = 0;
   };
 
-  // Returns false, and does nothing, if the node has a pending vote at that LSN.
-  bool add_pending_vote(const PendingVote& vote);
+  // Calls `update` with the outcomes of the client. Returns false if there is no such client.
+  bool update_client(ClientId client_id, absl::FunctionRef<void(ClientOutcomes&)> update);
+  PeerOutcome& set_peer_outcome(const AttemptId& attempt_id, ClientOutcomes::Entry entry);
+  void remove_unawaited_outcome(const AttemptId& attempt_id, const PeerOutcome& outcome);
+  void add_pending_vote(const PendingVote& vote, PeerOutcome& outcome);
   // Also removes each outcome that then waits for no vote.
-  void remove_pending_votes(NodeId node_id, absl::FunctionRef<bool(Lsn)> is_selected);
+  void remove_pending_votes(NodeId node_id,
+                            absl::FunctionRef<bool(const PendingVote&)> is_selected);
 
   const NodeId node_id_;
   absl::flat_hash_map<ClientId, Client> clients_;
@@ -97,6 +104,7 @@ class OutcomeTable {
   Token expired_token_ = 0;
   absl::flat_hash_map<AttemptId, PeerOutcome> peer_outcomes_;
   std::vector<std::vector<PendingVote>> pending_votes_;
+  size_t retained_bytes_ = 0;
 };
 
 }  // namespace minitx

@@ -2,6 +2,7 @@
 // image is logged as the resulting bytes, so replay over a fuzzy checkpoint is idempotent.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "node/locking/access.h"
@@ -123,10 +124,21 @@ struct WatermarksRecord {
   MINITX_COMPACT_FIELDS(points)
 };
 
+// Selects the votes of another node for which no outcome is kept any longer; see Progress.
+struct PeerProgress {
+  Lsn persisted_lsn = 0;
+  std::vector<Lsn> unresolved_lsns;  // Ascending.
+  MINITX_COMPACT_FIELDS(persisted_lsn, unresolved_lsns)
+
+  bool is_resolved(Lsn vote_lsn) const {
+    return vote_lsn <= persisted_lsn && !std::ranges::binary_search(unresolved_lsns, vote_lsn);
+  }
+};
+
 struct PeerProgressRecord {
   static constexpr RecordType kType = RecordType::kPeerProgress;
   NodeId node_id = 0;
-  Progress progress;
+  PeerProgress progress;
   MINITX_COMPACT_FIELDS(node_id, progress)
 };
 

@@ -16,10 +16,13 @@ void SpeculativeCommits::add_commit(Commit commit) {
   }
   auto entry = std::make_unique<Entry>(Entry{std::move(commit), {}});
   entry->changes.reserve(entry->commit.undo_items.size());
+  entry->retained_bytes = sizeof(Commit) + entry->commit.remote_points.size() * sizeof(Point);
   for (UndoItem& item : entry->commit.undo_items) {
+    entry->retained_bytes += sizeof(item) + item.previous_data.size() + item.mask.size();
     entry->changes.push_back({&entry->commit, &item});
     index_.insert_access(get_undo_access(item), &entry->changes.back());
   }
+  retained_bytes_ += entry->retained_bytes;
   const Lsn lsn = entry->commit.lsn;
   entries_.emplace_hint(entries_.end(), lsn, std::move(entry));
 }
@@ -53,6 +56,7 @@ void SpeculativeCommits::erase_durable_entry(const Entry& entry) {
     keep_maximum(*change->item, change->commit);
     index_.remove_access(get_undo_access(*change->item), &*change);
   }
+  retained_bytes_ -= entry.retained_bytes;
   entries_.erase(entries_.find(entry.commit.lsn));
 }
 
@@ -87,6 +91,7 @@ void SpeculativeCommits::remove_lost_commit(Lsn lsn,
     revert_item(*change->item);
     index_.remove_access(get_undo_access(*change->item), &*change);
   }
+  retained_bytes_ -= entry.retained_bytes;
   entries_.erase(found);
 }
 

@@ -48,6 +48,7 @@ class SpeculativeCommits {
   // In LSN order.
   std::vector<const Commit*> get_commits() const;
   size_t get_commit_count() const { return entries_.size(); }
+  size_t get_retained_bytes() const { return retained_bytes_; }
 
  private:
   struct Change {
@@ -57,6 +58,7 @@ class SpeculativeCommits {
   struct Entry {
     Commit commit;
     std::vector<Change> changes;
+    size_t retained_bytes = 0;
   };
 
   // Returns false if no point of `commit` is left to wait for.
@@ -71,6 +73,7 @@ class SpeculativeCommits {
   RangeIndex<Change> index_;
   // Each commit waits for its first remote point.
   PointWaiters<Lsn> waiters_;
+  size_t retained_bytes_ = 0;
 };
 
 Access get_undo_access(const UndoItem& item);

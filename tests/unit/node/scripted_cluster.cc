@@ -43,12 +43,12 @@ class ScriptedCluster::Greeter final : public ConnectionHandler {
   std::unique_ptr<Connection> connection_;
 };
 
-ScriptedCluster::ScriptedCluster(NodeId node_count) {
+ScriptedCluster::ScriptedCluster(NodeId node_count, uint64_t node_bytes) {
   world_.get_network().get_options().delay = {5us, 5us};
   config_.settings.client_expiry = 1s;
   for (NodeId node_id = 0; node_id < node_count; ++node_id) {
     const std::string address = fmt::format("host{}:1", node_id);
-    config_.nodes.push_back({kScriptedNodeBytes, {{.address = address}}});
+    config_.nodes.push_back({node_bytes, {{.address = address}}});
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(world_, address));
     node.process.set_pass_duration({1us, 1us});
     node.listener = *node.process.listen(address, [this, &node](auto connection) {
@@ -63,6 +63,15 @@ void ScriptedCluster::persist_log(NodeId node_id) {
   nodes_[node_id]->log.persist_records();
   nodes_[node_id]->participant->handle_log_progress();
   deliver_messages();
+}
+
+void ScriptedCluster::set_link_blocked(NodeId first_node_id, NodeId second_node_id,
+                                       bool is_blocked) {
+  const std::string& first_host = nodes_[first_node_id]->process.get_host_name();
+  const std::string& second_host = nodes_[second_node_id]->process.get_host_name();
+  if (is_blocked) return world_.get_network().partition_hosts(first_host, second_host);
+  world_.get_network().unblock_link(first_host, second_host);
+  world_.get_network().unblock_link(second_host, first_host);
 }
 
 void ScriptedCluster::force_recovery(NodeId node_id) {
@@ -117,13 +126,6 @@ void ScriptedClient::connect_node(NodeId node_id) {
   link.probe_primary();
   const bool is_ready = cluster_.world_.run_until([&] { return link.is_ready(); }, 1s);
   MINITX_CHECK(is_ready, "{}", link.get_last_error().message());
-}
-
-template <typename Message>
-void ScriptedClient::deliver_message(NodeId node_id, const Message& message) {
-  connect_node(node_id);
-  links_.get_link(node_id).send(message);
-  cluster_.deliver_messages();
 }
 
 ScriptedClient::Attempt ScriptedClient::create_attempt(const Minitransaction& transaction) {

@@ -55,13 +55,15 @@ class ManualLog final : public ReplicatedLog {
 
 class ScriptedCluster {
  public:
-  explicit ScriptedCluster(NodeId node_count);
+  explicit ScriptedCluster(NodeId node_count, uint64_t node_bytes = kScriptedNodeBytes);
 
   void run_for(Duration duration) { world_.run_for(duration); }
   // Runs long enough for two round trips.
   void deliver_messages() { run_for(100us); }
   void pause_replication(NodeId node_id) { nodes_[node_id]->log.pause_replication(); }
   void persist_log(NodeId node_id);
+  // While blocked, the messages between the two nodes are held in both directions.
+  void set_link_blocked(NodeId first_node_id, NodeId second_node_id, bool is_blocked);
   // Restarts the node from its persisted records, and announces that to every node.
   void crash_node(NodeId node_id);
   // Likewise, and announces that an operator has accepted the loss of persisted records.
@@ -69,6 +71,7 @@ class ScriptedCluster {
 
   Bytes read_image(NodeId node_id, uint64_t offset, uint64_t length);
   const ManualLog& get_log(NodeId node_id) const { return nodes_[node_id]->log; }
+  const NodeState& get_state(NodeId node_id) const { return *nodes_[node_id]->state; }
   ParticipantStatistics get_statistics(NodeId node_id) const;
   ContentionReport get_contention_report(NodeId node_id) const {
     return nodes_[node_id]->participant->get_contention_report();
@@ -119,6 +122,12 @@ class ScriptedClient final : private LinkObserver {
   const Reply& get_reply(const Attempt& attempt, NodeId node_id) const;
   // Runs every step of `transaction`, and returns the last verdict.
   std::optional<Verdict> execute_transaction(const Minitransaction& transaction);
+  template <typename Message>
+  void deliver_message(NodeId node_id, const Message& message) {
+    connect_node(node_id);
+    links_.get_link(node_id).send(message);
+    cluster_.deliver_messages();
+  }
 
  private:
   Status merge_failure_entries(const FailureEntries& message) override;
@@ -128,8 +137,6 @@ class ScriptedClient final : private LinkObserver {
   void handle_link_up(NodeId /*node_id*/) override {}
   void handle_link_down(NodeId /*node_id*/, bool /*was_ready*/) override {}
 
-  template <typename Message>
-  void deliver_message(NodeId node_id, const Message& message);
   void connect_node(NodeId node_id);
 
   ScriptedCluster& cluster_;

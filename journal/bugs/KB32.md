@@ -1,0 +1,17 @@
+# KB32: a client's false vote LSN kept an outcome for ever
+
+Listed among the known limits of 0.3.0 by a model-run review.
+
+**Symptom.** A node keeps a commit until each other participant's persisted LSN has passed its vote, and takes those LSNs from
+the client's decision. With a false, high LSN the outcome stayed, and enough of them would fill the bound on retained bytes for
+good. Reading the code showed a worse effect: a false LSN that equalled a later, true vote made the node drop the outcome of
+that other client's commit at once, so a resolver aborted it on the other node.
+
+**Fix.** A progress report also carries the peer's last LSN, and repeats the requester's. A vote above the former, in a commit
+that was logged before the request, cannot exist, and is dropped. Pending votes are identified by their attempt, not their LSN.
+The log records are unchanged. Checking each decision against the known persisted LSN was rejected: that value is often old,
+and true decisions would have needed a resolution.
+
+**Cost.** Two more integers per progress report.
+
+**Tests.** `RetentionTest.FalseVoteLsnKeepsNoOutcome`, `FalseVoteLsnDoesNotDisplaceTheOutcomeOfAnotherClient`.
