@@ -324,7 +324,7 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
       }
       return true;
     case Disconnect::kType:
-      collector_.expire_client(client_id);
+      collector_.release_client(client_id, executor_.get_requests());
       handle_close(connection);
       return true;
     default:

@@ -41,6 +41,17 @@ void OutcomeCollector::handle_client_disconnect(ClientId client_id) {
   }
 }
 
+// An outcome that is dropped unconfirmed makes the node answer "unknown" for every older token
+// whose arrival record it lacks. So the outcomes are confirmed first, and a client that may get
+// another stays until its timeout.
+void OutcomeCollector::release_client(ClientId client_id, const RequestTable& requests) {
+  if (context_.state.get_outcomes().get_retained_bytes(client_id) > 0) {
+    context_.apply_record(ClientConfirmationRecord{client_id, {.end_sequence = UINT64_MAX}},
+                          Urgency::kLazy);
+  }
+  if (!requests.has_update(client_id)) expire_client(client_id);
+}
+
 void OutcomeCollector::expire_client(ClientId client_id) {
   context_.apply_record(ClientExpiryRecord{client_id}, Urgency::kLazy);
 }

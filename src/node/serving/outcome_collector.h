@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "node/serving/primary_context.h"
+#include "node/serving/request_table.h"
 #include "protocol/node_links.h"
 
 namespace minitx {
@@ -19,7 +20,8 @@ class OutcomeCollector {
 
   void handle_client_connect(ClientId client_id, Token token);
   void handle_client_disconnect(ClientId client_id);
-  void expire_client(ClientId client_id);
+  // Drops the outcomes of a client that has closed. That does not count as an expiry.
+  void release_client(ClientId client_id, const RequestTable& requests);
   // Starts asking for progress if any outcome waits for it. Cheap enough to call per commit.
   void schedule_progress_requests();
   void handle_progress(NodeId node_id, const Progress& message);
@@ -30,6 +32,7 @@ class OutcomeCollector {
     TimePoint expiry_time;  // If connection_count is 0.
   };
 
+  void expire_client(ClientId client_id);
   void schedule_expiry(ClientId client_id);
   void expire_due_clients();
   void send_progress_requests();

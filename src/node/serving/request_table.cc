@@ -1,5 +1,7 @@
 #include "node/serving/request_table.h"
 
+#include <algorithm>
+
 namespace minitx {
 namespace {
 
@@ -55,6 +57,12 @@ void RequestTable::remove_request(Request& request) {
 size_t RequestTable::get_memory_bytes(ClientId client_id) const {
   const auto found = client_bytes_.find(client_id);
   return found == client_bytes_.end() ? 0 : found->second;
+}
+
+bool RequestTable::has_update(ClientId client_id) const {
+  return std::any_of(requests_.lower_bound({client_id, 0}),
+                     requests_.upper_bound({client_id, UINT64_MAX}),
+                     [](const auto& entry) { return entry.second->prepare.is_update; });
 }
 
 Request* RequestTable::find_request(const AttemptId& attempt_id) const {

@@ -31,6 +31,7 @@ class RequestTable {
   // Both in ascending order.
   std::vector<AttemptId> get_attempt_ids() const;
   std::vector<AttemptId> get_attempt_ids(ClientId client_id, Token token) const;
+  bool has_update(ClientId client_id) const;
   size_t get_request_count() const { return requests_.size(); }
   size_t get_memory_bytes() const { return memory_bytes_; }
   size_t get_memory_bytes(ClientId client_id) const;
