@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "coordinator/attempt_timing.h"
 #include "coordinator/reservation_steps.h"
+#include "protocol/data_loss.h"
 
 namespace minitx {
 namespace {
@@ -13,6 +14,7 @@ using Stage = Transaction::Stage;
 
 constexpr Duration kSilenceCheckInterval = 5ms;
 constexpr Duration kMaxSilenceCheckInterval = 100ms;
+constexpr Duration kOutcomeQueryInterval = 100ms;
 // Replies also wait for locks and syncs, which say nothing about the node's liveness.
 constexpr Duration kMaxResponseTimeSample = 25ms;
 
@@ -40,6 +42,25 @@ Status make_contention_error(const Transaction& transaction) {
   const NodeAddress& queue = transaction.reservation.queue;
   return make_error(StatusCode::kTimeout, "waiting for a contended range: node_id={} offset={}",
                     queue.node_id, queue.offset);
+}
+
+Status make_forced_recovery_error(const Transaction& transaction) {
+  return make_error(StatusCode::kOutcomeUnknown,
+                    "a forced recovery has lost records of the minitransaction or of its "
+                    "dependencies, and it may stay committed on some nodes: transaction_id={}",
+                    transaction.id);
+}
+
+// A crash loses only points that were never persisted, so every node undoes their dependents. After
+// a forced recovery, a node that has seen the point persisted keeps them.
+bool is_lost_only_by_acceptance(const DependencyVector& vector, const FailureLog& failure_log) {
+  bool is_lost = false;
+  for (const Point& point : vector) {
+    if (!failure_log.is_lost(point.node_id, point.lsn)) continue;
+    if (!is_loss_accepted(failure_log, point.node_id, point.lsn)) return false;
+    is_lost = true;
+  }
+  return is_lost;
 }
 
 // A failure entry precedes the Welcome of its primary, so no prepare reaches an old disk that this
@@ -121,6 +142,7 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   // A step without items only waits in a queue.
   if (!transaction.deferred_plan || transaction.plan.get_total_bytes() > 0)
     ++transaction.attempt_count;
+  track_loss_acceptances();
   transaction.sequence = next_sequence_++;
   transaction.send_time = scheduler_.get_time();
   transaction.tally.reset({client_id_, transaction.sequence}, shares.size());
@@ -242,6 +264,9 @@ void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
   if (transaction.stage == Stage::kVoting) {
     links_.get_link(node_id).record_response_time(
         std::min(scheduler_.get_time() - transaction.send_time, kMaxResponseTimeSample));
+  }
+  if (participant_outcomes_.contains(transaction.sequence)) {
+    return handle_participant_outcome(transaction, *index, reply);
   }
   switch (reply.verdict) {
     case Verdict::kYes:
@@ -389,17 +414,87 @@ void AttemptRunner::check_for_loss(Transaction& transaction) {
   }
   const bool has_attempt =
       transaction.stage == Stage::kVoting || transaction.stage == Stage::kResolving;
-  if (!has_attempt || !(durability_.is_lost(transaction.tally.get_decision().vector) ||
-                        durability_.is_lost(transaction.session_vector))) {
+  if (!has_attempt || participant_outcomes_.contains(transaction.sequence)) return;
+  track_loss_acceptances();
+  if (needs_every_outcome(transaction)) {
+    if (transaction.stage == Stage::kVoting) start_resolution(transaction);
+    participant_outcomes_[transaction.sequence].assign(transaction.participants.size(),
+                                                       Verdict::kWaiting);
+    query_missing_outcomes(transaction);
+  } else if (durability_.is_lost(transaction.tally.get_decision().vector) ||
+             durability_.is_lost(transaction.session_vector)) {
+    abort_attempt(transaction);
+    retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"});
+  }
+}
+
+void AttemptRunner::handle_lost_result(Transaction& transaction) {
+  if (transaction.plan.is_update() && transaction.result.committed &&
+      is_lost_only_by_acceptance(transaction.vector, durability_.get_failure_log())) {
+    return fail_transaction(transaction, make_forced_recovery_error(transaction));
+  }
+  retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"});
+}
+
+void AttemptRunner::track_loss_acceptances() {
+  const FailureLog& failure_log = durability_.get_failure_log();
+  for (const FailureEntry& entry : failure_log.get_entries_after(tracked_epoch_)) {
+    if (entry.node_id == kMarkerNodeId && entry.ballot != 0) acceptance_sequence_ = next_sequence_;
+  }
+  tracked_epoch_ = failure_log.get_epoch();
+}
+
+// After a forced recovery, neither one participant's abort nor a lost point proves that no other
+// participant keeps the commit.
+bool AttemptRunner::needs_every_outcome(const Transaction& transaction) const {
+  const FailureLog& failure_log = durability_.get_failure_log();
+  return transaction.plan.is_update() &&
+         (transaction.sequence < acceptance_sequence_ ||
+          has_accepted_loss(transaction.participants, failure_log) ||
+          is_lost_only_by_acceptance(transaction.tally.get_decision().vector, failure_log) ||
+          is_lost_only_by_acceptance(transaction.session_vector, failure_log));
+}
+
+// A participant with an open vote decides by itself, and is asked again.
+void AttemptRunner::query_missing_outcomes(Transaction& transaction) {
+  const std::vector<Verdict>& outcomes = participant_outcomes_.at(transaction.sequence);
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    if (outcomes[index] == Verdict::kWaiting) send_revocation(transaction, index);
+  }
+  transaction.stage_timer.start_after(
+      kOutcomeQueryInterval, [this, &transaction] { query_missing_outcomes(transaction); });
+}
+
+void AttemptRunner::handle_participant_outcome(Transaction& transaction, size_t participant_index,
+                                               Reply& reply) {
+  std::vector<Verdict>& outcomes = participant_outcomes_.at(transaction.sequence);
+  if (reply.verdict == Verdict::kCommitted) {
+    if (!transaction.tally.add_reply(participant_index, reply, durability_)) return;
+    transaction.share_states[participant_index].has_read_data = true;
+    transaction.read_data[participant_index].swap(reply.data);
+  } else if (reply.verdict != Verdict::kAborted && reply.verdict != Verdict::kUnknown) {
     return;
   }
-  abort_attempt(transaction);
-  retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"});
+  outcomes[participant_index] = reply.verdict;
+  if (std::ranges::count(outcomes, Verdict::kWaiting) > 0) return;
+
+  const bool is_unanimous = std::ranges::count(outcomes, reply.verdict) == std::ssize(outcomes);
+  if (is_unanimous && reply.verdict == Verdict::kAborted) {
+    abort_attempt(transaction);
+    retry_transaction(transaction, {StatusCode::kAborted, "a forced recovery aborted the attempt"});
+  } else if (is_unanimous && reply.verdict == Verdict::kCommitted &&
+             !durability_.is_lost(transaction.tally.get_decision().vector)) {
+    conclude_if_decided(transaction);
+  } else {
+    close_attempt(transaction, nullptr);
+    fail_transaction(transaction, make_forced_recovery_error(transaction));
+  }
 }
 
 void AttemptRunner::close_attempt(Transaction& transaction, const Decision* decision,
                                   size_t skipped_index) {
   attempts_.erase(transaction.sequence);
+  participant_outcomes_.erase(transaction.sequence);
   gate_.get_window().release_attempt(transaction);
   transaction.stage_timer.cancel();
   const bool is_resolving = std::exchange(transaction.stage, Stage::kIdle) == Stage::kResolving;

@@ -10,6 +10,12 @@ bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn) {
   return failure_log.get_accepted_ballot(node_id) > get_lsn_ballot(lsn);
 }
 
+bool may_have_lost_attempt(const FailureLog& failure_log, NodeId node_id, Lsn lsn) {
+  if (!is_loss_accepted(failure_log, node_id, lsn)) return false;
+  const FailureEntry* entry = failure_log.find_latest_entry(node_id);
+  return entry != nullptr && entry->ballot > get_lsn_ballot(lsn);
+}
+
 bool is_data_loss(const FailureLog& failure_log, NodeId node_id, Lsn persisted_lsn) {
   return get_lsn_index(persisted_lsn) != 0 && failure_log.is_lost(node_id, persisted_lsn) &&
          !is_loss_accepted(failure_log, node_id, persisted_lsn);

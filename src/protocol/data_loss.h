@@ -24,6 +24,10 @@ FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot);
 // Returns whether an operator has accepted the loss of records of the ballot of `lsn`.
 bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn);
 
+// Returns whether a later primary of `node_id` has taken over, and an operator has accepted that it
+// may lack the vote or the outcome of an attempt. `lsn` is the token or the vote of that attempt.
+bool may_have_lost_attempt(const FailureLog& failure_log, NodeId node_id, Lsn lsn);
+
 // Returns whether `failure_log` has lost the record at `persisted_lsn`, and no operator has
 // accepted that. A record that starts a ballot holds no data, and is never reported.
 bool is_data_loss(const FailureLog& failure_log, NodeId node_id, Lsn persisted_lsn);

@@ -159,8 +159,11 @@ enum class Verdict : uint8_t {
   kFailed,     // A compare or an allocation failed.
   kAborted,
   kRefused,  // Aborted, for the reason in `refusal_code` and `data`.
-  kWaiting,  // To QueryMode::kPoll: the prepare is queued.
-  kUnknown,  // The client expired, and its outcomes were dropped (S5).
+  // To a resolver: the prepare is queued. To a client: the vote is open; see has_accepted_loss.
+  kWaiting,
+  // To a client: it expired, and its outcomes were dropped (S5). To a resolver: has_accepted_loss
+  // holds, and the sender has no commit.
+  kUnknown,
   // Aborted, because an older transaction has reserved the range whose offset `data` encodes.
   kReserved,
 };

@@ -117,6 +117,11 @@ void Resolver::abort_lost_votes() {
       abort_request(request);
     }
   }
+  for (const auto& [attempt_id, resolution] : resolutions_) {
+    if (!resolution->is_tally_after_loss && may_have_lost_revocation(resolution->vote)) {
+      start_sealing(*resolution);
+    }
+  }
 }
 
 void Resolver::handle_log_progress() {
@@ -202,6 +207,7 @@ void Resolver::run_round(Resolution& resolution) {
     if (resolution.mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) {
       vote.is_sealed = true;
     }
+    resolution.is_tally_after_loss = may_have_lost_revocation(vote);
     resolution.tally.reset(vote.get_id(), participants.size());
     Reply local_vote{.verdict = Verdict::kYes};
     fill_vote_reply(vote, context_.node_id, false, local_vote);
@@ -255,15 +261,16 @@ void Resolver::handle_reply(NodeId node_id, const Reply& reply) {
   if (found == resolutions_.end() || !found->second->is_started) return;
   Resolution& resolution = *found->second;
   const auto index = find_participant(resolution.vote.prepare.participants, node_id);
-  if (reply.verdict == Verdict::kAborted) {
+  if (reply.verdict == Verdict::kAborted ||
+      (reply.verdict == Verdict::kUnknown && !resolution.vote.prepare.is_update)) {
     return finish_resolution(resolution, Decision{.attempt_id = reply.attempt_id});
   }
   const bool is_polling = resolution.mode == QueryMode::kPoll;
   const bool is_final = reply.verdict == Verdict::kCommitted;
   const bool must_abort = !is_final && may_have_lost_revocation(resolution.vote);
-  const bool counts = is_final || reply.verdict == Verdict::kSealed ||
-                      (reply.verdict == Verdict::kUnknown && must_abort) ||
-                      (reply.verdict == Verdict::kYes && is_polling);
+  const bool counts = must_abort ? reply.verdict == Verdict::kUnknown
+                                 : is_final || reply.verdict == Verdict::kSealed ||
+                                       (reply.verdict == Verdict::kYes && is_polling);
   if (!index || !counts || !resolution.tally.add_reply(*index, reply, context_.get_durability()) ||
       !resolution.tally.is_complete()) {
     return;
@@ -300,6 +307,10 @@ bool Resolver::handle_decision(InboundConnection& connection, const Decision& de
   if (request == nullptr) return true;
   if (request->stage != Request::Stage::kVoted) {
     abort_request(*request);
+    return true;
+  }
+  if (decision.is_commit && may_have_lost_revocation(*request)) {
+    resolve_orphan(decision.attempt_id);
     return true;
   }
   if (connection.is_client()) {
@@ -344,8 +355,8 @@ bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
 }
 
 bool Resolver::may_have_lost_revocation(const Request& vote) const {
-  return vote.prepare.is_update && get_lsn_ballot(vote.vote_lsn) < context_.log.get_ballot() &&
-         is_loss_accepted(context_.state.get_failure_log(), context_.node_id, vote.vote_lsn);
+  return vote.prepare.is_update &&
+         has_accepted_loss(vote.prepare.participants, context_.state.get_failure_log());
 }
 
 bool Resolver::may_keep_waiting(const Request& request, const Query& query) const {
@@ -367,7 +378,9 @@ bool Resolver::may_keep_waiting(const Request& request, const Query& query) cons
 void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {
   if (mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) vote.is_sealed = true;
   Verdict verdict = vote.is_sealed || mode == QueryMode::kSeal ? Verdict::kSealed : Verdict::kYes;
-  if (may_have_lost_revocation(vote)) verdict = Verdict::kUnknown;
+  if (may_have_lost_revocation(vote)) {
+    verdict = mode == QueryMode::kRevoke ? Verdict::kWaiting : Verdict::kUnknown;
+  }
   auto reply = replies_.create_reply(vote.get_id(), verdict);
   fill_vote_reply(vote, context_.node_id, mode == QueryMode::kRevoke, *reply);
   replies_.send_reply(token, std::move(reply));
@@ -376,6 +389,7 @@ void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {
 // The attempt has no request here: it has finished, or its prepare has not arrived.
 void Resolver::answer_for_outcome(InboundConnection& connection, const Query& query) {
   const OutcomeTable& outcomes = context_.state.get_outcomes();
+  const FailureLog& failure_log = context_.state.get_failure_log();
   const AttemptId& attempt_id = query.attempt_id;
   auto reply = replies_.create_reply(attempt_id, Verdict::kAborted);
   ReplyCondition condition;
@@ -383,7 +397,14 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
                                             : outcomes.find_peer_outcome(attempt_id)) {
     reply->verdict = Verdict::kCommitted;
     reply->votes = std::move(outcome->votes);
-    reply->data = std::move(outcome->reads);
+    reply->data = outcome->reads;
+    // The votes no longer imply the commit, so it must not be lost once another node has followed
+    // it.
+    for (const VoteSummary& vote : reply->votes) {
+      if (may_have_lost_attempt(failure_log, vote.node_id, vote.lsn)) {
+        condition.persisted_lsn = outcome->commit_lsn;
+      }
+    }
     if (const auto* commit =
             context_.state.get_speculative_commits().find_commit(outcome->commit_lsn)) {
       reply->vector = commit->remote_points;
@@ -393,6 +414,10 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
   } else if (connection.is_client() &&
              outcomes.may_have_expired(attempt_id.client_id, query.token)) {
     reply->verdict = Verdict::kUnknown;
+  } else if (!connection.is_client() &&
+             may_have_lost_attempt(failure_log, context_.node_id, query.token)) {
+    reply->verdict = Verdict::kUnknown;
+    reply->votes.push_back({context_.node_id});
   } else {
     InboundConnection* prepare_connection = find_connection(connections_, query.token);
     if (prepare_connection != nullptr && prepare_connection->is_client() &&

@@ -16,8 +16,9 @@ namespace minitx {
 // While that connection is open, the resolver polls first and seals only if all voted yes, so that
 // the coordinator can still revoke when one participant is frozen.
 //
-// A forced recovery may have lost the revocation of a vote that it recovered. Such a vote counts
-// for no other resolver, and its own aborts the attempt unless a participant reports the commit.
+// A forced recovery of any participant may have lost a vote, a revocation or a commit. A node that
+// knows of it takes no commit decision, and commits only if a participant reports its own commit.
+// It aborts once all the others have answered kUnknown, by which they promise the same.
 //
 // Only the Resolver closes votes. It calls the Executor, which never calls it.
 class Resolver {
@@ -38,7 +39,8 @@ class Resolver {
   void handle_log_progress();
 
   void handle_vote_event(const VoteEvent& event);
-  // Aborts the votes that have a lost point.
+  // Aborts the votes that have a lost point, and restarts the tallies that a forced recovery has
+  // invalidated.
   void abort_lost_votes();
 
  private:
@@ -53,6 +55,7 @@ class Resolver {
     QueryMode mode = QueryMode::kPoll;
     // False until the queries of `mode` have been sent.
     bool is_started = false;
+    bool is_tally_after_loss = false;  // may_have_lost_revocation held when `tally` was reset.
     uint32_t round_count = 0;
     std::optional<TimePoint> start_time;
     bool is_client_notified = false;

@@ -77,6 +77,9 @@ TEST_F(ResolutionTest, ForcedRecoveryKeepsAVoteThatAParticipantHasCommitted) {
   cluster_.persist_log(0);
   client_->deliver_commit(attempt_, 1);
   cluster_.force_recovery(0);
+  // A crash of node 1 could still lose its commit record.
+  EXPECT_EQ(cluster_.get_statistics(0).lock_count, 1);
+  cluster_.persist_log(1);
   expect_outcome(true);
 }
 

@@ -1,0 +1,90 @@
+// After the forced recovery of one participant, the others still reach one decision.
+#include <gtest/gtest.h>
+
+#include "unit/node/scripted_cluster.h"
+
+namespace minitx {
+namespace {
+
+constexpr NodeId kNodeCount = 4;
+
+class AcceptedLossTest : public testing::Test {
+ protected:
+  void deliver_prepares() {
+    for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+      ASSERT_EQ(client_.deliver_prepare(attempt_, node_id), Verdict::kYes);
+    }
+  }
+  void expect_outcome(std::initializer_list<NodeId> node_ids, bool is_committed) {
+    cluster_.run_for(10s);
+    for (const NodeId node_id : node_ids) {
+      EXPECT_EQ(cluster_.read_image(node_id, 0, 1) == "a", is_committed) << "node_id=" << node_id;
+      EXPECT_EQ(cluster_.get_statistics(node_id).lock_count, 0) << "node_id=" << node_id;
+    }
+  }
+
+  ScriptedCluster cluster_{kNodeCount};
+  ScriptedClient client_{cluster_, 1};
+  ScriptedClient::Attempt attempt_ = client_.create_attempt(
+      Minitransaction().write(0, 0, "a").write(1, 0, "a").write(2, 0, "a").write(3, 0, "a"));
+};
+
+TEST_F(AcceptedLossTest, TallyFromBeforeTheRecoveryCommitsNothing) {
+  deliver_prepares();
+  for (const NodeId node_id : {0, 1, 3}) cluster_.set_link_blocked(2, node_id, true);
+  for (const NodeId node_id : {0, 1}) cluster_.persist_log(node_id);
+  // Node 1 collects the sealed votes of nodes 0 and 3.
+  cluster_.crash_node(1);
+  cluster_.run_for(10ms);
+  cluster_.set_link_blocked(1, 3, true);
+  // Node 0 hears of nodes 1, 2 and 3 in turn. Its decision reaches only node 3.
+  cluster_.set_link_blocked(0, 3, true);
+  cluster_.force_recovery(0);
+  cluster_.set_link_blocked(0, 1, true);
+  cluster_.set_link_blocked(0, 2, false);
+  cluster_.run_for(50ms);
+  cluster_.set_link_blocked(0, 2, true);
+  cluster_.set_link_blocked(0, 3, false);
+  expect_outcome({0, 3}, false);
+
+  cluster_.set_link_blocked(1, 2, false);
+  cluster_.run_for(10s);
+  cluster_.set_link_blocked(1, 3, false);
+  expect_outcome({1, 2}, false);
+}
+
+TEST_F(AcceptedLossTest, LateDecisionOfTheClientCommitsNothing) {
+  deliver_prepares();
+  cluster_.persist_log(0);
+  for (const NodeId node_id : {0, 1, 2}) cluster_.set_link_blocked(3, node_id, true);
+  cluster_.force_recovery(0);
+  for (const NodeId node_id : {0, 2}) cluster_.set_link_blocked(1, node_id, true);
+  cluster_.set_link_blocked(0, 3, false);
+  expect_outcome({0, 2, 3}, false);
+
+  client_.deliver_commit(attempt_, 1);
+  cluster_.set_link_blocked(1, 2, false);
+  expect_outcome({1}, false);
+}
+
+TEST_F(AcceptedLossTest, LostVoteDoesNotAbortWhatAnotherParticipantHasCommitted) {
+  deliver_prepares();
+  // Without a vector, as if the vote of node 0 had been persisted on the disks that are then lost.
+  Decision decision{.attempt_id = {1, attempt_.prepare.sequence}, .is_commit = true};
+  for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+    decision.votes.push_back(client_.get_reply(attempt_, node_id).votes[0]);
+  }
+  client_.deliver_message(1, decision);
+  for (const NodeId node_id : {2, 3}) cluster_.set_link_blocked(1, node_id, true);
+  cluster_.force_recovery(0);
+  cluster_.run_for(5s);
+  for (const NodeId node_id : {2, 3}) cluster_.set_link_blocked(1, node_id, false);
+  for (int round = 0; round < 10; ++round) {
+    cluster_.run_for(1s);
+    for (const NodeId node_id : {1, 2, 3}) cluster_.persist_log(node_id);
+  }
+  expect_outcome({1, 2, 3}, true);
+}
+
+}  // namespace
+}  // namespace minitx
