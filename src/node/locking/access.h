@@ -77,8 +77,8 @@ inline Access clip_to_bucket(const Access& access, uint64_t bucket) {
 }
 
 // Sets in `window`, which stands for the bytes at `window_offset`, each bit that `access` touches.
-inline void mark_accessed_bits(const Access& access, uint64_t window_offset,
-                               std::span<uint8_t> window) {
+// `access` is a copy, so the compiler knows that no store changes it, and vectorizes the loop.
+inline void mark_accessed_bits(Access access, uint64_t window_offset, std::span<uint8_t> window) {
   const uint64_t end = std::min(access.get_end(), window_offset + window.size());
   for (uint64_t address = std::max(access.offset, window_offset); address < end; ++address) {
     window[address - window_offset] |= access.get_mask_byte(address);

@@ -77,10 +77,13 @@ ReservationTable::Reservation& ReservationTable::get_reservation(const Priority&
 void ReservationTable::reserve_ranges(const Priority& priority, const NodeAddress& queue,
                                       std::span<const Access> accesses) {
   Reservation& reservation = get_reservation(priority);
-  if (!accesses.empty()) remove_accesses(reservation);
-  for (const Access& access : accesses) {
-    reservation.accesses.push_back({access.offset, access.length, AccessMode::kRead});
-    index_.insert_access(reservation.accesses.back(), &reservation);
+  if (!accesses.empty()) {
+    remove_accesses(reservation);
+    for (const Access& access : accesses) {
+      reservation.accesses.push_back({access.offset, access.length, AccessMode::kRead});
+    }
+    merge_accesses(reservation.accesses, reservation.access_masks);
+    for (const Access& access : reservation.accesses) index_.insert_access(access, &reservation);
   }
   reservation.queue = queue;
   reservation.is_active = true;
@@ -126,6 +129,7 @@ void ReservationTable::remove_reservation(Key key) {
 void ReservationTable::remove_accesses(Reservation& reservation) {
   for (const Access& access : reservation.accesses) index_.remove_access(access, &reservation);
   reservation.accesses.clear();
+  reservation.access_masks.clear();
 }
 
 void ReservationTable::end_reservation(Reservation& reservation, Duration retention_time) {

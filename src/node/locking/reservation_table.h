@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "env/scheduler.h"
+#include "node/locking/access_merging.h"
 #include "node/locking/range_index.h"
 #include "node/locking/reservation_queue.h"
 
@@ -56,6 +57,7 @@ class ReservationTable {
     Reservation(Key name, Scheduler& scheduler) : key(name), timer(scheduler) {}
     const Key key;
     AccessList accesses;  // Reads.
+    AccessMasks access_masks;
     NodeAddress queue;
     bool is_from_local_queue = false;
     // False once it is used or has expired. The entry then remains for a while.

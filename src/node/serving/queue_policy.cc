@@ -22,6 +22,7 @@ void join_batch(Request& request, const LockOwner* member) {
 void collect_failure_accesses(Request& request, const std::vector<uint32_t>& failed_positions) {
   const Prepare& prepare = request.prepare;
   request.accesses.clear();
+  request.access_masks.clear();
   for (uint32_t position = 0; position < prepare.items.size(); ++position) {
     if (prepare.items[position].kind != ItemKind::kCompare) continue;
     Access access = get_item_access(prepare.items[position]);
@@ -30,6 +31,7 @@ void collect_failure_accesses(Request& request, const std::vector<uint32_t>& fai
     }
     request.accesses.push_back(access);
   }
+  merge_accesses(request.accesses, request.access_masks);
 }
 
 }  // namespace
@@ -68,6 +70,7 @@ LockOwner* QueuePolicy::find_shortage_blocker(Request& request) const {
   for (const PrepareItem& item : request.prepare.items) {
     if (item.kind == ItemKind::kAllocate) request.accesses.push_back(get_item_access(item));
   }
+  merge_accesses(request.accesses, request.access_masks);
   LockOwner* holder = locks_.find_holder(request.accesses);
   if (holder == nullptr) return nullptr;
 

@@ -122,9 +122,11 @@ Access get_item_access(const PrepareItem& item) {
 
 void collect_accesses(Request& request) {
   request.accesses.clear();
+  request.access_masks.clear();
   visit_accesses(request, [&](const Access& access, const PrepareItem&) {
     request.accesses.push_back(access);
   });
+  merge_accesses(request.accesses, request.access_masks);
 }
 
 void find_failed_compares(const Prepare& prepare, Image& image, std::vector<uint32_t>& positions) {

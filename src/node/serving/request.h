@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "node/locking/access_merging.h"
 #include "node/locking/lock_table.h"
 #include "node/node_state.h"
 #include "node/state/page_populator.h"
@@ -29,6 +30,7 @@ struct Request : LockOwner {
   Bytes message;
   ByteView encoded_prepare;
   Prepare prepare;
+  AccessMasks access_masks;  // Of the merged `accesses`.
 
   Stage stage = Stage::kRunning;
   TimePoint arrival_time;

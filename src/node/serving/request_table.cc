@@ -41,6 +41,7 @@ void RequestTable::retain_request(Request& request) {
 }
 
 void RequestTable::remove_request(Request& request) {
+  request.access_masks.clear();
   if (&request == scratch_request_.get()) {
     if (get_buffer_bytes(request) > kMaxPooledBufferBytes) scratch_request_.reset();
     return;

@@ -9,18 +9,36 @@ Access get_undo_access(const UndoItem& item) {
           item.mask.empty() ? nullptr : item.mask.data()};
 }
 
+void SpeculativeCommits::collect_changes(Entry& entry) {
+  AccessList accesses;
+  absl::flat_hash_map<uint64_t, size_t> change_indexes;  // By the offset of a maximized integer.
+  entry.changes.reserve(entry.commit.undo_items.size());
+  for (UndoItem& item : entry.commit.undo_items) {
+    if (item.mode != AccessMode::kMaximize) {
+      accesses.push_back(get_undo_access(item));
+      continue;
+    }
+    const auto [found, is_new] = change_indexes.emplace(item.offset, entry.changes.size());
+    if (is_new) entry.changes.push_back({&entry.commit, get_undo_access(item), {}});
+    entry.changes[found->second].maximize_items.push_back(&item);
+  }
+  merge_accesses(accesses, entry.access_masks);
+  for (const Access& access : accesses) entry.changes.push_back({&entry.commit, access, {}});
+}
+
 void SpeculativeCommits::add_commit(Commit commit) {
-  if (!await_next_point(commit)) {
-    for (const UndoItem& item : commit.undo_items) keep_maximum(item, nullptr);
+  const bool is_speculative = await_next_point(commit);
+  if (!is_speculative && entries_.empty()) return;
+  auto entry = std::make_unique<Entry>(Entry{std::move(commit), {}});
+  collect_changes(*entry);
+  if (!is_speculative) {
+    for (const Change& change : entry->changes) keep_maximum(change);
     return;
   }
-  auto entry = std::make_unique<Entry>(Entry{std::move(commit), {}});
-  entry->changes.reserve(entry->commit.undo_items.size());
+  for (Change& change : entry->changes) index_.insert_access(change.access, &change);
   entry->retained_bytes = sizeof(Commit) + entry->commit.remote_points.size() * sizeof(Point);
-  for (UndoItem& item : entry->commit.undo_items) {
+  for (const UndoItem& item : entry->commit.undo_items) {
     entry->retained_bytes += sizeof(item) + item.previous_data.size() + item.mask.size();
-    entry->changes.push_back({&entry->commit, &item});
-    index_.insert_access(get_undo_access(item), &entry->changes.back());
   }
   retained_bytes_ += entry->retained_bytes;
   const Lsn lsn = entry->commit.lsn;
@@ -52,47 +70,53 @@ void SpeculativeCommits::retire_commit(Lsn lsn) {
 }
 
 void SpeculativeCommits::erase_durable_entry(const Entry& entry) {
+  for (const Change& change : entry.changes) keep_maximum(change);
+  erase_entry(entry);
+}
+
+void SpeculativeCommits::erase_entry(const Entry& entry) {
   for (auto change = entry.changes.rbegin(); change != entry.changes.rend(); ++change) {
-    keep_maximum(*change->item, change->commit);
-    index_.remove_access(get_undo_access(*change->item), &*change);
+    index_.remove_access(change->access, &*change);
   }
   retained_bytes_ -= entry.retained_bytes;
   entries_.erase(entries_.find(entry.commit.lsn));
 }
 
 // A maximize item that can no longer be undone must outlast the undo of the earlier ones.
-void SpeculativeCommits::keep_maximum(const UndoItem& item, const Commit* commit) {
-  if (item.mode != AccessMode::kMaximize) return;
-  for (const Change* earlier : index_.get_sharing_owners(get_undo_access(item))) {
-    if (earlier->commit == commit) break;
-    earlier->item->previous_value = std::max(earlier->item->previous_value, item.operand);
+void SpeculativeCommits::keep_maximum(const Change& change) {
+  if (change.maximize_items.empty()) return;
+  uint64_t maximum = 0;
+  for (const UndoItem* item : change.maximize_items) maximum = std::max(maximum, item->operand);
+  for (const Change* earlier : index_.get_sharing_owners(change.access)) {
+    if (earlier == &change) break;
+    for (UndoItem* item : earlier->maximize_items) {
+      item->previous_value = std::max(item->previous_value, maximum);
+    }
   }
 }
 
 // Recomputes the later maximize items of the integer as if `change` had never been applied, and
-// leaves the resulting integer in the previous_value of `change`.
+// leaves the resulting integer in the previous_value of its first item, which is reverted last.
 void SpeculativeCommits::exclude_maximum(const Change& change) {
-  UndoItem& item = *change.item;
-  const std::span<Change* const> changes = index_.get_sharing_owners(get_undo_access(item));
-  for (auto later = std::find(changes.begin(), changes.end(), &change) + 1; later != changes.end();
-       ++later) {
-    (*later)->item->previous_value = item.previous_value;
-    item.previous_value = std::max(item.previous_value, (*later)->item->operand);
+  if (change.maximize_items.empty()) return;
+  uint64_t& value = change.maximize_items.front()->previous_value;
+  const std::span<Change* const> changes = index_.get_sharing_owners(change.access);
+  for (auto later = std::find(changes.rbegin(), changes.rend(), &change).base();
+       later != changes.end(); ++later) {
+    for (UndoItem* item : (*later)->maximize_items) {
+      item->previous_value = value;
+      value = std::max(value, item->operand);
+    }
   }
 }
 
 void SpeculativeCommits::remove_lost_commit(Lsn lsn,
                                             absl::FunctionRef<void(const UndoItem&)> revert_item) {
-  const auto found = entries_.find(lsn);
-  Entry& entry = *found->second;
+  const Entry& entry = *entries_.at(lsn);
   waiters_.remove_waiter(entry.commit.remote_points.front(), lsn);
-  for (auto change = entry.changes.rbegin(); change != entry.changes.rend(); ++change) {
-    if (change->item->mode == AccessMode::kMaximize) exclude_maximum(*change);
-    revert_item(*change->item);
-    index_.remove_access(get_undo_access(*change->item), &*change);
-  }
-  retained_bytes_ -= entry.retained_bytes;
-  entries_.erase(found);
+  for (const Change& change : entry.changes) exclude_maximum(change);
+  std::for_each(entry.commit.undo_items.rbegin(), entry.commit.undo_items.rend(), revert_item);
+  erase_entry(entry);
 }
 
 void SpeculativeCommits::inherit_points(std::span<const Access> accesses,

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "node/locking/access_merging.h"
 #include "node/locking/range_index.h"
 #include "node/state/records.h"
 #include "protocol/point_waiters.h"
@@ -51,13 +52,16 @@ class SpeculativeCommits {
   size_t get_retained_bytes() const { return retained_bytes_; }
 
  private:
+  // Either all the maximize items of one integer in a commit, in order, or an access of its others.
   struct Change {
     const Commit* commit;
-    UndoItem* item;
+    Access access;
+    absl::InlinedVector<UndoItem*, 1> maximize_items;
   };
   struct Entry {
     Commit commit;
     std::vector<Change> changes;
+    AccessMasks access_masks{};
     size_t retained_bytes = 0;
   };
 
@@ -65,7 +69,9 @@ class SpeculativeCommits {
   bool await_next_point(Commit& commit);
   // Precondition: the commit is not in waiters_.
   void erase_durable_entry(const Entry& entry);
-  void keep_maximum(const UndoItem& item, const Commit* commit);
+  void erase_entry(const Entry& entry);
+  static void collect_changes(Entry& entry);
+  void keep_maximum(const Change& change);
   void exclude_maximum(const Change& change);
 
   const DurabilityTable& durability_;
