@@ -5,9 +5,20 @@
 namespace minitx {
 namespace {
 
+// Of one entry in the LockTable's index of waiters or holders, with its share of the containers.
+constexpr size_t kIndexEntryBytes = 128;
+
+// Returns the most that `request` needs at any stage, so that admission has counted it beforehand.
 size_t get_request_bytes(const Request& request) {
-  return sizeof(request) + request.message.size() +
-         request.prepare.items.size() * (sizeof(PrepareItem) + sizeof(Access));
+  size_t byte_count = sizeof(request) + request.message.size();
+  for (const PrepareItem& item : request.prepare.items) {
+    byte_count +=
+        sizeof(item) + sizeof(Access) + (1 + item.length / kBucketBytes) * kIndexEntryBytes;
+    if (item.kind == ItemKind::kAllocate)
+      byte_count += item.operand * (sizeof(Access) + sizeof(uint64_t));
+    if (item.kind == ItemKind::kRead && request.is_distributed()) byte_count += item.length;
+  }
+  return byte_count;
 }
 
 size_t get_buffer_bytes(const Request& request) {
@@ -35,8 +46,9 @@ Request& RequestTable::start_request() {
 void RequestTable::retain_request(Request& request) {
   if (&request != scratch_request_.get()) return;
   copy_borrowed_message(request);
-  memory_bytes_ += get_request_bytes(request);
-  client_bytes_[request.get_id().client_id] += get_request_bytes(request);
+  const size_t request_bytes = get_request_bytes(request);
+  memory_bytes_ += request_bytes;
+  client_bytes_[request.get_id().client_id] += request_bytes;
   requests_.emplace(request.get_id(), std::move(scratch_request_));
 }
 
@@ -46,9 +58,10 @@ void RequestTable::remove_request(Request& request) {
     if (get_buffer_bytes(request) > kMaxPooledBufferBytes) scratch_request_.reset();
     return;
   }
-  memory_bytes_ -= get_request_bytes(request);
+  const size_t request_bytes = get_request_bytes(request);
+  memory_bytes_ -= request_bytes;
   const auto client = client_bytes_.find(request.get_id().client_id);
-  client->second -= get_request_bytes(request);
+  client->second -= request_bytes;
   if (client->second == 0) client_bytes_.erase(client);
   const auto found = requests_.find(request.get_id());
   pool_.recycle_object(std::move(found->second), get_buffer_bytes(request));
