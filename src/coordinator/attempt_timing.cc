@@ -18,9 +18,14 @@ constexpr uint32_t kRefusalDoublingCount = 7;
 }  // namespace
 
 Duration get_arrival_timeout(const Transaction& transaction) {
-  const Duration estimate =
-      1ms + 50us * transaction.plan.get_shares().size() + 10ns * transaction.plan.get_total_bytes();
-  return double_duration(estimate, std::max(transaction.attempt_count, 1U) - 1, 2s);
+  uint64_t sent_bytes = 0;
+  for (const Minitransaction::Item& item : transaction.plan.get_transaction().get_items()) {
+    const bool has_data = item.kind == ItemKind::kCompare || item.kind == ItemKind::kWrite;
+    sent_bytes += has_data ? item.length : sizeof(uint64_t);
+  }
+  const Duration estimate = 1ms + 50us * transaction.plan.get_shares().size() + 10ns * sent_bytes;
+  // Only an abort can mean that the estimate was too low; a refusal or a failover cannot.
+  return double_duration(estimate, transaction.abort_count, 2s);
 }
 
 Duration draw_abort_backoff(const Transaction& transaction, Scheduler& scheduler) {

@@ -159,7 +159,8 @@ enum class Verdict : uint8_t {
   kFailed,     // A compare or an allocation failed.
   kAborted,
   kRefused,  // Aborted, for the reason in `refusal_code` and `data`.
-  // To a resolver: the prepare is queued. To a client: the vote is open; see has_accepted_loss.
+  // To a resolver: the prepare is queued or may still arrive. To a client: the vote is open; see
+  // has_accepted_loss.
   kWaiting,
   // To a client: it expired, and its outcomes were dropped (S5). To a resolver: has_accepted_loss
   // holds, and the sender has no commit.
@@ -210,7 +211,9 @@ struct Query {
   Token token = 0;  // Of the connection on which the receiver gets the prepare.
   QueryMode mode = QueryMode::kPoll;
   Priority waiter_priority;  // For kPoll: the oldest request that the attempt blocks.
-  MINITX_COMPACT_FIELDS(attempt_id, token, mode, waiter_priority)
+  // For kPoll: the prepare may still be on its way, so the query forces no abort.
+  bool is_before_arrival_deadline = false;
+  MINITX_COMPACT_FIELDS(attempt_id, token, mode, waiter_priority, is_before_arrival_deadline)
 };
 
 // Asks for a Watermark once `lsn` is persisted. With LSN 0 it is a liveness probe.

@@ -21,6 +21,8 @@ constexpr Duration kMaxSweepRoundInterval = 1s;
 constexpr Duration kSweepInterval = 100ms;
 constexpr int kSweepDecisionTimeCount = 16;
 constexpr Duration kMaxArrivalTimeout = 2s;
+// With a longer arrival timeout, a younger waiter polls earlier, but forces no abort until then.
+constexpr Duration kMaxFirstPollDelay = 4ms;
 // A holder makes no progress once it has kept its locks for this long, plus kStallRoundTripCount
 // round trips.
 constexpr Duration kMinStallTime = 20ms;
@@ -86,7 +88,8 @@ void Resolver::handle_blocked_waiter(Request& vote, const Priority& waiter_prior
   const TimePoint deadline =
       waiter_priority < vote.priority
           ? vote.stage_time + get_round_trip_time()
-          : std::max(vote.stage_time + 2 * get_round_trip_time(), get_arrival_deadline(vote));
+          : std::max(vote.stage_time + 2 * get_round_trip_time(),
+                     std::min(get_arrival_deadline(vote), vote.stage_time + kMaxFirstPollDelay));
   if (!resolution.timer.is_pending() || deadline < resolution.timer.get_deadline()) {
     schedule_round(resolution, deadline);
   }
@@ -192,7 +195,10 @@ void Resolver::run_round(Resolution& resolution) {
   const Duration interval =
       double_duration(2 * get_round_trip_time(), resolution.round_count++,
                       is_from_sweep ? kMaxSweepRoundInterval : kMaxRoundInterval);
-  schedule_round(resolution, context_.scheduler.get_time() + interval);
+  const TimePoint next_time = context_.scheduler.get_time() + interval;
+  schedule_round(resolution, awaits_arrival(resolution)
+                                 ? std::min(next_time, get_arrival_deadline(vote))
+                                 : next_time);
   if (!vote.blocked_owners.empty()) notify_client(resolution);
 
   const bool is_repeat = resolution.is_started;
@@ -229,11 +235,17 @@ void Resolver::run_round(Resolution& resolution) {
   }
 }
 
+bool Resolver::awaits_arrival(const Resolution& resolution) const {
+  return resolution.mode == QueryMode::kPoll &&
+         resolution.waiter_priority > resolution.vote.priority &&
+         context_.scheduler.get_time() < get_arrival_deadline(resolution.vote);
+}
+
 void Resolver::send_query(const Resolution& resolution, size_t participant_index) {
   const ParticipantToken& participant = resolution.vote.prepare.participants[participant_index];
   links_.get_link(participant.node_id)
       .send(Query{resolution.vote.get_id(), participant.token, resolution.mode,
-                  resolution.waiter_priority});
+                  resolution.waiter_priority, awaits_arrival(resolution)});
 }
 
 void Resolver::handle_new_link(NodeId node_id) {
@@ -360,6 +372,7 @@ bool Resolver::may_have_lost_revocation(const Request& vote) const {
 }
 
 bool Resolver::may_keep_waiting(const Request& request, const Query& query) const {
+  if (query.is_before_arrival_deadline) return true;
   if (query.mode != QueryMode::kPoll || request.priority > query.waiter_priority) return false;
   if (request.stage == Request::Stage::kQueued) return true;
   // The client can wait for the points instead, without the locks that block the waiter. This
@@ -418,6 +431,8 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
              may_have_lost_attempt(failure_log, context_.node_id, query.token)) {
     reply->verdict = Verdict::kUnknown;
     reply->votes.push_back({context_.node_id});
+  } else if (query.is_before_arrival_deadline) {
+    reply->verdict = Verdict::kWaiting;
   } else {
     InboundConnection* prepare_connection = find_connection(connections_, query.token);
     if (prepare_connection != nullptr && prepare_connection->is_client() &&

@@ -76,6 +76,7 @@ class Resolver {
   void check_for_stall(Request& vote);
   bool has_stalled(TimePoint progress_time, Duration round_trip_time) const;
   void start_sealing(Resolution& resolution);
+  bool awaits_arrival(const Resolution& resolution) const;
   void send_query(const Resolution& resolution, size_t participant_index);
   void notify_client(Resolution& resolution);
   void finish_resolution(Resolution& resolution, const Decision& decision);

@@ -112,6 +112,26 @@ TEST_F(ResolutionTest, WaiterCommitsTheAttemptOfASilentCoordinator) {
   expect_outcome(true);
 }
 
+TEST_F(ResolutionTest, LongArrivalTimeoutDelaysNoAttemptWithEveryVote) {
+  attempt_.prepare.arrival_timeout_us = 2s / 1us;
+  deliver_both_prepares();
+  ScriptedClient::Attempt waiter = other_client_.create_attempt(Minitransaction().read(0, 0, 1));
+  other_client_.deliver_prepare(waiter, 0);
+  cluster_.run_for(5ms);
+  expect_outcome(true);
+}
+
+TEST_F(ResolutionTest, YoungerWaiterForcesAnAbortOnlyAfterTheArrivalTimeout) {
+  attempt_.prepare.arrival_timeout_us = 100ms / 1us;
+  ASSERT_EQ(client_->deliver_prepare(attempt_, 0), Verdict::kYes);
+  ScriptedClient::Attempt waiter = other_client_.create_attempt(Minitransaction().read(0, 0, 1));
+  other_client_.deliver_prepare(waiter, 0);
+  cluster_.run_for(98ms);
+  EXPECT_EQ(cluster_.get_statistics(0).lock_count, 1);
+  cluster_.run_for(3ms);
+  expect_outcome(false);
+}
+
 TEST_F(ResolutionTest, RevocationFreesLocksAtOnceButIsReportedOnlyWhenPersisted) {
   deliver_both_prepares();
   EXPECT_EQ(client_->deliver_revocation(attempt_, 0), std::nullopt);
