@@ -110,6 +110,14 @@ LockOwner* LockTable::find_batched_waiter(const LockOwner& owner) const {
   return find_conflicting_waiter(owner, std::mem_fn(&LockOwner::is_batched));
 }
 
+LockOwner* LockTable::find_unstalled_waiter(const LockOwner& owner) const {
+  if (stalled_holder_count_ == 0) return find_earlier_waiter(owner);
+  return find_conflicting_waiter(owner, [](const LockOwner& waiter) {
+    const LockOwner* holder = find_root_holder(waiter);
+    return holder == nullptr || !holder->is_stalled;
+  });
+}
+
 void LockTable::mark_awaited_bits(const QueuePosition& end_position, uint64_t window_offset,
                                   std::span<uint8_t> window) const {
   const Access part{window_offset, static_cast<uint32_t>(window.size())};
@@ -147,6 +155,7 @@ void LockTable::release_locks(LockOwner& owner) {
     }
     lock_count_ -= owner.accesses.size();
     --holder_count_;
+    stalled_holder_count_ -= owner.is_stalled ? 1 : 0;
     owner.state = LockOwner::State::kIdle;
   } else if (owner.state == LockOwner::State::kWaiting) {
     dequeue_waiter(owner);
@@ -162,8 +171,13 @@ LockOwner* LockTable::pop_ready_waiter() {
 }
 
 void LockTable::mark_stalled(LockOwner& holder) {
-  holder.is_stalled = true;
-  wake_blocked_owners(holder);
+  stalled_holder_count_ += std::exchange(holder.is_stalled, true) ? 0 : 1;
+  for (std::vector<LockOwner*> owners = {&holder}; !owners.empty();) {
+    LockOwner& owner = *owners.back();
+    owners.pop_back();
+    owners.insert(owners.end(), owner.blocked_owners.begin(), owner.blocked_owners.end());
+    wake_blocked_owners(owner);
+  }
 }
 
 void LockTable::dequeue_waiter(LockOwner& owner) {

@@ -49,6 +49,8 @@ class LockTable {
   // These return a waiter before `owner` that conflicts with it, or nullptr.
   LockOwner* find_earlier_waiter(const LockOwner& owner) const;
   LockOwner* find_batched_waiter(const LockOwner& owner) const;
+  // Skips those whose root holder is stalled, and the earlier waiters of their groups.
+  LockOwner* find_unstalled_waiter(const LockOwner& owner) const;
 
   // These set the locked or awaited bits in `window`, which lies inside one bucket.
   void mark_held_bits(uint64_t window_offset, std::span<uint8_t> window) const {
@@ -66,7 +68,7 @@ class LockTable {
   // must pass it to one of the three methods above.
   LockOwner* pop_ready_waiter();
   bool has_ready_waiters() const { return !ready_waiters_.empty(); }
-  // Also makes the waiters that `holder` blocks ready.
+  // Also makes the waiters that `holder` blocks ready, and those behind them.
   void mark_stalled(LockOwner& holder);
 
   size_t get_lock_count() const { return lock_count_; }
@@ -91,7 +93,7 @@ class LockTable {
   template <typename Predicate>
   LockOwner* find_waiter(uint64_t bucket, const Access& part, const QueuePosition& end_position,
                          Predicate predicate) const;
-  // `filter` must not distinguish the waiters of one group.
+  // Of a group of unmasked accesses, `filter` sees only the last waiter before `owner`.
   template <typename Filter>
   LockOwner* find_conflicting_waiter(const LockOwner& owner, Filter filter) const;
   void dequeue_waiter(LockOwner& owner);
@@ -103,6 +105,7 @@ class LockTable {
   absl::btree_map<std::pair<bool, QueuePosition>, LockOwner*> ready_waiters_;
   size_t lock_count_ = 0;
   size_t holder_count_ = 0;
+  size_t stalled_holder_count_ = 0;
   size_t batched_waiter_count_ = 0;
 };
 

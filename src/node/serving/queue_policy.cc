@@ -89,6 +89,8 @@ LockOwner* QueuePolicy::find_queue_blocker(const Request& request) const {
   // trip.
   if (request.is_lock_free_read) return holder;
   if (holder == nullptr && !respects_waiters(request)) return locks_.find_batched_waiter(request);
+  // Otherwise one lock that is in doubt would spread to every range of every waiter.
+  if (holder == nullptr) return locks_.find_unstalled_waiter(request);
   LockOwner* waiter = locks_.find_earlier_waiter(request);
   return waiter != nullptr ? waiter : holder;
 }

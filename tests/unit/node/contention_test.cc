@@ -56,6 +56,21 @@ TEST_F(ContentionTest, YoungerVoterQueuesBehindAnOlderWaiter) {
   EXPECT_EQ(client_.get_reply(narrow, 0).data, "b");
 }
 
+TEST_F(ContentionTest, WaiterForAStalledHolderDelaysNoUpdateOfUnlockedBytes) {
+  ScriptedClient::Attempt holder = hold_locks(Minitransaction().write(0, 0, "a"), 10ms);
+  cluster_.pause_replication(1);
+  other_client_.deliver_prepare(holder, 1);
+  cluster_.persist_log(0);
+  const auto wide = start_attempt(Minitransaction().read(0, 0, 4096));
+  const auto queued = start_attempt(Minitransaction().write(0, 3000, "b").add(1, 8, 1));
+  EXPECT_EQ(client_.get_verdict(queued, 0), std::nullopt);
+  cluster_.run_for(60ms);
+  EXPECT_EQ(client_.get_verdict(queued, 0), Verdict::kYes);
+  const auto later = start_attempt(Minitransaction().write(0, 2000, "b").add(1, 8, 1));
+  EXPECT_EQ(client_.get_verdict(later, 0), Verdict::kYes);
+  EXPECT_EQ(client_.get_verdict(wide, 0), std::nullopt);
+}
+
 TEST_F(ContentionTest, QueuedReadsRunTogetherAheadOfTheVotersBetweenThem) {
   ScriptedClient::Attempt holder = hold_locks(Minitransaction().add(0, 0, 'a'));
   const auto first_read = start_attempt(Minitransaction().read(0, 0, 1));
