@@ -280,6 +280,8 @@ void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
       abort_attempt(transaction, *index);
       return handle_refusal(transaction, reply);
     case Verdict::kAborted:
+      // The node took this client for silent. That is no conflict, and needs no backoff.
+      if (is_queued_step(transaction.reservation.step)) transaction.abort_count = 0;
       gate_.get_window().record_abort(transaction);
       abort_attempt(transaction, *index);
       return handle_abort(transaction, node_id, reply);

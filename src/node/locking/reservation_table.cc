@@ -89,9 +89,11 @@ void ReservationTable::reserve_ranges(const Priority& priority, const NodeAddres
   reservation.is_active = true;
   reservation.start_time = scheduler_.get_time();
   const Duration use_delay = std::max(use_delay_.get_value(), reservation.use_delay);
-  reservation.timer.start_after(
-      std::min(kMinDuration + kUseDelayFactor * use_delay, kMaxDuration),
-      [this, &reservation] { end_reservation(reservation, kMaxDuration); });
+  reservation.timer.start_after(std::min(kMinDuration + kUseDelayFactor * use_delay, kMaxDuration),
+                                [this, &reservation] {
+                                  end_reservation(reservation, kMaxDuration);
+                                  on_expiry_(reservation.key.second, reservation.start_time);
+                                });
 }
 
 // A session that is slower than the others loses its first reservation. Its next request has the

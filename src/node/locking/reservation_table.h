@@ -23,9 +23,14 @@ namespace minitx {
 // reservation or a lock that an older request needs, and the oldest request always proceeds.
 class ReservationTable {
  public:
+  using ExpiryCallback = absl::AnyInvocable<void(ClientId, TimePoint grant_time)>;
+
   // `on_release` is called when pop_granted_request may have a request. It must not call back.
-  ReservationTable(Scheduler& scheduler, Task on_release)
-      : scheduler_(scheduler), on_release_(std::move(on_release)) {}
+  // `on_expiry` is called from a timer, after a reservation of `grant_time` has ended unused.
+  ReservationTable(Scheduler& scheduler, Task on_release, ExpiryCallback on_expiry)
+      : scheduler_(scheduler),
+        on_release_(std::move(on_release)),
+        on_expiry_(std::move(on_expiry)) {}
 
   // Adds a request to the queue of `waiter.offset`. Ends any reservation of the same name.
   void enqueue_request(ReservationQueue::Waiter waiter);
@@ -79,6 +84,7 @@ class ReservationTable {
 
   Scheduler& scheduler_;
   Task on_release_;
+  ExpiryCallback on_expiry_;
   absl::btree_map<Key, std::unique_ptr<Reservation>> reservations_;
   RangeIndex<Reservation> index_;
   absl::btree_map<uint64_t, ReservationQueue> queues_;  // By offset. None is empty.

@@ -41,7 +41,11 @@ Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replie
       replies_(replies),
       writer_(writer),
       on_resumption_(std::move(on_resumption)),
-      reservations_(context.scheduler, [this] { on_resumption_(); }),
+      reservations_(
+          context.scheduler, [this] { on_resumption_(); },
+          [this](ClientId client_id, TimePoint grant_time) {
+            handle_reservation_expiry(client_id, grant_time);
+          }),
       admission_(context, links),
       output_gate_(context, replies),
       evaluator_(context, locks_),
@@ -281,6 +285,23 @@ void Executor::add_reservation_queue(uint64_t offset, uint32_t length, Reply& re
 
 void Executor::cancel_reservation(const Request& request) {
   if (request.prepare.has_queued_step()) reservations_.cancel_reservation(request.priority);
+}
+
+// Each further reservation of a silent client would block its range until it expires too. A client
+// that is alive repeats the requests, which keep their start times and so their positions.
+void Executor::handle_reservation_expiry(ClientId client_id, TimePoint grant_time) {
+  std::vector<Request*> waiters;
+  const RequestTable::Index& index = requests_.get_index();
+  for (auto entry = index.lower_bound({client_id, 0});
+       entry != index.end() && entry->first.client_id == client_id; ++entry) {
+    Request& request = *entry->second;
+    if (request.stage != Request::Stage::kAwaitingReservation) continue;
+    const InboundConnection* connection =
+        find_connection(replies_.get_connections(), request.token);
+    if (connection == nullptr || connection->last_message_time > grant_time) return;
+    waiters.push_back(&request);
+  }
+  for (Request* request : waiters) reply_abort(*request);
 }
 
 void Executor::read_items(Request& request) {

@@ -86,6 +86,7 @@ class Executor {
   void reserve_items(const Request& request, ItemKind kind);
   void add_reservation_queue(uint64_t offset, uint32_t length, Reply& reply) const;
   void cancel_reservation(const Request& request);
+  void handle_reservation_expiry(ClientId client_id, TimePoint grant_time);
   bool check_preconditions(Request& request);
   bool acquire_resources(Request& request);
   Status check_retention(const Request& request);

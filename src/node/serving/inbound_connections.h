@@ -68,6 +68,7 @@ class InboundConnection final : private ConnectionHandler {
   Lsn reported_lsn = 0;
   // The memory of its replies in the ReplyQueue.
   size_t held_reply_bytes = 0;
+  TimePoint last_message_time;
 
  private:
   static constexpr size_t kMaxForbiddenSequenceCount = 4096;

@@ -109,6 +109,14 @@ TEST_F(ReservationTest, AbandonedReservationExpires) {
   EXPECT_EQ(write_first_byte(), Verdict::kCommitted);
 }
 
+TEST_F(ReservationTest, SilentClientBlocksTheRangeForOneReservationOnly) {
+  for (int count = 0; count < 31; ++count) request_first_byte();
+  const Attempt last = request_first_byte();
+  cluster_.run_for(10ms);
+  EXPECT_EQ(get_verdict(last), Verdict::kAborted);
+  EXPECT_EQ(write_first_byte(), Verdict::kCommitted);
+}
+
 TEST_F(ReservationTest, LateUseLengthensTheNextReservationOfThatNameUpToALimit) {
   const Attempt request = request_first_byte();
   cluster_.run_for(90ms);
