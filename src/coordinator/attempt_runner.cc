@@ -166,6 +166,9 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
       ((prepare_.is_update && step == ReservationStep::kNone) || shares.size() == 1);
   prepare_.arrival_timeout_us = get_arrival_timeout(transaction) / 1us;
   prepare_.reservation_step = step;
+  const TransactionPlan& own_plan =
+      transaction.deferred_plan ? *transaction.deferred_plan : transaction.plan;
+  prepare_.has_read_only_retry = is_queued_step(step) && !own_plan.is_update();
   prepare_.reservation_queue = transaction.reservation.queue;
   prepare_.timeout_us = get_remaining_microseconds(transaction);
   prepare_.participants = transaction.participants;

@@ -19,6 +19,12 @@ uint64_t hash_compare(const Item& item, ByteView data) {
   return XXH3_64bits_withSeed(data.data(), data.size(), item.offset * kMaxNodeCount + item.node_id);
 }
 
+// A poll repeats its mask too. A search for a clear bit expects zeros under ever new masks.
+uint64_t hash_masked_compare(const Minitransaction& items, const Item& item) {
+  const ByteView mask = items.get_mask(item);
+  return XXH3_64bits_withSeed(mask.data(), mask.size(), hash_compare(item, items.get_data(item)));
+}
+
 }  // namespace
 
 CompareRetryTracker::RangeState* CompareRetryTracker::find_range(const Transaction& transaction,
@@ -43,8 +49,8 @@ void CompareRetryTracker::classify_transaction(Transaction& transaction,
     if (range == nullptr) continue;
     const uint64_t expected_hash = hash_compare(item, items.get_data(item));
     if (take_grant(transaction, *range, expected_hash, now)) return;
-    const bool is_polling =
-        expected_hash == failed_compare_hash || expected_hash == range->failed_hash;
+    const uint64_t masked_hash = hash_masked_compare(items, item);
+    const bool is_polling = masked_hash == failed_compare_hash || masked_hash == range->failed_hash;
     transaction.reservation.is_retry |= !is_polling;
     // With several participants a reservation costs round trips, so one conflict is not enough.
     if (!range->is_contended && transaction.plan.get_shares().size() > 1) continue;
@@ -96,7 +102,7 @@ void CompareRetryTracker::record_failure(const Transaction& transaction,
     if (now - range.time > kMaxRetryDelay) range.is_contended = false;
     range.time = now;
     range.failed_start_time = transaction.start_time;
-    range.failed_hash = hash_compare(item, items.get_data(item));
+    range.failed_hash = hash_masked_compare(items, item);
     range.is_contended |= reservation.is_retry || reservation.recent_queue.has_value();
     range.queue = choose_queue(transaction, get_item_address(item));
     if (index > 0) continue;

@@ -137,9 +137,12 @@ struct Prepare {
   std::vector<Substitution> substitutions;
   // For a read with one participant: the followers whose ballot the client checks by itself (S13).
   std::vector<uint64_t> checked_incarnations;
+  // For a queued step: the minitransaction that requests the reservation changes nothing.
+  bool has_read_only_retry = false;
   MINITX_COMPACT_FIELDS(sequence, start_time, timeout_us, await_persistence, confirmation,
                         participants, items, is_update, arrival_timeout_us, vector, substitutions,
-                        reservation_step, reservation_queue, checked_incarnations)
+                        reservation_step, reservation_queue, checked_incarnations,
+                        has_read_only_retry)
 
   bool has_queued_step() const { return is_queued_step(reservation_step); }
 };

@@ -46,6 +46,7 @@ std::optional<AttemptId> ReservationTable::pop_granted_request() {
         if (waiter.reserves_offset) {
           Reservation& reservation = get_reservation(waiter.priority);
           reservation.is_from_local_queue = true;
+          reservation.is_read_only = waiter.is_read_only;
           reservation.use_delay = waiter.use_delay;
           reserve_ranges(waiter.priority, {.offset = offset}, std::array{Access{offset, 1}});
         }
@@ -62,6 +63,7 @@ ReservationTable::Reservation* ReservationTable::find_blocker(
     const ReservationQueue::Waiter& waiter) const {
   const Access access{waiter.offset, 1, AccessMode::kWrite};
   return index_.find_conflict({&access, 1}, [&](const Reservation& reservation) {
+    if (waiter.is_read_only && reservation.is_read_only) return false;
     const bool is_predecessor =
         reservation.is_from_local_queue && reservation.queue.offset == waiter.offset;
     return reservation.is_active && (is_predecessor || reservation.key < get_key(waiter.priority));
@@ -103,7 +105,8 @@ void ReservationTable::use_reservation(const Priority& priority) {
   if (found == reservations_.end()) return;
   Reservation& reservation = *found->second;
   reservation.use_delay = scheduler_.get_time() - reservation.start_time;
-  use_delay_.add_sample(reservation.use_delay);
+  // A client that validates its cache now and then must not lengthen everyone's reservations.
+  if (!reservation.is_read_only) use_delay_.add_sample(reservation.use_delay);
   end_reservation(reservation, reservation.is_active ? kUsedRetentionTime : kMaxDuration);
 }
 

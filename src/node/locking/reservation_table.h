@@ -37,7 +37,7 @@ class ReservationTable {
   // Does nothing if the request is not in the queue of `offset`.
   void remove_request(const Priority& priority, uint64_t offset);
   // Removes a request from its queue, and reserves the byte at its offset if it asks for that.
-  // The queue then waits until that reservation ends.
+  // The queue then waits until that reservation ends, except that read-only requests share it.
   std::optional<AttemptId> pop_granted_request();
 
   // Creates the reservation if necessary, and restarts its timeout. The whole ranges of `accesses`,
@@ -65,6 +65,7 @@ class ReservationTable {
     AccessMasks access_masks;
     NodeAddress queue;
     bool is_from_local_queue = false;
+    bool is_read_only = false;
     // False once it is used or has expired. The entry then remains for a while.
     bool is_active = false;
     absl::btree_set<uint64_t> blocked_queue_offsets;

@@ -99,6 +99,7 @@ bool Executor::apply_reservation_step(Request& request) {
       {.priority = request.priority,
        .offset = prepare.reservation_queue.offset,
        .reserves_offset = prepare.reservation_step != ReservationStep::kWait,
+       .is_read_only = prepare.has_read_only_retry,
        .arrival_time = request.arrival_time,
        .timeout = 1us * (prepare.timeout_us == 0 ? UINT32_MAX : prepare.timeout_us)});
   return false;

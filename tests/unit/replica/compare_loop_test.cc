@@ -1,0 +1,73 @@
+// Compare loops of several clients on one range, with the production client.
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class CompareLoopTest : public TestCluster {
+ protected:
+  struct Client {
+    Client(SimulatedWorld& world, const ClusterConfig& config, size_t index)
+        : process(world, "client" + std::to_string(index)), coordinator(config, process, process) {}
+    SimulatedProcess process;
+    Coordinator coordinator;
+    SessionId session_id = coordinator.create_session({});
+    Timer timer{process};
+    Bytes known_bytes;  // From the last failed compare.
+    uint64_t commit_count = 0;
+  };
+  using TransactionBuilder = Minitransaction (*)(const Bytes& known_bytes);
+
+  CompareLoopTest() { start_cluster(1); }
+
+  Client& add_client(size_t range_bytes) {
+    Client& client = clients_.emplace_back(world_, config_, clients_.size());
+    client.known_bytes.resize(range_bytes);
+    return client;
+  }
+
+  void run_loop(Client& client, TransactionBuilder build_transaction, Duration delay = {}) {
+    client.coordinator.execute(
+        client.session_id, build_transaction(client.known_bytes), {},
+        [this, &client, build_transaction, delay](const TransactionResult& result) {
+          attempt_count_ += result.attempt_count;
+          commit_count_ += result.committed;
+          client.commit_count += result.committed;
+          if (!result.failed_compares.empty())
+            client.known_bytes = result.failed_compares[0].actual;
+          client.timer.start_after(delay, [this, &client, build_transaction, delay] {
+            run_loop(client, build_transaction, delay);
+          });
+        });
+  }
+
+  std::deque<Client> clients_;
+  uint64_t attempt_count_ = 0;
+  uint64_t commit_count_ = 0;
+};
+
+Minitransaction claim_first_clear_bit(const Bytes& bitmap) {
+  const Bytes zeros(bitmap.size(), '\0');
+  Bytes mask = zeros;
+  const size_t index = bitmap.find_first_not_of('\xff');
+  mask.at(index) = static_cast<char>(1 << std::countr_one(static_cast<uint8_t>(bitmap.at(index))));
+  return Minitransaction().compare(0, 0, zeros, mask).write(0, 0, mask, mask);
+}
+
+Minitransaction validate_word(const Bytes& word) { return Minitransaction().compare(0, 0, word); }
+
+TEST_F(CompareLoopTest, MaskedClaimsOfAHotBitmapNeedFewAttempts) {
+  for (int count = 0; count < 32; ++count) run_loop(add_client(128), claim_first_clear_bit);
+  wait_until([&] { return commit_count_ >= 500; });
+  EXPECT_LT(attempt_count_, 4 * commit_count_);
+}
+
+TEST_F(CompareLoopTest, ValidatingClientsDoNotStopUpdates) {
+  constexpr Duration kValidationInterval = 15ms;
+  for (int count = 0; count < 64; ++count)
+    run_loop(add_client(8), validate_word, kValidationInterval);
+  for (int count = 0; count < 200; ++count) ASSERT_LT(increment_counter(), 4 * kValidationInterval);
+}
+
+}  // namespace
+}  // namespace minitx
