@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "control/quorum.h"
+#include "protocol/durability_table.h"
 
 namespace minitx {
 
@@ -114,7 +115,13 @@ void Primary::update_positions() {
     copy_.raise_persisted_lsn(synced_lsn);
     unpersisted_bytes_.release_bytes(synced_lsn);
     while (!commit_groups_.empty() && commit_groups_.front().last_lsn <= synced_lsn) {
-      sync_latency_.add_sample(scheduler_.get_time() - commit_groups_.front().start_time);
+      const Duration latency = scheduler_.get_time() - commit_groups_.front().start_time;
+      // Early acknowledgments must stop at the first slow sync, and not when the average follows.
+      if (latency > kSpeculationLimit && latency > get_sync_latency()) {
+        sync_latency_ = SmoothedDuration(latency);
+      } else {
+        sync_latency_.add_sample(latency);
+      }
       commit_groups_.pop_front();
       if (lazy_flush_timer_.is_pending()) schedule_lazy_flush();
     }

@@ -6,6 +6,9 @@
 namespace minitx {
 namespace {
 
+// A step of a smaller update takes less than kSpeculationLimit.
+constexpr size_t kMaxSmallUpdateBytes = size_t{4} << 20;
+
 // Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
 // member directly follows its leader's.
 Priority get_queue_priority(const Request& waiter) {
@@ -194,6 +197,16 @@ bool Executor::check_preconditions(Request& request) {
   return status.ok();
 }
 
+void Executor::register_large_update(Request& request) {
+  if (!request.prepare.is_update || request.is_large_update) return;
+  size_t byte_count = request.encoded_prepare.size();
+  for (const PrepareItem& item : request.prepare.items) {
+    if (item.kind == ItemKind::kRead) byte_count += item.length;
+  }
+  request.is_large_update = byte_count > kMaxSmallUpdateBytes;
+  if (request.is_large_update) context_.speculation.begin_large_update();
+}
+
 // Returns false if `request` waits, or is aborted because the disk is full.
 bool Executor::acquire_resources(Request& request) {
   const Status status = request.prepare.is_update ? context_.log.get_write_status() : Status();
@@ -201,7 +214,9 @@ bool Executor::acquire_resources(Request& request) {
     reply_abort(request, status);
     return false;
   }
-  if (!load_items(request.prepare, context_.state.get_image()) || !status.ok()) {
+  register_large_update(request);
+  if (!load_items(request.prepare, context_.state.get_image()) || !status.ok() ||
+      (request.is_large_update && context_.speculation.is_draining())) {
     enter_stage(request, Request::Stage::kAwaitingResource);
     resource_waiters_.insert(request.priority);
   } else if (!output_gate_.admit_request(request)) {
@@ -395,6 +410,7 @@ void Executor::release_locks(Request& request) {
 void Executor::finish_request(Request& request) {
   leave_stage(request);
   release_locks(request);
+  if (std::exchange(request.is_large_update, false)) context_.speculation.end_large_update();
   requests_.remove_request(request);
 }
 
@@ -455,6 +471,7 @@ void Executor::restore_votes() {
   for (const NodeState::OpenVote* open_vote : context_.state.list_open_votes()) {
     Request& request = requests_.start_request();
     restore_vote(*open_vote, context_.node_id, request);
+    register_large_update(request);
     request.is_sealed = is_rule_enabled(SafetyRule::kRecoveredVoteSealing);
     if (!is_rule_enabled(SafetyRule::kRecoveredVoteLocks)) request.accesses.clear();
     enter_stage(request, Request::Stage::kVoted);

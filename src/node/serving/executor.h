@@ -88,6 +88,7 @@ class Executor {
   void cancel_reservation(const Request& request);
   void handle_reservation_expiry(ClientId client_id, TimePoint grant_time);
   bool check_preconditions(Request& request);
+  void register_large_update(Request& request);
   bool acquire_resources(Request& request);
   Status check_retention(const Request& request);
   VoteEvent await_locks(Request& request, LockOwner& blocker);

@@ -5,6 +5,7 @@
 #include "node/node_state.h"
 #include "node/participant_statistics.h"
 #include "node/replicated_log.h"
+#include "node/serving/speculation_gate.h"
 #include "node/state/record_packer.h"
 
 namespace minitx {
@@ -12,9 +13,11 @@ namespace minitx {
 struct PrimaryContext {
   const DurabilityTable& get_durability() const { return state.get_durability(); }
   Lsn get_persisted_lsn() const { return get_durability().get_persisted_lsn(node_id); }
-  // Returns the local point `lsn` with the age of the oldest unpersisted record (S11).
+  // Returns the local point `lsn` with the age of the oldest unpersisted record, or with one that
+  // rules out an early acknowledgment (S11).
   Point make_local_point(Lsn lsn) const {
-    return {node_id, lsn, log.get_oldest_unpersisted_time()};
+    const Duration extra_age = speculation.allows_early_results() ? 0ns : kSpeculationLimit + 1ms;
+    return {node_id, lsn, log.get_oldest_unpersisted_time() - extra_age};
   }
 
   template <typename Record>
@@ -43,6 +46,7 @@ struct PrimaryContext {
   Scheduler& scheduler;
   ParticipantStatistics statistics;
   RecordPacker packer{};
+  SpeculationGate speculation{log};
 };
 
 }  // namespace minitx

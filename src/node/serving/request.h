@@ -37,6 +37,7 @@ struct Request : LockOwner {
   TimePoint deadline = TimePoint::max();  // After it, the client revokes or abandons the attempt.
   TimePoint stage_time;
   uint32_t point_wait_count = 0;
+  bool is_large_update = false;            // The SpeculationGate counts it.
   std::optional<PagePopulator> populator;  // Only of a request with many items.
   // The awaited points in kAwaitingPoints; otherwise the dependencies.
   DependencyVector vector;

@@ -88,6 +88,7 @@ void RequestScheduler::handle_log_progress() {
 
 bool RequestScheduler::is_blocked(const FairQueue& queue) const {
   if (&queue != &bulk_queue_) return false;
+  if (context_.speculation.is_draining()) return true;
   const bool is_shared = context_.scheduler.get_time() < sharing_end_time_;
   return bulk_window_.get_byte_count() >= (is_shared ? kMaxSharedBulkBytes : kMaxBulkBytes);
 }

@@ -6,7 +6,7 @@
 namespace minitx {
 namespace {
 
-constexpr uint64_t kLargeBytes = uint64_t{4} << 20;
+constexpr uint64_t kLargeBytes = uint64_t{3} << 20;
 constexpr uint64_t kDocumentedLimitBytes = uint64_t{128} << 20;
 constexpr uint64_t kExcessiveCount = kDocumentedLimitBytes / kLargeBytes + 1;
 

@@ -108,6 +108,8 @@ class ScriptedClient final : private LinkObserver {
 
   ScriptedClient(ScriptedCluster& cluster, ClientId client_id);
 
+  TimePoint get_time() { return process_.read_clock(); }
+
   // Attempts are older in the order of these calls.
   Attempt create_attempt(const Minitransaction& transaction);
   // Only queues the message, so that it arrives together with the next.

@@ -1,0 +1,45 @@
+// Decides whether the node's new records can be persisted soon enough for an early acknowledgment.
+#pragma once
+
+#include "node/replicated_log.h"
+#include "protocol/durability_table.h"
+
+namespace minitx {
+
+// A record waits for the write in flight and then for its own, which only the event loop starts. It
+// therefore misses the 200 ms of P4 if syncs are slow, or if a large update occupies that loop.
+class SpeculationGate {
+ public:
+  explicit SpeculationGate(ReplicatedLog& log) : log_(log) {}
+
+  bool allows_early_results() const {
+    return !has_large_update() && log_.get_sync_latency() <= kSpeculationLimit;
+  }
+
+  // A large update lasts from before its vote to its outcome, and runs only after is_draining.
+  void begin_large_update() {
+    if (!has_large_update()) {
+      last_early_lsn_ = log_.get_last_lsn();
+      log_.expedite_records();
+    }
+    ++large_update_count_;
+  }
+  void end_large_update() {
+    --large_update_count_;
+    last_large_lsn_ = log_.get_last_lsn();
+  }
+  // Returns whether a record from before the large updates is unpersisted.
+  bool is_draining() const { return log_.get_persisted_lsn() < last_early_lsn_; }
+
+ private:
+  bool has_large_update() const {
+    return large_update_count_ > 0 || log_.get_persisted_lsn() < last_large_lsn_;
+  }
+
+  ReplicatedLog& log_;
+  size_t large_update_count_ = 0;
+  Lsn last_early_lsn_ = 0;
+  Lsn last_large_lsn_ = 0;
+};
+
+}  // namespace minitx
