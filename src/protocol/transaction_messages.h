@@ -33,7 +33,7 @@ struct AttemptId {
 
 // Lock queue order: the lower, the older.
 struct Priority {
-  Duration start_time{};  // The wall time of the first attempt.
+  Duration start_time{};  // Of the first attempt; see StartTimeClock.
   AttemptId attempt_id;
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
   auto operator<=>(const Priority&) const = default;
@@ -191,8 +191,10 @@ struct Reply {
   // The bytes of the read items, or of the failed compare items, concatenated. If it is shorter
   // than those, it is the result of pack_zero_runs.
   Bytes data;
+  // To a client whose start times are behind: the highest that the node has seen. Otherwise 0.
+  Duration latest_start_time{};
   MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, vector, votes, data, failed_positions,
-                        refusal_code, reservation_queues)
+                        refusal_code, reservation_queues, latest_start_time)
 };
 
 // Client or resolver to participant. Not answered.

@@ -75,6 +75,7 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
     return false;
   }
 
+  replies_.record_start_time(connection, prepare.start_time);
   const MemoryUsage usage{.node_bytes = requests_.get_memory_bytes() + replies_.get_held_bytes(),
                           .client_bytes = requests_.get_memory_bytes(connection.get_client_id()) +
                                           connection.held_reply_bytes};

@@ -69,6 +69,8 @@ class InboundConnection final : private ConnectionHandler {
   // The memory of its replies in the ReplyQueue.
   size_t held_reply_bytes = 0;
   TimePoint last_message_time;
+  // The highest start time that the client has sent or been told.
+  Duration known_start_time{};
 
  private:
   static constexpr size_t kMaxForbiddenSequenceCount = 4096;

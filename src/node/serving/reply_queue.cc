@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace minitx {
+namespace {
+
+// A smaller lag of a client's start times is not reported, which keeps most replies short.
+constexpr Duration kMaxStartTimeLag = 10ms;
+
+}  // namespace
+
+void ReplyQueue::record_start_time(InboundConnection& connection, Duration start_time) {
+  connection.known_start_time = std::max(connection.known_start_time, start_time);
+  latest_start_time_ = std::max(latest_start_time_, start_time);
+}
 
 void ReplyQueue::count_held_bytes(const HeldReply& held_reply, int sign) {
   const size_t byte_count =
@@ -97,6 +108,11 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
   // A client knows its own id, which is random and so the longest field.
   if (connection->is_client() && reply.attempt_id.client_id == connection->get_client_id()) {
     reply.attempt_id.client_id = 0;
+  }
+  reply.latest_start_time = {};
+  if (connection->is_client() &&
+      latest_start_time_ - connection->known_start_time > kMaxStartTimeLag) {
+    reply.latest_start_time = connection->known_start_time = latest_start_time_;
   }
   packer_.send_reply(connection->get_channel(), reply, data_parts);
   if (const ReplyTiming& timing = held_reply.timing; timing.histogram != nullptr) {

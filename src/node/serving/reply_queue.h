@@ -52,6 +52,8 @@ class ReplyQueue {
   // Sends a Watermark once `lsn` is persisted.
   void add_watch(Token token, Lsn lsn);
   void handle_log_progress();
+  // Later replies tell the start time of this prepare to the clients whose clocks are behind.
+  void record_start_time(InboundConnection& connection, Duration start_time);
 
   bool is_awaiting_replication() const { return !awaiting_replication_.empty(); }
   const InboundConnections& get_connections() const { return connections_; }
@@ -85,6 +87,7 @@ class ReplyQueue {
   Queue awaiting_replication_;
   Queue awaiting_confirmation_;
   size_t held_bytes_ = 0;
+  Duration latest_start_time_{};
   ObjectPool<Reply> pool_;
   ReplyPacker packer_;
   absl::btree_set<std::pair<Lsn, Token>> watches_;
