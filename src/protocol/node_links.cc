@@ -16,6 +16,7 @@ constexpr Duration kMaxBackoff = 500ms;
 constexpr Duration kInitialLivenessTimeout = 1s;
 constexpr Duration kMaxLivenessTimeout = 4s;
 constexpr uint32_t kNewPrimaryAttemptCount = 5;
+constexpr size_t kRelayCandidateCount = 4;
 // A primary is probed after at least this much silence, and suspected after as much again.
 constexpr Duration kMinSuspicionDelay = 30ms;
 constexpr int kSilenceFactor = 8;
@@ -136,10 +137,29 @@ std::string NodeLink::choose_address() const {
   // A new primary refuses until it has its own failure entry, and another replica may be the silent
   // machine that it replaces.
   const bool may_serve_soon = was_refused_ && failure_count_ < kNewPrimaryAttemptCount;
+  const bool is_long_silence = get_silence() >= kMaxLivenessTimeout;
   // During a failover, the other replicas would only spend a handshake on a refusal.
-  const bool is_failing_over = standby_ && standby_->is_awaiting_failover();
+  const bool is_failing_over = standby_ && standby_->is_awaiting_failover() && !is_long_silence;
   if (may_serve_soon || is_failing_over || failure_count_ % 2 == 0) return entry->primary_address;
+  if (links_.hello_.purpose == ConnectionPurpose::kPeer && is_long_silence)
+    return choose_relay_address(*entry);
   return replicas[failure_count_ / 2 % replicas.size()].address;
+}
+
+// Only the link to the primary may be broken. Any other replica relays a peer's connection.
+std::string NodeLink::choose_relay_address(const FailureEntry& entry) const {
+  const std::vector<NodeConfig>& nodes = links_.get_nodes();
+  std::vector<std::string> addresses;
+  for (size_t distance = 0; distance < nodes.size() && addresses.size() < kRelayCandidateCount;
+       ++distance) {
+    const size_t node_id = (node_id_ + distance) % nodes.size();
+    if (node_id == links_.hello_.sender_id) continue;
+    for (const ReplicaConfig& replica : nodes[node_id].replicas) {
+      if (replica.address != entry.primary_address) addresses.push_back(replica.address);
+    }
+  }
+  return addresses.empty() ? entry.primary_address
+                           : addresses[failure_count_ / 2 % addresses.size()];
 }
 
 void NodeLink::open_connection() {
@@ -176,6 +196,8 @@ void NodeLink::check_liveness() {
                  : double_duration(kInitialLivenessTimeout, failure_count_, kMaxLivenessTimeout);
   if ((probe_time_ || !is_ready()) && links_.scheduler_.get_time() - request_time_ >= timeout) {
     handle_close(make_error(StatusCode::kUnavailable, "no answer: timeout_ms={}", timeout / 1ms));
+    // An unanswered watch counts as silence too, which leads to a relay.
+    if (links_.hello_.purpose == ConnectionPurpose::kPeer && is_needed()) probe_primary();
   } else if (is_needed() || !is_ready()) {
     start_liveness_timer();
     if (is_ready()) probe_primary();

@@ -105,6 +105,7 @@ class NodeLink final : private ConnectionHandler {
   void open_connection();
   void start_accepting_queries();
   std::string choose_address() const;
+  std::string choose_relay_address(const FailureEntry& entry) const;
   void open_standby_connection();
   void start_liveness_timer();
   void check_liveness();

@@ -131,6 +131,16 @@ Hello ReplicaCore::create_hello(ConnectionPurpose purpose) const {
           .failure_log = failure_log_.create_summary()};
 }
 
+// A peer that knows `entry`, and so the primary, comes here only if it cannot reach that primary.
+bool ReplicaCore::should_relay_peer(const Hello& hello, const FailureEntry& entry) const {
+  if (hello.node_id == node_id_ &&
+      (participant_ || !follower_.has_primary() || entry.ballot != ballot_)) {
+    return false;
+  }
+  return entry.primary_address != address_ &&
+         hello.failure_log.epoch >= failure_log_.get_entry_epoch(entry);
+}
+
 void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   if (hello.purpose == ConnectionPurpose::kSubscriber) {
     send_failure_entries(*connection, failure_log_, hello.failure_log);
@@ -141,6 +151,11 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
   }
   if (hello.purpose == ConnectionPurpose::kBallotCheck && hello.node_id == node_id_) {
     return ballot_responder_.accept_connection(std::move(connection));
+  }
+  if (const FailureEntry* entry = failure_log_.find_latest_entry(hello.node_id);
+      hello.purpose == ConnectionPurpose::kPeer && entry != nullptr &&
+      should_relay_peer(hello, *entry)) {
+    return peer_relay_.accept_connection(std::move(connection), hello, entry->primary_address);
   }
   if (hello.node_id != node_id_ || hello.purpose == ConnectionPurpose::kControl ||
       hello.purpose >= ConnectionPurpose::kLeaderWatch) {

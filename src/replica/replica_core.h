@@ -12,6 +12,7 @@
 #include "replica/follower.h"
 #include "replica/manager_link.h"
 #include "replica/membership_file.h"
+#include "replica/peer_relay.h"
 #include "replica/preconnected_network.h"
 #include "replica/primary.h"
 
@@ -41,6 +42,7 @@ class ReplicaCore final : private LocalCopy::Observer,
  private:
   // Connections, in replica_core.cc.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
+  bool should_relay_peer(const Hello& hello, const FailureEntry& entry) const;
   void accept_primary(std::unique_ptr<Connection> connection, const Hello& hello);
   void accept_tool(std::unique_ptr<Connection> connection);
   bool handle_backup_request(uint64_t tool_id, ByteView message);
@@ -140,6 +142,7 @@ class ReplicaCore final : private LocalCopy::Observer,
     return BallotReply{follower_.is_voter() && !primary_ ? ballot_ : 0,
                        follower_.get_incarnation()};
   }};
+  PeerRelay peer_relay_{scheduler_, network_};
   uint64_t next_tool_id_ = 0;
   std::map<uint64_t, MessageChannel> tools_;
   // By tool id. Empty unless the replica is the primary.

@@ -1,0 +1,55 @@
+// Resolution while the link between two primaries is broken.
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+// The parameter is the replica count.
+class PeerRelayTest : public TestCluster, public testing::WithParamInterface<size_t> {
+ protected:
+  PeerRelayTest() { start_cluster(GetParam(), 3); }
+
+  // Breaks the link, and ends the client between the votes and the decision of an update.
+  void leave_attempt_in_doubt() {
+    const Minitransaction increments = Minitransaction().add(0, 0, 1).add(1, 0, 1);
+    ASSERT_TRUE(execute(increments).committed);
+    world_.run_for(2s);
+    ASSERT_TRUE(execute(increments).committed);
+    world_.run_for(100ms);
+    world_.get_network().partition_hosts(get_replica(0, 0).address, get_replica(0, 1).address);
+    coordinator_->execute(session_id_, increments, {}, [](const TransactionResult&) {});
+    wait_until([&] { return count_locks() == 2; });
+    coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
+    session_id_ = coordinator_->create_session({});
+  }
+  uint64_t count_locks() {
+    return get_replica(0, 0).get_status().lock_count + get_replica(0, 1).get_status().lock_count;
+  }
+};
+
+TEST_P(PeerRelayTest, BrokenLinkKeepsNoLockOfADeadClient) {
+  leave_attempt_in_doubt();
+  const FailureEpoch epoch = get_failure_epoch();
+  world_.run_for(10s);
+  ASSERT_EQ(count_locks(), 0);
+  for (const NodeId node_id : {0, 1}) EXPECT_EQ(read_counter(node_id), 3);
+  world_.run_for(100s);
+  EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
+  EXPECT_EQ(get_failure_epoch(), epoch);
+}
+
+TEST_P(PeerRelayTest, BrokenLinkBlocksNoUpdateOfAnEarlyResult) {
+  world_.get_network().partition_hosts(get_replica(0, 0).address, get_replica(0, 1).address);
+  for (size_t index = 0; index < GetParam(); ++index) get_replica(index, 1).disk.stall_for(10ms);
+  for (const NodeId node_id : {1, 0}) {
+    ASSERT_FALSE(
+        execute(Minitransaction().write(node_id, 0, "a"), {Acknowledgment::kEarly}).durable);
+  }
+  world_.run_for(1s);
+  EXPECT_TRUE(execute(Minitransaction().write(0, 0, "b"), {.timeout = 20s}).committed);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, PeerRelayTest, testing::Values(1, 3));
+
+}  // namespace
+}  // namespace minitx
