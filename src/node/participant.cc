@@ -182,7 +182,6 @@ ContentionReport Participant::get_contention_report() const {
 void Participant::handle_message(InboundConnection& connection, ByteView message) {
   Status status;
   const Token token = connection.get_token();
-  connection.last_message_time = context_.scheduler.get_time();
   const auto entries = decode_message<FailureEntries>(message);
   if (must_postpone(connection, entries) ||
       (!is_serving_ && get_message_type(message) == Query::kType)) {

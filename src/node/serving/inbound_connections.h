@@ -31,6 +31,7 @@ class InboundConnection final : private ConnectionHandler {
                     InboundObserver& observer)
       : channel_(std::move(connection), durability, scheduler),
         observer_(observer),
+        scheduler_(scheduler),
         delayed_input_timer_(scheduler),
         token_(token),
         sender_id_(hello.sender_id),
@@ -45,6 +46,8 @@ class InboundConnection final : private ConnectionHandler {
   // Precondition: is_client().
   ClientId get_client_id() const { return sender_id_; }
 
+  bool is_receiving_large_message() const { return delayed_input_timer_.is_pending(); }
+
   // Makes admit_sequence refuse `sequence` if its prepare has not arrived yet (S1).
   void forbid_sequence(uint64_t sequence) {
     if (sequence > last_sequence_) forbidden_sequences_.insert(sequence);
@@ -52,6 +55,9 @@ class InboundConnection final : private ConnectionHandler {
     if (forbidden_sequences_.size() > kMaxForbiddenSequenceCount) {
       last_sequence_ = forbidden_sequences_.extract(forbidden_sequences_.begin()).value();
     }
+  }
+  bool may_admit_sequence(uint64_t sequence) const {
+    return sequence > last_sequence_ && !forbidden_sequences_.contains(sequence);
   }
   // Returns whether a prepare that has just arrived may run.
   bool admit_sequence(uint64_t sequence) {
@@ -68,7 +74,7 @@ class InboundConnection final : private ConnectionHandler {
   Lsn reported_lsn = 0;
   // The memory of its replies in the ReplyQueue.
   size_t held_reply_bytes = 0;
-  TimePoint last_message_time;
+  TimePoint last_message_time;  // Part of a large message counts too.
   // The highest start time that the client has sent or been told.
   Duration known_start_time{};
 
@@ -79,11 +85,13 @@ class InboundConnection final : private ConnectionHandler {
 
   void handle_message(ByteView message) override {
     if (delayed_input_timer_.is_pending()) delayed_input_timer_.cancel();
+    last_message_time = scheduler_.get_time();
     observer_.handle_message(*this, message);
   }
   void handle_close(const Status& /*reason*/) override { observer_.handle_close(*this); }
   void handle_drain() override { observer_.handle_drain(*this); }
   void handle_partial_message(size_t message_bytes) override {
+    last_message_time = scheduler_.get_time();
     observer_.handle_partial_message(message_bytes);
     if (!delayed_input_timer_.is_pending()) start_delayed_input_timer();
   }
@@ -96,6 +104,7 @@ class InboundConnection final : private ConnectionHandler {
 
   Channel channel_;
   InboundObserver& observer_;
+  Scheduler& scheduler_;
   Timer delayed_input_timer_;  // Pending while a large message is incomplete.
   const Token token_;
   const uint64_t sender_id_;

@@ -371,6 +371,19 @@ bool Resolver::may_have_lost_revocation(const Request& vote) const {
          has_accepted_loss(vote.prepare.participants, context_.state.get_failure_log());
 }
 
+// While the attempt blocks nobody, its prepare may take any time on a connection that delivers
+// input.
+bool Resolver::may_await_prepare(const Query& query) const {
+  const InboundConnection* connection = find_connection(connections_, query.token);
+  if (query.mode != QueryMode::kPoll || connection == nullptr ||
+      !connection->may_admit_sequence(query.attempt_id.sequence)) {
+    return false;
+  }
+  return query.is_before_arrival_deadline ||
+         (query.waiter_priority == kNoWaiterPriority && connection->is_receiving_large_message() &&
+          context_.scheduler.get_time() - connection->last_message_time < kMaxArrivalTimeout);
+}
+
 bool Resolver::may_keep_waiting(const Request& request, const Query& query) const {
   if (query.is_before_arrival_deadline) return true;
   if (query.mode != QueryMode::kPoll || request.priority > query.waiter_priority) return false;
@@ -431,7 +444,7 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
              may_have_lost_attempt(failure_log, context_.node_id, query.token)) {
     reply->verdict = Verdict::kUnknown;
     reply->votes.push_back({context_.node_id});
-  } else if (query.is_before_arrival_deadline) {
+  } else if (may_await_prepare(query)) {
     reply->verdict = Verdict::kWaiting;
   } else {
     InboundConnection* prepare_connection = find_connection(connections_, query.token);

@@ -85,6 +85,7 @@ class Resolver {
   void answer_for_vote(Token token, Request& vote, QueryMode mode);
   void answer_for_outcome(InboundConnection& connection, const Query& query);
   bool may_have_lost_revocation(const Request& vote) const;
+  bool may_await_prepare(const Query& query) const;
   bool may_keep_waiting(const Request& request, const Query& query) const;
 
   PrimaryContext& context_;

@@ -13,7 +13,7 @@ class SlowTransferTest : public TestCluster {
       Minitransaction().write(0, 0, Bytes(kLargeMessageBytes, 'x'));
 
   void SetUp() override {
-    start_cluster(1);
+    start_cluster(1, 2);
     ASSERT_TRUE(execute(large_write_).committed);
   }
 
@@ -28,6 +28,10 @@ class SlowTransferTest : public TestCluster {
 };
 
 TEST_F(SlowTransferTest, LargeRequestKeepsItsConnection) { expect_one_attempt(large_write_); }
+
+TEST_F(SlowTransferTest, PrepareMayTakeSecondsWhileAnotherParticipantHasVoted) {
+  expect_one_attempt(Minitransaction(large_write_).add(1, 0, 1));
+}
 
 TEST_F(SlowTransferTest, LargeReplyKeepsItsConnection) {
   expect_one_attempt(Minitransaction().read(0, 0, kLargeMessageBytes));
