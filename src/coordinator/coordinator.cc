@@ -351,10 +351,7 @@ bool Coordinator::may_acknowledge_early(const Transaction& transaction) const {
 void Coordinator::await_durability(Transaction& transaction) {
   durability_.prune_vector(transaction.vector);
   if (transaction.vector.empty()) return finish_transaction(transaction);
-  if (durability_.is_lost(transaction.vector)) {
-    transaction.last_error = {StatusCode::kAborted, "a crash lost the attempt"};
-    return runner_.start_attempt(transaction);
-  }
+  if (durability_.is_lost(transaction.vector)) return runner_.handle_lost_result(transaction);
   transaction.stage = Stage::kAwaitingDurability;
   durability_waiters_.add_waiter(transaction.vector.front(), transaction.id);
 }

@@ -120,6 +120,21 @@ TEST_F(ClientOutcomeTest, VoteLostInAForcedRecoveryCausesNoRetry) {
   expect_unknown_outcome_and_one_commit();
 }
 
+TEST_F(ClientOutcomeTest, ForcedRecoveryDuringTheWaitForDurabilityCausesNoRetry) {
+  get_replica(0).disk.stall_for(300ms);
+  start_transaction(make_increments(), Acknowledgment::kEarly);
+  wait_until([&] { return get_statistic(0, "open_vote_count") == 1; });
+  // The vote of node 0 becomes too old for an early acknowledgment.
+  application_process_.pause();
+  world_.run_for(150ms);
+  application_process_.resume();
+  world_.run_for(1ms);
+  for (const TestMachine& machine : machines_) set_client_blocked(machine, true);
+  lose_commit_on_node0();
+  world_.get_network().heal_partitions();
+  expect_unknown_outcome_and_one_commit();
+}
+
 TEST_F(ClientOutcomeTest, AttemptThatNoParticipantKeepsIsRetriedAfterAForcedRecovery) {
   ASSERT_TRUE(execute(make_increments()).committed);
   world_.run_for(1ms);
