@@ -128,6 +128,8 @@ void Coordinator::handle_link_down(NodeId node_id, bool was_ready) {
 }
 
 void Coordinator::handle_reply(NodeId node_id, Reply& reply) {
+  if (reply.latest_start_time > Duration::zero())
+    start_time_clock_.advance_to(reply.latest_start_time);
   runner_.handle_reply(node_id, reply);
   handle_outcomes();
 }
@@ -266,10 +268,7 @@ void Coordinator::start_transaction(Transaction& transaction,
     transaction.ack = Acknowledgment::kDurable;
   }
   start_deadline_timer(transaction, deadline);
-  const Duration wall_time = scheduler_.get_wall_time();
-  // The wall time repeats within a pass, and can also step back.
-  const bool is_repeated = wall_time <= last_start_time_ && wall_time > last_start_time_ - 1s;
-  transaction.start_time = last_start_time_ = is_repeated ? last_start_time_ + 1ns : wall_time;
+  transaction.start_time = start_time_clock_.generate_start_time();
   // The session may have closed during a wait for the membership.
   if (SessionState* session = find_session(transaction.session_id)) {
     retry_tracker_.classify_transaction(transaction, session->get_failed_compare_hash(),

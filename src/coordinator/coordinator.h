@@ -13,6 +13,7 @@
 #include "coordinator/compare_retry_tracker.h"
 #include "coordinator/manager_subscription.h"
 #include "coordinator/session_state.h"
+#include "coordinator/start_time_clock.h"
 #include "env/spare_object.h"
 
 namespace minitx {
@@ -107,7 +108,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   ObjectPool<Transaction> transaction_pool_;
   SpareObject<std::unique_ptr<Transaction>> large_transaction_{scheduler_};
   TransactionId last_transaction_id_ = 0;
-  Duration last_start_time_{};
+  StartTimeClock start_time_clock_{scheduler_};
   PointWaiters<TransactionId> durability_waiters_;
   CompareRetryTracker retry_tracker_;
 

@@ -56,6 +56,21 @@ Minitransaction claim_first_clear_bit(const Bytes& bitmap) {
 
 Minitransaction validate_word(const Bytes& word) { return Minitransaction().compare(0, 0, word); }
 
+Minitransaction increment_word(const Bytes& word) {
+  return Minitransaction().compare(0, 0, word).write(0, 0, encode(*decode<uint64_t>(word) + 1));
+}
+
+TEST_F(CompareLoopTest, ClientWhoseWallClockIsAheadGetsItsShare) {
+  for (int count = 0; count < 12; ++count) run_loop(add_client(8), increment_word);
+  world_.run_for(100ms);
+  Client& client = add_client(8);
+  client.process.step_wall_clock(1h);
+  run_loop(client, increment_word);
+  commit_count_ = 0;
+  world_.run_for(1s);
+  EXPECT_GT(client.commit_count, commit_count_ / clients_.size() / 3);
+}
+
 TEST_F(CompareLoopTest, MaskedClaimsOfAHotBitmapNeedFewAttempts) {
   for (int count = 0; count < 32; ++count) run_loop(add_client(128), claim_first_clear_bit);
   wait_until([&] { return commit_count_ >= 500; });
