@@ -1,14 +1,58 @@
 #include "mount/file_updates.h"
 
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
 #include <algorithm>
 
 #include "fs/contents.h"
 #include "fs/inodes.h"
+#include "mount/thread_status.h"
 
 namespace minitx::mount {
 namespace {
 
-using fs::Task;
+// RWF_NOAPPEND of Linux 6.9.
+constexpr uint64_t kNoAppendFlag = 0x20;
+
+Task<SystemCall> wait_for_system_call(fs::Volume& volume, const Request& request) {
+  while (!request.is_abandoned()) {
+    const SystemCall call = read_system_call(request.get_caller().pid);
+    if (!call.is_running) co_return call;
+    co_await volume.channel.sleep_for(std::chrono::microseconds(100));
+  }
+  co_return fs::make_errno(EINTR, "the write is abandoned: thread_id={}", request.get_caller().pid);
+}
+
+bool is_appending_call(const SystemCall& call, int open_flags) {
+  const uint64_t call_flags = call.number == SYS_pwritev2 ? call.arguments.back() : 0;
+  if ((call_flags & kNoAppendFlag) != 0) return false;
+  return (call_flags & RWF_APPEND) != 0 || (open_flags & O_APPEND) != 0;
+}
+
+// Lasts for all attempts of a write.
+struct CallerWrite {
+  const Request& request;
+  fs::InodeId inode;
+  uint64_t offset = 0;
+  ByteView data;
+  int open_flags = 0;
+  std::optional<SystemCall> call;
+};
+
+Task<> stage_caller_write(fs::Transaction& transaction, CallerWrite& write) {
+  const fs::Inode inode = co_await fs::load_regular_file(transaction, write.inode);
+  // At the end of the file both kinds of write are equal, and an append compares the size.
+  if (inode.size != write.offset && !write.call) {
+    write.call = co_await wait_for_system_call(transaction.get_volume(), write.request);
+  }
+  if (write.call && !is_appending_call(*write.call, write.open_flags)) {
+    co_return co_await fs::write_contents(transaction, write.inode, write.offset, write.data);
+  }
+  transaction.expect(MINITX_INODE_FIELD(write.inode, size), fs::view_bytes(inode.size));
+  co_await fs::append_contents(transaction, write.inode, write.data);
+  co_return fs::kDone;
+}
 
 Task<> stage_masked_write(fs::Transaction& transaction, fs::InodeId id, uint64_t offset,
                           ByteView data, ByteView mask) {
@@ -24,6 +68,15 @@ Task<> stage_masked_write(fs::Transaction& transaction, fs::InodeId id, uint64_t
 }
 
 }  // namespace
+
+Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
+                        uint64_t offset, Bytes data, int open_flags) {
+  CallerWrite write = {request, inode, offset, data, open_flags};
+  const auto stage = [&write](fs::Transaction& transaction) {
+    return stage_caller_write(transaction, write);
+  };
+  co_return co_await fs::run_transaction(volume, stage);
+}
 
 Task<> write_masked_bytes(fs::Volume& volume, fs::InodeId inode, uint64_t offset, Bytes data,
                           Bytes mask) {

@@ -2,8 +2,14 @@
 #pragma once
 
 #include "fs/volume.h"
+#include "mount/requests.h"
 
 namespace minitx::mount {
+
+// Writes `data` at `offset`, or appends it if the caller's system call appends. `offset` is then
+// the size that the kernel last saw. `open_flags` lack the call's RWF_APPEND or RWF_NOAPPEND.
+fs::Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
+                            uint64_t offset, Bytes data, int open_flags);
 
 // Stores the bytes of `data` whose byte in `mask` is 0xff, except those beyond the end of the file.
 fs::Task<> write_masked_bytes(fs::Volume& volume, fs::InodeId inode, uint64_t offset, Bytes data,

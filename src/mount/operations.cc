@@ -20,6 +20,8 @@ void dispatch(fuse_req_t handle, Task<> (Server::*method)(Request&, Parameters..
 void configure_connection(void*, fuse_conn_info* connection) {
   // Without these, the kernel turns O_TRUNC and the clearing of set-id bits into setattr requests.
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV);
+  // The thread of each write then waits for the reply, and the writes of a file do not overlap.
+  connection->want &= ~FUSE_CAP_ASYNC_DIO;
 }
 
 void add_name_operations(fuse_lowlevel_ops& operations) {

@@ -167,13 +167,9 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
   if (is_direct && request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {
     co_await clear_set_id_bits(request, node);
   }
-  if ((file.flags & O_APPEND) != 0) {
-    // `offset` is the size that the kernel last saw.
-    co_await run_update(request, file_system_.append(node->get_inode(), std::move(data)), node);
-  } else {
-    auto update = file_system_.write(node->get_inode(), offset, std::move(data));
-    co_await run_update(request, std::move(update), node);
-  }
+  auto update = write_for_caller(file_system_.get_volume(), request, node->get_inode(), offset,
+                                 std::move(data), file.flags);
+  co_await run_update(request, std::move(update), node);
   co_await finish_write(request, node, offset + length);
   request.send_reply(fuse_reply_write, length);
   co_return kDone;

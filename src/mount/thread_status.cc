@@ -53,6 +53,16 @@ bool is_user_mapped(pid_t thread_id, uid_t user_id) {
 
 }  // namespace
 
+SystemCall read_system_call(pid_t thread_id) {
+  const std::string text = read_thread_file(thread_id, "syscall");
+  SystemCall call = {.is_running = text.starts_with("running")};
+  if (text.empty() || call.is_running) return call;
+  std::istringstream fields(text);
+  fields >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) fields >> argument;
+  return call;
+}
+
 std::optional<Credentials> find_credentials(pid_t thread_id, uid_t user_id, uid_t owner_id) {
   const std::string status = read_thread_file(thread_id, "status");
   const std::vector<uint32_t> user_ids = parse_ids(find_field(status, "Uid"));

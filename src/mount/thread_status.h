@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -15,6 +16,17 @@ struct Credentials {
   uint64_t capability_mask = 0;
 };
 
+struct SystemCall {
+  // The thread does not wait, so its call is not visible.
+  bool is_running = false;
+  // -1 without the permission to trace the thread.
+  long number = -1;
+  std::array<uint64_t, 6> arguments = {};
+};
+
+// Precondition: the thread has a request without a reply. Otherwise this can wait for an execve,
+// which can wait for the mount.
+SystemCall read_system_call(pid_t thread_id);
 // Returns the credentials that apply to a file of `owner_id`. Returns std::nullopt unless the
 // thread exists and accesses files as `user_id`.
 std::optional<Credentials> find_credentials(pid_t thread_id, uid_t user_id, uid_t owner_id);

@@ -1,0 +1,19 @@
+# KB2, MNT13: `RWF_APPEND` overwrote another mount's append, and `RWF_NOAPPEND` appended
+
+**Found by** a model-run fault review (KB2), and an independent model-run test of the mount (MNT13).
+
+**How it showed.** Two mounts appended `AAA` and `BBB` with `pwritev2`, and the file had `BBB`.
+
+**Cause.** `fuse_write_flags` passes the flags of the file, and of the call only those for syncing. An `RWF_APPEND` write arrives as a
+plain write at the size that the kernel last saw.
+
+**Fix.** A write compares the size. Unless it starts at the end of the file, the mount reads the call's flags from
+`/proc/TID/syscall`. The idea and the first test come from the unreleased commit 3736378. That version asked only within bounds of
+the kernel's size, and gave up after 100 ms. This one turns off `FUSE_ASYNC_DIO`, so the thread of every write blocks, and needs neither.
+
+**What remains.** `/proc` does not show the call to a mount that may not trace the caller, for a caller in another PID namespace, or for
+`io_submit` and io_uring. The request then equals that of a legal overwrite, so it cannot be refused either.
+
+**Cost.** One read of `/proc` for each write that does not start at the end of its file. Asynchronous direct I/O runs synchronously.
+
+**Tests.** `test_rwf_append_overwrites_nothing`, `test_rwf_noappend_writes_at_its_offset`.

@@ -1,0 +1,45 @@
+"""Appends across mounts, whose flags or extent the kernel does not pass on."""
+
+import errno
+import os
+
+import pytest
+from mounts import mount_twice, open_descriptor, repeat_in_background, requires_fuse
+
+pytestmark = [
+    requires_fuse,
+    pytest.mark.skipif(os.getuid() != 0, reason="the mount needs the permission to trace"),
+]
+RWF_NOAPPEND = 0x20
+
+
+@pytest.fixture
+def file_paths(start_cluster, tmp_path):
+    with mount_twice(start_cluster(node_count=1, replica_count=1), tmp_path) as (left, right):
+        (left / "file").touch()
+        yield left / "file", right / "file"
+
+
+def test_rwf_append_overwrites_nothing(file_paths):
+    with open_descriptor(file_paths[0], os.O_RDWR) as left:
+        with open_descriptor(file_paths[1], os.O_RDWR) as right:
+            with repeat_in_background(lambda _: os.fstat(left)):
+                for _ in range(100):
+                    os.pwritev(left, [b"L"], 0, os.RWF_APPEND)
+                    os.pwritev(right, [b"R"], 0, os.RWF_APPEND)
+            assert os.pread(left, 1000, 0) == b"LR" * 100
+            # A plain write at the size that the kernel last saw is no append.
+            os.pwritev(left, [b"LL"], 0, os.RWF_APPEND)
+            os.pwrite(right, b"r", 200)
+            assert os.pread(left, 1000, 200) == b"rL"
+
+
+def test_rwf_noappend_writes_at_its_offset(file_paths):
+    with open_descriptor(file_paths[0], os.O_WRONLY | os.O_APPEND) as descriptor:
+        os.write(descriptor, b"0123")
+        try:
+            os.pwritev(descriptor, [b"XX"], 0, RWF_NOAPPEND)
+        except OSError as error:
+            assert error.errno == errno.EOPNOTSUPP
+            pytest.skip("RWF_NOAPPEND needs Linux 6.9")
+    assert file_paths[1].read_bytes() == b"XX23"
