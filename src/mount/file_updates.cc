@@ -7,6 +7,7 @@
 
 #include "fs/contents.h"
 #include "fs/inodes.h"
+#include "mount/attributes.h"
 #include "mount/thread_status.h"
 
 namespace minitx::mount {
@@ -42,6 +43,12 @@ struct CallerWrite {
 
 Task<> stage_caller_write(fs::Transaction& transaction, CallerWrite& write) {
   const fs::Inode inode = co_await fs::load_regular_file(transaction, write.inode);
+  if (write.request.get_caller().uid != 0) {
+    const fs::Field field = MINITX_INODE_FIELD(write.inode, permissions);
+    const uint16_t cleared = inode.permissions & ~get_set_id_bits(inode.permissions);
+    transaction.expect(field, fs::view_bytes(inode.permissions));
+    if (cleared != inode.permissions) transaction.write(field, fs::view_bytes(cleared));
+  }
   // At the end of the file both kinds of write are equal, and an append compares the size.
   if (inode.size != write.offset && !write.call) {
     write.call = co_await wait_for_system_call(transaction.get_volume(), write.request);

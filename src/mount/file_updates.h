@@ -8,6 +8,7 @@ namespace minitx::mount {
 
 // Writes `data` at `offset`, or appends it if the caller's system call appends. `offset` is then
 // the size that the kernel last saw. `open_flags` lack the call's RWF_APPEND or RWF_NOAPPEND.
+// Clears the set-id bits unless the caller is root.
 fs::Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
                             uint64_t offset, Bytes data, int open_flags);
 

@@ -111,14 +111,17 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
   node->delivery.record_request(request.get_caller().pid);
   if (changes.size && !has_handle) co_await check_access(request, node, W_OK);
   if (request.get_caller().uid != 0 &&
-      (changes.permissions || changes.user_id || changes.group_id)) {
-    // The kernel requests no attributes for its check of the owner.
+      (changes.size || changes.permissions || changes.user_id || changes.group_id)) {
+    // The kernel requests no attributes for its checks of the owner and the set-id bits.
     co_await refresh_attributes(node);
     if (node->needs_permission_checks &&
         is_change_denied(request.get_caller(), node->attributes, changes)) {
       co_return fs::make_errno(EPERM, "user_id={} does not own inode_number={}",
                                request.get_caller().uid, node->get_inode().number);
     }
+    const uint32_t set_id_bits = get_set_id_bits(node->attributes.mode);
+    if (changes.size && set_id_bits != 0)
+      changes.permissions = node->attributes.mode & ~set_id_bits;
   }
   const uint64_t truncation_count = changes.size ? 1 : 0;
   node->kernel_size.running_truncation_count += truncation_count;

@@ -79,7 +79,6 @@ class Server {
 
   struct Handle {
     NodePointer node;
-    bool bypasses_page_cache = false;
     bool is_read_write = false;
     // For a directory: the last page of entries, and the cursor at which it starts.
     std::vector<fs::DirectoryEntry> entries;
@@ -143,7 +142,6 @@ class Server {
   Task<> write_back(Request& request, NodePointer node, Bytes data, off_t offset);
   // Await before the reply to a write or an allocation.
   Task<> finish_write(Request& request, NodePointer node, uint64_t end_offset);
-  Task<> clear_set_id_bits(Request& request, NodePointer node);
 
   fs::FileSystem& file_system_;
   const MountOptions& options_;

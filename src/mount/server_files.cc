@@ -49,8 +49,8 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
   if (node->open_count++ == 0) node->page_data_version = node->attributes.data_version;
   const bool is_read_write = (file.flags & O_ACCMODE) == O_RDWR;
   if (is_read_write) ++node->read_write_handle_count;
-  handles_[file.fh] = std::make_shared<Handle>(Handle{
-      .node = node, .bypasses_page_cache = bypasses_page_cache, .is_read_write = is_read_write});
+  handles_[file.fh] =
+      std::make_shared<Handle>(Handle{.node = node, .is_read_write = is_read_write});
 }
 
 void Server::close_handle(uint64_t handle_id) {
@@ -120,16 +120,6 @@ Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t 
   co_return kDone;
 }
 
-Task<> Server::clear_set_id_bits(Request& request, NodePointer node) {
-  co_await refresh_attributes(node);
-  fs::AttributeChanges changes;
-  changes.permissions = node->attributes.mode & ~get_set_id_bits(node->attributes.mode);
-  co_await run_update(request, file_system_.set_attributes(node->get_inode(), changes), node);
-  apply_changes(changes, node->attributes);
-  kernel_cache_.invalidate_attributes(*node);
-  co_return kDone;
-}
-
 Task<> Server::finish_write(Request& request, NodePointer node, uint64_t end_offset) {
   node->attributes.size = std::max(node->attributes.size, end_offset);
   co_await kernel_cache_.wait_for_delivery(node);
@@ -162,14 +152,13 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
     kernel_cache_.record_page_fill(node);
     if (node->read_write_handle_count > 0) node->page_copies.record_write(offset, data);
   }
-  // The kernel then leaves the set-id bits to the file system.
-  const bool is_direct = handle->bypasses_page_cache;
-  if (is_direct && request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {
-    co_await clear_set_id_bits(request, node);
-  }
   auto update = write_for_caller(file_system_.get_volume(), request, node->get_inode(), offset,
                                  std::move(data), file.flags);
   co_await run_update(request, std::move(update), node);
+  if (request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {
+    node->attributes.mode &= ~get_set_id_bits(node->attributes.mode);
+    kernel_cache_.invalidate_attributes(*node);
+  }
   co_await finish_write(request, node, offset + length);
   request.send_reply(fuse_reply_write, length);
   co_return kDone;

@@ -90,3 +90,13 @@ def test_the_sticky_bit_protects_a_file_that_is_created_during_a_call(mount_poin
                 created_count += 1
                 assert (right / "result").stat().st_uid == 0
                 (right / "result").unlink()
+
+
+@pytest.mark.parametrize("statement", ["os.write(file, b'x')", "os.ftruncate(file, 1)"])
+def test_a_change_clears_the_set_id_bits_of_another_mount(mount_points, statement):
+    left, right = mount_points
+    with start_user(left) as run_as_user:
+        assert run_as_user("file = os.open('file', os.O_WRONLY)") == "OK"
+        (right / "file").chmod(0o6777)
+        assert run_as_user(statement) == "OK"
+    assert (right / "file").stat().st_mode & 0o7777 == 0o777
