@@ -183,24 +183,36 @@ Task<> Server::get_usage(Request& request) {
   co_return kDone;
 }
 
-// An access to a mapped page sends no request.
-Task<> Server::revalidate_mappings() {
-  next_revalidation_time_ = Clock::time_point::max();
-  const std::vector<NodePointer> nodes = kernel_cache_.list_cached_nodes();
+Task<> Server::revalidate_files(NodeId cluster_node_id, absl::flat_hash_set<NodePointer> nodes) {
+  if (!revalidated_cluster_node_ids_.insert(cluster_node_id).second) co_return kDone;
   for (const NodePointer& node : nodes) {
-    const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
-    if (!attributes.ok()) continue;
-    (void)co_await kernel_cache_.revalidate_pages(node, attributes->data_version).capture();
+    if (node->open_count == 0 || is_stopping_) continue;
+    (void)co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
+  }
+  revalidated_cluster_node_ids_.erase(cluster_node_id);
+  co_return kDone;
+}
+
+// An access to a cached page sends no request, and neither do some reads at the kernel's size.
+void Server::revalidate_open_files() {
+  // An unavailable node must delay only its own files.
+  absl::flat_hash_map<NodeId, absl::flat_hash_set<NodePointer>> nodes_by_cluster_node;
+  for (const auto& entry : handles_) {
+    const NodePointer& node = entry.second->node;
+    if (node->is_regular_file())
+      nodes_by_cluster_node[node->get_inode().get_node_id()].insert(node);
+  }
+  for (auto& [cluster_node_id, nodes] : nodes_by_cluster_node) {
+    requests_.start_background_task(revalidate_files(cluster_node_id, std::move(nodes)));
   }
   next_revalidation_time_ = Clock::now() + kMappingRevalidationInterval;
-  co_return kDone;
 }
 
 void Server::run_periodic_tasks() {
   requests_.abandon_requests_of_killed_processes();
   requests_.start_background_task(kernel_cache_.limit_page_copies());
   const Clock::time_point now = Clock::now();
-  if (now >= next_revalidation_time_) requests_.start_background_task(revalidate_mappings());
+  if (now >= next_revalidation_time_) revalidate_open_files();
   std::vector<pid_t> expired_thread_ids;
   for (const auto& [thread_id, retry] : open_retries_) {
     if (now >= retry.expiry_time) expired_thread_ids.push_back(thread_id);

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fuse_lowlevel.h>
 
 #include <chrono>
@@ -113,7 +114,8 @@ class Server {
   // Waits until the files that are unlinked and closed now have been freed. Their forget requests
   // are asynchronous, so later requests can pass them.
   Task<> wait_for_freed_space();
-  Task<> revalidate_mappings();
+  void revalidate_open_files();
+  Task<> revalidate_files(NodeId cluster_node_id, absl::flat_hash_set<NodePointer> nodes);
 
   // Counts one lookup.
   Task<NodePointer> add_node(Name name, fs::Attributes attributes, std::string link_target);
@@ -157,7 +159,8 @@ class Server {
   // By thread id.
   absl::flat_hash_map<pid_t, OpenRetry> open_retries_;
   bool is_stopping_ = false;
-  // Clock::time_point::max() while revalidate_mappings runs.
+  // Those for which revalidate_files is running.
+  absl::flat_hash_set<NodeId> revalidated_cluster_node_ids_;
   Clock::time_point next_revalidation_time_;
 };
 

@@ -1,10 +1,18 @@
-"""A writeback stores only the bytes that a mapping of its own mount has changed."""
+"""Shared mappings of a file that another mount changes."""
 
+import contextlib
 import mmap
 import os
 
 import pytest
-from mounts import mount_twice, open_descriptor, requires_fuse
+from local_cluster import wait_until
+from mounts import (
+    make_directory_on_node,
+    mount_twice,
+    open_descriptor,
+    pause_process,
+    requires_fuse,
+)
 
 pytestmark = requires_fuse
 FILE_BYTES = 10000
@@ -60,3 +68,20 @@ def test_a_writeback_keeps_the_truncation_of_another_mount(mapped_file):
     os.ftruncate(other, 3)
     memory.flush()
     assert os.pread(other, FILE_BYTES, 0) == b"mmm"
+
+
+def test_an_unavailable_node_does_not_stop_the_refresh_of_other_mappings(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    with contextlib.ExitStack() as stack:
+        left, right = stack.enter_context(mount_twice(cluster, tmp_path, "--timeout", "1000s"))
+        mappings = []
+        for path in [left / "file", make_directory_on_node(left / "directory", 1) / "file"]:
+            path.write_bytes(b"0")
+            descriptor = stack.enter_context(open_descriptor(path, os.O_RDWR))
+            mappings.append(stack.enter_context(mmap.mmap(descriptor, 0)))
+            assert mappings[-1][:] == b"0"
+        writer = stack.enter_context(open_descriptor(right / "file", os.O_WRONLY))
+        with pause_process(cluster.get_primary(1)["pid"]):
+            for data in [b"1", b"2", b"3"]:
+                os.pwrite(writer, data, 0)
+                wait_until(lambda: mappings[0][:] == data, "the new byte in the mapping")

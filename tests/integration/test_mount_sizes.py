@@ -5,6 +5,7 @@ import fcntl
 import os
 
 import pytest
+from local_cluster import wait_until
 from mounts import mount_twice, open_descriptor, requires_fuse, start_script
 
 pytestmark = requires_fuse
@@ -83,3 +84,10 @@ def test_a_lock_holder_sees_each_truncation_beside_other_users(file_paths):
                 fcntl.lockf(descriptor, fcntl.LOCK_EX, 1)
                 assert os.lseek(descriptor, 0, os.SEEK_END) == size
                 fcntl.lockf(descriptor, fcntl.LOCK_UN, 1)
+
+
+def test_an_idle_descriptor_gets_the_size_after_an_append(file_paths):
+    left, right = file_paths
+    with open_descriptor(left) as reader, open(right, "ab", buffering=0) as appender:
+        appender.write(b"record")
+        wait_until(lambda: read_with_sendfile(reader) == b"headerrecord", "the appended bytes")

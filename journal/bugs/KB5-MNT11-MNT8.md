@@ -1,0 +1,18 @@
+# KB5, MNT11, MNT8: an open file kept its old size for good, and one unavailable node stopped all refreshes
+
+**Found by** a model-run fault review (KB5), and an independent model-run test of the mount.
+
+**How it showed.** Seconds after another mount's append, `sendfile`, `splice`, a mapping (KB5) and `io_submit` (MNT11) still ended at the
+old size. With one node stopped, the mapping of a file on another node kept old bytes (MNT8).
+
+**Cause.** Those reads use the kernel's size, which only a reply could change. The periodic check dropped pages, but left the
+size, and it awaited each file in turn.
+
+**Fix.** The check covers every open regular file, and raises its size as in [MNT1](MNT1-MNT2-MNT17.md). It has one task per node.
+
+**What remains.** For up to 500 ms, such a read on an idle descriptor misses the append. `fuse_direct_IO`, `filemap_splice_read` and
+`filemap_fault` return at the kernel's size without a request. Only an append that waits for every other mount could prevent that.
+
+**Cost.** Two reads per second for each open file, instead of for each one with cached pages.
+
+**Tests.** `test_an_idle_descriptor_gets_the_size_after_an_append`, `test_an_unavailable_node_does_not_stop_the_refresh_of_other_mappings`.
