@@ -89,6 +89,15 @@ void KernelCache::invalidate_attributes(Node& node) {
   if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, node.id, -1, 0);
 }
 
+fs::Task<> KernelCache::invalidate_names(std::vector<Name> names) {
+  return run_on_new_thread([session = session_, names = std::move(names)] {
+    for (const Name& name : names) {
+      fuse_lowlevel_notify_inval_entry(session, name.parent_id, name.name.c_str(),
+                                       name.name.size());
+    }
+  });
+}
+
 fs::Task<> KernelCache::raise_size(NodePointer node, uint64_t size, uint64_t truncation_count) {
   KernelSize& kernel_size = node->kernel_size;
   if (size <= kernel_size.min_size) co_return fs::kDone;

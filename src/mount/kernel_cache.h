@@ -40,6 +40,8 @@ class KernelCache {
   fs::Task<> revalidate_pages(NodePointer node, uint64_t data_version);
   // Also makes the kernel discard the attributes from the requests that are in flight.
   void invalidate_attributes(Node& node);
+  // Drops the dentries. Waits for the locks of their directories, so no request may await it.
+  fs::Task<> invalidate_names(std::vector<Name> names);
 
   // Makes the kernel's size at least `size`, unless a truncation has run since that was read, when
   // `truncation_count` of them had finished. Has the precondition of invalidate_pages.

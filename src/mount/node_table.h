@@ -2,12 +2,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fuse_lowlevel.h>
 
 #include <algorithm>
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "minitx/fs/types.h"
 #include "mount/attribute_delivery.h"
@@ -74,6 +76,8 @@ struct Node {
   fuse_ino_t id = 0;
   fs::Attributes attributes;  // As last read.
   Name name;                  // Of the last lookup or rename.
+  // Those of its dentries, which the kernel keeps after another mount has changed them.
+  absl::flat_hash_set<Name> cached_names;
   std::string link_target;
   KernelSize kernel_size;
   AttributeDelivery delivery;
@@ -112,6 +116,8 @@ class NodeTable {
   const absl::flat_hash_map<fuse_ino_t, NodePointer>& get_nodes() const { return nodes_; }
   // Returns null if a lookup of `inode` in `parent_id` would create a node.
   NodePointer find_node(fuse_ino_t parent_id, fs::InodeId inode) const;
+  // Returns null if the kernel has no dentry of that name.
+  NodePointer find_node(const Name& name) const;
 
   // Counts one lookup. A new node has lookup_count == 1.
   NodePointer add_lookup(const Name& name, const fs::Attributes& attributes);
@@ -119,6 +125,10 @@ class NodeTable {
   bool drop_lookups(Node& node, uint64_t lookup_count);
   // Follows the kernel, which has moved its dentry.
   void move_name(const Name& old_name, const Name& new_name);
+  // Follows the kernel, which has dropped its dentry. Returns the node that had it, or null.
+  NodePointer remove_name(const Name& name);
+  // Returns the cached names of all nodes of `inode`.
+  std::vector<Name> list_cached_names(fs::InodeId inode) const;
 
  private:
   // The generation, and for a directory the node id of its parent.
@@ -126,11 +136,12 @@ class NodeTable {
 
   static Key make_key(fuse_ino_t parent_id, fs::InodeId inode);
   void set_name(Node& node, const Name& name);
-  void remove_from_indexes(const Node& node);
+  void remove_key(const Node& node);
 
   absl::flat_hash_map<fuse_ino_t, NodePointer> nodes_;
   absl::flat_hash_map<Key, fuse_ino_t> ids_by_key_;
   absl::flat_hash_map<Name, fuse_ino_t> ids_by_name_;
+  absl::flat_hash_map<uint64_t, std::vector<fuse_ino_t>> ids_by_generation_;
   fuse_ino_t last_id_ = FUSE_ROOT_ID;
 };
 

@@ -129,6 +129,8 @@ class Server {
                                                          std::string name, int flags);
   Task<> run_removal(Request& request, Task<> removal, NodePointer parent,
                      NodePointer new_parent = nullptr);
+  // If `node` has lost its last name, drops the dentries that would keep it pinned. Accepts null.
+  void drop_stale_names(const NodePointer& node);
 
   // Starts or extends the OpenRetry of the caller.
   OpenRetry& start_open_retry(const Request& request);

@@ -5,6 +5,7 @@
 
 #include "base/durations.h"
 #include "fs/errors.h"
+#include "fs/holds.h"
 #include "mount/attributes.h"
 #include "mount/permissions.h"
 #include "mount/server.h"
@@ -217,13 +218,23 @@ Task<> Server::run_removal(Request& request, Task<> removal, NodePointer parent,
   co_return co_await run_update(request, run_in_directory(std::move(removal)), parent, new_parent);
 }
 
+void Server::drop_stale_names(const NodePointer& node) {
+  if (!node) return;
+  const fs::InodeId inode = node->get_inode();
+  std::vector<Name> names = nodes_.list_cached_names(inode);
+  if (names.empty() || !fs::get_inode_use(file_system_.get_volume(), inode).is_unlinked) return;
+  requests_.start_background_task(kernel_cache_.invalidate_names(std::move(names)));
+}
+
 Task<> Server::remove_name(Request& request, Name name, bool expects_directory) {
   const NodePointer parent = nodes_.get_node(name.parent_id);
   auto update = fs::run_name_removal(file_system_.get_volume(), parent->get_inode(), name.name,
                                      expects_directory,
                                      make_removal_check(request.get_caller(), parent->attributes));
   co_await run_removal(request, std::move(update), parent);
-  request.send_success();
+  const NodePointer removed = nodes_.find_node(name);
+  if (request.send_success()) nodes_.remove_name(name);
+  drop_stale_names(removed);
   co_return kDone;
 }
 
@@ -238,7 +249,9 @@ Task<> Server::rename(Request& request, Name old_name, Name new_name, unsigned f
                                make_removal_check(request.get_caller(), old_parent->attributes),
                                make_removal_check(request.get_caller(), new_parent->attributes));
   co_await run_removal(request, std::move(update), old_parent, new_parent);
+  const NodePointer replaced = nodes_.find_node(new_name);
   if (request.send_success()) nodes_.move_name(old_name, new_name);
+  drop_stale_names(replaced);
   co_return kDone;
 }
 

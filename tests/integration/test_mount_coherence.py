@@ -225,3 +225,19 @@ def test_exclusive_creation_has_one_winner(mount_points):
 
     with ThreadPoolExecutor() as executor:
         assert sorted(sum(executor.map(create_files, mount_points * 2), [])) == list(range(200))
+
+
+def test_an_inode_that_another_mount_renamed_is_freed_after_its_removal(mount_points):
+    left, right = mount_points
+    (left / "target").mkdir()
+    (left / "source").touch()
+    free_inode_count = os.statvfs(right).f_ffree
+    (left / "unlinked").write_bytes(b"data")
+    (left / "replaced").write_bytes(b"data")
+    (left / "directory").mkdir()
+    for name in ["unlinked", "replaced", "directory"]:
+        (right / name).rename(right / "target" / name)
+    (left / "target/unlinked").unlink()
+    (left / "source").rename(left / "target/replaced")
+    (left / "target/directory").rmdir()
+    wait_until(lambda: os.statvfs(right).f_ffree == free_inode_count, "three free inodes")
