@@ -110,16 +110,4 @@ uint32_t get_set_id_bits(uint32_t mode) {
   return mode & ((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID);
 }
 
-bool is_access_certain(const fs::Attributes& attributes, uid_t user_id, gid_t group_id,
-                       int open_flags) {
-  const int access_mode = open_flags & O_ACCMODE;
-  const bool writes = access_mode != O_RDONLY || (open_flags & O_TRUNC) != 0;
-  const uint32_t needed_bits = (access_mode != O_WRONLY ? S_IROTH : 0) | (writes ? S_IWOTH : 0);
-  const auto has_needed_bits = [&](int shift) {
-    return (attributes.mode >> shift & needed_bits) == needed_bits;
-  };
-  if (user_id == attributes.user_id) return has_needed_bits(6);
-  return has_needed_bits(3) && (group_id == attributes.group_id || has_needed_bits(0));
-}
-
 }  // namespace minitx::mount

@@ -23,9 +23,5 @@ struct flock make_flock(const fs::FileLock& lock);
 bool has_same_permissions(const fs::Attributes& left, const fs::Attributes& right);
 // Returns the bits of `mode` that a write by an unprivileged user clears.
 uint32_t get_set_id_bits(uint32_t mode);
-// Returns whether the permission bits let the user open the file with `open_flags`, whatever
-// supplementary groups and capabilities the process has.
-bool is_access_certain(const fs::Attributes& attributes, uid_t user_id, gid_t group_id,
-                       int open_flags);
 
 }  // namespace minitx::mount

@@ -151,8 +151,16 @@ Task<std::optional<fs::Attributes>> Server::open_existing_file(Request& request,
   if (!found.ok()) co_return found.error();
   const fuse_ctx& caller = request.get_caller();
   // The kernel checks no permission after a create. It does after ESTALE and a new lookup.
-  if (!S_ISREG(found->mode) || get_set_id_bits(found->mode) != 0 ||
-      !is_access_certain(*found, caller.uid, caller.gid, flags)) {
+  const Access access = get_access(caller, *found, get_open_mask(flags));
+  if (S_ISDIR(found->mode)) co_return fs::make_errno(EISDIR, "name=\"{}\" is a directory", name);
+  if (S_ISREG(found->mode) && access == Access::kDenied) {
+    co_return fs::make_errno(EACCES, "user_id={} may not open name=\"{}\"", caller.uid, name);
+  }
+  // Only the kernel applies fs.protected_regular, but it repeats an open only once.
+  const bool may_be_protected = (parent->attributes.mode & S_ISVTX) != 0 &&
+                                found->user_id != caller.uid && !open_retries_.contains(caller.pid);
+  if (!S_ISREG(found->mode) || access == Access::kUnknown || may_be_protected ||
+      ((flags & O_TRUNC) != 0 && get_set_id_bits(found->mode) != 0)) {
     start_open_retry(request);
     co_return fs::make_errno(ESTALE, "another mount has created name=\"{}\"", name);
   }

@@ -100,3 +100,13 @@ def test_a_change_clears_the_set_id_bits_of_another_mount(mount_points, statemen
         (right / "file").chmod(0o6777)
         assert run_as_user(statement) == "OK"
     assert (right / "file").stat().st_mode & 0o7777 == 0o777
+
+
+def test_a_create_that_races_those_of_another_user_opens_a_file(mount_points):
+    left, right = mount_points
+    left.chmod(0o777)
+    with start_user(left) as run_as_user:
+        assert run_as_user("""repeat_statements("os.mknod('new')", "os.unlink('new')")""") == "OK"
+        for _ in range(1000):
+            with contextlib.suppress(FileNotFoundError):
+                os.close(os.open(right / "new", os.O_CREAT | os.O_WRONLY))

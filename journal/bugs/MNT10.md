@@ -1,0 +1,17 @@
+# MNT10: `open(O_CREAT)` gave `ESTALE` when it raced with another user
+
+**Found by** an independent model-run test of the mount.
+
+**How it showed.** While one user created and removed a name on two mounts, about 2% of root's opens of it on a third failed.
+
+**Cause.** If a create found the name taken, and the permission bits alone did not grant the access, the mount left the check to the
+kernel by answering `ESTALE`. The kernel repeats a call once, and the second attempt could lose the same race.
+
+**Fix.** The mount decides with the caller's groups and capabilities, as for [MNT3](MNT3.md).
+
+**What remains.** A call that loses the race twice still gets `ESTALE` if the name is a symbolic link or a special file, if it would
+truncate a set-id file, or if the answer depends on groups in another PID namespace.
+
+**Cost.** None.
+
+**Test.** `test_a_create_that_races_those_of_another_user_opens_a_file`.
