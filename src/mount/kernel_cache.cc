@@ -5,7 +5,6 @@
 
 #include <array>
 #include <coroutine>
-#include <thread>
 
 #include "fs/errors.h"
 
@@ -90,7 +89,7 @@ void KernelCache::invalidate_attributes(Node& node) {
 }
 
 fs::Task<> KernelCache::invalidate_names(std::vector<Name> names) {
-  return run_on_new_thread([session = session_, names = std::move(names)] {
+  return run_on_other_thread([session = session_, names = std::move(names)] {
     for (const Name& name : names) {
       fuse_lowlevel_notify_inval_entry(session, name.parent_id, name.name.c_str(),
                                        name.name.size());
@@ -147,30 +146,28 @@ fs::Task<> KernelCache::wait_while(std::function<bool()> condition, fs::Deadline
 
 fs::Task<> KernelCache::notify_inode(NodePointer node, std::function<void()> notify) {
   ++node->running_notification_count;
-  const fs::Result<> notified = co_await run_on_new_thread(std::move(notify)).capture();
+  const fs::Result<> notified = co_await run_on_other_thread(std::move(notify)).capture();
   --node->running_notification_count;
   if (!notified.ok()) co_return notified.error();
   co_return fs::kDone;
 }
 
-fs::Task<> KernelCache::run_on_new_thread(std::function<void()> notify) {
+fs::Task<> KernelCache::run_on_other_thread(std::function<void()> notify) {
   struct Awaiter : std::suspend_always {
     void await_suspend(std::coroutine_handle<> awaiting) {
-      thread = std::thread([&client = client, &notify = notify, awaiting] {
+      notifiers.start_job([&client = client, &notify = notify, awaiting] {
         notify();
         client.schedule_callback(Duration::zero(), [awaiting] { awaiting.resume(); });
       });
     }
     Client& client;
     const std::function<void()>& notify;
-    std::thread& thread;
+    NotifierPool& notifiers;
   };
   if (session_ == nullptr) co_return fs::make_errno(ENOTCONN, "the mount is stopping");
-  std::thread thread;
-  ++thread_count_;
-  co_await Awaiter{{}, channel_.get_client(), notify, thread};
-  thread.join();
-  --thread_count_;
+  ++job_count_;
+  co_await Awaiter{{}, channel_.get_client(), notify, notifiers_};
+  --job_count_;
   co_return fs::kDone;
 }
 

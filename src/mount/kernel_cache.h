@@ -10,6 +10,7 @@
 #include "fs/channel.h"
 #include "minitx/fs/task.h"
 #include "mount/node_table.h"
+#include "mount/notifier_pool.h"
 
 namespace minitx::mount {
 
@@ -18,10 +19,13 @@ class KernelCache {
   explicit KernelCache(fs::Channel& channel) : channel_(channel) {}
 
   // Call before the first request.
-  void attach(fuse_session& session) { session_ = &session; }
+  Status attach(fuse_session& session) {
+    session_ = &session;
+    return notifiers_.add_thread();
+  }
   // Makes further invalidations fail. Requests must be served until !is_busy().
   void stop() { session_ = nullptr; }
-  bool is_busy() const { return thread_count_ > 0; }
+  bool is_busy() const { return job_count_ > 0; }
 
   // Call when a request starts that adds pages of the node to the page cache.
   void record_page_fill(const NodePointer& node);
@@ -58,13 +62,14 @@ class KernelCache {
   fs::Task<> wait_while(std::function<bool()> condition, fs::Deadline deadline);
   fs::Task<> notify_inode(NodePointer node, std::function<void()> notify);
   // A notification can block until the mount has served other requests.
-  fs::Task<> run_on_new_thread(std::function<void()> notify);
+  fs::Task<> run_on_other_thread(std::function<void()> notify);
 
   fs::Channel& channel_;
   fuse_session* session_ = nullptr;  // Null before attach and after stop.
   absl::flat_hash_map<fuse_ino_t, NodePointer> cached_nodes_;
-  uint32_t thread_count_ = 0;
+  uint32_t job_count_ = 0;
   bool is_limiting_page_copies_ = false;
+  NotifierPool notifiers_;
 };
 
 }  // namespace minitx::mount

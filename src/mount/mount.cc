@@ -36,7 +36,7 @@ void install_signal_handlers() {
 
 Status serve_until_stopped(Client& client, Server& server, fuse_session& session) {
   KernelCache& kernel_cache = server.get_kernel_cache();
-  kernel_cache.attach(session);
+  MINITX_RETURN_IF_ERROR(kernel_cache.attach(session));
   auto next_periodic_time = std::chrono::steady_clock::now();
   Status status = run_request_loop(client, session, [&] {
     if (const auto now = std::chrono::steady_clock::now(); now >= next_periodic_time) {

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import os
+import resource
 import select
 import signal
 import subprocess
@@ -338,3 +339,24 @@ def test_durable_callers_see_nothing_of_an_unsynced_update(single_node, undo_upd
         with pytest.raises(minitx.RollbackError):
             session.wait_until_durable()
         session.acknowledge_rollback(session.get_rollback_notice().failure_epoch)
+
+
+def test_a_mount_that_cannot_start_a_thread_refreshes_a_mapping(single_node, tmp_path):
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(single_node, left) as mount, mount_file_system(single_node, right):
+        (left / "file").write_bytes(b"old")
+        script = """
+            import mmap, os, sys, time
+            memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+            print(memory[:].decode())
+            while memory[:] != b"new":
+                time.sleep(0.01)
+        """
+        with start_script(script, left / "file") as process, open(right / "file", "r+b", 0) as file:
+            assert process.stdout.readline() == "old\n"
+            page_count = int(Path(f"/proc/{mount.pid}/statm").read_text().split()[0])
+            # The stack of a thread needs more than the remaining 1 MiB.
+            limit = page_count * resource.getpagesize() + (1 << 20)
+            resource.prlimit(mount.pid, resource.RLIMIT_AS, (limit, resource.RLIM_INFINITY))
+            file.write(b"new")
+            assert process.wait(timeout=60) == 0
