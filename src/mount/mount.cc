@@ -34,7 +34,8 @@ void install_signal_handlers() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
-Status serve_until_stopped(Client& client, Server& server, fuse_session& session) {
+Status serve_until_stopped(Client& client, Server& server, fuse_session& session,
+                           Duration timeout) {
   KernelCache& kernel_cache = server.get_kernel_cache();
   MINITX_RETURN_IF_ERROR(kernel_cache.attach(session));
   auto next_periodic_time = std::chrono::steady_clock::now();
@@ -49,7 +50,7 @@ Status serve_until_stopped(Client& client, Server& server, fuse_session& session
   server.stop();
   while (!server.get_requests().is_empty()) {
     client.poll(kPeriodicTaskInterval);
-    server.get_requests().abandon_requests_of_killed_processes();
+    server.get_requests().abandon_requests(timeout);
   }
   return status;
 }
@@ -74,7 +75,7 @@ Status mount_and_serve(Client& client, Server& server, const MountOptions& optio
   if (request_direct_io_mappings(*session)) {
     const Watchdog watchdog(options.mount_point);
     spdlog::info("mounted: mount_point={}", options.mount_point);
-    status = serve_until_stopped(client, server, *session);
+    status = serve_until_stopped(client, server, *session, options.timeout);
   }
   // libfuse unmounts by path. After a lazy unmount, another file system can be there.
   if (find_device_number(options.mount_point) == device_number) fuse_session_unmount(session.get());

@@ -35,6 +35,7 @@ using LockOwner = std::pair<fs::LockKind, uint64_t>;
 struct LockHolder {
   uint64_t id = 0;         // FileLock::owner for the library. Never reused, and never 0.
   uint64_t handle_id = 0;  // Of the last lock request.
+  uint64_t grant_count = 0;
 };
 
 // Bounds of the kernel's size of a file. The kernel may discard a reply, or process it late.

@@ -19,16 +19,23 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
   for (const std::coroutine_handle<> waiter : std::exchange(waiters_, {})) waiter.resume();
 }
 
-void RequestTable::abandon_requests_of_killed_processes() {
+void RequestTable::abandon_requests(Duration timeout) {
+  const auto now = std::chrono::steady_clock::now();
   // FUSE_INTERRUPT is not enough: the kernel sends it only for the first signal during a request,
   // and not for the close of a descriptor by a process that is already exiting.
   for (Request& request : requests_) {
-    if (request.handle_ == nullptr || !std::exchange(request.has_waited_, true) ||
-        !has_fatal_signal(request.caller_.pid)) {
+    if (request.handle_ == nullptr || !std::exchange(request.has_waited_, true)) continue;
+    if (now - request.progress_time_ >= timeout) {
+      spdlog::error("a system call timed out: thread_id={} timeout_ms={}", request.caller_.pid,
+                    timeout / std::chrono::milliseconds(1));
+      request.send_reply(fuse_reply_err, EIO);
+    } else if (has_fatal_signal(request.caller_.pid)) {
+      request.send_reply(fuse_reply_err, EINTR);
+    } else {
       continue;
     }
-    request.send_reply(fuse_reply_err, EINTR);
     request.is_abandoned_ = true;
+    request.abandoned_index_ = abandoned_count_++;
     if (!request.updated_node_ids_.empty()) abandoned_updates_.push_back(&request);
   }
 }
@@ -49,14 +56,17 @@ Task<> RequestTable::begin_update(Request& request, NodeIds node_ids) {
     co_await wait_for_next_abandoned_update();
   }
   if (request.is_abandoned_) {
-    co_return fs::make_errno(EINTR, "the caller was killed: thread_id={}", request.caller_.pid);
+    co_return fs::make_errno(EINTR, "the request is abandoned: thread_id={}", request.caller_.pid);
   }
   request.updated_node_ids_ = std::move(node_ids);
   co_return fs::kDone;
 }
 
 Task<> RequestTable::wait_for_abandoned_updates() {
-  while (!abandoned_updates_.empty()) co_await wait_for_next_abandoned_update();
+  const uint64_t end_index = abandoned_count_;
+  while (!abandoned_updates_.empty() && abandoned_updates_.front()->abandoned_index_ < end_index) {
+    co_await wait_for_next_abandoned_update();
+  }
   co_return fs::kDone;
 }
 

@@ -3,12 +3,14 @@
 //
 // The kernel cannot end a process before each of its requests has a reply. So the request of a
 // killed process is abandoned: it gets EINTR, and its task continues until the outcome is known.
+// A request that exceeds the timeout is abandoned with EIO.
 // A signal that the process survives ends only the wait for a lock, as on a local file system.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 #include <fuse_lowlevel.h>
 
+#include <chrono>
 #include <coroutine>
 #include <list>
 #include <utility>
@@ -32,6 +34,8 @@ class Request {
   bool is_abandoned() const { return is_abandoned_; }
   // Returns whether the caller got a signal.
   bool is_interrupted() const { return handle_ == nullptr || fuse_req_interrupted(handle_) != 0; }
+  // Restarts the timeout.
+  void record_progress() { progress_time_ = std::chrono::steady_clock::now(); }
 
   // Calls one of the fuse_reply functions, unless the request has a reply already. Returns whether
   // the kernel got this reply.
@@ -47,6 +51,9 @@ class Request {
   fuse_req_t handle_;
   fuse_ctx caller_;
   NodeIds updated_node_ids_;
+  std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
+  // RequestTable::abandoned_count_ before it was abandoned.
+  uint64_t abandoned_index_ = 0;
   bool has_waited_ = false;
   bool is_abandoned_ = false;
 };
@@ -67,13 +74,13 @@ class RequestTable {
   bool is_empty() const { return requests_.empty(); }
 
   // Call periodically.
-  void abandon_requests_of_killed_processes();
+  void abandon_requests(Duration timeout);
 
   // Waits until no abandoned request updates one of `node_ids`, so that its update cannot overwrite
   // a later one, and records that `request` updates them. Fails if `request` is abandoned
   // meanwhile.
   Task<> begin_update(Request& request, NodeIds node_ids);
-  // Waits until no abandoned request updates anything.
+  // Waits for the updates that are abandoned now, but for no later ones.
   Task<> wait_for_abandoned_updates();
 
  private:
@@ -84,6 +91,7 @@ class RequestTable {
   std::list<Request> requests_;
   // The abandoned requests that have begun an update.
   std::vector<const Request*> abandoned_updates_;
+  uint64_t abandoned_count_ = 0;
   std::vector<std::coroutine_handle<>> waiters_;
 };
 

@@ -65,7 +65,12 @@ Task<> Server::check_access(Request& request, NodePointer node, uint32_t mask) {
 }
 
 Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precedes_reply) {
+  const Clock::time_point start_time = Clock::now();
   const fs::KeyedMutex::Guard guard = co_await refresh_mutex_.acquire(node->id);
+  if (Clock::now() - start_time >= options_.timeout) {
+    co_return fs::make_errno(ETIMEDOUT, "earlier reads of inode_number={} took the whole timeout",
+                             node->get_inode().number);
+  }
   const uint64_t truncation_count = node->kernel_size.finished_truncation_count;
   const uint64_t old_size = node->attributes.size;
   co_await refresh_attributes(node);
@@ -209,7 +214,7 @@ void Server::revalidate_open_files() {
 }
 
 void Server::run_periodic_tasks() {
-  requests_.abandon_requests_of_killed_processes();
+  requests_.abandon_requests(options_.timeout);
   requests_.start_background_task(kernel_cache_.limit_page_copies());
   const Clock::time_point now = Clock::now();
   if (now >= next_revalidation_time_) revalidate_open_files();

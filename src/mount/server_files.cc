@@ -175,6 +175,7 @@ Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t of
     const off_t step_bytes = std::min(length, kStepBytes);
     auto update = file_system_.allocate_bytes(node->get_inode(), offset, step_bytes);
     co_await run_update(request, std::move(update), node);
+    request.record_progress();
   }
   co_await finish_write(request, node, end_offset);
   request.send_success();

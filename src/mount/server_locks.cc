@@ -23,6 +23,7 @@ Task<> Server::get_lock(Request& request, fuse_ino_t node_id, fs::FileLock lock)
 
 Task<> Server::wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock lock) {
   const std::function<bool()> is_cancelled = [&] {
+    request.record_progress();
     return request.is_interrupted() || is_stopping_;
   };
   const fs::Result<> locked =
@@ -44,13 +45,13 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
     co_await requests_.wait_for_abandoned_updates();
     co_await kernel_cache_.invalidate_pages(node);
   }
-  if (request.is_abandoned()) co_return kDone;
   if (lock.mode == fs::LockMode::kUnlocked) {
     co_await file_system_.set_lock(node->get_inode(), lock);
     request.send_success();
     co_return kDone;
   }
   while (true) {
+    if (request.is_abandoned()) co_return kDone;
     LockHolder& holder = node->lock_holders[owner];
     if (holder.id == 0) holder.id = ++last_lock_holder_id_;
     holder.handle_id = handle_id;
@@ -63,11 +64,17 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
     if (node->get_lock_holder_id(owner) == lock.owner) break;
     // The owner has closed a descriptor of the file meanwhile.
     co_await unlock_holder(node->get_inode(), lock.kind, lock.owner);
-    if (request.is_abandoned()) co_return kDone;
   }
-  co_await refresh_kernel_cache(node, /*precedes_reply=*/false);
+  ++node->lock_holders[owner].grant_count;
+  const auto refreshed = co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
   co_await kernel_cache_.start_delivery(node, request.get_caller().pid);
-  request.send_success();
+  if (refreshed.ok() && request.send_success()) co_return kDone;
+  // A caller whose only request has failed does not unlock.
+  if (node->get_lock_holder_id(owner) == lock.owner &&
+      --node->lock_holders[owner].grant_count == 0) {
+    co_await release_locks(node, owner);
+  }
+  if (!refreshed.ok()) co_return refreshed.error();
   co_return kDone;
 }
 

@@ -8,6 +8,7 @@ import resource
 import select
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import minitx
@@ -360,3 +361,19 @@ def test_a_mount_that_cannot_start_a_thread_refreshes_a_mapping(single_node, tmp
             resource.prlimit(mount.pid, resource.RLIMIT_AS, (limit, resource.RLIM_INFINITY))
             file.write(b"new")
             assert process.wait(timeout=60) == 0
+
+
+def test_an_update_fails_at_the_timeout(single_node, tmp_path):
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root):
+        (root / "file").write_bytes(b"old")
+    with mount_file_system(single_node, root, "--timeout", "2s"):
+        with retry_after_timeout(open, root / "file", "r+b") as file:
+            retry_after_timeout(os.pwrite, file.fileno(), b"one", 0)
+            with pause_process(single_node.get_primary(0)["pid"]):
+                start_time = time.monotonic()
+                assert_io_error(os.pwrite, file.fileno(), b"two", 0)
+                # The library waits 30 s more for the outcome.
+                assert 2 <= time.monotonic() - start_time < 20
+            retry_after_timeout(os.pwrite, file.fileno(), b"end", 0)
+            assert retry_after_timeout(os.pread, file.fileno(), 3, 0) == b"end"
