@@ -14,7 +14,7 @@ namespace {
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of `flags2`.
 constexpr uint32_t kAllowMmapFlag = 1U << (36 - 32);
 
-// The id of the FUSE_INIT request, if it offers the flag. A notification has id 0.
+// The id of the FUSE_INIT request. A notification has id 0.
 std::atomic<uint64_t> init_request_id = 0;
 bool is_enabled = false;
 
@@ -25,8 +25,10 @@ ssize_t read_request(int descriptor, void* buffer, size_t buffer_bytes, void* /*
   };
   const ssize_t length = read(descriptor, buffer, buffer_bytes);
   const auto& request = *static_cast<const InitRequest*>(buffer);
-  if (length >= static_cast<ssize_t>(sizeof(InitRequest)) && request.header.opcode == FUSE_INIT &&
-      (request.arguments.flags2 & kAllowMmapFlag) != 0) {
+  if (length >= static_cast<ssize_t>(sizeof(fuse_in_header)) &&
+      request.header.opcode == FUSE_INIT) {
+    is_enabled = length >= static_cast<ssize_t>(sizeof(InitRequest)) &&
+                 (request.arguments.flags2 & kAllowMmapFlag) != 0;
     init_request_id = request.header.unique;
   }
   return length;
@@ -39,9 +41,11 @@ ssize_t write_reply(int descriptor, iovec* pieces, int piece_count, void* /*user
     return writev(descriptor, pieces, piece_count);
   }
   fuse_init_out reply = *static_cast<const fuse_init_out*>(pieces[1].iov_base);
-  reply.flags |= FUSE_INIT_EXT;
-  reply.flags2 |= kAllowMmapFlag;
-  is_enabled = true;
+  reply.flags |= FUSE_PARALLEL_DIROPS;
+  if (is_enabled) {
+    reply.flags |= FUSE_INIT_EXT;
+    reply.flags2 |= kAllowMmapFlag;
+  }
   init_request_id = 0;
   const std::array<iovec, 2> changed_pieces = {pieces[0], {&reply, sizeof(reply)}};
   return writev(descriptor, changed_pieces.data(), changed_pieces.size());

@@ -15,6 +15,7 @@ import minitx
 import pytest
 from local_cluster import is_process_running, run_minitx, wait_until
 from mounts import (
+    make_directory_on_node,
     mount_file_system,
     open_descriptor,
     pause_process,
@@ -377,3 +378,17 @@ def test_an_update_fails_at_the_timeout(single_node, tmp_path):
                 assert 2 <= time.monotonic() - start_time < 20
             retry_after_timeout(os.pwrite, file.fileno(), b"end", 0)
             assert retry_after_timeout(os.pread, file.fileno(), 3, 0) == b"end"
+
+
+def test_a_lookup_that_waits_for_a_node_does_not_block_its_directory(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    root = tmp_path / "mount"
+    with mount_file_system(cluster, root):
+        make_directory_on_node(root / "directory", 1)
+    with mount_file_system(cluster, root, "--timeout", "1000s"):
+        with pause_process(cluster.get_primary(1)["pid"]):
+            with start_script("import os, sys; os.stat(sys.argv[1])", root / "directory") as waiter:
+                for _ in range(10):
+                    wait_until_blocked_in_mount(waiter)
+                    lister = subprocess.Popen(["ls", root], stdout=subprocess.PIPE)
+                    assert lister.communicate(timeout=30)[0] == b"directory\n"

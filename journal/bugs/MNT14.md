@@ -1,0 +1,17 @@
+# MNT14: a lookup that waited for a node blocked its whole directory
+
+**Found by** an independent model-run test of the mount.
+
+**How it showed.** With node 1 stopped, a second `stat` of one of its directories could not be killed, and their parent on node 0 could not be listed.
+
+**Cause.** Without `FUSE_PARALLEL_DIROPS`, the kernel runs the lookups and listings of a directory under an uninterruptible mutex.
+libfuse 3.14 does not send that flag.
+
+**Fix.** The mount adds it to the reply to `FUSE_INIT`.
+
+**What remains.** The kernel's own locks of a directory, a name and a file are uninterruptible too. An update of that directory, a lookup of
+the same name, or a second write of one file waits until the first call ends, at its timeout or with its process.
+
+**Cost.** None.
+
+**Test.** `test_a_lookup_that_waits_for_a_node_does_not_block_its_directory`.
