@@ -19,17 +19,25 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
   for (const std::coroutine_handle<> waiter : std::exchange(waiters_, {})) waiter.resume();
 }
 
-void RequestTable::abandon_requests(Duration timeout) {
-  const auto now = std::chrono::steady_clock::now();
+bool RequestTable::is_caller_killed(const Request& request) {
   // FUSE_INTERRUPT is not enough: the kernel sends it only for the first signal during a request,
   // and not for the close of a descriptor by a process that is already exiting.
+  if (request.caller_.pid != 0) return has_fatal_signal(request.caller_.pid);
+  // Longer than a failover, which must not give EINTR to a program with a timer.
+  constexpr Duration kInterruptionDelay = std::chrono::seconds(5);
+  return request.allows_interruption_ && request.is_interrupted() &&
+         std::chrono::steady_clock::now() - request.progress_time_ >= kInterruptionDelay;
+}
+
+void RequestTable::abandon_requests(Duration timeout) {
+  const auto now = std::chrono::steady_clock::now();
   for (Request& request : requests_) {
     if (request.handle_ == nullptr || !std::exchange(request.has_waited_, true)) continue;
     if (now - request.progress_time_ >= timeout) {
       spdlog::error("a system call timed out: thread_id={} timeout_ms={}", request.caller_.pid,
                     timeout / std::chrono::milliseconds(1));
       request.send_reply(fuse_reply_err, EIO);
-    } else if (has_fatal_signal(request.caller_.pid)) {
+    } else if (is_caller_killed(request)) {
       request.send_reply(fuse_reply_err, EINTR);
     } else {
       continue;

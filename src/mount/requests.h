@@ -34,6 +34,8 @@ class Request {
   bool is_abandoned() const { return is_abandoned_; }
   // Returns whether the caller got a signal.
   bool is_interrupted() const { return handle_ == nullptr || fuse_req_interrupted(handle_) != 0; }
+  // Declares that the caller can repeat the call after EINTR. See RequestTable::is_caller_killed.
+  void allow_interruption() { allows_interruption_ = true; }
   // Restarts the timeout.
   void record_progress() { progress_time_ = std::chrono::steady_clock::now(); }
 
@@ -54,6 +56,7 @@ class Request {
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
   // RequestTable::abandoned_count_ before it was abandoned.
   uint64_t abandoned_index_ = 0;
+  bool allows_interruption_ = false;
   bool has_waited_ = false;
   bool is_abandoned_ = false;
 };
@@ -84,6 +87,9 @@ class RequestTable {
   Task<> wait_for_abandoned_updates();
 
  private:
+  // For a caller in another PID namespace, any signal counts once the request has waited for 5 s,
+  // if it allows an interruption.
+  static bool is_caller_killed(const Request& request);
   void finish_request(std::list<Request>::iterator request, const fs::Error& error);
   auto wait_for_next_abandoned_update();
 

@@ -95,6 +95,7 @@ void Server::reply_attributes(Request& request, Node& node,
 }
 
 Task<> Server::get_attributes(Request& request, fuse_ino_t node_id) {
+  request.allow_interruption();
   const NodePointer node = nodes_.get_node(node_id);
   const pid_t thread_id = request.get_caller().pid;
   if (node->is_regular_file() && node->open_count > 0 &&
@@ -175,6 +176,7 @@ Task<> Server::wait_for_freed_space() {
 }
 
 Task<> Server::get_usage(Request& request) {
+  request.allow_interruption();
   co_await wait_for_freed_space();
   const fs::Usage usage = co_await file_system_.get_usage();
   struct statvfs values = {};

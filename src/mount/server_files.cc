@@ -71,6 +71,7 @@ void Server::close_handle(uint64_t handle_id) {
 }
 
 Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  request.allow_interruption();
   const NodePointer node = nodes_.get_node(node_id);
   node->delivery.record_request(request.get_caller().pid);
   co_await check_access(request, node, get_open_mask(file.flags));
@@ -95,6 +96,7 @@ Task<> Server::release(Request& request, uint64_t handle_id) {
 }
 
 Task<> Server::sync(Request& request, uint64_t handle_id) {
+  request.allow_interruption();
   const NodePointer node = handles_.at(handle_id)->node;
   // The read waits for the early acknowledgments that library clients got for this inode.
   const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
@@ -108,7 +110,11 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
 
 Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t offset) {
   const NodePointer node = handles_.at(file.fh)->node;
-  if (uses_pages(file)) kernel_cache_.record_page_fill(node);
+  if (uses_pages(file)) {
+    kernel_cache_.record_page_fill(node);
+  } else {
+    request.allow_interruption();
+  }
   Bytes data = co_await file_system_.read(node->get_inode(), offset, length);
   if (uses_pages(file) && node->read_write_handle_count > 0 && !request.is_abandoned()) {
     // The kernel may zero the bytes beyond its size, which would look like a store of a mapping.

@@ -99,6 +99,7 @@ Task<> Server::reply_entry(Request& request, Name name, fs::Attributes attribute
 }
 
 Task<> Server::look_up(Request& request, Name name) {
+  request.allow_interruption();
   const fs::InodeId directory = nodes_.get_node(name.parent_id)->get_inode();
   co_await check_access(request, nodes_.get_node(name.parent_id), X_OK);
   // Repeats if another mount frees the inode between the two operations.
@@ -266,6 +267,7 @@ Task<> Server::rename(Request& request, Name old_name, Name new_name, unsigned f
 
 Task<> Server::read_directory(Request& request, uint64_t handle_id, size_t max_bytes,
                               off_t offset) {
+  request.allow_interruption();
   const std::shared_ptr<Handle> listing = handles_.at(handle_id);
   const Node& node = *listing->node;
   const uint64_t cursor = std::max(offset, kDotEntryCount) - kDotEntryCount;
