@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "minitx/fs/result.h"
 #include "minitx/fs/types.h"
 #include "mount/attribute_delivery.h"
 #include "mount/page_copies.h"
@@ -101,6 +102,12 @@ struct Node {
   // pages are copied only while there is such a handle.
   uint64_t read_write_handle_count = 0;
   PageCopies page_copies;
+  // The failed writebacks that the mount reports in place of the kernel, how many of them had
+  // failed at the last fsync, and the last error.
+  uint64_t writeback_error_count = 0;
+  uint64_t reported_writeback_error_count = 0;
+  fs::Error writeback_error;
+  bool fails_next_flush = false;
 };
 
 // A task holds one, since the kernel may forget the node of an abandoned request.

@@ -12,7 +12,7 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
   const bool is_cluster_error =
       error.number == ETIMEDOUT || error.number == EINPROGRESS || error.number == EIO;
   if (is_cluster_error) spdlog::error("{}", error.message);
-  if (error.number != 0) request->send_reply(fuse_reply_err, is_cluster_error ? EIO : error.number);
+  if (error.number != 0) request->send_error(is_cluster_error ? EIO : error.number);
   const bool was_abandoned_update = std::erase(abandoned_updates_, &*request) > 0;
   requests_.erase(request);
   if (!was_abandoned_update) return;
@@ -36,9 +36,9 @@ void RequestTable::abandon_requests(Duration timeout) {
     if (now - request.progress_time_ >= timeout) {
       spdlog::error("a system call timed out: thread_id={} timeout_ms={}", request.caller_.pid,
                     timeout / std::chrono::milliseconds(1));
-      request.send_reply(fuse_reply_err, EIO);
+      request.send_error(EIO);
     } else if (is_caller_killed(request)) {
-      request.send_reply(fuse_reply_err, EINTR);
+      request.send_error(EINTR);
     } else {
       continue;
     }

@@ -12,6 +12,7 @@
 
 #include <chrono>
 #include <coroutine>
+#include <functional>
 #include <list>
 #include <utility>
 #include <vector>
@@ -46,12 +47,21 @@ class Request {
     return handle_ != nullptr && function(std::exchange(handle_, nullptr), arguments...) == 0;
   }
   bool send_success() { return send_reply(fuse_reply_err, 0); }
+  void send_error(int error_number) {
+    if (handle_ != nullptr && error_handler_) error_handler_(*this, error_number);
+    send_reply(fuse_reply_err, error_number);
+  }
+  // `handler` may send another reply in place of an error.
+  void set_error_handler(std::function<void(Request&, int)> handler) {
+    error_handler_ = std::move(handler);
+  }
 
  private:
   friend class RequestTable;
 
   fuse_req_t handle_;
   fuse_ctx caller_;
+  std::function<void(Request&, int)> error_handler_;
   NodeIds updated_node_ids_;
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
   // RequestTable::abandoned_count_ before it was abandoned.

@@ -81,6 +81,7 @@ class Server {
   struct Handle {
     NodePointer node;
     bool is_read_write = false;
+    uint64_t reported_writeback_error_count = 0;
     // For a directory: the last page of entries, and the cursor at which it starts.
     std::vector<fs::DirectoryEntry> entries;
     uint64_t first_cursor = 0;

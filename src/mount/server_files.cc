@@ -49,8 +49,10 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
   if (node->open_count++ == 0) node->page_data_version = node->attributes.data_version;
   const bool is_read_write = (file.flags & O_ACCMODE) == O_RDWR;
   if (is_read_write) ++node->read_write_handle_count;
-  handles_[file.fh] =
-      std::make_shared<Handle>(Handle{.node = node, .is_read_write = is_read_write});
+  handles_[file.fh] = std::make_shared<Handle>(
+      Handle{.node = node,
+             .is_read_write = is_read_write,
+             .reported_writeback_error_count = node->reported_writeback_error_count});
 }
 
 void Server::close_handle(uint64_t handle_id) {
@@ -97,7 +99,14 @@ Task<> Server::release(Request& request, uint64_t handle_id) {
 
 Task<> Server::sync(Request& request, uint64_t handle_id) {
   request.allow_interruption();
-  const NodePointer node = handles_.at(handle_id)->node;
+  const std::shared_ptr<Handle> handle = handles_.at(handle_id);
+  const NodePointer& node = handle->node;
+  if (handle->reported_writeback_error_count != node->writeback_error_count) {
+    handle->reported_writeback_error_count = node->writeback_error_count;
+    node->reported_writeback_error_count = node->writeback_error_count;
+    node->fails_next_flush = false;
+    co_return node->writeback_error;
+  }
   // The read waits for the early acknowledgments that library clients got for this inode.
   const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
   if (!attributes.ok() && attributes.error().number != ESTALE) co_return attributes.error();
@@ -141,6 +150,15 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
   Bytes mask = node->page_copies.record_writeback(offset, data);
   auto update = write_masked_bytes(file_system_.get_volume(), node->get_inode(), offset,
                                    std::move(data), std::move(mask));
+  request.set_error_handler([node, length](Request& failed_request, int error_number) {
+    // After an error, the kernel would end the next close without the flush that releases locks.
+    if (node->lock_holders.empty()) return;
+    ++node->writeback_error_count;
+    node->writeback_error = fs::make_errno(error_number, "a writeback has failed: inode_number={}",
+                                           node->get_inode().number);
+    node->fails_next_flush = true;
+    failed_request.send_reply(fuse_reply_write, length);
+  });
   co_await run_update(request, std::move(update), node);
   if (request.send_reply(fuse_reply_write, length)) {
     node->page_copies.confirm_writeback(offset, length);

@@ -94,6 +94,7 @@ Task<> Server::flush(Request& request, fuse_ino_t node_id, uint64_t owner_id) {
   const NodePointer node = nodes_.get_node(node_id);
   const LockOwner owner = {fs::LockKind::kRange, owner_id};
   if (node->lock_holders.contains(owner)) co_await release_locks(node, owner);
+  if (std::exchange(node->fails_next_flush, false)) co_return node->writeback_error;
   request.send_success();
   co_return kDone;
 }

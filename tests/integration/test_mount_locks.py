@@ -359,3 +359,18 @@ def test_the_delayed_unlock_of_a_killed_process_keeps_a_later_lock(
             assert not try_lock(descriptor, lock_kind)
         print(file=process.stdin, flush=True)
         assert process.wait(timeout=60) == 0
+
+
+def test_a_close_releases_its_locks_after_a_failed_writeback(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    with mount_twice(cluster, tmp_path) as (left, right):
+        with open(left / "file", "w+b") as file, open(right / "file", "r+b") as other:
+            file.truncate(4 << 20)
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            with mmap.mmap(file.fileno(), 0) as memory:
+                memory[:] = b"m" * len(memory)
+                with pytest.raises(OSError, match="No space left"):
+                    os.close(os.dup(file.fileno()))
+                assert try_lock(other, "lockf")
+                with pytest.raises(OSError, match="No space left"):
+                    memory.flush()

@@ -1,0 +1,19 @@
+# LIM2: after a writeback error, the POSIX lock of a dead process stayed
+
+**Found by** an independent model-run test of limits.
+
+**How it showed.** A child locked an inherited descriptor, stored through a mapping on a full file system, and exited. The lock stayed
+until its parent closed the file.
+
+**Cause.** `fuse_flush` returns a writeback error before it sends `FUSE_FLUSH`, which is the only sign of that close.
+
+**Fix.** While a file has a lock holder, the mount answers a failed writeback with success, and reports the error itself as the kernel would:
+to the next `close`, after releasing its locks, and once to `fsync` or `msync` on each descriptor. Watching the holder's process id was
+rejected, since that misses a close by a live process and other PID namespaces.
+
+**What remains.** A writeback that fails before the file's first lock still goes to the kernel, so that `syncfs` reports it. If no call
+takes that error before the holder's close, the lock lasts until the last close of its open file.
+
+**Cost.** `syncfs` and `sync_file_range` do not report a failed writeback of a locked file.
+
+**Test.** `test_a_close_releases_its_locks_after_a_failed_writeback`.
