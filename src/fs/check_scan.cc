@@ -20,13 +20,14 @@ struct ScannedInode {
   Inode inode;
   uint64_t found_block_count = 0;
   uint64_t found_entry_count = 0;
+  bool has_data_beyond_size = false;
   absl::flat_hash_set<uint64_t> directory_block_indexes;
 
   // An unlinked directory is empty, and may have lost some of its blocks.
   bool has_entries() const { return id.get_type() == S_IFDIR && !inode.is_unlinked(); }
 };
 
-// A pointer block or a directory block that is still to be read.
+// A block that is still to be read.
 struct PendingBlock {
   ScannedInode* owner;
   Address address;
@@ -71,6 +72,7 @@ class GroupScanner {
     for (ScannedInode& inode : inodes_) add_inode_pointers(inode);
     while (!pointer_blocks_.empty()) co_await read_pointer_blocks();
     while (!directory_blocks_.empty()) co_await read_directory_blocks();
+    while (!last_file_blocks_.empty()) co_await read_last_file_blocks();
     for (const ScannedInode& inode : inodes_) check_counts(inode);
     co_return kDone;
   }
@@ -184,6 +186,10 @@ class GroupScanner {
     if (!mark_used(Table::kBlocks, address, 1, owner.id)) return;
     if (subtree.depth > 0) {
       pointer_blocks_.push_back({&owner, address, subtree});
+    } else if (is_file_data && subtree.first_index * kBlockBytes >= owner.inode.size) {
+      owner.has_data_beyond_size = true;
+    } else if (is_file_data && subtree.first_index == owner.inode.size / kBlockBytes) {
+      if (address == pointer) last_file_blocks_.push_back({&owner, address, subtree});
     } else if (owner.has_entries()) {
       owner.directory_block_indexes.insert(subtree.first_index);
       directory_blocks_.push_back({&owner, address, subtree});
@@ -204,6 +210,18 @@ class GroupScanner {
       for (size_t child = 0; child < kPointersPerBlock; ++child) {
         add_pointer(*blocks[index].owner, parse_bytes<uint64_t>(contents[index], child),
                     blocks[index].subtree.get_child(child));
+      }
+    }
+    co_return kDone;
+  }
+
+  Task<> read_last_file_blocks() {
+    const std::vector<PendingBlock> blocks = take_pass(last_file_blocks_);
+    const std::vector<Bytes> contents = co_await read_blocks(blocks);
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      ScannedInode& owner = *blocks[index].owner;
+      if (contents[index].find_first_not_of('\0', owner.inode.size % kBlockBytes) != Bytes::npos) {
+        owner.has_data_beyond_size = true;
       }
     }
     co_return kDone;
@@ -276,6 +294,10 @@ class GroupScanner {
                            "inode_number={} block_count={} expected={}", scanned.id.number,
                            scanned.inode.block_count, scanned.found_block_count);
     }
+    if (scanned.has_data_beyond_size) {
+      scan_.report_problem(ProblemKind::kInvalidInode, "inode_number={} has data beyond size={}",
+                           scanned.id.number, scanned.inode.size);
+    }
     if (scanned.has_entries() && !scanned.directory_block_indexes.contains(0)) {
       scan_.report_problem(ProblemKind::kInvalidPointer, "directory_number={} has no first block",
                            scanned.id.number);
@@ -294,6 +316,7 @@ class GroupScanner {
   std::vector<ScannedInode> inodes_;
   std::vector<PendingBlock> pointer_blocks_;
   std::vector<PendingBlock> directory_blocks_;
+  std::vector<PendingBlock> last_file_blocks_;
 };
 
 }  // namespace

@@ -67,6 +67,13 @@ TEST_F(CheckTest, CountsWhatItFinds) {
             std::tuple(4, 3, 3, 5));
 }
 
+TEST_F(CheckTest, DataBeyondTheSize) {
+  for (const uint64_t size : {size_t{0}, kBlockBytes, 2 * kBlockBytes - 1}) {
+    write_field(MINITX_INODE_FIELD(file_, size), size);
+    expect_problems({kInvalidInode});
+  }
+}
+
 TEST_F(CheckTest, EntryOfAFreedInode) {
   run_task(fs_->truncate(file_, 0));
   write_field(MINITX_INODE_FIELD(file_, generation), 0);
