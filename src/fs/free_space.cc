@@ -121,6 +121,8 @@ void FreeSpace::start_refill(Table table, NodeId node_id) {
 Task<> FreeSpace::refill_pool(Table table, NodeId node_id, size_t count, Deadline deadline) {
   const TableLayout& layout = geometry_[table];
   const uint64_t group_count = groups_.get_group_count(node_id);
+  // A freed unit can be on a node that another client has adopted since the last load.
+  if (group_count == 0) co_return co_await groups_.load();
   const uint64_t first_index = random_() % group_count;
   bool has_found =
       co_await sample_bitmap(table, get_group_address(node_id, first_index), count, deadline);

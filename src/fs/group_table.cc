@@ -173,8 +173,16 @@ Task<> GroupTable::adopt_groups(NodeId node_id, Deadline deadline) {
   co_return kDone;
 }
 
-Task<> GroupTable::adopt_new_groups() {
+Task<> GroupTable::refresh_groups() {
   channel_.refresh_membership();
+  for (NodeId node_id = 0; node_id < channel_.get_node_count(); ++node_id) {
+    if (channel_.get_group_count(node_id) > get_group_count(node_id)) co_return co_await load();
+  }
+  co_return kDone;
+}
+
+Task<> GroupTable::adopt_new_groups() {
+  co_await refresh_groups();
   for (NodeId node_id = 0; node_id < channel_.get_node_count(); ++node_id) {
     if (has_new_groups(node_id)) co_await adopt_groups(node_id, channel_.make_deadline());
   }

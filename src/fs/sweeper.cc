@@ -118,12 +118,7 @@ Task<> sweep_inodes(Volume& volume, const std::vector<Address>& groups, Cycle& c
 
 Task<Cycle> begin_cycle(Volume& volume) {
   const uint32_t version = co_await read_format_version(volume);
-  volume.channel.refresh_membership();
-  for (NodeId node_id = 0; node_id < volume.channel.get_node_count(); ++node_id) {
-    if (!volume.groups.has_new_groups(node_id)) continue;
-    co_await volume.groups.load();
-    break;
-  }
+  co_await volume.groups.refresh_groups();
   Cycle cycle = {volume.groups.list_groups(), version < kFormatVersion};
   // Sweepers that run for less than a cycle must not all visit the same groups.
   std::vector<Address>& groups = cycle.remaining_groups;
