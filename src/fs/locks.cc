@@ -44,7 +44,9 @@ Task<std::optional<FileLock>> find_conflict(Volume& volume, std::vector<StoredRe
     const Reference holder = found->reference;
     const bool is_released = co_await is_abandoned(volume, holder);
     if (!is_released) {
-      watch_client(volume, holder.client);
+      for (const StoredReference& lock : locks) {
+        if (is_conflict(lock)) watch_client(volume, lock.reference.client);
+      }
       FileLock conflict = decode_lock(holder);
       if (holder.client != volume.state.id) conflict.process_id = 0;
       co_return conflict;

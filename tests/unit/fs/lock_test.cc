@@ -174,6 +174,20 @@ TEST_F(LockTest, TheExpiryOfOneHolderDoesNotFenceAnother) {
   run_task(second_->set_lock(file_, kExclusiveLock));
 }
 
+TEST_F(LockTest, SeveralDeadHoldersExpireTogether) {
+  const auto resume_sweepers = std::tuple(fs_->get_volume().state.pause_sweeper(),
+                                          first_->get_volume().state.pause_sweeper(),
+                                          second_->get_volume().state.pause_sweeper());
+  for (int index = 0; index < 4; ++index) {
+    Process& holder = start_process();
+    run_task(holder->set_lock(file_, {.mode = kShared}));
+    holder.kill();
+  }
+  const Duration start_time = cluster_.get_time();
+  run_task(second_->wait_for_lock(file_, kExclusiveLock));
+  EXPECT_LT(cluster_.get_time() - start_time, kClientTimeout * 11 / 10);
+}
+
 TEST_F(LockTest, AnExpiryWithoutLocksCausesNoError) {
   run_task(first_->set_lock(file_, kExclusiveLock));
   run_task(first_->set_lock(file_, kUnlock));
