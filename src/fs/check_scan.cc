@@ -1,5 +1,6 @@
 #include "fs/check_scan.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <xxhash.h>
 
@@ -15,6 +16,11 @@ namespace {
 
 constexpr size_t kBlocksPerPass = 2048;
 
+struct OverflowBlock {
+  Address address = 0;
+  uint64_t used_mask = 0;  // The cells that slots point to.
+};
+
 struct ScannedInode {
   InodeId id;
   Inode inode;
@@ -22,6 +28,7 @@ struct ScannedInode {
   uint64_t found_entry_count = 0;
   bool has_data_beyond_size = false;
   absl::flat_hash_set<uint64_t> directory_block_indexes;
+  absl::flat_hash_map<uint64_t, OverflowBlock> overflow_blocks;  // By block index.
 
   // An unlinked directory is empty, and may have lost some of its blocks.
   bool has_entries() const { return id.get_type() == S_IFDIR && !inode.is_unlinked(); }
@@ -38,6 +45,7 @@ struct PendingRecord {
   const PendingBlock* block;
   size_t slot_index;
   Slot slot;
+  Address address;
 };
 
 // Returns the index of the directory block in which a lookup searches for `hash`.
@@ -72,6 +80,7 @@ class GroupScanner {
     for (ScannedInode& inode : inodes_) add_inode_pointers(inode);
     while (!pointer_blocks_.empty()) co_await read_pointer_blocks();
     while (!directory_blocks_.empty()) co_await read_directory_blocks();
+    co_await check_overflow_bitmaps();
     while (!last_file_blocks_.empty()) co_await read_last_file_blocks();
     for (const ScannedInode& inode : inodes_) check_counts(inode);
     co_return kDone;
@@ -190,6 +199,8 @@ class GroupScanner {
       owner.has_data_beyond_size = true;
     } else if (is_file_data && subtree.first_index == owner.inode.size / kBlockBytes) {
       if (address == pointer) last_file_blocks_.push_back({&owner, address, subtree});
+    } else if (owner.has_entries() && subtree.first_index >= kFirstOverflowBlockIndex) {
+      owner.overflow_blocks[subtree.first_index] = {address};
     } else if (owner.has_entries()) {
       owner.directory_block_indexes.insert(subtree.first_index);
       directory_blocks_.push_back({&owner, address, subtree});
@@ -237,8 +248,7 @@ class GroupScanner {
     std::vector<Range> ranges;
     ranges.reserve(records.size());
     for (const PendingRecord& record : records) {
-      ranges.push_back({record.slot.get_record_address(record.block->owner->id.get_node_id()),
-                        record.slot.get_record_bytes()});
+      ranges.push_back({record.address, record.slot.get_record_bytes()});
     }
     const std::vector<Bytes> record_bytes = co_await read_ranges(volume_.channel, ranges);
     // Equal names are in one block, and the records of a block are adjacent.
@@ -264,11 +274,50 @@ class GroupScanner {
       const Slot slot = slots[index];
       if (!slot.is_occupied()) continue;
       ++block.owner->found_entry_count;
-      const Address address = slot.get_record_address(directory.get_node_id());
-      if (mark_used(Table::kCells, address, slot.cell_count, directory)) {
-        records.push_back({&block, index, slot});
+      const Address address = mark_record(*block.owner, slot);
+      if (address != 0) records.push_back({&block, index, slot, address});
+    }
+  }
+
+  // Returns the address of the record of `slot`, or 0 if that is invalid.
+  Address mark_record(ScannedInode& directory, Slot slot) {
+    if (!slot.is_in_overflow_block()) {
+      const Address address = slot.get_record_address(directory.id.get_node_id());
+      return mark_used(Table::kCells, address, slot.cell_count, directory.id) ? address : 0;
+    }
+    const OverflowLocation location = slot.get_overflow_location();
+    const auto block = directory.overflow_blocks.find(location.block_index);
+    if (!location.is_valid() || block == directory.overflow_blocks.end() ||
+        (block->second.used_mask & location.get_mask()) != 0) {
+      scan_.report_problem(
+          ProblemKind::kInvalidEntry,
+          "invalid or shared overflow cells: directory_number={} block_index={} first_cell={}",
+          directory.id.number, location.block_index, location.first_cell);
+      return 0;
+    }
+    block->second.used_mask |= location.get_mask();
+    return block->second.address + location.first_cell * kCellBytes;
+  }
+
+  Task<> check_overflow_bitmaps() {
+    for (const ScannedInode& directory : inodes_) {
+      if (directory.overflow_blocks.empty()) continue;
+      std::vector<Range> ranges;
+      for (const auto& entry : directory.overflow_blocks)
+        ranges.push_back({entry.second.address, sizeof(uint64_t)});
+      const std::vector<Bytes> words = co_await read_ranges(volume_.channel, ranges);
+      size_t position = 0;
+      for (const auto& entry : directory.overflow_blocks) {
+        const auto mask = parse_bytes<uint64_t>(words[position++]);
+        const uint64_t used_mask = entry.second.used_mask;
+        if (mask == used_mask) continue;
+        scan_.report_problem(
+            (used_mask & ~mask) != 0 ? ProblemKind::kUnmarkedSpace : ProblemKind::kLeakedSpace,
+            "overflow block: directory_number={} block_index={} bitmap={:#x} expected={:#x}",
+            directory.id.number, entry.first, mask, used_mask);
       }
     }
+    co_return kDone;
   }
 
   void add_record(const PendingRecord& pending, ByteView bytes,

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "fs/directory_records.h"
+
 namespace minitx::fs {
 namespace {
 
@@ -50,12 +52,17 @@ std::optional<Error> check_name(std::string_view name) {
   return std::nullopt;
 }
 
-// Returns the inode in the record of slot `index` if it has the probe's name.
-Task<std::optional<InodeId>> match_record(Transaction& transaction, const Probe& probe,
+// Returns the inode in the record of slot `index` if it has the probe's name. Sets
+// `probe.record_address`.
+Task<std::optional<InodeId>> match_record(Transaction& transaction, BlockMap& map, Probe& probe,
                                           size_t index) {
   const Slot slot = probe.window[index];
-  const Address address = slot.get_record_address(probe.directory.get_node_id());
-  if (!transaction.is_valid_address(Table::kCells, address, slot.cell_count)) {
+  RecordLocator locator(map, probe.directory);
+  const Address address = co_await locator.find_address(slot);
+  probe.record_address = address;
+  if (slot.is_in_overflow_block()
+          ? address == 0
+          : !transaction.is_valid_address(Table::kCells, address, slot.cell_count)) {
     expect_slots(transaction, probe, index + 1);
     co_return make_errno(EIO, "invalid directory slot: directory_number={} record_address={:#x}",
                          probe.directory.number, address);
@@ -113,6 +120,7 @@ Task<Probe> probe_name(Transaction& transaction, InodeId directory, std::string_
   BlockMap map(transaction, directory, inode);
   Probe probe = {directory, name, hash_name(directory, name)};
   const Partition partition = co_await find_partition(map, probe.hash);
+  probe.partition_index = partition.index;
   probe.window_address = partition.block + get_home_slot(probe.hash) * sizeof(Slot);
 
   Volume& volume = transaction.get_volume();
@@ -139,7 +147,7 @@ Task<Probe> probe_name(Transaction& transaction, InodeId directory, std::string_
     const Slot slot = probe.window[index];
     if (slot.is_occupied() && slot.displacement == index &&
         slot.hash_bits == get_low_bits(probe.hash, kMaxDirectoryDepth)) {
-      probe.target = co_await match_record(transaction, probe, index);
+      probe.target = co_await match_record(transaction, map, probe, index);
     }
     if (probe.target) {
       // Other entries of the window may come and go.
@@ -181,15 +189,13 @@ Task<> insert_entry(Transaction& transaction, const Probe& probe, InodeId target
   expect_slots(transaction, probe, index + 1);
 
   const Bytes record = encode_record({target, probe.name});
-  const size_t cell_count = record.size() / kCellBytes;
-  const Address record_address =
-      co_await transaction.claim(Table::kCells, probe.directory.get_node_id(), cell_count);
-  transaction.create(record_address, record);
+  const Slot location =
+      co_await store_record(transaction, probe.directory, probe.partition_index, record);
 
   Window window = probe.window;
   Slot& slot = window[index];
-  slot.cell_index = get_offset(record_address) / kCellBytes;
-  slot.cell_count = cell_count;
+  slot.cell_index = location.cell_index;
+  slot.cell_count = location.cell_count;
   slot.hash_bits = get_low_bits(probe.hash, kMaxDirectoryDepth);
   slot.displacement = index;
   write_slot(transaction, probe, index, slot);
@@ -206,17 +212,13 @@ Task<> insert_entry(Transaction& transaction, const Probe& probe, InodeId target
 }
 
 void replace_entry(Transaction& transaction, const Probe& probe, InodeId target) {
-  const Slot slot = probe.window[probe.slot_index];
-  transaction.write({slot.get_record_address(probe.directory.get_node_id())}, view_bytes(target));
+  transaction.write({probe.record_address}, view_bytes(target));
 }
 
 void remove_entry(Transaction& transaction, const Probe& probe) {
-  const Slot slot = probe.window[probe.slot_index];
-  const Address record_address = slot.get_record_address(probe.directory.get_node_id());
   write_slot(transaction, probe, probe.slot_index, {});
   add_to_passed_slots(transaction, probe, probe.slot_index, -kPassIncrement);
-  transaction.release(Table::kCells, record_address, slot.cell_count);
-  transaction.evict_on_commit(record_address);
+  release_record(transaction, probe.window[probe.slot_index], probe.record_address);
   transaction.evict_on_commit(get_window_key(probe.hash));
 }
 

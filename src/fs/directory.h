@@ -28,15 +28,17 @@ struct Probe {
   InodeId directory;
   std::string_view name;
   uint64_t hash = 0;
+  uint64_t partition_index = 0;
   Address window_address = 0;
   // Known or guessed. The transaction expects the first `expected_slot_count`.
   std::array<Slot, kWindowSlotCount> window = {};
   size_t expected_slot_count = 0;
   // By the cached entry count, which lacks the recent updates of other clients.
   bool is_directory_overloaded = false;
-  // If the name exists: its inode and its index in `window`.
+  // If the name exists: its inode, its index in `window` and the address of its record.
   std::optional<InodeId> target;
   size_t slot_index = 0;
+  Address record_address = 0;
 };
 
 // Searches `directory` for `name`, and expects what proves the answer. `name` must outlive the

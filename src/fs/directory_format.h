@@ -5,6 +5,10 @@
 // i + 2^d. A block is an array of 64-bit slots with linear probing. An occupied slot points to a
 // record, which has the name and the inode, in the cell table of the directory's node.
 //
+// If that table is full, the record goes to an overflow block: a block of the directory, on any
+// node, whose first word is the bitmap of its other 63 cells. The entries that are inserted into
+// block i use the overflow blocks i + k * kFirstOverflowBlockIndex, for k = 1, 2 and so on.
+//
 // Slots are small so that blocks can stay sparse. An insertion can then guess that the name's first
 // slot is empty, and that one compare proves both that the name is absent and that the slot is
 // free.
@@ -22,9 +26,35 @@ inline constexpr size_t kSlotsPerBlock = kBlockBytes / sizeof(uint64_t);
 inline constexpr size_t kWindowSlotCount = 16;
 inline constexpr size_t kMaxDirectoryDepth = 19;
 
+inline constexpr size_t kCellsPerBlock = kBlockBytes / kCellBytes;
+inline constexpr uint64_t kFirstOverflowBlockIndex = uint64_t{1} << kMaxDirectoryDepth;
+inline constexpr uint64_t kEndOverflowBlockIndex = uint64_t{1} << 25;
+// No record has this many cells.
+inline constexpr uint64_t kOverflowTag = 7;
+
+// Precondition: cell_count < 64.
+constexpr uint64_t get_cell_mask(size_t first_cell, size_t cell_count) {
+  return ((uint64_t{1} << cell_count) - 1) << first_cell;
+}
+
+// The cells of one record in an overflow block.
+struct OverflowLocation {
+  uint64_t block_index = 0;
+  size_t first_cell = 0;
+  size_t cell_count = 0;
+
+  bool is_valid() const {
+    return block_index >= kFirstOverflowBlockIndex && first_cell > 0 && cell_count > 0 &&
+           first_cell + cell_count <= kCellsPerBlock;
+  }
+  // Returns their bits in the block's first word.
+  uint64_t get_mask() const { return get_cell_mask(first_cell, cell_count); }
+};
+
 struct Slot {
-  uint64_t cell_index : 34;   // The record's offset, in cells.
-  uint64_t cell_count : 3;    // 0 if the slot is free.
+  // The record's offset, in cells. With kOverflowTag, an OverflowLocation of 25, 6 and 3 bits.
+  uint64_t cell_index : 34;
+  uint64_t cell_count : 3;    // 0 if the slot is free, or kOverflowTag.
   uint64_t hash_bits : 19;    // The low bits of the name's hash.
   uint64_t displacement : 4;  // The distance from the name's home slot.
   // The number of entries whose probe sequence passes this slot. A probe stops where it is 0.
@@ -32,12 +62,26 @@ struct Slot {
 
   bool is_occupied() const { return cell_count != 0; }
   bool has_same_entry(Slot other) const;
+  bool is_in_overflow_block() const { return cell_count == kOverflowTag; }
+  // Precondition: is_in_overflow_block().
+  OverflowLocation get_overflow_location() const {
+    const uint64_t bits = cell_index;
+    return {bits >> 9, (bits >> 3) % kCellsPerBlock, bits % 8};
+  }
+  // Precondition: !is_in_overflow_block().
   Address get_record_address(NodeId node_id) const {
     return make_address(node_id, uint64_t{cell_index} * kCellBytes);
   }
-  size_t get_record_bytes() const { return cell_count * kCellBytes; }
+  size_t get_record_bytes() const {
+    return (is_in_overflow_block() ? get_overflow_location().cell_count : cell_count) * kCellBytes;
+  }
 };
 static_assert(sizeof(Slot) == sizeof(uint64_t));
+
+inline Slot make_overflow_slot(OverflowLocation location) {
+  return {.cell_index = location.block_index << 9 | location.first_cell << 3 | location.cell_count,
+          .cell_count = kOverflowTag};
+}
 
 // What an add item needs to raise Slot::pass_count by one, and the mask of the other fields.
 inline constexpr int64_t kPassIncrement = int64_t{1} << 60;

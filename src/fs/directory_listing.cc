@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/directory.h"
+#include "fs/directory_records.h"
 
 namespace minitx::fs {
 namespace {
@@ -61,12 +62,17 @@ Task<Page> read_page(Transaction& transaction, InodeId directory, uint64_t curso
   transaction.keep_only_compares();
   for (const Address block : blocks) transaction.read(block, kBlockBytes);
   std::vector<ListedSlot> slots;
+  RecordLocator locator(map, directory);
   for (size_t block_index = 0; block_index < blocks.size(); ++block_index) {
     for (size_t slot_index = 0; slot_index < kSlotsPerBlock; ++slot_index) {
       const auto slot = parse_bytes<Slot>(first.reads[block_index], slot_index);
       if (!slot.is_occupied()) continue;
       slots.push_back({block_index, slot_index, slot});
-      transaction.read(slot.get_record_address(directory.get_node_id()), slot.get_record_bytes());
+      const Address address = co_await locator.find_address(slot);
+      if (address == 0) {
+        co_return make_errno(EIO, "invalid directory slot: directory_number={}", directory.number);
+      }
+      transaction.read(address, slot.get_record_bytes());
     }
   }
   if (slots.empty()) co_return page;

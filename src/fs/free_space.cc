@@ -13,6 +13,8 @@ constexpr size_t kMaxCandidateCount = 1024;
 // evenly: an allocate item fails on a full one.
 constexpr size_t kWordsPerRefill = 4;
 constexpr uint64_t kMaxBitmapsPerRead = 256;
+// A search of a full node reads all its bitmaps.
+constexpr Duration kFullNodeSearchInterval = std::chrono::seconds(10);
 
 // Returns the bits of `mask` at which a run of `count` set bits starts.
 uint64_t find_run_starts(uint64_t mask, size_t count) {
@@ -36,7 +38,7 @@ Task<BitmapBits> FreeSpace::take(Table table, NodeId node_id, size_t count, Dead
     const uint32_t node_count = channel_.get_node_count();
     for (uint32_t index = 0; index < (is_bound_to_node(table) ? 1 : node_count); ++index) {
       const NodeId candidate_id = (node_id + index) % node_count;
-      if (is_last_pass) get_pool(table, candidate_id).is_full = false;
+      if (is_last_pass) get_pool(table, candidate_id).next_search_time = {};
       const auto bits = co_await take_on_node(table, candidate_id, count, deadline);
       if (bits) co_return *bits;
     }
@@ -56,7 +58,7 @@ Task<std::optional<BitmapBits>> FreeSpace::take_on_node(Table table, NodeId node
       if (pool.candidates.empty() && !pool.allows_blind_guess) start_refill(table, node_id);
       co_return bits;
     }
-    if (pool.is_full || group_count == 0) co_return std::nullopt;
+    if (group_count == 0 || Deadline::clock::now() < pool.next_search_time) co_return std::nullopt;
     if (pool.allows_blind_guess) {
       const uint64_t word_index = random_() % layout.get_word_count();
       const Address group = get_group_address(node_id, random_() % group_count);
@@ -142,7 +144,8 @@ Task<> FreeSpace::refill_pool(Table table, NodeId node_id, size_t count, Deadlin
       has_found = add_candidates(table, bitmap_address, result.reads[index], count);
     }
   }
-  get_pool(table, node_id).is_full = !has_found;
+  get_pool(table, node_id).next_search_time =
+      has_found ? Deadline() : Deadline::clock::now() + kFullNodeSearchInterval;
   co_return kDone;
 }
 

@@ -26,6 +26,9 @@ class FreeSpace {
   // Returns `count` adjacent bits that are probably clear, on `node_id` unless it is full. See also
   // is_bound_to_node. They are not returned again before end_claim. Fails with ENOSPC.
   Task<BitmapBits> take(Table table, NodeId node_id, size_t count, Deadline deadline);
+  // Like take, but only on `node_id`. Returns nothing if that node was recently found full.
+  Task<std::optional<BitmapBits>> take_on_node(Table table, NodeId node_id, size_t count,
+                                               Deadline deadline);
   void end_claim(BitmapBits bits);
   // Adds bits that were freed, or taken and not used.
   void add_candidate_bits(Table table, BitmapBits bits);
@@ -36,14 +39,13 @@ class FreeSpace {
   struct Pool {
     std::vector<BitmapBits> candidates;  // Used from the back.
     bool allows_blind_guess = true;
-    bool is_full = false;
+    // Until then, the node counts as full without a search of its bitmaps.
+    Deadline next_search_time;
   };
 
   Pool& get_pool(Table table, NodeId node_id);
   uint64_t get_claimed_mask(Address word_address) const;
   std::optional<BitmapBits> take_candidate(Pool& pool, size_t count);
-  Task<std::optional<BitmapBits>> take_on_node(Table table, NodeId node_id, size_t count,
-                                               Deadline deadline);
   // Replaces the candidates, reading bitmaps until one has a run of `count` clear bits.
   Task<> refill_pool(Table table, NodeId node_id, size_t count, Deadline deadline);
   // Replaces the candidates with a few adjacent words of `group`. Returns like add_candidates.

@@ -52,9 +52,10 @@ constexpr Address get_group_address(NodeId node_id, uint64_t group_index) {
   return make_address(node_id, (group_index + 1) * kGroupBytes);
 }
 
+// Version 2 is a subset of version 3, which adds overflow blocks.
 // Version 1 is version 2 with zeros in the newer fields, except that it can have inodes without a
 // name and without a reference. The sweeper frees those, and then changes the version.
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
 inline constexpr std::array<char, 8> kMagic = {'m', 'i', 'n', 'i', 't', 'x', 'f', 's'};
 inline constexpr Address kSuperblockAddress = get_group_address(0, 0);
 

@@ -116,22 +116,23 @@ Task<> sweep_inodes(Volume& volume, const std::vector<Address>& groups, Cycle& c
   co_return kDone;
 }
 
-Task<Cycle> begin_cycle(Volume& volume) {
-  const uint32_t version = co_await read_format_version(volume);
-  co_await volume.groups.refresh_groups();
-  Cycle cycle = {volume.groups.list_groups(), version < kFormatVersion};
-  // Sweepers that run for less than a cycle must not all visit the same groups.
-  std::vector<Address>& groups = cycle.remaining_groups;
-  std::rotate(groups.begin(), groups.begin() + volume.random() % groups.size(), groups.end());
-  co_return cycle;
-}
-
 Task<> finish_migration(Volume& volume) {
   Minitransaction items;
   items.write(0, kSuperblockAddress + offsetof(Superblock, version), view_bytes(kFormatVersion));
   // This session has freed the inodes, so the write depends on that.
   co_await volume.channel.execute(items, volume.channel.make_deadline(), Acknowledgment::kDurable);
   co_return kDone;
+}
+
+Task<Cycle> begin_cycle(Volume& volume) {
+  const uint32_t version = co_await read_format_version(volume);
+  if (version == 2) co_await finish_migration(volume);
+  co_await volume.groups.refresh_groups();
+  Cycle cycle = {volume.groups.list_groups(), version == 1};
+  // Sweepers that run for less than a cycle must not all visit the same groups.
+  std::vector<Address>& groups = cycle.remaining_groups;
+  std::rotate(groups.begin(), groups.begin() + volume.random() % groups.size(), groups.end());
+  co_return cycle;
 }
 
 Task<> sweep_next_slice(Volume& volume, Cycle& cycle) {

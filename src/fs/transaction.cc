@@ -157,12 +157,22 @@ Task<Address> Transaction::claim(Table table, NodeId node_id, size_t count) {
     node_id = volume_.random() % volume_.channel.get_node_count();
   }
   const BitmapBits bits = co_await volume_.free_space.take(table, node_id, count, deadline_);
+  co_return record_claim(table, bits);
+}
+
+Task<std::optional<Address>> Transaction::claim_on_node(Table table, NodeId node_id, size_t count) {
+  const auto bits = co_await volume_.free_space.take_on_node(table, node_id, count, deadline_);
+  if (!bits) co_return std::nullopt;
+  co_return record_claim(table, *bits);
+}
+
+Address Transaction::record_claim(Table table, BitmapBits bits) {
   if (!claims_.empty() && claims_.back().bits.word_address == bits.word_address) {
     claims_.back().bits.mask |= bits.mask;
   } else {
     claims_.push_back({table, bits});
   }
-  co_return volume_.geometry[table].get_unit_address(bits);
+  return volume_.geometry[table].get_unit_address(bits);
 }
 
 void Transaction::allocate_blocks(Address group, std::span<const Field> pointers) {

@@ -89,6 +89,8 @@ class Transaction {
 
   // Takes `count` adjacent free units, preferably on `node_id`, and returns their address.
   Task<Address> claim(Table table, NodeId node_id, size_t count = 1);
+  // Like claim, but returns nothing if `node_id` was recently found full.
+  Task<std::optional<Address>> claim_on_node(Table table, NodeId node_id, size_t count);
   bool has_claims() const { return !claims_.empty(); }
   // Lets the node choose free blocks of `group`, and stores an unwritten pointer to one in each of
   // `pointers`. At most one call, and no claim, in a transaction: the node could pick a block
@@ -130,6 +132,7 @@ class Transaction {
   };
 
   void record_cache_update(CacheUpdate::Kind kind, Field field, ByteView data);
+  Address record_claim(Table table, BitmapBits bits);
   void append_bitmap_items();
   bool is_fence_missing() const { return needs_fence_ && !volume_.state.locks.empty(); }
   Task<> append_fence_compare();

@@ -120,7 +120,7 @@ def test_file_system_gets_shared_locks_and_open_files(released_cluster, tmp_path
                 fcntl.flock(waiter, fcntl.LOCK_EX | fcntl.LOCK_NB)
             (right / "sparse").unlink()
             assert holder.read().endswith(b"behind a tree of depth 2")
-        wait_until(lambda: read_format_version() == 2, "the migration")
+        wait_until(lambda: read_format_version() == 3, "the migration")
 
 
 def test_backup_restores_every_byte(released_directory, allocate_cluster, replica_count):

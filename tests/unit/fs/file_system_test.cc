@@ -40,7 +40,7 @@ TEST(OpenTest, RefusesAnUnformattedSmallOrOccupiedCluster) {
 
 TEST_F(FileSystemTest, RefusesAnotherFormatVersion) {
   cluster_.execute_now(
-      Minitransaction().write(0, kSuperblockAddress + offsetof(Superblock, version), "\x03"));
+      Minitransaction().write(0, kSuperblockAddress + offsetof(Superblock, version), "\x04"));
   EXPECT_EQ(FileSystem::open(cluster_, {.use_background_thread = false}).error().number, ENOTSUP);
 }
 
