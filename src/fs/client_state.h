@@ -95,7 +95,9 @@ struct ClientState {
   bool is_registered() const { return id != ClientId(); }
 
   ClientId id;
-  bool uses_fences = false;
+  // The last value for ClientRecord::uses_fences, and the last one before `fences` was cleared.
+  uint64_t fence_sequence = 1;
+  uint64_t cleared_fence_sequence = 1;
   // By node: a value that its fence had while the record of `id` existed.
   absl::flat_hash_map<NodeId, uint64_t> fences;
   absl::flat_hash_set<uint64_t> tokens;

@@ -52,7 +52,7 @@ constexpr Address get_group_address(NodeId node_id, uint64_t group_index) {
   return make_address(node_id, (group_index + 1) * kGroupBytes);
 }
 
-// Version 2 is a subset of version 3, which adds overflow blocks.
+// Version 2 is a subset of version 3, which adds overflow blocks and ClientRecord::fenced_nodes.
 // Version 1 is version 2 with zeros in the newer fields, except that it can have inodes without a
 // name and without a reference. The sweeper frees those, and then changes the version.
 inline constexpr uint32_t kFormatVersion = 3;

@@ -1,5 +1,7 @@
 #include "fs/liveness.h"
 
+#include <numeric>
+
 #include "fs/references.h"
 #include "fs/sweeper.h"
 
@@ -29,7 +31,6 @@ Minitransaction make_record_removal(Volume& volume, ClientId id, ByteView expect
 
 void forget_registration(ClientState& state) {
   state.id = {};
-  state.uses_fences = false;
   state.fences.clear();
 }
 
@@ -44,11 +45,30 @@ void handle_own_expiry(Volume& volume, ClientId id) {
   request_repair(volume);
 }
 
+// Without locks, the client needs no fence, and its expiry no other node.
+Task<> clear_fenced_nodes(Volume& volume) {
+  ClientState& state = volume.state;
+  if (!state.locks.empty() || state.fences.empty()) co_return kDone;
+  state.fences.clear();
+  state.cleared_fence_sequence = state.fence_sequence;
+  const NodeId node_id = get_node_id(state.id.address);
+  const uint64_t offset = get_offset(state.id.address);
+  Minitransaction items = make_record_compare(state.id, view_bytes(state.id));
+  // Fails if a later read_fence commits first.
+  items
+      .compare(node_id, offset + offsetof(ClientRecord, uses_fences),
+               view_bytes(state.fence_sequence))
+      .write(node_id, offset + offsetof(ClientRecord, fenced_nodes), view_bytes(FencedNodes()));
+  co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  co_return kDone;
+}
+
 Task<> send_heartbeats(Volume& volume, ClientId id) {
   while (volume.state.id == id) {
     co_await volume.durable_channel.sleep_for(volume.options.client_timeout /
                                               kHeartbeatsPerTimeout);
     (void)co_await send_heartbeat(volume).capture();
+    (void)co_await clear_fenced_nodes(volume).capture();
   }
   co_return kDone;
 }
@@ -77,18 +97,22 @@ Task<ClientRecord> read_client_record(Volume& volume, ClientId id) {
 // Has no effect if the stored record differs from `record`.
 Task<> expire_client(Volume& volume, ClientRecord record) {
   Minitransaction items = make_record_removal(volume, record.id, view_bytes(record));
-  if (record.uses_fences != 0) {
+  const bool fences_all_nodes = record.uses_fences == 1;
+  std::vector<NodeId> node_ids(FencedNodes::kBitCount);
+  std::iota(node_ids.begin(), node_ids.end(), 0);
+  if (fences_all_nodes || record.fenced_nodes.has_large_id != 0) {
     co_await volume.groups.load();
     // The client may use any node that the file system has adopted before the expiry.
     items.compare(0, kGroupTableAddress, volume.groups.get_stored_bytes());
-    const std::vector<NodeId> node_ids = volume.groups.list_nodes();
-    for (const NodeId node_id : node_ids) {
-      const Address fence = get_fence_address(node_id);
-      if (!volume.channel.contains(fence)) {
-        co_return make_errno(EIO, "cannot fence an unknown node: node_id={}", node_id);
-      }
-      items.add(node_id, get_offset(fence), 1);
+    node_ids = volume.groups.list_nodes();
+  }
+  for (const NodeId node_id : node_ids) {
+    if (!fences_all_nodes && !record.fenced_nodes.may_contain(node_id)) continue;
+    const Address fence = get_fence_address(node_id);
+    if (!volume.channel.contains(fence)) {
+      co_return make_errno(EIO, "cannot fence an unknown node: node_id={}", node_id);
     }
+    items.add(node_id, get_offset(fence), 1);
   }
   Channel& channel = volume.durable_channel;
   const TransactionResult result = co_await channel.execute(items, channel.make_deadline());
@@ -113,14 +137,16 @@ Task<> read_fence(Volume& volume, NodeId node_id, Deadline deadline) {
   const ClientId id = co_await register_client(volume, node_id);
   Minitransaction items = make_record_compare(id, view_bytes(id));
   items.read(node_id, get_offset(get_fence_address(node_id)), sizeof(uint64_t));
-  if (!state.uses_fences) {
-    items.maximize(get_node_id(id.address),
-                   get_offset(id.address) + offsetof(ClientRecord, uses_fences), 1);
-  }
+  const uint64_t sequence = ++state.fence_sequence;
+  FencedNodes added;
+  added.insert_node(node_id);
+  const uint64_t offset = get_offset(id.address);
+  items.maximize(get_node_id(id.address), offset + offsetof(ClientRecord, uses_fences), sequence)
+      .write(get_node_id(id.address), offset + offsetof(ClientRecord, fenced_nodes),
+             view_bytes(added), view_bytes(added));
   const TransactionResult result = co_await volume.durable_channel.execute(items, deadline);
   if (!result.committed) handle_own_expiry(volume, id);
-  if (state.id != id) co_return kDone;
-  state.uses_fences = true;
+  if (state.id != id || sequence <= state.cleared_fence_sequence) co_return kDone;
   state.fences[node_id] = parse_bytes<uint64_t>(result.reads[0]);
   co_return kDone;
 }

@@ -1,10 +1,10 @@
 // Client records: registration, heartbeats, expiry and fencing.
 //
 // Timers decide only when a client expires, never whether an operation is correct. The expiry frees
-// the client's record and changes the fence of every node, in one minitransaction. While a client
-// has locks, each of its minitransactions compares the fence of one of its participants with a
-// value that it read while its record existed. So none commits after another client could take its
-// locks.
+// the client's record and changes the fence of every node that the record names, in one
+// minitransaction. While a client has locks, each of its minitransactions compares the fence of one
+// of its participants with a value that it read while its record existed. So none commits after
+// another client could take its locks.
 #pragma once
 
 #include "fs/volume.h"

@@ -11,7 +11,8 @@
 
 namespace minitx::fs {
 
-// In the first group of each node. It changes on all nodes when a client that used locks expires.
+// In the first group of each node. It changes when a client expires that used the node under a
+// lock.
 constexpr Address get_fence_address(NodeId node_id) { return get_group_address(node_id, 0) + 256; }
 // The client that searches for abandoned references keeps changing this word.
 inline constexpr Address kSweeperHeartbeatAddress = kSuperblockAddress + 128;
@@ -26,6 +27,22 @@ struct ClientId {
 
 enum class StateKind : uint16_t { kFree, kClient, kHold, kRangeLock, kWholeFileLock };
 
+// A superset of some node ids, modulo kBitCount.
+struct FencedNodes {
+  static constexpr NodeId kBitCount = 120;
+
+  void insert_node(NodeId node_id) {
+    bits[node_id % kBitCount / 8] |= 1 << node_id % 8;
+    if (node_id >= kBitCount) has_large_id = 1;
+  }
+  bool may_contain(NodeId node_id) const {
+    return (bits[node_id % kBitCount / 8] >> node_id % 8 & 1) != 0;
+  }
+
+  std::array<uint8_t, kBitCount / 8> bits = {};
+  uint8_t has_large_id = 0;  // 0 if every id is below kBitCount.
+};
+
 struct ClientRecord {
   ClientId id;
   StateKind kind = StateKind::kClient;
@@ -33,9 +50,11 @@ struct ClientRecord {
   uint64_t heartbeat_count = 0;
   // Others may expire the client after they have seen no heartbeat for this long.
   int64_t timeout_ns = 0;
-  // 1 from its first lock on. The expiry of any other client needs no fence.
+  // 0 before its first lock, and then raised by each read of a fence. Format version 2 stored 1,
+  // which stands for all nodes.
   uint64_t uses_fences = 0;
-  std::array<uint64_t, 2> padding = {};
+  // The nodes whose fences the client may compare. Its expiry needs only those.
+  FencedNodes fenced_nodes;
 };
 
 // A hold, which only keeps its inode from being freed, or one locked range.

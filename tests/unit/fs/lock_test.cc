@@ -188,6 +188,44 @@ TEST_F(LockTest, SeveralDeadHoldersExpireTogether) {
   EXPECT_LT(cluster_.get_time() - start_time, kClientTimeout * 11 / 10);
 }
 
+TEST_F(LockTest, AnExpiryNeedsOnlyTheNodesThatWereUsedUnderTheLock) {
+  const InodeId file = run_task(fs_->create(root_, "other", {.node_id = 1})).inode;
+  run_task(first_->open_inode(file));
+  run_task(first_->set_lock(file_, kExclusiveLock));
+  run_task(first_->set_lock(file_, kUnlock));
+  cluster_.run_for(kClientTimeout);
+  run_task(first_->set_lock(file, kExclusiveLock));
+  first_.kill();
+  cluster_.stopped_node_ids = {0, 2};
+  EXPECT_EQ(get_errno(second_->set_lock(file, kExclusiveLock)), EAGAIN);
+  cluster_.run_for(kClientTimeout * 11 / 10);
+  EXPECT_EQ(get_errno(second_->set_lock(file, kExclusiveLock)), 0);
+  cluster_.stopped_node_ids.clear();
+}
+
+class ManyNodesLockTest : public ProcessFixture {
+ protected:
+  ManyNodesLockTest() : ProcessFixture(FencedNodes::kBitCount + 2, 8 * kMebibyte) {}
+};
+
+TEST_F(ManyNodesLockTest, AnExpiryFencesANodeWithALargeId) {
+  const InodeId lock_file = create_file(root_, "lock");
+  const InodeId file =
+      run_task(fs_->create(root_, "file", {.node_id = FencedNodes::kBitCount + 1})).inode;
+  Process& holder = start_process();
+  run_task(holder->set_lock(lock_file, kExclusiveLock));
+  run_task(holder->write(file, 0, "first"));
+  holder.client.pause();
+  int error_number = 0;
+  start_task(holder->write(file, 0, "stale"),
+             [&](const Result<>& result) { error_number = result.error().number; });
+  run_task(fs_->wait_for_lock(lock_file, kExclusiveLock));
+  holder.client.resume();
+  cluster_.run_until_idle();
+  EXPECT_EQ(error_number, EIO);
+  EXPECT_EQ(run_task(fs_->read(file, 0, 5)), "first");
+}
+
 TEST_F(LockTest, AnExpiryWithoutLocksCausesNoError) {
   run_task(first_->set_lock(file_, kExclusiveLock));
   run_task(first_->set_lock(file_, kUnlock));

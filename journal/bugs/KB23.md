@@ -1,0 +1,17 @@
+# KB23: a dead client's locks stayed while any node was down
+
+**Found by** the developer of the file system. An independent model-run test of the mount reproduced it.
+
+**How it showed.** With the unrelated node 1 stopped, the lock of a killed mount on node 0 remained after ten client timeouts.
+
+**Cause.** The expiry changed the fence of every node in one minitransaction.
+
+**Fix.** A client can commit under a lock only with a fence that it has read. That read now adds the node to a set in the client's
+record, and the expiry, which compares the record, fences only those nodes. A heartbeat without locks empties the set.
+
+**What remains.** The expiry still waits for the node of the record and for the nodes in the set, which has 120 bits. Fencing a stopped node later was
+rejected: a paused holder's write could commit there when it returns, after another client has the lock. Deadlocks are not detected.
+
+**Cost.** A client's first use of a node under a lock takes an update instead of a read, and does so again after each heartbeat without locks.
+
+**Tests.** `LockTest.AnExpiryNeedsOnlyTheNodesThatWereUsedUnderTheLock`, `ManyNodesLockTest`.
