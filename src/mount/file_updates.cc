@@ -8,22 +8,12 @@
 #include "fs/contents.h"
 #include "fs/inodes.h"
 #include "mount/attributes.h"
-#include "mount/thread_status.h"
 
 namespace minitx::mount {
 namespace {
 
 // RWF_NOAPPEND of Linux 6.9.
 constexpr uint64_t kNoAppendFlag = 0x20;
-
-Task<SystemCall> wait_for_system_call(fs::Volume& volume, const Request& request) {
-  while (!request.is_abandoned()) {
-    const SystemCall call = read_system_call(request.get_caller().pid);
-    if (!call.is_running) co_return call;
-    co_await volume.channel.sleep_for(std::chrono::microseconds(100));
-  }
-  co_return fs::make_errno(EINTR, "the write is abandoned: thread_id={}", request.get_caller().pid);
-}
 
 bool is_appending_call(const SystemCall& call, int open_flags) {
   const uint64_t call_flags = call.number == SYS_pwritev2 ? call.arguments.back() : 0;
@@ -76,9 +66,19 @@ Task<> stage_masked_write(fs::Transaction& transaction, fs::InodeId id, uint64_t
 
 }  // namespace
 
+Task<SystemCall> wait_for_system_call(fs::Volume& volume, const Request& request) {
+  while (!request.is_abandoned()) {
+    const SystemCall call = read_system_call(request.get_caller().pid);
+    if (!call.is_running) co_return call;
+    co_await volume.channel.sleep_for(std::chrono::microseconds(100));
+  }
+  co_return fs::make_errno(EINTR, "the write is abandoned: thread_id={}", request.get_caller().pid);
+}
+
 Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
-                        uint64_t offset, Bytes data, int open_flags) {
-  CallerWrite write = {request, inode, offset, data, open_flags};
+                        uint64_t offset, Bytes data, int open_flags,
+                        std::optional<SystemCall> call) {
+  CallerWrite write = {request, inode, offset, data, open_flags, call};
   const auto stage = [&write](fs::Transaction& transaction) {
     return stage_caller_write(transaction, write);
   };

@@ -3,14 +3,19 @@
 
 #include "fs/volume.h"
 #include "mount/requests.h"
+#include "mount/thread_status.h"
 
 namespace minitx::mount {
+
+// Returns the system call in which the caller of a write waits.
+fs::Task<SystemCall> wait_for_system_call(fs::Volume& volume, const Request& request);
 
 // Writes `data` at `offset`, or appends it if the caller's system call appends. `offset` is then
 // the size that the kernel last saw. `open_flags` lack the call's RWF_APPEND or RWF_NOAPPEND.
 // Clears the set-id bits unless the caller is root.
 fs::Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
-                            uint64_t offset, Bytes data, int open_flags);
+                            uint64_t offset, Bytes data, int open_flags,
+                            std::optional<SystemCall> call);
 
 // Stores the bytes of `data` whose byte in `mask` is 0xff, except those beyond the end of the file.
 fs::Task<> write_masked_bytes(fs::Volume& volume, fs::InodeId inode, uint64_t offset, Bytes data,

@@ -58,11 +58,12 @@ class KernelCache {
   fs::Task<> start_delivery(NodePointer node, pid_t thread_id);
   fs::Task<> wait_for_delivery(NodePointer node);
 
+  // For a call that can block until the mount has served other requests.
+  fs::Task<> run_on_other_thread(std::function<void()> notify);
+
  private:
   fs::Task<> wait_while(std::function<bool()> condition, fs::Deadline deadline);
   fs::Task<> notify_inode(NodePointer node, std::function<void()> notify);
-  // A notification can block until the mount has served other requests.
-  fs::Task<> run_on_other_thread(std::function<void()> notify);
 
   fs::Channel& channel_;
   fuse_session* session_ = nullptr;  // Null before attach and after stop.

@@ -64,6 +64,14 @@ struct KernelSize {
   bool is_being_raised = false;
 };
 
+// The kernel splits a writev call after 256 page fragments. This describes its next request.
+struct WriteContinuation {
+  pid_t thread_id = 0;
+  uint64_t offset = 0;
+  // The rest of the call, which its first request has stored. Empty if it is not known.
+  Bytes stored_bytes;
+};
+
 // Its inode is pinned: the kernel may open it after this mount removes its last name.
 struct Node {
   fs::InodeId get_inode() const { return attributes.inode; }
@@ -83,6 +91,7 @@ struct Node {
   std::string link_target;
   KernelSize kernel_size;
   AttributeDelivery delivery;
+  WriteContinuation continuation;
   uint32_t running_notification_count = 0;
   uint64_t lookup_count = 0;
   uint64_t open_count = 0;

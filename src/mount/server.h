@@ -144,6 +144,8 @@ class Server {
   Task<> wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock lock);
   Task<> release_locks(NodePointer node, LockOwner owner);
   Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
+  Task<> store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
+                     fuse_file_info file);
   Task<> write_back(Request& request, NodePointer node, Bytes data, off_t offset);
   // Await before the reply to a write or an allocation.
   Task<> finish_write(Request& request, NodePointer node, uint64_t end_offset);

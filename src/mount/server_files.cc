@@ -16,6 +16,9 @@ using fs::kDone;
 
 // Ends an OpenRetry whose open never arrives, as after a failed permission check.
 constexpr Duration kOpenRetryTimeout = std::chrono::seconds(10);
+// The first request of a split call has 256 page fragments of at least one byte.
+constexpr size_t kMinSplitWriteBytes = 256;
+constexpr size_t kMaxGatheredBytes = size_t{1} << 20;
 
 // Only a read or write that bypasses the page cache has a lock owner.
 bool uses_pages(const fuse_file_info& file) { return file.lock_owner == 0; }
@@ -166,6 +169,43 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
   co_return kDone;
 }
 
+Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
+                           fuse_file_info file) {
+  const pid_t thread_id = request.get_caller().pid;
+  const WriteContinuation expected = std::exchange(node->continuation, {});
+  const bool may_continue = expected.thread_id == thread_id && expected.offset == offset;
+  if (may_continue && expected.stored_bytes.starts_with(data)) {
+    if (expected.stored_bytes.size() == data.size()) co_return kDone;
+    node->continuation = {thread_id, offset + data.size(),
+                          expected.stored_bytes.substr(data.size())};
+    co_return kDone;
+  }
+  WriteContinuation continuation;
+  std::optional<SystemCall> call;
+  if (!uses_pages(file) && data.size() >= kMinSplitWriteBytes) {
+    call = co_await wait_for_system_call(file_system_.get_volume(), request);
+    std::optional<Bytes> gathered;
+    if (call->is_gathering_write() && !may_continue) {
+      const std::function<void()> gather = [&] {
+        gathered = read_gathered_bytes(thread_id, *call, kMaxGatheredBytes);
+      };
+      co_await kernel_cache_.run_on_other_thread(gather);
+    }
+    if (gathered && gathered->size() > data.size() && gathered->starts_with(data)) {
+      continuation = {thread_id, offset + data.size(), gathered->substr(data.size())};
+      data = *std::move(gathered);
+    } else if (!gathered && (call->number < 0 || call->is_gathering_write())) {
+      // A further request of this call must not be taken for its first.
+      continuation = {thread_id, offset + data.size()};
+    }
+  }
+  auto update = write_for_caller(file_system_.get_volume(), request, node->get_inode(), offset,
+                                 std::move(data), file.flags, call);
+  co_await run_update(request, std::move(update), node);
+  if (!request.is_abandoned()) node->continuation = std::move(continuation);
+  co_return kDone;
+}
+
 Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t offset) {
   const std::shared_ptr<Handle> handle = handles_.at(file.fh);
   const NodePointer& node = handle->node;
@@ -176,9 +216,7 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
     kernel_cache_.record_page_fill(node);
     if (node->read_write_handle_count > 0) node->page_copies.record_write(offset, data);
   }
-  auto update = write_for_caller(file_system_.get_volume(), request, node->get_inode(), offset,
-                                 std::move(data), file.flags);
-  co_await run_update(request, std::move(update), node);
+  co_await store_write(request, node, std::move(data), offset, file);
   if (request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {
     node->attributes.mode &= ~get_set_id_bits(node->attributes.mode);
     kernel_cache_.invalidate_attributes(*node);

@@ -1,8 +1,12 @@
 #include "mount/thread_status.h"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
+#include <bit>
 #include <csignal>
 #include <cstdint>
 #include <cstdlib>
@@ -61,6 +65,33 @@ SystemCall read_system_call(pid_t thread_id) {
   fields >> call.number >> std::hex;
   for (uint64_t& argument : call.arguments) fields >> argument;
   return call;
+}
+
+bool SystemCall::is_gathering_write() const {
+  return (number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2) &&
+         arguments[2] > 1 && arguments[2] <= UIO_MAXIOV;
+}
+
+std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call,
+                                               size_t max_bytes) {
+  const auto read_memory = [thread_id](iovec destination, const std::vector<iovec>& sources) {
+    return process_vm_readv(thread_id, &destination, 1, sources.data(), sources.size(), 0) ==
+           static_cast<ssize_t>(destination.iov_len);
+  };
+  std::vector<iovec> buffers(call.arguments[2]);
+  const size_t array_bytes = buffers.size() * sizeof(iovec);
+  rlimit size_limit = {};
+  if (!read_memory({buffers.data(), array_bytes},
+                   {{std::bit_cast<void*>(call.arguments[1]), array_bytes}}) ||
+      prlimit(thread_id, RLIMIT_FSIZE, nullptr, &size_limit) != 0) {
+    return std::nullopt;
+  }
+  size_t byte_count = 0;
+  for (const iovec& buffer : buffers) byte_count += buffer.iov_len;
+  if (byte_count > max_bytes || size_limit.rlim_cur != RLIM_INFINITY) return std::string();
+  std::string bytes(byte_count, '\0');
+  if (!read_memory({bytes.data(), bytes.size()}, buffers)) return std::nullopt;
+  return bytes;
 }
 
 std::optional<Credentials> find_credentials(pid_t thread_id, uid_t user_id, uid_t owner_id) {

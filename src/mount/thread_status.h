@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 namespace minitx::mount {
@@ -17,6 +18,9 @@ struct Credentials {
 };
 
 struct SystemCall {
+  // Returns whether it is a write of several buffers.
+  bool is_gathering_write() const;
+
   // The thread does not wait, so its call is not visible.
   bool is_running = false;
   // -1 without the permission to trace the thread.
@@ -27,6 +31,11 @@ struct SystemCall {
 // Precondition: the thread has a request without a reply. Otherwise this can wait for an execve,
 // which can wait for the mount.
 SystemCall read_system_call(pid_t thread_id);
+// Returns the bytes of a writev call from the thread's memory. The result is empty if they exceed
+// `max_bytes`, or if the kernel may write only a part. Returns std::nullopt on an error. A page
+// fault can make this wait for the mount.
+std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call,
+                                               size_t max_bytes);
 // Returns the credentials that apply to a file of `owner_id`. Returns std::nullopt unless the
 // thread exists and accesses files as `user_id`.
 std::optional<Credentials> find_credentials(pid_t thread_id, uid_t user_id, uid_t owner_id);

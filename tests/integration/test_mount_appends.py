@@ -2,6 +2,7 @@
 
 import errno
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from mounts import mount_twice, open_descriptor, repeat_in_background, requires_fuse
@@ -43,3 +44,18 @@ def test_rwf_noappend_writes_at_its_offset(file_paths):
             assert error.errno == errno.EOPNOTSUPP
             pytest.skip("RWF_NOAPPEND needs Linux 6.9")
     assert file_paths[1].read_bytes() == b"XX23"
+
+
+@pytest.mark.parametrize("buffer_count", [300, 512, 1024])
+def test_an_append_of_many_buffers_is_atomic(file_paths, buffer_count):
+    def append_records(index):
+        with open_descriptor(file_paths[index], os.O_WRONLY | os.O_APPEND) as descriptor:
+            for _ in range(50):
+                assert os.writev(descriptor, [bytes([index]) * 10] * buffer_count) == record_bytes
+
+    record_bytes = 10 * buffer_count
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(append_records, range(2)))
+    data = file_paths[0].read_bytes()
+    records = [data[start:start + record_bytes] for start in range(0, len(data), record_bytes)]
+    assert sorted(records) == [bytes(record_bytes)] * 50 + [b"\1" * record_bytes] * 50

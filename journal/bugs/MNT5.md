@@ -1,0 +1,23 @@
+# MNT5: a `writev` append of 3,000 bytes was interleaved with those of another mount
+
+**Found by** an independent model-run test of the mount.
+
+**How it showed.** With 300 buffers per call, about 500 of 600 records were mixed.
+
+**Cause.** `fuse_direct_io` puts at most 256 page fragments into a request, and marks neither the first nor the last. Each became its own append.
+
+**Fix.** For a write of at least 256 bytes, the mount reads the system call as for [KB2](KB2-MNT13.md). If it has several buffers of up to 1 MiB in
+total, the mount copies them with `process_vm_readv`, checks that they start with the request's bytes, and commits them at once. It answers the
+remaining requests of the call without an update.
+
+| Rejected on paper | Why |
+|---|---|
+| A larger `max_pages` | `fs.fuse.max_pages_limit` is 256 by default, and a setting of the whole host. |
+| Collect the requests, and commit with the last | If that failed, the call would return the count of bytes that were never stored. |
+| Refuse such calls | They are right on a file that one mount uses. |
+
+**What remains.** The call is still split where `/proc` does not show it, and for a caller with `RLIMIT_FSIZE`, whose call the kernel may shorten.
+
+**Cost.** One read of `/proc` for each write of at least 256 bytes, and a copy on another thread for one with several buffers.
+
+**Test.** `test_an_append_of_many_buffers_is_atomic`.
