@@ -37,7 +37,12 @@ void BackupJob::check_copiers() {
     return timer_.start_after(kCheckInterval, [this] { check_copiers(); });
   }
   if (std::ranges::all_of(copiers_, &NodeCopier::is_cut_usable)) {
-    return handler_.handle_result(make_catalog());
+    if (!has_data_loss()) return handler_.handle_result(make_catalog());
+    return handler_.handle_result(
+        make_error(StatusCode::kUnavailable,
+                   "a node has lost durable updates after the cut, so the copies may disagree: "
+                   "failure_epoch={}; repeat the backup",
+                   marker_epoch_));
   }
   if (cut_count_++ == kMaxCutCount) {
     return handler_.handle_result(make_error(
@@ -106,6 +111,16 @@ void BackupJob::report_progress() {
   BackupProgress progress{.node_count = nodes_.size(), .received_bytes = context_.received_bytes};
   for (const auto& copier : copiers_) progress.copied_node_count += copier->get_copied_fraction();
   handler_.handle_progress(progress);
+}
+
+// A node logs the entry of a loss before any outcome that the loss has changed (S9). So if no
+// copier has read such an entry, all copies and outcomes belong to one history.
+bool BackupJob::has_data_loss() const {
+  const auto is_loss_acceptance = [](const FailureEntry& entry) {
+    return entry.node_id == kMarkerNodeId && entry.ballot != 0;
+  };
+  return std::ranges::any_of(context_.later_failures.get_entries_after(0), is_loss_acceptance) ||
+         std::ranges::any_of(copiers_, &NodeCopier::has_lost_record);
 }
 
 Catalog BackupJob::make_catalog() const {

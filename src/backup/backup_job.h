@@ -47,6 +47,7 @@ class BackupJob {
   Status check_copier(NodeId node_id) const;
   void handle_marker(StatusOr<ChangeReply> marker);
   void report_progress();
+  bool has_data_loss() const;
   Catalog make_catalog() const;
 
   Handler& handler_;

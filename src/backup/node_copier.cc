@@ -53,6 +53,7 @@ void NodeCopier::restart_copy() {
   has_reached_cut_ = is_cut_usable_ = false;
   wait_start_time_.reset();
   votes_ = {};
+  last_data_lsn_ = 0;
   storage_.format({context_.cluster_id, node_id_}, [this](const Status& format_status) {
     if (!format_status.ok()) return handle_storage_failure(format_status);
     storage_.begin_import([this](const Status& import_status) {
@@ -221,6 +222,9 @@ Status NodeCopier::append_until_cut(ByteView batch) {
   Lsn last_lsn = header.previous_lsn;
   std::ignore = visit_records(batch, [&](Lsn lsn, ByteView record) {
     const auto failures = cut_epoch_ == 0 ? std::nullopt : decode_failure_entries(record);
+    if (get_lsn_index(lsn) != 0) last_data_lsn_ = lsn;
+    // The node has validated the entries.
+    if (failures) std::ignore = context_.later_failures.merge_entries(0, failures->entries);
     if (has_reached_cut_) {
       votes_.add_record_after_cut(record);
     } else if (failures && failures->start_epoch + failures->entries.size() >= cut_epoch_) {

@@ -34,6 +34,8 @@ struct CopyContext {
   uint64_t received_bytes = 0;
   // No request is sent earlier, which enforces max_bytes_per_second.
   TimePoint next_request_time;
+  // The entries that any node has logged after the cut, as far as its copier has read.
+  FailureLog later_failures;
 };
 
 class NodeCopier final : private FailureOnlyStorageHandler {
@@ -59,6 +61,9 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   // Whether the copy ends at the cut with exactly the entries before it. If not, a new cut is
   // needed once the phase is kFollowing or kAtCut.
   bool is_cut_usable() const { return is_cut_usable_; }
+
+  // Whether CopyContext::later_failures has lost a record that this copier has received.
+  bool has_lost_record() const { return context_.later_failures.is_lost(node_id_, last_data_lsn_); }
 
   Phase get_phase() const { return phase_; }
   bool has_request() const { return has_request_; }
@@ -115,6 +120,8 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   bool is_cut_usable_ = false;
   // The last record received. It exceeds the last LSN of the copy only after the cut.
   Lsn received_lsn_ = 0;
+  // The last record received that does not start a ballot.
+  Lsn last_data_lsn_ = 0;
   VoteTracker votes_;
 
   std::unique_ptr<Disk> disk_;

@@ -1,0 +1,91 @@
+// Faults and changes of the cluster during a backup.
+#include <gmock/gmock.h>
+
+#include "backup/backup_job.h"
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class BackupTest : public TestCluster, private BackupJob::Handler {
+ protected:
+  ~BackupTest() override { process_.kill(); }
+
+  void start_backup(const CopyOptions& options = {}) {
+    job_.emplace(config_.cluster_id, config_.nodes, options, process_, process_,
+                 static_cast<Handler&>(*this));
+  }
+
+  Status finish_backup() {
+    world_.run_until([&] { return result_.has_value(); }, 1h);
+    return result_.value_or(Status(StatusCode::kTimeout, "the backup is still running"));
+  }
+
+  void expect_successful_backup() {
+    const Status status = finish_backup();
+    EXPECT_TRUE(status.ok()) << status.message();
+  }
+
+  std::optional<Status> result_;
+
+ private:
+  StatusOr<std::unique_ptr<Disk>> open_node_disk(NodeId node_id) override {
+    return disks_.emplace_back(world_, get_node_directory("/backup", node_id)).mount(process_);
+  }
+  void request_marker(BackupJob::MarkerCallback callback) override {
+    marker_callback_ = std::move(callback);
+    manager_channel_.connect(process_, get_manager().address);
+    manager_channel_.send(
+        Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+    manager_channel_.send(AppendMarker{});
+  }
+  void handle_progress(const BackupProgress&) override {}
+  void handle_result(StatusOr<Catalog> result) override { result_ = result.status(); }
+
+  SimulatedProcess process_{world_, "backup"};
+  std::deque<SimulatedDisk> disks_;
+  BackupJob::MarkerCallback marker_callback_;
+  MessageChannel manager_channel_{[this](ByteView message) {
+                                    return dispatch_message<ChangeReply>(
+                                        message,
+                                        [this](const auto& reply) { marker_callback_(reply); });
+                                  },
+                                  [] {}};
+  std::optional<BackupJob> job_;
+};
+
+TEST_F(BackupTest, FailsIfAForcedRecoveryAbortsAnUpdateThatACopyHasCommitted) {
+  start_cluster(1, 2);
+  const Minitransaction update = Minitransaction().add(0, 0, 1).add(1, 0, 1);
+  ASSERT_TRUE(execute(update).committed);
+  world_.run_for(3s);
+  TestMachine& first = get_replica(0, 0);
+  TestMachine& second = get_replica(0, 1);
+  const SimulatedDisk::Snapshot old_disk = first.disk.take_snapshot();
+
+  // Node 1 votes, and learns no outcome.
+  SimulatedNetwork& network = world_.get_network();
+  network.partition_hosts(first.address, second.address);
+  const Lsn initial_lsn = second.get_status().last_lsn;
+  bool is_committed = false;
+  coordinator_->execute(session_id_, update, {},
+                        [&](const TransactionResult& result) { is_committed = result.committed; });
+  wait_until([&] { return second.get_status().last_lsn > initial_lsn; });
+  network.block_link(client_process_.get_host_name(), second.address);
+  wait_until([&] { return is_committed; });
+  start_backup();
+  world_.run_for(3s);
+  ASSERT_FALSE(result_);
+
+  first.kill();
+  first.disk.restore_snapshot(old_disk);
+  start_machine(first);
+  wait_until_operator_is_needed();
+  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
+  network.unblock_link(first.address, second.address);
+  network.unblock_link(second.address, first.address);
+  EXPECT_THAT(finish_backup().message(), testing::HasSubstr("lost durable updates"));
+}
+
+}  // namespace
+}  // namespace minitx
