@@ -44,6 +44,10 @@ class BackupRunner final : private BackupJob::Handler {
     callback(client_.apply_change(AppendMarker{}, options_.copy.timeout));
     marker_time_ = absl::Now();
   }
+  std::vector<NodeConfig> fetch_nodes() override {
+    const StatusOr<ManagerState> state = client_.get_manager_state(Duration::zero());
+    return state.ok() ? state->membership.nodes : client_.get_config().nodes;
+  }
   void handle_progress(const BackupProgress& progress) override {
     options_.report_progress(progress);
   }

@@ -12,6 +12,7 @@ using Phase = NodeCopier::Phase;
 
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kProgressInterval = 1s;
+constexpr Duration kAddressRefreshInterval = 1s;
 // A cut fails only if another failure entry is appended at the same moment, or a copy restarts.
 constexpr int kMaxCutCount = 20;
 
@@ -34,6 +35,7 @@ void BackupJob::check_copiers() {
   context_.is_following_paused = *is_caught_up;
   if (!*is_caught_up || std::ranges::any_of(copiers_, &NodeCopier::has_request)) {
     report_progress();
+    refresh_addresses();
     return timer_.start_after(kCheckInterval, [this] { check_copiers(); });
   }
   if (std::ranges::all_of(copiers_, &NodeCopier::is_cut_usable)) {
@@ -86,6 +88,20 @@ Status BackupJob::check_copier(NodeId node_id) const {
   if (now - copier.get_request_time().value_or(now) < context_.options.timeout) return {};
   return make_error(StatusCode::kUnavailable, "node {} has no serving primary after timeout={}: {}",
                     node_id, format_duration(context_.options.timeout), error.message());
+}
+
+// A copier that finds no primary may not know its address.
+void BackupJob::refresh_addresses() {
+  const TimePoint now = context_.scheduler.get_time();
+  const auto lacks_primary = [&](const auto& copier) {
+    return now - copier->get_request_time().value_or(now) >= kAddressRefreshInterval;
+  };
+  if (now < next_refresh_time_ || std::ranges::none_of(copiers_, lacks_primary)) return;
+  std::vector<NodeConfig> nodes = handler_.fetch_nodes();
+  next_refresh_time_ = context_.scheduler.read_clock() + kAddressRefreshInterval;
+  for (NodeId node_id = 0; node_id < std::min(nodes.size(), copiers_.size()); ++node_id) {
+    copiers_[node_id]->set_node(std::move(nodes[node_id]));
+  }
 }
 
 void BackupJob::handle_marker(StatusOr<ChangeReply> marker) {

@@ -28,6 +28,8 @@ class BackupJob {
     virtual StatusOr<std::unique_ptr<Disk>> open_node_disk(NodeId node_id) = 0;
     // Sends AppendMarker to the manager. May block, and run `callback` before it returns.
     virtual void request_marker(MarkerCallback callback) = 0;
+    // Returns the nodes of the latest membership that it can get. May block.
+    virtual std::vector<NodeConfig> fetch_nodes() = 0;
     // Called about once a second.
     virtual void handle_progress(const BackupProgress& progress) = 0;
     // Called once. The copies of a catalog are durable; its `time` is empty.
@@ -45,6 +47,7 @@ class BackupJob {
   StatusOr<bool> advance_copiers();
   Status start_next_copier();
   Status check_copier(NodeId node_id) const;
+  void refresh_addresses();
   void handle_marker(StatusOr<ChangeReply> marker);
   void report_progress();
   bool has_data_loss() const;
@@ -57,6 +60,7 @@ class BackupJob {
   int cut_count_ = 0;
   FailureEpoch marker_epoch_ = 0;
   TimePoint progress_time_;
+  TimePoint next_refresh_time_;
   Timer timer_;
 };
 

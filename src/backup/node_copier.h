@@ -54,6 +54,8 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   // Starts at once. `context` must outlive the copier.
   NodeCopier(CopyContext& context, NodeId node_id, NodeConfig node, std::unique_ptr<Disk> disk);
 
+  // Later connections use the addresses of `node`.
+  void set_node(NodeConfig node) { node_ = std::move(node); }
   // Makes the copy stop before failure entry number `epoch`, which must be newer than every record
   // received so far. Precondition: the phase is kFollowing, kAtCut or kFailed, and
   // !has_request().

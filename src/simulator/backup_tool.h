@@ -36,6 +36,7 @@ class BackupTool final : private BackupJob::Handler {
  private:
   StatusOr<std::unique_ptr<Disk>> open_node_disk(NodeId node_id) override;
   void request_marker(BackupJob::MarkerCallback callback) override;
+  std::vector<NodeConfig> fetch_nodes() override { return state_.config.nodes; }
   void handle_progress(const BackupProgress& /*progress*/) override {}
   void handle_result(StatusOr<Catalog> result) override;
 

@@ -39,6 +39,7 @@ class BackupTest : public TestCluster, private BackupJob::Handler {
         Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
     manager_channel_.send(AppendMarker{});
   }
+  std::vector<NodeConfig> fetch_nodes() override { return coordinator_->get_nodes(); }
   void handle_progress(const BackupProgress&) override {}
   void handle_result(StatusOr<Catalog> result) override { result_ = result.status(); }
 
@@ -85,6 +86,17 @@ TEST_F(BackupTest, FailsIfAForcedRecoveryAbortsAnUpdateThatACopyHasCommitted) {
   network.unblock_link(first.address, second.address);
   network.unblock_link(second.address, first.address);
   EXPECT_THAT(finish_backup().message(), testing::HasSubstr("lost durable updates"));
+}
+
+TEST_F(BackupTest, FollowsAPrimaryThatHasReplacedAReplica) {
+  start_cluster(3);
+  increment_counter();
+  TestMachine& spare = add_machine("spare:1", 0);
+  ASSERT_TRUE(execute_request(ReplaceReplica{0, get_replica(0).address, {spare.address}}).ok());
+  start_machine(spare);
+  wait_until([&] { return spare.get_status().is_serving; });
+  start_backup();  // With the addresses from before the replacement.
+  expect_successful_backup();
 }
 
 }  // namespace
