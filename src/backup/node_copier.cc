@@ -15,6 +15,8 @@ constexpr Duration kFollowInterval = 200ms;
 constexpr Duration kCutPollInterval = 5ms;
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kReplyTimeout = 5s;
+// While the log lacks a needed record, the other replicas are tried this often.
+constexpr Duration kPrimarySearchInterval = 1s;
 
 // Returns the failure entries in a log record, if it has any.
 std::optional<FailureEntries> decode_failure_entries(ByteView record) {
@@ -191,6 +193,13 @@ void NodeCopier::handle_reply(const PersistedLogReply& reply) {
   if (phase_ == Phase::kFollowing) return schedule_request(kFollowInterval);
   if (const Status status = check_wait_timeout(); !status.ok()) {
     return handle_storage_failure(status);
+  }
+  // A deposed primary keeps answering from its old log.
+  const TimePoint now = context_.scheduler.get_time();
+  if (now >= std::max(*wait_start_time_, search_time_) + kPrimarySearchInterval &&
+      node_.replicas.size() > 1) {
+    search_time_ = now;
+    return retry_request({StatusCode::kUnavailable, "the replica's persisted log is incomplete"});
   }
   schedule_request(kCutPollInterval);
 }

@@ -109,6 +109,8 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   std::optional<TimePoint> request_time_;
   // When the wait for the marker, or for the outcomes after it, began.
   std::optional<TimePoint> wait_start_time_;
+  // When that wait last moved on to the next replica.
+  TimePoint search_time_;
   int restart_count_ = 0;
 
   bool is_importing_ = false;

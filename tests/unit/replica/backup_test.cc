@@ -99,5 +99,13 @@ TEST_F(BackupTest, FollowsAPrimaryThatHasReplacedAReplica) {
   expect_successful_backup();
 }
 
+TEST_F(BackupTest, LeavesADeposedPrimary) {
+  start_cluster(3);
+  increment_counter();
+  isolate_machine(get_replica(0));
+  start_backup();
+  expect_successful_backup();
+}
+
 }  // namespace
 }  // namespace minitx
