@@ -43,6 +43,11 @@ NodeCopier::NodeCopier(CopyContext& context, NodeId node_id, NodeConfig node,
                  retry_request({StatusCode::kUnavailable, "the connection failed"});
                }),
       timer_(context.scheduler) {
+  channel_.set_progress_callback([this] {
+    if (!has_request_) return;
+    request_time_ = context_.scheduler.get_time();
+    start_reply_timer();
+  });
   restart_copy();
 }
 
@@ -124,6 +129,10 @@ void NodeCopier::send_request() {
   }
   has_request_ = true;
   if (!request_time_) request_time_ = context_.scheduler.get_time();
+  start_reply_timer();
+}
+
+void NodeCopier::start_reply_timer() {
   timer_.start_after(kReplyTimeout, [this] {
     retry_request({StatusCode::kTimeout, "the replica does not answer"});
   });

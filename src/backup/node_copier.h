@@ -71,7 +71,8 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   bool has_request() const { return has_request_; }
   // The failure of kFailed, or else the latest reason for a retry.
   const Status& get_error() const { return error_; }
-  // When the first request since the last answer of a primary was sent, if there was one.
+  // When the first request since the last answer of a primary was sent, if there was one, or when
+  // the last part of its answer arrived.
   std::optional<TimePoint> get_request_time() const { return request_time_; }
   // Returns the share of the checkpoint that has been copied.
   double get_copied_fraction() const;
@@ -89,6 +90,7 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   // Sends the next request after `delay`, unless one is in flight or the disk lags.
   void schedule_request(Duration delay = 0ms);
   void send_request();
+  void start_reply_timer();
   void retry_request(const Status& reason);
   bool handle_message(ByteView message);
   void handle_reply(const CheckpointPieceReply& reply);

@@ -28,6 +28,11 @@ class MessageChannel final : private ConnectionHandler {
   MessageChannel(const MessageChannel&) = delete;
   MessageChannel& operator=(const MessageChannel&) = delete;
 
+  // `callback` runs when more bytes of a large message have arrived. It must not close the channel.
+  void set_progress_callback(absl::AnyInvocable<void()> callback) {
+    on_progress_ = std::move(callback);
+  }
+
   void connect(Network& network, const std::string& address) {
     connection_ = network.connect(address, *this);
   }
@@ -61,6 +66,9 @@ class MessageChannel final : private ConnectionHandler {
     close();
     on_close_();
   }
+  void handle_partial_message(size_t /*message_bytes*/) override {
+    if (on_progress_) on_progress_();
+  }
   void handle_peer_silence(bool is_silent) override {
     if (on_silence_) on_silence_(is_silent);
   }
@@ -68,6 +76,7 @@ class MessageChannel final : private ConnectionHandler {
   MessageCallback on_message_;
   CloseCallback on_close_;
   SilenceCallback on_silence_;
+  absl::AnyInvocable<void()> on_progress_;
   std::unique_ptr<Connection> connection_;
 };
 

@@ -107,5 +107,13 @@ TEST_F(BackupTest, LeavesADeposedPrimary) {
   expect_successful_backup();
 }
 
+TEST_F(BackupTest, WaitsForALargeReplyThatKeepsArriving) {
+  start_cluster(1);
+  write_bulk_data();
+  world_.get_network().get_options().large_message_duration = 20s;
+  start_backup({.timeout = 15s});
+  expect_successful_backup();
+}
+
 }  // namespace
 }  // namespace minitx
