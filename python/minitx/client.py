@@ -11,6 +11,7 @@ import threading
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
+from itertools import starmap
 from typing import Any, Literal
 
 from minitx._arguments import UINT32, UINT64, check_integer, convert_timeout, create_argument_error
@@ -202,12 +203,16 @@ class Session:
 
     def _run_request(self, request: bytes) -> Result:
         library = self._library
-        start_call = library.minitx_call_start_indirect
-        handle = start_call(self._handle.get_address(), request, len(request), _WAIT_INTERVAL_US)
+        arguments = (self._handle.get_address(), request, len(request), _WAIT_INTERVAL_US)
+        handles: list[int] = []
         try:
+            # With an assignment, a signal handler could raise before the handle is stored.
+            handles.extend(starmap(library.minitx_call_start_indirect, [arguments]))
+            handle = handles[0]
             call = Call.from_address(handle)
             while not call.reply:
                 library.minitx_call_wait(handle, _WAIT_INTERVAL_US)
             return decode_reply(ctypes.string_at(call.reply, call.reply_length))
         finally:
-            library.minitx_call_destroy(handle)
+            if handles:
+                library.minitx_call_destroy(handles[0])

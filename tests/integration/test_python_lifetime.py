@@ -61,3 +61,26 @@ def test_no_client_uses_openssl_after_its_exit_handler(allocate_cluster):
     output = run_program(sys.executable, "-c", OPENSSL_CLEANUP_SCRIPT, cluster.cluster_file,
                          PYTHONPATH=REPOSITORY / "python")
     assert output.count("OpenSSL has shut down") == 2
+
+
+INTERRUPT_SCRIPT = """
+import os, signal, sys, minitx
+session = minitx.connect(sys.argv[1], timeout=60).create_session()
+library, destroyed_calls = minitx._library.load_library(), []
+library.minitx_call_destroy = destroyed_calls.append
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+os.kill(int(sys.argv[2]), signal.SIGKILL)
+minitx.client._WAIT_INTERVAL_US = 2_000_000
+try:
+    signal.alarm(1)
+    session.execute(minitx.Minitransaction().read(0, 0, 1), timeout=60)
+except KeyboardInterrupt:
+    print(len(destroyed_calls))
+"""
+
+
+def test_call_is_freed_after_a_signal_in_its_first_wait(start_cluster):
+    cluster = start_cluster(1, 1)
+    output = run_program(sys.executable, "-c", INTERRUPT_SCRIPT, cluster.cluster_file,
+                         cluster.get_primary(0)["pid"], PYTHONPATH=REPOSITORY / "python")
+    assert output == "1\n"
