@@ -74,12 +74,12 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
 
 std::string resolve_cluster_file(const std::string& path) {
   std::error_code ignored;
-  std::filesystem::path file = std::filesystem::absolute(path, ignored);
+  std::filesystem::path file = make_absolute_path(path);
   if (std::filesystem::exists(file, ignored) ? std::filesystem::is_directory(file, ignored)
                                              : file.extension() != ".toml") {
     file /= kClusterFileName;
   }
-  return file.lexically_normal();
+  return file;
 }
 
 StatusOr<ClusterConfig> load_cluster_config(const std::string& path) {

@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "config/address.h"
 #include "config/cluster_file.h"
+#include "config/files.h"
 #include "config/units.h"
 
 namespace minitx {
@@ -18,8 +19,7 @@ namespace {
 // Reports errors as toml++ does, by throwing toml::parse_error with the position of the value.
 class ClusterFileParser {
  public:
-  explicit ClusterFileParser(const std::string& path)
-      : directory_(std::filesystem::absolute(path).parent_path()) {}
+  explicit ClusterFileParser(const std::string& path) : directory_(get_parent_directory(path)) {}
 
   ClusterConfig parse_cluster(const toml::table& root) {
     if (const uint64_t version = get_integer(root, "version", INT32_MAX);

@@ -127,8 +127,24 @@ uid_t find_file_owner(const std::string& path) {
   return stat(path.c_str(), &attributes) == 0 ? attributes.st_uid : 0;
 }
 
+std::string make_absolute_path(const std::string& path) {
+  std::error_code error;
+  // The working directory is empty if it was removed.
+  const std::filesystem::path full_path = std::filesystem::current_path(error) / path;
+  std::filesystem::path result;
+  for (const std::filesystem::path& part : full_path) {
+    if (part == ".." &&
+        std::filesystem::is_symlink(result.has_filename() ? result : result.parent_path(), error)) {
+      result = std::filesystem::canonical(result, error);
+      if (error) return full_path;
+    }
+    result = (result / part).lexically_normal();
+  }
+  return result;
+}
+
 std::string get_parent_directory(const std::string& path) {
-  return std::filesystem::absolute(path).lexically_normal().parent_path();
+  return std::filesystem::path(make_absolute_path(path)).parent_path();
 }
 
 Status create_directory(const std::string& path, DirectoryOwner owner, mode_t mode) {

@@ -28,6 +28,9 @@ std::string_view strip_byte_order_mark(std::string_view text);
 Status replace_file(const std::string& link_path, std::string_view contents);
 // Returns root's id if there is no such file.
 uid_t find_file_owner(const std::string& path);
+// Returns a path of the same file without "." and "..". It resolves only the symbolic links that
+// precede a "..", and stays relative if the working directory was removed.
+std::string make_absolute_path(const std::string& path);
 std::string get_parent_directory(const std::string& path);
 // See create_path.
 Status create_directory(const std::string& path, DirectoryOwner owner = DirectoryOwner::kCaller,
