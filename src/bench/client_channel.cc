@@ -39,8 +39,9 @@ void ClientChannel::consume_samples(uint32_t local_index,
   state.consumed_count.store(end_position, std::memory_order_release);
 }
 
-void ClientChannel::print_message(uint32_t client_index, const std::string& message) {
-  if (get_run_state().message_count++ < kMaxMessageCount) {
+void ClientChannel::print_message(MessageKind kind, uint32_t client_index,
+                                  const std::string& message) {
+  if (get_run_state().message_counts[static_cast<size_t>(kind)]++ < kMaxMessageCount) {
     fmt::print(stderr, "client_index={}: {}\n", client_index, message);
   }
 }

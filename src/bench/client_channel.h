@@ -39,11 +39,14 @@ struct ClientState {
   alignas(64) std::array<uint64_t, kMaxCounterCount> counters;
 };
 
+// Each kind has its own limit, so that frequent messages hide no others.
+enum class MessageKind : uint8_t { kFailedOperation, kWrongAnswer, kFailedClient };
+
 struct RunState {
   // Start of the warm-up; 0 until all clients are connected.
   std::atomic<Clock::rep> start_ticks;
   std::atomic<uint64_t> wrong_answer_count;
-  std::atomic<uint64_t> message_count;
+  std::array<std::atomic<uint64_t>, 3> message_counts;  // By MessageKind.
 };
 
 // Create it before the fork. `local_index` counts this host's clients from 0.
@@ -59,8 +62,8 @@ class ClientChannel {
   // Called by the parent.
   void consume_samples(uint32_t local_index, absl::FunctionRef<void(const Sample&)> consumer);
 
-  // Prints `message` to the standard error, unless the run has printed too many.
-  void print_message(uint32_t client_index, const std::string& message);
+  // Prints `message` to the standard error, unless the run has printed too many of `kind`.
+  void print_message(MessageKind kind, uint32_t client_index, const std::string& message);
 
  private:
   Sample& get_sample(uint32_t local_index, uint64_t position);

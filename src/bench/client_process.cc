@@ -67,7 +67,8 @@ class LoadGenerator final : public ClientContext {
 
   void finish_operation(uint32_t slot_index, const OperationResult& result) override {
     if (!result.status.ok()) {
-      channel_.print_message(get_client_index(), "operation failed: " + result.status.message());
+      channel_.print_message(MessageKind::kFailedOperation, get_client_index(),
+                             "operation failed: " + result.status.message());
     }
     record_sample(slot_start_times_[slot_index], slot_index, result);
     free_slots_.push_back(slot_index);
@@ -76,7 +77,8 @@ class LoadGenerator final : public ClientContext {
 
   void report_wrong_answer(const std::string& message) override {
     ++channel_.get_run_state().wrong_answer_count;
-    channel_.print_message(get_client_index(), "wrong answer: " + message);
+    channel_.print_message(MessageKind::kWrongAnswer, get_client_index(),
+                           "wrong answer: " + message);
   }
 
   void add_to_counter(uint32_t counter_index, uint64_t count) override {

@@ -17,6 +17,14 @@
 namespace minitx::bench {
 namespace {
 
+// Of a client whose last request got no answer, as opposed to a wrong one.
+constexpr int kUnansweredExitCode = 3;
+
+bool is_unanswered(const Status& status) {
+  return status.code() == StatusCode::kTimeout || status.code() == StatusCode::kAborted ||
+         status.code() == StatusCode::kOutcomeUnknown;
+}
+
 using namespace std::chrono_literals;
 
 constexpr uint32_t kDefaultOpenLoopDepth = 64;
@@ -106,7 +114,9 @@ class Run {
 
     Measurements measurements = collector_.take_measurements();
     measurements.killed_client_count = killed_count_ + clients_.get_running_count();
-    measurements.wrong_answer_count += failed_count_;
+    measurements.wrong_answer_count += failed_count_ - unanswered_count_;
+    measurements.killed_client_count += unanswered_count_;
+    if (unanswered_count_ > 0) measurements.counters[kUnansweredClientCounter] = unanswered_count_;
     if (options_.start_time) {
       measurements.counters["max_set_up_ms"] = set_up_time / 1ms;
       measurements.counters["max_set_up_before_clients_ms"] = parent_set_up_time / 1ms;
@@ -123,8 +133,9 @@ class Run {
     prctl(PR_SET_TIMERSLACK, 1);
     const Status status = run_client_process(workload_, options_, channel_, local_index);
     if (!status.ok()) {
-      channel_.print_message(options_.first_client_index + local_index, status.message());
-      return EXIT_FAILURE;
+      channel_.print_message(MessageKind::kFailedClient, options_.first_client_index + local_index,
+                             status.message());
+      return is_unanswered(status) ? kUnansweredExitCode : EXIT_FAILURE;
     }
     channel_.get_client_state(local_index).phase = ClientPhase::kFinished;
     return EXIT_SUCCESS;
@@ -201,8 +212,12 @@ class Run {
         continue;
       }
       ++failed_count_;
-      if (signal_number == 0) continue;
-      channel_.print_message(options_.first_client_index + exit->child_index,
+      if (signal_number == 0) {
+        unanswered_count_ += WEXITSTATUS(exit->wait_status) == kUnansweredExitCode;
+        continue;
+      }
+      channel_.print_message(MessageKind::kFailedClient,
+                             options_.first_client_index + exit->child_index,
                              fmt::format("crashed: signal={}", signal_number));
     }
   }
@@ -235,6 +250,7 @@ class Run {
   Clock::time_point last_progress_time_;
   uint32_t killed_count_ = 0;
   uint32_t failed_count_ = 0;
+  uint32_t unanswered_count_ = 0;  // Included in failed_count_.
 };
 
 }  // namespace

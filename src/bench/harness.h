@@ -11,6 +11,9 @@
 
 namespace minitx::bench {
 
+// Counts the clients whose final sync or check timed out. They also count as killed.
+inline constexpr const char* kUnansweredClientCounter = "unanswered_client_count";
+
 // Returns the pids of the cluster's servers on this host.
 using ServerPidSource = std::function<std::vector<pid_t>()>;
 

@@ -37,7 +37,13 @@ Status print_report(const StatusOr<bench::Measurements>& measurements, bool as_j
   MINITX_RETURN_IF_ERROR(measurements.status());
   fmt::print("{}", as_json ? bench::build_json_report(*measurements).dump() + "\n"
                            : bench::format_text_report(*measurements));
-  if (measurements->wrong_answer_count == 0) return {};
+  if (measurements->wrong_answer_count == 0) {
+    const auto counter = measurements->counters.find(bench::kUnansweredClientCounter);
+    if (counter == measurements->counters.end()) return {};
+    return make_error(StatusCode::kTimeout,
+                      "no answer was wrong, but a final sync or check timed out: {}={}",
+                      counter->first, counter->second);
+  }
   return make_error(StatusCode::kCorruption, "the run is not verified: failed_check_count={}",
                     measurements->wrong_answer_count);
 }
