@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Callable
 
-from minitx._arguments import convert_timeout
+from minitx._arguments import convert_timeout, create_argument_error
 from minitx.client import DEFAULT_TIMEOUT, Acknowledgment, Session
 from minitx.errors import AbortedError
 from minitx.minitransaction import Minitransaction
@@ -30,6 +30,8 @@ def execute_with_retry(
     an eighth; once that has passed in total, no attempt starts and AbortedError is raised. The
     result's attempt_count is the sum over all results.
     """
+    if not callable(build_transaction):
+        raise create_argument_error("build_transaction", build_transaction, "callable")
     deadline = time.monotonic() + convert_timeout(timeout) / 1e6
     failed_compares: list[FailedCompare] = []
     abort_delay = _MIN_ABORT_DELAY

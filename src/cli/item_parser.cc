@@ -175,7 +175,7 @@ Status append_item(const std::vector<std::string>& words, Minitransaction& trans
                       syntax.usage);
   }
   MINITX_ASSIGN_OR_RETURN(const NodeId node_id, parse_number(words[1], "node_id", UINT32_MAX));
-  MINITX_ASSIGN_OR_RETURN(const uint64_t offset, parse_number(words[2], "offset"));
+  MINITX_ASSIGN_OR_RETURN(const uint64_t offset, parse_number(words[2], "offset", kMaxNodeBytes));
   ItemOptions options;
   for (size_t index = kRequiredWordCount; index < words.size(); ++index) {
     MINITX_RETURN_IF_ERROR(parse_item_option(words[index], syntax, options));

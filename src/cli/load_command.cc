@@ -256,7 +256,7 @@ Status run_load(const LoadOptions& options) {
                                  : open(options.input_path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat attributes = {};
   if (!input.is_open() || fstat(input.get(), &attributes) != 0) {
-    return make_system_error("open", options.input_path);
+    return {StatusCode::kInvalidArgument, make_system_error("open", options.input_path).message()};
   }
   MINITX_ASSIGN_OR_RETURN(const auto client,
                           Client::connect(options.cluster_file, {.use_background_thread = false}));

@@ -131,11 +131,18 @@ Status execute_and_print(const Minitransaction& transaction, const TransactionOp
   return output_status;
 }
 
+// Any failure before the execution, such as a missing file, is one of the arguments.
+Status make_invalid_argument(const Status& error) {
+  return {StatusCode::kInvalidArgument, error.message()};
+}
+
 Status run_single_item(const std::string& kind, const TransactionOptions& options) {
   std::vector<std::string> words = {kind, options.node_id, options.offset, options.operand};
   if (options.mask) words.push_back("mask=" + *options.mask);
   Minitransaction transaction;
-  MINITX_RETURN_IF_ERROR(append_item(words, transaction));
+  if (const Status status = append_item(words, transaction); !status.ok()) {
+    return make_invalid_argument(status);
+  }
   return execute_and_print(transaction, options, kind == "read" ? format_first_read : format_text);
 }
 
@@ -182,11 +189,13 @@ StatusOr<std::vector<std::string>> list_item_lines(const TransactionOptions& opt
 }
 
 Status run_exec(const TransactionOptions& options) {
-  MINITX_ASSIGN_OR_RETURN(const std::vector<std::string> lines, list_item_lines(options));
+  const StatusOr<std::vector<std::string>> listed_lines = list_item_lines(options);
+  if (!listed_lines.ok()) return make_invalid_argument(listed_lines.status());
+  const std::vector<std::string>& lines = *listed_lines;
   Minitransaction transaction;
   for (size_t index = 0; index < lines.size(); ++index) {
     if (const Status status = append_line(lines[index], transaction); !status.ok()) {
-      return make_error(status.code(), "{} {} ({:.60}): {}",
+      return make_error(StatusCode::kInvalidArgument, "{} {} ({:.60}): {}",
                         options.item_file.empty() ? "item" : "line", index + 1, lines[index],
                         status.message());
     }

@@ -1,0 +1,28 @@
+# CL20: three invalid arguments got other errors, and a polled client started threads
+
+Found by an independent model-run test of the client libraries and commands. `read` at the offset of the internal data
+map succeeded, `exec --file` of a missing file exited with 1, and Python's `execute_with_retry` raised `TypeError` for a
+builder that is not callable. With host names, a client without a background thread started resolver threads.
+
+## Cause
+
+The commands left the offset to the library, which reserves that one for the data map, and passed on the file's error
+code. The builder was not checked.
+
+## Fix
+
+The commands refuse an offset above 1 TiB, and exit with 2 for any input file that they cannot open. Python checks the
+builder.
+
+Two parts stay open. The library still answers a read of the data map, because `load` and the file system request it
+through the public interface; closing that needs a separate request. A polled client still resolves names on threads:
+`getaddrinfo` blocks, so on the polling thread it would break the timeout of `connect` and make a failover wait for the
+name server. That needs an asynchronous resolver library.
+
+## Cost
+
+None.
+
+## Test
+
+`tests/integration/test_invalid_arguments.py`.
