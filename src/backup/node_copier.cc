@@ -15,6 +15,7 @@ constexpr Duration kFollowInterval = 200ms;
 constexpr Duration kCutPollInterval = 5ms;
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kReplyTimeout = 5s;
+constexpr Duration kKeepPinsInterval = 10s;
 // While the log lacks a needed record, the other replicas are tried this often.
 constexpr Duration kPrimarySearchInterval = 1s;
 
@@ -48,7 +49,15 @@ NodeCopier::NodeCopier(CopyContext& context, NodeId node_id, NodeConfig node,
     request_time_ = context_.scheduler.get_time();
     start_reply_timer();
   });
+  schedule_pin_refresh();
   restart_copy();
+}
+
+void NodeCopier::schedule_pin_refresh() {
+  pin_timer_.start_after(kKeepPinsInterval, [this] {
+    channel_.send(KeepPins{});
+    schedule_pin_refresh();
+  });
 }
 
 void NodeCopier::restart_copy() {
@@ -99,7 +108,9 @@ double NodeCopier::get_copied_fraction() const {
 
 void NodeCopier::schedule_request(Duration delay) {
   if (has_request_ || timer_.is_pending()) return;
-  timer_.start_at(std::max(context_.scheduler.get_time() + delay, context_.next_request_time),
+  // A retry has waited for the rate limit before its first attempt, and its timeout is running.
+  const TimePoint earliest_time = request_time_.value_or(context_.next_request_time);
+  timer_.start_at(std::max(context_.scheduler.get_time() + delay, earliest_time),
                   [this] { send_request(); });
 }
 

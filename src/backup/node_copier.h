@@ -85,6 +85,7 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   void handle_storage_progress() override;
   void handle_storage_failure(const Status& failure) override;
 
+  void schedule_pin_refresh();
   void restart_copy();
   Status finish_import();
   // Sends the next request after `delay`, unless one is in flight or the disk lags.
@@ -136,6 +137,7 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   bool has_request_ = false;
   // Delays the next request, or limits the wait for a reply.
   Timer timer_;
+  Timer pin_timer_{context_.scheduler};
 };
 
 }  // namespace minitx

@@ -41,4 +41,10 @@ struct PersistedLogReply {
   MINITX_FIELDS(persisted_lsn, batches)
 };
 
+// Shows that a tool which waits for its rate limit or its disk is still running. Not answered.
+struct KeepPins {
+  static constexpr MessageType kType = 228;
+  MINITX_FIELDS()
+};
+
 }  // namespace minitx

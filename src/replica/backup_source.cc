@@ -12,12 +12,14 @@ constexpr Duration kIdleTimeout = 60s;
 
 bool BackupSource::is_request(ByteView message) {
   const MessageType type = get_message_type(message);
-  return type == ReadCheckpointPiece::kType || type == ReadPersistedLog::kType;
+  return type == ReadCheckpointPiece::kType || type == ReadPersistedLog::kType ||
+         type == KeepPins::kType;
 }
 
 bool BackupSource::handle_request(ByteView message) {
-  if (std::exchange(has_request_, true)) return false;
   idle_timer_.start_after(kIdleTimeout, [this] { release_data(); });
+  if (decode_message<KeepPins>(message)) return true;
+  if (std::exchange(has_request_, true)) return false;
   return dispatch_message<ReadCheckpointPiece, ReadPersistedLog>(
       message, [this](const auto& request) { start_request(request); });
 }

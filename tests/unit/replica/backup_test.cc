@@ -17,7 +17,7 @@ class BackupTest : public TestCluster, private BackupJob::Handler {
   }
 
   Status finish_backup() {
-    world_.run_until([&] { return result_.has_value(); }, 1h);
+    world_.run_until([&] { return result_.has_value(); }, 2h);
     return result_.value_or(Status(StatusCode::kTimeout, "the backup is still running"));
   }
 
@@ -112,6 +112,13 @@ TEST_F(BackupTest, WaitsForALargeReplyThatKeepsArriving) {
   write_bulk_data();
   world_.get_network().get_options().large_message_duration = 20s;
   start_backup({.timeout = 15s});
+  expect_successful_backup();
+}
+
+TEST_F(BackupTest, KeepsItsCheckpointWhileItWaitsForTheRateLimit) {
+  start_cluster(1);
+  write_bulk_data();
+  start_backup({.max_bytes_per_second = 512});
   expect_successful_backup();
 }
 
