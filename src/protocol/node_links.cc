@@ -289,7 +289,9 @@ Status NodeLink::dispatch_message(ByteView message) {
         if (client_id == 0 && links_.hello_.purpose == ConnectionPurpose::kClient) {
           client_id = links_.hello_.sender_id;
         }
-        observer.handle_reply(node_id_, links_.reply_);
+        Reply& reply = links_.reply_;
+        observer.handle_reply(node_id_, reply);
+        if (reply.data.capacity() > kLargeMessageBytes) Bytes().swap(reply.data);
       });
     case Watermark::kType: {
       Watermark watermark;
