@@ -29,7 +29,8 @@ Status verify_extent_file(Disk& disk, std::vector<Extent> extents, uint64_t chun
 
 Status inspect_log(Disk& disk, const LogAnchor& anchor, RecordVisitor apply_record,
                    DirectoryReport& report) {
-  MINITX_ASSIGN_OR_RETURN(const LogScan scan, scan_log(disk, anchor, kReadBytes));
+  MINITX_ASSIGN_OR_RETURN(const NewestSegment newest_segment, read_newest_segment(disk));
+  MINITX_ASSIGN_OR_RETURN(const LogScan scan, scan_log(disk, anchor, newest_segment, kReadBytes));
   report.last_lsn = scan.index.get_end_lsn();
   report.segment_count = scan.index.get_segments().size();
   if (!scan.torn_file_name.empty()) {

@@ -31,11 +31,13 @@ void prefetch_next_records(const char* record, size_t size) {
 
 }  // namespace
 
-Log::Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on_synced)
+Log::Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on_synced,
+         SequenceWriter store_sequence)
     : context_(context),
       log_id_(anchor.log_id),
       first_segment_sequence_(anchor.first_segment_sequence),
       on_synced_(std::move(on_synced)),
+      store_sequence_(std::move(store_sequence)),
       pool_(context, scan, [this] { start_next_write(); }),
       index_(std::move(scan.index)),
       span_cache_(std::move(scan.span_cache)),
@@ -165,9 +167,14 @@ void Log::start_write() {
   queue_.push([this](DiskCallback callback) {
     file_->write_and_sync(offset_, written_frame_.get_view(), std::move(callback));
   });
-  if (sync_barrier_ && sync_barrier_->lsn <= last_lsn_) {
+  const bool reaches_barrier = sync_barrier_ && sync_barrier_->lsn <= last_lsn_;
+  if (reaches_barrier) {
     queue_.push(std::move(sync_barrier_->operation));
     sync_barrier_.reset();
+  }
+  if (offset_ == 0 || reaches_barrier) {
+    queue_.push(
+        [this](DiskCallback callback) { store_sequence_(segment_.sequence, std::move(callback)); });
   }
   queue_.push_task([this] { finish_write(); });
 }

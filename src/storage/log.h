@@ -17,9 +17,13 @@ class LogReader;
 // One write is in flight at a time, and never touches a block that holds synced data.
 class Log {
  public:
+  // Durably records the sequence of a NewestSegment.
+  using SequenceWriter = absl::AnyInvocable<void(uint64_t sequence, DiskCallback callback)>;
+
   // Continues the log of `scan` in a new segment. Calls `on_synced` after each write.
   // Precondition: the scanned files are durable, and the torn one is removed.
-  Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on_synced);
+  Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on_synced,
+      SequenceWriter store_sequence);
   ~Log();
 
   // Appends a record of `size` bytes, at most kMaxMessageBytes, which `fill` writes. Never fails.
@@ -104,6 +108,7 @@ class Log {
   const uint64_t log_id_;
   uint64_t first_segment_sequence_;
   Task on_synced_;
+  SequenceWriter store_sequence_;
   SegmentPool pool_;
   LogIndex index_;
   // Until the first replay.

@@ -14,9 +14,11 @@ constexpr uint64_t kReadSpanCount = 4;
 
 class LogScanner {
  public:
-  LogScanner(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes, uint64_t max_cache_bytes)
+  LogScanner(Disk& disk, const LogAnchor& anchor, const NewestSegment& newest_segment,
+             uint64_t span_bytes, uint64_t max_cache_bytes)
       : disk_(disk),
         anchor_(anchor),
+        newest_sequence_(newest_segment.log_id == anchor.log_id ? newest_segment.sequence : 0),
         scan_{.index = LogIndex(anchor.checkpoint_lsn, span_bytes),
               .ballot_ends = anchor.ballot_ends,
               .span_cache = SpanCache(max_cache_bytes)},
@@ -32,6 +34,14 @@ class LogScanner {
     }
     if (!live_segments_.empty()) MINITX_RETURN_IF_ERROR(check_no_later_frame(end_file_name_));
     if (scan_.index.get_end_lsn() < anchor_.synced_lsn) return report_hole(anchor_.synced_lsn);
+    const uint64_t next_sequence =
+        anchor_.first_segment_sequence + scan_.index.get_segments().size();
+    if (next_sequence <= newest_sequence_) {
+      return make_damage_error(
+          disk_, end_file_name_, end_offset_,
+          fmt::format("a log segment is missing or starts with an invalid frame: sequence={}",
+                      next_sequence));
+    }
     return std::move(scan_);
   }
 
@@ -139,6 +149,7 @@ class LogScanner {
 
   Disk& disk_;
   const LogAnchor& anchor_;
+  const uint64_t newest_sequence_;
   LogScan scan_;
   std::vector<LogSegment> live_segments_;
   LogFileReader reader_;
@@ -155,9 +166,9 @@ StatusOr<std::vector<std::string>> list_segment_files(Disk& disk) {
   return names;
 }
 
-StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes,
-                           uint64_t max_cache_bytes) {
-  return LogScanner(disk, anchor, span_bytes, max_cache_bytes).scan_directory();
+StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, const NewestSegment& newest_segment,
+                           uint64_t span_bytes, uint64_t max_cache_bytes) {
+  return LogScanner(disk, anchor, newest_segment, span_bytes, max_cache_bytes).scan_directory();
 }
 
 Status visit_batch_range(ByteView batches, Lsn after_lsn, Lsn last_lsn,

@@ -29,6 +29,14 @@ struct LogAnchor {
   MINITX_FIELDS(log_id, first_segment_sequence, checkpoint_lsn, synced_lsn, ballot_ends)
 };
 
+// Stored outside the log before any record of that segment counts as synced. Nothing else would
+// show that the last segments are missing. It says nothing about a log with another id.
+struct NewestSegment {
+  uint64_t log_id = 0;
+  uint64_t sequence = 0;
+  MINITX_FIELDS(log_id, sequence)
+};
+
 struct LogScan {
   LogIndex index;
   std::vector<Lsn> ballot_ends;
@@ -44,10 +52,10 @@ struct LogScan {
 
 StatusOr<std::vector<std::string>> list_segment_files(Disk& disk);
 
-// Verifies every frame. An invalid frame ends the log, unless a later frame or `anchor` shows that
-// it was synced: then the scan fails with kCorruption, naming file and offset.
-StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, uint64_t span_bytes,
-                           uint64_t max_cache_bytes = 0);
+// Verifies every frame. An invalid frame ends the log, unless a later frame or an argument shows
+// that it was synced: then the scan fails with kCorruption, naming file and offset.
+StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, const NewestSegment& newest_segment,
+                           uint64_t span_bytes, uint64_t max_cache_bytes = 0);
 
 // Verifies `contents`, read from `span` of `file_name`, and passes `visitor` the batches with
 // exactly the span's records after `after_lsn`.

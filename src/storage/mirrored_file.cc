@@ -11,7 +11,7 @@ namespace {
 constexpr uint32_t kMirroredMagic = 0x4d58544d;  // "MTXM"
 // The version of the whole data directory, because these files are read first. Version 2 adds
 // the compact log records, which a release that writes version 1 would take for damage.
-// Version 3 adds Manifest::persisted_lsn.
+// Version 3 adds Manifest::persisted_lsn, and the NewestSegment in the metadata.
 constexpr uint32_t kFormatVersion = 3;
 constexpr uint32_t kMinFormatVersion = 1;
 
@@ -109,9 +109,9 @@ MirroredFile::MirroredFile(StorageContext& context, std::string name, const Mirr
   if (current.has_old_version) store(current.payload);
 }
 
-void MirroredFile::store(Bytes payload) {
+void MirroredFile::store(Bytes payload, Task on_first_copy) {
   push_encode(++generation_, std::move(payload));
-  push_writes();
+  push_writes(std::move(on_first_copy));
 }
 
 void MirroredFile::store_encoded(size_t payload_bytes, absl::AnyInvocable<void(char*)> fill) {
@@ -148,8 +148,9 @@ void MirroredFile::finish_copy(uint64_t generation, size_t payload_bytes) {
   buffer_.pad_to_block();
 }
 
-void MirroredFile::push_writes() {
+void MirroredFile::push_writes(Task on_first_copy) {
   push_write(0);
+  if (on_first_copy) queue_.push_task(std::move(on_first_copy));
   push_write(1);
   queue_.push_task([this] { buffer_.clear(kDiskBlockBytes); });
 }

@@ -33,7 +33,8 @@ class MirroredFile {
   MirroredFile(StorageContext& context, std::string name, const MirroredValue& current);
 
   bool has_value() const { return generation_ > 0; }
-  void store(Bytes payload);
+  // `on_first_copy` runs once the value survives a crash, although not yet damage to one copy.
+  void store(Bytes payload, Task on_first_copy = nullptr);
   // Like store for a large value. Another thread calls `fill`, which writes the `payload_bytes` of
   // the payload, before the value is durable. Precondition: has_value().
   void store_encoded(size_t payload_bytes, absl::AnyInvocable<void(char*)> fill);
@@ -46,7 +47,7 @@ class MirroredFile {
   char* begin_copy(size_t payload_bytes);
   void finish_copy(uint64_t generation, size_t payload_bytes);
   bool is_large() const { return buffer_.get_size() > transfer_.get_piece_bytes(); }
-  void push_writes();
+  void push_writes(Task on_first_copy = nullptr);
   void push_write(size_t copy_index);
 
   const std::string name_;

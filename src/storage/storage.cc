@@ -29,7 +29,8 @@ Status remove_data_files(Disk& disk) {
   return {};
 }
 
-StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored) {
+StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored,
+                                               NewestSegment& newest_segment) {
   StatusOr<MirroredValue> value = read_mirrored_value(disk, kMetadataName);
   if (value.status().code() == StatusCode::kNotFound) {
     MINITX_ASSIGN_OR_RETURN(const auto names, disk.list_files());
@@ -39,16 +40,29 @@ StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored
   }
   if (!value.ok()) return value.status();
   stored = *std::move(value);
-  std::optional<ReplicaMetadata> metadata = decode<ReplicaMetadata>(stored.payload);
-  if (!metadata) return make_damage_error(disk, kMetadataName, 0, "malformed replica metadata");
-  return *std::move(metadata);
+  Decoder decoder(stored.payload);
+  ReplicaMetadata metadata;
+  // Format version 2 and earlier lack the NewestSegment.
+  if (!decoder.read(metadata) ||
+      (!decoder.get_remainder().empty() && !decode_into(decoder.get_remainder(), newest_segment))) {
+    return make_damage_error(disk, kMetadataName, 0, "malformed replica metadata");
+  }
+  return metadata;
 }
 
 }  // namespace
 
 StatusOr<ReplicaMetadata> read_metadata(Disk& disk) {
   MirroredValue stored;
-  return read_stored_metadata(disk, stored);
+  NewestSegment newest_segment;
+  return read_stored_metadata(disk, stored, newest_segment);
+}
+
+StatusOr<NewestSegment> read_newest_segment(Disk& disk) {
+  MirroredValue stored;
+  NewestSegment newest_segment;
+  MINITX_RETURN_IF_ERROR(read_stored_metadata(disk, stored, newest_segment).status());
+  return newest_segment;
 }
 
 Storage::Storage(const StorageOptions& options, Disk& disk, Scheduler& scheduler,
@@ -92,7 +106,8 @@ void Storage::open(StorageCallback callback) {
   log_.reset();
   if (metadata_file_ == nullptr) {
     MirroredValue stored;
-    StatusOr<ReplicaMetadata> metadata = read_stored_metadata(context_.disk, stored);
+    StatusOr<ReplicaMetadata> metadata =
+        read_stored_metadata(context_.disk, stored, newest_segment_);
     if (!metadata.ok()) return finish_exclusive_operation(metadata.status());
     metadata_ = *std::move(metadata);
     metadata_file_ = std::make_unique<MirroredFile>(context_, kMetadataName, stored);
@@ -124,7 +139,7 @@ void Storage::trim_extent_file() {
 
 void Storage::open_log() {
   StatusOr<LogScan> scan =
-      scan_log(context_.disk, store_->get_manifest().anchor,
+      scan_log(context_.disk, store_->get_manifest().anchor, newest_segment_,
                kSpanStepCount * context_.options.step_bytes, context_.options.max_scan_cache_bytes);
   if (!scan.ok()) return finish_exclusive_operation(scan.status());
   if (!scan->torn_file_name.empty()) {
@@ -143,6 +158,10 @@ void Storage::open_log() {
     }
     // After a process crash, the last frame can be readable without being durable.
     queue_->push_sync(recovered_file_);
+    queue_->push(
+        [this, sequence = scan->index.get_segments().back().sequence](DiskCallback callback) {
+          store_newest_segment(sequence, std::move(callback));
+        });
   }
   queue_->push_task([this, scan = *std::move(scan)]() mutable {
     create_log(std::move(scan));
@@ -151,10 +170,23 @@ void Storage::open_log() {
 }
 
 void Storage::create_log(LogScan scan) {
-  log_ = std::make_unique<Log>(context_, store_->get_manifest().anchor, std::move(scan), [this] {
-    if (writer_ != nullptr) writer_->commit_if_persisted(0);
-    if (!callback_) context_.handler.handle_storage_progress();
-  });
+  log_ = std::make_unique<Log>(
+      context_, store_->get_manifest().anchor, std::move(scan),
+      [this] {
+        if (writer_ != nullptr) writer_->commit_if_persisted(0);
+        if (!callback_) context_.handler.handle_storage_progress();
+      },
+      [this](uint64_t sequence, DiskCallback callback) {
+        store_newest_segment(sequence, std::move(callback));
+      });
+}
+
+void Storage::store_newest_segment(uint64_t sequence, DiskCallback callback) {
+  if (is_import_staged()) return callback({});
+  const uint64_t log_id = store_->get_manifest().anchor.log_id;
+  if (newest_segment_.log_id == log_id && newest_segment_.sequence == sequence) return callback({});
+  newest_segment_ = {log_id, sequence};
+  store_metadata([callback = std::move(callback)]() mutable { callback({}); });
 }
 
 void Storage::wait_for_metadata() {
@@ -175,12 +207,12 @@ void Storage::format(const ReplicaMetadata& metadata, StorageCallback callback) 
   metadata_ = metadata;
   // A directory without valid metadata gets it last, so an interrupted format does not count.
   if (metadata_file_->has_value()) {
-    metadata_file_->store(encode(metadata_));
+    store_metadata();
     wait_for_metadata();
   }
   queue_->push_task([this] {
     erase_data([this] {
-      if (!metadata_file_->has_value()) metadata_file_->store(encode(metadata_));
+      if (!metadata_file_->has_value()) store_metadata();
       wait_for_metadata();
       open_log();
     });
@@ -322,7 +354,7 @@ void Storage::repair_chunk(uint32_t chunk_index, const Status& damage) {
 
 void Storage::save_metadata(const ReplicaMetadata& metadata, Task on_durable) {
   metadata_ = metadata;
-  metadata_file_->store(encode(metadata_));
+  store_metadata();
   metadata_file_->wait_until_durable([this, on_durable = std::move(on_durable)]() mutable {
     metadata_callbacks_.push_back(std::move(on_durable));
     metadata_timer_.defer([this] { run_metadata_callback(); });

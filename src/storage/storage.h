@@ -33,6 +33,7 @@ struct ReplicaMetadata {
 // Changes no file. Fails with kNotFound if the directory is empty, or kCorruption. The ids in the
 // result identify a foreign directory.
 StatusOr<ReplicaMetadata> read_metadata(Disk& disk);
+StatusOr<NewestSegment> read_newest_segment(Disk& disk);
 
 class CheckpointImport;
 class CheckpointScrubber;
@@ -140,12 +141,17 @@ class Storage {
   void trim_extent_file();
   // Makes `queue_` wait until the metadata is durable.
   void wait_for_metadata();
+  void store_metadata(Task on_first_copy = nullptr) {
+    metadata_file_->store(encode(metadata_, newest_segment_), std::move(on_first_copy));
+  }
+  void store_newest_segment(uint64_t sequence, DiskCallback callback);
   void run_metadata_callback();
   void start_eviction();
   void repair_chunk(uint32_t chunk_index, const Status& damage);
 
   StorageContext context_;
   ReplicaMetadata metadata_;
+  NewestSegment newest_segment_;
   std::unique_ptr<MirroredFile> metadata_file_;
   // The callbacks of save_metadata whose values are durable.
   std::deque<Task> metadata_callbacks_;
