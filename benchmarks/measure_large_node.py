@@ -109,9 +109,9 @@ class LargeNode:
     def add_free_segments(self, byte_count: int) -> None:
         """Without checkpoints no segment is recycled, and prewriting would load the disk."""
         directory = self.directory / "node-0-0"
-        last_number = max(int(path.name[4:]) for path in directory.glob("log-*"))
+        last_number = max(int(path.stem[4:]) for path in directory.glob("log-*"))
         for index in range(byte_count // SEGMENT_BYTES):
-            with open(directory / f"log-{last_number + 1 + index:06}", "wb") as segment:
+            with open(directory / f"log-{last_number + 1 + index:06}.segment", "wb") as segment:
                 segment.write(bytes(SEGMENT_BYTES))
                 os.fsync(segment.fileno())
 

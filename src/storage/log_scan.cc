@@ -19,6 +19,7 @@ class LogScanner {
       : disk_(disk),
         anchor_(anchor),
         newest_sequence_(newest_segment.log_id == anchor.log_id ? newest_segment.sequence : 0),
+        may_have_legacy_names_(newest_segment.sequence == 0),
         scan_{.index = LogIndex(anchor.checkpoint_lsn, span_bytes),
               .ballot_ends = anchor.ballot_ends,
               .span_cache = SpanCache(max_cache_bytes)},
@@ -26,7 +27,13 @@ class LogScanner {
 
   StatusOr<LogScan> scan_directory() {
     MINITX_ASSIGN_OR_RETURN(scan_.file_names, list_segment_files(disk_));
-    for (const std::string& name : scan_.file_names) MINITX_RETURN_IF_ERROR(classify_file(name));
+    MINITX_ASSIGN_OR_RETURN(const auto file_names, disk_.list_files());
+    for (const std::string& name : file_names) {
+      // The files are renamed before the first NewestSegment is stored.
+      if (is_segment_name(name) || (may_have_legacy_names_ && is_legacy_segment_name(name))) {
+        MINITX_RETURN_IF_ERROR(classify_file(name));
+      }
+    }
     std::ranges::sort(live_segments_, {}, &LogSegment::sequence);
     for (size_t index = 0; index < live_segments_.size(); ++index) {
       MINITX_RETURN_IF_ERROR(check_segment_start(live_segments_[index], index));
@@ -53,13 +60,14 @@ class LogScanner {
     const std::optional<FrameHeader> header =
         decode_frame_header(block.get_view(), anchor_.log_id, 0);
     LogSegment segment{name, round_up_to_block(file->get_size())};
+    if (header && !is_segment_name(name)) scan_.legacy_file_names.push_back(name);
     if (header && header->segment_sequence >= anchor_.first_segment_sequence) {
       segment.sequence = header->segment_sequence;
       segment.previous_lsn = header->synced_lsn;
       live_segments_.push_back(std::move(segment));
       return {};
     }
-    scan_.free_segments.push_back(std::move(segment));
+    if (header || is_segment_name(name)) scan_.free_segments.push_back(std::move(segment));
     if (header) return {};
     MINITX_RETURN_IF_ERROR(reader_.open_file(disk_, name));
     return check_no_later_frame(name);
@@ -150,6 +158,7 @@ class LogScanner {
   Disk& disk_;
   const LogAnchor& anchor_;
   const uint64_t newest_sequence_;
+  const bool may_have_legacy_names_;
   LogScan scan_;
   std::vector<LogSegment> live_segments_;
   LogFileReader reader_;

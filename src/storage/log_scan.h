@@ -8,11 +8,19 @@
 namespace minitx {
 
 inline constexpr std::string_view kSegmentNamePrefix = "log-";
+inline constexpr std::string_view kSegmentNameSuffix = ".segment";
 
-// Storage reuses and removes these files, so a user's "log-notes.txt" must not be one.
-inline bool is_segment_name(std::string_view name) {
+// The names of format version 2 and earlier. A user's "log-20270108" has this form too, so such a
+// file is a segment only if it holds a frame of the log.
+inline bool is_legacy_segment_name(std::string_view name) {
   return name.starts_with(kSegmentNamePrefix) && name.size() >= kSegmentNamePrefix.size() + 6 &&
          name.find_first_not_of("0123456789", kSegmentNamePrefix.size()) == std::string_view::npos;
+}
+
+// Storage reuses and removes these files.
+inline bool is_segment_name(std::string_view name) {
+  return name.ends_with(kSegmentNameSuffix) &&
+         is_legacy_segment_name(name.substr(0, name.size() - kSegmentNameSuffix.size()));
 }
 
 // The part of the checkpoint manifest that locates the log.
@@ -48,6 +56,8 @@ struct LogScan {
   SpanCache span_cache;
   // Of all segments in the directory, including those of other logs.
   std::vector<std::string> file_names;
+  // Of the segments of this log that lack kSegmentNameSuffix.
+  std::vector<std::string> legacy_file_names;
 };
 
 StatusOr<std::vector<std::string>> list_segment_files(Disk& disk);

@@ -17,6 +17,7 @@ constexpr uint64_t kPrewriteSpeedFactor = 2;
 // Returns 0 if `file_name` has no number.
 uint64_t parse_file_number(std::string_view file_name) {
   uint32_t number = 0;
+  file_name.remove_suffix(kSegmentNameSuffix.size());
   const std::string digits(file_name.substr(kSegmentNamePrefix.size()));
   return absl::SimpleAtoi(digits, &number) ? number : 0;
 }
@@ -70,9 +71,10 @@ void SegmentPool::prewrite_segment_if_empty(uint64_t log_bytes) {
   }
   is_prewriting_ = true;
   const StorageOptions& options = context_.options;
-  LogSegment segment{fmt::format("{}{:06}", kSegmentNamePrefix, next_file_number_++),
-                     std::clamp(round_up_to_block(log_bytes / kGrowthDivisor),
-                                options.min_segment_bytes, options.max_segment_bytes)};
+  LogSegment segment{
+      fmt::format("{}{:06}{}", kSegmentNamePrefix, next_file_number_++, kSegmentNameSuffix),
+      std::clamp(round_up_to_block(log_bytes / kGrowthDivisor), options.min_segment_bytes,
+                 options.max_segment_bytes)};
   std::ranges::fill(zeros_.reset(std::min(options.step_bytes, segment.file_bytes)), '\0');
   queue_.push_create(segment.file_name, new_file_);
   for (uint64_t offset = 0; offset < segment.file_bytes; offset += zeros_.get_size()) {

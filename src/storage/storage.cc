@@ -34,7 +34,11 @@ StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored
   StatusOr<MirroredValue> value = read_mirrored_value(disk, kMetadataName);
   if (value.status().code() == StatusCode::kNotFound) {
     MINITX_ASSIGN_OR_RETURN(const auto names, disk.list_files());
-    if (std::ranges::any_of(names, is_data_file)) {
+    // Earlier releases number their segments from log-000001.
+    const auto holds_data = [](const std::string& name) {
+      return is_data_file(name) || (is_legacy_segment_name(name) && name.starts_with("log-00"));
+    };
+    if (std::ranges::any_of(names, holds_data)) {
       return Status(StatusCode::kCorruption, value.status().message());
     }
   }
@@ -142,6 +146,15 @@ void Storage::open_log() {
       scan_log(context_.disk, store_->get_manifest().anchor, newest_segment_,
                kSpanStepCount * context_.options.step_bytes, context_.options.max_scan_cache_bytes);
   if (!scan.ok()) return finish_exclusive_operation(scan.status());
+  if (!scan->legacy_file_names.empty()) {
+    for (const std::string& name : scan->legacy_file_names) {
+      queue_->push([this, name](DiskCallback callback) {
+        callback(context_.disk.rename_file(name, name + std::string(kSegmentNameSuffix)));
+      });
+    }
+    queue_->push_directory_sync();
+    return queue_->push_task([this] { open_log(); });
+  }
   if (!scan->torn_file_name.empty()) {
     queue_->push([this, name = scan->torn_file_name](DiskCallback callback) {
       callback(context_.disk.remove_file(name));

@@ -37,5 +37,20 @@ TEST_F(FileFaultTest, MissingLastSegmentsAreDamage) {
   }
 }
 
+TEST_F(FileFaultTest, DatedLogFileIsKept) {
+  const std::string name = "log-20270108";
+  const Bytes text(8 * kDiskBlockBytes, 'x');
+  replica_.kill();
+  SimulatedDisk::Snapshot files = replica_.disk.take_snapshot();
+  files[name].write_durably(0, text);
+  replica_.disk.restore_snapshot(files);
+  ASSERT_THAT(replica_.start(), IsOk());
+  replica_.sync_random_writes(100);
+  ASSERT_NE(replica_.disk.find_file(name), nullptr);
+  Bytes contents(text.size(), '\0');
+  replica_.disk.find_file(name)->read(0, contents);
+  EXPECT_TRUE(contents == text);
+}
+
 }  // namespace
 }  // namespace minitx

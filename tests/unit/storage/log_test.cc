@@ -4,7 +4,7 @@
 namespace minitx {
 namespace {
 
-constexpr const char* kFirstSegment = "log-000001";
+constexpr const char* kFirstSegment = "log-000001.segment";
 
 class LogTest : public testing::Test {
  protected:
@@ -62,8 +62,8 @@ TEST_F(LogTest, DamageToSyncedFramesIsReportedWithFileAndOffset) {
       replica_.disk.restore_snapshot(snapshot);
       replica_.disk.find_file(kFirstSegment)->flip_bit(frame_offset + offset_in_frame, 0);
       EXPECT_THAT(replica_.start(),
-                  HasError(StatusCode::kCorruption,
-                           "file=/data/log-000001 offset=" + std::to_string(frame_offset) + ":"));
+                  HasError(StatusCode::kCorruption, "file=/data/log-000001.segment offset=" +
+                                                        std::to_string(frame_offset) + ":"));
       replica_.kill();
     }
   }
@@ -72,7 +72,7 @@ TEST_F(LogTest, DamageToSyncedFramesIsReportedWithFileAndOffset) {
 TEST_F(LogTest, DamageAtTheEndOfAnEarlierSegmentIsReported) {
   replica_.sync_random_writes(6);
   EXPECT_THAT(restart_with_damage(kFirstSegment, 3 * 4096 + 100),
-              HasError(StatusCode::kCorruption, "log-000001 offset=12288"));
+              HasError(StatusCode::kCorruption, "log-000001.segment offset=12288"));
 }
 
 TEST_F(LogTest, MissingSegmentIsReported) {
@@ -139,7 +139,7 @@ TEST(SegmentPoolTest, PrewritingPausesUnlessTheLogWaitsForIt) {
   const auto get_write_duration = [&](const std::string& name) {
     return write_times.at(name).back() - write_times.at(name).front();
   };
-  EXPECT_GT(get_write_duration("log-000002"), 4 * get_write_duration(kFirstSegment));
+  EXPECT_GT(get_write_duration("log-000002.segment"), 4 * get_write_duration(kFirstSegment));
 }
 
 TEST_F(LogTest, AppendBatchRejectsDamageAndGaps) {
