@@ -64,6 +64,10 @@ class SimulatedDisk::OpenFile final : public File {
 
   Status read_blocking(uint64_t offset, std::span<char> buffer) override {
     check_alignment(offset, buffer.data(), buffer.size());
+    if (covers_unreadable_block(offset, buffer.size())) {
+      return make_error(StatusCode::kIoError, "cannot read {}/{} at offset={}", disk_.directory_,
+                        name_, offset);
+    }
     content_->read(offset, buffer);
     return {};
   }
@@ -112,6 +116,11 @@ class SimulatedDisk::OpenFile final : public File {
     bool is_synced;
   };
 
+  bool covers_unreadable_block(uint64_t offset, size_t length) const {
+    const auto& [name, block_offset] = disk_.unreadable_block_;
+    return name == name_ && offset <= block_offset && block_offset < offset + length;
+  }
+
   bool has_space(const Write& write) const {
     return !disk_.is_full_ || content_->is_allocated(write.offset, write.data.size());
   }
@@ -127,6 +136,7 @@ class SimulatedDisk::OpenFile final : public File {
   Status finish_write(uint64_t id) {
     const Write write = writes_in_flight_.extract(id).mapped();
     if (!has_space(write)) return disk_.make_full_error();
+    if (covers_unreadable_block(write.offset, write.data.size())) disk_.unreadable_block_ = {};
     if (write.is_synced && !disk_.is_sync_failing_) {
       content_->write_durably(write.offset, write.data);
     } else {

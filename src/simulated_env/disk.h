@@ -54,6 +54,10 @@ class SimulatedDisk {
   void set_full(bool is_full) { is_full_ = is_full; }
   // While set, opening or creating a file fails with kResourceExhausted.
   void set_descriptor_shortage(bool lacks_descriptors) { lacks_descriptors_ = lacks_descriptors; }
+  // Until the block at `offset` of the file is written again, reading it fails with kIoError.
+  void set_unreadable_block(const std::string& name, uint64_t offset) {
+    unreadable_block_ = {name, offset};
+  }
   // Flips one bit of a random nonzero byte of a random file. Returns false if that file has none.
   bool flip_random_bit();
   // Returns nullptr if there is no such file.
@@ -99,6 +103,8 @@ class SimulatedDisk {
   bool is_sync_failing_ = false;
   bool is_full_ = false;
   bool lacks_descriptors_ = false;
+  // The file name, which is empty if there is none, and the offset.
+  std::pair<std::string, uint64_t> unreadable_block_;
   Directory files_;
   Directory durable_files_;
   std::deque<DirectoryChange> unsynced_changes_;

@@ -97,7 +97,7 @@ void ImageLoader::start_read(Slot& slot, uint32_t chunk_index) {
 
 void ImageLoader::finish_read(Slot& slot, const Status& status) {
   --read_count_;
-  if (!status.ok()) return finish_load(slot, status);
+  if (!status.ok()) return finish_load(slot, convert_read_error(status));
   context_.statistics.checkpoint_read_bytes += slot.buffer.get_size();
   file_->run_computation(
       [this, &slot, chunk_bytes = manifest_.chunk_bytes] {

@@ -12,10 +12,11 @@ Status LogFileReader::open_file(Disk& disk, const std::string& name) {
   file_bytes_ = round_up_to_block(file_->get_size());
   buffer_offset_ = 0;
   buffer_.clear();
+  unreadable_offsets_.clear();
   return {};
 }
 
-StatusOr<ByteView> LogFileReader::read_from(uint64_t offset, uint64_t min_bytes) {
+ByteView LogFileReader::read_from(uint64_t offset, uint64_t min_bytes) {
   if (offset >= file_bytes_) return ByteView();
   min_bytes = round_up_to_block(std::min(min_bytes, file_bytes_ - offset));
   const bool is_buffered = offset >= buffer_offset_ && offset - buffer_offset_ < buffer_.get_size();
@@ -28,8 +29,21 @@ StatusOr<ByteView> LogFileReader::read_from(uint64_t offset, uint64_t min_bytes)
   const uint64_t read_offset = offset + kept.size();
   const uint64_t size =
       std::min(std::max(min_bytes - kept.size(), read_bytes_), file_bytes_ - read_offset);
-  MINITX_RETURN_IF_ERROR(file_->read_blocking(read_offset, {buffer_.extend(size), size}));
+  const std::span<char> output(buffer_.extend(size), size);
+  if (file_->read_blocking(read_offset, output).ok()) return buffer_.get_view();
+  for (uint64_t position = 0; position < size; position += kDiskBlockBytes) {
+    const std::span<char> block = output.subspan(position, kDiskBlockBytes);
+    if (file_->read_blocking(read_offset + position, block).ok()) continue;
+    std::ranges::fill(block, '\0');
+    unreadable_offsets_.push_back(read_offset + position);
+  }
   return buffer_.get_view();
+}
+
+bool LogFileReader::has_unreadable_block(uint64_t offset, uint64_t length) const {
+  return std::ranges::any_of(unreadable_offsets_, [&](uint64_t block_offset) {
+    return block_offset >= offset && block_offset - offset < length;
+  });
 }
 
 }  // namespace minitx

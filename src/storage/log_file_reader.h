@@ -15,7 +15,10 @@ class LogFileReader {
   uint64_t get_file_bytes() const { return file_bytes_; }
   // Returns the bytes from `offset`, a multiple of kDiskBlockBytes: at least `min_bytes`, unless
   // the file ends first. The view is valid until the next call. Blocks.
-  StatusOr<ByteView> read_from(uint64_t offset, uint64_t min_bytes);
+  // An unreadable block reads as zeros.
+  ByteView read_from(uint64_t offset, uint64_t min_bytes);
+  // Considers only the blocks that have been read.
+  bool has_unreadable_block(uint64_t offset, uint64_t length) const;
 
  private:
   const uint64_t read_bytes_;
@@ -24,6 +27,7 @@ class LogFileReader {
   // The file offset of `buffer_`.
   uint64_t buffer_offset_ = 0;
   AlignedBuffer buffer_;
+  std::vector<uint64_t> unreadable_offsets_;
 };
 
 }  // namespace minitx

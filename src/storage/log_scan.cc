@@ -39,6 +39,9 @@ class LogScanner {
       MINITX_RETURN_IF_ERROR(check_segment_start(live_segments_[index], index));
       MINITX_RETURN_IF_ERROR(scan_segment(live_segments_[index]));
     }
+    if (reader_.has_unreadable_block(end_offset_, end_frame_bytes_)) {
+      return make_damage_error(disk_, end_file_name_, end_offset_, "unreadable log frame");
+    }
     if (!live_segments_.empty()) MINITX_RETURN_IF_ERROR(check_no_later_frame(end_file_name_));
     if (scan_.index.get_end_lsn() < anchor_.synced_lsn) return report_hole(anchor_.synced_lsn);
     const uint64_t next_sequence =
@@ -56,7 +59,11 @@ class LogScanner {
   Status classify_file(const std::string& name) {
     MINITX_ASSIGN_OR_RETURN(const auto file, disk_.open_file(name, OpenMode::kExisting));
     AlignedBuffer block;
-    MINITX_RETURN_IF_ERROR(file->read_blocking(0, block.reset(kDiskBlockBytes)));
+    if (const Status status = file->read_blocking(0, block.reset(kDiskBlockBytes)); !status.ok()) {
+      // Otherwise, the sequences show whether the segment is needed.
+      if (newest_sequence_ == 0) return convert_read_error(status);
+      block.clear();
+    }
     const std::optional<FrameHeader> header =
         decode_frame_header(block.get_view(), anchor_.log_id, 0);
     LogSegment segment{name, round_up_to_block(file->get_size())};
@@ -93,15 +100,16 @@ class LogScanner {
     end_offset_ = 0;
     FrameHeader previous{.last_lsn = segment.previous_lsn};
     while (true) {
-      MINITX_ASSIGN_OR_RETURN(const auto header, read_header_at(end_offset_));
+      const auto header = read_header_at(end_offset_);
+      end_frame_bytes_ = kDiskBlockBytes;
       if (!header || header->segment_sequence != segment.sequence ||
           header->previous_checksum != previous.checksum ||
           header->synced_lsn != previous.last_lsn) {
         break;
       }
       const uint64_t batch_bytes = std::min(header->batch_bytes, reader_.get_file_bytes());
-      MINITX_ASSIGN_OR_RETURN(const ByteView frame,
-                              reader_.read_from(end_offset_, sizeof(FrameHeader) + batch_bytes));
+      end_frame_bytes_ = sizeof(FrameHeader) + batch_bytes;
+      const ByteView frame = reader_.read_from(end_offset_, end_frame_bytes_);
       const auto batches = decode_frame_batches(frame, *header);
       if (!batches.ok()) break;
       if (end_offset_ == 0) add_segment(segment);
@@ -133,7 +141,7 @@ class LogScanner {
   Status check_no_later_frame(const std::string& name) {
     for (uint64_t offset = end_offset_ + kDiskBlockBytes; offset < reader_.get_file_bytes();
          offset += kDiskBlockBytes) {
-      MINITX_ASSIGN_OR_RETURN(const auto header, read_header_at(offset));
+      const auto header = read_header_at(offset);
       if (header && header->segment_sequence >= anchor_.first_segment_sequence) {
         return make_damage_error(
             disk_, name, end_offset_,
@@ -144,9 +152,8 @@ class LogScanner {
     return {};
   }
 
-  StatusOr<std::optional<FrameHeader>> read_header_at(uint64_t offset) {
-    MINITX_ASSIGN_OR_RETURN(const ByteView contents, reader_.read_from(offset, kDiskBlockBytes));
-    return decode_frame_header(contents, anchor_.log_id, offset);
+  std::optional<FrameHeader> read_header_at(uint64_t offset) {
+    return decode_frame_header(reader_.read_from(offset, kDiskBlockBytes), anchor_.log_id, offset);
   }
 
   Status report_hole(Lsn synced_lsn) const {
@@ -165,6 +172,8 @@ class LogScanner {
   // The position after the last valid frame.
   std::string end_file_name_ = std::string(kSegmentNamePrefix) + "*";
   uint64_t end_offset_ = 0;
+  // The size of the invalid frame there, as far as it is known.
+  uint64_t end_frame_bytes_ = 0;
 };
 
 }  // namespace
@@ -225,7 +234,8 @@ Status replay_log_index(Disk& disk, uint64_t log_id, const LogIndex& index, Lsn 
     } else {
       const std::string& file_name = index.get_file_name(*span);
       MINITX_ASSIGN_OR_RETURN(const auto file, disk.open_file(file_name, OpenMode::kExisting));
-      MINITX_RETURN_IF_ERROR(file->read_blocking(span->offset, buffer.reset(span->size)));
+      MINITX_RETURN_IF_ERROR(
+          convert_read_error(file->read_blocking(span->offset, buffer.reset(span->size))));
       MINITX_RETURN_IF_ERROR(visit_span_batches(disk, file_name, log_id, *span, buffer.get_view(),
                                                 after_lsn, visit_batch));
     }

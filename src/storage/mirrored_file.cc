@@ -67,12 +67,17 @@ StatusOr<MirroredValue> read_mirrored_value(Disk& disk, const std::string& name)
     const StatusCode code = copies[index].status().code();
     if (code == StatusCode::kOk) {
       generations[index] = copies[index]->generation;
-    } else if (code != StatusCode::kNotFound && code != StatusCode::kCorruption) {
+    } else if (code != StatusCode::kNotFound && code != StatusCode::kCorruption &&
+               code != StatusCode::kIoError) {
       return copies[index].status();
     }
   }
   const size_t newest_index = generations[1] > generations[0] ? 1 : 0;
   if (generations[newest_index] == 0) {
+    // The error may pass, so the value must not be overwritten.
+    for (const auto& copy : copies) {
+      if (copy.status().code() == StatusCode::kIoError) return copy.status();
+    }
     // Copy 1 is created only after copy 0 is durable.
     if (copies[1].status().code() == StatusCode::kNotFound) {
       return make_error(StatusCode::kNotFound, "directory={} has no {} file", disk.get_directory(),

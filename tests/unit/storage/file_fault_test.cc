@@ -52,5 +52,34 @@ TEST_F(FileFaultTest, DatedLogFileIsKept) {
   EXPECT_TRUE(contents == text);
 }
 
+TEST_F(FileFaultTest, UnreadableBlockIsHarmlessOrDamage) {
+  replica_.sync_random_writes(60);
+  replica_.complete_checkpoint();
+  replica_.sync_random_writes(2);
+  replica_.kill();
+  const SimulatedDisk::Snapshot files = replica_.disk.take_snapshot();
+  std::set<std::string> needed_names;
+  for (const auto& [name, content] : files) {
+    for (uint64_t offset = 0; offset < content.get_size(); offset += kDiskBlockBytes) {
+      SCOPED_TRACE(name + " offset=" + std::to_string(offset));
+      replica_.disk.restore_snapshot(files);
+      replica_.disk.set_unreadable_block(name, offset);
+      Status status = replica_.start();
+      world_.run_for(1s);
+      if (status.ok()) status = replica_.failure;
+      if (status.ok()) {
+        replica_.check_contents();
+      } else {
+        ASSERT_THAT(status, HasError(StatusCode::kCorruption, "damaged data"));
+        needed_names.insert(name);
+      }
+      replica_.kill();
+    }
+  }
+  using testing::StartsWith;
+  EXPECT_THAT(needed_names, testing::Each(testing::AnyOf("extents", StartsWith("log-"))));
+  EXPECT_LT(needed_names.size() - 1, list_files("log-").size());
+}
+
 }  // namespace
 }  // namespace minitx
