@@ -89,7 +89,7 @@ StatusOr<NodeReport> inspect_node_disk(Disk& disk) {
 
 StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
-  MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, data_directory, OpenMode::kExisting));
+  MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, data_directory, OpenMode::kReadOnly));
   return inspect_node_disk(*disk);
 }
 

@@ -183,6 +183,12 @@ StatusOr<nlohmann::ordered_json> inspect_backup(const std::string& directory) {
   MINITX_ASSIGN_OR_RETURN(const Catalog catalog, load_catalog(directory));
   NodeReports reports;
   MINITX_RETURN_IF_ERROR(verify_all_nodes(directory, catalog, reports));
+  std::vector<std::string> notes;
+  for (NodeId node_id = 0; node_id < catalog.nodes.size(); ++node_id) {
+    for (const std::string& note : reports.at(node_id).storage.notes) {
+      notes.push_back(fmt::format("node {}: {}", node_id, note));
+    }
+  }
   return nlohmann::ordered_json{
       {"kind", "backup"},
       {"cluster_id", fmt::format("{:016x}", catalog.cluster_id)},
@@ -190,7 +196,8 @@ StatusOr<nlohmann::ordered_json> inspect_backup(const std::string& directory) {
       {"failure_epoch", catalog.failure_epoch},
       {"node_count", catalog.nodes.size()},
       {"undecided_update_count", plan_restore(catalog, reports).undecided_update_count},
-      {"verified_bytes", sum_verified_bytes(reports)}};
+      {"verified_bytes", sum_verified_bytes(reports)},
+      {"notes", notes}};
 }
 
 StatusOr<nlohmann::ordered_json> inspect_replica(const std::string& directory) {

@@ -45,7 +45,8 @@ class File {
   virtual void run_computation(absl::AnyInvocable<Status()> computation, DiskCallback callback) = 0;
 };
 
-enum class OpenMode : uint8_t { kExisting, kCreateIfMissing };
+// kReadOnly applies to a whole directory, whose files then cannot be written.
+enum class OpenMode : uint8_t { kExisting, kCreateIfMissing, kReadOnly };
 
 class Disk {
  public:

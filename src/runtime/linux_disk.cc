@@ -178,8 +178,11 @@ using DirectoryStream = std::unique_ptr<DIR, DirectoryCloser>;
 
 class LinuxDisk final : public Disk {
  public:
-  LinuxDisk(EventLoop& loop, std::string directory, DirectoryStream stream)
-      : loop_(loop), directory_(std::move(directory)), stream_(std::move(stream)) {
+  LinuxDisk(EventLoop& loop, std::string directory, DirectoryStream stream, OpenMode mode)
+      : loop_(loop),
+        directory_(std::move(directory)),
+        stream_(std::move(stream)),
+        access_flag_(mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR) {
     if (auto ring = WriteRing::create(loop_, descriptor_); ring.ok()) {
       ring_ = *std::move(ring);
     } else {
@@ -196,7 +199,7 @@ class LinuxDisk final : public Disk {
     std::string path = get_path(name);
     const int create_flag = mode == OpenMode::kCreateIfMissing ? O_CREAT : 0;
     FileDescriptor descriptor =
-        reserve_.open_at(descriptor_, name.c_str(), O_RDWR | O_DIRECT | create_flag);
+        reserve_.open_at(descriptor_, name.c_str(), access_flag_ | O_DIRECT | create_flag);
     struct stat attributes {};
     if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0) {
       return make_open_error("open for direct I/O", path);
@@ -267,6 +270,7 @@ class LinuxDisk final : public Disk {
   // It stays open, so that list_files needs no descriptor.
   const DirectoryStream stream_;
   const int descriptor_ = dirfd(stream_.get());
+  const int access_flag_;
   std::unique_ptr<WriteRing> ring_;
   DescriptorReserve reserve_{kReservedDescriptorCount};
   WorkerPool pool_{kMaxDiskThreadCount};
@@ -294,7 +298,8 @@ StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& di
   DirectoryStream stream(descriptor < 0 ? nullptr : fdopendir(descriptor));
   if (stream == nullptr) return make_system_error("open data directory", directory);
   MINITX_RETURN_IF_ERROR(lock_directory(dirfd(stream.get()), directory));
-  return std::unique_ptr<Disk>(std::make_unique<LinuxDisk>(loop, directory, std::move(stream)));
+  return std::unique_ptr<Disk>(
+      std::make_unique<LinuxDisk>(loop, directory, std::move(stream), mode));
 }
 
 }  // namespace minitx

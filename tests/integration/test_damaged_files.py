@@ -1,8 +1,12 @@
-"""Data directories and backups whose files are damaged."""
+"""Data directories and backups whose files are damaged or read-only."""
 
+import json
+import os
 import random
 
-from local_cluster import wait_until
+import pytest
+
+from local_cluster import MINITX, run_minitx, run_program, wait_until
 
 NODE_BYTES = 8 << 20
 
@@ -21,3 +25,28 @@ def test_backup_repairs_the_checkpoint_of_a_sole_replica(start_cluster, tmp_path
     cluster.stop()
     cluster.start()
     assert cluster.run("read", 0, 0, NODE_BYTES, "--raw", text=False).stdout == data
+
+
+@pytest.fixture
+def backup_directory(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("write", 0, 0, "kept")
+    cluster.run("backup", "--output", tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+def test_read_only_backup_is_restored(backup_directory, allocate_cluster):
+    for path in backup_directory.glob("node-0/*"):
+        path.chmod(0o444)
+    prefix = ["setpriv", "--bounding-set=-dac_override"] if os.geteuid() == 0 else []
+    cluster = allocate_cluster()
+    run_program(*prefix, MINITX, "inspect", backup_directory)
+    run_program(*prefix, MINITX, "restore", "--from", backup_directory, "--dir", cluster.directory)
+    cluster.start()
+    assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
+
+
+def test_inspect_names_a_damaged_manifest_copy_of_a_backup(backup_directory):
+    (backup_directory / "node-0" / "manifest.1").write_bytes(b"x" * 4096)
+    (note,) = json.loads(run_minitx("inspect", backup_directory, "--json").stdout)["notes"]
+    assert note.startswith("node 0: manifest.1 is invalid")
