@@ -48,7 +48,7 @@ class LogScanner {
         anchor_.first_segment_sequence + scan_.index.get_segments().size();
     if (next_sequence <= newest_sequence_) {
       return make_damage_error(
-          disk_, end_file_name_, end_offset_,
+          disk_, scan_.torn_file_name.empty() ? invalid_file_name_ : scan_.torn_file_name, 0,
           fmt::format("a log segment is missing or starts with an invalid frame: sequence={}",
                       next_sequence));
     }
@@ -76,6 +76,9 @@ class LogScanner {
     }
     if (header || is_segment_name(name)) scan_.free_segments.push_back(std::move(segment));
     if (header) return {};
+    if (block.get_size() == 0 || block.get_view().find_first_not_of('\0') != ByteView::npos) {
+      invalid_file_name_ = name;
+    }
     MINITX_RETURN_IF_ERROR(reader_.open_file(disk_, name));
     return check_no_later_frame(name);
   }
@@ -169,6 +172,8 @@ class LogScanner {
   LogScan scan_;
   std::vector<LogSegment> live_segments_;
   LogFileReader reader_;
+  // The last file that starts with neither a frame header nor zeros.
+  std::string invalid_file_name_ = std::string(kSegmentNamePrefix) + "*";
   // The position after the last valid frame.
   std::string end_file_name_ = std::string(kSegmentNamePrefix) + "*";
   uint64_t end_offset_ = 0;
