@@ -44,8 +44,9 @@ class OverwriteGuard {
  public:
   OverwriteGuard(const LoadOptions& options, Client& client, uint64_t node_bytes)
       : options_(options),
+        client_(client),
         session_(client.create_session()),
-        file_system_(client),
+        file_system_(std::in_place, client),
         node_bytes_(node_bytes) {}
 
   // Checks the part of the node's range [offset, offset + length) that lies above every earlier
@@ -56,7 +57,7 @@ class OverwriteGuard {
     offset = std::max(offset, checked_end_);
     if (offset >= end) return {};
     checked_end_ = end;
-    MINITX_RETURN_IF_ERROR(file_system_.check_no_overlap(options_.node_id, offset, end));
+    MINITX_RETURN_IF_ERROR(file_system_->check_no_overlap(options_.node_id, offset, end));
     MINITX_ASSIGN_OR_RETURN(const Bytes data_map,
                             execute_read(make_data_map_read(options_.node_id, end)));
     for (const DataRange& range : list_data_ranges(data_map, offset, end)) {
@@ -80,10 +81,19 @@ class OverwriteGuard {
     return {};
   }
 
-  // Makes `transaction` commit only if the node has the checked bytes `expected` at `offset`.
+  // Makes `transaction` commit only if the node has the checked bytes `expected` at `offset`, and
+  // the file system has not been created or extended since its check.
   Status append_compares(uint64_t offset, ByteView expected, Minitransaction& transaction) {
+    const uint64_t end = offset + expected.size();
     transaction.compare(options_.node_id, offset, expected);
-    return file_system_.check_no_overlap(options_.node_id, offset, offset + expected.size());
+    if (end > fs::kGroupBytes && *client_.get_node_size(0) >= 2 * fs::kGroupBytes) {
+      transaction.compare(0, fs::kGroupTableAddress, group_table_);
+    }
+    return file_system_->check_no_overlap(options_.node_id, offset, end);
+  }
+
+  void update_group_table(const Bytes& bytes) {
+    if (std::exchange(group_table_, bytes) != bytes) file_system_.emplace(client_);
   }
 
  private:
@@ -94,8 +104,11 @@ class OverwriteGuard {
   }
 
   const LoadOptions& options_;
+  Client& client_;
   const std::unique_ptr<Session> session_;
-  fs::FileSystemExtent file_system_;
+  // Not older than `group_table_`.
+  std::optional<fs::FileSystemExtent> file_system_;
+  Bytes group_table_ = Bytes(fs::kGroupTableBytes, '\0');
   const uint64_t node_bytes_;
   uint64_t checked_end_ = 0;
 };
@@ -191,7 +204,11 @@ class Loader {
       return;
     }
     for (const FailedCompare& failure : result.failed_compares) {
-      if (failure.index == 0) chunk.expected = failure.actual;
+      if (failure.index == 0) {
+        chunk.expected = failure.actual;
+      } else {
+        guard_->update_group_table(failure.actual);
+      }
     }
     const Status conflict = guard_->check_bytes(chunk.offset, chunk.expected, chunk.data);
     if (!conflict.ok()) return record_failure(chunk.offset, conflict);

@@ -111,3 +111,14 @@ def test_early_write_reports_its_rollback(cluster):
         exit_code, output, error = wait_until(crash_after_early_result, "an early result", 300)
         assert (exit_code, output, read_bytes(cluster, 0, 3)) == (1, "committed\n", b"old")
     assert "rolled back the printed result: failure_epoch=" in error
+
+
+def test_load_stops_at_a_file_system_that_is_formatted_meanwhile(start_cluster):
+    cluster, offset = start_cluster(node_count=2, replica_count=1), (4 << 20) - 4
+    with start_command(cluster, "load", 1, offset, "-", "--chunk-size", "8B", "--depth", 1) as load:
+        print("head\0\0\0\0", end="", file=load.stdin, flush=True)
+        wait_until(lambda: cluster.run("read", 1, offset, 4, "--raw").stdout == "head", "a chunk")
+        cluster.run("fs", "format")
+        _, error = load.communicate("tail", timeout=60)
+    assert load.returncode == 1 and "belongs to the cluster's file system" in error
+    assert cluster.run("read", 1, offset + 8, 4).stdout == "00000000\n"
