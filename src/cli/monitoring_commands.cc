@@ -46,8 +46,7 @@ Status run_exporter_command(const MonitoringOptions& options) {
                       "authentication; pass --allow-unauthenticated to confirm",
                       options.listen_address);
   }
-  MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(options.cluster_file));
-  return run_exporter(*client, address);
+  return run_exporter(options.cluster_file, address);
 }
 
 }  // namespace

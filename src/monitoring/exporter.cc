@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "administration/health.h"
+#include "config/cluster_file.h"
 #include "config/files.h"
 #include "monitoring/metrics.h"
 #include "runtime/file_descriptor.h"
@@ -25,12 +26,14 @@ constexpr Duration kMinPollInterval = 200ms;
 // Thread-safe.
 class ReportCache {
  public:
-  explicit ReportCache(AdministrationClient& client) : client_(client) {}
+  ReportCache(std::string cluster_file, std::unique_ptr<AdministrationClient> client)
+      : cluster_file_(std::move(cluster_file)), client_(std::move(client)) {}
 
   std::shared_ptr<const ClusterReport> get_report() {
     const std::lock_guard lock(mutex_);
     if (report_ == nullptr || Clock::now() - poll_time_ >= kMinPollInterval) {
-      report_ = std::make_shared<ClusterReport>(client_.get_cluster_report());
+      reload_managers();
+      report_ = std::make_shared<ClusterReport>(client_->get_cluster_report());
       poll_time_ = Clock::now();
     }
     return report_;
@@ -39,8 +42,21 @@ class ReportCache {
  private:
   using Clock = std::chrono::steady_clock;
 
+  // Keeps the current list while the file is unreadable, as during an edit.
+  void reload_managers() {
+    StatusOr<ClusterConfig> config = load_cluster_config(cluster_file_);
+    if (!config.ok() || list_manager_addresses(config->managers) ==
+                            list_manager_addresses(client_->get_config().managers)) {
+      return;
+    }
+    if (auto client = AdministrationClient::create(*std::move(config)); client.ok()) {
+      client_ = *std::move(client);
+    }
+  }
+
   std::mutex mutex_;
-  AdministrationClient& client_;
+  const std::string cluster_file_;
+  std::unique_ptr<AdministrationClient> client_;
   std::shared_ptr<const ClusterReport> report_;
   Clock::time_point poll_time_;
 };
@@ -108,8 +124,9 @@ class BoundedServer final : public httplib::Server {
 
 }  // namespace
 
-Status run_exporter(AdministrationClient& client, const HostAndPort& address) {
-  ReportCache cache(client);
+Status run_exporter(const std::string& cluster_file, const HostAndPort& address) {
+  MINITX_ASSIGN_OR_RETURN(auto client, AdministrationClient::create(cluster_file));
+  ReportCache cache(cluster_file, std::move(client));
   BoundedServer server;
   server.new_task_queue = [] { return new ThreadPerConnection(); };
   // httplib would decompress the body of any other method.

@@ -8,6 +8,6 @@
 namespace minitx {
 
 // Serves /metrics and /ready until the process ends. Returns only on an error.
-Status run_exporter(AdministrationClient& client, const HostAndPort& address);
+Status run_exporter(const std::string& cluster_file, const HostAndPort& address);
 
 }  // namespace minitx
