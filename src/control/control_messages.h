@@ -7,8 +7,6 @@
 // that it lacks, and each later Report follows the FailureEntries that it may lack.
 #pragma once
 
-#include <xxhash.h>
-
 #include <string>
 #include <vector>
 
@@ -16,11 +14,6 @@
 #include "protocol/handshake.h"
 
 namespace minitx {
-
-inline uint64_t compute_membership_digest(const Membership& membership) {
-  const Bytes encoded = encode(membership);
-  return XXH3_64bits(encoded.data(), encoded.size());
-}
 
 struct Registration {
   static constexpr MessageType kType = 128;

@@ -5,8 +5,26 @@
 #include <bit>
 
 #include "base/errors.h"
+#include "protocol/leader_watcher.h"
 
 namespace minitx {
+namespace {
+
+// Only servers and commands may use the descriptor reserve.
+bool is_client_connection(const Connection& connection, const Hello& hello) {
+  if (connection.get_peer_credential() != Credential::kCluster) return true;
+  switch (hello.purpose) {
+    case ConnectionPurpose::kSubscriber:
+      return hello.sender_id != 0;
+    case ConnectionPurpose::kLeaderWatch:
+      return hello.sender_id != static_cast<uint64_t>(WatcherKind::kReplica);
+    default:
+      return hello.purpose == ConnectionPurpose::kClient ||
+             hello.purpose == ConnectionPurpose::kBallotCheck;
+  }
+}
+
+}  // namespace
 
 Status HelloAcceptor::listen(Network& network, const std::string& address) {
   const auto on_accept = [this](auto connection) { accept_connection(std::move(connection)); };
@@ -35,9 +53,7 @@ void HelloAcceptor::handle_hello(uint64_t connection_id, ByteView message) {
   pending_channels_.erase(connection_id);
   const StatusOr<Hello> hello = check_hello(message, *connection, cluster_id_);
   if (!hello.ok()) return send_refusal(*connection, hello.status());
-  const bool is_client = hello->purpose == ConnectionPurpose::kClient ||
-                         hello->purpose == ConnectionPurpose::kSubscriber ||
-                         hello->purpose == ConnectionPurpose::kBallotCheck;
+  const bool is_client = is_client_connection(*connection, *hello);
   const Status capacity = is_client && listener_ && connection->has_own_socket()
                               ? listener_->check_capacity(0)
                               : Status();

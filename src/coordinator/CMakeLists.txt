@@ -1,1 +1,1 @@
-minitx_add_module(coordinator DEPENDS minitx_protocol TEST_DEPENDS minitx_simulated_env)
+minitx_add_module(coordinator DEPENDS minitx_config minitx_protocol TEST_DEPENDS minitx_simulated_env)

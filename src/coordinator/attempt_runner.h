@@ -46,6 +46,7 @@ class AttemptRunner final : private BallotChecker::Observer {
   void handle_blocking(uint64_t sequence);
   void handle_persisted_lsn(NodeId node_id) { gate_.handle_persisted_lsn(node_id); }
   void handle_new_connection(NodeId node_id);
+  bool awaits_reply(NodeId node_id) { return !get_traffic(node_id).voting_sequences.is_empty(); }
   void handle_link_up(NodeId node_id);
   void handle_link_down(NodeId node_id, bool was_ready);
 

@@ -60,6 +60,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void handle_reply(NodeId node_id, Reply& reply) override;
   void handle_blocking(NodeId node_id, const Blocking& message) override;
   void handle_new_connection(NodeId node_id) override { runner_.handle_new_connection(node_id); }
+  bool awaits_reply(NodeId node_id) override { return runner_.awaits_reply(node_id); }
   void handle_suspected_primary() override { subscription_.announce_wait(); }
   void handle_link_up(NodeId node_id) override;
   void handle_link_down(NodeId node_id, bool was_ready) override;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "config/address.h"
 #include "protocol/backoff.h"
 #include "protocol/node_links.h"
 
@@ -19,6 +20,7 @@ constexpr Duration kMinAnnouncementInterval = 1s;
 constexpr Duration kMinInquiryInterval = 4s;
 // Long enough to reach a live replica after the loss of one host, without parsing the file.
 constexpr Duration kReloadDelay = 500ms;
+constexpr size_t kMinRefusingHostCount = 5;
 
 }  // namespace
 
@@ -61,7 +63,7 @@ void ManagerSubscription::open_connection() {
   connection_ = network_.connect(addresses_[manager_index_], *this);
   send_message(*connection_, Hello{.cluster_id = cluster_id_,
                                    .purpose = ConnectionPurpose::kSubscriber,
-                                   .sender_id = membership_.version,
+                                   .sender_id = compute_membership_digest(membership_),
                                    .failure_log = failure_log_.create_summary()});
   start_answer_timer();
 }
@@ -131,7 +133,26 @@ void ManagerSubscription::handle_close(const Status& reason) {
       draw_backoff(scheduler_, kInitialBackoff, failure_count_++ / addresses_.size(), kMaxBackoff),
       [this] { open_connection(); });
   if (scheduler_.get_time() >= min_inquiry_time_) inquiry_.start_inquiry();
-  observer_.handle_subscription_failure(error);
+  report_failure(error);
+}
+
+// Another server may have the addresses of a stopped host, so a refusal is permanent only once the
+// replicas of most hosts, or of kMinRefusingHostCount, have given one.
+void ManagerSubscription::report_failure(const Status& reason) {
+  if (is_foreign_server_refusal(reason)) {
+    last_refusal_ = reason;
+  } else if (last_refusal_.ok() || is_permanent_failure(reason)) {
+    return observer_.handle_subscription_failure(reason);
+  }
+  std::set<std::string> hosts;
+  for (const NodeConfig& node : membership_.nodes) {
+    for (const ReplicaConfig& replica : node.replicas)
+      hosts.insert(get_address_host(replica.address));
+  }
+  const bool is_permanent =
+      refusing_hosts_.size() >= std::min(kMinRefusingHostCount, hosts.size() / 2 + 1);
+  observer_.handle_subscription_failure(
+      {is_permanent ? last_refusal_.code() : StatusCode::kUnavailable, last_refusal_.message()});
 }
 
 void ManagerSubscription::handle_manager_addresses(std::vector<std::string> addresses) {
@@ -171,12 +192,13 @@ void ManagerSubscription::reload_cluster_file() {
   update_addresses({});
 }
 
-void ManagerSubscription::handle_inquiry_failure(const Status& reason) {
+void ManagerSubscription::handle_inquiry_failure(const std::string& address, const Status& reason) {
+  if (is_foreign_server_refusal(reason)) refusing_hosts_.insert(get_address_host(address));
   if (load_cluster_file_ && !reload_timer_.is_pending()) {
     reload_timer_.start_after(kReloadDelay, [this] { reload_cluster_file(); });
   }
   // Otherwise the managers' error is the more useful one.
-  if (is_permanent_failure(reason)) observer_.handle_subscription_failure(reason);
+  if (is_permanent_failure(reason)) report_failure(reason);
 }
 
 }  // namespace minitx

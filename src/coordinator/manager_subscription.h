@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "coordinator/replica_inquiry.h"
@@ -68,7 +69,8 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
     return observer_.merge_membership(std::move(membership));
   }
   void handle_manager_addresses(std::vector<std::string> addresses) override;
-  void handle_inquiry_failure(const Status& reason) override;
+  void handle_inquiry_failure(const std::string& address, const Status& reason) override;
+  void report_failure(const Status& reason);
   // Sets addresses_, and returns whether they have changed.
   bool set_addresses(std::vector<std::string> preferred_addresses);
   // Also connects to the first address if they have changed.
@@ -94,6 +96,8 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   Timer timer_;
   // The manager has announced its leadership, but may have refused this connection just before.
   bool is_leader_announced_ = false;
+  Status last_refusal_;
+  std::set<std::string> refusing_hosts_;
   LeaderWatcher watcher_;
   ReplicaInquiry inquiry_;
   // Until this time, a failure of the subscription starts no inquiry.

@@ -82,7 +82,7 @@ void ReplicaInquiry::handle_close(const Status& reason) {
   connection_.reset();
   timer_.start_after(draw_backoff(scheduler_, kInitialBackoff, failure_count_++, kMaxBackoff),
                      [this] { open_connection(); });
-  observer_.handle_inquiry_failure(error);
+  observer_.handle_inquiry_failure(address_, error);
 }
 
 }  // namespace minitx

@@ -23,7 +23,7 @@ class ReplicaInquiry final : private ConnectionHandler {
     // Ends the inquiry. It follows the merges of whatever the replica has that is newer.
     virtual void handle_manager_addresses(std::vector<std::string> addresses) = 0;
     // The inquiry continues with another replica.
-    virtual void handle_inquiry_failure(const Status& reason) = 0;
+    virtual void handle_inquiry_failure(const std::string& address, const Status& reason) = 0;
   };
 
   // `membership` and `failure_log` are the client's current ones.

@@ -12,7 +12,7 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
                                       const ClusterState& state) {
   send_failure_entries(*connection, state.failure_log, hello.failure_log);
   // Thousands of subscribers move to a new leader at once.
-  if (hello.sender_id == state.membership.version) {
+  if (hello.sender_id == compute_membership_digest(state.membership)) {
     send_message(*connection, MembershipUnchanged{});
   } else {
     send_message(*connection, state.membership);

@@ -4,6 +4,8 @@
 // The connecting side sends Hello first.
 #pragma once
 
+#include <xxhash.h>
+
 #include <string>
 #include <vector>
 
@@ -42,8 +44,8 @@ struct Hello {
   ConnectionPurpose purpose = ConnectionPurpose::kClient;
   // The node that the connection concerns.
   NodeId node_id = 0;
-  // The client id for kClient, the sender's node id for kPeer, and the version of the sender's
-  // membership for kSubscriber.
+  // The client id for kClient, and the sender's node id for kPeer. For kSubscriber, the client's
+  // membership: its digest to a manager, and its version to a replica. A command sends 0.
   uint64_t sender_id = 0;
   FailureLogSummary failure_log;
   MINITX_FIELDS(magic, version, cluster_id, purpose, node_id, sender_id, failure_log)
@@ -56,6 +58,12 @@ struct Refusal {
   std::string message;
   MINITX_FIELDS(code, message)
 };
+
+// Returns whether the server at an address belongs to another cluster, node, version or user.
+inline bool is_foreign_server_refusal(const Status& reason) {
+  return reason.code() == StatusCode::kFailedPrecondition ||
+         reason.code() == StatusCode::kPermissionDenied;
+}
 
 struct FailureEntries {
   static constexpr MessageType kType = 3;
@@ -85,7 +93,13 @@ struct Membership {
   MINITX_FIELDS(version, nodes, replacements)
 };
 
-// Replaces the Membership for a new subscriber that already has its version.
+// A version does not identify a membership, because managers that have lost their state reuse it.
+inline uint64_t compute_membership_digest(const Membership& membership) {
+  const Bytes encoded = encode(membership);
+  return XXH3_64bits(encoded.data(), encoded.size());
+}
+
+// Replaces the Membership for a new subscriber that already has it.
 struct MembershipUnchanged {
   static constexpr MessageType kType = 13;
   MINITX_FIELDS()

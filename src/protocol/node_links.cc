@@ -19,6 +19,7 @@ constexpr uint32_t kNewPrimaryAttemptCount = 5;
 constexpr size_t kRelayCandidateCount = 4;
 // A primary is probed after at least this much silence, and suspected after as much again.
 constexpr Duration kMinSuspicionDelay = 30ms;
+constexpr Duration kReplyProbeInterval = 250ms;
 constexpr int kSilenceFactor = 8;
 // With the first sample as the start value, one slow answer would hide a failure for seconds.
 constexpr Duration kInitialResponseTime = 100us;
@@ -29,9 +30,8 @@ constexpr Duration kFailoverOpeningDelay = 1s;
 }  // namespace
 
 bool is_permanent_failure(const Status& reason) {
-  return reason.code() == StatusCode::kFailedPrecondition ||
-         reason.code() == StatusCode::kPermissionDenied ||
-         reason.code() == StatusCode::kCorruption || reason.code() == StatusCode::kDataLoss;
+  return is_foreign_server_refusal(reason) || reason.code() == StatusCode::kCorruption ||
+         reason.code() == StatusCode::kDataLoss;
 }
 
 void prepare_routes(Network& network, const std::vector<NodeConfig>& nodes) {
@@ -45,9 +45,21 @@ NodeLink::NodeLink(NodeLinks& links, NodeId node_id)
       node_id_(node_id),
       timer_(links.scheduler_),
       response_time_(kInitialResponseTime),
-      suspicion_timer_(links.scheduler_) {}
+      suspicion_timer_(links.scheduler_),
+      reply_probe_timer_(links.scheduler_) {}
+
+// Any message ends a suspicion, but only a sent message reveals a silent connection or proxy.
+void NodeLink::schedule_reply_probe() {
+  if (reply_probe_timer_.is_pending()) return;
+  reply_probe_timer_.start_after(kReplyProbeInterval, [this] {
+    if (!links_.observer_.awaits_reply(node_id_)) return;
+    if (is_ready() && !suspicion_timer_.is_pending()) probe_primary();
+    schedule_reply_probe();
+  });
+}
 
 void NodeLink::expect_reply() {
+  schedule_reply_probe();
   if (suspicion_timer_.is_pending()) return;
   suspicion_timer_.start_after(get_silence_limit(kMinSuspicionDelay), [this] {
     probe_primary();
@@ -204,10 +216,24 @@ void NodeLink::check_liveness() {
   }
 }
 
+// Another server may have the address of a stopped replica, so a refusal is permanent only once
+// every address of the node has given one.
+StatusCode NodeLink::record_refusal(const Status& reason) {
+  if (!is_foreign_server_refusal(reason) || node_id_ >= links_.get_nodes().size())
+    return reason.code();
+  foreign_addresses_.insert(address_);
+  const auto is_foreign = [&](const auto& replica) {
+    return foreign_addresses_.contains(replica.address);
+  };
+  return std::ranges::all_of(links_.get_nodes()[node_id_].replicas, is_foreign)
+             ? reason.code()
+             : StatusCode::kUnavailable;
+}
+
 void NodeLink::handle_close(const Status& reason) {
   const bool was_ready = is_ready();
-  last_error_ =
-      make_error(reason.code(), "node_id={} address={}: {}", node_id_, address_, reason.message());
+  last_error_ = make_error(record_refusal(reason), "node_id={} address={}: {}", node_id_, address_,
+                           reason.message());
   token_ = 0;
   accepts_queries_ = false;
   channel_.reset();
@@ -354,6 +380,7 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
   links_.opening_queue_.finish_opening(node_id_);
   failure_count_ = 0;
   last_error_ = {};
+  foreign_addresses_.clear();
   channel_->set_peer_log(welcome.failure_log);
   if (watched_lsn_ > welcome.persisted_lsn) {
     send(Watch{watched_lsn_});

@@ -1,6 +1,8 @@
 // The outgoing connections of a client or a primary to the primaries of other nodes.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <memory>
 #include <optional>
 #include <string>
@@ -27,6 +29,8 @@ class LinkObserver {
   virtual void handle_reply(NodeId node_id, Reply& reply) = 0;
   virtual void handle_blocking(NodeId /*node_id*/, const Blocking& /*message*/) {}
   virtual void handle_progress(NodeId /*node_id*/, const Progress& /*message*/) {}
+  // Returns whether any reply that NodeLink::expect_reply has announced may still be due.
+  virtual bool awaits_reply(NodeId /*node_id*/) { return false; }
   // A primary that has other replicas is silent or unreachable, so a failure entry may follow.
   virtual void handle_suspected_primary() {}
   // The link has a new connection, and NodeLink::accepts_queries has become true.
@@ -109,6 +113,8 @@ class NodeLink final : private ConnectionHandler {
   void open_standby_connection();
   void start_liveness_timer();
   void check_liveness();
+  void schedule_reply_probe();
+  StatusCode record_refusal(const Status& reason);
 
   NodeLinks& links_;
   const NodeId node_id_;
@@ -136,6 +142,9 @@ class NodeLink final : private ConnectionHandler {
   SmoothedDuration response_time_;
   Lsn watched_lsn_ = 0;
   Timer suspicion_timer_;  // Pending from expect_reply until a message or a failure entry.
+  Timer reply_probe_timer_;
+  // Since the last Welcome, these have answered as servers that this process cannot use.
+  absl::btree_set<std::string> foreign_addresses_;
   std::unique_ptr<StandbyConnection> standby_;  // Null until it is first needed.
 };
 

@@ -1,5 +1,7 @@
 #include "replica/manager_link.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "protocol/backoff.h"
@@ -32,6 +34,15 @@ void ManagerLink::start() {
 }
 
 bool ManagerLink::handle_message(ByteView message) {
+  // Another server may have the address of a stopped manager.
+  if (const auto refusal = decode_message<Refusal>(message);
+      refusal && is_foreign_server_refusal({refusal->code, {}})) {
+    if (std::exchange(last_refusal_, refusal->message) != refusal->message) {
+      spdlog::warn("the server at a manager's address refuses the replica: address={}: {}",
+                   addresses_[manager_index_], refusal->message);
+    }
+    return false;
+  }
   unanswered_report_count_ = 0;
   silent_indexes_.erase(manager_index_);
   if (const auto list = decode_message<ManagerAddresses>(message)) {

@@ -67,6 +67,7 @@ class ManagerLink {
   std::set<size_t> silent_indexes_;
   // Sends the next periodic report, or reconnects.
   Timer timer_;
+  std::string last_refusal_;
   Timer report_timer_;
 };
 

@@ -1,6 +1,7 @@
 #include "runtime/tcp_listener.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
@@ -26,6 +27,14 @@ constexpr Duration kAcceptRetryDelay = 50ms;
 int get_first_reserved_descriptor() {
   const int limit = getdtablesize();
   return limit - std::min(limit / 4, kMaxReservedDescriptorCount);
+}
+
+int count_open_descriptors(int first_descriptor, int last_descriptor) {
+  std::vector<pollfd> requests(std::max(0, last_descriptor - first_descriptor + 1));
+  for (pollfd& request : requests) request.fd = first_descriptor++;
+  poll(requests.data(), requests.size(), 0);
+  return std::ranges::count_if(requests,
+                               [](const pollfd& each) { return each.revents != POLLNVAL; });
 }
 
 }  // namespace
@@ -62,7 +71,11 @@ void TcpListener::handle_events(uint32_t /*events*/) {
 Status TcpListener::check_capacity(int extra_count) {
   refill_spare_descriptors();
   const FileDescriptor lowest_free(fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0));
-  const int identified_count = lowest_free.get() - static_cast<int>(set_.get_unidentified_count());
+  int identified_count = lowest_free.get() - static_cast<int>(set_.get_unidentified_count());
+  // Each refused connection leaves a free descriptor below those that were accepted with it.
+  if (highest_descriptor_ >= first_reserved_descriptor_) {
+    identified_count += count_open_descriptors(lowest_free.get() + 1, highest_descriptor_);
+  }
   if (lowest_free.is_open() && identified_count + extra_count <= first_reserved_descriptor_)
     return {};
   return make_error(
@@ -99,6 +112,7 @@ bool TcpListener::accept_connection() {
     return false;
   }
   descriptor = move_below_reserve(std::move(descriptor));
+  highest_descriptor_ = std::max(highest_descriptor_, descriptor.get());
   if (descriptor.is_open()) callback_(std::move(descriptor));
   return true;
 }

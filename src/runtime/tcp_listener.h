@@ -36,6 +36,7 @@ class TcpListener final : public Listener, private EventLoop::Watcher {
   SocketCallback callback_;
   const bool is_server_;
   const int first_reserved_descriptor_;
+  int highest_descriptor_ = 0;  // Of all accepted sockets.
   // Let a server accept a tool's connection when no descriptor is free.
   std::vector<FileDescriptor> spare_descriptors_;
   Timer resume_timer_;

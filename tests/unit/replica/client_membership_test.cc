@@ -51,6 +51,25 @@ TEST_F(ClientMembershipTest, MembershipPrecedesTheNextReplyAndIsSentOnce) {
   EXPECT_EQ(membership_count, 1);
 }
 
+TEST_F(ClientMembershipTest, SubscriberWithAnotherMembershipOfTheSameVersionGetsTheCurrentOne) {
+  // The client learns this version as an earlier manager, whose state is lost, had defined it.
+  SimulatedNetwork& network = world_.get_network();
+  network.set_message_editor([&](const MessageEvent& event) -> std::vector<Bytes> {
+    auto membership = decode_message<Membership>(event.data);
+    if (!membership || event.destination_host != "client") return {Bytes(event.data)};
+    membership->nodes[0].size_bytes = 2 * kNodeBytes;
+    return {encode(Membership::kType, *membership)};
+  });
+  submit_change(EnlargeNode{0, 3 * kNodeBytes});
+  read_counter();
+  network.set_message_editor(nullptr);
+  ASSERT_EQ(coordinator_->get_nodes()[0].size_bytes, 2 * kNodeBytes);
+  network.reset_connections("client");
+  network.heal_partitions();
+  world_.run_for(10s);
+  EXPECT_EQ(coordinator_->get_nodes()[0].size_bytes, 3 * kNodeBytes);
+}
+
 TEST_F(ClientMembershipTest, FirstRequestReachesAnAddedNodeWhileAReplicaIsSilent) {
   TestMachine& added = add_machine("added:1", 1);
   format_directory(added, config_.cluster_id);

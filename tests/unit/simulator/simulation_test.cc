@@ -30,6 +30,12 @@ TEST(SimulationTest, QuickSeedsPassAndReachRollbacks) {
   EXPECT_GT(result.counters.restore_count, kQuickSeedCount / 10);
 }
 
+TEST(SimulationTest, FormerlyFailingSeedPasses) {
+  const SearchResult result = search_seeds({.first_seed = 11594, .seed_count = 1});
+  EXPECT_EQ(result.run_count, 1);
+  for (const SeedFailure& failure : result.failures) ADD_FAILURE() << failure.message;
+}
+
 TEST(SimulationTest, SeedReproducesRun) {
   std::vector<uint64_t> digests;
   for (uint64_t seed = 0; seed < 60; ++seed) digests.push_back(run_simulation(seed).digest);

@@ -1,0 +1,15 @@
+# PX1, PX4: idle clients used up the managers' descriptor reserve
+
+**Found by** an independent model-run test of the proxy and the transport.
+
+**How it showed.** With 1,024 direct clients at a limit of 1,024, a restarted replica could not register, so no failover happened. With fewer, `backup` and `enlarge` were refused as clients. `status` named no limit.
+
+**Cause.** The reserve was assigned by a list of purposes. It omitted the connection on which each client watches each manager, and included the subscription with which a command fetches the membership.
+
+**Fix.** A connection may use the reserve only if it has the cluster credential, and its hello shows a server or a command.
+
+That alone failed the new test every time. The listener measured its use by the lowest free descriptor, so each refused client made room for the next one of a burst. It now counts the open descriptors above that one too.
+
+**Cost.** One `poll` per new client, once a server has reached its reserve.
+
+**Test.** `test_idle_clients_leave_the_managers_to_replicas_and_commands`.
