@@ -66,6 +66,7 @@ class AdministrationClient::Exchange final : public ConnectionHandler {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kLookupTimeout = 30s;
 
 std::vector<std::pair<NodeId, std::string>> list_replica_addresses(const ClusterConfig& config) {
   std::vector<std::pair<NodeId, std::string>> addresses;
@@ -316,12 +317,14 @@ AdministrationClient::Exchanges AdministrationClient::start_manager_exchanges(
 
 void AdministrationClient::wait_for_exchanges(const Exchanges& exchanges, bool stops_at_success) {
   const auto has_succeeded = [](const auto& exchange) { return exchange->get_status().ok(); };
-  loop_->run_until(
-      [&] {
-        return std::ranges::all_of(exchanges, &Exchange::is_finished) ||
-               (stops_at_success && std::ranges::any_of(exchanges, has_succeeded));
-      },
-      kStatusTimeout);
+  const auto is_finished = [&] {
+    return std::ranges::all_of(exchanges, &Exchange::is_finished) ||
+           (stops_at_success && std::ranges::any_of(exchanges, has_succeeded));
+  };
+  // A slow name server must not make a running process look stopped.
+  loop_->run_until([&] { return !network_->has_pending_lookup() || is_finished(); },
+                   kLookupTimeout);
+  loop_->run_until(is_finished, kStatusTimeout);
 }
 
 StatusOr<std::unique_ptr<AdministrationClient::Exchange>> AdministrationClient::call_leader(

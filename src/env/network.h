@@ -93,6 +93,8 @@ class Network {
                                                      AcceptCallback callback) = 0;
   // Announces that a later connect may name `address`, so that it then needs no name lookup.
   virtual void prepare_route(const std::string& /*address*/) {}
+  // Returns whether a connection waits for the lookup of its host name.
+  virtual bool has_pending_lookup() const { return false; }
 };
 
 }  // namespace minitx

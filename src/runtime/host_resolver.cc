@@ -93,6 +93,11 @@ void HostResolver::suspend_lookups() {
 
 void HostResolver::resume_lookups() { lookup_locks.admission.unlock(); }
 
+bool HostResolver::has_waiters() const {
+  return std::ranges::any_of(entries_,
+                             [](const auto& item) { return !item.second.waiters.empty(); });
+}
+
 HostResolver::Entry& HostResolver::get_entry(const std::string& host) {
   const auto [position, is_new] = entries_.try_emplace(host);
   Entry& entry = position->second;

@@ -27,6 +27,7 @@ class HostResolver {
   void resolve_address(const HostAndPort& address, Callback callback);
   // Looks `host` up in the background, repeatedly until that succeeds.
   void prefetch_host(const std::string& host);
+  bool has_waiters() const;
 
   // For fork, whose child would inherit the locks that glibc holds during a lookup. Waits for the
   // running lookups of all resolvers, and starts none until resume_lookups.

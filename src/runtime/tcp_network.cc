@@ -56,6 +56,8 @@ class LinuxTcpNetwork final : public TcpNetwork {
     return connection;
   }
 
+  bool has_pending_lookup() const override { return resolver_.has_waiters(); }
+
   void prepare_route(const std::string& address) override {
     const auto parsed_address = check_address(address);
     if (parsed_address.ok()) resolver_.prefetch_host(parsed_address->host);

@@ -61,6 +61,17 @@ def check_connect_timeout(cluster):
     assert time.monotonic() - start_time < 20
 
 
+def check_slow_lookups(cluster, directory):
+    """Each lookup first waits 3 s for the name server, and then succeeds from /etc/hosts."""
+    (directory / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:3 attempts:1\n")
+    order_file = replace_system_file("nsswitch.conf", directory, "hosts: dns files\n")
+    try:
+        roles = [manager["role"] for manager in cluster.get_status()["managers"]]
+    finally:
+        order_file.write_text("hosts: files\n")
+    assert roles == ["leader"], roles
+
+
 def main():
     directory = Path(sys.argv[1])
     run_program("ip", "link", "set", "lo", "up")
@@ -73,8 +84,11 @@ def main():
         try:
             start_on_hosts(cluster, list(HOSTS)[:3])
             cluster.wait_until_healthy()
-            check_failover(cluster, hosts_file, sys.argv[2])
-            check_connect_timeout(cluster)
+            if sys.argv[2] == "slow_lookups":
+                check_slow_lookups(cluster, directory)
+            else:
+                check_failover(cluster, hosts_file, sys.argv[2])
+                check_connect_timeout(cluster)
         finally:
             hosts_file.write_text(hosts_text)
             cluster.stop("--kill")

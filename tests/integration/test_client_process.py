@@ -23,6 +23,13 @@ def test_a_failover_and_a_connect_timeout_need_no_name_server(tmp_path, scenario
                 PYTHONPATH=PYTHON_PATH, timeout=300)
 
 
+@pytest.mark.skipif(not can_create_namespaces(), reason="needs namespaces")
+def test_status_waits_for_slow_name_lookups(tmp_path):
+    script = Path(__file__).with_name("silent_name_server.py")
+    run_program("unshare", "--mount", "--net", sys.executable, script, tmp_path, "slow_lookups",
+                PYTHONPATH=PYTHON_PATH, timeout=300)
+
+
 CONCURRENT_FORK_SCRIPT = """
 import os, signal, sys, threading, minitx
 
