@@ -38,7 +38,7 @@ struct ManagerOptions {
   Duration peer_timeout = 80ms;
   // A majority that includes a restarted manager waits this long for the absent managers.
   Duration settle_time = 2s;
-  // With several managers on etcd, the leader writes to the store at this interval, and a standby
+  // On etcd, the leader writes to the store at this interval, and a standby
   // takes over after it has seen no write for leader_timeout.
   Duration leader_renewal_interval = 250ms;
   Duration leader_timeout = 1500ms;

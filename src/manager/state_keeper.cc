@@ -129,7 +129,8 @@ void StateKeeper::finish_write() {
   if (is_stopped_) return;
   if (is_write_requested_) {
     timer_.defer([this] { start_write(); });
-  } else if (polls_store()) {
+  } else if (!config_.etcd_endpoints.empty()) {
+    // An only manager renews too, so that it stops reporting itself as the leader without etcd.
     timer_.start_after(options_.leader_renewal_interval, [this] { start_write(); });
   }
 }

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 
 import minitx
 import pytest
@@ -117,6 +118,16 @@ def test_a_lost_host_is_replaced_with_its_manager(cluster, counter, hosts):
     cluster.stop("--manager", 2)
     fail_over_primary(cluster, counter, node_id=0)
     assert cluster.get_status()["managers"][0]["address"].startswith(f"{new_host}:")
+
+
+def test_an_idle_only_manager_is_unhealthy_without_etcd(allocate_cluster, hosts, etcd_members):
+    cluster = start_on_hosts(allocate_cluster(), hosts, "--etcd", f"http://{hosts[0]}:7379",
+                             "--manager-hosts", hosts[0])
+    cluster.wait_until_healthy()
+    # The manager stores the last persisted LSNs within 1.5 s, and then has no change to write.
+    time.sleep(3)
+    etcd_members[0].kill()
+    wait_until(lambda: not cluster.get_status()["healthy"], "an unhealthy status", timeout=20)
 
 
 def test_a_paused_leader_returns_as_a_standby(cluster, counter):
