@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "config/cluster_file.h"
 #include "control/quorum.h"
@@ -25,6 +26,8 @@ class AdministrationClient::Exchange final : public ConnectionHandler {
   bool was_refused() const { return was_refused_; }
   const Status& get_status() const { return status_; }
   const FailureLog& get_failure_log() const { return failure_log_; }
+  // Returns a membership that preceded the reply, or one with version 0.
+  const Membership& get_membership() const { return membership_; }
 
   template <typename Reply>
   StatusOr<Reply> decode_reply() const {
@@ -45,6 +48,8 @@ class AdministrationClient::Exchange final : public ConnectionHandler {
     } else if (get_message_type(message) == reply_type_) {
       reply_ = message;
       finish({});
+    } else if (auto membership = decode_message<Membership>(message)) {
+      membership_ = *std::move(membership);
     }
   }
 
@@ -60,6 +65,7 @@ class AdministrationClient::Exchange final : public ConnectionHandler {
   bool was_refused_ = false;
   Bytes reply_;
   FailureLog failure_log_;
+  Membership membership_;
   std::unique_ptr<Connection> connection_;
 };
 
@@ -79,13 +85,13 @@ std::vector<std::pair<NodeId, std::string>> list_replica_addresses(const Cluster
 }
 
 void derive_node_status(NodeStatus& node) {
-  size_t voter_count = 0;
+  size_t current_count = 0;
   for (const ReplicaStatus& replica : node.replicas) {
     node.ballot = std::max(node.ballot, replica.ballot);
-    voter_count += is_voter(replica);
+    current_count += is_current(replica);
   }
   const bool is_serving = find_primary(node) != nullptr;
-  node.is_available = is_serving && voter_count >= get_majority_count(node.replicas.size());
+  node.is_available = is_serving && current_count >= get_majority_count(node.replicas.size());
   if (!node.is_available) {
     node.wait_reason = is_serving ? "the primary lacks a majority"
                                   : "no primary, and no manager is running to elect one";
@@ -142,7 +148,16 @@ StatusOr<std::unique_ptr<AdministrationClient>> AdministrationClient::create(
 
 ClusterReport AdministrationClient::get_cluster_report() {
   ClusterReport report = poll_managers();
-  if (report.has_leader()) return report;
+  if (report.has_leader()) {
+    for (size_t node_id = report.status.nodes.size(); node_id < config_.nodes.size(); ++node_id) {
+      const NodeConfig& config = config_.nodes[node_id];
+      report.status.nodes.push_back(
+          {.config = config,
+           .wait_reason = "cluster.toml lists the node, but the manager has not heard of it",
+           .replicas = std::vector<ReplicaStatus>(config.replicas.size())});
+    }
+    return report;
+  }
 
   const std::vector<ReplicaStatus> replicas = poll_replicas(list_replica_addresses(config_));
   auto first_replica = replicas.begin();
@@ -217,24 +232,38 @@ Status AdministrationClient::check_node_size(const std::vector<NodeId>& node_ids
   return {};
 }
 
-std::vector<std::string> AdministrationClient::reconfigure_managers(size_t moved_index) {
-  if (!config_.etcd_endpoints.empty()) return {};
-  const SetManagers request{list_manager_addresses(config_.managers)};
-  std::vector<std::string> addresses = request.addresses;
-  addresses.erase(addresses.begin() + static_cast<ptrdiff_t>(moved_index));
-  loop_->read_clock();
-  const Hello hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kConsensus};
-  Exchanges exchanges;
-  for (const std::string& address : addresses) {
-    exchanges.push_back(std::make_unique<Exchange>(
-        *network_, address, hello, encode(SetManagers::kType, request), ManagerAddresses::kType));
+Status AdministrationClient::reconfigure_managers(const SetManagers& request) {
+  return call_leader(encode(SetManagers::kType, request), ManagerAddresses::kType, kChangeTimeout)
+      .status();
+}
+
+ReplicaSurvey AdministrationClient::survey_replicas() {
+  ReplicaSurvey survey;
+  std::set<std::string> queried_addresses;
+  // An answer can name further replicas.
+  while (true) {
+    loop_->read_clock();
+    std::vector<std::string> addresses;
+    Exchanges exchanges;
+    for (const auto& [node_id, address] : list_replica_addresses(config_)) {
+      if (!queried_addresses.insert(address).second) continue;
+      const Hello hello{.cluster_id = config_.cluster_id,
+                        .purpose = ConnectionPurpose::kSubscriber,
+                        .node_id = node_id};
+      addresses.push_back(address);
+      exchanges.push_back(std::make_unique<Exchange>(*network_, address, hello, ByteView(),
+                                                     ManagerAddresses::kType));
+    }
+    if (exchanges.empty()) return survey;
+    wait_for_exchanges(exchanges);
+    for (size_t index = 0; index < exchanges.size(); ++index) {
+      const StatusOr<ManagerAddresses> reply = exchanges[index]->decode_reply<ManagerAddresses>();
+      if (reply.ok()) survey.managers_by_replica[addresses[index]] = reply->addresses;
+      const Membership& membership = exchanges[index]->get_membership();
+      if (membership.version > survey.membership.version) survey.membership = membership;
+    }
+    adopt_membership(survey.membership);
   }
-  wait_for_exchanges(exchanges);
-  std::vector<std::string> unconfirmed_addresses;
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    if (!exchanges[index]->get_status().ok()) unconfirmed_addresses.push_back(addresses[index]);
-  }
-  return unconfirmed_addresses;
 }
 
 size_t AdministrationClient::announce_managers() {
@@ -306,7 +335,9 @@ AdministrationClient::Exchanges AdministrationClient::start_manager_exchanges(
   loop_->read_clock();
   const Hello hello{.cluster_id = config_.cluster_id,
                     .purpose = request.empty() ? ConnectionPurpose::kSubscriber
-                                               : ConnectionPurpose::kAdministration};
+                               : get_message_type(request) == SetManagers::kType
+                                   ? ConnectionPurpose::kConsensus
+                                   : ConnectionPurpose::kAdministration};
   Exchanges exchanges;
   for (const ManagerConfig& manager : config_.managers) {
     exchanges.push_back(

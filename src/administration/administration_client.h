@@ -2,6 +2,7 @@
 // cluster credential. Not thread-safe.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -45,6 +46,14 @@ struct ManagerState {
   FailureLog failure_log;
 };
 
+// What the running replicas know.
+struct ReplicaSurvey {
+  // The one with the highest version.
+  Membership membership;
+  // The managers' addresses, by the address of each replica that answered.
+  std::map<std::string, std::vector<std::string>> managers_by_replica;
+};
+
 class AdministrationClient {
  public:
   static constexpr Duration kStatusTimeout = 2s;
@@ -56,7 +65,8 @@ class AdministrationClient {
   // `nodes` follows the membership that the managers report.
   const ClusterConfig& get_config() const { return config_; }
 
-  // Asks the managers and, if none leads, every replica. Each step waits up to kStatusTimeout.
+  // Asks the managers and, if none leads, every replica. Each step waits up to kStatusTimeout,
+  // after its name lookups.
   ClusterReport get_cluster_report();
   // Asks only the managers: `status` is empty if none leads.
   ClusterReport poll_managers();
@@ -66,9 +76,10 @@ class AdministrationClient {
   // Fails if a replica of `node_ids` could not grow to `size_bytes`, or if only a minority of a
   // node's replicas answers.
   Status check_node_size(const std::vector<NodeId>& node_ids, uint64_t size_bytes);
-  // Tells the other managers that one has moved, unless they use etcd. Returns the addresses of
-  // those that did not confirm it.
-  std::vector<std::string> reconfigure_managers(size_t moved_index);
+  // Replaces one of several managers that do not use etcd. Retries while none leads.
+  Status reconfigure_managers(const SetManagers& request);
+  // Needs no manager. Also brings the nodes of get_config() up to date.
+  ReplicaSurvey survey_replicas();
   // Tells every replica the managers of get_config(). Returns how many did not confirm it.
   size_t announce_managers();
 

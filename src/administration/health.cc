@@ -67,7 +67,7 @@ void find_manager_problems(const ClusterReport& report, std::vector<Problem>& pr
                           "start the other managers; if they run, wait a few seconds, and then "
                           "check the manager's log and its state store"});
     } else if (std::ranges::count(report.status.lagging_managers, manager.address) != 0) {
-      problems.push_back({name, "does not have the leader's state",
+      problems.push_back({name, "has not stored the leader's state",
                           "wait a few seconds; then check the manager's log, its disk, and that "
                           "its cluster.toml lists the current managers"});
     }

@@ -82,10 +82,12 @@ StatusOr<std::vector<std::string>> choose_added_manager_hosts(const ClusterConfi
 // then. They elect nobody without it, because they have no state.
 Status add_managers(const MembershipOptions& options, MembershipEditor& editor) {
   ClusterConfig config = editor.get_config();
-  if (config.managers.size() > 1) {
+  // The file may be older than an earlier addition.
+  const size_t manager_count = std::max<size_t>(
+      config.managers.size(), editor.get_client().poll_managers().status.manager_count);
+  if (manager_count > 1) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "the cluster already has several managers: manager_count={}",
-                      config.managers.size());
+                      "the cluster already has several managers: manager_count={}", manager_count);
   }
   if (!config.etcd_endpoints.empty()) {
     return {StatusCode::kFailedPrecondition,

@@ -27,11 +27,21 @@ StatusOr<MembershipEditor> MembershipEditor::create(const std::string& cluster_f
 
 Status MembershipEditor::fetch_membership() {
   MINITX_ASSIGN_OR_RETURN(const ManagerState state, client_->get_manager_state());
-  for (const Replacement& replacement : state.membership.replacements) {
+  record_former_addresses(state.membership);
+  return {};
+}
+
+ReplicaSurvey MembershipEditor::survey_replicas() {
+  ReplicaSurvey survey = client_->survey_replicas();
+  record_former_addresses(survey.membership);
+  return survey;
+}
+
+void MembershipEditor::record_former_addresses(const Membership& membership) {
+  for (const Replacement& replacement : membership.replacements) {
     former_addresses_.insert(replacement.former_addresses.begin(),
                              replacement.former_addresses.end());
   }
-  return {};
 }
 
 AddressAllocator MembershipEditor::create_allocator() {

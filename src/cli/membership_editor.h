@@ -24,10 +24,13 @@ class MembershipEditor {
 
   // Brings the nodes of get_config() up to date.
   Status fetch_membership();
+  // Does the same without a manager.
+  ReplicaSurvey survey_replicas();
   // Loopback hosts get free ports, and other hosts the ports after those in use. No address
   // of a replaced process is used again.
   AddressAllocator create_allocator();
 
+  Status validate_change(const ClusterConfig& expected_config) const;
   // Sends `request` only if `expected_config`, its result, is a valid cluster file.
   template <typename Request>
   Status apply_change(const Request& request, const ClusterConfig& expected_config) {
@@ -47,7 +50,7 @@ class MembershipEditor {
   MembershipEditor(std::string cluster_file, bool skips_start,
                    std::unique_ptr<AdministrationClient> client);
 
-  Status validate_change(const ClusterConfig& expected_config) const;
+  void record_former_addresses(const Membership& membership);
   Status save_membership() const;
 
   std::string cluster_file_;

@@ -1,6 +1,9 @@
 // minitx replace: moves replicas and stopped managers to other hosts.
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
@@ -8,6 +11,7 @@
 #include "config/address.h"
 #include "config/files.h"
 #include "config/text.h"
+#include "control/quorum.h"
 #include "control/replacement_rule.h"
 #include "server/address_space.h"
 
@@ -49,16 +53,59 @@ Status check_replica_move(const ClusterProcess& replica, const NodeStatus& node,
                     status.message());
 }
 
+// Fails if the replicas use managers that the file's only manager has been superseded by.
+Status check_manager_list(const ClusterConfig& config, const ReplicaSurvey& survey) {
+  std::set<std::vector<std::string>> checked_lists = {list_manager_addresses(config.managers)};
+  for (const auto& [replica_address, addresses] : survey.managers_by_replica) {
+    if (!checked_lists.insert(addresses).second) continue;
+    if (addresses.size() == 1) {
+      ClusterConfig other_config = config;
+      other_config.managers[0].address = addresses[0];
+      MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(other_config));
+      if (client->poll_managers().managers[0].role == ManagerRole::kDown) continue;
+    }
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the file's list of managers is outdated; install the current cluster.toml: "
+                      "replica_address={} managers={}",
+                      replica_address, absl::StrJoin(addresses, ","));
+  }
+  return {};
+}
+
+// The old manager may still run behind a partition, and must then lose the quorum of every node.
+Status check_replica_quorums(const ClusterConfig& config, const ReplicaSurvey& survey) {
+  const std::string manager_host = get_address_host(config.managers[0].address);
+  for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
+    const std::vector<ReplicaConfig>& replicas = config.nodes[node_id].replicas;
+    size_t answer_count = 0;
+    bool has_other_host = false;
+    for (const ReplicaConfig& replica : replicas) {
+      answer_count += survey.managers_by_replica.count(replica.address);
+      has_other_host = has_other_host || get_address_host(replica.address) != manager_host;
+    }
+    if (!has_other_host || answer_count >= get_blocking_count(replicas.size())) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "too few replicas answer to move the only manager: node_id={} "
+                      "answer_count={} required_count={}; "
+                      "start them or, if they are lost for good, pass --accept-data-loss",
+                      node_id, answer_count, get_blocking_count(replicas.size()));
+  }
+  return {};
+}
+
 class Replacer {
  public:
   Replacer(const ReplaceOptions& options, std::vector<Host> hosts, MembershipEditor editor)
       : options_(options), hosts_(std::move(hosts)), editor_(std::move(editor)) {}
 
   Status replace_processes() {
-    // This also fetches the membership, if a manager leads.
     const ClusterReport report = editor_.get_client().poll_managers();
     const bool may_match_manager = !options_.filter.node_id && !options_.filter.replica_index;
-    if (!may_match_manager) MINITX_RETURN_IF_ERROR(editor_.fetch_membership());
+    if (report.has_leader() || !may_match_manager) {
+      MINITX_RETURN_IF_ERROR(editor_.fetch_membership());
+    } else {
+      survey_ = editor_.survey_replicas();
+    }
     MINITX_ASSIGN_OR_RETURN(const auto processes,
                             select_processes(editor_.get_config(), options_.filter));
     MINITX_RETURN_IF_ERROR(check_selection(processes, report));
@@ -148,18 +195,41 @@ class Replacer {
     process.data_directory = destination.data_directory;
   }
 
+  // `config` has the new list of managers. On etcd, any list has at most one leader.
+  Status request_approval(const ClusterConfig& config) {
+    if (!config.etcd_endpoints.empty()) return {};
+    if (config.managers.size() == 1) {
+      MINITX_RETURN_IF_ERROR(check_manager_list(editor_.get_config(), survey_));
+      return options_.accepts_data_loss ? Status()
+                                        : check_replica_quorums(editor_.get_config(), survey_);
+    }
+    Status status = editor_.get_client().reconfigure_managers(
+        {list_manager_addresses(config.managers), options_.accepts_data_loss});
+    if (status.code() != StatusCode::kUnavailable) return status;
+    if (options_.accepts_data_loss) {
+      // Managers that start later take the new list from the file.
+      const std::vector<ManagerStatus> managers = editor_.get_client().poll_managers().managers;
+      return std::ranges::count(managers, ManagerRole::kDown, &ManagerStatus::role) ==
+                     std::ssize(managers)
+                 ? Status()
+                 : status;
+    }
+    return make_error(status.code(),
+                      "{}; a majority of the managers must approve the move, so start them or, if "
+                      "they are lost for good, pass --accept-data-loss",
+                      status.message());
+  }
+
   // Returns whether the new manager has started. It needs no copy of the old one's directory.
   StatusOr<bool> replace_manager(ClusterProcess manager) {
     MINITX_ASSIGN_OR_RETURN(const ReplicaConfig destination,
                             plan_replacement(manager, editor_.create_allocator()));
-    std::vector<ManagerConfig> managers = editor_.get_config().managers;
-    managers[manager.index] = {destination.address, destination.data_directory};
-    MINITX_RETURN_IF_ERROR(editor_.save_managers(std::move(managers)));
+    ClusterConfig config = editor_.get_config();
+    config.managers[manager.index] = {destination.address, destination.data_directory};
+    MINITX_RETURN_IF_ERROR(editor_.validate_change(config));
+    MINITX_RETURN_IF_ERROR(request_approval(config));
+    MINITX_RETURN_IF_ERROR(editor_.save_managers(std::move(config.managers)));
     record_move(manager, destination);
-    for (const std::string& address : editor_.get_client().reconfigure_managers(manager.index)) {
-      fmt::print("the manager at {} did not confirm the change; restart it with the new file\n",
-                 address);
-    }
     const size_t unreached_count = editor_.get_client().announce_managers();
     MINITX_ASSIGN_OR_RETURN(const size_t other_count, editor_.start_processes({manager}));
     fmt::print("next: copy {} to every server and client host\n",
@@ -206,6 +276,8 @@ class Replacer {
   const ReplaceOptions& options_;
   const std::vector<Host> hosts_;
   MembershipEditor editor_;
+  // Empty if a manager leads.
+  ReplicaSurvey survey_;
   size_t next_host_index_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "control/control_messages.h"
 #include "control/replica_status.h"
 #include "protocol/handshake.h"
 
@@ -29,7 +30,9 @@ struct ReplicaStatusReply {
 struct SetManagers {
   static constexpr MessageType kType = 202;
   std::vector<std::string> addresses;
-  MINITX_FIELDS(addresses)
+  // A manager applies the change although no majority of its present list has stored it.
+  bool is_forced = false;
+  MINITX_FIELDS(addresses, is_forced)
 };
 
 // To a replica. Answered by ReplicaStatusReply, whose `problem` is why the replica could not grow
@@ -74,8 +77,10 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   // The addresses of the managers that do not count toward the leader's majority.
   std::vector<std::string> lagging_managers;
+  // The length of the leader's list of managers, or 0 with etcd.
+  uint32_t manager_count = 0;
   MINITX_FIELDS(failure_epoch, membership_version, manager_address, manager_pid, nodes,
-                lagging_managers)
+                lagging_managers, manager_count)
 };
 
 // Answers each of the requests below, which go to the manager, once its change is stored.
@@ -123,6 +128,16 @@ struct ForceRecovery {
   static constexpr MessageType kType = 200;
   NodeId node_id = 0;
   MINITX_FIELDS(node_id)
+};
+
+// From a manager: stored state that the leader may lack. The leader stores it
+// together with the persisted LSNs from a new poll of the replicas, and answers with ClusterStatus.
+struct StoreEvidence {
+  static constexpr MessageType kType = 207;
+  FailureEntries failure_entries;
+  std::vector<KnownLsn> known_lsns;
+  std::vector<Membership> memberships;
+  MINITX_FIELDS(failure_entries, known_lsns, memberships)
 };
 
 // Appends a failure entry with kMarkerNodeId.

@@ -1,10 +1,10 @@
 // Messages of ConnectionPurpose::kConsensus, with which the managers replicate their state.
 //
 // Each manager connects to each other one, and sends Hello with its index as sender_id,
-// ManagerAddresses, and then PeerStatus and StateUpdate. Only a Refusal travels the other way.
+// ManagerList, and then PeerStatus and StateUpdate. Only a Refusal travels the other way.
 //
 // A tool sends SetManagers after its Hello instead. The manager answers with ManagerAddresses once
-// it has stored them.
+// it uses and has stored them.
 #pragma once
 
 #include <compare>
@@ -34,6 +34,15 @@ struct StatePosition {
   MINITX_FIELDS(term, version)
 };
 
+struct ManagerList {
+  static constexpr MessageType kType = 172;
+  std::vector<std::string> addresses;
+  // Of the managers that were replaced. Sorted. They are never used again, and so order the lists.
+  std::vector<std::string> former_addresses;
+  bool operator==(const ManagerList&) const = default;
+  MINITX_FIELDS(addresses, former_addresses)
+};
+
 enum class ConsensusRole : uint8_t { kLeaderless, kCandidate, kFollower, kLeader };
 
 // Sent at every heartbeat and after every change.
@@ -45,6 +54,9 @@ struct PeerStatus {
   ConsensusRole role = ConsensusRole::kLeaderless;
   // The sender accepts no update of a lower term. This is also its vote for the term's leader.
   Term promised_term;
+  bool is_promise_stored = false;
+  // A write to the sender's disk has failed or is overdue.
+  bool has_disk_fault = false;
   // Of the state in memory and on disk.
   StatePosition accepted_position;
   StatePosition stored_position;
@@ -58,8 +70,9 @@ struct PeerStatus {
   bool has_quorum = false;
   bool is_stopping = false;
   bool operator==(const PeerStatus&) const = default;
-  MINITX_FIELDS(incarnation, heard_mask, role, promised_term, accepted_position, stored_position,
-                round, is_voter, is_settled, has_quorum, is_stopping)
+  MINITX_FIELDS(incarnation, heard_mask, role, promised_term, is_promise_stored, has_disk_fault,
+                accepted_position, stored_position, round, is_voter, is_settled, has_quorum,
+                is_stopping)
 };
 
 struct NamedValue {

@@ -10,10 +10,13 @@
 namespace minitx {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
+// Version 1 lacks only values that are optional.
+constexpr uint32_t kMinFormatVersion = 1;
 constexpr char kHeaderKey[] = "header";
 constexpr char kBallotsKey[] = "ballots";
 constexpr char kReplacementsKey[] = "replacements";
+constexpr char kAcknowledgedKey[] = "acknowledged";
 
 struct Header {
   uint32_t format_version = kFormatVersion;
@@ -93,7 +96,7 @@ Status load_failure_log(std::span<const FailureEntry> entries, FailureLog& failu
 }  // namespace
 
 StateChange compute_change(const ClusterState& old_state, const ClusterState& new_state) {
-  StateChange change;
+  StateChange change{.acknowledged_membership_version = new_state.acknowledged_membership_version};
   if (old_state.membership.version != new_state.membership.version) {
     change.membership = new_state.membership;
   }
@@ -106,6 +109,7 @@ StateChange compute_change(const ClusterState& old_state, const ClusterState& ne
 void apply_change(const StateChange& change, ClusterState& state) {
   if (change.membership) state.membership = *change.membership;
   if (change.ballots) state.ballots = *change.ballots;
+  state.acknowledged_membership_version = change.acknowledged_membership_version;
   for (const FailureEntry& entry : change.failure_entries.entries) {
     state.failure_log.append_entry(entry);
   }
@@ -129,6 +133,9 @@ std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState&
   }
   if (old_state.ballots != new_state.ballots) {
     values.emplace_back(kBallotsKey, encode(new_state.ballots));
+  }
+  if (old_state.acknowledged_membership_version != new_state.acknowledged_membership_version) {
+    values.emplace_back(kAcknowledgedKey, encode(new_state.acknowledged_membership_version));
   }
   if (!values.empty() || old_state.membership.version != new_state.membership.version) {
     values.emplace_back(kHeaderKey,
@@ -157,7 +164,8 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
   if (!values.contains(kHeaderKey)) return state;
   Header header;
   MINITX_RETURN_IF_ERROR(decode_value(values, kHeaderKey, header));
-  if (header.format_version != kFormatVersion || header.cluster_id != cluster_id) {
+  if (header.format_version < kMinFormatVersion || header.format_version > kFormatVersion ||
+      header.cluster_id != cluster_id) {
     return make_error(StatusCode::kFailedPrecondition,
                       "manager state has another format or cluster: format_version={} "
                       "supported_version={} cluster_id={:016x} expected_cluster_id={:016x}",
@@ -165,6 +173,10 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
   }
   state.membership.version = header.membership_version;
   MINITX_RETURN_IF_ERROR(decode_chunks(kNodes, values, header.node_count, state.membership.nodes));
+  if (values.contains(kAcknowledgedKey)) {
+    MINITX_RETURN_IF_ERROR(
+        decode_value(values, kAcknowledgedKey, state.acknowledged_membership_version));
+  }
   if (values.contains(kReplacementsKey)) {
     MINITX_RETURN_IF_ERROR(decode_value(values, kReplacementsKey, state.membership.replacements));
   }

@@ -4,6 +4,7 @@
 //   ballots       a BallotRecord per node
 //   nodes/<n>     the NodeConfig of 64 nodes
 //   replacements  Membership::replacements, once there are any
+//   acknowledged  acknowledged_membership_version, unless it is 0
 //   failures/<n>  256 failure entries
 //
 // A change rewrites only the values that it affects. The header is written last, and whatever lies
@@ -32,6 +33,9 @@ struct ClusterState {
   // Parallel to membership.nodes.
   std::vector<BallotRecord> ballots;
   FailureLog failure_log;
+  // Set by a second write, before a tool learns that its change is stored. A copy of the state
+  // cannot otherwise tell whether a majority has stored its membership.
+  uint64_t acknowledged_membership_version = 0;
 };
 
 // The difference between a state and a later one.
@@ -39,6 +43,7 @@ struct StateChange {
   std::optional<Membership> membership;
   std::optional<std::vector<BallotRecord>> ballots;
   FailureEntries failure_entries;
+  uint64_t acknowledged_membership_version = 0;
 
   bool is_empty() const { return !membership && !ballots && failure_entries.entries.empty(); }
 };

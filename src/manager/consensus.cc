@@ -18,7 +18,7 @@ constexpr int kMaxTimeoutFactor = 32;
 
 }  // namespace
 
-Consensus::Consensus(ClusterId cluster_id, std::vector<std::string> addresses, size_t own_index,
+Consensus::Consensus(ClusterId cluster_id, ManagerList list, size_t own_index,
                      const ManagerOptions& options, Scheduler& scheduler, Network& network,
                      StateCopy& copy, Observer& observer)
     : options_(options),
@@ -26,11 +26,11 @@ Consensus::Consensus(ClusterId cluster_id, std::vector<std::string> addresses, s
       copy_(copy),
       observer_(observer),
       status_{.incarnation = scheduler.generate_random() | 1,
-              .promised_term = copy.get_position().term},
-      followers_(addresses.size()),
+              .promised_term = copy.get_promised_term()},
+      followers_(list.addresses.size()),
       step_timer_(scheduler),
       heartbeat_timer_(scheduler),
-      peers_(cluster_id, std::move(addresses), own_index, network, *this) {
+      peers_(cluster_id, std::move(list), own_index, network, *this) {
   schedule_step();
   if (get_manager_count() == 1) return;
   heartbeat_timer_.start_after(options_.heartbeat_interval, [this] { send_heartbeat(); });
@@ -99,20 +99,33 @@ void Consensus::update_own_status() {
   if (contact_count < get_majority_count(get_manager_count())) contact_time_ = {};
   status_.is_settled = contact_time_ >= options_.settle_time;
   status_.heard_mask = peers_.get_heard_mask();
+  copy_.raise_promised_term(status_.promised_term);
+  status_.is_promise_stored = copy_.get_stored_promise() >= status_.promised_term;
+  status_.has_disk_fault = copy_.has_disk_fault();
   status_.accepted_position = copy_.get_position();
   status_.stored_position = copy_.get_stored_position();
   status_.is_voter = status_.is_voter || status_.stored_position.term == joined_term_;
 }
 
-const PeerStatus* Consensus::find_leader() const {
-  if (joined_term_ != status_.promised_term) return nullptr;
+std::optional<size_t> Consensus::find_leader_index() const {
+  if (joined_term_ != status_.promised_term) return std::nullopt;
   for (size_t index = 0; index < get_manager_count(); ++index) {
     const PeerStatus* peer = peers_.find_status(index);
     if (peer && peer->role == ConsensusRole::kLeader && peer->promised_term == joined_term_) {
-      return peer;
+      return index;
     }
   }
-  return nullptr;
+  return std::nullopt;
+}
+
+const PeerStatus* Consensus::find_leader() const {
+  const std::optional<size_t> index = find_leader_index();
+  return index ? peers_.find_status(*index) : nullptr;
+}
+
+const std::string* Consensus::find_leader_address() const {
+  const std::optional<size_t> index = is_leader() ? peers_.get_own_index() : find_leader_index();
+  return index ? &peers_.get_addresses()[*index] : nullptr;
 }
 
 std::vector<PeerStatus> Consensus::list_electors() const {
@@ -148,9 +161,16 @@ void Consensus::run_election() {
     return;
   }
   const Term max_term = std::ranges::max(electors, {}, &PeerStatus::promised_term).promised_term;
-  if (!was_candidate || max_term.leader != status_.incarnation ||
+  // A restarted manager may have lost its disk. The other votes must then be later than that loss.
+  const bool has_new_peer = std::exchange(candidacy_incarnations_, peers_.list_incarnations()) !=
+                            peers_.list_incarnations();
+  if (!was_candidate || has_new_peer || max_term.leader != status_.incarnation ||
       max_term != status_.promised_term) {
-    status_.promised_term = {max_term.number + 1, status_.incarnation};
+    // A term of a later list exceeds all terms of the earlier lists, which may still hold
+    // elections.
+    const uint64_t min_number = uint64_t{get_list().former_addresses.size()} << 32;
+    status_.promised_term = {std::max(max_term.number + 1, min_number), status_.incarnation};
+    status_.is_promise_stored = false;
   }
   status_.role = ConsensusRole::kCandidate;
   count_votes();
@@ -162,6 +182,9 @@ void Consensus::count_votes() {
     return elector.promised_term != status_.promised_term;
   });
   if (!is_election_quorum(votes, get_manager_count())) return;
+  // Otherwise a restart would let a later election choose a lower term.
+  const size_t stored_count = std::ranges::count_if(votes, &PeerStatus::is_promise_stored);
+  if (stored_count < get_majority_count(get_manager_count())) return;
   spdlog::info("the manager is elected: term={} vote_count={} voter_count={}",
                status_.promised_term.number, votes.size(),
                std::ranges::count_if(votes, &PeerStatus::is_voter));
@@ -193,6 +216,7 @@ void Consensus::handle_update(const StateUpdate& update) {
   if (term != joined_term_) record_term_start();
   StateValues values;
   for (const NamedValue& value : update.values) values.emplace(value.key, value.value);
+  if (term != position.term) observer_.handle_snapshot(values);
   copy_.apply_update(update.position, std::move(values), update.is_snapshot);
   schedule_step();
 }
@@ -240,8 +264,12 @@ void Consensus::lead_followers() {
       send_update(index, copy_.get_values(), true);
     }
   }
+  const PeerStatus* excluded = !excluded_index_ ? nullptr
+                               : excluded_index_ == peers_.get_own_index()
+                                   ? &status_
+                                   : peers_.find_status(*excluded_index_);
   const auto has_stored = [&](const PeerStatus& manager) {
-    return manager.stored_position == copy_.get_position();
+    return &manager != excluded && manager.stored_position == copy_.get_position();
   };
   if (commit_round_ && is_confirmed(*commit_round_) && holds_for_majority(has_stored)) {
     confirmed_round_ = std::max(confirmed_round_, *std::exchange(commit_round_, std::nullopt));
@@ -255,7 +283,8 @@ void Consensus::send_update(size_t index, const StateValues& values, bool is_sna
   peers_.send_update(index, update);
 }
 
-void Consensus::start_commit(const StateValues& changes) {
+void Consensus::start_commit(const StateValues& changes, std::optional<size_t> excluded_index) {
+  excluded_index_ = excluded_index;
   commit_round_ = ++status_.round;
   schedule_step();
   if (changes.empty()) return;
@@ -269,10 +298,11 @@ std::vector<std::string> Consensus::list_lagging_managers() const {
   std::vector<std::string> addresses;
   for (size_t index = 0; index < get_manager_count(); ++index) {
     const PeerStatus* follower = find_follower(index);
-    const bool is_current = follower && follower->stored_position.term == status_.promised_term;
-    if (!is_current && index != peers_.get_own_index()) {
-      addresses.push_back(peers_.get_addresses()[index]);
-    }
+    const bool is_current = index == peers_.get_own_index()
+                                ? !copy_.has_disk_fault()
+                                : follower && !follower->has_disk_fault &&
+                                      follower->stored_position.term == status_.promised_term;
+    if (!is_current) addresses.push_back(peers_.get_addresses()[index]);
   }
   return addresses;
 }

@@ -16,18 +16,20 @@ class Consensus final : private ManagerPeers::Observer {
     virtual ~Observer() = default;
     virtual void handle_term_start() = 0;
     virtual void handle_term_end() = 0;
+    // The snapshot of another term is about to replace the copy's values.
+    virtual void handle_snapshot(const StateValues& values) = 0;
     // Ends start_commit.
     virtual void handle_commit() = 0;
   };
 
-  // `addresses` and `own_index` are as in ManagerPeers. The references must outlive the object.
-  Consensus(ClusterId cluster_id, std::vector<std::string> addresses, size_t own_index,
-            const ManagerOptions& options, Scheduler& scheduler, Network& network, StateCopy& copy,
-            Observer& observer);
+  // `list` and `own_index` are as in ManagerPeers. The references must outlive the object.
+  Consensus(ClusterId cluster_id, ManagerList list, size_t own_index, const ManagerOptions& options,
+            Scheduler& scheduler, Network& network, StateCopy& copy, Observer& observer);
 
   // Call at once if this object replaces one with other addresses.
   void inherit_promises(const Consensus& predecessor);
   ManagerPeers& get_peers() { return peers_; }
+  const ManagerList& get_list() const { return peers_.get_list(); }
   // Call when the copy's stored position has changed.
   void schedule_step();
   // Makes this manager the last choice in an election, and tells its followers that it stops.
@@ -36,12 +38,15 @@ class Consensus final : private ManagerPeers::Observer {
   bool is_leader() const { return status_.role == ConsensusRole::kLeader; }
   // Returns the status of the leader that this manager follows, or nullptr.
   const PeerStatus* find_leader() const;
+  // Returns the address of that leader, or this manager's if it leads, or nullptr.
+  const std::string* find_leader_address() const;
 
   // The methods below require is_leader().
   // Applies `changes` to the copy. Observer::handle_commit follows once a majority has stored the
   // copy and has confirmed this term after this call, unless the term ends first.
-  void start_commit(const StateValues& changes);
-  // Returns the addresses of the managers that do not count toward a majority now.
+  // The copy of the manager at `excluded_index` does not count.
+  void start_commit(const StateValues& changes, std::optional<size_t> excluded_index = {});
+  // Returns the addresses of the managers that could not store a change now.
   std::vector<std::string> list_lagging_managers() const;
 
  private:
@@ -69,6 +74,7 @@ class Consensus final : private ManagerPeers::Observer {
   void send_update(size_t index, const StateValues& values, bool is_snapshot);
 
   size_t get_manager_count() const { return followers_.size(); }
+  std::optional<size_t> find_leader_index() const;
   std::vector<PeerStatus> list_electors() const;
   // Returns the status of an admitted follower that is in contact, or nullptr.
   const PeerStatus* find_follower(size_t index) const;
@@ -83,6 +89,8 @@ class Consensus final : private ManagerPeers::Observer {
   PeerStatus status_;
   // The term of the last snapshot that this process has accepted or sent.
   std::optional<Term> joined_term_;
+  // The processes that this manager had heard when it last became a candidate, by index.
+  std::vector<Incarnation> candidacy_incarnations_;
   // How long this manager has been in contact with a majority.
   Duration contact_time_{};
   // The number of terms that began soon after their predecessors, and until when it counts.
@@ -94,6 +102,7 @@ class Consensus final : private ManagerPeers::Observer {
   uint64_t confirmed_round_ = 0;
   // The round that start_commit waits for.
   std::optional<uint64_t> commit_round_;
+  std::optional<size_t> excluded_index_;
 
   Timer step_timer_;
   Timer heartbeat_timer_;

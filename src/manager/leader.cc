@@ -1,12 +1,23 @@
 #include "manager/leader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
+#include "control/former_managers.h"
 #include "control/replacement_rule.h"
 #include "manager/membership_changes.h"
 
 namespace minitx {
+namespace {
+
+bool has_replica(const Membership& membership, const std::string& address) {
+  return std::ranges::any_of(membership.nodes, [&](const NodeConfig& node) {
+    return std::ranges::count(node.replicas, address, &ReplicaConfig::address) != 0;
+  });
+}
+
+}  // namespace
 
 Leader::Tool::Tool(Leader& leader, ChannelId id)
     : channel([&leader, id](ByteView message) { return leader.handle_tool_message(id, message); },
@@ -19,7 +30,13 @@ Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
       keeper_(keeper),
       consensus_(consensus),
       replicas_(options, scheduler, keeper),
-      subscribers_(scheduler, replicas_.get_old_disk_detector()) {}
+      subscribers_(scheduler, replicas_.get_old_disk_detector()) {
+  if (consensus == nullptr) return;
+  Membership membership = keeper.get_state().membership;
+  if (!add_former_managers(consensus->get_list().former_addresses, membership)) return;
+  ++membership.version;
+  keeper.modify_state().membership = std::move(membership);
+}
 
 void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   switch (hello.purpose) {
@@ -57,7 +74,8 @@ ClusterStatus Leader::get_cluster_status() const {
           address_,
           pid_,
           replicas_.get_node_statuses(),
-          consensus_ ? consensus_->list_lagging_managers() : std::vector<std::string>()};
+          consensus_ ? consensus_->list_lagging_managers() : std::vector<std::string>(),
+          consensus_ ? static_cast<uint32_t>(consensus_->get_list().addresses.size()) : 0};
 }
 
 template <typename Reply>
@@ -88,6 +106,20 @@ Status Leader::check_confirmation() const {
                     "the manager has not heard from a quorum of a node since it started, so its "
                     "state may be old; start the node's replicas: node_id={}",
                     *node_id);
+}
+
+Status Leader::check_manager_addresses(const Membership& membership) const {
+  if (consensus_ == nullptr) return {};
+  for (const std::string& address : consensus_->get_list().addresses) {
+    if (!has_replica(membership, address) || has_replica(keeper_.get_state().membership, address)) {
+      continue;
+    }
+    return make_error(StatusCode::kFailedPrecondition,
+                      "a new replica has the address of a manager; install a cluster.toml that "
+                      "lists the current managers: address={}",
+                      address);
+  }
+  return {};
 }
 
 Status Leader::check_remaining_replicas(const ReplaceReplica& request) {
@@ -126,6 +158,15 @@ Status Leader::handle_request(ChannelId id, const AppendMarker&) {
   return {};
 }
 
+Status Leader::handle_request(ChannelId id, const StoreEvidence& request) {
+  MINITX_RETURN_IF_ERROR(replicas_.merge_evidence(request));
+  replicas_.poll_replicas([this, id] {
+    replicas_.get_old_disk_detector().store_persisted_lsns();
+    keeper_.run_when_stored([this, id, status = get_cluster_status()] { send_reply(id, status); });
+  });
+  return {};
+}
+
 template <typename MembershipRequest>
 Status Leader::handle_request(ChannelId id, const MembershipRequest& request) {
   MINITX_RETURN_IF_ERROR(check_adoption());
@@ -140,6 +181,7 @@ Status Leader::handle_request(ChannelId id, const MembershipRequest& request) {
   }
   MINITX_RETURN_IF_ERROR(change_status);
   if (!is_repeated) {
+    MINITX_RETURN_IF_ERROR(check_manager_addresses(membership));
     if constexpr (std::is_same_v<MembershipRequest, ReplaceReplica>) {
       MINITX_RETURN_IF_ERROR(check_remaining_replicas(request));
     }
@@ -148,7 +190,11 @@ Status Leader::handle_request(ChannelId id, const MembershipRequest& request) {
     state.ballots.resize(membership.nodes.size());
     state.membership = std::move(membership);
   }
-  reply_when_stored(id);
+  keeper_.run_when_stored([this, id] {
+    keeper_.modify_state().acknowledged_membership_version =
+        keeper_.get_stored_state().membership.version;
+    reply_when_stored(id);
+  });
   return {};
 }
 
@@ -159,7 +205,7 @@ bool Leader::handle_tool_message(ChannelId id, ByteView message) {
                              get_message_type(message));
   if (!std::exchange(tool.has_request, true)) {
     dispatch_message<GetClusterStatus, ForceRecovery, AppendMarker, ReplaceReplica, AddNodes,
-                     EnlargeNode>(
+                     EnlargeNode, StoreEvidence>(
         message, [&](const auto& request) { status = handle_request(id, request); });
   }
   if (!status.ok()) send_refusal(tool.channel.get_connection(), status);

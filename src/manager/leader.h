@@ -33,10 +33,13 @@ class Leader {
   Status handle_request(ChannelId id, const GetClusterStatus& request);
   Status handle_request(ChannelId id, const ForceRecovery& request);
   Status handle_request(ChannelId id, const AppendMarker& request);
+  Status handle_request(ChannelId id, const StoreEvidence& request);
   template <typename MembershipRequest>
   Status handle_request(ChannelId id, const MembershipRequest& request);
   Status check_adoption() const;
   Status check_confirmation() const;
+  // Fails if a replica that `membership` adds has the address of a manager.
+  Status check_manager_addresses(const Membership& membership) const;
   // Precondition: the request changes the membership.
   Status check_remaining_replicas(const ReplaceReplica& request);
   void reply_when_stored(ChannelId id);

@@ -5,9 +5,12 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "control/former_managers.h"
 #include "control/hello_acceptor.h"
 #include "manager/graceful_stop.h"
 #include "manager/leader.h"
+#include "manager/manager_list.h"
+#include "manager/replacement_detector.h"
 #include "manager/replicated_state_store.h"
 #include "manager/watcher_set.h"
 
@@ -67,19 +70,33 @@ class Manager::Implementation final : public StateKeeper::Observer,
     if (on_stopped_) stop_timer_.start_after(options_.stop_timeout, [this] { finish_stop(); });
   }
 
+  // Restarts the timeout if a catch-up has advanced. Returns whether no node needs a manager.
+  bool check_stop_progress(const std::vector<NodeStatus>& nodes) {
+    uint64_t position = 0;
+    for (const NodeStatus& node : nodes) position += get_catch_up_position(node);
+    if (std::exchange(catch_up_position_, position) != position) start_stop_timeout();
+    return std::ranges::none_of(nodes, needs_manager);
+  }
+
   void schedule_stop_poll() {
     stop_poll_timer_.start_after(options_.stop_poll_interval, [this] {
       if (!leader_) {
-        // A leader that stops too needs its majority until it has finished.
         const PeerStatus* leader = get_consensus() ? get_consensus()->find_leader() : nullptr;
-        return leader && leader->is_stopping ? schedule_stop_poll() : finish_stop();
+        if (leader == nullptr) return finish_stop();
+        // The leader may need this manager for its majority: until it exits if it stops too, and
+        // otherwise until it has stored the persisted LSNs and no node needs it.
+        if (!leader->is_stopping) {
+          replicated_store_->get_evidence_reporter().send_final_report(
+              [this](const ClusterStatus& status) {
+                if (check_stop_progress(status.nodes)) finish_stop();
+              });
+        }
+        return schedule_stop_poll();
       }
       leader_->get_replicas().poll_replicas([this] {
-        const std::vector<NodeStatus> nodes = leader_->get_replicas().get_node_statuses();
-        uint64_t position = 0;
-        for (const NodeStatus& node : nodes) position += get_catch_up_position(node);
-        if (std::exchange(catch_up_position_, position) != position) start_stop_timeout();
-        if (std::ranges::any_of(nodes, needs_manager)) return schedule_stop_poll();
+        if (!check_stop_progress(leader_->get_replicas().get_node_statuses())) {
+          return schedule_stop_poll();
+        }
         leader_->get_replicas().get_old_disk_detector().store_persisted_lsns();
         keeper_.run_when_stored([this] { finish_stop(); });
       });
@@ -112,30 +129,48 @@ class Manager::Implementation final : public StateKeeper::Observer,
 
   void handle_term_end() override { keeper_.restart(); }
 
+  // Returns false, and fails, if this manager has been replaced.
+  bool check_own_address() {
+    if (!is_former_manager(get_stored_state().membership, address_)) return true;
+    handle_fatal_error(make_replaced_manager_error(address_));
+    return false;
+  }
+
+  void destroy_leader() {
+    replacement_detector_.reset();
+    leader_.reset();
+  }
+
   void handle_leadership_gain() override {
+    if (!check_own_address()) return;
     spdlog::info("the manager leads: address={} failure_epoch={}", address_,
                  get_stored_state().failure_log.get_epoch());
     leader_ =
         std::make_unique<Leader>(address_, pid_, options_, scheduler_, keeper_, get_consensus());
+    if (get_consensus() && get_consensus()->get_list().addresses.size() == 1) {
+      replacement_detector_.emplace(config_.cluster_id, address_, options_, scheduler_, network_,
+                                    keeper_, leader_->get_replicas());
+    }
     if (on_stopped_) leader_->get_replicas().prepare_stop();
     watchers_.announce_leadership();
   }
 
   void handle_leadership_loss() override {
     spdlog::warn("the manager no longer leads: address={}", address_);
-    leader_.reset();
+    destroy_leader();
     finish_stop();
   }
 
   void handle_stored_change(const StateChange& change) override {
     leader_->handle_stored_change(change);
+    check_own_address();
   }
 
   void handle_fatal_error(Status error) override {
     keeper_.stop();
     fatal_error_timer_.defer([this, error = std::move(error)] {
       acceptor_.close();
-      leader_.reset();
+      destroy_leader();
       replicated_store_.reset();
       on_fatal_error_(error);
     });
@@ -153,6 +188,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
   StateKeeper keeper_;
   WatcherSet watchers_;
   std::unique_ptr<Leader> leader_;
+  std::optional<ReplacementDetector> replacement_detector_;
   HelloAcceptor acceptor_;
   Timer fatal_error_timer_;
   Task on_stopped_;

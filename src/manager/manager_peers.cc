@@ -23,14 +23,14 @@ ManagerPeers::Peer::Peer(ManagerPeers& peers, size_t index)
                 peers.observer_.handle_peer_change();
               }) {}
 
-ManagerPeers::ManagerPeers(ClusterId cluster_id, std::vector<std::string> addresses,
-                           size_t own_index, Network& network, Observer& observer)
+ManagerPeers::ManagerPeers(ClusterId cluster_id, ManagerList list, size_t own_index,
+                           Network& network, Observer& observer)
     : cluster_id_(cluster_id),
-      addresses_(std::move(addresses)),
+      list_(std::move(list)),
       own_index_(own_index),
       network_(network),
       observer_(observer) {
-  for (size_t index = 0; index < addresses_.size(); ++index) {
+  for (size_t index = 0; index < list_.addresses.size(); ++index) {
     peers_.emplace_back(*this, index);
     if (index != own_index_) connect_peer(index);
   }
@@ -38,11 +38,11 @@ ManagerPeers::ManagerPeers(ClusterId cluster_id, std::vector<std::string> addres
 
 void ManagerPeers::connect_peer(size_t index) {
   Peer& peer = peers_[index];
-  peer.outbound.connect(network_, addresses_[index]);
+  peer.outbound.connect(network_, list_.addresses[index]);
   peer.outbound.send(Hello{.cluster_id = cluster_id_,
                            .purpose = ConnectionPurpose::kConsensus,
                            .sender_id = own_index_});
-  peer.outbound.send(ManagerAddresses{addresses_});
+  peer.outbound.send(list_);
   peer.sent_status.reset();
   peer.unconfirmed_time = {};
   observer_.handle_new_connection(index);
@@ -81,6 +81,13 @@ uint32_t ManagerPeers::get_heard_mask() const {
   return mask;
 }
 
+std::vector<Incarnation> ManagerPeers::list_incarnations() const {
+  std::vector<Incarnation> incarnations;
+  incarnations.reserve(peers_.size());
+  for (const Peer& peer : peers_) incarnations.push_back(peer.status.incarnation);
+  return incarnations;
+}
+
 void ManagerPeers::send_status(const PeerStatus& status) {
   for (Peer& peer : peers_) {
     if (std::exchange(peer.sent_status, status) != status) peer.outbound.send(status);
@@ -111,7 +118,7 @@ bool ManagerPeers::handle_inbound_message(size_t index, ByteView message) {
 bool ManagerPeers::handle_outbound_message(size_t index, ByteView message) {
   const auto refusal = decode_message<Refusal>(message);
   if (refusal && std::exchange(peers_[index].last_refusal, refusal->message) != refusal->message) {
-    spdlog::warn("another manager refuses this one: address={}: {}", addresses_[index],
+    spdlog::warn("another manager refuses this one: address={}: {}", list_.addresses[index],
                  refusal->message);
   }
   return false;

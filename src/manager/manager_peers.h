@@ -23,12 +23,13 @@ class ManagerPeers {
     virtual void handle_update(const StateUpdate& update) = 0;
   };
 
-  // Precondition: own_index < addresses.size() <= kMaxManagerCount. The references must outlive the
-  // object.
-  ManagerPeers(ClusterId cluster_id, std::vector<std::string> addresses, size_t own_index,
-               Network& network, Observer& observer);
+  // Precondition: own_index < list.addresses.size() <= kMaxManagerCount. The references must
+  // outlive the object.
+  ManagerPeers(ClusterId cluster_id, ManagerList list, size_t own_index, Network& network,
+               Observer& observer);
 
-  const std::vector<std::string>& get_addresses() const { return addresses_; }
+  const std::vector<std::string>& get_addresses() const { return list_.addresses; }
+  const ManagerList& get_list() const { return list_; }
   size_t get_own_index() const { return own_index_; }
   // Takes a connection whose sender has the same addresses. Precondition: `index` is a peer's.
   void accept_connection(size_t index, std::unique_ptr<Connection> connection);
@@ -39,6 +40,8 @@ class ManagerPeers {
   // Returns the peer's status if the two managers hear each other; otherwise nullptr.
   const PeerStatus* find_status(size_t index) const;
   uint32_t get_heard_mask() const;
+  // Returns the last incarnation that was heard from each manager, or 0.
+  std::vector<Incarnation> list_incarnations() const;
   // Sends `status` to each peer that lacks it.
   void send_status(const PeerStatus& status);
   // Makes the next send_status a heartbeat to every peer.
@@ -65,7 +68,7 @@ class ManagerPeers {
   bool handle_outbound_message(size_t index, ByteView message);
 
   const ClusterId cluster_id_;
-  const std::vector<std::string> addresses_;
+  const ManagerList list_;
   const size_t own_index_;
   Network& network_;
   Observer& observer_;

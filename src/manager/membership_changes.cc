@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/errors.h"
+#include "control/former_managers.h"
 
 namespace minitx {
 namespace {
@@ -76,7 +77,7 @@ Replacements get_replacements(const Membership& membership) {
 void set_replacements(const Replacements& replacements, Membership& membership) {
   membership.replacements.clear();
   for (auto [key, replacement] : replacements) {
-    if (replacement.version == 0) continue;
+    if (replacement.former_addresses.empty()) continue;
     std::tie(replacement.node_id, replacement.replica_index) = key;
     std::vector<std::string>& addresses = replacement.former_addresses;
     std::ranges::sort(addresses);
@@ -125,6 +126,7 @@ StatusOr<Membership> merge_memberships(const Membership& own, const Membership& 
     }
   }
   set_replacements(replacements, merged);
+  add_former_managers(get_former_managers(other), merged);
   MINITX_RETURN_IF_ERROR(check_membership(merged));
   const auto get_min_version = [&](const Membership& source) {
     return source.version + (have_same_nodes(source, merged) ? 0 : 1);

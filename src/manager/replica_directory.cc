@@ -1,5 +1,7 @@
 #include "manager/replica_directory.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <functional>
 #include <utility>
@@ -178,6 +180,22 @@ Status ReplicaDirectory::adopt_entries(const FailureEntries& message) {
   }
   raise_persisted_lsns(end_lsns);
   return {};
+}
+
+Status ReplicaDirectory::merge_evidence(const StoreEvidence& evidence) {
+  MINITX_RETURN_IF_ERROR(adopt_entries(evidence.failure_entries));
+  for (const Membership& membership : evidence.memberships) {
+    if (const Status status = adopt_membership(membership, keeper_); !status.ok()) {
+      spdlog::error("the membership of another manager cannot be merged: {}", status.message());
+    }
+  }
+  Status status;
+  for (const KnownLsn& known : evidence.known_lsns) {
+    if (raise_persisted_lsns({&known, 1})) continue;
+    status = make_error(StatusCode::kUnavailable, "the manager has not heard of a node: node_id={}",
+                        known.node_id);
+  }
+  return status;
 }
 
 bool ReplicaDirectory::check_adoption(SessionId id, const Status& status) {

@@ -29,6 +29,11 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // Precondition: the node is in the stored membership.
   NodeSupervisor& get_supervisor(NodeId node_id) { return supervisors_[node_id]; }
   std::vector<NodeStatus> get_node_statuses() const;
+  bool is_attached(NodeId node_id, size_t replica_index) const {
+    return attached_sessions_.contains({node_id, replica_index});
+  }
+  // Fails with kUnavailable, after merging the rest, if a node is not in the stored membership.
+  Status merge_evidence(const StoreEvidence& evidence);
   OldDiskDetector& get_old_disk_detector() { return detector_; }
 
  private:

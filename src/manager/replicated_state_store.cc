@@ -8,8 +8,14 @@
 
 #include "base/errors.h"
 #include "manager/cluster_state.h"
+#include "manager/manager_list.h"
 
 namespace minitx {
+namespace {
+
+constexpr char kNextListKey[] = "next_manager_list";
+
+}  // namespace
 
 ReplicatedStateStore::ReplicatedStateStore(const ClusterConfig& config, std::string address,
                                            const ManagerOptions& options, Scheduler& scheduler,
@@ -23,6 +29,9 @@ ReplicatedStateStore::ReplicatedStateStore(const ClusterConfig& config, std::str
       network_(network),
       observer_(observer),
       copy_(scheduler, local_store, [this] { handle_write(); }),
+      evidence_reporter_(
+          cluster_id_, scheduler, network, copy_,
+          [this] { return consensus_ ? consensus_->find_leader_address() : nullptr; }),
       callback_timer_(scheduler) {}
 
 void ReplicatedStateStore::start() {
@@ -35,36 +44,83 @@ void ReplicatedStateStore::start() {
 Status ReplicatedStateStore::start_consensus() {
   // Another cluster's state could otherwise win an election, and overwrite the other copies.
   MINITX_RETURN_IF_ERROR(decode_state(cluster_id_, copy_.get_values()).status());
-  const AddressOverride& stored = copy_.get_override();
-  return restart_consensus(stored.file_addresses == file_addresses_ ? stored.addresses
-                                                                    : file_addresses_);
+  ManagerList list = copy_.get_manager_list();
+  if (copy_.get_position().version == 0 && list.former_addresses.empty()) list = {};
+  if (is_outdated(file_addresses_, list)) {
+    spdlog::warn("cluster.toml has an outdated list of managers: managers={}",
+                 absl::StrJoin(list.addresses, ","));
+  } else {
+    list = merge_former_addresses({file_addresses_}, list);
+  }
+  MINITX_RETURN_IF_ERROR(check_addresses(list.addresses));
+  // handle_write starts the consensus once the list is stored.
+  copy_.set_manager_list(std::move(list));
+  if (copy_.is_stored()) restart_consensus();
+  evidence_reporter_.schedule_report();
+  return {};
 }
 
-Status ReplicatedStateStore::restart_consensus(const std::vector<std::string>& addresses) {
-  const auto own_address = std::ranges::find(addresses, address_);
-  if (own_address == addresses.end() || addresses.size() > kMaxManagerCount ||
+Status ReplicatedStateStore::check_addresses(const std::vector<std::string>& addresses) const {
+  if (std::ranges::count(addresses, address_) == 0 || addresses.size() > kMaxManagerCount ||
       std::set(addresses.begin(), addresses.end()).size() != addresses.size()) {
     return make_error(StatusCode::kInvalidArgument,
                       "the managers must be distinct and include this one: address={} managers={} "
                       "max_count={}",
                       address_, absl::StrJoin(addresses, ","), kMaxManagerCount);
   }
-  const std::unique_ptr<Consensus> old_consensus = std::move(consensus_);
-  consensus_ = std::make_unique<Consensus>(cluster_id_, addresses, own_address - addresses.begin(),
-                                           options_, scheduler_, network_, copy_,
-                                           static_cast<Consensus::Observer&>(*this));
-  if (!old_consensus) return {};
-  consensus_->inherit_promises(*old_consensus);
-  if (old_consensus->is_leader()) handle_term_end();
   return {};
 }
 
-Status ReplicatedStateStore::change_addresses(const std::vector<std::string>& addresses) {
-  if (addresses == consensus_->get_peers().get_addresses()) return {};
-  MINITX_RETURN_IF_ERROR(restart_consensus(addresses));
-  spdlog::info("the managers have changed: managers={}", absl::StrJoin(addresses, ","));
-  copy_.set_override({file_addresses_, addresses});
+void ReplicatedStateStore::adopt_list(ManagerList list) {
+  copy_.set_manager_list(merge_former_addresses(std::move(list), copy_.get_manager_list()));
+  // After a crash, the only manager would lead alone again. It therefore waits for handle_write.
+  if (consensus_->get_list().addresses.size() > 1) restart_consensus();
+}
+
+void ReplicatedStateStore::restart_consensus() {
+  const ManagerList& list = copy_.get_manager_list();
+  if (consensus_ && consensus_->get_list() == list) return;
+  const size_t own_index = std::ranges::find(list.addresses, address_) - list.addresses.begin();
+  const std::unique_ptr<Consensus> old_consensus = std::move(consensus_);
+  consensus_ =
+      std::make_unique<Consensus>(cluster_id_, list, own_index, options_, scheduler_, network_,
+                                  copy_, static_cast<Consensus::Observer&>(*this));
+  if (!old_consensus) return;
+  spdlog::info("the managers have changed: managers={}", absl::StrJoin(list.addresses, ","));
+  consensus_->inherit_promises(*old_consensus);
+  if (old_consensus->is_leader()) handle_term_end();
+}
+
+Status ReplicatedStateStore::change_addresses(const SetManagers& request) {
+  const ManagerList& list = consensus_->get_list();
+  if (request.addresses == list.addresses) return {};
+  MINITX_ASSIGN_OR_RETURN(const size_t index, find_replaced_manager(list, request.addresses));
+  if (list.addresses[index] == address_ || consensus_->get_peers().find_status(index) != nullptr) {
+    return make_error(StatusCode::kUnavailable, "the manager to replace is running: address={}",
+                      list.addresses[index]);
+  }
+  if (request.is_forced && (consensus_->find_leader_address() == nullptr || find_next_list())) {
+    adopt_list({request.addresses});
+    return {};
+  }
+  if (!consensus_->is_leader() || find_next_list()) {
+    return make_error(StatusCode::kUnavailable, "the manager is not the leader: address={}",
+                      address_);
+  }
+  consensus_->start_commit(
+      {{kNextListKey, encode(merge_former_addresses({request.addresses}, list))}}, index);
+  handle_term_end();
   return {};
+}
+
+std::optional<ManagerList> ReplicatedStateStore::find_next_list() const {
+  const auto value = copy_.get_values().find(kNextListKey);
+  if (value == copy_.get_values().end()) return std::nullopt;
+  std::optional<ManagerList> list = decode<ManagerList>(value->second);
+  const ManagerList& current = consensus_->get_list();
+  const bool is_next =
+      list && is_successor(*list, current) && find_replaced_manager(current, list->addresses).ok();
+  return is_next ? list : std::nullopt;
 }
 
 void ReplicatedStateStore::accept_connection(std::unique_ptr<Connection> connection,
@@ -83,12 +139,12 @@ bool ReplicatedStateStore::handle_first_message(NewConnectionIterator connection
                                                 uint64_t sender_index, ByteView message) {
   MessageChannel& channel = *connection->channel;
   Status status;
-  if (const auto peer = decode_message<ManagerAddresses>(message)) {
-    status = admit_peer(sender_index, peer->addresses, channel);
+  if (const auto list = decode_message<ManagerList>(message)) {
+    status = admit_peer(sender_index, *list, channel);
   } else if (const auto request = decode_message<SetManagers>(message)) {
-    status = change_addresses(request->addresses);
+    status = change_addresses(*request);
     if (status.ok()) {
-      connection->awaits_write = true;
+      connection->requested_addresses = request->addresses;
       handle_write();
       return true;
     }
@@ -98,31 +154,38 @@ bool ReplicatedStateStore::handle_first_message(NewConnectionIterator connection
 }
 
 // Managers with different lists could form two majorities, so they do not talk.
-Status ReplicatedStateStore::admit_peer(uint64_t index, const std::vector<std::string>& addresses,
+Status ReplicatedStateStore::admit_peer(uint64_t index, const ManagerList& list,
                                         MessageChannel& channel) {
-  const std::vector<std::string> own_addresses = consensus_->get_peers().get_addresses();
-  // Managers have been added to this one, whose cluster.toml does not list them yet.
-  const bool is_extension =
-      own_addresses.size() == 1 && addresses.size() > 1 && addresses.front() == address_;
-  if (is_extension) MINITX_RETURN_IF_ERROR(change_addresses(addresses));
+  const std::vector<std::string>& addresses = list.addresses;
+  if (addresses == copy_.get_manager_list().addresses ||
+      is_successor(list, copy_.get_manager_list())) {
+    MINITX_RETURN_IF_ERROR(check_addresses(addresses));
+    adopt_list(list);
+    if (addresses != consensus_->get_list().addresses) {
+      return make_error(StatusCode::kUnavailable,
+                        "the manager is storing the new list of managers: address={}", address_);
+    }
+  }
   ManagerPeers& peers = consensus_->get_peers();
   if (addresses != peers.get_addresses() || index >= addresses.size() ||
       index == peers.get_own_index()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the lists of managers differ; install the current cluster.toml and restart: "
                       "sender_index={} sender_managers={} receiver_managers={}",
-                      index, absl::StrJoin(addresses, ","), absl::StrJoin(own_addresses, ","));
+                      index, absl::StrJoin(addresses, ","),
+                      absl::StrJoin(peers.get_addresses(), ","));
   }
   peers.accept_connection(index, channel.release());
   return {};
 }
 
 void ReplicatedStateStore::handle_write() {
-  consensus_->schedule_step();
+  if (consensus_) consensus_->schedule_step();
   if (!copy_.is_stored()) return;
+  restart_consensus();
   for (NewConnection& connection : new_connections_) {
-    if (!std::exchange(connection.awaits_write, false)) continue;
-    connection.channel->send(ManagerAddresses{consensus_->get_peers().get_addresses()});
+    if (connection.requested_addresses != consensus_->get_list().addresses) continue;
+    connection.channel->send(ManagerAddresses{std::exchange(connection.requested_addresses, {})});
   }
 }
 
@@ -147,6 +210,10 @@ void ReplicatedStateStore::compare_and_swap(uint64_t expected_version, StateValu
 }
 
 void ReplicatedStateStore::handle_term_start() {
+  if (const std::optional<ManagerList> list = find_next_list()) {
+    return consensus_->start_commit(
+        {}, *find_replaced_manager(consensus_->get_list(), list->addresses));
+  }
   if (!load_callback_) return;
   callback_timer_.defer([this] {
     std::exchange(load_callback_, nullptr)(StoredState{version_, copy_.get_values()});
@@ -154,7 +221,12 @@ void ReplicatedStateStore::handle_term_start() {
 }
 
 void ReplicatedStateStore::handle_commit() {
-  callback_timer_.defer([this] { std::exchange(commit_callback_, nullptr)(++version_); });
+  callback_timer_.defer([this] {
+    const std::optional<ManagerList> list = find_next_list();
+    if (!list) return std::exchange(commit_callback_, nullptr)(++version_);
+    if (check_addresses(list->addresses).ok()) return adopt_list(*list);
+    observer_.handle_fatal_error(make_replaced_manager_error(address_));
+  });
 }
 
 void ReplicatedStateStore::handle_term_end() {

@@ -1,5 +1,8 @@
 // The state store of managers without etcd. It commits a change on a majority of their disks, and
 // decides which of them leads: load completes only once this manager is elected.
+//
+// The replacement of a manager is the last change under the old list. Whichever leader commits it
+// adopts the new list, and the other managers adopt that when it connects to them.
 #pragma once
 
 #include <list>
@@ -7,6 +10,7 @@
 #include "config/cluster_config.h"
 #include "control/administration_messages.h"
 #include "manager/consensus.h"
+#include "manager/evidence_reporter.h"
 
 namespace minitx {
 
@@ -30,6 +34,7 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   // Returns nullptr until the local copy is loaded.
   Consensus* get_consensus() { return consensus_.get(); }
+  EvidenceReporter& get_evidence_reporter() { return evidence_reporter_; }
 
   void load(LoadCallback callback) override;
   void load_version(VersionCallback callback) override;
@@ -39,19 +44,27 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
  private:
   struct NewConnection {
     std::optional<MessageChannel> channel;
-    bool awaits_write = false;
+    // Of a SetManagers that is not answered yet.
+    std::vector<std::string> requested_addresses;
   };
   using NewConnectionIterator = std::list<NewConnection>::iterator;
 
   void handle_term_start() override;
   void handle_term_end() override;
+  void handle_snapshot(const StateValues& values) override {
+    evidence_reporter_.preserve_evidence(values);
+  }
   void handle_commit() override;
 
   Status start_consensus();
-  Status restart_consensus(const std::vector<std::string>& addresses);
-  Status change_addresses(const std::vector<std::string>& addresses);
-  Status admit_peer(uint64_t index, const std::vector<std::string>& addresses,
-                    MessageChannel& channel);
+  Status check_addresses(const std::vector<std::string>& addresses) const;
+  // Precondition: check_addresses accepts the list.
+  void adopt_list(ManagerList list);
+  void restart_consensus();
+  Status change_addresses(const SetManagers& request);
+  // Returns the successor of the present list, if the state has one. It may not be committed.
+  std::optional<ManagerList> find_next_list() const;
+  Status admit_peer(uint64_t index, const ManagerList& list, MessageChannel& channel);
   bool handle_first_message(NewConnectionIterator connection, uint64_t sender_index,
                             ByteView message);
   void handle_write();
@@ -65,6 +78,7 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
   Observer& observer_;
   StateCopy copy_;
   std::unique_ptr<Consensus> consensus_;
+  EvidenceReporter evidence_reporter_;
   std::list<NewConnection> new_connections_;
   // Counts this process's commits. Only the leader writes, so no other process needs it.
   uint64_t version_ = 0;

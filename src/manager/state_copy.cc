@@ -3,14 +3,26 @@
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
+#include "manager/manager_list.h"
 
 namespace minitx {
 namespace {
 
-// These two values are not replicated. A state of version 0.2.1 has neither.
+// These values are optional, and are not replicated.
 constexpr char kPositionKey[] = "position";
 constexpr char kOverrideKey[] = "managers";
+constexpr char kManagerListKey[] = "manager_list";
+constexpr char kPromiseKey[] = "promised_term";
+constexpr char kEvidenceKey[] = "displaced_evidence";
 constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kWriteTimeout = 2s;
+
+// How version 0.3.0 stored a list that differed from that of cluster.toml.
+struct AddressOverride {
+  std::vector<std::string> file_addresses;
+  std::vector<std::string> addresses;
+  MINITX_FIELDS(file_addresses, addresses)
+};
 
 template <typename Value>
 Status extract_value(StateValues& values, const std::string& key, Value& value) {
@@ -22,7 +34,10 @@ Status extract_value(StateValues& values, const std::string& key, Value& value) 
 }  // namespace
 
 StateCopy::StateCopy(Scheduler& scheduler, StateStore& store, Task on_progress)
-    : store_(store), on_progress_(std::move(on_progress)), retry_timer_(scheduler) {}
+    : scheduler_(scheduler),
+      store_(store),
+      on_progress_(std::move(on_progress)),
+      retry_timer_(scheduler) {}
 
 void StateCopy::load_state(absl::AnyInvocable<void(Status)> callback) {
   store_.load([this, callback = std::move(callback)](StatusOr<StoredState> stored) mutable {
@@ -42,7 +57,19 @@ Status StateCopy::decode_state(StoredState stored) {
   position_ = {.version = stored.version};
   MINITX_RETURN_IF_ERROR(extract_value(values_, kPositionKey, position_));
   stored_position_ = position_;
-  return extract_value(values_, kOverrideKey, override_);
+  MINITX_RETURN_IF_ERROR(extract_value(values_, kPromiseKey, promised_term_));
+  stored_promise_ = get_promised_term();
+  AddressOverride address_override;
+  MINITX_RETURN_IF_ERROR(extract_value(values_, kOverrideKey, address_override));
+  manager_list_ =
+      merge_former_addresses({address_override.addresses}, {address_override.file_addresses});
+  MINITX_RETURN_IF_ERROR(extract_value(values_, kManagerListKey, manager_list_));
+  return extract_value(values_, kEvidenceKey, evidence_);
+}
+
+bool StateCopy::has_disk_fault() const {
+  return has_write_failed_ ||
+         (is_writing_ && scheduler_.get_time() - write_start_time_ > kWriteTimeout);
 }
 
 void StateCopy::apply_update(StatePosition position, StateValues values, bool is_snapshot) {
@@ -55,34 +82,57 @@ void StateCopy::apply_update(StatePosition position, StateValues values, bool is
     if (current_value.empty()) values_.erase(key);
   }
   position_ = position;
-  pending_changes_[kPositionKey] = encode(position);
-  start_write();
+  store_value(kPositionKey, encode(position));
 }
 
-void StateCopy::set_override(AddressOverride address_override) {
-  override_ = std::move(address_override);
-  pending_changes_[kOverrideKey] = encode(override_);
+void StateCopy::raise_promised_term(Term term) {
+  if (term <= get_promised_term()) return;
+  promised_term_ = term;
+  store_value(kPromiseKey, encode(term));
+}
+
+void StateCopy::set_manager_list(ManagerList list) {
+  if (list == manager_list_) return;
+  manager_list_ = std::move(list);
+  store_value(kManagerListKey, encode(manager_list_));
+}
+
+void StateCopy::set_evidence(StoreEvidence evidence) {
+  if (encode(evidence) == encode(evidence_)) return;
+  evidence_ = std::move(evidence);
+  store_value(kEvidenceKey, encode(evidence_));
+}
+
+void StateCopy::store_value(const std::string& key, Bytes value) {
+  pending_changes_[key] = std::move(value);
+  // A state without a position would count as one of version 0.2.1.
+  pending_changes_[kPositionKey] = encode(position_);
   start_write();
 }
 
 void StateCopy::start_write() {
   if (pending_changes_.empty() || std::exchange(is_writing_, true)) return;
+  write_start_time_ = scheduler_.get_time();
   const StateValues changes = std::exchange(pending_changes_, {});
-  store_.compare_and_swap(
-      store_version_, changes,
-      [this, changes = changes, position = position_](const StatusOr<uint64_t>& version) mutable {
-        if (!version.ok()) return retry_write(version.status(), std::move(changes));
-        store_version_ = *version;
-        stored_position_ = position;
-        is_writing_ = false;
-        start_write();
-        on_progress_();
-      });
+  store_.compare_and_swap(store_version_, changes,
+                          [this, changes = changes, position = position_,
+                           term = get_promised_term()](const StatusOr<uint64_t>& version) mutable {
+                            if (!version.ok())
+                              return retry_write(version.status(), std::move(changes));
+                            store_version_ = *version;
+                            stored_position_ = position;
+                            stored_promise_ = term;
+                            has_write_failed_ = false;
+                            is_writing_ = false;
+                            start_write();
+                            on_progress_();
+                          });
 }
 
 // The failed write may or may not have taken effect, so the next one repeats its changes.
 void StateCopy::retry_write(const Status& error, StateValues changes) {
   spdlog::warn("manager state store failed: {}", error.message());
+  has_write_failed_ = true;
   pending_changes_.merge(changes);
   retry_timer_.start_after(kRetryDelay, [this] { reload_version(); });
 }

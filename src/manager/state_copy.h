@@ -2,18 +2,12 @@
 // manager's own store in the background.
 #pragma once
 
+#include "control/administration_messages.h"
 #include "control/consensus_messages.h"
 #include "env/scheduler.h"
 #include "manager/state_store.h"
 
 namespace minitx {
-
-// Addresses from SetManagers. They apply while cluster.toml still lists `file_addresses`.
-struct AddressOverride {
-  std::vector<std::string> file_addresses;
-  std::vector<std::string> addresses;
-  MINITX_FIELDS(file_addresses, addresses)
-};
 
 class StateCopy {
  public:
@@ -26,29 +20,45 @@ class StateCopy {
   const StateValues& get_values() const { return values_; }
   StatePosition get_position() const { return position_; }
   StatePosition get_stored_position() const { return stored_position_; }
-  const AddressOverride& get_override() const { return override_; }
+  Term get_promised_term() const { return std::max(promised_term_, position_.term); }
+  Term get_stored_promise() const { return stored_promise_; }
+  // Has no addresses until the first set_manager_list.
+  const ManagerList& get_manager_list() const { return manager_list_; }
+  const StoreEvidence& get_evidence() const { return evidence_; }
+  // Returns whether the last write has failed, or the present one is overdue.
+  bool has_disk_fault() const;
   bool is_stored() const { return !is_writing_ && pending_changes_.empty(); }
 
   // If `is_snapshot`, removes the values that are not in `values`.
   void apply_update(StatePosition position, StateValues values, bool is_snapshot);
-  void set_override(AddressOverride address_override);
+  // These three values are not replicated.
+  void raise_promised_term(Term term);
+  void set_manager_list(ManagerList list);
+  void set_evidence(StoreEvidence evidence);
 
  private:
   Status decode_state(StoredState stored);
+  void store_value(const std::string& key, Bytes value);
   void start_write();
   void retry_write(const Status& error, StateValues changes);
   void reload_version();
 
+  Scheduler& scheduler_;
   StateStore& store_;
   Task on_progress_;
   StateValues values_;
   StatePosition position_;
   StatePosition stored_position_;
-  AddressOverride override_;
+  Term promised_term_;
+  Term stored_promise_;
+  ManagerList manager_list_;
+  StoreEvidence evidence_;
   uint64_t store_version_ = 0;
   // An empty value removes its key.
   StateValues pending_changes_;
   bool is_writing_ = false;
+  bool has_write_failed_ = false;
+  TimePoint write_start_time_;
   Timer retry_timer_;
 };
 

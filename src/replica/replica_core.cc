@@ -204,7 +204,7 @@ void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
       return true;
     }
     const auto request = decode_message<SetManagers>(message);
-    if (request ? !manager_.set_addresses(request->addresses)
+    if (request ? !change_managers(request->addresses)
                 : !decode_message<GetReplicaStatus>(message)) {
       return false;
     }

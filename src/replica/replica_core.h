@@ -96,6 +96,8 @@ class ReplicaCore final : private LocalCopy::Observer,
   // Must precede every Report.
   void send_new_failure_entries(MessageChannel& channel);
   void store_membership();
+  // Returns false if `addresses` is invalid or outdated.
+  bool change_managers(const std::vector<std::string>& addresses);
   Report create_report();
   void report_data_losses();
   std::string describe_problem();

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "control/former_managers.h"
 #include "protocol/data_loss.h"
 #include "protocol/node_links.h"
 #include "replica/replica_core.h"
@@ -124,6 +125,20 @@ bool ReplicaCore::handle_message(const Membership& membership) {
   update_image_location();
   check_missing_copy();
   return true;
+}
+
+bool ReplicaCore::change_managers(const std::vector<std::string>& addresses) {
+  if (addresses.size() == 1 && addresses != manager_.get_addresses()) {
+    // That manager would lead beside the present ones.
+    if (manager_.get_addresses().size() > 1) return false;
+    // Only the replicas can tell the old manager that it was replaced.
+    Membership membership = membership_;
+    if (membership.version != 0 && add_former_managers(manager_.get_addresses(), membership)) {
+      ++membership.version;
+      handle_message(membership);
+    }
+  }
+  return manager_.set_addresses(addresses);
 }
 
 // Uses failure_log_, because the replicated state gets new entries only from a serving primary.

@@ -18,21 +18,37 @@ void Administrator::submit_request(Bytes request, Task on_done) {
   if (requests_.size() == 1) send_request();
 }
 
-void Administrator::announce_managers() {
-  const SetManagers request{list_manager_addresses(state_.config.managers)};
+void Administrator::announce_managers(size_t moved_index) {
+  SetManagers request{list_manager_addresses(state_.config.managers)};
   std::deque<MessageChannel> channels;
   size_t finished_count = 0;
+  bool is_approved = state_.scenario.uses_shared_store || request.addresses.size() == 1;
+  const auto handle_reply = [&](ByteView message) {
+    is_approved = is_approved || get_message_type(message) == ManagerAddresses::kType;
+    return false;
+  };
   const auto send_to = [&](const std::string& address, ConnectionPurpose purpose, NodeId node_id) {
     // Returning false closes the channel.
-    MessageChannel& channel =
-        channels.emplace_back([](ByteView) { return false; }, [&] { ++finished_count; });
+    MessageChannel& channel = channels.emplace_back(handle_reply, [&] { ++finished_count; });
     channel.connect(process_, address);
     channel.send(
         Hello{.cluster_id = state_.config.cluster_id, .purpose = purpose, .node_id = node_id});
     channel.send(request);
   };
-  for (const std::string& address : request.addresses) {
-    if (!state_.scenario.uses_shared_store) send_to(address, ConnectionPurpose::kConsensus, 0);
+  for (Duration elapsed{}; !is_approved; elapsed += kRetryInterval) {
+    if (elapsed > 60s) {
+      return state_.report_violation(
+          make_violation("no_progress", "no manager approves the new list of managers"));
+    }
+    // Managers that have never had a leader elect none without the moved one.
+    request.is_forced = elapsed > 10s;
+    for (const std::string& address : request.addresses) {
+      if (address == request.addresses[moved_index]) continue;
+      send_to(address, ConnectionPurpose::kConsensus, 0);
+    }
+    state_.world.run_until([&] { return is_approved; }, kRetryInterval);
+    channels.clear();
+    finished_count = 0;
   }
   for (NodeId node_id = 0; node_id < state_.config.nodes.size(); ++node_id) {
     for (const ReplicaConfig& replica : state_.config.nodes[node_id].replicas) {

@@ -18,9 +18,9 @@ class Administrator final : private ConnectionHandler {
   // pass. Requests are sent one at a time.
   void submit_request(Bytes request, Task on_done);
   bool is_idle() const { return requests_.empty(); }
-  // Sends the managers' addresses to every server, and runs the world until each has answered or
-  // has refused the connection.
-  void announce_managers();
+  // Runs the world until the other managers have approved the move of one, and every replica has
+  // answered the new addresses or has refused the connection.
+  void announce_managers(size_t moved_index);
 
  private:
   struct Request {

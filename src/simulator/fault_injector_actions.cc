@@ -67,7 +67,7 @@ void FaultInjector::move_manager() {
   crash_hosts({&host}, draw_crash_kind());
   ++host.port;
   state_.config.managers[index].address = host.get_address();
-  administrator_.announce_managers();
+  administrator_.announce_managers(index);
 }
 
 void FaultInjector::interrupt_shared_store() {

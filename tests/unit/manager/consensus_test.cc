@@ -1,4 +1,5 @@
 // Managers that replicate their state, without any replica to recover it from.
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -90,19 +91,34 @@ class ConsensusTest : public testing::Test {
   }
   // Returns whether the manager confirms the change.
   bool set_size(size_t index, uint64_t size_bytes) {
+    return send_request(index, ConnectionPurpose::kAdministration, EnlargeNode{0, size_bytes});
+  }
+  template <typename Request>
+  bool send_request(size_t index, ConnectionPurpose purpose, const Request& request) {
     bool is_confirmed = false;
     MessageChannel channel(
         [&](ByteView message) {
-          is_confirmed = decode_message<ChangeReply>(message).has_value();
+          is_confirmed = get_message_type(message) != Refusal::kType;
           return false;
         },
         [] {});
     channel.connect(tool_, machines_[index].address);
-    channel.send(
-        Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
-    channel.send(EnlargeNode{0, size_bytes});
+    channel.send(Hello{.cluster_id = config_.cluster_id, .purpose = purpose});
+    channel.send(request);
     world_.run_until([&] { return !channel.is_open(); }, 1s);
     return is_confirmed;
+  }
+  // Returns whether the manager approves the managers of `config`.
+  bool set_managers(size_t index, const ClusterConfig& config, bool is_forced = false) {
+    return send_request(index, ConnectionPurpose::kConsensus,
+                        SetManagers{list_manager_addresses(config.managers), is_forced});
+  }
+  // Adds a machine, and returns config_ with it in place of the manager at `index`.
+  ClusterConfig plan_move(size_t index) {
+    ClusterConfig config = config_;
+    config.managers[index].address =
+        machines_.emplace_back(world_, fmt::format("spare{}:1", machines_.size())).address;
+    return config;
   }
   ClusterStatus get_status() { return machines_[leader_index_].manager->get_cluster_status(); }
   uint64_t get_size() { return get_status().nodes[0].config.size_bytes; }
@@ -230,6 +246,139 @@ TEST_F(ConsensusTest, AddedManagersJoinTheRunningOneAndNeverLeadWithoutIt) {
   isolate_manager(0);
   start_manager(0, old_config);
   EXPECT_FALSE(wait_for_leader({0}));
+}
+
+TEST_F(ConsensusTest, VoteCountsOnlyOnceItIsStored) {
+  start_all();
+  // Manager 1 wins the next election, and the vote of manager 2 is lost with its power.
+  machines_[2].disk.set_stalled(true);
+  machines_[0].kill();
+  for (int count = 0; count < 3; ++count) {
+    world_.run_for(3s);
+    world_.get_network().reset_connections(machines_[1].address);
+  }
+  world_.run_for(3s);
+  machines_[1].process->freeze();
+  isolate_manager(1);
+  machines_[2].lose_power();
+  machines_[2].disk.set_stalled(false);
+  for (const size_t index : {0, 2}) start_manager(index);
+  ASSERT_TRUE(wait_for_leader({0, 2}));
+  ASSERT_TRUE(set_size(leader_index_, 2));
+  machines_[leader_index_].kill();
+  machines_[1].process->resume();
+  world_.get_network().heal_partitions();
+  ASSERT_TRUE(wait_for_leader({0, 1, 2}));
+  EXPECT_EQ(get_size(), 2);
+}
+
+TEST_F(ConsensusTest, LateManagerRestoresAChangeThatTheLeaderLacks) {
+  start_all();
+  isolate_manager(2);
+  ASSERT_TRUE(set_size(0, 2));
+  for (const size_t index : {0, 1, 2}) machines_[index].lose_power();
+  machines_[1].disk.restore_snapshot();
+  world_.get_network().heal_partitions();
+  for (const size_t index : {1, 2}) start_manager(index);
+  ASSERT_TRUE(wait_for_leader({1, 2}));
+  start_manager(0);
+  world_.run_for(5s);
+  ASSERT_TRUE(wait_for_leader({0, 1, 2}));
+  EXPECT_EQ(get_size(), 2);
+}
+
+TEST_F(ConsensusTest, MinorityApprovesNoMoveUnlessItIsForced) {
+  start_all();
+  isolate_manager(0);
+  world_.run_for(1s);
+  const ClusterConfig config = plan_move(1);
+  EXPECT_FALSE(set_managers(0, config));
+  for (const size_t index : {1, 2}) machines_[index].kill();
+  ASSERT_TRUE(set_managers(0, config, true));
+  start_manager(3, config);
+  EXPECT_TRUE(wait_for_leader({0, 3}));
+}
+
+TEST_F(ConsensusTest, MoveOfARunningManagerOrFromAnOutdatedListIsRefused) {
+  start_all();
+  const ClusterConfig config = plan_move(1);
+  EXPECT_FALSE(set_managers(0, config));
+  machines_[1].kill();
+  world_.run_for(1s);
+  ASSERT_TRUE(set_managers(0, config));
+  start_manager(3, config);
+  world_.run_for(5s);
+  machines_[2].kill();
+  world_.run_for(1s);
+  ASSERT_TRUE(wait_for_leader({0, 3}));
+  EXPECT_FALSE(set_managers(leader_index_, plan_move(2)));
+}
+
+TEST_F(ConsensusTest, MoveThatIsInterruptedByAPowerLossIsCompletedOrRepeated) {
+  start_all();
+  ASSERT_TRUE(set_size(0, 2));
+  machines_[1].kill();
+  for (Duration delay = 0us; delay < 3ms; delay += 100us) {
+    world_.run_for(1s);
+    const ClusterConfig config = plan_move(1);
+    world_.schedule_task(delay, [this, index = leader_index_] {
+      machines_[index].lose_power();
+      start_manager(index);
+    });
+    set_managers(leader_index_, config);
+    world_.run_for(5s);
+    ASSERT_TRUE(wait_for_leader({0, 2}));
+    ASSERT_TRUE(set_managers(leader_index_, config));
+    world_.run_for(1s);
+    ASSERT_TRUE(wait_for_leader({0, 2}));
+    EXPECT_EQ(get_size(), 2);
+    EXPECT_EQ(get_status().lagging_managers, std::vector{config.managers[1].address});
+  }
+}
+
+TEST_F(ConsensusTest, RestartWithAnOutdatedFileKeepsTheStoredList) {
+  start_all();
+  machines_[0].kill();
+  isolate_manager(0);
+  config_.managers.resize(1);
+  start_manager(0);
+  EXPECT_FALSE(wait_for_leader({0}));
+}
+
+TEST_F(ConsensusTest, AddedManagersGetNoStateBeforeTheFirstHasStoredTheList) {
+  ClusterConfig old_config = config_;
+  old_config.managers.resize(1);
+  start_manager(0, old_config);
+  ASSERT_TRUE(wait_for_leader({0}));
+  machines_[0].disk.set_stalled(true);
+  for (const size_t index : {1, 2}) start_manager(index);
+  world_.run_for(5s);
+  machines_[0].lose_power();
+  machines_[0].disk.set_stalled(false);
+  isolate_manager(0);
+  start_manager(0, old_config);
+  world_.run_for(5s);
+  EXPECT_EQ(std::ranges::count_if(machines_, &ManagerMachine::is_leader), 1);
+}
+
+TEST_F(ConsensusTest, ReplicaCannotHaveTheAddressOfAManager) {
+  start_all();
+  const auto purpose = ConnectionPurpose::kAdministration;
+  EXPECT_FALSE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {machines_[1].address}}));
+  EXPECT_TRUE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {"replica:2"}}));
+}
+
+TEST_F(ConsensusTest, ManagerWhoseDiskFailsIsReported) {
+  start_all();
+  for (const size_t index : {0, 1}) {
+    machines_[index].disk.set_sync_failure(true);
+    ASSERT_TRUE(set_size(0, 2 + index));
+    world_.run_for(1s);
+    EXPECT_EQ(get_status().lagging_managers, std::vector{machines_[index].address});
+    machines_[index].disk.set_sync_failure(false);
+    world_.run_for(1s);
+    EXPECT_TRUE(get_status().lagging_managers.empty());
+  }
 }
 
 TEST_F(ConsensusTest, DirectoryOfAnotherClusterIsRefused) {

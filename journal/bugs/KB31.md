@@ -1,0 +1,17 @@
+# KB31: a replaced only manager led again after a restart
+
+**Found by** an independent model-run test of the operator's commands.
+
+**Symptom.** The old host restarted its manager and the old copy of a sole replica, and served old bytes.
+
+**Cause.** Nothing told the old manager of its replacement.
+
+**Fix.** Replicas record the replaced address in their stored membership. An only manager asks absent replicas for it,
+350 ms after it starts to lead and then every 5 s, and exits with 2. One case remains: if the old host reaches no
+replica that knows, its disks and messages equal those of a run in which nothing was replaced and the other hosts are
+down. A manager that has lost its directory and starts with a file from before `add-managers` likewise leads until
+another manager connects to it.
+
+**Cost.** One connection attempt per absent replica every 5 s.
+
+**Test.** `test_replaced_only_manager_exits_when_it_restarts`.

@@ -1,0 +1,103 @@
+"""Changes of the managers from outdated files, without a quorum, and the return of an old one."""
+
+import shutil
+
+import pytest
+from local_cluster import run_minitx
+from loopback_hosts import reserve_hosts, start_on_hosts
+
+
+@pytest.fixture
+def hosts():
+    return reserve_hosts(5)
+
+
+@pytest.fixture
+def cluster(allocate_cluster, hosts):
+    """Has one manager, on the first host."""
+    return start_on_hosts(allocate_cluster(), hosts[:3])
+
+
+def test_file_from_before_add_managers_changes_no_manager(cluster, hosts):
+    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    cluster.run("add-managers")
+    cluster.wait_until_healthy()
+
+    def get_error(*arguments):
+        return run_minitx(*arguments, "--no-start", "--cluster", old_file, check=False).stderr
+
+    assert "already has several managers" in get_error("add-managers")
+    cluster.stop("--host", hosts[0], "--kill")
+    assert "is outdated" in get_error("replace", "--host", hosts[0], "--with", hosts[3])
+
+
+def test_move_of_the_only_manager_reaches_a_node_that_the_file_lacks(cluster, hosts):
+    old_text = cluster.cluster_file.read_text()
+    cluster.run("add-nodes", "--nodes", 1)
+    full_file = shutil.copy(cluster.cluster_file, cluster.directory / "full.toml")
+    try:
+        cluster.stop("--manager", 0, "--kill")
+        cluster.cluster_file.write_text(old_text)
+        cluster.run("replace", "--manager", 0, "--with", hosts[3])
+        cluster.wait_until_healthy()
+        assert cluster.cluster_file.read_text().count("node-2-") == 3
+    finally:
+        run_minitx("down", "--kill", "--node", 2, "--cluster", full_file)
+
+
+def test_only_manager_does_not_move_without_a_quorum_of_each_node(cluster, hosts):
+    for host in hosts[:2]:
+        cluster.stop("--host", host, "--kill")
+    arguments = ["replace", "--manager", 0, "--with", hosts[3]]
+    assert "too few replicas answer" in cluster.run(*arguments, check=False).stderr
+    cluster.run(*arguments, "--accept-data-loss")
+
+
+def test_replaced_only_manager_exits_when_it_restarts(cluster, hosts):
+    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    cluster.stop("--manager", 0)
+    cluster.run("replace", "--manager", 0, "--with", hosts[3])
+    result = run_minitx("manager", "--cluster", old_file, check=False, timeout=60)
+    assert result.returncode == 2 and "has been replaced" in result.stderr
+
+
+def test_status_reports_a_node_that_a_reverted_manager_lacks(cluster):
+    manager_directory = cluster.directory / "data" / "manager-0"
+    cluster.stop()
+    shutil.copytree(manager_directory, cluster.directory / "saved")
+    cluster.start()
+    cluster.run("add-nodes", "--nodes", 1)
+    cluster.stop()
+    shutil.rmtree(manager_directory)
+    (cluster.directory / "saved").rename(manager_directory)
+    cluster.start("--manager", 0)
+    assert [node["available"] for node in cluster.get_status()["nodes"]] == [False] * 3
+
+
+def test_two_lost_hosts_are_replaced_only_with_the_override(allocate_cluster, hosts):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:3], "--manager-hosts", ",".join(hosts[:3]))
+    cluster.wait_until_healthy()
+    cluster.stop("--host", hosts[2], "--kill")
+    cluster.run("write", 0, 0, "kept", "--timeout", "60s")
+    cluster.stop("--host", hosts[1], "--kill")
+    assert "replace" not in cluster.run("status").stdout
+    for old_host, new_host in zip(hosts[1:3], hosts[3:]):
+        cluster.run("replace", "--host", old_host, "--with", new_host, "--accept-data-loss",
+                    check=False)
+        assert f"{old_host}:" not in cluster.cluster_file.read_text()
+    for node_id in range(2):
+        assert not cluster.get_status()["nodes"][node_id]["available"]
+        cluster.run("force-recovery", "--node", node_id, "--accept-data-loss")
+    cluster.wait_until_healthy()
+    assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
+
+
+def test_host_that_is_moved_back_gets_new_addresses(allocate_cluster, hosts):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:3], "--manager-hosts", ",".join(hosts[:3]))
+    cluster.wait_until_healthy()
+    old_address = cluster.get_status()["managers"][0]["address"]
+    for old_host, new_host in [(hosts[0], hosts[3]), (hosts[3], hosts[0])]:
+        cluster.stop("--host", old_host, "--kill")
+        cluster.run("replace", "--host", old_host, "--with", new_host)
+        cluster.wait_until_healthy()
+    assert old_address not in cluster.cluster_file.read_text()
