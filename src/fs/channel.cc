@@ -134,6 +134,8 @@ Task<bool> Channel::probe_node(NodeId node_id, Duration timeout) {
 }
 
 Task<> Channel::sync() {
+  // Each call that is running reports the rollback, not only the first to finish.
+  const uint64_t reported_count = reported_rollback_count_;
   auto durability = await_callback<Status>(
       [&](auto callback) { session_->wait_until_durable_async(options_.timeout, callback); });
   const Status status = co_await durability;
@@ -142,7 +144,8 @@ Task<> Channel::sync() {
   } else if (!status.ok()) {
     co_return make_errno(ETIMEDOUT, "updates are not durable yet: {}", status.message());
   }
-  if (std::exchange(has_unreported_rollback_, false)) {
+  if (rollback_count_ != reported_count) {
+    reported_rollback_count_ = rollback_count_;
     co_return make_errno(EIO, "a crash rolled back early acknowledgments: failure_epoch={}",
                          client_.get_failure_epoch());
   }
@@ -162,7 +165,7 @@ void Channel::handle_rollback() {
   while (const std::optional<RollbackNotice> notice = session_->get_rollback_notice()) {
     if (!session_->acknowledge_rollback(notice->failure_epoch).ok()) continue;
     on_rollback_();
-    if (options_.ack == Acknowledgment::kEarly) has_unreported_rollback_ = true;
+    if (options_.ack == Acknowledgment::kEarly) ++rollback_count_;
     if (options_.on_rollback) options_.on_rollback(*notice);
   }
 }

@@ -105,7 +105,8 @@ class Channel {
   const FileSystemOptions& options_;
   std::function<void()> on_rollback_;
   std::vector<uint64_t> group_counts_;
-  bool has_unreported_rollback_ = false;
+  uint64_t rollback_count_ = 0;
+  uint64_t reported_rollback_count_ = 0;
   // Shared with timers, which cannot be cancelled.
   std::shared_ptr<bool> is_closed_ = std::make_shared<bool>(false);
   absl::flat_hash_map<uint64_t, std::unique_ptr<Task<>>> background_tasks_;
