@@ -124,12 +124,10 @@ Task<std::optional<FileLock>> read_conflict(Transaction& transaction, InodeId id
   co_return conflict;
 }
 
-}  // namespace
-
-Task<> change_lock(Volume& volume, InodeId inode, FileLock lock) {
+// Precondition: the caller holds the inode's key of ClientState::lock_mutex.
+Task<> apply_request(Volume& volume, InodeId inode, FileLock lock) {
   if (auto error = check_lock(lock)) co_return *error;
   ClientState& state = volume.state;
-  const KeyedMutex::Guard guard = co_await state.lock_mutex.acquire(inode.generation);
   const OwnerKey key = get_owner_key(inode, lock);
   const bool is_unlock = lock.mode == LockMode::kUnlocked;
   if (!state.locks.contains(key)) {
@@ -161,6 +159,28 @@ Task<> change_lock(Volume& volume, InodeId inode, FileLock lock) {
   co_return kDone;
 }
 
+Task<> poll_once(Volume& volume, InodeId inode, FileLock lock) {
+  // One guard covers both steps, so the unlock cannot undo a grant to another waiter of the owner.
+  const KeyedMutex::Guard guard = co_await volume.state.lock_mutex.acquire(inode.generation);
+  const Result<> locked = co_await apply_request(volume, inode, lock).capture();
+  if (locked.ok()) co_return kDone;
+  // Otherwise two owners that both convert a shared lock would wait for each other.
+  if (locked.error().number == EAGAIN && lock.kind == LockKind::kWholeFile) {
+    lock.mode = LockMode::kUnlocked;
+    co_await apply_request(volume, inode, lock);
+  }
+  co_return locked.error();
+}
+
+}  // namespace
+
+Task<> change_lock(Volume& volume, InodeId inode, FileLock lock) {
+  const KeyedMutex::Guard guard = co_await volume.state.lock_mutex.acquire(inode.generation);
+  const Result<> changed = co_await apply_request(volume, inode, lock).capture();
+  if (!changed.ok()) co_return changed.error();
+  co_return kDone;
+}
+
 Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
                      std::function<bool()> is_cancelled) {
   ClientState& state = volume.state;
@@ -170,18 +190,14 @@ Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
     state.contended_generation = 0;
     co_await volume.channel.sleep_for(2 * kMaxPollDelay);
   }
-  FileLock unlock = lock;
-  unlock.mode = LockMode::kUnlocked;
   const auto flag_stage = [=](Transaction& transaction) {
     return set_waiter_flag(transaction, inode);
   };
   Duration delay = kMinPollDelay;
   for (uint32_t poll_count = 1;; ++poll_count) {
-    const Result<> locked = co_await change_lock(volume, inode, lock).capture();
+    const Result<> locked = co_await poll_once(volume, inode, lock).capture();
     if (locked.ok()) co_return kDone;
     if (locked.error().number != EAGAIN) co_return locked.error();
-    // Otherwise two owners that both convert a shared lock would wait for each other.
-    if (lock.kind == LockKind::kWholeFile) co_await change_lock(volume, inode, unlock);
     if (poll_count >= kPollCountBeforeWaiterFlag) co_await run_transaction(volume, flag_stage);
     co_await volume.channel.sleep_for(delay);
     delay = std::min(delay * 2, kMaxPollDelay);

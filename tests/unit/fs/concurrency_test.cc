@@ -26,5 +26,25 @@ TEST_F(ConcurrencyTest, EverySyncReportsARollback) {
   EXPECT_EQ(get_errno(process->sync()), 0);
 }
 
+TEST_F(ConcurrencyTest, ARefusedWaiterKeepsTheLockOfAnotherWaiterOfItsOwner) {
+  constexpr FileLock kShared = {LockKind::kWholeFile, LockMode::kShared};
+  constexpr FileLock kExclusive = {LockKind::kWholeFile, LockMode::kExclusive};
+  constexpr FileLock kUnlock = {LockKind::kWholeFile};
+  Process& waiter = start_process();
+  for (int round_index = 0; round_index < 100 && !HasFailure(); ++round_index) {
+    run_task(fs_->set_lock(file_, kExclusive));
+    int grant_count = 0;
+    for (int index = 0; index < 2; ++index) {
+      start_task(waiter->wait_for_lock(file_, kShared), [&](const Result<>&) { ++grant_count; });
+    }
+    run_task(fs_->set_lock(file_, kUnlock));
+    while (grant_count == 0) cluster_.poll({});
+    EXPECT_EQ(get_errno(fs_->set_lock(file_, kExclusive)), EAGAIN);
+    run_task(fs_->set_lock(file_, kUnlock));
+    while (grant_count < 2) cluster_.poll({});
+    run_task(waiter->set_lock(file_, kUnlock));
+  }
+}
+
 }  // namespace
 }  // namespace minitx::fs
