@@ -56,6 +56,10 @@ struct OwnerLocks {
   Token token;
   // What the owner has been granted and has not unlocked. Sorted and disjoint.
   std::vector<FileLock> ranges;
+  // Grows with each change whose outcome is unknown. The next change then replaces all stored
+  // ranges, after which the earlier one cannot commit.
+  uint32_t version = 0;
+  uint32_t stored_version = 0;
 };
 // The inode's generation, the kind and the owner.
 using OwnerKey = std::tuple<uint64_t, LockKind, uint64_t>;

@@ -44,6 +44,18 @@ std::vector<FileLock> apply_lock(const std::vector<FileLock>& ranges, const File
   return result;
 }
 
+std::vector<FileLock> weaken_locks(const std::vector<FileLock>& ranges, const FileLock& change) {
+  std::vector<FileLock> weakened = ranges;
+  if (change.mode == LockMode::kExclusive) return weakened;
+  for (const FileLock& range : ranges) {
+    FileLock overlap = change;
+    overlap.first_offset = std::max(range.first_offset, change.first_offset);
+    overlap.last_offset = std::min(range.last_offset, change.last_offset);
+    if (overlap.first_offset <= overlap.last_offset) weakened = apply_lock(weakened, overlap);
+  }
+  return weakened;
+}
+
 bool are_conflicting(const FileLock& left, const FileLock& right) {
   return left.kind == right.kind && left.first_offset <= right.last_offset &&
          right.first_offset <= left.last_offset &&

@@ -15,6 +15,9 @@ Reference encode_lock(Reference owner, const FileLock& lock);
 // of one mode are merged.
 std::vector<FileLock> apply_lock(const std::vector<FileLock>& ranges, const FileLock& change);
 
+// Like apply_lock, but no byte gets a stronger mode than it has.
+std::vector<FileLock> weaken_locks(const std::vector<FileLock>& ranges, const FileLock& change);
+
 // Returns whether two owners cannot have these locks at the same time.
 bool are_conflicting(const FileLock& left, const FileLock& right);
 

@@ -66,6 +66,7 @@ std::vector<Reference> replace_ranges(std::vector<StoredReference>& locks, const
   std::erase_if(locks, [&](const StoredReference& lock) {
     return lock.reference.token == owner.token &&
            (lock.reference.client != owner.client ||
+            lock.reference.lock_version != owner.lock_version ||
             missing.erase(get_key(decode_lock(lock.reference))) == 0);
   });
   std::vector<Reference> added;
@@ -75,9 +76,10 @@ std::vector<Reference> replace_ranges(std::vector<StoredReference>& locks, const
   return added;
 }
 
-// Stores `ranges`, which result from `request`, as the locks of the owner of `token`.
-Task<> store_ranges(Transaction& transaction, InodeId id, uint64_t token, const FileLock& request,
-                    const std::vector<FileLock>& ranges) {
+// Stores `ranges`, which result from `request`, as the locks of `holder`.
+Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& holder,
+                    const FileLock& request, const std::vector<FileLock>& ranges) {
+  const uint64_t token = holder.token.get_value();
   Volume& volume = transaction.get_volume();
   transaction.require_durable_result();
   const Inode inode = co_await load_referable_inode(transaction, id);
@@ -89,7 +91,10 @@ Task<> store_ranges(Transaction& transaction, InodeId id, uint64_t token, const 
     co_return make_errno(EAGAIN, "range is locked: inode_number={} first_offset={} last_offset={}",
                          id.number, conflict->first_offset, conflict->last_offset);
   }
-  const Reference owner = {.client = client, .token = token, .inode = get_inode_address(id)};
+  const Reference owner = {.client = client,
+                           .token = token,
+                           .inode = get_inode_address(id),
+                           .lock_version = holder.version};
   const std::vector<Reference> added = replace_ranges(kept, owner, ranges);
   co_await store_locks(transaction, id, inode, locks, std::move(kept), added);
   const bool is_unlock = request.mode == LockMode::kUnlocked;
@@ -137,7 +142,7 @@ Task<> apply_request(Volume& volume, InodeId inode, FileLock lock) {
   OwnerLocks& owner = state.locks.at(key);
   const std::vector<FileLock> ranges = apply_lock(owner.ranges, lock);
   const auto stage = [&](Transaction& transaction) {
-    return store_ranges(transaction, inode, owner.token.get_value(), lock, ranges);
+    return store_ranges(transaction, inode, owner, lock, ranges);
   };
   Result<> stored = kDone;
   if (state.lost_owners.empty()) {
@@ -146,8 +151,13 @@ Task<> apply_request(Volume& volume, InodeId inode, FileLock lock) {
     stored = make_lost_locks_error(volume);
   }
 
-  // The stored ranges may be the old or the new ones, so the owner can rely on neither.
-  if (stored.error().number == EINPROGRESS) state.lost_owners.insert(key);
+  if (stored.ok()) owner.stored_version = owner.version;
+  if (stored.error().number == EINPROGRESS) {
+    // The stored ranges may be the old or the new ones, so the owner keeps what both have.
+    owner.ranges = weaken_locks(owner.ranges, lock);
+    ++owner.version;
+    request_repair(volume);
+  }
   if (stored.ok() || (is_unlock && (ranges.empty() || state.lost_owners.contains(key)))) {
     owner.ranges = ranges;
   }
@@ -178,6 +188,21 @@ Task<> change_lock(Volume& volume, InodeId inode, FileLock lock) {
   const KeyedMutex::Guard guard = co_await volume.state.lock_mutex.acquire(inode.generation);
   const Result<> changed = co_await apply_request(volume, inode, lock).capture();
   if (!changed.ok()) co_return changed.error();
+  co_return kDone;
+}
+
+Task<> restore_locks(Volume& volume, OwnerKey key) {
+  ClientState& state = volume.state;
+  const KeyedMutex::Guard guard = co_await state.lock_mutex.acquire(std::get<0>(key));
+  if (!state.locks.contains(key) || state.lost_owners.contains(key)) co_return kDone;
+  OwnerLocks& owner = state.locks.at(key);
+  const FileLock unlock = {.kind = std::get<LockKind>(key)};
+  const auto stage = [&](Transaction& transaction) {
+    return store_ranges(transaction, owner.inode, owner, unlock, owner.ranges);
+  };
+  const Result<> stored = co_await run_transaction(volume, stage).capture();
+  if (!stored.ok()) co_return stored.error();
+  owner.stored_version = owner.version;
   co_return kDone;
 }
 

@@ -13,4 +13,7 @@ Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
                      std::function<bool()> is_cancelled);
 Task<std::optional<FileLock>> find_lock_conflict(Volume& volume, InodeId inode, FileLock lock);
 
+// Stores the ranges of an owner again, after a change whose outcome is unknown.
+Task<> restore_locks(Volume& volume, OwnerKey key);
+
 }  // namespace minitx::fs

@@ -71,7 +71,7 @@ struct Reference {
   uint64_t last_offset = 0;
   // The locks of an inode form a list that starts at Inode::first_lock.
   LockIndex next_lock = 0;
-  uint32_t reserved = 0;
+  uint32_t lock_version = 0;  // See OwnerLocks::version.
 
   bool is_lock() const {
     return kind == StateKind::kRangeLock || kind == StateKind::kWholeFileLock;

@@ -215,6 +215,14 @@ Task<> repair_once(Volume& volume) {
     error = updated.error();
     failed_node_ids.insert(node_id);
   }
+  std::vector<OwnerKey> owner_keys;
+  for (const auto& [key, owner] : volume.state.locks) {
+    if (owner.stored_version != owner.version) owner_keys.push_back(key);
+  }
+  for (const OwnerKey& key : owner_keys) {
+    const Result<> restored = co_await ignore_inode_errors(restore_locks(volume, key)).capture();
+    if (!restored.ok()) error = restored.error();
+  }
   co_await sweep_all_groups(volume);
   if (error.number != 0) co_return error;
   co_return kDone;

@@ -93,7 +93,8 @@ class FileSystem {
   // Sets the mode of a range for one owner, by the rules of POSIX, and returns once that is
   // durable. Fails with EAGAIN on a conflict, or with ENOLCK. Calls on one inode take effect in
   // call order. Unlocking takes no exchange if the owner has no lock, and an unlock that leaves the
-  // owner no lock takes effect even if it fails.
+  // owner no lock takes effect even if it fails. After EINPROGRESS, each byte has the weaker of its
+  // old and new modes.
   //
   // If this client expires while it has locks, its operations fail with EIO until it has unlocked
   // them all.

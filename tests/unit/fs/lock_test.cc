@@ -244,6 +244,34 @@ TEST_F(LockTest, AnOutageOfTheWholeClusterExpiresNobody) {
   run_task(first_->write(file_, 0, "x"));
 }
 
+TEST_F(LockTest, AChangeWithAnUnknownOutcomeKeepsTheOtherRanges) {
+  constexpr FileLock kFirstBytes = {.mode = kExclusive, .last_offset = 9};
+  constexpr FileLock kLaterBytes = {.mode = kExclusive, .first_offset = 10};
+  std::vector<Minitransaction> sent;
+  const auto change_without_outcome = [&](const FileLock& lock, bool is_committed) {
+    sent.clear();
+    first_.client.on_execute = [&](const auto& items, const auto&) { sent.push_back(items); };
+    cluster_.withholds_outcomes = true;
+    cluster_.unknown_outcome_probability = 1;
+    cluster_.abort_probability = is_committed ? 0 : 1;
+    EXPECT_EQ(get_errno(first_->set_lock(file_, lock)), EINPROGRESS);
+    cluster_.abort_probability = cluster_.unknown_outcome_probability = 0;
+    first_.client.on_execute = nullptr;
+  };
+  run_task(first_->set_lock(file_, kFirstBytes));
+  change_without_outcome(kLaterBytes, /*is_committed=*/true);
+  ASSERT_EQ(get_errno(first_->write(file_, 0, "data")), 0);
+  cluster_.run_for(kClientTimeout / 2);
+  EXPECT_EQ(get_errno(second_->set_lock(file_, kFirstBytes)), EAGAIN);
+  EXPECT_FALSE(run_task(second_->find_conflicting_lock(file_, kLaterBytes)));
+
+  // A delayed downgrade must not commit after the owner has locked its range again.
+  change_without_outcome({.mode = kShared, .last_offset = 9}, /*is_committed=*/false);
+  run_task(first_->set_lock(file_, kFirstBytes));
+  EXPECT_FALSE(cluster_.execute_now(sent.at(0)).committed);
+  expect_consistent();
+}
+
 TEST_F(LockTest, AnUnlockThatFailsIsRepeated) {
   Process& process = start_process({.timeout = std::chrono::milliseconds(100)});
   run_task(process->set_lock(file_, kExclusiveLock));

@@ -57,6 +57,8 @@ class MemoryCluster::MemorySession : public Session {
     return id;
   }
   void get_outcome_async(TransactionId id, Duration, ResultCallback callback) override {
+    if (cluster_.withholds_outcomes)
+      outcomes_[id] = {.status = {StatusCode::kOutcomeUnknown, "injected"}};
     schedule_event([=, this] { callback(std::move(outcomes_.extract(id).mapped())); });
   }
   void wait_until_durable_async(Duration, StatusCallback callback) override {

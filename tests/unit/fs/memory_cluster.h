@@ -41,6 +41,8 @@ class MemoryCluster : public Client {
   // The probabilities that a minitransaction fails with kAborted, or with kOutcomeUnknown.
   double abort_probability = 0;
   double unknown_outcome_probability = 0;
+  // Makes the query of an unknown outcome fail too.
+  bool withholds_outcomes = false;
   // A minitransaction with an item on one of these fails with kAborted.
   std::set<NodeId> stopped_node_ids;
 
