@@ -149,6 +149,7 @@ Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, Byt
   BlockMap map(transaction, id, inode);
   const MappedBlocks blocks =
       co_await map_blocks(map, get_covering_blocks(offset, data.size()), BlockMap::Access::kExtend);
+  transaction.set_min_block_count(std::ranges::count(blocks, uint64_t{0}, &MappedBlock::pointer));
   for (const MappedBlock& mapped : blocks) {
     const size_t begin = offset % kBlockBytes;
     const ByteView piece = data.substr(0, kBlockBytes - begin);
@@ -222,6 +223,7 @@ Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uin
     transaction.allocate_blocks(get_group_address(node_id, bitmap_index % group_count), holes);
     map.count_added_blocks(holes.size());
   } else {
+    transaction.set_min_block_count(holes.size());
     for (const Field& hole : holes) co_await map.add_block(hole, node_id, kUnwrittenFlag);
   }
   if (!blocks.empty()) finish_write(transaction, map, id, offset + length);

@@ -86,7 +86,7 @@ Task<Slot> store_record(Transaction& transaction, InodeId directory, uint64_t pa
         co_await free_space.take(Table::kCells, node_id, cell_count, transaction.get_deadline())
             .capture();
     if (!bits.ok()) co_return bits.error().number == ENOSPC ? slot.error() : bits.error();
-    free_space.end_claim(*bits);
+    free_space.end_claim(Table::kCells, *bits);
     free_space.add_candidate_bits(Table::kCells, *bits);
     co_return make_restart();
   }

@@ -56,6 +56,7 @@ Task<std::optional<BitmapBits>> FreeSpace::take_on_node(Table table, NodeId node
   while (true) {
     if (const std::optional<BitmapBits> bits = take_candidate(pool, count)) {
       if (pool.candidates.empty() && !pool.allows_blind_guess) start_refill(table, node_id);
+      taken_counts_[static_cast<size_t>(table)] += count;
       co_return bits;
     }
     if (group_count == 0 || Deadline::clock::now() < pool.next_search_time) co_return std::nullopt;
@@ -95,7 +96,8 @@ uint64_t FreeSpace::get_claimed_mask(Address word_address) const {
   return entry == claimed_masks_.end() ? 0 : entry->second;
 }
 
-void FreeSpace::end_claim(BitmapBits bits) {
+void FreeSpace::end_claim(Table table, BitmapBits bits) {
+  ended_counts_[static_cast<size_t>(table)] += std::popcount(bits.mask);
   const auto entry = claimed_masks_.find(bits.word_address);
   entry->second &= ~bits.mask;
   if (entry->second == 0) claimed_masks_.erase(entry);

@@ -29,7 +29,10 @@ class FreeSpace {
   // Like take, but only on `node_id`. Returns nothing if that node was recently found full.
   Task<std::optional<BitmapBits>> take_on_node(Table table, NodeId node_id, size_t count,
                                                Deadline deadline);
-  void end_claim(BitmapBits bits);
+  void end_claim(Table table, BitmapBits bits);
+  // The units that were ever taken, and those among them whose claims have ended.
+  uint64_t get_taken_count(Table table) const { return taken_counts_[static_cast<size_t>(table)]; }
+  uint64_t get_ended_count(Table table) const { return ended_counts_[static_cast<size_t>(table)]; }
   // Adds bits that were freed, or taken and not used.
   void add_candidate_bits(Table table, BitmapBits bits);
   // Reports that `bits` from take() were not clear.
@@ -62,6 +65,8 @@ class FreeSpace {
   absl::node_hash_map<uint64_t, Pool> pools_;
   // By word address: the bits between take() and end_claim().
   absl::flat_hash_map<Address, uint64_t> claimed_masks_;
+  std::array<uint64_t, kTables.size()> taken_counts_ = {};
+  std::array<uint64_t, kTables.size()> ended_counts_ = {};
 };
 
 }  // namespace minitx::fs

@@ -1,6 +1,7 @@
 #include "fs/transaction.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "fs/liveness.h"
 #include "fs/sweeper.h"
@@ -10,6 +11,7 @@ namespace {
 
 constexpr uint32_t kMaxLostClaimCount = 3;
 constexpr uint32_t kMaxFailedAllocationCount = 2;
+constexpr uint32_t kMaxSearchDelayExponent = 9;
 
 // Inodes and blocks then come from a random node. A nearly full node always shows a few units that
 // were just freed, and every client then searches its bitmaps and tries the same ones.
@@ -57,12 +59,17 @@ Transaction::Transaction(Volume& volume, Deadline deadline, AttemptHistory& hist
     : volume_(volume), deadline_(deadline), history_(history), items_(take_spare_items(volume)) {}
 
 Transaction::~Transaction() {
+  drop_claims();
+  recycle_items(volume_, std::move(items_));
+}
+
+void Transaction::drop_claims() {
   for (const TableBits& claim : claims_) {
     if (claim.bits.mask == 0) continue;
-    volume_.free_space.end_claim(claim.bits);
+    volume_.free_space.end_claim(claim.table, claim.bits);
     volume_.free_space.add_candidate_bits(claim.table, claim.bits);
   }
-  recycle_items(volume_, std::move(items_));
+  claims_.clear();
 }
 
 Timestamp Transaction::get_time() {
@@ -156,8 +163,26 @@ Task<Address> Transaction::claim(Table table, NodeId node_id, size_t count) {
   if (is_node_nearly_full(history_) && !is_bound_to_node(table)) {
     node_id = volume_.random() % volume_.channel.get_node_count();
   }
-  const BitmapBits bits = co_await volume_.free_space.take(table, node_id, count, deadline_);
-  co_return record_claim(table, bits);
+  FreeSpace& free_space = volume_.free_space;
+  const uint64_t ended_count = free_space.get_ended_count(table);
+  const Result<BitmapBits> bits =
+      co_await free_space.take(table, node_id, count, deadline_).capture();
+  if (bits.ok()) co_return record_claim(table, *bits);
+  uint64_t own_count = 0;
+  for (const TableBits& own : claims_)
+    own_count += own.table == table ? std::popcount(own.bits.mask) : 0;
+  const uint64_t claimed_count = free_space.get_taken_count(table) - ended_count;
+  if (bits.error().number != ENOSPC || is_bound_to_node(table) ||
+      claimed_count < std::max(own_count + 1, min_block_count_)) {
+    co_return bits.error();
+  }
+  // The search skipped units that other operations had claimed, and those may not commit. Random
+  // delays let each operation search alone.
+  drop_claims();
+  const uint32_t exponent = std::min(history_.contended_search_count++, kMaxSearchDelayExponent);
+  co_await volume_.channel.sleep_for(
+      std::chrono::microseconds(volume_.random() % (1000U << exponent)));
+  co_return make_restart();
 }
 
 Task<std::optional<Address>> Transaction::claim_on_node(Table table, NodeId node_id, size_t count) {
@@ -268,7 +293,7 @@ void Transaction::handle_commit(const TransactionResult& result) {
     record_cache_update(CacheUpdate::Kind::kWrite, allocated_pointers_[index], view_bytes(pointer));
   }
   for (const CacheUpdate& update : cache_updates_) apply_to_cache(update);
-  for (const TableBits& claim : claims_) volume_.free_space.end_claim(claim.bits);
+  for (const TableBits& claim : claims_) volume_.free_space.end_claim(claim.table, claim.bits);
   claims_.clear();
   for (const TableBits& release : releases_) {
     if (release.is_candidate) volume_.free_space.add_candidate_bits(release.table, release.bits);
@@ -310,7 +335,7 @@ void Transaction::correct_guess(const Guard& guard, ByteView actual) {
     const BitmapBits used_bits = {claim.bits.word_address,
                                   parse_bytes<uint64_t>(actual) & claim.bits.mask};
     claim.bits.mask &= ~used_bits.mask;
-    volume_.free_space.end_claim(used_bits);
+    volume_.free_space.end_claim(claim.table, used_bits);
     return volume_.free_space.handle_wrong_guess(claim.table, used_bits);
   }
   for (const auto& [key, length] : zero_guesses_) {

@@ -36,6 +36,7 @@ struct AttemptHistory {
   uint32_t attempt_count = 0;
   uint32_t lost_claim_count = 0;  // The attempts that claimed a unit in use.
   uint32_t failed_allocation_count = 0;
+  uint32_t contended_search_count = 0;
 };
 
 class Transaction {
@@ -91,6 +92,8 @@ class Transaction {
   Task<Address> claim(Table table, NodeId node_id, size_t count = 1);
   // Like claim, but returns nothing if `node_id` was recently found full.
   Task<std::optional<Address>> claim_on_node(Table table, NodeId node_id, size_t count);
+  // Declares that at least `count` blocks will be claimed, which lets ENOSPC be certain earlier.
+  void set_min_block_count(uint64_t count) { min_block_count_ = count; }
   bool has_claims() const { return !claims_.empty(); }
   // Lets the node choose free blocks of `group`, and stores an unwritten pointer to one in each of
   // `pointers`. At most one call, and no claim, in a transaction: the node could pick a block
@@ -133,6 +136,7 @@ class Transaction {
 
   void record_cache_update(CacheUpdate::Kind kind, Field field, ByteView data);
   Address record_claim(Table table, BitmapBits bits);
+  void drop_claims();
   void append_bitmap_items();
   bool is_fence_missing() const { return needs_fence_ && !volume_.state.locks.empty(); }
   Task<> append_fence_compare();
@@ -150,6 +154,7 @@ class Transaction {
   bool needs_fence_ = true;
   Minitransaction items_;
   size_t read_count_ = 0;
+  uint64_t min_block_count_ = 0;
   size_t confirmed_guard_count_ = 0;
   absl::InlinedVector<Guard, 12> guards_;  // One for each compare item.
   absl::InlinedVector<std::pair<uint64_t, size_t>, 2> zero_guesses_;

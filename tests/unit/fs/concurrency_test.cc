@@ -46,5 +46,21 @@ TEST_F(ConcurrencyTest, ARefusedWaiterKeepsTheLockOfAnotherWaiterOfItsOwner) {
   }
 }
 
+TEST_F(ConcurrencyTest, AnAllocationThatIsTooLargeFailsNoOtherWrite) {
+  const InodeId large_file = create_file(root_, "large");
+  std::vector<int> errors;
+  for (size_t round_count = 1; round_count <= 20 && !HasFailure(); ++round_count) {
+    for (int index = 0; index < 2; ++index) {
+      start_task(fs_->allocate_bytes(large_file, 0, 4 * kMebibyte),
+                 [&](const Result<>& result) { errors.push_back(result.error().number); });
+    }
+    while (errors.size() < 2 * round_count) {
+      EXPECT_EQ(get_errno(fs_->write(file_, 0, "data")), 0);
+      run_task(fs_->truncate(file_, 0));
+    }
+  }
+  EXPECT_THAT(errors, testing::Each(ENOSPC));
+}
+
 }  // namespace
 }  // namespace minitx::fs
