@@ -39,14 +39,19 @@ Task<NodeId> choose_node(Volume& volume, InodeId parent, uint32_t type,
   }
   if (type != S_IFDIR) co_return parent.get_node_id();
   channel.refresh_membership();
+  co_return co_await choose_serving_node(volume, parent.get_node_id(), deadline);
+}
+
+Task<NodeId> choose_serving_node(Volume& volume, NodeId default_id, Deadline deadline) {
+  const Channel& channel = volume.channel;
   for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
     const auto candidate_id = static_cast<NodeId>(volume.random() % channel.get_node_count());
-    if (candidate_id == parent.get_node_id()) break;
+    if (candidate_id == default_id) break;
     if (channel.get_group_count(candidate_id) == 0) continue;
     const bool is_serving = co_await check_candidate(volume, candidate_id, deadline);
     if (is_serving) co_return candidate_id;
   }
-  co_return parent.get_node_id();
+  co_return default_id;
 }
 
 }  // namespace minitx::fs

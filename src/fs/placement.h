@@ -1,4 +1,4 @@
-// The choice of the node for a new inode.
+// The choice of the node for a new inode or block.
 #pragma once
 
 #include <optional>
@@ -12,5 +12,7 @@ namespace minitx::fs {
 // answered a read.
 Task<NodeId> choose_node(Volume& volume, InodeId parent, uint32_t type,
                          std::optional<NodeId> node_id, Deadline deadline);
+// Returns a random node that has just answered a read, or else `default_id`.
+Task<NodeId> choose_serving_node(Volume& volume, NodeId default_id, Deadline deadline);
 
 }  // namespace minitx::fs

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "fs/liveness.h"
+#include "fs/placement.h"
 #include "fs/sweeper.h"
 
 namespace minitx::fs {
@@ -161,7 +162,10 @@ void Transaction::record_cache_update(CacheUpdate::Kind kind, Field field, ByteV
 
 Task<Address> Transaction::claim(Table table, NodeId node_id, size_t count) {
   if (is_node_nearly_full(history_) && !is_bound_to_node(table)) {
-    node_id = volume_.random() % volume_.channel.get_node_count();
+    if (!substitute_node_id_) {
+      substitute_node_id_ = co_await choose_serving_node(volume_, node_id, deadline_);
+    }
+    node_id = *substitute_node_id_;
   }
   FreeSpace& free_space = volume_.free_space;
   const uint64_t ended_count = free_space.get_ended_count(table);

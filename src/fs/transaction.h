@@ -153,6 +153,7 @@ class Transaction {
   std::optional<Acknowledgment> ack_;
   bool needs_fence_ = true;
   Minitransaction items_;
+  std::optional<NodeId> substitute_node_id_;  // For a node that is nearly full.
   size_t read_count_ = 0;
   uint64_t min_block_count_ = 0;
   size_t confirmed_guard_count_ = 0;

@@ -1,4 +1,5 @@
 // Operations of one FileSystem object that run at the same time.
+#include "fs/transaction.h"
 #include "process_fixture.h"
 
 namespace minitx::fs {
@@ -60,6 +61,20 @@ TEST_F(ConcurrencyTest, AnAllocationThatIsTooLargeFailsNoOtherWrite) {
     }
   }
   EXPECT_THAT(errors, testing::Each(ENOSPC));
+}
+
+class NearlyFullNodeTest : public FileSystemFixture {};
+
+TEST_F(NearlyFullNodeTest, BlocksComeOnlyFromNodesThatServe) {
+  cluster_.stopped_node_ids = {1};
+  std::set<NodeId> node_ids;
+  for (int index = 0; index < 100; ++index) {
+    AttemptHistory history = {.lost_claim_count = 3};
+    Transaction transaction(fs_->get_volume(), fs_->get_volume().channel.make_deadline(), history);
+    node_ids.insert(get_node_id(run_task(transaction.claim(Table::kBlocks, 0))));
+  }
+  cluster_.stopped_node_ids.clear();
+  EXPECT_FALSE(node_ids.contains(1));
 }
 
 }  // namespace
