@@ -59,7 +59,18 @@ Result<std::unique_ptr<FileSystem>> FileSystem::open(Client& client, FileSystemO
 
 FileSystem::FileSystem(std::unique_ptr<Volume> volume) : volume_(std::move(volume)) {}
 
+std::optional<Error> FileSystem::check_process() const {
+  if (getpid() == volume_->process_id) return std::nullopt;
+  return make_errno(EIO, "the file system belongs to process_id={}; open a new one after a fork",
+                    volume_->process_id);
+}
+
 FileSystem::~FileSystem() {
+  if (check_process()) {
+    // The parent's thread may have been changing the volume at the fork.
+    std::ignore = volume_.release();
+    return;
+  }
   (void)wait(shut_down_client(*volume_));
   run_and_wait([this](const std::function<void()>& notify) {
     volume_->state.hold_mutex.close();

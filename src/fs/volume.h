@@ -1,6 +1,8 @@
 // The state of one FileSystem object. Only the client's callbacks touch it, one at a time.
 #pragma once
 
+#include <unistd.h>
+
 #include <random>
 #include <utility>
 
@@ -33,6 +35,7 @@ struct Volume {
 
   const FileSystemOptions options;
   const FileSystemOptions durable_options;
+  const pid_t process_id = getpid();
   Geometry geometry;
   InodeId root;
   std::mt19937_64 random;

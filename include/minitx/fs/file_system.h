@@ -118,8 +118,10 @@ class FileSystem {
   // needs them to finish, but the next client of a bulk load is faster if they have.
   Task<> wait_for_background_tasks();
 
+  // In the child of a fork, this fails with EIO, and the destructor releases nothing.
   template <typename T>
   Result<T> wait(Task<T> task) {
+    if (std::optional<Error> error = check_process()) return *std::move(error);
     std::optional<Result<T>> outcome;
     run_and_wait([&](const std::function<void()>& notify) {
       start_task(std::move(task), [&outcome, notify](Result<T> result) {
@@ -136,6 +138,8 @@ class FileSystem {
  private:
   explicit FileSystem(std::unique_ptr<Volume> volume);
 
+  // Returns an error in the child of a fork.
+  std::optional<Error> check_process() const;
   // Calls `start(notify)` under the rules of client callbacks, and blocks until `notify` is called.
   void run_and_wait(const std::function<void(const std::function<void()>&)>& start);
 

@@ -77,5 +77,17 @@ TEST_F(NearlyFullNodeTest, BlocksComeOnlyFromNodesThatServe) {
   EXPECT_FALSE(node_ids.contains(1));
 }
 
+TEST_F(ConcurrencyTest, TheChildOfAForkSendsNothing) {
+  Process& process = start_process();
+  run_task(process->open_inode(file_));
+  const auto use_in_child = [&] {
+    process.client.on_execute = [](const auto&, const auto&) { _exit(0); };
+    const int error_number = process->wait(process->get_attributes(file_)).error().number;
+    process.file_system.reset();
+    _exit(error_number);
+  };
+  EXPECT_EXIT(use_in_child(), testing::ExitedWithCode(EIO), "");
+}
+
 }  // namespace
 }  // namespace minitx::fs
