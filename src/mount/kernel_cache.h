@@ -35,8 +35,8 @@ class KernelCache {
   std::vector<NodePointer> list_cached_nodes() const;
 
   // Writes back the dirty pages of the node, and then drops all its pages. Must not be awaited
-  // before the reply to a read, write, setattr or fsync, during which the kernel holds locks that
-  // this needs. The kernel discards the attributes from the requests that are in flight.
+  // before the reply to a read, write, truncation or fsync, during which the kernel holds locks
+  // that this needs. The kernel discards the attributes from the requests that are in flight.
   fs::Task<> invalidate_pages(NodePointer node);
   // Drops the copied pages if they exceed 256 MiB. The kernel does not report its evictions.
   fs::Task<> limit_page_copies();

@@ -85,3 +85,11 @@ def test_an_unavailable_node_does_not_stop_the_refresh_of_other_mappings(start_c
             for data in [b"1", b"2", b"3"]:
                 os.pwrite(writer, data, 0)
                 wait_until(lambda: mappings[0][:] == data, "the new byte in the mapping")
+
+
+def test_a_writeback_keeps_a_time_that_was_set_after_the_store(mapped_file):
+    memory, local, other = mapped_file
+    memory[0] = 1
+    os.utime(local, ns=(5, 5))
+    memory.flush()
+    assert os.fstat(other).st_mtime_ns == 5
