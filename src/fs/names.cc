@@ -98,10 +98,16 @@ Task<> expect_outside_subtree(Transaction& transaction, InodeId directory, Inode
   co_return kDone;
 }
 
-Task<> check_removal(Transaction& transaction, InodeId id, const RemovalCheck& check) {
+Task<> check_removal(Transaction& transaction, const Probe& probe, const RemovalCheck& check) {
+  if (check.expected_inode && check.expected_inode != probe.target) {
+    co_return make_errno(EAGAIN, "inode_number={} no longer has name=\"{}\"",
+                         check.expected_inode->number, probe.name);
+  }
+  if (!probe.target || !check.is_owner_allowed) co_return kDone;
+  const InodeId id = *probe.target;
   const Inode inode = co_await load_inode(transaction, id);
   transaction.expect(MINITX_INODE_FIELD(id, user_id), view_bytes(inode.user_id));
-  if (check(inode.user_id)) co_return kDone;
+  if (check.is_owner_allowed(inode.user_id)) co_return kDone;
   co_return make_errno(EPERM, "may not remove a name of inode_number={} with user_id={}", id.number,
                        inode.user_id);
 }
@@ -172,7 +178,7 @@ namespace {
 Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expects_directory,
                                 const RemovalCheck& check) {
   const Probe probe = co_await find_entry(transaction, name.directory, name.name);
-  if (check) co_await check_removal(transaction, *probe.target, check);
+  co_await check_removal(transaction, probe, check);
   if (auto error = check_removed_type(*probe.target, expects_directory, name.name))
     co_return *error;
   UnlinkedInode unlinked = co_await drop_link(transaction, *probe.target);
@@ -189,6 +195,8 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
   const auto find_destination = mode == RenameMode::kReplace ? probe_name : probe_absent_name;
   const Probe destination =
       co_await find_destination(transaction, new_name.directory, new_name.name);
+  co_await check_removal(transaction, source, old_check);
+  co_await check_removal(transaction, destination, new_check);
   const InodeId moved = *source.target;
   if (destination.target == moved) {
     co_await transaction.commit();
@@ -196,10 +204,6 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
   }
   if (!transaction.is_valid_address(Table::kInodes, get_inode_address(moved))) {
     co_return make_errno(EIO, "entry names an invalid inode: number={}", moved.number);
-  }
-  if (old_check) co_await check_removal(transaction, moved, old_check);
-  if (new_check && destination.target) {
-    co_await check_removal(transaction, *destination.target, new_check);
   }
   if (is_directory(moved)) {
     const uint64_t name_version = transaction.get_volume().random();

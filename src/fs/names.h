@@ -27,11 +27,15 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
                               const CreateOptions& options, std::string_view link_target);
 Task<> link_inode(Transaction& transaction, InodeId inode, Name name);
 
-// Decides whether an inode may lose a name, by its user_id. An empty one allows every removal.
-using RemovalCheck = std::function<bool(uint32_t user_id)>;
+// Conditions on the inode that loses a name.
+struct RemovalCheck {
+  // If set, it must accept the inode's user_id, or the update fails with EPERM.
+  std::function<bool(uint32_t user_id)> is_owner_allowed;
+  // If set, it must have the name, or the update fails with EAGAIN.
+  std::optional<InodeId> expected_inode;
+};
 
-// These two run all attempts, and free an inode that loses its last name unless it is in use. They
-// fail with EPERM if a check refuses the inode that has the name.
+// These two run all attempts, and free an inode that loses its last name unless it is in use.
 Task<> run_name_removal(Volume& volume, InodeId directory, std::string name, bool expects_directory,
                         RemovalCheck check = {});
 Task<> run_rename(Volume& volume, InodeId old_directory, std::string old_name,

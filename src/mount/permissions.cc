@@ -59,9 +59,9 @@ bool is_change_denied(const fuse_ctx& caller, const fs::Attributes& attributes,
 
 fs::RemovalCheck make_removal_check(const fuse_ctx& caller, const fs::Attributes& directory) {
   if ((directory.mode & S_ISVTX) == 0 || caller.uid == directory.user_id) return {};
-  return [caller](uint32_t user_id) {
+  return {[caller](uint32_t user_id) {
     return caller.uid == user_id || has_capability(caller, {.user_id = user_id}, CAP_FOWNER);
-  };
+  }};
 }
 
 }  // namespace minitx::mount

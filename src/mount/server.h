@@ -23,6 +23,7 @@
 #include <vector>
 
 #include "fs/keyed_mutex.h"
+#include "fs/names.h"
 #include "minitx/fs/file_system.h"
 #include "mount/kernel_cache.h"
 #include "mount/mount.h"
@@ -128,6 +129,8 @@ class Server {
   // For a create without O_EXCL. Returns std::nullopt if the name is gone again.
   Task<std::optional<fs::Attributes>> open_existing_file(Request& request, NodePointer parent,
                                                          std::string name, int flags);
+  // For the name that a request removes or replaces.
+  fs::RemovalCheck make_target_check(const Request& request, const Name& name) const;
   Task<> run_removal(Request& request, Task<> removal, NodePointer parent,
                      NodePointer new_parent = nullptr);
   // If `node` has lost its last name, drops the dentries that would keep it pinned. Accepts null.
@@ -163,6 +166,7 @@ class Server {
   uint64_t last_lock_holder_id_ = 0;
   // By thread id.
   absl::flat_hash_map<pid_t, OpenRetry> open_retries_;
+  absl::flat_hash_set<pid_t> removal_retry_thread_ids_;
   bool is_stopping_ = false;
   // Those for which revalidate_files is running.
   absl::flat_hash_set<NodeId> revalidated_cluster_node_ids_;

@@ -105,6 +105,7 @@ Task<> Server::look_up(Request& request, Name name) {
   // Repeats if another mount frees the inode between the two operations.
   while (true) {
     const auto found = co_await file_system_.lookup(directory, name.name).capture();
+    if (found.error().number == ENOENT && !request.is_abandoned()) nodes_.remove_name(name);
     // ENOENT is right only if it is the directory that does not exist.
     if (found.error().number == ESTALE) {
       co_await run_in_directory(file_system_.get_attributes(directory));
@@ -225,7 +226,25 @@ Task<> Server::run_removal(Request& request, Task<> removal, NodePointer parent,
   if (reclaims_.get_running_count() >= ReclaimTracker::kMaxRunningCount) {
     co_await reclaims_.wait_for_running_reclaims();
   }
-  co_return co_await run_update(request, run_in_directory(std::move(removal)), parent, new_parent);
+  const pid_t thread_id = request.get_caller().pid;
+  const bool is_retry = removal_retry_thread_ids_.erase(thread_id) > 0;
+  const fs::Result<> removed =
+      co_await run_update(request, run_in_directory(std::move(removal)), parent, new_parent)
+          .capture();
+  if (removed.ok()) co_return kDone;
+  if (removed.error().number != EAGAIN) co_return removed.error();
+  // After ESTALE, the kernel repeats the call once, with new lookups.
+  if (!is_retry) removal_retry_thread_ids_.insert(thread_id);
+  co_return fs::Error{is_retry ? ENOENT : ESTALE, removed.error().message};
+}
+
+fs::RemovalCheck Server::make_target_check(const Request& request, const Name& name) const {
+  fs::RemovalCheck check =
+      make_removal_check(request.get_caller(), nodes_.get_node(name.parent_id)->attributes);
+  // The kernel marks the directory of its lookup as removed, whichever the update removes.
+  const NodePointer target = nodes_.find_node(name);
+  if (target && S_ISDIR(target->attributes.mode)) check.expected_inode = target->get_inode();
+  return check;
 }
 
 void Server::drop_stale_names(const NodePointer& node) {
@@ -239,8 +258,7 @@ void Server::drop_stale_names(const NodePointer& node) {
 Task<> Server::remove_name(Request& request, Name name, bool expects_directory) {
   const NodePointer parent = nodes_.get_node(name.parent_id);
   auto update = fs::run_name_removal(file_system_.get_volume(), parent->get_inode(), name.name,
-                                     expects_directory,
-                                     make_removal_check(request.get_caller(), parent->attributes));
+                                     expects_directory, make_target_check(request, name));
   co_await run_removal(request, std::move(update), parent);
   const NodePointer removed = nodes_.find_node(name);
   if (request.send_success()) nodes_.remove_name(name);
@@ -257,7 +275,7 @@ Task<> Server::rename(Request& request, Name old_name, Name new_name, unsigned f
   auto update = fs::run_rename(file_system_.get_volume(), old_parent->get_inode(), old_name.name,
                                new_parent->get_inode(), new_name.name, mode,
                                make_removal_check(request.get_caller(), old_parent->attributes),
-                               make_removal_check(request.get_caller(), new_parent->attributes));
+                               make_target_check(request, new_name));
   co_await run_removal(request, std::move(update), old_parent, new_parent);
   const NodePointer replaced = nodes_.find_node(new_name);
   if (request.send_success()) nodes_.move_name(old_name, new_name);

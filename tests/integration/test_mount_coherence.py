@@ -241,3 +241,16 @@ def test_an_inode_that_another_mount_renamed_is_freed_after_its_removal(mount_po
     (left / "source").rename(left / "target/replaced")
     (left / "target/directory").rmdir()
     wait_until(lambda: os.statvfs(right).f_ffree == free_inode_count, "three free inodes")
+
+
+@pytest.mark.parametrize("mount_options", [["--cache-timeout", "1000s"]], ids=["cached"])
+def test_a_removal_keeps_a_directory_that_has_lost_the_name(mount_points):
+    """The cached name has the effect of a rename between the lookup and the removal."""
+    left, right = mount_points
+    (left / "current/inner").mkdir(parents=True)
+    with open_descriptor(left / "current") as directory:
+        (right / "current").rename(right / "previous")
+        (right / "current").mkdir()
+        (left / "current").rmdir()
+        assert os.listdir(left) == ["previous"]
+        assert os.listdir(directory) == os.listdir(left / "previous") == ["inner"]
