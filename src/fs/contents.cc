@@ -52,7 +52,7 @@ std::optional<Error> check_range(uint64_t offset, uint64_t length) {
 // Adds commute, and a random delta does not repeat a version that a rollback has undone.
 void update_data_version(Transaction& transaction, InodeId id) {
   transaction.add_uncached(MINITX_INODE_FIELD(id, data_version).get_address(),
-                           static_cast<int64_t>(transaction.get_volume().random() | 1));
+                           static_cast<int64_t>(transaction.get_version_delta()));
 }
 
 void finish_write(Transaction& transaction, BlockMap& map, InodeId id, uint64_t end_offset) {

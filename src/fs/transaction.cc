@@ -78,6 +78,11 @@ Timestamp Transaction::get_time() {
   return time_;
 }
 
+uint64_t Transaction::get_version_delta() {
+  if (version_delta_ == 0) version_delta_ = volume_.random() | 1;
+  return version_delta_;
+}
+
 const Bytes* Transaction::find(Address object, size_t length) {
   const Bytes* bytes = volume_.cache.find(object);
   return bytes != nullptr && bytes->size() == length ? bytes : nullptr;

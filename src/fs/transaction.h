@@ -51,6 +51,8 @@ class Transaction {
   uint32_t get_attempt_index() const { return history_.attempt_count; }
   // Returns the same wall time in each call.
   Timestamp get_time();
+  // Returns the same random, odd value in each call.
+  uint64_t get_version_delta();
 
   // Returns the cached object, or null. The results of find, fetch and load are valid until the
   // next use of the cache.
@@ -150,6 +152,7 @@ class Transaction {
   Deadline deadline_;
   AttemptHistory& history_;
   Timestamp time_ = 0;
+  uint64_t version_delta_ = 0;
   std::optional<Acknowledgment> ack_;
   bool needs_fence_ = true;
   Minitransaction items_;

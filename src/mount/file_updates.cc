@@ -51,17 +51,17 @@ Task<> stage_caller_write(fs::Transaction& transaction, CallerWrite& write) {
   co_return fs::kDone;
 }
 
-Task<> stage_masked_write(fs::Transaction& transaction, fs::InodeId id, uint64_t offset,
-                          ByteView data, ByteView mask) {
+Task<uint64_t> stage_masked_write(fs::Transaction& transaction, fs::InodeId id, uint64_t offset,
+                                  ByteView data, ByteView mask) {
   const fs::Inode inode = co_await fs::load_regular_file(transaction, id);
   transaction.expect(MINITX_INODE_FIELD(id, size), fs::view_bytes(inode.size));
   mask = mask.substr(0, inode.size - std::min(inode.size, offset));
   // Both are 0 if no byte remains.
   const size_t end = mask.find_last_not_of('\0') + 1;
   const size_t begin = std::min(mask.find_first_not_of('\0'), end);
-  co_return co_await fs::write_contents(transaction, id, offset + begin,
-                                        data.substr(begin, end - begin),
-                                        mask.substr(begin, end - begin));
+  co_await fs::write_contents(transaction, id, offset + begin, data.substr(begin, end - begin),
+                              mask.substr(begin, end - begin));
+  co_return begin < end ? transaction.get_version_delta() : 0;
 }
 
 }  // namespace
@@ -85,8 +85,8 @@ Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId 
   co_return co_await fs::run_transaction(volume, stage);
 }
 
-Task<> write_masked_bytes(fs::Volume& volume, fs::InodeId inode, uint64_t offset, Bytes data,
-                          Bytes mask) {
+Task<uint64_t> write_masked_bytes(fs::Volume& volume, fs::InodeId inode, uint64_t offset,
+                                  Bytes data, Bytes mask) {
   return fs::run_transaction(
       volume, [=, data = std::move(data), mask = std::move(mask)](fs::Transaction& transaction) {
         return stage_masked_write(transaction, inode, offset, data, mask);

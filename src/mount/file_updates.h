@@ -18,7 +18,8 @@ fs::Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::Inod
                             std::optional<SystemCall> call);
 
 // Stores the bytes of `data` whose byte in `mask` is 0xff, except those beyond the end of the file.
-fs::Task<> write_masked_bytes(fs::Volume& volume, fs::InodeId inode, uint64_t offset, Bytes data,
-                              Bytes mask);
+// Returns what that has added to Attributes::data_version.
+fs::Task<uint64_t> write_masked_bytes(fs::Volume& volume, fs::InodeId inode, uint64_t offset,
+                                      Bytes data, Bytes mask);
 
 }  // namespace minitx::mount

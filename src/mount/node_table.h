@@ -107,8 +107,12 @@ struct Node {
   uint64_t page_fill_count = 0;
   uint64_t invalidated_fill_count = 0;
   uint64_t page_data_version = 0;
-  // A writable shared mapping needs a handle with O_RDWR, whose open drops all earlier pages. So
-  // pages are copied only while there is such a handle.
+  // What this node's writebacks have added to the data version. They make no page stale, so
+  // `page_data_version` omits it.
+  uint64_t writeback_version_sum = 0;
+  uint64_t running_writeback_count = 0;
+  // A writable shared mapping needs a handle with O_RDWR, and the first one drops all earlier
+  // pages. So pages are copied only while there is such a handle.
   uint64_t read_write_handle_count = 0;
   PageCopies page_copies;
   // The failed writebacks that the mount reports in place of the kernel, how many of them had

@@ -17,11 +17,14 @@ void dispatch(fuse_req_t handle, Task<> (Server::*method)(Request&, Parameters..
       handle, [&](Request& request) { return (server.*method)(request, std::move(arguments)...); });
 }
 
-void configure_connection(void*, fuse_conn_info* connection) {
+void configure_connection(void* server, fuse_conn_info* connection) {
   // Without these, the kernel turns O_TRUNC and the clearing of set-id bits into setattr requests.
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV);
   // The thread of each write then waits for the reply, and the writes of a file do not overlap.
   connection->want &= ~FUSE_CAP_ASYNC_DIO;
+  // This sends a getattr before each cached read, but also drops the pages at each new time.
+  if (!static_cast<Server*>(server)->uses_page_cache())
+    connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
 }
 
 void add_name_operations(fuse_lowlevel_ops& operations) {

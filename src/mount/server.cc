@@ -64,6 +64,16 @@ Task<> Server::check_access(Request& request, NodePointer node, uint32_t mask) {
                            request.get_caller().uid, mask, node->get_inode().number);
 }
 
+Task<uint64_t> Server::read_page_version(NodePointer node) {
+  const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
+  while (node->running_writeback_count > 0) {
+    co_await file_system_.get_volume().channel.sleep_for(std::chrono::milliseconds(1));
+  }
+  const fs::Result<> refreshed = co_await refresh_attributes(node).capture();
+  if (!refreshed.ok()) co_return refreshed.error();
+  co_return node->attributes.data_version - node->writeback_version_sum;
+}
+
 Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precedes_reply) {
   const Clock::time_point start_time = Clock::now();
   const fs::KeyedMutex::Guard guard = co_await refresh_mutex_.acquire(node->id);
@@ -73,13 +83,13 @@ Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precede
   }
   const uint64_t truncation_count = node->kernel_size.finished_truncation_count;
   const uint64_t old_size = node->attributes.size;
-  co_await refresh_attributes(node);
+  const uint64_t page_version = co_await read_page_version(node);
   const fs::Attributes attributes = node->attributes;
   // Only the reply can lower the size, which also drops the pages. An invalidation would make the
   // kernel discard it.
   if (precedes_reply && attributes.size < old_size) co_return attributes;
   co_await kernel_cache_.raise_size(node, attributes.size, truncation_count);
-  co_await kernel_cache_.revalidate_pages(node, attributes.data_version);
+  co_await kernel_cache_.revalidate_pages(node, page_version);
   // If the kernel processed an older reply late, it would discard the next one.
   if (!precedes_reply && attributes.size < node->kernel_size.max_reply_size) {
     kernel_cache_.invalidate_attributes(*node);

@@ -39,6 +39,8 @@ class Server {
   Server(fs::FileSystem& file_system, const MountOptions& options);
 
   RequestTable& get_requests() { return requests_; }
+  // Valid after FUSE_INIT has arrived.
+  bool uses_page_cache() const;
   KernelCache& get_kernel_cache() { return kernel_cache_; }
 
   Task<> forget(Request& request, fuse_ino_t node_id, uint64_t lookup_count);
@@ -108,6 +110,8 @@ class Server {
   Task<> refresh_attributes(NodePointer node);
   // Repeats the kernel's permission check, with the attributes that it has just requested for it.
   static Task<> check_access(Request& request, NodePointer node, uint32_t mask);
+  // Refreshes the attributes, and returns the current value for Node::page_data_version.
+  Task<uint64_t> read_page_version(NodePointer node);
   // Reads the attributes of a regular file, raises the kernel's size to theirs, and drops stale
   // pages. `precedes_reply` says that the kernel gets the result next.
   Task<fs::Attributes> refresh_kernel_cache(NodePointer node, bool precedes_reply);
@@ -147,6 +151,7 @@ class Server {
   Task<> wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock lock);
   Task<> release_locks(NodePointer node, LockOwner owner);
   Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
+  Task<> begin_page_fill(NodePointer node);
   Task<> store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
                      fuse_file_info file);
   Task<> write_back(Request& request, NodePointer node, Bytes data, off_t offset);
@@ -160,6 +165,8 @@ class Server {
   KernelCache kernel_cache_;
   // By node id. Keeps an older size from being raised after a newer one was read.
   fs::KeyedMutex refresh_mutex_;
+  // By node id. No writeback or page fill starts while read_page_version holds it.
+  fs::KeyedMutex version_mutex_;
   ReclaimTracker reclaims_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
   uint64_t last_handle_id_ = 0;

@@ -1,4 +1,6 @@
 // The requests of Server about open files.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -41,15 +43,19 @@ void Server::close_in_background(fs::InodeId inode) {
   requests_.start_background_task(reclaims_.run_reclaim(file_system_.close_inode(inode)));
 }
 
+bool Server::uses_page_cache() const {
+  return options_.uses_page_cache || !are_direct_io_mappings_enabled();
+}
+
 void Server::open_handle(const Request& request, const NodePointer& node, fuse_file_info& file) {
   end_open_retry(request.get_caller().pid);
   // Through the page cache, the kernel would split an append at a page boundary.
   const bool appends = (file.flags & O_APPEND) != 0 && (file.flags & O_ACCMODE) != O_RDONLY;
-  const bool uses_page_cache = options_.uses_page_cache || !are_direct_io_mappings_enabled();
-  const bool bypasses_page_cache = node->is_regular_file() && (appends || !uses_page_cache);
+  const bool bypasses_page_cache = node->is_regular_file() && (appends || !uses_page_cache());
   file.direct_io = bypasses_page_cache ? 1 : 0;
   file.fh = ++last_handle_id_;
-  if (node->open_count++ == 0) node->page_data_version = node->attributes.data_version;
+  if (node->open_count++ == 0)
+    node->page_data_version = node->attributes.data_version - node->writeback_version_sum;
   const bool is_read_write = (file.flags & O_ACCMODE) == O_RDWR;
   if (is_read_write) ++node->read_write_handle_count;
   handles_[file.fh] = std::make_shared<Handle>(
@@ -81,13 +87,17 @@ Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   node->delivery.record_request(request.get_caller().pid);
   co_await check_access(request, node, get_open_mask(file.flags));
   if (node->is_regular_file()) {
+    // A read call whose buffer is in a dropped page of a mapping would lose its bytes.
+    file.keep_cache =
+        node->read_write_handle_count > 0 && node->page_copies.get_byte_count() > 0 ? 1 : 0;
     // The kernel may have discarded the replies to the lookup and the getattr of this open.
-    if (node->attributes.size > node->kernel_size.min_size) {
+    if (file.keep_cache != 0 || node->attributes.size > node->kernel_size.min_size) {
       co_await refresh_kernel_cache(node, /*precedes_reply=*/false);
     }
     const fs::Result<> opened = co_await file_system_.open_inode(node->get_inode()).capture();
     if (opened.error().number == ESTALE) start_open_retry(request);
     if (!opened.ok()) co_return opened.error();
+    if (node->read_write_handle_count == 0) file.keep_cache = 0;
   }
   open_handle(request, node, file);
   if (!request.send_reply(fuse_reply_open, &file)) close_handle(file.fh);
@@ -120,10 +130,23 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
   co_return kDone;
 }
 
+Task<> Server::begin_page_fill(NodePointer node) {
+  const bool has_pages = node->page_fill_count != node->invalidated_fill_count;
+  kernel_cache_.record_page_fill(node);
+  if (!has_pages && node->read_write_handle_count > 0) {
+    // Otherwise the next refresh would drop the pages because of changes that precede them.
+    node->page_data_version = co_await read_page_version(node);
+  } else {
+    // No page may be older than that version.
+    const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
+  }
+  co_return kDone;
+}
+
 Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t offset) {
   const NodePointer node = handles_.at(file.fh)->node;
   if (uses_pages(file)) {
-    kernel_cache_.record_page_fill(node);
+    co_await begin_page_fill(node);
   } else {
     request.allow_interruption();
   }
@@ -162,7 +185,13 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
     node->fails_next_flush = true;
     failed_request.send_reply(fuse_reply_write, length);
   });
-  co_await run_update(request, std::move(update), node);
+  {
+    const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
+    ++node->running_writeback_count;
+  }
+  const absl::Cleanup end_writeback = [&node] { --node->running_writeback_count; };
+  const uint64_t version_delta = co_await run_update(request, std::move(update), node);
+  node->writeback_version_sum += version_delta;
   if (request.send_reply(fuse_reply_write, length)) {
     node->page_copies.confirm_writeback(offset, length);
   }

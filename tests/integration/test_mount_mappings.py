@@ -1,6 +1,7 @@
 """Shared mappings of a file that another mount changes."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 
@@ -93,3 +94,18 @@ def test_a_writeback_keeps_a_time_that_was_set_after_the_store(mapped_file):
     os.utime(local, ns=(5, 5))
     memory.flush()
     assert os.fstat(other).st_mtime_ns == 5
+
+
+def test_a_writeback_does_not_drop_the_pages_of_its_mount(start_cluster, tmp_path):
+    """A read call whose buffer is in a dropped page would lose its bytes."""
+    with mount_twice(start_cluster(node_count=1, replica_count=1), tmp_path) as (left, _):
+        (left / "file").write_bytes(b"old")
+        with open(left / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            memory[:] = b"new"
+            memory.flush()
+            os.fstat(file.fileno())
+            assert (left / "file").read_bytes() == b"new"
+            is_resident = ctypes.c_ubyte()
+            address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(memory)))
+            ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(is_resident))
+            assert is_resident.value & 1

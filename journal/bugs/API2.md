@@ -1,0 +1,18 @@
+# API2: a `read` into a shared mapping lost pages
+
+**Found by** an independent model-run test of the clients.
+
+**How it showed.** One process copied a file by reading into a mapping of the target, with an `msync` after each part. 1 to 3 of 40 copies lacked pages.
+
+**Cause.** A read that bypasses the page cache holds the pages of its buffer. `invalidate_inode_pages2` removes them from the file all the same, so
+the bytes go to pages that are never written back. The mount invalidated after its own writebacks, which change the data version.
+
+**Fix.** The mount subtracts what its writebacks have added to the version, and reads the version while none is running. A new modification time, and
+a further open of a mapped file, no longer make the kernel drop the pages.
+
+**What remains.** Other invalidations during such a read still lose its bytes. `fuse_file_mmap` makes one without a request, and the kernel takes the
+buffer's pages before the mount sees the read, so the mount can neither exclude nor detect them. `--page-cache` has no such reads, but its writes are not atomic.
+
+**Cost.** A `stat` of a file waits for its running writebacks. The first page fault of a writable file takes one more read.
+
+**Test.** `test_a_writeback_does_not_drop_the_pages_of_its_mount`.
