@@ -18,10 +18,12 @@ clients' expiry. Beyond 4 GiB the checkpoint was unreadable (LIM4).
    library retries until its timeout. No outcome is dropped. A client's own outcomes count twice, and an update must leave 16
    times its size free, at most 32 MiB, so neither one client nor large results stop small updates. A refused prepare still
    applies its confirmation; otherwise its client could never make room.
-3. The snapshot is encoded from references.
+3. The snapshot is encoded from references. That alone still left 3 failovers in 140 s at 111 MiB on a busy machine, so the
+   primary also announces the step to its followers, as it does a large request. One run then had no failover. Another, at a
+   load average above 100, had 3 whose cause was not recorded.
 
 **Cost.** After three clients have died with results of 31 MiB, updates that would keep as much abort until `client_expiry`.
 Large multi-node updates in flight are limited to 96 MiB per node. A client sends one more small message per 512 updates of a
-node. Speed was not measured.
+node. While over 16 MiB are retained, the detection of a silent primary takes up to 560 ms longer. Speed was not measured.
 
 **Tests.** `RetentionTest`, `ClientOutcomeTest.WaitingReadDelaysNoConfirmation` and `WaitingUpdateDelaysNoConfirmation`.

@@ -8,6 +8,9 @@
 namespace minitx {
 namespace {
 
+// A snapshot copies a retained byte at least this many times faster than a request commits one.
+constexpr size_t kSnapshotSpeedRatio = 4;
+
 template <typename Message, typename Handler>
 bool receive_message(InboundConnection& connection, ByteView input, Message&& message,
                      Handler handler) {
@@ -144,6 +147,8 @@ void Participant::update_membership(const Membership& membership) {
 }
 
 void Participant::handle_log_progress() {
+  // A checkpoint may follow any growth of the log, and its snapshot is one step.
+  context_.log.announce_request(context_.state.get_retained_bytes() / kSnapshotSpeedRatio);
   handle_persisted_lsn(context_.node_id, context_.log.get_persisted_lsn());
   replies_.handle_log_progress();
   resolver_.handle_log_progress();

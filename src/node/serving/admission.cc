@@ -11,8 +11,7 @@ namespace {
 constexpr Duration kMinPeerSilence = 50ms;
 // Each client may use this fraction of max_queued_request_bytes, whatever the others use.
 constexpr size_t kGuaranteedShareDivisor = 4096;
-// Every checkpoint copies the retained bytes in one step, which must be shorter than
-// primary_timeout.
+// Every checkpoint copies the retained bytes in one step, which delays all requests.
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20;
 // An update leaves this multiple of its own retained bytes free, so that large results cannot stop
 // small updates.

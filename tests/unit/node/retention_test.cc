@@ -64,6 +64,13 @@ TEST_F(RetentionTest, ConfirmationInAPrepareEndsTheRefusalsOfItsClient) {
   EXPECT_EQ(client_.deliver_prepare(attempt, 0), Verdict::kCommitted);
 }
 
+TEST_F(RetentionTest, FollowersAllowTimeForTheSnapshotOfLargeResults) {
+  for (int count = 0; count < 8; ++count) client_.execute_transaction(make_large_read_update());
+  const size_t request_bytes = cluster_.get_log(0).get_announced_bytes();
+  cluster_.persist_log(0);
+  EXPECT_GT(cluster_.get_log(0).get_announced_bytes(), request_bytes + kLargeBytes);
+}
+
 TEST_F(RetentionTest, ReadsOfOpenVotesCountTowardTheLimit) {
   uint64_t vote_count = 0;
   for (std::optional<Verdict> verdict; verdict != Verdict::kRefused;) {

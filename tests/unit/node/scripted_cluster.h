@@ -24,6 +24,7 @@ class ManualLog final : public ReplicatedLog {
   Ballot get_ballot() const override { return get_lsn_ballot(last_lsn_); }
   Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) override;
   void expedite_records() override {}
+  void announce_request(size_t message_bytes) override { announced_bytes_ = message_bytes; }
   Lsn get_last_lsn() const override { return last_lsn_; }
   Lsn get_replicated_lsn() const override { return replicated_lsn_.value_or(last_lsn_); }
   Lsn get_persisted_lsn() const override { return persisted_lsn_; }
@@ -42,11 +43,13 @@ class ManualLog final : public ReplicatedLog {
   void persist_records();
   // Drops the unpersisted records, and returns the LSN of the last one left.
   Lsn start_next_ballot();
+  size_t get_announced_bytes() const { return announced_bytes_; }
   const std::map<Lsn, Bytes>& get_records() const { return records_; }
 
  private:
   Scheduler& scheduler_;
   std::map<Lsn, Bytes> records_;
+  size_t announced_bytes_ = 0;
   Lsn last_lsn_ = 0;
   Lsn persisted_lsn_ = 0;
   std::optional<Lsn> replicated_lsn_;
