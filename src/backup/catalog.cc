@@ -1,5 +1,7 @@
 #include "backup/catalog.h"
 
+#include <xxhash.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
@@ -25,6 +27,11 @@ std::string get_catalog_path(const std::string& backup_directory) {
 
 std::string get_node_directory(const std::string& backup_directory, NodeId node_id) {
   return fmt::format("{}/node-{}", backup_directory, node_id);
+}
+
+uint64_t compute_backup_id(const Catalog& catalog) {
+  const std::string text = nlohmann::json(catalog).dump();
+  return XXH3_64bits(text.data(), text.size()) | 1;
 }
 
 Status save_catalog(const Catalog& catalog, const std::string& backup_directory) {

@@ -38,6 +38,9 @@ struct Catalog {
 // Returns the data directory that holds the copy of `node_id`.
 std::string get_node_directory(const std::string& backup_directory, NodeId node_id);
 
+// Returns a hash of the catalog, which is never 0. Failure epochs and times can repeat.
+uint64_t compute_backup_id(const Catalog& catalog);
+
 Status save_catalog(const Catalog& catalog, const std::string& backup_directory);
 // Fails with kNotFound if the backup is incomplete, or kCorruption.
 StatusOr<Catalog> load_catalog(const std::string& backup_directory);

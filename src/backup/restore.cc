@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "config/files.h"
 #include "runtime/linux_disk.h"
+#include "storage/restore_source.h"
 #include "storage/storage.h"
 
 namespace minitx {
@@ -37,6 +38,13 @@ class DirectoryCopier final : private FailureOnlyStorageHandler {
     return {};
   }
 
+  Status store_source(const RestoreSource& source) {
+    source_file_.emplace(context_, kRestoreSourceName, MirroredValue());
+    source_file_->store(encode(source));
+    source_file_->wait_until_durable([this] { is_done_ = true; });
+    return wait_until_done();
+  }
+
  private:
   void handle_storage_failure(const Status& failure) override { failure_ = failure; }
 
@@ -60,12 +68,15 @@ class DirectoryCopier final : private FailureOnlyStorageHandler {
     return {};
   }
 
-  // Runs the loop until the queue is empty, or an operation has failed.
   Status drain_queue() {
-    is_done_ = false;
     queue_.push_task([this] { is_done_ = true; });
+    return wait_until_done();
+  }
+
+  // Runs the loop until `is_done_` is set, or an operation has failed.
+  Status wait_until_done() {
     loop_.run_until([&] { return is_done_ || !failure_.ok() || context_.blocked_queue_count > 0; });
-    if (is_done_) return {};
+    if (std::exchange(is_done_, false)) return {};
     return failure_.ok() ? context_.full_disk_status : failure_;
   }
 
@@ -76,6 +87,7 @@ class DirectoryCopier final : private FailureOnlyStorageHandler {
   AlignedBuffer buffer_;
   std::unique_ptr<File> file_;
   DiskQueue queue_;
+  std::optional<MirroredFile> source_file_;
 };
 
 Status restore_replica(const std::string& backup_directory, const RestorePlan& plan,
@@ -85,9 +97,10 @@ Status restore_replica(const std::string& backup_directory, const RestorePlan& p
   MINITX_ASSIGN_OR_RETURN(const auto disk,
                           open_disk(*loop, replica.data_directory, OpenMode::kCreateIfMissing));
   try {
+    DirectoryCopier copier(*loop, *disk);
     MINITX_RETURN_IF_ERROR(
-        DirectoryCopier(*loop, *disk)
-            .copy_directory(get_node_directory(backup_directory, *replica.node_id)));
+        copier.copy_directory(get_node_directory(backup_directory, *replica.node_id)));
+    MINITX_RETURN_IF_ERROR(copier.store_source({cluster_id, plan.backup_id}));
   } catch (const std::filesystem::filesystem_error& error) {
     return {StatusCode::kIoError, error.what()};
   }

@@ -57,7 +57,7 @@ bool requires_all_reports(const Catalog& catalog, const NodeReports& reports) {
 }
 
 RestorePlan plan_restore(const Catalog& catalog, const NodeReports& reports) {
-  RestorePlan plan;
+  RestorePlan plan{.backup_id = compute_backup_id(catalog)};
   plan.aborted_attempts.resize(catalog.nodes.size());
   if (!is_rule_enabled(SafetyRule::kRestoredAborts)) return plan;
   if (catalog.has_vote_outcomes) {

@@ -17,6 +17,7 @@ struct RestorePlan {
   std::vector<std::vector<AttemptId>> aborted_attempts;
   // The updates that are aborted only because the backup does not record their outcome.
   size_t undecided_update_count = 0;
+  uint64_t backup_id = 0;
 };
 
 // Returns whether plan_restore needs the report of every node in order to restore `reports`.

@@ -22,7 +22,9 @@ struct Registration {
   uint64_t membership_digest = 0;
   // A lower bound of the node's size.
   uint64_t image_bytes = 0;
-  MINITX_FIELDS(address, membership_digest, image_bytes)
+  // Identifies the backup that the data directory was restored from. 0 if there is none.
+  uint64_t backup_id = 0;
+  MINITX_FIELDS(address, membership_digest, image_bytes, backup_id)
 };
 
 // Sent periodically, after each change that affects an election, and in answer to Poll.

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "manager/graceful_stop.h"
+#include "manager/restored_backup.h"
 #include "manager/state_adoption.h"
 
 namespace minitx {
@@ -102,6 +103,10 @@ bool ReplicaDirectory::handle_message(SessionId id, const Registration& registra
   session.registration = registration;
   const ClusterState& state = keeper_.get_state();
   const Hello& hello = session.hello;
+  if (!check_adoption(id,
+                      check_restored_backup(hello.cluster_id, registration.backup_id, keeper_))) {
+    return false;
+  }
   session.awaits_replica_state =
       state.failure_log.find_common_epoch(hello.failure_log) < hello.failure_log.epoch ||
       hello.node_id >= state.membership.nodes.size() ||
@@ -110,6 +115,8 @@ bool ReplicaDirectory::handle_message(SessionId id, const Registration& registra
        registration.membership_digest != get_membership_digest());
   if (session.awaits_replica_state) {
     session.channel.send(GetReplicaState{state.failure_log.create_summary()});
+  } else {
+    record_restored_backup(hello.cluster_id, registration.backup_id, keeper_, scheduler_);
   }
   return true;
 }
@@ -159,7 +166,10 @@ bool ReplicaDirectory::handle_message(SessionId id, const ReplicaState& replica_
   Session& session = sessions_.at(id);
   if (!std::exchange(session.awaits_replica_state, false)) return false;
   const size_t old_node_count = keeper_.get_state().membership.nodes.size();
-  Status status = adopt_entries(replica_state.failure_entries);
+  const uint64_t backup_id = session.registration->backup_id;
+  Status status = check_restored_backup(session.hello.cluster_id, backup_id, keeper_);
+  if (status.ok()) status = adopt_entries(replica_state.failure_entries);
+  if (status.ok()) record_restored_backup(session.hello.cluster_id, backup_id, keeper_, scheduler_);
   if (status.ok()) status = adopt_membership(replica_state.membership, keeper_);
   if (status.ok()) {
     status = adopt_image_size(session.hello.node_id, session.registration->image_bytes, keeper_);

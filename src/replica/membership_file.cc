@@ -1,6 +1,7 @@
 #include "replica/membership_file.h"
 
 #include "base/errors.h"
+#include "storage/restore_source.h"
 
 namespace minitx {
 namespace {
@@ -27,6 +28,7 @@ MembershipFile::MembershipFile(ClusterId cluster_id, Scheduler& scheduler, Disk&
       context_{StorageOptions{}, disk, scheduler, *this} {}
 
 StatusOr<Membership> MembershipFile::load_membership() {
+  MINITX_ASSIGN_OR_RETURN(backup_id_, read_backup_id(context_.disk, cluster_id_));
   MINITX_ASSIGN_OR_RETURN(const MirroredValue value,
                           read_value_to_overwrite(context_.disk, kFileName));
   return decode_membership(cluster_id_, value);

@@ -1,5 +1,5 @@
 // A replica's durable copy of the membership, from which a manager with an old or empty state
-// recovers it.
+// recovers it, and the id of the backup with which the replica has joined the cluster.
 #pragma once
 
 #include <memory>
@@ -19,6 +19,8 @@ class MembershipFile final : private FailureOnlyStorageHandler {
 
   // Returns version 0 if the file is missing, damaged or from another cluster.
   StatusOr<Membership> load_membership();
+  // The result of read_backup_id. Valid after load_membership.
+  uint64_t get_backup_id() const { return backup_id_; }
   // Does not wait for the disk, and does nothing if that version is stored. Precondition: the
   // directory holds no foreign files, because they are renamed before an erasure.
   void store_membership(const Membership& membership);
@@ -31,6 +33,7 @@ class MembershipFile final : private FailureOnlyStorageHandler {
   StorageContext context_;
   std::unique_ptr<MirroredFile> file_;
   uint64_t stored_version_ = 0;
+  uint64_t backup_id_ = 0;
 };
 
 }  // namespace minitx

@@ -32,7 +32,8 @@ void ReplicaCore::send_registration(MessageChannel& channel) {
   channel.send(create_hello(ConnectionPurpose::kControl));
   channel.send(Registration{address_,
                             membership_.version == 0 ? 0 : compute_membership_digest(membership_),
-                            copy_.is_loaded() ? copy_.get_storage().get_image().get_size() : 0});
+                            copy_.is_loaded() ? copy_.get_storage().get_image().get_size() : 0,
+                            membership_file_.get_backup_id()});
   manager_epoch_ = failure_log_.get_epoch();
 }
 

@@ -1,0 +1,27 @@
+# OP9: hosts that restored different backups formed one cluster
+
+Found by an independent model-run test of the operator's tools. One host restored a later backup than the two others.
+The cluster was healthy, and held a session's last update without its two earlier ones.
+
+## Cause
+
+Nothing in a restored directory named its backup.
+
+## Fix
+
+`restore` stores a hash of `backup.json` in each directory, and a replica sends it when it registers. The manager
+records the first such hash as a marker in the failure log, and refuses a replica with another before it adopts anything
+from it. That replica exits; without the manager it could neither follow a primary nor serve. If a manager that has lost
+its state records a second hash, the logs merge and every restored replica is refused at its next registration.
+
+A backup id in `cluster.toml` would refuse earlier, but `init --for-restore` would then need the backup, which changes
+the documented procedure.
+
+## Cost
+
+A restore advances the failure epoch by one. A directory has two more small files, and one that an earlier release
+restored has none and is not checked.
+
+## Test
+
+`tests/integration/test_mixed_restore.py`.
