@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/sorted_keys.h"
 #include "coordinator/reservation_steps.h"
+#include "protocol/restore_marker.h"
 
 namespace minitx {
 namespace {
@@ -410,6 +411,13 @@ Status Coordinator::merge_failure_entries(const FailureEntries& message) {
   const auto entries =
       durability_.get_failure_log().find_missing_entries(message.start_epoch, message.entries);
   if (!entries.ok() || entries->empty()) return entries.status();
+  // Every server sends the entry first, so no connection gets any further.
+  if (is_repeated_restore(durability_.get_failure_log().get_entries_after(0), *entries)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the cluster was restored from a backup after this client's "
+                      "failure_epoch={}; connect again",
+                      get_failure_epoch());
+  }
   durability_.append_failure_entries(*entries);
   for (const SessionId session_id : get_sorted_keys(sessions_)) {
     sessions_.at(session_id)->handle_failure_entries(unreported_node_ids_);

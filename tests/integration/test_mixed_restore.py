@@ -1,9 +1,13 @@
-"""Replicas that were restored from different backups never serve together."""
+"""Replicas and clients of different restores never work together."""
 
+import os
 import shutil
+import subprocess
+import sys
 
 import pytest
-from local_cluster import run_minitx, wait_until
+from local_cluster import REPOSITORY, run_minitx, wait_until
+from mounts import pause_process
 
 
 @pytest.mark.parametrize("first_name, second_name", [("old", "new"), ("new", "old")])
@@ -40,3 +44,51 @@ def test_replica_of_another_backup_is_refused(
     restore_backup(first_name, "--node", 1)
     cluster.start()
     assert cluster.run("exec", "read 0 0 3", "read 1 0 3", "--raw").stdout == 2 * first_name
+
+
+OLD_CLIENT_SCRIPT = """
+import sys, minitx
+session = minitx.connect(sys.argv[1], timeout=60).create_session()
+session.execute(minitx.Minitransaction().write(0, 0, b"new"), timeout=60)
+input("written\\n")
+message = ""
+while "restored from a backup" not in message:
+    try:
+        sys.exit(session.execute(minitx.Minitransaction().read(0, 0, 3).add(0, 8, 1), timeout=1))
+    except minitx.Error as error:
+        message = str(error)
+"""
+
+
+def test_client_is_refused_after_a_second_restore_with_the_same_cluster_file(
+    start_cluster, allocate_cluster
+):
+    source, cluster = start_cluster(node_count=1, replica_count=1), allocate_cluster()
+    source.run("write", 0, 0, "old")
+    source.run("backup", "--output", source.directory / "backup")
+    restore = ["restore", "--from", source.directory / "backup", "--dir", cluster.directory]
+    run_minitx(*restore, "--replicas", 1)
+    cluster.start()
+    with subprocess.Popen(
+        [sys.executable, "-c", OLD_CLIENT_SCRIPT, cluster.cluster_file], text=True,
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+        env={**os.environ, "PYTHONPATH": str(REPOSITORY / "python")},
+    ) as client:
+        try:
+            assert client.stdout.readline() == "written\n"
+            with pause_process(client.pid):
+                cluster.stop()
+                for name in ["node-0-0", "manager-0"]:
+                    shutil.rmtree(cluster.directory / name)
+                run_minitx(*restore)
+                cluster.start()
+                # The new history must pass the client's LSN and ballot.
+                for _ in range(10):
+                    cluster.run("write", 0, 4096, "other")
+                cluster.stop()
+                cluster.start()
+            _, error = client.communicate("\n", timeout=60)
+        finally:
+            client.kill()
+    assert (client.returncode, error) == (0, "")
+    assert cluster.run("read", 0, 0, 9, "--raw").stdout == "old" + 6 * "\0"
