@@ -25,4 +25,5 @@ None.
 
 ## Test
 
-`tests/integration/test_invalid_arguments.py`.
+`tests/integration/test_invalid_arguments.py`. The open parts have expected failures in
+`tests/integration/test_open_client_bugs.py`.

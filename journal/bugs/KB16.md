@@ -1,0 +1,26 @@
+# KB16: `bench` overwrites foreign data that looks like its own
+
+Found by a model-run review of the known issues of release 0.3.0. `bench kv` replaces zeros that an application wrote,
+without `--overwrite`. The half of this bug that concerned `load` is CL2.
+
+## Cause
+
+`bench` recognizes unused memory and its own data by their contents.
+
+## Fix
+
+None; the bug stays open. A fresh node and a node on which an application has written zeros have the same bytes, and the
+first must be accepted. Likewise, an application that moves one bit of the benchmark's bitmap leaves the same bytes as
+an allocation and a free by a killed benchmark.
+
+The data map does not decide it: its unit is 2 MiB, and an earlier benchmark's own zeros set its bits too. A fix needs a
+record of who owns each range, or `--overwrite` for every run.
+
+## Cost
+
+None.
+
+## Test
+
+`test_benchmark_keeps_zeros_that_an_application_wrote` in `tests/integration/test_open_client_bugs.py` is expected to
+fail.
