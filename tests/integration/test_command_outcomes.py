@@ -113,8 +113,9 @@ def test_early_write_reports_its_rollback(cluster):
     assert "rolled back the printed result: failure_epoch=" in error
 
 
-def test_load_stops_at_a_file_system_that_is_formatted_meanwhile(start_cluster):
-    cluster, offset = start_cluster(node_count=2, replica_count=1), (4 << 20) - 4
+def check_load_stops_at_file_system(cluster):
+    """`fs format` takes the groups of node 1 between two chunks."""
+    offset = (4 << 20) - 4
     with start_command(cluster, "load", 1, offset, "-", "--chunk-size", "8B", "--depth", 1) as load:
         print("head\0\0\0\0", end="", file=load.stdin, flush=True)
         wait_until(lambda: cluster.run("read", 1, offset, 4, "--raw").stdout == "head", "a chunk")
@@ -122,3 +123,13 @@ def test_load_stops_at_a_file_system_that_is_formatted_meanwhile(start_cluster):
         _, error = load.communicate("tail", timeout=60)
     assert load.returncode == 1 and "belongs to the cluster's file system" in error
     assert cluster.run("read", 1, offset + 8, 4).stdout == "00000000\n"
+
+
+def test_load_stops_at_a_file_system_that_is_formatted_meanwhile(start_cluster):
+    check_load_stops_at_file_system(start_cluster(node_count=2, replica_count=1))
+
+
+def test_load_stops_at_groups_that_the_file_system_adopts_meanwhile(cluster):
+    cluster.run("fs", "format")
+    cluster.run("add-nodes", "--nodes", 1)
+    check_load_stops_at_file_system(cluster)
