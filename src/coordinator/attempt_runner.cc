@@ -20,6 +20,10 @@ constexpr Duration kMaxResponseTimeSample = 25ms;
 
 // Outcomes of this total size are confirmed at once, and not only with a later prepare.
 constexpr uint64_t kEagerConfirmationBytes = 16384;
+// Outcomes of this total size are confirmed after a delay, so that idle clients occupy hardly any
+// of a node's retained bytes.
+constexpr uint64_t kDelayedConfirmationBytes = 1024;
+constexpr Duration kConfirmationDelay = 250ms;
 // What an outcome counts besides its reads and allocations.
 constexpr uint64_t kOutcomeOverheadBytes = 32;
 
@@ -230,17 +234,31 @@ void AttemptRunner::fill_confirmation(NodeId node_id, Confirmation& confirmation
                                      traffic.resolving_sequences.end());
 }
 
-// Unlike fill_confirmation, this lists the voting attempts too, since one can wait for a lock until
-// its timeout. The threshold grows with that list, which keeps the cost per outcome constant.
+// The threshold grows with the list of open attempts, which keeps the cost per outcome constant.
 void AttemptRunner::confirm_if_due(NodeId node_id) {
-  NodeTraffic& traffic = get_traffic(node_id);
-  NodeLink& link = links_.get_link(node_id);
+  const NodeTraffic& traffic = get_traffic(node_id);
   const size_t open_count =
       traffic.voting_sequences.get_size() + traffic.resolving_sequences.size();
-  if (traffic.unconfirmed_bytes < kEagerConfirmationBytes + open_count * sizeof(uint64_t) ||
-      !link.is_ready()) {
-    return;
+  if (traffic.unconfirmed_bytes >= kEagerConfirmationBytes + open_count * sizeof(uint64_t)) {
+    return send_confirmation(node_id);
   }
+  if (traffic.unconfirmed_bytes < kDelayedConfirmationBytes || confirmation_timer_.is_pending())
+    return;
+  confirmation_timer_.start_after(kConfirmationDelay, [this] {
+    for (NodeId other_node_id = 0; other_node_id < traffic_.size(); ++other_node_id) {
+      if (traffic_[other_node_id].unconfirmed_bytes >= kDelayedConfirmationBytes) {
+        send_confirmation(other_node_id);
+      }
+    }
+  });
+}
+
+// Unlike fill_confirmation, this lists the voting attempts too, since one can wait for a lock until
+// its timeout.
+void AttemptRunner::send_confirmation(NodeId node_id) {
+  NodeTraffic& traffic = get_traffic(node_id);
+  NodeLink& link = links_.get_link(node_id);
+  if (!link.is_ready()) return;
   Confirmation confirmation{
       traffic.unconfirmed_end_sequence,
       traffic.voting_sequences.list_sequences(traffic.unconfirmed_end_sequence)};

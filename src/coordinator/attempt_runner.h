@@ -68,6 +68,7 @@ class AttemptRunner final : private BallotChecker::Observer {
   void start_ballot_check(const Transaction& transaction);
   void fill_confirmation(NodeId node_id, Confirmation& confirmation);
   void confirm_if_due(NodeId node_id);
+  void send_confirmation(NodeId node_id);
   void start_resolution(Transaction& transaction);
   void send_revocation(const Transaction& transaction, size_t participant_index);
   void track_loss_acceptances();
@@ -112,6 +113,7 @@ class AttemptRunner final : private BallotChecker::Observer {
   AttemptGate gate_;
   std::deque<Transaction*> finished_transactions_;
   uint64_t next_sequence_ = 1;
+  Timer confirmation_timer_{scheduler_};
   // The attempts below this sequence precede a loss acceptance among the first `tracked_epoch_`
   // failure entries.
   uint64_t acceptance_sequence_ = 0;

@@ -84,6 +84,12 @@ class ClientOutcomeTest : public TestCluster {
   std::optional<TransactionResult> result_;
 };
 
+TEST_F(ClientOutcomeTest, IdleClientConfirmsItsResults) {
+  ASSERT_TRUE(execute(Minitransaction().read(0, 4096, 1024).add(0, 8, 1)).committed);
+  world_.run_for(1s);
+  EXPECT_EQ(get_statistic(0, "kept_outcome_count"), 0);
+}
+
 TEST_F(ClientOutcomeTest, WaitingReadDelaysNoConfirmation) {
   expect_confirmations_beside(Minitransaction().read(0, 0, 8));
 }
