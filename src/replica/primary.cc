@@ -98,6 +98,14 @@ Value Primary::get_majority_value(Value own_value, Value FollowerProgress::*fiel
   return *median;
 }
 
+Lsn Primary::update_own_synced_lsn() {
+  Log& log = copy_.get_log();
+  if (!links_.empty()) return log.get_synced_lsn();
+  // No other replica would reveal that damage has removed the last frame.
+  log.confirm_synced_records();
+  return log.get_confirmed_lsn();
+}
+
 void Primary::update_positions() {
   lease_expiry_time_ =
       std::max(lease_expiry_time_,
@@ -107,8 +115,7 @@ void Primary::update_positions() {
                get_majority_value(context_.read_round, &FollowerProgress::read_round));
   replicated_lsn_ =
       std::max(replicated_lsn_, get_majority_value(last_lsn_, &FollowerProgress::received_lsn));
-  const Lsn synced_lsn =
-      get_majority_value(copy_.get_log().get_synced_lsn(), &FollowerProgress::synced_lsn);
+  const Lsn synced_lsn = get_majority_value(update_own_synced_lsn(), &FollowerProgress::synced_lsn);
   // An earlier ballot's record can lose an election although a majority has it.
   if (get_lsn_ballot(synced_lsn) == ballot_) {
     start_record_reader_.reset();

@@ -86,6 +86,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Value get_majority_value(Value own_value, Value FollowerProgress::*field) const;
   void schedule_lazy_flush();
   void flush_log();
+  Lsn update_own_synced_lsn();
   void update_positions();
   void check_hand_over();
   void send_heartbeats();

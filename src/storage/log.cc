@@ -117,6 +117,12 @@ void Log::flush() {
   start_next_write();
 }
 
+void Log::confirm_synced_records() {
+  if (written_frame_.get_size() > 0 || confirmed_lsn_ == get_synced_lsn()) return;
+  is_write_requested_ = true;
+  start_next_write();
+}
+
 void Log::truncate_suffix(Lsn last_lsn, Task on_done) {
   truncation_ = Truncation{last_lsn, std::move(on_done)};
   flush();
@@ -199,7 +205,7 @@ void Log::finish_write() {
   ++context_.statistics.log_sync_count;
   remember_written_batches();
   written_frame_.clear();
-  if (frame_.batch_bytes == 0) shrink_frame_buffers();
+  confirmed_lsn_ = frame_.synced_lsn;
   if (frame_.batch_bytes > 0 && !idle_timer_.is_pending()) schedule_idle_frame();
   start_next_write();
   on_synced_();
@@ -229,9 +235,9 @@ void Log::schedule_idle_frame() {
   idle_timer_.start_after(context_.options.idle_frame_delay, [this, position = position_] {
     if (position_ != position) {
       schedule_idle_frame();
-    } else if (written_frame_.get_size() == 0 && frame_.batch_bytes > 0) {
-      is_write_requested_ = true;
-      start_next_write();
+    } else if (written_frame_.get_size() == 0) {
+      shrink_frame_buffers();
+      confirm_synced_records();
     }
   });
 }

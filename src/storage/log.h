@@ -42,6 +42,11 @@ class Log {
   // The last record of the last batch.
   Lsn get_sealed_lsn() const { return sealed_lsn_; }
   Lsn get_synced_lsn() const { return index_.get_end_lsn(); }
+  // A later frame shows that the records up to this LSN were synced, so that damage to them cannot
+  // pass as a torn tail.
+  Lsn get_confirmed_lsn() const { return confirmed_lsn_; }
+  // Makes get_confirmed_lsn() reach get_synced_lsn(), with an empty frame if no other follows.
+  void confirm_synced_records();
   // The records after this LSN can be read. At most the LSN of the checkpoint, unless is_damaged().
   Lsn get_start_lsn() const { return std::max(index_.get_start_lsn(), damaged_lsn_); }
   // The last LSN of each ballot that has a record, ascending, also before get_start_lsn().
@@ -116,6 +121,7 @@ class Log {
   std::vector<Lsn> ballot_ends_;
   Lsn last_lsn_;
   Lsn sealed_lsn_;
+  Lsn confirmed_lsn_ = 0;
   uint64_t position_ = 0;
   uint64_t checkpoint_position_ = 0;
 

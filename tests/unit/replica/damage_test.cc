@@ -157,5 +157,22 @@ TEST_F(DamageTest, DamagedDirectoryIsKeptUntilItsReplacementIsComplete) {
   }
 }
 
+TEST_F(DamageTest, SoleReplicaReportsDamageToItsLastDurableUpdate) {
+  start_cluster(1);
+  const Bytes value = "the last durable value";
+  ASSERT_TRUE(execute(Minitransaction().write(0, 0, value)).committed);
+  TestMachine& machine = get_replica(0);
+  machine.lose_power();
+  for (const auto& [name, content] : machine.disk.take_snapshot()) {
+    Bytes bytes(content.get_size(), '\0');
+    content.read(0, bytes);
+    const size_t offset = bytes.find(value);
+    if (offset != Bytes::npos) machine.disk.find_file(name)->flip_bit(offset, 0);
+  }
+  start_machine(machine);
+  world_.run_for(1s);
+  EXPECT_THAT(machine.fatal_error.message(), testing::HasSubstr("invalid log frame"));
+}
+
 }  // namespace
 }  // namespace minitx

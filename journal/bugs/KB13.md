@@ -1,0 +1,13 @@
+# KB13: damage to the last log frame of a sole replica silently dropped a durable update
+
+**Found by** the project's own documentation; an independent model-run test of the storage engine reproduced it.
+
+**How it showed.** The replica was killed right after a durable acknowledgment, and one bit of that frame was flipped. It then served the old value, and `status` was healthy.
+
+**Cause.** With one sync and one copy, damage and a torn write leave identical bytes. Only the next frame, up to 100 ms later, told them apart.
+
+**Fix.** A node's only replica counts a record as persisted once the following frame is synced, and writes an empty one if no record waits.
+
+**Cost.** A durable update of a node with one replica waits for two syncs in place of one. Replicated nodes are unchanged.
+
+**Test.** `DamageTest.SoleReplicaReportsDamageToItsLastDurableUpdate`.
