@@ -29,6 +29,8 @@ class File {
   virtual ~File() = default;
 
   virtual uint64_t get_size() const = 0;
+  // Returns whether the file has no name any more, so that no restart will find its data.
+  virtual bool is_removed() const = 0;
   // Bytes past the end of the file read as zero.
   virtual Status read_blocking(uint64_t offset, std::span<char> buffer) = 0;
   virtual void read(uint64_t offset, std::span<char> buffer, DiskCallback callback) = 0;

@@ -103,6 +103,7 @@ Lsn Primary::update_own_synced_lsn() {
   if (!links_.empty()) return log.get_synced_lsn();
   // No other replica would reveal that damage has removed the last frame.
   log.confirm_synced_records();
+  if (log.is_damaged()) copy_.get_storage().expedite_repair();
   return log.get_confirmed_lsn();
 }
 

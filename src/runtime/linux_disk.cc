@@ -60,6 +60,13 @@ class LinuxFile final : public File {
 
   uint64_t get_size() const override { return size_; }
 
+  bool is_removed() const override {
+    struct statx attributes {};
+    return statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK,
+                 &attributes) == 0 &&
+           attributes.stx_nlink == 0;
+  }
+
   Status read_blocking(uint64_t offset, std::span<char> buffer) override {
     check_alignment(offset, {buffer.data(), buffer.size()});
     while (!buffer.empty()) {

@@ -1,5 +1,6 @@
 #include "simulated_env/disk.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
@@ -61,6 +62,11 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   uint64_t get_size() const override { return content_->get_size(); }
+
+  bool is_removed() const override {
+    return std::ranges::none_of(disk_.files_,
+                                [&](const auto& entry) { return entry.second == content_; });
+  }
 
   Status read_blocking(uint64_t offset, std::span<char> buffer) override {
     check_alignment(offset, buffer.data(), buffer.size());

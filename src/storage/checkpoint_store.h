@@ -31,6 +31,7 @@ class CheckpointStore {
   // Runs `task` once the manifest is durable; possibly inside this call.
   void wait_until_durable(Task task) { manifest_file_.wait_until_durable(std::move(task)); }
   const Manifest& get_manifest() const { return manifest_; }
+  bool has_removed_manifest_copy() const { return manifest_file_.has_removed_copy(); }
 
   // Returns an extent for `runs` in free space.
   Extent allocate_extent(ByteView runs);

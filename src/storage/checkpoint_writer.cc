@@ -62,8 +62,8 @@ void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
   begin_position_ = log_.get_position();
   begin_written_bytes_ = context_.statistics.checkpoint_written_bytes;
   chunk_indexes_ = image_.take_changed_chunks();
-  // The damage may be that the file has been removed.
-  if (file_ == nullptr || is_request_running_) {
+  // The damage may be that the file has been replaced.
+  if (file_ == nullptr || file_->is_removed() || is_request_running_) {
     queue_.push_create(kExtentFileName, file_);
     queue_.push_directory_sync();
   }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/errors.h"
+
 namespace minitx {
 
 DiskCallback make_sync_callback(DiskCallback callback) {
@@ -27,7 +29,12 @@ void DiskQueue::push_task(Task task) {
 
 void DiskQueue::push_create(const std::string& name, std::unique_ptr<File>& file) {
   push([this, name](DiskCallback callback) {
-    context_.disk.create_file(name, std::move(callback));
+    context_.disk.create_file(name, [callback = std::move(callback)](const Status& status) mutable {
+      if (status.code() != StatusCode::kNotFound) return callback(status);
+      // Memory may hold the only copy of the data, so this must not end the process.
+      callback(make_error(StatusCode::kResourceExhausted, "the data directory has been removed: {}",
+                          status.message()));
+    });
   });
   push_open(name, file);
 }

@@ -29,6 +29,10 @@ void prefetch_next_records(const char* record, size_t size) {
   }
 }
 
+Status make_removal_error(const Disk& disk, const LogSegment& segment) {
+  return make_damage_error(disk, segment.file_name, 0, "the file has been removed");
+}
+
 }  // namespace
 
 Log::Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on_synced,
@@ -118,7 +122,7 @@ void Log::flush() {
 }
 
 void Log::confirm_synced_records() {
-  if (written_frame_.get_size() > 0 || confirmed_lsn_ == get_synced_lsn()) return;
+  if (written_frame_.get_size() > 0 || is_damaged() || confirmed_lsn_ == get_synced_lsn()) return;
   is_write_requested_ = true;
   start_next_write();
 }
@@ -128,11 +132,21 @@ void Log::truncate_suffix(Lsn last_lsn, Task on_done) {
   flush();
 }
 
-void Log::mark_damaged(const LogSpan& span, const Status& damage) {
-  spdlog::warn("a checkpoint replaces the log up to lsn={:#x}: {}", span.last_lsn,
-               damage.message());
-  damaged_sequence_ = std::max(damaged_sequence_, span.segment_sequence);
-  damaged_lsn_ = std::max(damaged_lsn_, span.last_lsn);
+void Log::check_segment_files(const std::vector<std::string>& file_names) {
+  for (const LogSegment& segment : index_.get_segments()) {
+    if (segment.sequence <= damaged_sequence_ ||
+        std::ranges::binary_search(file_names, segment.file_name)) {
+      continue;
+    }
+    return mark_damaged(index_.get_segments().back().sequence, get_synced_lsn(),
+                        make_removal_error(context_.disk, segment));
+  }
+}
+
+void Log::mark_damaged(uint64_t sequence, Lsn last_lsn, const Status& damage) {
+  spdlog::warn("a checkpoint replaces the log up to lsn={:#x}: {}", last_lsn, damage.message());
+  damaged_sequence_ = std::max(damaged_sequence_, sequence);
+  damaged_lsn_ = std::max(damaged_lsn_, last_lsn);
   start_next_write();
   context_.handler.handle_storage_progress();
 }
@@ -191,7 +205,13 @@ void Log::switch_segment(Lsn previous_lsn) {
   segment_.sequence = sequence;
   segment_.previous_lsn = previous_lsn;
   offset_ = 0;
-  queue_.push_open(segment_.file_name, file_);
+  if (auto file = context_.disk.open_file(segment_.file_name, OpenMode::kExisting); file.ok()) {
+    file_ = *std::move(file);
+  } else {
+    // A free segment may have been removed.
+    queue_.push_create(segment_.file_name, file_);
+    queue_.push_directory_sync();
+  }
   pool_.prewrite_segment_if_empty(index_.count_bytes_before(sequence) + segment_.file_bytes);
 }
 
@@ -205,8 +225,12 @@ void Log::finish_write() {
   ++context_.statistics.log_sync_count;
   remember_written_batches();
   written_frame_.clear();
-  confirmed_lsn_ = frame_.synced_lsn;
   if (frame_.batch_bytes > 0 && !idle_timer_.is_pending()) schedule_idle_frame();
+  if (file_->is_removed()) {
+    mark_damaged(segment_.sequence, frame_.last_lsn, make_removal_error(context_.disk, segment_));
+  } else if (!is_damaged()) {
+    confirmed_lsn_ = frame_.synced_lsn;
+  }
   start_next_write();
   on_synced_();
 }

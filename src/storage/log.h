@@ -43,7 +43,7 @@ class Log {
   Lsn get_sealed_lsn() const { return sealed_lsn_; }
   Lsn get_synced_lsn() const { return index_.get_end_lsn(); }
   // A later frame shows that the records up to this LSN were synced, so that damage to them cannot
-  // pass as a torn tail.
+  // pass as a torn tail. It does not advance while is_damaged().
   Lsn get_confirmed_lsn() const { return confirmed_lsn_; }
   // Makes get_confirmed_lsn() reach get_synced_lsn(), with an empty frame if no other follows.
   void confirm_synced_records();
@@ -77,7 +77,9 @@ class Log {
   void set_sync_barrier(Lsn lsn, DiskQueue::Operation operation) {
     sync_barrier_ = {lsn, std::move(operation)};
   }
-  // Returns whether a LogReader has found damage in a segment that a restart needs.
+  // Marks the segments that the ascending `file_names` lack as damaged.
+  void check_segment_files(const std::vector<std::string>& file_names);
+  // Returns whether damage has been found in a segment that a restart needs.
   bool is_damaged() const { return damaged_sequence_ >= first_segment_sequence_; }
   // Returns whether a checkpoint would now make the damaged segments obsolete.
   bool awaits_checkpoint() const {
@@ -97,7 +99,8 @@ class Log {
     DiskQueue::Operation operation;
   };
 
-  void mark_damaged(const LogSpan& span, const Status& damage);
+  // The records of segment `sequence` cannot be read up to `last_lsn`.
+  void mark_damaged(uint64_t sequence, Lsn last_lsn, const Status& damage);
   bool is_segment_damaged() const { return is_damaged() && segment_.sequence == damaged_sequence_; }
   void start_next_write();
   void start_write();

@@ -47,7 +47,9 @@ void LogReader::start_read() {
 void LogReader::read_span(const LogSpan& span) {
   const std::string& file_name = log_.index_.get_file_name(span);
   auto file = log_.context_.disk.open_file(file_name, OpenMode::kExisting);
-  if (file.status().code() == StatusCode::kNotFound) log_.mark_damaged(span, file.status());
+  if (file.status().code() == StatusCode::kNotFound) {
+    log_.mark_damaged(span.segment_sequence, span.last_lsn, file.status());
+  }
   if (!file.ok()) return deliver_result(file.status());
   file_ = std::move(*file);
   file_->read(span.offset, buffer_.reset(span.size), [this, span, file_name](Status status) {
@@ -58,7 +60,7 @@ void LogReader::read_span(const LogSpan& span) {
           visit_span_batches(log_.context_.disk, file_name, log_.log_id_, span, buffer_.get_view(),
                              lsn_, [this](ByteView batch) { return collect_batch(batch); });
     }
-    if (!status.ok()) log_.mark_damaged(span, status);
+    if (!status.ok()) log_.mark_damaged(span.segment_sequence, span.last_lsn, status);
     deliver_result(convert_read_error(status));
   });
 }

@@ -162,7 +162,7 @@ void MirroredFile::push_writes(Task on_first_copy) {
 }
 
 void MirroredFile::push_write(size_t copy_index) {
-  const bool is_new = !std::exchange(is_created_[copy_index], true);
+  const bool is_new = !std::exchange(is_created_[copy_index], true) || is_copy_removed(copy_index);
   if (is_new) queue_.push_create(get_copy_name(name_, copy_index), copies_[copy_index]);
   queue_.push([this, copy_index](DiskCallback callback) {
     File& file = *copies_[copy_index];

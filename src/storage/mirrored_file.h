@@ -33,6 +33,8 @@ class MirroredFile {
   MirroredFile(StorageContext& context, std::string name, const MirroredValue& current);
 
   bool has_value() const { return generation_ > 0; }
+  // The next store creates such a copy again.
+  bool has_removed_copy() const { return is_copy_removed(0) || is_copy_removed(1); }
   // `on_first_copy` runs once the value survives a crash, although not yet damage to one copy.
   void store(Bytes payload, Task on_first_copy = nullptr);
   // Like store for a large value. Another thread calls `fill`, which writes the `payload_bytes` of
@@ -42,6 +44,9 @@ class MirroredFile {
   void wait_until_durable(Task task) { queue_.push_task(std::move(task)); }
 
  private:
+  bool is_copy_removed(size_t index) const {
+    return copies_[index] && copies_[index]->is_removed();
+  }
   void push_encode(uint64_t generation, Bytes payload);
   // Sizes `buffer_` for a copy, and returns the address of its payload.
   char* begin_copy(size_t payload_bytes);

@@ -29,7 +29,8 @@ void SegmentRemover::start_next_removal() {
   if (waiting_segments_.empty()) return;
   file_name_ = std::move(waiting_segments_.back().file_name);
   waiting_segments_.pop_back();
-  queue_.push_open(file_name_, file_);
+  // The file may be missing.
+  queue_.push_create(file_name_, file_);
   queue_.push_task([this] { truncate_file(); });
 }
 

@@ -83,6 +83,7 @@ Storage::~Storage() = default;
 void Storage::begin_exclusive_operation(StorageCallback callback) {
   callback_ = std::move(callback);
   callback_timer_.cancel();
+  file_check_timer_.cancel();
   scrubber_.reset();
   writer_.reset();
   evictor_.reset();
@@ -330,6 +331,7 @@ Status Storage::reload(absl::FunctionRef<Status(ByteView)> restore_snapshot,
   scrubber_ = std::make_unique<CheckpointScrubber>(
       context_, *store_,
       [this](uint32_t chunk_index, const Status& damage) { repair_chunk(chunk_index, damage); });
+  schedule_file_check();
   if (get_checkpoint_lsn() != 0) MINITX_RETURN_IF_ERROR(restore_snapshot(manifest.snapshot));
   MINITX_RETURN_IF_ERROR(log_->replay_records(get_checkpoint_lsn(), apply_record));
   // The delay of the background load starts now, and not at the start of this long event.
@@ -349,6 +351,19 @@ void Storage::set_image_on_disk(bool is_on_disk) {
     evictor_->cancel_pass();
     loader_->start_background_load();
   }
+}
+
+void Storage::schedule_file_check() {
+  file_check_timer_.start_after(context_.options.scrub_interval, [this] {
+    schedule_file_check();
+    if (context_.blocked_queue_count > 0) return;
+    if (metadata_file_->has_removed_copy()) store_metadata();
+    if (const auto names = context_.disk.list_files(); names.ok())
+      log_->check_segment_files(*names);
+    if (!store_->has_removed_manifest_copy()) return;
+    writer_->request_checkpoint();
+    context_.handler.handle_storage_progress();
+  });
 }
 
 void Storage::start_eviction() {
@@ -409,6 +424,13 @@ bool Storage::is_checkpoint_running() const { return writer_ != nullptr && write
 
 void Storage::begin_checkpoint(Bytes snapshot) {
   evictor_->cancel_pass();
+  // This checkpoint must not refer to the extents of a removed file.
+  if (const Status status = open_extent_file(context_.disk).status();
+      status.code() == StatusCode::kCorruption) {
+    for (const ChunkRecord& chunk : store_->get_manifest().chunks) {
+      repair_chunk(chunk.chunk_index, status);
+    }
+  }
   writer_->begin_checkpoint(std::move(snapshot));
 }
 

@@ -146,6 +146,8 @@ class Storage {
   }
   void store_newest_segment(uint64_t sequence, DiskCallback callback);
   void run_metadata_callback();
+  // Rewrites from memory, once per scrub_interval, what has been removed from the directory.
+  void schedule_file_check();
   void start_eviction();
   void repair_chunk(uint32_t chunk_index, const Status& damage);
 
@@ -174,6 +176,7 @@ class Storage {
   std::unique_ptr<ImageEvictor> evictor_;
   std::unique_ptr<CheckpointWriter> writer_;
   std::unique_ptr<CheckpointScrubber> scrubber_;
+  Timer file_check_timer_{context_.scheduler};
 };
 
 }  // namespace minitx

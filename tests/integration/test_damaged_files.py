@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 
 import pytest
 
@@ -50,3 +51,16 @@ def test_inspect_names_a_damaged_manifest_copy_of_a_backup(backup_directory):
     (backup_directory / "node-0" / "manifest.1").write_bytes(b"x" * 4096)
     (note,) = json.loads(run_minitx("inspect", backup_directory, "--json").stdout)["notes"]
     assert note.startswith("node 0: manifest.1 is invalid")
+
+
+def test_sole_replica_without_its_directory_serves_only_reads(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("write", 0, 0, "kept")
+    shutil.rmtree(cluster.directory / "node-0-0")
+    assert cluster.run("write", 0, 4096, "lost", "--timeout", "1s", check=False).returncode != 0
+    wait_until(
+        lambda: "has been removed" in cluster.get_replicas(0)[0]["problem"], "the problem's report"
+    )
+    assert not cluster.get_status()["healthy"]
+    assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
+    cluster.stop("--kill")

@@ -174,5 +174,34 @@ TEST_F(DamageTest, SoleReplicaReportsDamageToItsLastDurableUpdate) {
   EXPECT_THAT(machine.fatal_error.message(), testing::HasSubstr("invalid log frame"));
 }
 
+TEST_F(DamageTest, SoleReplicaRewritesRemovedFilesBeforeItAcknowledgesAnUpdate) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  for (const auto& [name, content] : machine.disk.take_snapshot()) {
+    ASSERT_TRUE(machine.mount->remove_file(name).ok());
+  }
+  increment_counter();
+  EXPECT_THAT(*machine.mount->list_files(),
+              testing::IsSupersetOf({"extents", "metadata.0", "manifest.0"}));
+  machine.lose_power();
+  expect_intact_directory(machine);
+  start_machine(machine);
+  EXPECT_EQ(read_counter(), 2);
+}
+
+TEST_F(DamageTest, IdleReplicaRewritesEachRemovedFile) {
+  start_cluster(1);
+  write_bulk_data();
+  TestMachine& machine = get_replica(0);
+  for (const char* prefix : {"log-", "extents", "manifest", "metadata"}) {
+    world_.run_for(1s);
+    for (const auto& [name, content] : machine.disk.take_snapshot()) {
+      ASSERT_TRUE(!name.starts_with(prefix) || machine.mount->remove_file(name).ok());
+    }
+    world_.run_for(2 * replica_options_.storage.scrub_interval);
+    expect_intact_directory(machine);
+  }
+}
+
 }  // namespace
 }  // namespace minitx
