@@ -44,8 +44,11 @@ void CheckpointWriter::set_due_bytes(uint64_t checkpoint_bytes) {
 
 bool CheckpointWriter::is_due() const {
   const Manifest& manifest = store_.get_manifest();
+  // A record can be far smaller than its writes, which determine the time and memory of a replay.
   const bool is_log_full =
-      log_.get_replay_bytes() >= due_bytes_ && log_.get_last_lsn() > manifest.anchor.checkpoint_lsn;
+      (log_.get_replay_bytes() >= due_bytes_ ||
+       image_.get_written_bytes() >= context_.options.max_checkpoint_log_bytes) &&
+      log_.get_last_lsn() > manifest.anchor.checkpoint_lsn;
   return !is_running() && (is_log_full || is_requested_ || log_.awaits_checkpoint()) &&
          log_.get_last_lsn() >= manifest.consistent_lsn;
 }

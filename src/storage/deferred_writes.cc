@@ -8,6 +8,10 @@
 namespace minitx {
 namespace {
 
+// Runs are merged when they have doubled and grown by this much, so they stay within about twice
+// the size of their chunk, however often a replay overwrites it.
+constexpr size_t kMinMergeBytes = size_t{256} << 10;
+
 // A maximal range of written bytes, and the position of its data in the merged runs.
 struct MergedRange {
   uint32_t start_offset = 0;
@@ -29,24 +33,8 @@ std::vector<MergedRange> merge_ranges(ByteView runs) {
   return merged;
 }
 
-}  // namespace
-
-void DeferredWrites::add_write(uint32_t chunk_index, uint32_t chunk_offset, ByteView data) {
-  const RunHeader run{chunk_offset, static_cast<uint32_t>(data.size())};
-  Bytes& runs = chunks_[chunk_index].uncopied;
-  runs.append(reinterpret_cast<const char*>(&run), sizeof(run)).append(data);
-}
-
-uint64_t DeferredWrites::get_uncopied_bytes(uint32_t chunk_index) const {
-  const auto chunk = chunks_.find(chunk_index);
-  return chunk == chunks_.end() ? 0 : chunk->second.uncopied.size();
-}
-
-void DeferredWrites::copy_runs(uint32_t chunk_index, AlignedBuffer& output) {
-  ChunkRuns& chunk = chunks_[chunk_index];
-  Bytes runs;
-  runs.swap(chunk.uncopied);
-  const size_t start_size = output.get_size();
+// Appends `runs` to `output` as ascending runs without overlaps.
+void merge_runs(ByteView runs, AlignedBuffer& output) {
   std::vector<MergedRange> ranges = merge_ranges(runs);
   for (MergedRange& range : ranges) {
     const RunHeader run{range.start_offset, range.end_offset - range.start_offset};
@@ -59,6 +47,34 @@ void DeferredWrites::copy_runs(uint32_t chunk_index, AlignedBuffer& output) {
     std::ranges::copy(data,
                       output.get_data() + range.output_offset + (offset - range.start_offset));
   });
+}
+
+}  // namespace
+
+void DeferredWrites::add_write(uint32_t chunk_index, uint32_t chunk_offset, ByteView data) {
+  const RunHeader run{chunk_offset, static_cast<uint32_t>(data.size())};
+  ChunkRuns& chunk = chunks_[chunk_index];
+  Bytes& runs = chunk.uncopied;
+  runs.append(reinterpret_cast<const char*>(&run), sizeof(run)).append(data);
+  if (runs.size() < 2 * chunk.merged_bytes + kMinMergeBytes) return;
+  AlignedBuffer merged;
+  merge_runs(runs, merged);
+  runs = merged.get_view();
+  chunk.merged_bytes = runs.size();
+}
+
+uint64_t DeferredWrites::get_uncopied_bytes(uint32_t chunk_index) const {
+  const auto chunk = chunks_.find(chunk_index);
+  return chunk == chunks_.end() ? 0 : chunk->second.uncopied.size();
+}
+
+void DeferredWrites::copy_runs(uint32_t chunk_index, AlignedBuffer& output) {
+  ChunkRuns& chunk = chunks_[chunk_index];
+  Bytes runs;
+  runs.swap(chunk.uncopied);
+  chunk.merged_bytes = 0;
+  const size_t start_size = output.get_size();
+  merge_runs(runs, output);
   chunk.copied += output.get_view().substr(start_size);
 }
 

@@ -25,6 +25,8 @@ class DeferredWrites {
   struct ChunkRuns {
     Bytes copied;
     Bytes uncopied;
+    // The size of `uncopied` after its latest merge.
+    size_t merged_bytes = 0;
   };
 
   absl::flat_hash_map<uint32_t, ChunkRuns> chunks_;

@@ -90,6 +90,7 @@ void MemoryImage::reset(const Manifest& manifest) {
   written_pages_.clear();
   chunks_.clear();
   changed_chunks_.clear();
+  written_bytes_ = 0;
   deferred_writes_.clear();
   sequential_run_ = {};
   grow(manifest.image_bytes);
@@ -242,6 +243,7 @@ void MemoryImage::mark_changed(uint64_t offset, uint64_t length) {
   if (length >= kHugePageBytes) populate_covered_chunks(offset, length);
   if (length >= kMinSequentialWriteBytes) populate_ahead_of_run(offset, length);
   set_line_bits(get_changed_lines(), offset, length);
+  written_bytes_ += length;
   const uint64_t last_index = (offset + length - 1) >> chunk_shift_;
   for (uint64_t index = offset >> chunk_shift_; index <= last_index; ++index) {
     mark_chunk_changed(index);
@@ -331,6 +333,7 @@ void MemoryImage::release_copied_writes(uint32_t chunk_index) {
 std::vector<uint32_t> MemoryImage::take_changed_chunks() {
   for (const uint32_t index : changed_chunks_) chunks_[index].is_changed = false;
   std::ranges::sort(changed_chunks_);
+  written_bytes_ = 0;
   return std::exchange(changed_chunks_, {});
 }
 

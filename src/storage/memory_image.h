@@ -81,6 +81,8 @@ class MemoryImage final : public Image {
 
   // Returns, in ascending order, the chunks that have changed since the last call.
   std::vector<uint32_t> take_changed_chunks();
+  // Returns the total length of the writes since take_changed_chunks.
+  uint64_t get_written_bytes() const { return written_bytes_; }
   ChunkUsage measure_chunk(uint32_t chunk_index);
   void use_huge_page(uint32_t chunk_index);
   // Appends runs to `output`, from page `page_index` of the chunk on, until it has added about
@@ -143,6 +145,7 @@ class MemoryImage final : public Image {
   SparseMemory written_pages_;
   std::vector<ChunkState> chunks_;
   std::vector<uint32_t> changed_chunks_;
+  uint64_t written_bytes_ = 0;
   size_t unloaded_count_ = 0;
   SequentialRun sequential_run_;
   DeferredWrites deferred_writes_;

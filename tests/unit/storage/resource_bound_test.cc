@@ -1,0 +1,39 @@
+// Bounds on the memory and the disk space of the storage engine.
+#include "unit/storage/test_replica.h"
+
+namespace minitx {
+namespace {
+
+class ResourceBoundTest : public testing::Test {
+ protected:
+  ResourceBoundTest() { EXPECT_THAT(replica_.start(), IsOk()); }
+
+  SimulatedWorld world_{1};
+  TestReplica replica_{world_};
+};
+
+TEST_F(ResourceBoundTest, LargeWritesOfASmallRecordMakeACheckpointDue) {
+  replica_.append_write(kTestImageBytes, "x");
+  EXPECT_FALSE(replica_.storage->is_checkpoint_due());
+  replica_.storage->get_image().write(0, Bytes(replica_.options.max_checkpoint_log_bytes, '\0'));
+  EXPECT_TRUE(replica_.storage->is_checkpoint_due());
+}
+
+TEST(DeferredWritesTest, OverwritesDoNotAccumulate) {
+  DeferredWrites writes;
+  Bytes expected(8192, '\0');
+  for (uint32_t index = 0; index < 4096; ++index) {
+    const Bytes data(4096, static_cast<char>(index));
+    writes.add_write(0, index * 7 % 4096, data);
+    expected.replace(index * 7 % 4096, data.size(), data);
+  }
+  EXPECT_LT(writes.get_uncopied_bytes(0), 1 << 20);
+  Bytes actual(expected.size(), '\0');
+  visit_valid_runs(writes.take_runs(0), [&](uint32_t offset, ByteView data) {
+    actual.replace(offset, data.size(), data);
+  });
+  EXPECT_TRUE(actual == expected);
+}
+
+}  // namespace
+}  // namespace minitx
