@@ -9,18 +9,23 @@ constexpr Duration kStepPause = 500us;
 
 }  // namespace
 
-void ImageEvictor::schedule_step(size_t record_index) {
-  timer_.start_after(kStepPause, [this, record_index] { run_step(record_index); });
+void ImageEvictor::schedule_step(uint32_t chunk_index) {
+  timer_.start_after(kStepPause, [this, chunk_index] { run_step(chunk_index); });
 }
 
-void ImageEvictor::run_step(size_t record_index) {
-  for (size_t count = 0; record_index < manifest_.chunks.size(); ++record_index) {
-    if (count == kStepChunkCount) return schedule_step(record_index);
-    const ChunkRecord& chunk = manifest_.chunks[record_index];
-    if (!image_.is_chunk_loaded(chunk.chunk_index)) continue;
+void ImageEvictor::run_step(uint32_t chunk_index) {
+  for (size_t count = 0; chunk_index < image_.get_chunk_count(); ++chunk_index) {
+    if (count == kStepChunkCount) return schedule_step(chunk_index);
+    if (!image_.is_chunk_loaded(chunk_index) ||
+        !image_.may_have_data(chunk_index * manifest_.chunk_bytes, 1)) {
+      continue;
+    }
     ++count;
-    if (image_.evict_chunk(chunk.chunk_index)) {
-      context_.statistics.unloaded_bytes += sum_padded_sizes(chunk.extents);
+    const ChunkRecord* chunk = manifest_.find_chunk(chunk_index);
+    if (chunk == nullptr) {
+      image_.discard_zero_chunk(chunk_index);
+    } else if (image_.evict_chunk(chunk_index)) {
+      context_.statistics.unloaded_bytes += sum_padded_sizes(chunk->extents);
     }
   }
   // A checkpoint may have become due during the pass.

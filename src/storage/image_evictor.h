@@ -11,15 +11,15 @@ class ImageEvictor {
   ImageEvictor(StorageContext& context, const Manifest& manifest, MemoryImage& image)
       : context_(context), manifest_(manifest), image_(image), timer_(context.scheduler) {}
 
-  // Visits each chunk of the manifest once. No checkpoint may be running until the pass has ended
+  // Visits each chunk of the image once. No checkpoint may be running until the pass has ended
   // or is cancelled.
   void start_pass() { schedule_step(0); }
   void cancel_pass() { timer_.cancel(); }
   bool is_running() const { return timer_.is_pending(); }
 
  private:
-  void schedule_step(size_t record_index);
-  void run_step(size_t record_index);
+  void schedule_step(uint32_t chunk_index);
+  void run_step(uint32_t chunk_index);
 
   StorageContext& context_;
   const Manifest& manifest_;

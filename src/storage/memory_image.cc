@@ -306,13 +306,24 @@ bool MemoryImage::evict_chunk(uint32_t chunk_index) {
                                                  {bytes_.get_data() + base + start, length});
                     });
   }
-  bytes_.discard_range(base, get_chunk_bytes());
-  clear_line_bits(get_delta_lines(), base / kPageBytes, get_chunk_bytes() / kPageBytes);
-  std::fill_n(get_written_pages() + base / kPageBytes, get_chunk_bytes() / kPageBytes, false);
+  free_pages(chunk_index);
   chunks_[chunk_index].is_unloaded = true;
   chunks_[chunk_index].resident_page_count = usage.resident_bytes / kPageBytes;
   ++unloaded_count_;
   return true;
+}
+
+void MemoryImage::discard_zero_chunk(uint32_t chunk_index) {
+  if (chunks_[chunk_index].is_changed) return;
+  chunks_[chunk_index].was_ever_written = false;
+  free_pages(chunk_index);
+}
+
+void MemoryImage::free_pages(uint32_t chunk_index) {
+  const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
+  bytes_.discard_range(base, get_chunk_bytes());
+  clear_line_bits(get_delta_lines(), base / kPageBytes, get_chunk_bytes() / kPageBytes);
+  std::fill_n(get_written_pages() + base / kPageBytes, get_chunk_bytes() / kPageBytes, false);
 }
 
 bool MemoryImage::can_copy_deferred_writes(uint32_t chunk_index) const {

@@ -74,6 +74,10 @@ class MemoryImage final : public Image {
   // Turns the changed lines of a loaded chunk into deferred writes and frees it, unless they are
   // too many. Precondition: the manifest has the chunk, with everything that was copied from it.
   bool evict_chunk(uint32_t chunk_index);
+  // Frees a chunk that the manifest lacks, and which therefore holds only zeros, unless it has
+  // changed since. Precondition: no checkpoint is running.
+  void discard_zero_chunk(uint32_t chunk_index);
+  size_t get_chunk_count() const { return chunks_.size(); }
 
   // Marks a loaded chunk whose extents are damaged as changed, and keeps it in memory
   // until a full copy begins.
@@ -118,6 +122,7 @@ class MemoryImage final : public Image {
 
   void check_range(uint64_t offset, uint64_t length) const;
   void apply_runs(uint32_t chunk_index, ByteView runs, bool is_delta);
+  void free_pages(uint32_t chunk_index);
   void mark_changed(uint64_t offset, uint64_t length);
   void mark_chunk_changed(uint32_t chunk_index);
   void populate_covered_chunks(uint64_t offset, uint64_t length);

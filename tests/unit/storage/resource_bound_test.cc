@@ -1,4 +1,6 @@
 // Bounds on the memory and the disk space of the storage engine.
+#include <sys/mman.h>
+
 #include "unit/storage/test_replica.h"
 
 namespace minitx {
@@ -33,6 +35,18 @@ TEST(DeferredWritesTest, OverwritesDoNotAccumulate) {
     actual.replace(offset, data.size(), data);
   });
   EXPECT_TRUE(actual == expected);
+}
+
+TEST_F(ResourceBoundTest, ImageOnDiskFreesAChunkOfZeros) {
+  replica_.storage->set_image_on_disk(true);
+  replica_.append_write(0, Bytes(replica_.options.chunk_bytes, '\0'));
+  char* page = replica_.storage->get_image().modify(0, 0);
+  replica_.complete_checkpoint();
+  world_.run_for(1s);
+  unsigned char residency = 1;
+  ASSERT_EQ(mincore(page, 1, &residency), 0);
+  EXPECT_EQ(residency & 1, 0);
+  replica_.check_contents();
 }
 
 }  // namespace
