@@ -213,9 +213,9 @@ Ballot LocalCopy::raise_ballot(Ballot ballot) {
 }
 
 bool LocalCopy::is_disk_healthy() const {
+  if (storage_.get_write_status().code() == StatusCode::kResourceExhausted) return false;
   if (!is_loaded()) return true;
   if (is_background_io_stalled_) return false;
-  if (storage_.get_write_status().code() == StatusCode::kResourceExhausted) return false;
   return !pending_sync_ ||
          scheduler_.get_time() - pending_sync_->start_time < options_.disk_stall_timeout;
 }

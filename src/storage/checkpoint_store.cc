@@ -46,8 +46,9 @@ CheckpointStore::~CheckpointStore() {
 }
 
 Extent CheckpointStore::allocate_extent(ByteView runs) {
-  return {allocator_.allocate_range(round_up_to_block(runs.size())),
-          static_cast<uint32_t>(runs.size()), compute_checksum(runs)};
+  const uint64_t file_offset = allocator_.allocate_range(round_up_to_block(runs.size()));
+  if (!pinned_versions_.empty()) first_versions_[file_offset] = version_ + 1;
+  return {file_offset, static_cast<uint32_t>(runs.size()), compute_checksum(runs)};
 }
 
 void CheckpointStore::commit_manifest(Manifest manifest, std::vector<ChunkUpdate> updates,
@@ -99,19 +100,30 @@ uint64_t CheckpointStore::pin_extents() { return *pinned_versions_.insert(versio
 
 void CheckpointStore::unpin_extents(uint64_t pinned_version) {
   pinned_versions_.erase(pinned_versions_.find(pinned_version));
+  if (pinned_versions_.empty()) first_versions_.clear();
+  if (auto entry = pinned_extents_.extract(pinned_version)) {
+    retired_.push_back({pinned_version + 1, std::move(entry.mapped())});
+  }
   free_retired_extents();
 }
 
 void CheckpointStore::free_retired_extents() {
-  const uint64_t oldest_version = pinned_versions_.empty() ? version_ : *pinned_versions_.begin();
   size_t freed_count = 0;
-  for (; !retired_.empty() && retired_.front().version <= oldest_version; retired_.pop_front()) {
+  for (; !retired_.empty(); retired_.pop_front()) {
     for (std::vector<Extent>& extents = retired_.front().extents; !extents.empty();
          extents.pop_back()) {
       if (freed_count++ == kFreeStepExtentCount) {
         return free_timer_.start_after(kFreeStepPause, [this] { free_retired_extents(); });
       }
-      allocator_.free_range(extents.back().file_offset, extents.back().get_padded_size());
+      const Extent& extent = extents.back();
+      const auto later_pin = pinned_versions_.lower_bound(retired_.front().version);
+      const auto first = first_versions_.find(extent.file_offset);
+      const uint64_t first_version = first == first_versions_.end() ? 0 : first->second;
+      if (later_pin != pinned_versions_.begin() && *std::prev(later_pin) >= first_version) {
+        pinned_extents_[*std::prev(later_pin)].push_back(extent);
+      } else {
+        allocator_.free_range(extent.file_offset, extent.get_padded_size());
+      }
     }
   }
 }

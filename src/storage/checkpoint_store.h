@@ -3,6 +3,9 @@
 // A new checkpoint writes only to free space, so a crash at any moment leaves the previous one.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
 #include <set>
 
 #include "storage/extent_allocator.h"
@@ -71,6 +74,10 @@ class CheckpointStore {
   std::vector<Extent> replaced_extents_;
   std::multiset<uint64_t> pinned_versions_;
   std::deque<RetiredExtents> retired_;
+  // By file offset, the first manifest with each extent that was allocated during a pin.
+  absl::flat_hash_map<uint64_t, uint64_t> first_versions_;
+  // Retired extents, by the latest pinned manifest that has them.
+  std::map<uint64_t, std::vector<Extent>> pinned_extents_;
   Timer free_timer_;
   MirroredFile manifest_file_;
 };

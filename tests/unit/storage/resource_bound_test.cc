@@ -49,5 +49,17 @@ TEST_F(ResourceBoundTest, ImageOnDiskFreesAChunkOfZeros) {
   replica_.check_contents();
 }
 
+TEST_F(ResourceBoundTest, StalledExportPinsOnlyItsOwnExtents) {
+  const auto overwrite_image = [&] {
+    replica_.append_write(0, Bytes(kTestImageBytes, 'x'));
+    replica_.complete_checkpoint();
+  };
+  overwrite_image();
+  const auto source = replica_.storage->export_checkpoint();
+  for (int round = 0; round < 20; ++round) overwrite_image();
+  EXPECT_LT(replica_.disk.find_file(kExtentFileName)->get_size(),
+            4 * replica_.storage->get_statistics().checkpoint_stored_bytes);
+}
+
 }  // namespace
 }  // namespace minitx
