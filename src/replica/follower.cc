@@ -193,7 +193,7 @@ bool Follower::handle_message(const Append& append) {
   if (is_valid && session_.phase == Phase::kStreaming) {
     Log& log = copy_.get_log();
     copy_.raise_persisted_lsn(std::min(append.persisted_lsn, log.get_last_lsn()));
-    log.set_retained_lsn(append.retained_lsn);
+    log.set_retained_lsn(append.retained_lsn, options_.min_retained_log_bytes);
   }
   return is_valid;
 }

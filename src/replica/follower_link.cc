@@ -133,6 +133,7 @@ void FollowerLink::begin_copy() {
     return timer_.start_after(context_.options.reconnect_interval, [this] { begin_copy(); });
   }
   session_.phase = Phase::kCopying;
+  session_.follows_copy = true;
   session_.checkpoint = context_.copy.get_storage().export_checkpoint();
   // Keeps the log after the checkpoint until begin_log.
   session_.reader =
@@ -161,9 +162,9 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
       acknowledgment.synced_lsn > acknowledgment.received_lsn) {
     return false;
   }
-  missed_bytes_ = 0;
   // Also of a follower that is catching up: it can finish that from the next primary.
   progress_.is_disk_healthy = acknowledgment.is_disk_healthy;
+  update_reader_retention();
   if (session_.phase < Phase::kReading) {
     session_.window.release_bytes(acknowledgment.written_piece_count);
     read_next();
@@ -191,14 +192,22 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
 
 void FollowerLink::handle_sealed_batch(ByteView batch) {
   if (session_.phase == Phase::kStreaming) {
+    session_.follows_copy = false;
     if (!is_window_full()) return send_batch(batch);
     // The next acknowledgment resumes from the log.
     session_.phase = Phase::kReading;
   }
-  missed_bytes_ += batch.size();
-  if (missed_bytes_ > context_.options.min_retained_log_bytes &&
-      missed_bytes_ > context_.copy.get_storage().get_statistics().checkpoint_stored_bytes) {
-    retained_lsn_ = std::numeric_limits<Lsn>::max();
+}
+
+Lsn FollowerLink::get_retained_lsn() const {
+  const bool needs_copy = retained_lsn_ < context_.copy.get_log().get_start_lsn();
+  return needs_copy ? std::numeric_limits<Lsn>::max() : retained_lsn_;
+}
+
+// Only a copy in progress justifies more log than get_retained_lsn keeps.
+void FollowerLink::update_reader_retention() {
+  if (session_.reader) {
+    session_.reader->set_retaining(session_.follows_copy && progress_.is_disk_healthy);
   }
 }
 
@@ -224,6 +233,7 @@ void FollowerLink::read_next() {
   }
   if (!session_.reader) {
     session_.reader = std::make_unique<LogReader>(context_.copy.get_log(), session_.sent_lsn);
+    update_reader_retention();
   }
   session_.reader->read_batches(
       [this](const StatusOr<std::vector<Bytes>>& batches) { handle_batches(batches); });

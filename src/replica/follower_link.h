@@ -61,7 +61,7 @@ class FollowerLink {
   // Returns whether the follower has waited for the primary's disk for disk_stall_timeout.
   bool is_read_stalled() const;
   // Returns the LSN after which the log is worth keeping for this follower.
-  Lsn get_retained_lsn() const { return retained_lsn_; }
+  Lsn get_retained_lsn() const;
 
   void handle_sealed_batch(ByteView batch);
   // Call once per heartbeat_interval. Sends few heartbeats to an idle follower whose connection
@@ -98,6 +98,8 @@ class FollowerLink {
     ByteWindow window;
     std::unique_ptr<CheckpointExport> checkpoint;
     std::unique_ptr<LogReader> reader;
+    // From the start of a copy until the follower has reached the end of the log.
+    bool follows_copy = false;
     // Set while a read is in progress.
     std::optional<TimePoint> read_start_time;
     // The rate limit allows the next read from this time on.
@@ -114,6 +116,7 @@ class FollowerLink {
   void begin_copy();
   void begin_log(Lsn last_lsn);
   bool is_window_full() const;
+  void update_reader_retention();
   void read_next();
   void handle_piece(const StatusOr<Bytes>& piece);
   void handle_batches(const StatusOr<std::vector<Bytes>>& batches);
@@ -131,8 +134,6 @@ class FollowerLink {
   SmoothedDuration round_trip_time_;
   uint32_t retry_count_ = 0;
   Lsn retained_lsn_;
-  // Log bytes since the follower last answered.
-  uint64_t missed_bytes_ = 0;
   Duration extra_timeout_{};
   TimePoint extra_timeout_end_time_ = TimePoint::min();
   // Reconnects, or begins or resumes reading.

@@ -190,7 +190,7 @@ Lsn Primary::get_retained_lsn() const {
 
 void Primary::send_heartbeats() {
   heartbeat_timer_.start_after(options_.heartbeat_interval, [this] { send_heartbeats(); });
-  copy_.get_log().set_retained_lsn(get_retained_lsn());
+  copy_.get_log().set_retained_lsn(get_retained_lsn(), options_.min_retained_log_bytes);
   bool is_disk_healthy = copy_.is_disk_healthy();
   size_t healthy_count = 0;
   bool has_successor = false;

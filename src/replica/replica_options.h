@@ -54,7 +54,7 @@ struct ReplicaOptions {
   uint64_t max_unpersisted_bytes = uint64_t{64} << 20;
   // The primary sends a follower about this much ahead of the follower's disk.
   uint64_t follower_window_bytes = uint64_t{16} << 20;
-  // The log that a disconnected follower has missed is kept up to this size or, if that is larger,
+  // The log that a follower has missed is kept up to this size or, if that is larger,
   // the size of the checkpoint, which the follower would otherwise copy.
   uint64_t min_retained_log_bytes = uint64_t{32} << 20;
   // Larger batches and checkpoint pieces travel in several messages.

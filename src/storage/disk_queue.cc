@@ -86,7 +86,10 @@ void DiskQueue::handle_result(Status status) {
     run_entries();
   } else if (status.code() == StatusCode::kResourceExhausted) {
     context_.full_disk_status = std::move(status);
-    timer_.start_after(context_.options.full_disk_retry_delay, [this] { run_entries(); });
+    timer_.start_after(context_.options.full_disk_retry_delay, [this] {
+      context_.release_disk_space();
+      run_entries();
+    });
     set_blocked(true);
   } else {
     context_.handler.handle_storage_failure(status);

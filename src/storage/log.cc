@@ -300,20 +300,31 @@ LogAnchor Log::make_anchor(Lsn checkpoint_lsn, Lsn synced_lsn) const {
 void Log::advance_anchor(const LogAnchor& anchor, uint64_t checkpoint_position) {
   checkpoint_position_ = checkpoint_position;
   first_segment_sequence_ = anchor.first_segment_sequence;
-  Lsn retained_lsn = retained_lsn_;
-  for (const LogReader* reader : readers_) retained_lsn = std::min(retained_lsn, reader->get_lsn());
+  release_obsolete_segments();
+}
+
+void Log::release_obsolete_segments() {
+  Lsn reader_lsn = ~Lsn{0};
+  for (const LogReader* reader : readers_) {
+    if (reader->is_retaining()) reader_lsn = std::min(reader_lsn, reader->get_lsn());
+  }
+  const bool is_disk_full = context_.blocked_queue_count > 0;
   const std::deque<LogSegment>& segments = index_.get_segments();
   uint64_t obsolete_bytes = index_.count_bytes_before(first_segment_sequence_);
+  const auto is_retained = [&](Lsn lsn, uint64_t max_bytes) {
+    max_bytes = std::min(max_bytes, context_.options.max_retained_log_bytes);
+    return !is_disk_full && segments[1].previous_lsn > lsn &&
+           obsolete_bytes <= std::max(max_bytes, context_.statistics.checkpoint_stored_bytes);
+  };
   while (segments.size() > 1 && segments.front().sequence < first_segment_sequence_ &&
-         (segments[1].previous_lsn <= retained_lsn ||
-          obsolete_bytes > context_.options.max_retained_log_bytes)) {
+         !is_retained(retained_lsn_, max_retained_bytes_) && !is_retained(reader_lsn, UINT64_MAX)) {
     obsolete_bytes -= segments.front().file_bytes;
     LogSegment segment = index_.remove_first_segment();
-    if (segment.sequence > damaged_sequence_) {
-      pool_.recycle_segment(std::move(segment), frame_.batch_bytes >= context_.options.step_bytes);
-    } else {
+    if (segment.sequence <= damaged_sequence_ || (is_disk_full && !pool_.is_empty())) {
       // The damage may be that the file is missing.
       std::ignore = context_.disk.remove_file(segment.file_name);
+    } else {
+      pool_.recycle_segment(std::move(segment), frame_.batch_bytes >= context_.options.step_bytes);
     }
   }
   start_next_write();

@@ -52,9 +52,12 @@ class Log {
   // The last LSN of each ballot that has a record, ascending, also before get_start_lsn().
   const std::vector<Lsn>& get_ballot_ends() const { return ballot_ends_; }
 
-  // Keeps the records after `lsn` for a lagging follower, within max_retained_log_bytes. Initially
-  // the largest LSN, which keeps nothing.
-  void set_retained_lsn(Lsn lsn) { retained_lsn_ = lsn; }
+  // Keeps the records after `lsn` for a lagging follower, while their obsolete segments are smaller
+  // than `max_bytes` or than the checkpoint. Initially the largest LSN, which keeps nothing.
+  void set_retained_lsn(Lsn lsn, uint64_t max_bytes = UINT64_MAX) {
+    retained_lsn_ = lsn;
+    max_retained_bytes_ = max_bytes;
+  }
 
   // The remaining methods are for the other parts of the storage engine.
 
@@ -69,6 +72,8 @@ class Log {
   // Recycles the segments that the durable `anchor` does not need. Its checkpoint began at
   // `checkpoint_position`.
   void advance_anchor(const LogAnchor& anchor, uint64_t checkpoint_position);
+  // Releases the segments before the anchor that are not retained. A full disk retains none.
+  void release_obsolete_segments();
   // Durably removes the records after `last_lsn`. Nothing may be appended until `on_done` runs.
   void truncate_suffix(Lsn last_lsn, Task on_done);
   // Visits the records after `after_lsn`, synced or not. Blocks.
@@ -147,6 +152,7 @@ class Log {
   std::unique_ptr<File> file_;
 
   Lsn retained_lsn_ = ~Lsn{0};
+  uint64_t max_retained_bytes_ = 0;
   std::vector<const LogReader*> readers_;
   // The latest synced batches, kept while there is a reader so that it can reach a growing end.
   std::deque<Bytes> recent_batches_;

@@ -25,6 +25,9 @@ class LogReader {
   void read_batches(Callback callback);
   // The last record delivered.
   Lsn get_lsn() const { return lsn_; }
+  // Whether the unread records are kept from being recycled. Initially true.
+  bool is_retaining() const { return is_retaining_; }
+  void set_retaining(bool is_retaining) { is_retaining_ = is_retaining; }
 
  private:
   void start_read();
@@ -35,6 +38,7 @@ class LogReader {
 
   Log& log_;
   Lsn lsn_;
+  bool is_retaining_ = true;
   Callback callback_;
   std::vector<Bytes> batches_;
   AlignedBuffer buffer_;

@@ -76,7 +76,11 @@ Storage::Storage(const StorageOptions& options, Disk& disk, Scheduler& scheduler
       callback_timer_(scheduler),
       image_([this](uint32_t chunk_index) {
         if (loader_ != nullptr) loader_->request_chunk(chunk_index);
-      }) {}
+      }) {
+  context_.release_disk_space = [this] {
+    if (log_ != nullptr) log_->release_obsolete_segments();
+  };
+}
 
 Storage::~Storage() = default;
 

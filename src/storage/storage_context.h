@@ -33,6 +33,8 @@ struct StorageContext {
   // Number of DiskQueues that wait for disk space, and the error that the latest one received.
   int blocked_queue_count = 0;
   Status full_disk_status;
+  // Called before each repetition of such an operation.
+  Task release_disk_space = [] {};
   // For PacedTransfer::set_round_size. It grows while the checkpoint is behind its schedule.
   uint64_t checkpoint_round_size = 1;
 };

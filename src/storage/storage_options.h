@@ -14,7 +14,8 @@ struct StorageOptions {
   uint64_t max_segment_bytes = uint64_t{16} << 20;
   // Updates wait while more log than this is unsynced.
   uint64_t max_unsynced_bytes = uint64_t{64} << 20;
-  // Log before the checkpoint is kept up to this size for a LogReader or set_retained_lsn.
+  // Log before the checkpoint is kept up to this size or, if that is larger, the size of the
+  // checkpoint.
   uint64_t max_retained_log_bytes = uint64_t{4} << 30;
 
   // The scan of the log keeps up to this much of it in memory, so that replay need not read it.

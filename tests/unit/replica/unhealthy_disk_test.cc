@@ -8,6 +8,20 @@ namespace {
 
 class UnhealthyDiskTest : public TestCluster {
  protected:
+  static uint64_t count_log_bytes(const TestMachine& machine) {
+    uint64_t total_bytes = 0;
+    for (const auto& [name, content] : machine.disk.take_snapshot()) {
+      if (name.starts_with("log-")) total_bytes += content.get_size();
+    }
+    return total_bytes;
+  }
+
+  void expect_bounded_logs() {
+    for (const size_t index : {0, 1}) {
+      EXPECT_LT(count_log_bytes(get_replica(index)),
+                replica_options_.storage.get_max_replay_bytes() + kNodeBytes);
+    }
+  }
 };
 
 TEST_F(UnhealthyDiskTest, FullDiskIsNamedDuringACopy) {
@@ -23,6 +37,39 @@ TEST_F(UnhealthyDiskTest, FullDiskIsNamedDuringACopy) {
   get_replica(2).disk.set_full(false);
   wait_until_healthy();
   expect_equal_images();
+}
+
+TEST_F(UnhealthyDiskTest, FullFollowerDoesNotGrowTheOtherLogs) {
+  start_cluster(3);
+  get_replica(2).disk.set_full(true);
+  for (int round = 0; round < 3; ++round) write_bulk_data();
+  expect_bounded_logs();
+  get_replica(2).disk.set_full(false);
+  wait_until([&] {
+    return get_replica(2).get_status().synced_lsn == get_replica(0).get_status().last_lsn;
+  });
+  expect_equal_images();
+}
+
+TEST_F(UnhealthyDiskTest, SmallUpdatesWithoutAFollowerDoNotGrowTheOtherLogs) {
+  replica_options_.min_retained_log_bytes = 512 << 10;
+  start_cluster(3);
+  get_replica(2).kill();
+  for (int index = 0; index < 2000; ++index) increment_counter();
+  expect_bounded_logs();
+}
+
+TEST_F(UnhealthyDiskTest, FullDiskReleasesTheLogOfAnAbsentFollower) {
+  replica_options_.min_retained_log_bytes = 1 << 30;
+  start_cluster(3);
+  get_replica(2).kill();
+  world_.run_for(1s);
+  write_bulk_data();
+  ASSERT_GT(count_log_bytes(get_replica(0)), 4 << 20);
+  for (const size_t index : {0, 1}) get_replica(index).disk.set_full(true);
+  execute(Minitransaction().write(0, 0, Bytes(512 << 10, 'x')), {.timeout = 1s});
+  world_.run_for(1s);
+  expect_bounded_logs();
 }
 
 }  // namespace
