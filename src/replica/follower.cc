@@ -279,7 +279,8 @@ void Follower::send_acknowledgment() {
                              .hold_time = scheduler_.get_time() - session_.arrival_time,
                              .read_round = session_.read_round,
                              .written_piece_count = session_.written_piece_count,
-                             .is_disk_healthy = copy_.is_disk_healthy()};
+                             .is_disk_healthy = copy_.is_disk_healthy(),
+                             .latest_sync_latency = copy_.get_latest_sync_latency()};
   if (session_.phase == Phase::kStreaming) {
     acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
     acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();

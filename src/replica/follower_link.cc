@@ -181,7 +181,8 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
                acknowledgment.append_send_time + (lease - lease / kLeaseMarginDivisor),
                acknowledgment.read_round,
                true,
-               acknowledgment.is_disk_healthy};
+               acknowledgment.is_disk_healthy,
+               acknowledgment.latest_sync_latency};
   if (acknowledgment.append_send_time > now - context_.options.primary_timeout) {
     const Duration elapsed = now - acknowledgment.append_send_time;
     round_trip_time_.add_sample(elapsed - std::clamp(acknowledgment.hold_time, {}, elapsed));

@@ -21,6 +21,7 @@ struct FollowerProgress {
   uint64_t read_round = 0;
   bool is_voter = false;
   bool is_disk_healthy = false;
+  Duration latest_sync_latency{};
 };
 
 class FollowerLink {

@@ -12,6 +12,9 @@ namespace {
 // ReplicaMetadata::replica_state of a copy that has not caught up since it was erased.
 constexpr char kIncompleteState[] = "incomplete";
 constexpr char kForeignPrefix[] = "foreign-";
+// On equal disks, one flush can take twice as long as another, because it waits for the running
+// sync.
+constexpr int kSlowSyncFactor = 4;
 
 // Renames the files of `disk`, so that an erasure spares them.
 Status rename_foreign_files(Disk& disk, const std::string& prefix) {
@@ -212,12 +215,21 @@ Ballot LocalCopy::raise_ballot(Ballot ballot) {
   return ballot_;
 }
 
+bool LocalCopy::is_disk_blocked() const {
+  return is_background_io_stalled_ ||
+         storage_.get_write_status().code() == StatusCode::kResourceExhausted;
+}
+
 bool LocalCopy::is_disk_healthy() const {
-  if (storage_.get_write_status().code() == StatusCode::kResourceExhausted) return false;
-  if (!is_loaded()) return true;
-  if (is_background_io_stalled_) return false;
+  if (is_disk_blocked()) return false;
   return !pending_sync_ ||
          scheduler_.get_time() - pending_sync_->start_time < options_.disk_stall_timeout;
+}
+
+bool LocalCopy::is_disk_worse_than(Lsn synced_lsn, Duration sync_latency) const {
+  if (is_disk_blocked()) return true;
+  return pending_sync_ && !is_disk_healthy() && synced_lsn >= pending_sync_->lsn &&
+         (scheduler_.get_time() - pending_sync_->start_time) / kSlowSyncFactor > sync_latency;
 }
 
 Status LocalCopy::append_batch(ByteView batch) {
@@ -252,8 +264,9 @@ void LocalCopy::handle_storage_progress() {
   const Lsn synced_lsn = get_log().get_synced_lsn();
   if (pending_sync_ && pending_sync_->lsn <= synced_lsn) {
     const TimePoint now = scheduler_.get_time();
-    sync_latency_.add_sample(now - pending_sync_->start_time);
-    sync_histogram_.add_sample(now - pending_sync_->start_time);
+    latest_sync_latency_ = now - pending_sync_->start_time;
+    sync_latency_.add_sample(latest_sync_latency_);
+    sync_histogram_.add_sample(latest_sync_latency_);
     pending_sync_.reset();
     if (synced_lsn < flushed_lsn_) pending_sync_ = {flushed_lsn_, now};
   }

@@ -64,6 +64,10 @@ class LocalCopy final : private StorageHandler {
   Lsn get_persisted_lsn() const { return persisted_lsn_; }
   // Returns whether the disk is neither full nor stalled.
   bool is_disk_healthy() const;
+  // Returns whether the disk is unhealthy, and clearly worse than another that has synced up to
+  // `synced_lsn`, with `sync_latency` for its latest sync.
+  bool is_disk_worse_than(Lsn synced_lsn, Duration sync_latency) const;
+  Duration get_latest_sync_latency() const { return latest_sync_latency_; }
   // See Storage::set_image_on_disk.
   void set_image_on_disk(bool is_on_disk);
   // Returns whether the image belongs in memory, but is not all there yet.
@@ -96,6 +100,8 @@ class LocalCopy final : private StorageHandler {
   void handle_storage_failure(const Status& failure) override;
   void handle_image_progress() override { observer_.handle_image_progress(); }
 
+  // Returns whether the disk is unhealthy for a reason other than a slow sync.
+  bool is_disk_blocked() const;
   void begin_operation();
   void finish_operation(Status status);
   Status reload();
@@ -130,6 +136,7 @@ class LocalCopy final : private StorageHandler {
   std::optional<PendingSync> pending_sync_;
   Lsn flushed_lsn_ = 0;
   SmoothedDuration sync_latency_;
+  Duration latest_sync_latency_{};
   LatencyHistogram sync_histogram_;
   Timer operation_timer_;
   Timer checkpoint_timer_;

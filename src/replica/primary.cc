@@ -191,17 +191,20 @@ Lsn Primary::get_retained_lsn() const {
 void Primary::send_heartbeats() {
   heartbeat_timer_.start_after(options_.heartbeat_interval, [this] { send_heartbeats(); });
   copy_.get_log().set_retained_lsn(get_retained_lsn(), options_.min_retained_log_bytes);
-  bool is_disk_healthy = copy_.is_disk_healthy();
+  const bool is_read_stalled = std::ranges::any_of(links_, &FollowerLink::is_read_stalled);
   size_t healthy_count = 0;
   bool has_successor = false;
   for (const auto& link : links_) {
-    const bool is_healthy = link->is_responsive() && link->get_progress().is_disk_healthy;
+    const FollowerProgress& progress = link->get_progress();
+    const bool is_healthy = link->is_responsive() && progress.is_disk_healthy;
     healthy_count += is_healthy;
-    has_successor = has_successor || (is_healthy && link->get_progress().is_voter);
-    is_disk_healthy = is_disk_healthy && !link->is_read_stalled();
+    const bool has_better_disk =
+        is_read_stalled ||
+        copy_.is_disk_worse_than(progress.synced_lsn, progress.latest_sync_latency);
+    has_successor = has_successor || (is_healthy && progress.is_voter && has_better_disk);
     link->send_heartbeat();
   }
-  if (!is_disk_healthy && has_successor && healthy_count >= get_majority_count(links_.size() + 1)) {
+  if (has_successor && healthy_count >= get_majority_count(links_.size() + 1)) {
     observer_.handle_disk_failure();
   }
 }

@@ -93,8 +93,9 @@ struct AppendReply {
   uint64_t written_piece_count = 0;
   bool is_voter = false;
   bool is_disk_healthy = false;
+  Duration latest_sync_latency{};
   MINITX_COMPACT_FIELDS(append_send_time, hold_time, read_round, received_lsn, synced_lsn,
-                        written_piece_count, is_voter, is_disk_healthy)
+                        written_piece_count, is_voter, is_disk_healthy, latest_sync_latency)
 };
 
 // The primary has stopped serving for good, so its leases are void.

@@ -72,5 +72,14 @@ TEST_F(UnhealthyDiskTest, FullDiskReleasesTheLogOfAnAbsentFollower) {
   expect_bounded_logs();
 }
 
+TEST_F(UnhealthyDiskTest, PrimaryStaysIfAllDisksAreSlow) {
+  start_cluster(3);
+  for (const size_t index : {0, 1, 2}) {
+    get_replica(index).disk.get_options().sync_latency = {600ms, 650ms};
+  }
+  for (int index = 0; index < 10 && !HasFailure(); ++index) increment_counter();
+  EXPECT_EQ(get_node_status().ballot, 1);
+}
+
 }  // namespace
 }  // namespace minitx
