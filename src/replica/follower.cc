@@ -96,6 +96,10 @@ bool Follower::handle_message(const Lead& lead) {
   session_.phase = Phase::kPreparing;
   session_.primary_lsn = lead.ballot_ends.empty() ? 0 : lead.ballot_ends.back();
   if (copy_.is_damaged()) {
+    // An aborted import returns only to the synced records, and a voter must not forget any.
+    if (copy_.is_loaded() && copy_.get_log().get_synced_lsn() < copy_.get_log().get_last_lsn()) {
+      return false;
+    }
     session_.phase = Phase::kPrepared;
     channel_.send(Follow{.incarnation = incarnation_, .needs_copy = true});
     return true;
@@ -138,7 +142,9 @@ bool Follower::handle_message(const BeginCopy& begin) {
 }
 
 bool Follower::handle_message(const BeginLog& begin) {
-  if (session_.phase != Phase::kPrepared || !copy_.is_loaded()) return false;
+  if (session_.phase != Phase::kPrepared || !copy_.is_loaded() || copy_.has_lost_chunk()) {
+    return false;
+  }
   session_.phase = Phase::kStreaming;
   session_.rejoin_lsn = std::max(begin.rejoin_lsn, copy_.get_storage().get_consistent_lsn());
   if (!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum)) is_voter_ = true;
@@ -242,6 +248,11 @@ void Follower::record_progress() {
 }
 
 void Follower::handle_storage_progress() {
+  if (copy_.has_lost_chunk()) {
+    // An election may need the log of a voter. Its next connection asks for a copy.
+    if (!is_voter_) return copy_.drop_damaged_copy();
+    if (session_.phase == Phase::kStreaming) return disconnect();
+  }
   if (session_.phase != Phase::kStreaming) return;
   complete_catch_up();
   if (copy_.get_log().get_synced_lsn() > session_.acknowledged_synced_lsn) {

@@ -126,7 +126,7 @@ bool FollowerLink::handle_message(const Follow& follow) {
 }
 
 void FollowerLink::begin_copy() {
-  if (context_.copy.get_storage().is_repairing()) {
+  if (context_.copy.get_storage().is_repairing() || context_.copy.has_lost_chunk()) {
     // Without this follower, no majority may exist that persists the log.
     context_.copy.get_storage().expedite_repair();
     session_.phase = Phase::kAwaitingRepair;

@@ -94,6 +94,7 @@ void LocalCopy::erase() {
 void LocalCopy::begin_import(Lsn primary_lsn) {
   begin_operation();
   is_importing_ = true;
+  is_replacing_damage_ = is_damaged();
   storage_.begin_import(
       [this](const Status& status) {
         if (status.ok()) return finish_operation(status);
@@ -106,7 +107,9 @@ void LocalCopy::begin_import(Lsn primary_lsn) {
 
 void LocalCopy::abort_import() {
   begin_operation();
-  storage_.open([this](const Status& status) { finish_operation(status.ok() ? damage_ : status); });
+  storage_.open([this](const Status& status) {
+    finish_operation(status.ok() && !is_log_valid_ ? damage_ : status);
+  });
 }
 
 void LocalCopy::import_piece(ByteView piece, Task on_written) {
@@ -115,7 +118,7 @@ void LocalCopy::import_piece(ByteView piece, Task on_written) {
 
 void LocalCopy::begin_operation() {
   is_busy_ = true;
-  is_importing_ = false;
+  is_importing_ = is_replacing_damage_ = false;
   missing_reason_ = {};
   applier_.reset();
   state_.reset();
@@ -130,8 +133,10 @@ void LocalCopy::begin_operation() {
 void LocalCopy::finish_operation(Status status) {
   is_busy_ = is_importing_ = false;
   if (status.ok()) status = reload();
-  if (status.ok() && !is_import_staged()) damage_ = {};
-  if (!status.ok()) {
+  if (status.ok()) {
+    clear_replaced_damage();
+  } else {
+    is_log_valid_ = false;
     applier_.reset();
     state_.reset();
     missing_reason_ = status;
@@ -146,6 +151,12 @@ void LocalCopy::finish_operation(Status status) {
     damage_ = holds_data ? status : Status();
   }
   observer_.handle_copy_change();
+}
+
+void LocalCopy::clear_replaced_damage() {
+  if (!is_replacing_damage_ || is_import_staged()) return;
+  is_replacing_damage_ = false;
+  damage_ = {};
 }
 
 Status LocalCopy::reload() {
@@ -198,7 +209,8 @@ Status LocalCopy::apply_record(Lsn lsn, ByteView payload) {
 }
 
 bool LocalCopy::is_intact() const {
-  return is_loaded() && !is_damaged() && storage_.get_metadata().replica_state.empty();
+  return is_loaded() && (!is_damaged() || is_log_valid_) &&
+         storage_.get_metadata().replica_state.empty();
 }
 
 void LocalCopy::mark_intact(Task on_durable) {
@@ -216,7 +228,7 @@ Ballot LocalCopy::raise_ballot(Ballot ballot) {
 }
 
 bool LocalCopy::is_disk_blocked() const {
-  return is_background_io_stalled_ ||
+  return is_background_io_stalled_ || has_lost_chunk() ||
          storage_.get_write_status().code() == StatusCode::kResourceExhausted;
 }
 
@@ -260,7 +272,7 @@ void LocalCopy::raise_persisted_lsn(Lsn lsn) {
 
 void LocalCopy::handle_storage_progress() {
   if (!is_loaded()) return;
-  if (is_damaged() && !is_import_staged()) damage_ = {};
+  clear_replaced_damage();
   const Lsn synced_lsn = get_log().get_synced_lsn();
   if (pending_sync_ && pending_sync_->lsn <= synced_lsn) {
     const TimePoint now = scheduler_.get_time();
@@ -292,7 +304,17 @@ void LocalCopy::handle_read_failure(const Status& failure) {
 void LocalCopy::handle_storage_failure(const Status& failure) {
   if (failure.code() != StatusCode::kCorruption) return observer_.handle_fatal_error(failure);
   if (!is_loaded()) return;
-  operation_timer_.defer([this, failure] {
+  if (has_lost_chunk()) return;
+  clear_replaced_damage();
+  damage_ = failure;
+  is_log_valid_ = !is_import_staged();
+  if (!is_log_valid_) return drop_damaged_copy();
+  spdlog::warn("a chunk is lost: node_id={}: {}", node_id_, failure.message());
+  operation_timer_.defer([this] { observer_.handle_storage_progress(); });
+}
+
+void LocalCopy::drop_damaged_copy() {
+  operation_timer_.defer([this, failure = damage_] {
     observer_.handle_copy_loss();
     begin_operation();
     finish_operation(failure);

@@ -53,6 +53,11 @@ class LocalCopy final : private StorageHandler {
   bool is_import_staged() const { return is_loaded() && storage_.is_import_staged(); }
   // Returns whether the directory holds damaged data of this node, which an import can replace.
   bool is_damaged() const { return !damage_.ok(); }
+  // Returns whether the copy is loaded and its log is valid, but a chunk is lost. The owner learns
+  // of that through handle_storage_progress, and must get an import or call drop_damaged_copy.
+  bool has_lost_chunk() const { return is_loaded() && is_damaged() && !is_replacing_damage_; }
+  // Leads to handle_copy_loss.
+  void drop_damaged_copy();
   bool is_loaded() const { return state_ != nullptr; }
   // Returns why the directory holds no usable copy; ok if it is loaded or busy.
   const Status& get_missing_reason() const { return missing_reason_; }
@@ -62,7 +67,7 @@ class LocalCopy final : private StorageHandler {
   Ballot raise_ballot(Ballot ballot);
   // Returns the highest LSN that is known to be persisted on a majority.
   Lsn get_persisted_lsn() const { return persisted_lsn_; }
-  // Returns whether the disk is neither full nor stalled.
+  // Returns whether the disk is neither full nor stalled, and no chunk is lost.
   bool is_disk_healthy() const;
   // Returns whether the disk is unhealthy, and clearly worse than another that has synced up to
   // `synced_lsn`, with `sync_latency` for its latest sync.
@@ -104,6 +109,7 @@ class LocalCopy final : private StorageHandler {
   bool is_disk_blocked() const;
   void begin_operation();
   void finish_operation(Status status);
+  void clear_replaced_damage();
   Status reload();
   Status apply_record(Lsn lsn, ByteView payload);
   void start_due_checkpoint();
@@ -123,6 +129,9 @@ class LocalCopy final : private StorageHandler {
   Status missing_reason_;
   // Set until an import has replaced the damaged data.
   Status damage_;
+  // The damaged data still has its whole log.
+  bool is_log_valid_ = false;
+  bool is_replacing_damage_ = false;
   // Set while the directory holds another node's files.
   std::string foreign_file_prefix_;
   Ballot ballot_ = 0;

@@ -103,6 +103,7 @@ Lsn Primary::update_own_synced_lsn() {
   if (!links_.empty()) return log.get_synced_lsn();
   // No other replica would reveal that damage has removed the last frame.
   log.confirm_synced_records();
+  if (copy_.has_lost_chunk()) copy_.drop_damaged_copy();
   if (log.is_damaged()) copy_.get_storage().expedite_repair();
   return log.get_confirmed_lsn();
 }
@@ -206,6 +207,24 @@ void Primary::send_heartbeats() {
   }
   if (has_successor && healthy_count >= get_majority_count(links_.size() + 1)) {
     observer_.handle_disk_failure();
+  } else if (copy_.has_lost_chunk()) {
+    resign_after_chunk_loss();
+  }
+}
+
+// This log may be the only current one, so a successor must get it first. The replica then stays a
+// voter, which lets a bare majority elect that successor.
+void Primary::resign_after_chunk_loss() {
+  const size_t voter_count = std::ranges::count_if(links_, [&](const auto& link) {
+    return link->is_responsive() && link->get_progress().synced_lsn >= get_persisted_lsn();
+  });
+  if (is_established() && voter_count + 1 >= get_majority_count(links_.size() + 1)) {
+    observer_.handle_disk_failure();
+  } else if (std::ranges::any_of(links_, &FollowerLink::is_sending_log)) {
+    unusable_heartbeat_count_ = 0;
+  } else if (++unusable_heartbeat_count_ * options_.heartbeat_interval >
+             options_.follower_timeout) {
+    copy_.drop_damaged_copy();
   }
 }
 

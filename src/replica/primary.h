@@ -90,6 +90,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   void update_positions();
   void check_hand_over();
   void send_heartbeats();
+  void resign_after_chunk_loss();
 
   const ReplicaOptions& options_;
   Scheduler& scheduler_;
@@ -110,6 +111,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   ByteWindow unpersisted_bytes_;
   SmoothedDuration sync_latency_;
   bool is_handing_over_ = false;
+  // Since a chunk was lost, or since a follower last received the log afterwards.
+  uint32_t unusable_heartbeat_count_ = 0;
   Timer flush_timer_;
   Timer lazy_flush_timer_;
   Timer read_round_timer_;

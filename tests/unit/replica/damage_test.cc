@@ -203,5 +203,24 @@ TEST_F(DamageTest, IdleReplicaRewritesEachRemovedFile) {
   }
 }
 
+TEST_F(DamageTest, TwoReplicasServeAlthoughTheLongerLogHasADamagedCheckpoint) {
+  replica_options_.storage.scrub_interval = 1000s;
+  // The copy outlasts every timeout of an election.
+  replica_options_.catch_up_bytes_per_second = 32 << 10;
+  start_cluster(3);
+  write_bulk_data();
+  world_.run_for(1s);
+  damage_files(get_replica(2), "extents");
+  isolate_machine(get_replica(1));
+  increment_counter();
+  get_replica(0).lose_power();
+  world_.get_network().reset_connections(get_replica(1).address);
+  world_.get_network().heal_partitions();
+  wait_until([&] { return get_replica(2).get_status().role == ReplicaRole::kPrimary; });
+  wait_until([&] { return get_replica(1).get_status().is_serving; });
+  EXPECT_EQ(read_counter(), 1);
+  expect_intact_directory(get_replica(2));
+}
+
 }  // namespace
 }  // namespace minitx

@@ -60,7 +60,8 @@ TEST_F(ImageLocationTest, DamageToARunningFollowerOnDiskIsRepairedFromThePrimary
   for (uint64_t offset = 0; offset < file->get_size(); offset += kDiskBlockBytes) {
     file->flip_bit(offset, 0);
   }
-  wait_until([&] { return get_replica(2).get_status().role == ReplicaRole::kRecovering; });
+  wait_until([&] { return get_replica(2).get_status().copy_total_bytes > 0; });
+  wait_until([&] { return get_replica(2).get_status().problem.empty(); });
   wait_until_healthy();
   expect_equal_images();
 }
