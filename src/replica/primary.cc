@@ -82,6 +82,7 @@ void Primary::expedite_records() {
 void Primary::flush_log() {
   lazy_flush_timer_.cancel();
   copy_.flush_log();
+  if (links_.empty()) copy_.get_log().confirm_synced_records();
 }
 
 void Primary::handle_sealed_batch(ByteView batch) {
@@ -102,7 +103,11 @@ Lsn Primary::update_own_synced_lsn() {
   Log& log = copy_.get_log();
   if (!links_.empty()) return log.get_synced_lsn();
   // No other replica would reveal that damage has removed the last frame.
-  log.confirm_synced_records();
+  if (!commit_groups_.empty() && commit_groups_.back().last_lsn > log.get_confirmed_lsn()) {
+    log.confirm_synced_records();
+  } else if (log.get_confirmed_lsn() < log.get_synced_lsn() && !lazy_flush_timer_.is_pending()) {
+    schedule_lazy_flush();
+  }
   if (copy_.has_lost_chunk()) copy_.drop_damaged_copy();
   if (log.is_damaged()) copy_.get_storage().expedite_repair();
   return log.get_confirmed_lsn();

@@ -98,14 +98,20 @@ TEST(HotWordOverloadTest, ClientsWithoutHistoryMeetInOneQueue) {
 
 TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
   for (const Duration sync_latency : {8ms, 40ms}) {
-    const ContentionResult result = measure_contention({.private_node_count = 2,
-                                                        .ack = Acknowledgment::kDurable,
-                                                        .session_count = 8,
-                                                        .warm_up = 20 * sync_latency,
-                                                        .duration = 100 * sync_latency,
-                                                        .sync_latency = sync_latency,
-                                                        .has_bystander = false});
-    EXPECT_GT(result.commits_per_second, 0.85 * (1s / sync_latency));
+    // A node's only replica also syncs the following frame.
+    for (const auto& [replica_count, min_commits_per_sync] :
+         {std::pair<size_t, double>{2, 0.85}, {1, 0.4}}) {
+      const ContentionResult result = measure_contention({.replica_count = replica_count,
+                                                          .private_node_count = 2,
+                                                          .ack = Acknowledgment::kDurable,
+                                                          .session_count = 8,
+                                                          .warm_up = 20 * sync_latency,
+                                                          .duration = 100 * sync_latency,
+                                                          .sync_latency = sync_latency,
+                                                          .has_bystander = false});
+      EXPECT_GT(result.commits_per_second, min_commits_per_sync * (1s / sync_latency))
+          << "replica_count=" << replica_count;
+    }
   }
 }
 
