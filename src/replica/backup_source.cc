@@ -7,6 +7,8 @@ namespace {
 
 // A pinned checkpoint keeps later ones from reusing its disk space, so a silent tool loses its pin.
 constexpr Duration kIdleTimeout = 60s;
+// One log frame can exceed kMaxMessageBytes. Only a reply with one batch is larger than this.
+constexpr size_t kMaxReplyBytes = size_t{4} << 20;
 
 }  // namespace
 
@@ -67,7 +69,10 @@ void BackupSource::start_request(const ReadPersistedLog& request) {
 
 void BackupSource::send_persisted_batches() {
   PersistedLogReply reply{copy_.get_persisted_lsn()};
+  size_t reply_bytes = 0;
   for (const Bytes& batch : unsent_batches_) {
+    reply_bytes += batch.size();
+    if (reply_bytes > kMaxReplyBytes && !reply.batches.empty()) break;
     const Lsn last_lsn = get_batch_header(batch).get_last_lsn();
     if (last_lsn > reply.persisted_lsn) break;
     reply.batches.emplace_back(batch);

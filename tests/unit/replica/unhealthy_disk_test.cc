@@ -1,6 +1,8 @@
 // A full, slow or absent disk of one replica must not stop the others.
 #include <gmock/gmock.h>
 
+#include "control/backup_messages.h"
+#include "storage/log_batch.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -79,6 +81,40 @@ TEST_F(UnhealthyDiskTest, PrimaryStaysIfAllDisksAreSlow) {
   }
   for (int index = 0; index < 10 && !HasFailure(); ++index) increment_counter();
   EXPECT_EQ(get_node_status().ballot, 1);
+}
+
+TEST_F(UnhealthyDiskTest, BackupGetsTheLargeFrameOfAStallInSeveralReplies) {
+  replica_options_.storage = {};
+  start_cluster(1);
+  const Lsn start_lsn = get_replica(0).get_status().last_lsn;
+  get_replica(0).disk.stall_for(1s);
+  size_t commit_count = 0;
+  for (int index = 0; index < 12; ++index) {
+    coordinator_->execute(
+        coordinator_->create_session({}), Minitransaction().write(0, 0, Bytes(kNodeBytes, 'x')), {},
+        [&](const TransactionResult& result) { commit_count += result.committed; });
+  }
+  wait_until([&] { return commit_count == 12; });
+
+  Lsn lsn = start_lsn;
+  size_t reply_bytes = 0;
+  MessageChannel channel(
+      [&](ByteView message) {
+        const PersistedLogReply reply =
+            decode_message<PersistedLogReply>(message).value_or(PersistedLogReply{});
+        for (const ByteView batch : reply.batches) lsn = get_batch_header(batch).get_last_lsn();
+        reply_bytes = message.size();
+        return true;
+      },
+      [] {});
+  channel.connect(client_process_, get_replica(0).address);
+  channel.send(
+      Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+  while (lsn < get_replica(0).get_status().persisted_lsn) {
+    channel.send(ReadPersistedLog{lsn});
+    wait_until([&] { return reply_bytes > 0; });
+    EXPECT_LT(std::exchange(reply_bytes, 0), 5 * kNodeBytes);
+  }
 }
 
 }  // namespace
