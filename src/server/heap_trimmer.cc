@@ -16,6 +16,8 @@ constexpr int kMaxHeapBlockBytes = 4 << 20;
 // The free memory at the end of the heap that stays resident between two trims, and after one.
 constexpr int kRetainedBytes = 32 << 20;
 constexpr size_t kRetainedBytesAfterTrim = size_t{4} << 20;
+// Each further arena reserves 64 MiB of address space, and every disk thread would get one.
+constexpr int kMaxArenaCount = 2;
 // More than the buffers of a checkpoint.
 constexpr size_t kMinGrowthBytes = size_t{16} << 20;
 constexpr Duration kCheckInterval = 5s;
@@ -38,6 +40,7 @@ size_t count_resident_bytes(char* start) {
 void configure_heap() {
   mallopt(M_MMAP_THRESHOLD, kMaxHeapBlockBytes);
   mallopt(M_TRIM_THRESHOLD, kRetainedBytes);
+  mallopt(M_ARENA_MAX, kMaxArenaCount);
 }
 
 HeapTrimmer::HeapTrimmer(Scheduler& scheduler)
