@@ -147,6 +147,14 @@ AddressAllocator create_sequential_allocator(const ClusterConfig& config, uint16
   };
 }
 
+AddressAllocator create_sequential_allocator(const ClusterConfig& config) {
+  uint16_t base_port = UINT16_MAX;
+  for (const ClusterProcess& process : list_processes(config)) {
+    base_port = std::min(base_port, split_address(process.address)->port);
+  }
+  return create_sequential_allocator(config, base_port);
+}
+
 Status place_nodes(const PlacementOptions& options, const AddressAllocator& allocate_address,
                    ClusterConfig& config) {
   MINITX_RETURN_IF_ERROR(validate_options(options, config.nodes.size()));

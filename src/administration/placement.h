@@ -41,6 +41,8 @@ using AddressAllocator = std::function<StatusOr<std::string>(const std::string& 
 
 // Counts up from `base_port`, or from the highest port that `config` uses on the host.
 AddressAllocator create_sequential_allocator(const ClusterConfig& config, uint16_t base_port);
+// A new host starts at the cluster's lowest port, from which the default proxy_port follows.
+AddressAllocator create_sequential_allocator(const ClusterConfig& config);
 
 // Appends nodes to `config`. A node's replicas get different hosts, unless all hosts are loopback
 // addresses, and as many different zones as possible. Primaries and replicas go to the hosts that

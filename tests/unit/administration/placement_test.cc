@@ -112,5 +112,10 @@ TEST(PlacementTest, RefusesWildcardAndMalformedIpAddresses) {
   }
 }
 
+TEST(PlacementTest, NewHostStartsAtTheLowestPortOfTheCluster) {
+  const ClusterConfig config{.managers = {{"first:9000"}}, .nodes = {{1, {{"first:9001"}}}}};
+  EXPECT_EQ(*create_sequential_allocator(config)("second"), "second:9000");
+}
+
 }  // namespace
 }  // namespace minitx
