@@ -12,6 +12,9 @@ copy as intact. A manager that did not add the node itself starts it for the fir
 of every node, since any of them may hold that entry. If the disks of all managers and all nodes are formatted, no
 evidence is left: that is a new cluster.
 
+A later test (TOOL4) showed the same zeros with a leader that had lost its directory too. `format` still accepts the node then,
+because that leader looks like the one of a new cluster, but the node does not serve.
+
 **Cost.** The first start of a cluster waits for the replicas of all nodes. `force-recovery` starts one node without
 that wait.
 

@@ -88,6 +88,15 @@ Problem describe_unavailable_node(NodeId node_id, const NodeStatus& node) {
     if (std::ranges::none_of(node.replicas, has_usable_copy)) {
       next_step += ". That needs one intact copy; without any, `minitx restore` a backup";
     }
+    if (node.ballot == 0 && !has_down_replica &&
+        std::ranges::count(node.replicas, Lsn{0}, &ReplicaStatus::last_lsn) ==
+            std::ssize(node.replicas)) {
+      next_step =
+          std::ranges::all_of(node.replicas, &ReplicaStatus::is_intact)
+              ? "start the replicas of the other nodes"
+              : "if the node is new, stop its replicas, run `minitx format` on their hosts, and "
+                "start them; otherwise bring back its disks, or `minitx restore` a backup";
+    }
   }
   return {fmt::format("node {}", node_id), "unavailable: " + node.wait_reason, next_step};
 }

@@ -146,6 +146,24 @@ class StartMonitor {
   ClusterReport report_;
 };
 
+// Fails if one of `new_replicas` runs on an unformatted directory, which format_replicas would
+// skip.
+Status check_running_replicas(AdministrationClient& client,
+                              std::span<const ClusterProcess> new_replicas) {
+  for (const ClusterProcess& process : new_replicas) {
+    if (!find_process_id(process)) continue;
+    const ReplicaStatus replica = client.poll_replicas({{*process.node_id, process.address}})[0];
+    if (replica.role == ReplicaRole::kDown || replica.is_intact || !replica.is_fenced) {
+      continue;
+    }
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "{} runs on an unformatted directory; stop it, run `minitx format`, and start it",
+        process.get_name());
+  }
+  return {};
+}
+
 bool lacks_successor(const NodeStatus& node) {
   const size_t staying_count =
       std::ranges::count_if(node.replicas, [](const ReplicaStatus& replica) {
@@ -185,6 +203,7 @@ StatusOr<size_t> format_new_replicas(const ClusterConfig& config,
     std::erase_if(new_replicas, [&](const ClusterProcess& process) {
       return process.is_manager() || state->failure_log.find_latest_entry(*process.node_id);
     });
+    MINITX_RETURN_IF_ERROR(check_running_replicas(*client, new_replicas));
   }
   for (const ClusterProcess& process : new_replicas) {
     if (process.is_manager() || *process.node_id >= config.restored_node_count) continue;
