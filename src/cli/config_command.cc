@@ -18,7 +18,7 @@ Status fetch_membership(const ClusterConfig& config, const std::string& cluster_
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
   MINITX_ASSIGN_OR_RETURN(const ManagerState state, client->get_manager_state());
   const bool is_current = encode(config.nodes) == encode(client->get_config().nodes);
-  if (!is_current) MINITX_RETURN_IF_ERROR(update_cluster_file(client->get_config(), cluster_file));
+  if (!is_current) MINITX_RETURN_IF_ERROR(update_cluster_nodes(client->get_config(), cluster_file));
   fmt::print("{} {} membership version {}\n", escape_text(cluster_file),
              is_current ? "already has" : "now has", state.membership.version);
   return {};

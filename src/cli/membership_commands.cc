@@ -89,10 +89,6 @@ Status add_managers(const MembershipOptions& options, MembershipEditor& editor) 
     return make_error(StatusCode::kFailedPrecondition,
                       "the cluster already has several managers: manager_count={}", manager_count);
   }
-  if (!config.etcd_endpoints.empty()) {
-    return {StatusCode::kFailedPrecondition,
-            "the cluster uses etcd; add the managers to cluster.toml and restart the old one"};
-  }
   std::vector<std::string> hosts = options.manager_hosts;
   if (hosts.empty()) {
     MINITX_ASSIGN_OR_RETURN(hosts, choose_added_manager_hosts(config));
@@ -110,10 +106,13 @@ Status add_managers(const MembershipOptions& options, MembershipEditor& editor) 
   std::vector<ClusterProcess> added = list_processes(config);
   std::erase_if(added, [](const auto& process) { return !process.is_manager() || !process.index; });
   for (const ClusterProcess& manager : added) fmt::print("added {}\n", manager.get_name());
+  // Managers on etcd do not know each other, and so cannot tell the replicas.
+  if (!config.etcd_endpoints.empty()) editor.announce_managers();
   MINITX_ASSIGN_OR_RETURN(const size_t other_count, editor.start_processes(added));
   fmt::print("next: copy {} to every server and client host\n",
              escape_text(editor.get_cluster_file()));
   if (other_count > 0) fmt::print("then: run `minitx up` on the hosts of the new managers\n");
+  if (!config.etcd_endpoints.empty()) fmt::print("then: restart the old manager\n");
   return {};
 }
 

@@ -47,8 +47,8 @@ void MembershipEditor::record_former_addresses(const Membership& membership) {
 AddressAllocator MembershipEditor::create_allocator() {
   // The editor keeps the ports reserved until their processes have started.
   auto ports = port_reservations_.emplace_back(std::make_shared<PortReservations>(get_config()));
-  return [this, ports, allocate_next = create_sequential_allocator(get_config(), kDefaultBasePort)](
-             const std::string& host) {
+  return [this, ports,
+          allocate_next = create_sequential_allocator(get_config())](const std::string& host) {
     while (true) {
       StatusOr<std::string> address =
           is_loopback_host(host) ? ports->reserve_address(host) : allocate_next(host);
@@ -64,7 +64,7 @@ Status MembershipEditor::validate_change(const ClusterConfig& expected_config) c
 }
 
 Status MembershipEditor::save_membership() const {
-  const Status status = update_cluster_file(get_config(), cluster_file_);
+  const Status status = update_cluster_nodes(get_config(), cluster_file_);
   if (status.ok()) return {};
   return make_error(status.code(),
                     "{}; the manager has stored the change, so run `minitx config --update`",
@@ -78,6 +78,13 @@ Status MembershipEditor::save_managers(std::vector<ManagerConfig> managers) {
   MINITX_RETURN_IF_ERROR(update_cluster_file(config, cluster_file_));
   MINITX_ASSIGN_OR_RETURN(client_, AdministrationClient::create(std::move(config)));
   return {};
+}
+
+void MembershipEditor::announce_managers() {
+  const size_t unreached_count = client_->announce_managers();
+  if (unreached_count == 0) return;
+  fmt::print("{} did not confirm the new address; restart any of them that is running\n",
+             format_count(unreached_count, "replica"));
 }
 
 StatusOr<size_t> MembershipEditor::start_processes(const std::vector<ClusterProcess>& processes) {

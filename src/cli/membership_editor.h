@@ -40,6 +40,8 @@ class MembershipEditor {
   }
   // Writes `managers` to the file, and uses them from then on.
   Status save_managers(std::vector<ManagerConfig> managers);
+  // Sends the managers' addresses to the replicas, and prints the next step if one does not answer.
+  void announce_managers();
 
   // Starts those of `processes` that belong to this machine, and returns the number of the others.
   StatusOr<size_t> start_processes(const std::vector<ClusterProcess>& processes);

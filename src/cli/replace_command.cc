@@ -230,16 +230,12 @@ class Replacer {
     MINITX_RETURN_IF_ERROR(request_approval(config));
     MINITX_RETURN_IF_ERROR(editor_.save_managers(std::move(config.managers)));
     record_move(manager, destination);
-    const size_t unreached_count = editor_.get_client().announce_managers();
+    editor_.announce_managers();
     MINITX_ASSIGN_OR_RETURN(const size_t other_count, editor_.start_processes({manager}));
     fmt::print("next: copy {} to every server and client host\n",
                escape_text(editor_.get_cluster_file()));
     if (other_count > 0) {
       fmt::print("then: start the manager on {}\n", get_address_host(manager.address));
-    }
-    if (unreached_count > 0) {
-      fmt::print("{} did not confirm the new address; restart any of them that is running\n",
-                 format_count(unreached_count, "replica"));
     }
     return other_count == 0;
   }

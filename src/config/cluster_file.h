@@ -24,6 +24,8 @@ Status save_cluster_config(const ClusterConfig& config, const std::string& path)
 // Like save_cluster_config, but writes only the managers and nodes of `config` into the existing
 // file, and keeps its comments and layout.
 Status update_cluster_file(const ClusterConfig& config, const std::string& path);
+// Like update_cluster_file, but keeps the file's managers, which another command may have changed.
+Status update_cluster_nodes(ClusterConfig config, const std::string& path);
 
 // Returns the absolute path of the file that load_cluster_config(path) reads. A `path` that does
 // not exist is a directory unless it ends in ".toml".

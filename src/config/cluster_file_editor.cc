@@ -1,10 +1,14 @@
 // Changes the managers and nodes of a cluster.toml in place. toml++ keeps no comments, but it gives
 // the position of each value, so only the text of the values that change is replaced.
+#include <absl/functional/function_ref.h>
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <sys/file.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
 #include <map>
+#include <thread>
 
 #include "base/errors.h"
 #include "config/cluster_file.h"
@@ -12,9 +16,29 @@
 #include "config/text.h"
 #include "config/toml_text.h"
 #include "config/units.h"
+#include "runtime/file_descriptor.h"
 
 namespace minitx {
 namespace {
+
+// Excludes concurrent edits. The lock is on the directory, because replace_file changes the inode.
+Status edit_file(const std::string& file,
+                 absl::FunctionRef<StatusOr<std::string>(const std::string&)> edit_text) {
+  constexpr std::chrono::seconds kLockTimeout(10);
+  const std::string directory = get_parent_directory(file);
+  const FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open()) return make_system_error("open", directory);
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK || std::chrono::steady_clock::now() >= deadline) {
+      return make_system_error("lock", directory);
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  MINITX_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
+  MINITX_ASSIGN_OR_RETURN(const std::string new_text, edit_text(text));
+  return replace_file(file, new_text);
+}
 
 bool has_same_shape(const ClusterConfig& old_config, const ClusterConfig& new_config) {
   const auto has_same_count = [](const NodeConfig& first, const NodeConfig& second) {
@@ -170,9 +194,17 @@ StatusOr<std::string> edit_cluster_text(std::string_view text, const ClusterConf
 
 Status update_cluster_file(const ClusterConfig& config, const std::string& path) {
   const std::string file = resolve_cluster_file(path);
-  MINITX_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
-  MINITX_ASSIGN_OR_RETURN(const std::string new_text, edit_cluster_text(text, config, file));
-  return replace_file(file, new_text);
+  return edit_file(file,
+                   [&](const std::string& text) { return edit_cluster_text(text, config, file); });
+}
+
+Status update_cluster_nodes(ClusterConfig config, const std::string& path) {
+  const std::string file = resolve_cluster_file(path);
+  return edit_file(file, [&](const std::string& text) -> StatusOr<std::string> {
+    MINITX_ASSIGN_OR_RETURN(ClusterConfig file_config, parse_cluster_config(text, file));
+    config.managers = std::move(file_config.managers);
+    return edit_cluster_text(text, config, file);
+  });
 }
 
 }  // namespace minitx

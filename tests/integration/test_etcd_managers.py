@@ -130,6 +130,16 @@ def test_an_idle_only_manager_is_unhealthy_without_etcd(allocate_cluster, hosts,
     wait_until(lambda: not cluster.get_status()["healthy"], "an unhealthy status", timeout=20)
 
 
+def test_running_replicas_learn_of_added_managers(allocate_cluster, hosts, etcd_members):
+    cluster = start_on_hosts(allocate_cluster(), hosts, "--etcd", f"http://{hosts[0]}:7379",
+                             "--manager-hosts", hosts[0])
+    cluster.run("add-managers")
+    cluster.stop("--manager", 0)
+    wait_for_leader_pid(cluster)
+    kill_process(cluster.get_primary(0)["pid"])
+    cluster.run("write", 0, 0, "x", "--timeout", f"{TIMEOUT_SECONDS}s")
+
+
 def test_a_paused_leader_returns_as_a_standby(cluster, counter):
     old_pid = wait_for_leader_pid(cluster)
     primary_pid = cluster.get_primary(1)["pid"]

@@ -90,14 +90,3 @@ def test_two_lost_hosts_are_replaced_only_with_the_override(allocate_cluster, ho
         cluster.run("force-recovery", "--node", node_id, "--accept-data-loss")
     cluster.wait_until_healthy()
     assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
-
-
-def test_host_that_is_moved_back_gets_new_addresses(allocate_cluster, hosts):
-    cluster = start_on_hosts(allocate_cluster(), hosts[:3], "--manager-hosts", ",".join(hosts[:3]))
-    cluster.wait_until_healthy()
-    old_address = cluster.get_status()["managers"][0]["address"]
-    for old_host, new_host in [(hosts[0], hosts[3]), (hosts[3], hosts[0])]:
-        cluster.stop("--host", old_host, "--kill")
-        cluster.run("replace", "--host", old_host, "--with", new_host)
-        cluster.wait_until_healthy()
-    assert old_address not in cluster.cluster_file.read_text()

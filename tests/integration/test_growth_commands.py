@@ -1,0 +1,41 @@
+"""Commands that grow a cluster: concurrent ones, and a missing `format`."""
+
+import os
+import signal
+import subprocess
+import tomllib
+
+from local_cluster import MINITX, run_in_background, wait_until
+from loopback_hosts import reserve_hosts, start_on_hosts
+
+
+def has_socket(pid):
+    return b"socket:" in subprocess.run(["ls", "-l", f"/proc/{pid}/fd"], capture_output=True).stdout
+
+
+def test_enlarge_keeps_managers_that_were_added_meanwhile(allocate_cluster):
+    cluster = start_on_hosts(allocate_cluster(), reserve_hosts())
+    manager_pid = cluster.get_status()["managers"][0]["pid"]
+    os.kill(manager_pid, signal.SIGSTOP)
+    arguments = ["enlarge", "--size", "128MiB", "--cluster", cluster.cluster_file]
+    with run_in_background(MINITX, *arguments) as command:
+        wait_until(lambda: has_socket(command.pid), "enlarge to have read the file")
+        command.send_signal(signal.SIGSTOP)
+        os.kill(manager_pid, signal.SIGCONT)
+        cluster.run("add-managers", "--no-start")
+        command.send_signal(signal.SIGCONT)
+        assert command.wait(60) == 0
+    assert len(tomllib.loads(cluster.cluster_file.read_text())["managers"]) == 3
+
+
+def test_format_names_a_new_replica_that_was_started_unformatted(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.run("add-nodes", "--nodes", 1, "--no-start")
+    for path in cluster.directory.glob("node-1-?/*"):
+        path.unlink()
+    cluster.run("up", check=False)
+    assert "`minitx format`" in cluster.get_status()["problems"][0]["next_step"]
+    assert "runs on an unformatted directory" in cluster.run("format", check=False).stderr
+    cluster.stop("--node", 1)
+    cluster.start("--format")
+    cluster.run("write", 1, 0, "x")
