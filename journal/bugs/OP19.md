@@ -6,7 +6,7 @@
 
 **Cause.** An address counted as local if `bind` accepted it.
 
-**Fix.** An address is local if it is in 127.0.0.0/8 or an interface has it.
+**Fix.** An address is local if the kernel's route to it is. Comparing with the interfaces' addresses [failed](HOST10.md).
 
 **Cost.** None.
 

@@ -93,9 +93,9 @@ class DirectoryCopier final : private FailureOnlyStorageHandler {
 Status restore_replica(const std::string& backup_directory, const RestorePlan& plan,
                        ClusterId cluster_id, const ClusterProcess& replica) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
-  MINITX_RETURN_IF_ERROR(create_directory(replica.data_directory, DirectoryOwner::kParent, 0700));
   MINITX_ASSIGN_OR_RETURN(const auto disk,
-                          open_disk(*loop, replica.data_directory, OpenMode::kCreateIfMissing));
+                          open_disk(*loop, replica.data_directory, OpenMode::kCreateIfMissing,
+                                    DirectoryOwner::kParent));
   try {
     DirectoryCopier copier(*loop, *disk);
     MINITX_RETURN_IF_ERROR(

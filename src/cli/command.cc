@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -80,6 +81,7 @@ void set_action(CLI::App& command, std::function<Status()> action) {
     Status status = action();
     if (Status flushed = write_output(""); status.ok()) status = std::move(flushed);
     if (status.ok()) return;
+    spdlog::default_logger()->flush();
     write_diagnostic("minitx: " + escape_lines(status.message()));
     exit_with_code(get_exit_code(status));
   });

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/logging.h"
+#include "config/files.h"
 #include "fs/status.h"
 #include "fs/volume.h"
 #include "fs_journal/journal.h"
@@ -189,6 +190,10 @@ void register_mount_command(CLI::App& parent) {
                    "Read through the kernel's page cache, revalidated before each read call");
   set_action(command, [=]() -> Status {
     MINITX_RETURN_IF_ERROR(log_to_stderr_in_background());
+    if (apply_to_path(options->mount_point, [](int, const char*, int) { return 0; }) != 0 &&
+        errno == ELOOP) {
+      return make_system_error("mount on", options->mount_point);
+    }
     MINITX_RETURN_IF_ERROR(mount::prepare_mount_point(options->mount_point));
     MINITX_ASSIGN_OR_RETURN(const auto client,
                             Client::connect(*cluster_file, {.use_background_thread = false}));

@@ -39,7 +39,7 @@ Status create_loopback_cluster(const std::string& cluster_file, PlacementOptions
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, plan_loopback_cluster(placement, ports));
   const std::vector<ClusterProcess> processes = list_processes(config);
   MINITX_RETURN_IF_ERROR(check_local_address_space(config, processes));
-  MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock, acquire_command_lock(placement.data_root));
+  const FileDescriptor lock = acquire_command_lock(placement.data_root);
   if (std::filesystem::exists(cluster_file)) return {};  // A concurrent command has created it.
   for (const ClusterProcess& process : processes) {
     if (std::filesystem::exists(process.data_directory) &&
@@ -108,6 +108,19 @@ Status run_up(const CLI::App& command, const LifecycleOptions& options) {
   return {};
 }
 
+// A process is found by its lock file, which a replaced disk no longer has.
+Status check_processes_without_lock_file(std::span<const ClusterProcess> processes) {
+  for (const ClusterProcess& process : processes) {
+    const std::string path = get_lock_path(process);
+    if (access(path.c_str(), R_OK) == 0 || !has_listener(process.address)) continue;
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "a process still answers at the address of {}, but {} is not readable; stop it with kill",
+        process.get_name(), path);
+  }
+  return {};
+}
+
 Status run_down(const LifecycleOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_data_root(config));
@@ -117,7 +130,7 @@ Status run_down(const LifecycleOptions& options) {
       stop_local_processes(config, processes, options.should_kill ? SIGKILL : SIGTERM,
                            options.timeout));
   fmt::print("stopped {}\n", format_count(count, "process"));
-  return {};
+  return check_processes_without_lock_file(processes);
 }
 
 }  // namespace

@@ -74,7 +74,8 @@ class RotatingSink final : public spdlog::sinks::base_sink<std::mutex> {
         directory_(open_path(path_.parent_path(), O_PATH | O_DIRECTORY)) {}
 
   Status open_log_file() const {
-    const FileDescriptor file(open_path(path_, O_WRONLY | O_CREAT | O_APPEND, 0644));
+    const FileDescriptor file(
+        open_path(path_, O_WRONLY | O_CREAT | O_APPEND, 0644, AT_FDCWD, DirectoryOwner::kParent));
     if (!file.is_open()) return make_system_error("open", path_.native());
     dup2(file.get(), STDOUT_FILENO);
     dup2(file.get(), STDERR_FILENO);
@@ -134,6 +135,7 @@ Status log_to_file(const std::string& path) {
   MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(path)));
   auto sink = std::make_shared<RotatingSink>(path);
   MINITX_RETURN_IF_ERROR(sink->open_log_file());
+  if (!std::filesystem::is_regular_file(path)) return log_to_stderr_in_background();
   set_log_sink(std::move(sink));
   return {};
 }

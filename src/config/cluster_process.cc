@@ -17,13 +17,14 @@ std::vector<ClusterProcess> list_processes(const ClusterConfig& config) {
   std::vector<ClusterProcess> processes;
   for (size_t index = 0; index < config.managers.size(); ++index) {
     const ManagerConfig& manager = config.managers[index];
-    processes.push_back({std::nullopt, index, manager.address, manager.data_directory});
+    processes.push_back(
+        {std::nullopt, index, manager.address, manager.data_directory, config.cluster_id});
   }
   for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
     const std::vector<ReplicaConfig>& replicas = config.nodes[node_id].replicas;
     for (size_t index = 0; index < replicas.size(); ++index) {
-      processes.push_back(
-          {node_id, index, replicas[index].address, replicas[index].data_directory});
+      processes.push_back({node_id, index, replicas[index].address, replicas[index].data_directory,
+                           config.cluster_id});
     }
   }
   return processes;

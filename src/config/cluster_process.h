@@ -16,6 +16,7 @@ struct ClusterProcess {
   size_t index = 0;
   std::string address;
   std::string data_directory;
+  ClusterId cluster_id = 0;
 
   bool is_manager() const { return !node_id.has_value(); }
   // Such as "manager 0 (10.0.0.1:7400)" or "node 3 replica 1 (10.0.0.2:7401)".

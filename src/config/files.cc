@@ -19,20 +19,6 @@
 namespace minitx {
 namespace {
 
-StatusOr<std::string> read_descriptor(int descriptor, std::string_view name) {
-  std::string contents;
-  std::array<char, 65536> buffer;
-  while (const ssize_t length = read(descriptor, buffer.data(), buffer.size())) {
-    if (length < 0) return make_system_error("read", name);
-    if (contents.size() + length > kMaxReadFileBytes) {
-      return make_error(StatusCode::kInvalidArgument, "{} is too large: limit_bytes={}", name,
-                        kMaxReadFileBytes);
-    }
-    contents.append(buffer.data(), length);
-  }
-  return contents;
-}
-
 bool write_and_sync(int descriptor, std::string_view contents) {
   while (!contents.empty()) {
     const ssize_t written = write(descriptor, contents.data(), contents.size());
@@ -55,7 +41,11 @@ bool copy_access_control_list(int source, int target) {
 // Only a privileged process can set another owner, but any member of the group can set the group.
 bool copy_permissions(int directory, const char* source_name, int target) {
   const int source = openat(directory, source_name, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
-  if (source < 0) return errno == ENOENT;
+  if (source < 0) {
+    if (errno != ENOENT) return false;
+    inherit_owner(directory, target);
+    return true;
+  }
   const absl::Cleanup close_source = [source] { close(source); };
   struct stat attributes {};
   return fstat(source, &attributes) == 0 &&
@@ -97,6 +87,20 @@ Status make_system_error(std::string_view action, std::string_view subject) {
                     error == ELOOP && geteuid() == 0
                         ? "a symbolic link in the path does not belong to root, or forms a loop"
                         : std::generic_category().message(error));
+}
+
+StatusOr<std::string> read_descriptor(int descriptor, std::string_view name) {
+  std::string contents;
+  std::array<char, 65536> buffer;
+  while (const ssize_t length = read(descriptor, buffer.data(), buffer.size())) {
+    if (length < 0) return make_system_error("read", name);
+    if (contents.size() + length > kMaxReadFileBytes) {
+      return make_error(StatusCode::kInvalidArgument, "{} is too large: limit_bytes={}", name,
+                        kMaxReadFileBytes);
+    }
+    contents.append(buffer.data(), length);
+  }
+  return contents;
 }
 
 StatusOr<std::string> read_file(const std::string& path) {

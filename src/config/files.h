@@ -18,6 +18,8 @@ inline constexpr size_t kMaxReadFileBytes = size_t{256} << 20;
 
 // Also reads pipes and files under /proc. Fails beyond kMaxReadFileBytes.
 StatusOr<std::string> read_file(const std::string& path);
+// `name` is for the error message.
+StatusOr<std::string> read_descriptor(int descriptor, std::string_view name);
 // Like read_file, from the current position. Opening /dev/stdin would restart a regular file at
 // offset 0, and fails for a socket.
 StatusOr<std::string> read_standard_input();

@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <climits>
 #include <optional>
+#include <tuple>
 
 namespace minitx {
 namespace {
@@ -68,15 +69,15 @@ int resolve_path(int directory, const std::filesystem::path& path, PathOperation
                           : resolve_path(directory, link->target, operation, link_count);
 }
 
-// Lets the service user open what root has created in that user's directory.
-bool inherit_owner(int directory, int descriptor) {
-  struct stat attributes {};
-  return geteuid() != 0 || (fstatat(directory, "", &attributes, AT_EMPTY_PATH) == 0 &&
-                            (attributes.st_uid == 0 ||
-                             fchown(descriptor, attributes.st_uid, attributes.st_gid) == 0));
-}
-
 }  // namespace
+
+void inherit_owner(int directory, int descriptor) {
+  struct stat attributes {};
+  if (geteuid() == 0 && fstatat(directory, "", &attributes, AT_EMPTY_PATH) == 0 &&
+      attributes.st_uid != 0) {
+    std::ignore = fchown(descriptor, attributes.st_uid, attributes.st_gid);
+  }
+}
 
 int apply_to_path(const std::filesystem::path& path, PathOperation operation, int directory) {
   if (path.native().size() >= PATH_MAX) {
@@ -87,15 +88,15 @@ int apply_to_path(const std::filesystem::path& path, PathOperation operation, in
   return resolve_path(directory, path, operation, link_count);
 }
 
-int open_path(const std::filesystem::path& path, int flags, mode_t mode, int directory) {
+int open_path(const std::filesystem::path& path, int flags, mode_t mode, int directory,
+              DirectoryOwner owner) {
   flags |= O_CLOEXEC;
   if (geteuid() != 0) return openat(directory, path.c_str(), flags, mode);
   const auto open_entry = [&](int parent, const char* name, int link_flags) {
-    if ((flags & (O_CREAT | O_EXCL)) == O_CREAT) {
+    if ((flags & O_CREAT) != 0 && owner == DirectoryOwner::kParent) {
       const int descriptor = openat(parent, name, flags | O_EXCL, mode);
-      if (descriptor >= 0 && inherit_owner(parent, descriptor)) return descriptor;
-      const auto close_descriptor = close_on_exit(descriptor);
-      if (errno != EEXIST) return -1;
+      if (descriptor >= 0) inherit_owner(parent, descriptor);
+      if (descriptor >= 0 || errno != EEXIST) return descriptor;
     }
     return openat(parent, name, flags | link_flags, mode);
   };
@@ -116,9 +117,8 @@ int create_path(const std::filesystem::path& path, DirectoryOwner owner, mode_t 
   if (!is_new && errno != EEXIST) return -1;
   const int child = open_path(path.filename(), O_RDONLY | O_DIRECTORY, 0, parent);
   const auto close_child = close_on_exit(child);
-  if (child < 0 || (is_new && owner == DirectoryOwner::kParent && !inherit_owner(parent, child))) {
-    return -1;
-  }
+  if (child < 0) return -1;
+  if (is_new && owner == DirectoryOwner::kParent) inherit_owner(parent, child);
   return fsync(parent);
 }
 

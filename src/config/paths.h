@@ -19,13 +19,15 @@ using PathOperation = absl::FunctionRef<int(int directory, const char* name, int
 int apply_to_path(const std::filesystem::path& path, PathOperation operation,
                   int directory = AT_FDCWD);
 
-// Like openat with O_CLOEXEC. With O_CREAT, a file that root creates gets the owner of its
-// directory, unless O_EXCL is set.
-int open_path(const std::filesystem::path& path, int flags, mode_t mode = 0,
-              int directory = AT_FDCWD);
-
-// kParent affects only root.
+// Who gets a file or directory that root creates.
 enum class DirectoryOwner : uint8_t { kCaller, kParent };
+
+// Like openat with O_CLOEXEC. Precondition: DirectoryOwner::kParent is not combined with O_EXCL.
+int open_path(const std::filesystem::path& path, int flags, mode_t mode = 0,
+              int directory = AT_FDCWD, DirectoryOwner owner = DirectoryOwner::kCaller);
+
+// Gives a file that root has created the owner of `directory`, if root has that capability.
+void inherit_owner(int directory, int descriptor);
 
 // Creates a directory and its missing parents durably. `mode` applies to the last one.
 int create_path(const std::filesystem::path& path, DirectoryOwner owner, mode_t mode);

@@ -60,9 +60,8 @@ StatusOr<std::unique_ptr<Journal>> Journal::map_file(int descriptor, size_t size
 
 StatusOr<std::unique_ptr<Journal>> Journal::create(const std::string& path, uint32_t run_id,
                                                    uint32_t file_count) {
-  const FileDescriptor file(
-      path.empty() ? memfd_create("journal", MFD_CLOEXEC)
-                   : ::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  const FileDescriptor file(path.empty() ? memfd_create("journal", MFD_CLOEXEC)
+                                         : open_path(path, O_RDWR | O_CREAT | O_TRUNC, 0644));
   const size_t size_bytes = sizeof(Header) + file_count * sizeof(FileRecord);
   if (!file.is_open() || ftruncate(file.get(), size_bytes) != 0) {
     return make_system_error("create the journal", path);
@@ -73,7 +72,7 @@ StatusOr<std::unique_ptr<Journal>> Journal::create(const std::string& path, uint
 }
 
 StatusOr<std::unique_ptr<Journal>> Journal::open(const std::string& path) {
-  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  const FileDescriptor file(open_path(path, O_RDWR));
   if (!file.is_open()) return make_system_error("open the journal", path);
   Header header = {};
   const bool has_header = read(file.get(), &header, sizeof(header)) == sizeof(header);

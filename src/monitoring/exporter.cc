@@ -1,8 +1,10 @@
 #include "monitoring/exporter.h"
 
+#include <absl/strings/match.h>
 #include <httplib.h>
 #include <spdlog/spdlog.h>
 
+#include <list>
 #include <mutex>
 #include <semaphore>
 #include <thread>
@@ -16,9 +18,10 @@
 namespace minitx {
 namespace {
 
-// httplib waits with select, which takes only descriptors below 1,024.
 constexpr ptrdiff_t kMaxConnectionCount = 512;
 constexpr size_t kMaxRequestBytes = size_t{32} << 10;
+// httplib parses this header with a regular expression that recurses for each character.
+constexpr size_t kMaxRangeHeaderBytes = 256;
 constexpr size_t kMaxReportedProblemCount = 20;
 // Bounds the load that HTTP requests can put on the cluster.
 constexpr Duration kMinPollInterval = 200ms;
@@ -97,7 +100,12 @@ class BoundedStream final : public httplib::Stream {
   ssize_t read(char* data, size_t size) override {
     if (remaining_bytes_ == 0) return -1;
     const ssize_t length = recv(socket_.get(), data, std::min(size, remaining_bytes_), 0);
-    if (length > 0) remaining_bytes_ -= length;
+    for (ssize_t index = 0; index < length; ++index, --remaining_bytes_) {
+      line_ += data[index];
+      if (line_.size() > kMaxRangeHeaderBytes && absl::StartsWithIgnoreCase(line_, "range"))
+        return -1;
+      if (data[index] == '\n') line_.clear();
+    }
     return length;
   }
   ssize_t write(const char* data, size_t size) override {
@@ -110,6 +118,7 @@ class BoundedStream final : public httplib::Stream {
 
  private:
   FileDescriptor socket_;
+  std::string line_;
   size_t remaining_bytes_ = kMaxRequestBytes;
 };
 
@@ -117,9 +126,23 @@ class BoundedStream final : public httplib::Stream {
 class BoundedServer final : public httplib::Server {
   bool process_and_close_socket(socket_t socket) override {
     BoundedStream stream(socket);
+    std::unique_lock lock(mutex_);
+    sockets_.push_back(socket);
+    // Slow requests must not occupy every thread. A request that has arrived still gets its answer.
+    if (std::ssize(sockets_) > kMaxConnectionCount / 2) {
+      shutdown(sockets_.front(), SHUT_RD);
+      sockets_.pop_front();
+    }
+    lock.unlock();
     bool is_closed = false;
-    return process_request(stream, /*close_connection=*/true, is_closed, nullptr);
+    const bool is_served = process_request(stream, /*close_connection=*/true, is_closed, nullptr);
+    lock.lock();
+    sockets_.remove(socket);
+    return is_served;
   }
+
+  std::mutex mutex_;
+  std::list<socket_t> sockets_;  // The oldest comes first.
 };
 
 }  // namespace

@@ -1,8 +1,11 @@
 #include "proxy/proxy_socket.h"
 
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <linux/unix_diag.h>
+#include <netinet/tcp.h>
 #include <sys/un.h>
 
-#include <fstream>
 #include <random>
 #include <set>
 
@@ -60,17 +63,23 @@ std::vector<ProxySocket> connect_to_sockets(const std::string& name, uid_t owner
   return sockets;
 }
 
-// Returns the bound names that consist of `usual_name` and a random suffix.
-std::set<std::string> list_suffixed_names(const std::string& usual_name) {
+// Returns the names of trusted listeners that consist of `usual_name` and a random suffix.
+std::set<std::string> list_suffixed_names(const std::string& usual_name, uid_t owner_id) {
   std::set<std::string> names;
-  std::ifstream file("/proc/net/unix");
-  const std::string prefix = usual_name + ".";
-  for (std::string line; std::getline(file, line);) {
-    const size_t position = line.find(prefix);
-    if (position != std::string::npos) {
-      names.insert(line.substr(position, usual_name.size() + kSuffixLength));
+  const std::string prefix = '\0' + usual_name.substr(1) + ".";
+  const unix_diag_req request{.sdiag_family = AF_UNIX,
+                              .udiag_states = 1 << TCP_LISTEN,
+                              .udiag_show = UDIAG_SHOW_NAME | UDIAG_SHOW_UID};
+  const auto add_listener = [&](ByteView reply) {
+    const ByteView attributes = reply.substr(std::min(reply.size(), sizeof(unix_diag_msg)));
+    const ByteView name = find_netlink_attribute(attributes, UNIX_DIAG_NAME);
+    const auto user_id = read_structure<uid_t>(find_netlink_attribute(attributes, UNIX_DIAG_UID));
+    if (name.starts_with(prefix) && user_id && is_trusted_user(*user_id, owner_id)) {
+      names.insert(usual_name + std::string(name.substr(usual_name.size(), kSuffixLength)));
     }
-  }
+  };
+  NetlinkSocket(NETLINK_SOCK_DIAG)
+      .send_request(SOCK_DIAG_BY_FAMILY, NLM_F_DUMP, request, add_listener);
   return names;
 }
 
@@ -126,7 +135,7 @@ std::vector<ProxySocket> connect_to_proxy(ClusterId cluster_id, uid_t owner_id, 
   const std::string usual_name = get_usual_name(cluster_id);
   std::vector<ProxySocket> sockets = connect_to_sockets(usual_name, owner_id, is_server);
   if (!sockets.empty()) return sockets;
-  for (const std::string& name : list_suffixed_names(usual_name)) {
+  for (const std::string& name : list_suffixed_names(usual_name, owner_id)) {
     sockets = connect_to_sockets(name, owner_id, is_server);
     if (!sockets.empty()) break;
   }

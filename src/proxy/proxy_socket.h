@@ -2,8 +2,8 @@
 //
 // The names are in the abstract namespace, so they need no configuration, vanish with the process,
 // and belong to one network namespace. Any user can bind them, so a process checks the peer's user,
-// and a proxy whose usual names are taken adds a random suffix, which processes find in
-// /proc/net/unix.
+// and a proxy whose usual names are taken adds a random suffix, which processes find through
+// sock_diag.
 #pragma once
 
 #include <sys/socket.h>

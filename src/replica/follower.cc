@@ -55,9 +55,10 @@ void Follower::accept_connection(std::unique_ptr<Connection> connection, Ballot 
   disconnect();
   session_.ballot = ballot;
   channel_.adopt(std::move(connection));
-  silence_detector_.set_base_timeout(channel_.get_connection().monitor_peer()
-                                         ? options_.follower_timeout
-                                         : options_.primary_timeout);
+  silence_detector_.set_base_timeout(
+      channel_.get_connection().monitor_peer()
+          ? std::max(options_.follower_timeout, options_.primary_timeout)
+          : options_.primary_timeout);
 }
 
 void Follower::disconnect() {

@@ -100,13 +100,16 @@ bool is_same_token(ByteView token, ByteView expected_token) {
 
 StatusOr<std::string> read_secret_file(const std::string& path) {
   struct stat attributes {};
-  if (stat(path.c_str(), &attributes) == 0 && (attributes.st_mode & (S_IWGRP | S_IRWXO)) != 0) {
+  const FileDescriptor file(open_path(path, O_RDONLY));
+  if (!file.is_open()) return make_system_error("open", path);
+  if (fstat(file.get(), &attributes) == 0 && (attributes.st_mode & (S_IWGRP | S_IRWXO)) != 0) {
     return make_error(StatusCode::kInvalidArgument,
                       "other users have access to a secret file: path={} mode={:04o}; run `chmod "
                       "600` on it, or `chmod 640` to share it with its group",
                       path, attributes.st_mode & ACCESSPERMS);
   }
-  return read_text_file(path);
+  MINITX_ASSIGN_OR_RETURN(std::string bytes, read_descriptor(file.get(), path));
+  return decode_text(std::move(bytes), path);
 }
 
 StatusOr<Credentials> load_credentials(const std::string& directory, Credential credential) {

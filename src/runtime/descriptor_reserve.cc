@@ -5,8 +5,6 @@
 
 #include <cerrno>
 
-#include "config/paths.h"
-
 namespace minitx {
 
 DescriptorReserve::DescriptorReserve(size_t descriptor_count)
@@ -18,10 +16,11 @@ DescriptorReserve::DescriptorReserve(size_t descriptor_count)
   }
 }
 
-FileDescriptor DescriptorReserve::open_at(int directory_descriptor, const char* name, int flags) {
+FileDescriptor DescriptorReserve::open_at(int directory_descriptor, const char* name, int flags,
+                                          DirectoryOwner owner) {
   // Another thread may take the released descriptor first.
   while (true) {
-    FileDescriptor descriptor(open_path(name, flags, 0600, directory_descriptor));
+    FileDescriptor descriptor(open_path(name, flags, 0600, directory_descriptor, owner));
     if (descriptor.is_open() || errno != EMFILE) return descriptor;
     const std::lock_guard lock(mutex_);
     if (descriptors_.empty()) return descriptor;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "config/paths.h"
 #include "runtime/file_descriptor.h"
 
 namespace minitx {
@@ -15,7 +16,8 @@ class DescriptorReserve {
   explicit DescriptorReserve(size_t descriptor_count);
 
   // Like openat, with O_CLOEXEC and mode 0600. Uses a reserved descriptor if none is free.
-  FileDescriptor open_at(int directory_descriptor, const char* name, int flags);
+  FileDescriptor open_at(int directory_descriptor, const char* name, int flags,
+                         DirectoryOwner owner = DirectoryOwner::kCaller);
   // Closes the file. If the reserve is incomplete, its descriptor joins it without ever being free.
   void close_file(FileDescriptor descriptor);
 

@@ -185,8 +185,10 @@ using DirectoryStream = std::unique_ptr<DIR, DirectoryCloser>;
 
 class LinuxDisk final : public Disk {
  public:
-  LinuxDisk(EventLoop& loop, std::string directory, DirectoryStream stream, OpenMode mode)
+  LinuxDisk(EventLoop& loop, std::string directory, DirectoryStream stream, OpenMode mode,
+            DirectoryOwner owner)
       : loop_(loop),
+        owner_(owner),
         directory_(std::move(directory)),
         stream_(std::move(stream)),
         access_flag_(mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR) {
@@ -206,7 +208,7 @@ class LinuxDisk final : public Disk {
     std::string path = get_path(name);
     const int create_flag = mode == OpenMode::kCreateIfMissing ? O_CREAT : 0;
     FileDescriptor descriptor =
-        reserve_.open_at(descriptor_, name.c_str(), access_flag_ | O_DIRECT | create_flag);
+        reserve_.open_at(descriptor_, name.c_str(), access_flag_ | O_DIRECT | create_flag, owner_);
     struct stat attributes {};
     if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0) {
       return make_open_error("open for direct I/O", path);
@@ -219,7 +221,8 @@ class LinuxDisk final : public Disk {
   void create_file(const std::string& name, DiskCallback callback) override {
     operations_.start_operation(
         [this, name] {
-          FileDescriptor descriptor = reserve_.open_at(descriptor_, name.c_str(), O_RDWR | O_CREAT);
+          FileDescriptor descriptor =
+              reserve_.open_at(descriptor_, name.c_str(), O_RDWR | O_CREAT, owner_);
           if (!descriptor.is_open()) return make_open_error("create", get_path(name));
           reserve_.close_file(std::move(descriptor));
           return Status();
@@ -273,6 +276,7 @@ class LinuxDisk final : public Disk {
   std::string get_path(const std::string& name) const { return directory_ + "/" + name; }
 
   EventLoop& loop_;
+  const DirectoryOwner owner_;
   const std::string directory_;
   // It stays open, so that list_files needs no descriptor.
   const DirectoryStream stream_;
@@ -297,16 +301,16 @@ Status lock_directory(int descriptor, const std::string& directory) {
 }  // namespace
 
 StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& directory,
-                                          OpenMode mode) {
+                                          OpenMode mode, DirectoryOwner owner) {
   if (mode == OpenMode::kCreateIfMissing) {
-    MINITX_RETURN_IF_ERROR(create_directory(directory, DirectoryOwner::kCaller, S_IRWXU | S_IRWXG));
+    MINITX_RETURN_IF_ERROR(create_directory(directory, owner, S_IRWXU));
   }
   const int descriptor = open_path(directory, O_RDONLY | O_DIRECTORY);
   DirectoryStream stream(descriptor < 0 ? nullptr : fdopendir(descriptor));
   if (stream == nullptr) return make_system_error("open data directory", directory);
   MINITX_RETURN_IF_ERROR(lock_directory(dirfd(stream.get()), directory));
   return std::unique_ptr<Disk>(
-      std::make_unique<LinuxDisk>(loop, directory, std::move(stream), mode));
+      std::make_unique<LinuxDisk>(loop, directory, std::move(stream), mode, owner));
 }
 
 }  // namespace minitx

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "config/paths.h"
 #include "env/disk.h"
 #include "runtime/event_loop.h"
 
@@ -14,6 +15,7 @@ namespace minitx {
 // Fails with kNotFound if it is missing, and with kFailedPrecondition if it stays locked for 2 s.
 // `loop` must outlive the disk, and the disk its files.
 StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& directory,
-                                          OpenMode mode);
+                                          OpenMode mode,
+                                          DirectoryOwner owner = DirectoryOwner::kCaller);
 
 }  // namespace minitx

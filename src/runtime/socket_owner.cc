@@ -7,6 +7,7 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
+#include <fstream>
 #include <span>
 
 namespace minitx {
@@ -26,14 +27,23 @@ Endpoint get_endpoint(const SocketAddress& address) {
   return {ipv6.sin6_addr.s6_addr32, ipv6.sin6_port};
 }
 
+// A user namespace shows every user that it does not map as the overflow user.
+bool may_be_unmapped(uid_t user_id) {
+  constexpr uid_t kOverflowUserId = 65534;
+  if (user_id != kOverflowUserId) return false;
+  uint64_t ignored = 0;
+  uint64_t mapped_count = 0;
+  std::ifstream("/proc/self/uid_map") >> ignored >> ignored >> mapped_count;
+  return mapped_count != UINT32_MAX;
+}
+
 }  // namespace
 
 bool is_trusted_user(uid_t user_id, uid_t owner_id) {
-  return user_id == 0 || user_id == owner_id || user_id == geteuid();
+  return (user_id == 0 || user_id == owner_id || user_id == geteuid()) && !may_be_unmapped(user_id);
 }
 
-SocketOwnerResolver::SocketOwnerResolver()
-    : netlink_(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG)) {}
+SocketOwnerResolver::SocketOwnerResolver() : netlink_(NETLINK_SOCK_DIAG) {}
 
 std::optional<uid_t> SocketOwnerResolver::find_peer_user(int descriptor, bool is_accepted) {
   SocketAddress own{.size = sizeof(sockaddr_storage)};
@@ -61,29 +71,21 @@ std::optional<SocketOwnerResolver::SocketEntry> SocketOwnerResolver::find_socket
     const SocketAddress& local, const SocketAddress& remote) {
   const Endpoint source = get_endpoint(local);
   const Endpoint destination = get_endpoint(remote);
-  struct {
-    nlmsghdr header;
-    inet_diag_req_v2 body;
-  } request{{sizeof(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST},
-            {.sdiag_family = static_cast<uint8_t>(local.storage.ss_family),
-             .sdiag_protocol = IPPROTO_TCP,
-             .idiag_states = UINT32_MAX,
-             .id = {.idiag_sport = source.port,
-                    .idiag_dport = destination.port,
-                    .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
-  std::ranges::copy(source.host, request.body.id.idiag_src);
-  std::ranges::copy(destination.host, request.body.id.idiag_dst);
-  struct {
-    nlmsghdr header;
-    inet_diag_msg body;
-  } reply{};
-  // The kernel answers during the send, and only a privileged process can send to this socket.
-  if (send(netlink_.get(), &request, sizeof(request), 0) != sizeof(request) ||
-      recv(netlink_.get(), &reply, sizeof(reply), MSG_DONTWAIT) != sizeof(reply) ||
-      reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
-    return std::nullopt;
-  }
-  return SocketEntry{reply.body.idiag_state, reply.body.idiag_uid, reply.body.idiag_inode};
+  inet_diag_req_v2 request{.sdiag_family = static_cast<uint8_t>(local.storage.ss_family),
+                           .sdiag_protocol = IPPROTO_TCP,
+                           .idiag_states = UINT32_MAX,
+                           .id = {.idiag_sport = source.port,
+                                  .idiag_dport = destination.port,
+                                  .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}};
+  std::ranges::copy(source.host, request.id.idiag_src);
+  std::ranges::copy(destination.host, request.id.idiag_dst);
+  std::optional<SocketEntry> entry;
+  netlink_.send_request(SOCK_DIAG_BY_FAMILY, 0, request, [&](ByteView payload) {
+    if (const auto reply = read_structure<inet_diag_msg>(payload)) {
+      entry = SocketEntry{reply->idiag_state, reply->idiag_uid, reply->idiag_inode};
+    }
+  });
+  return entry;
 }
 
 }  // namespace minitx

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "runtime/address.h"
-#include "runtime/file_descriptor.h"
+#include "runtime/netlink.h"
 
 namespace minitx {
 
@@ -32,7 +32,7 @@ class SocketOwnerResolver {
   std::optional<SocketEntry> find_socket(const SocketAddress& local, const SocketAddress& remote);
 
   // Stays open, because a server at its descriptor limit still accepts tools.
-  FileDescriptor netlink_;
+  NetlinkSocket netlink_;
 };
 
 }  // namespace minitx

@@ -133,7 +133,8 @@ Status ProcessLauncher::start_proxy() {
 Status ProcessLauncher::spawn_child(Child& child) const {
   const std::string& log_path = child.log_path;
   MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(log_path), DirectoryOwner::kParent));
-  const FileDescriptor log(open_path(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644));
+  const FileDescriptor log(
+      open_path(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644, AT_FDCWD, DirectoryOwner::kParent));
   if (!log.is_open()) return make_system_error("open", log_path);
   child.log_offset = lseek(log.get(), 0, SEEK_END);
 

@@ -1,7 +1,6 @@
 #include "server/local_addresses.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <ifaddrs.h>
+#include <linux/rtnetlink.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -16,6 +15,7 @@
 #include "config/cluster_process.h"
 #include "config/files.h"
 #include "runtime/address.h"
+#include "runtime/netlink.h"
 #include "runtime/tcp_network.h"
 
 namespace minitx {
@@ -46,20 +46,37 @@ bool is_local_host(const std::string& host) {
   const StatusOr<SocketAddress> address = resolve_address({host, 0});
   if (!address.ok()) return false;
   const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(address->storage);
-  if (ipv4.sin_family == AF_INET &&
-      ntohl(ipv4.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) {
-    return true;
-  }
-  ifaddrs* interfaces = nullptr;
-  if (getifaddrs(&interfaces) != 0) return false;
-  const absl::Cleanup free_interfaces = [interfaces] { freeifaddrs(interfaces); };
-  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == address->storage.ss_family &&
-        std::memcmp(entry->ifa_addr, address->get(), address->size) == 0) {
-      return true;
-    }
-  }
-  return false;
+  const auto& ipv6 = reinterpret_cast<const sockaddr_in6&>(address->storage);
+  const bool is_ipv4 = address->storage.ss_family == AF_INET;
+  const size_t size = is_ipv4 ? sizeof(in_addr) : sizeof(in6_addr);
+  struct {
+    rtmsg route;
+    rtattr attribute;
+    in6_addr destination;
+  } request{{.rtm_family = static_cast<uint8_t>(address->storage.ss_family)},
+            {static_cast<uint16_t>(RTA_LENGTH(size)), RTA_DST}};
+  std::memcpy(&request.destination,
+              is_ipv4 ? static_cast<const void*>(&ipv4.sin_addr) : &ipv6.sin6_addr, size);
+  bool is_local = false;
+  NetlinkSocket(NETLINK_ROUTE)
+      .send_request(
+          RTM_GETROUTE, 0, request,
+          [&](ByteView reply) {
+            const auto route = read_structure<rtmsg>(reply);
+            is_local = route && route->rtm_type == RTN_LOCAL;
+          },
+          sizeof(rtmsg) + RTA_LENGTH(size));
+  return is_local;
+}
+
+// With SO_REUSEADDR, the closed connections of a stopped server are no conflict.
+bool has_listener(const std::string& address) {
+  const StatusOr<SocketAddress> target = resolve_address(*split_address(address));
+  if (!target.ok()) return false;
+  const FileDescriptor probe(socket(target->storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int enabled = 1;
+  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  return bind(probe.get(), target->get(), target->size) != 0 && errno == EADDRINUSE;
 }
 
 PortReservations::PortReservations(const ClusterConfig& config)

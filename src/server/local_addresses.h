@@ -13,6 +13,8 @@ namespace minitx {
 
 // True if `host` resolves to an address of this machine. Blocks while it resolves a name.
 bool is_local_host(const std::string& host);
+// Precondition: `address` is a valid address of this machine.
+bool has_listener(const std::string& address);
 
 // Finds free ports, preferring those outside the ephemeral range, which no outgoing connection can
 // take while a server is down. Until this object is destroyed, a server can listen on a reserved

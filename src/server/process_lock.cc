@@ -13,58 +13,77 @@
 namespace minitx {
 namespace {
 
-std::string get_lock_path(const ClusterProcess& process) {
-  return process.data_directory + ".lock";
-}
-
-// A user who can open a file can lock it, and so keep a process from starting. Only the owner can
+// A user who can read a file can lock it, and so keep a process from starting. Only the owner can
 // change the mode, so a failure is no error.
 void exclude_other_users(const FileDescriptor& file) {
   struct stat attributes {};
-  if (fstat(file.get(), &attributes) == 0 && (attributes.st_mode & S_IRWXO) != 0) {
-    fchmod(file.get(), attributes.st_mode & ALLPERMS & ~S_IRWXO);
+  if (fstat(file.get(), &attributes) == 0 && (attributes.st_mode & S_IROTH) != 0) {
+    fchmod(file.get(), attributes.st_mode & ALLPERMS & ~S_IROTH);
   }
 }
 
 StatusOr<FileDescriptor> open_lock_file(const std::string& path) {
   MINITX_RETURN_IF_ERROR(create_directory(get_parent_directory(path), DirectoryOwner::kParent));
-  FileDescriptor file(open_path(path, O_RDWR | O_CREAT, 0600));
+  FileDescriptor file(open_path(path, O_RDWR | O_CREAT, 0600, AT_FDCWD, DirectoryOwner::kParent));
   if (!file.is_open()) return make_system_error("open", path);
   exclude_other_users(file);
   return file;
 }
 
-}  // namespace
-
-Status create_data_directory(const ClusterProcess& process) {
-  const std::string& path = process.data_directory;
-  MINITX_RETURN_IF_ERROR(create_directory(path, DirectoryOwner::kParent, S_IRWXU));
-  exclude_other_users(FileDescriptor(open_path(path, O_RDONLY | O_DIRECTORY)));
-  return {};
+// The length of the locked range names the cluster, which needs no write to a possibly full disk.
+// Up to release 0.3.0 it was 0.
+off_t get_lock_length(const ClusterProcess& process) {
+  return static_cast<off_t>(process.cluster_id >> 2) + 1;
 }
 
-StatusOr<FileDescriptor> acquire_command_lock(const std::string& data_root) {
-  const std::string path = data_root + "/commands.lock";
-  MINITX_ASSIGN_OR_RETURN(FileDescriptor file, open_lock_file(path));
-  if (flock(file.get(), LOCK_EX) != 0) return make_system_error("lock", path);
-  return file;
+// Returns a lock that conflicts with one of `type`.
+std::optional<struct flock> find_lock(const FileDescriptor& file, int16_t type) {
+  struct flock lock = {.l_type = type};
+  if (fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
+  return lock;
+}
+
+}  // namespace
+
+std::string get_lock_path(const ClusterProcess& process) {
+  return process.data_directory + ".lock";
+}
+
+void protect_data_directory(const ClusterProcess& process) {
+  exclude_other_users(FileDescriptor(open_path(process.data_directory, O_RDONLY | O_DIRECTORY)));
+}
+
+FileDescriptor acquire_command_lock(const std::string& data_root) {
+  StatusOr<FileDescriptor> file = open_lock_file(data_root + "/commands.lock");
+  return file.ok() && flock(file->get(), LOCK_EX) == 0 ? *std::move(file) : FileDescriptor();
 }
 
 StatusOr<FileDescriptor> acquire_process_lock(const ClusterProcess& process) {
   const std::string path = get_lock_path(process);
-  MINITX_ASSIGN_OR_RETURN(FileDescriptor file, open_lock_file(path));
-  const struct flock lock = {.l_type = F_WRLCK};
-  if (fcntl(file.get(), F_SETLK, &lock) == 0) return file;
-  if (errno != EAGAIN && errno != EACCES) return make_system_error("lock", path);
-  return make_error(StatusCode::kFailedPrecondition, "{} is already running: pid={}",
-                    process.get_name(), find_process_id(process).value_or(0));
+  const struct flock lock = {.l_type = F_WRLCK, .l_len = get_lock_length(process)};
+  while (true) {
+    MINITX_ASSIGN_OR_RETURN(FileDescriptor file, open_lock_file(path));
+    if (fcntl(file.get(), F_SETLK, &lock) == 0) return file;
+    if (errno != EAGAIN && errno != EACCES) return make_system_error("lock", path);
+    const std::optional<struct flock> holder = find_lock(file, F_WRLCK);
+    if (holder && holder->l_type == F_WRLCK) {
+      return make_error(StatusCode::kFailedPrecondition, "{} is already running{}: pid={}",
+                        process.get_name(), find_process_id(process) ? "" : " in another cluster",
+                        holder->l_pid);
+    }
+    // No minitx process takes a read lock.
+    const auto remove = [](int directory, const char* name, int /*link_flags*/) {
+      return unlinkat(directory, name, 0);
+    };
+    if (holder && apply_to_path(path, remove) != 0) return make_system_error("remove", path);
+  }
 }
 
 std::optional<pid_t> find_process_id(const ClusterProcess& process) {
   const FileDescriptor file(open_path(get_lock_path(process), O_RDONLY | O_NONBLOCK));
-  struct flock lock = {.l_type = F_RDLCK};
-  if (fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
-  return lock.l_pid;
+  const std::optional<struct flock> lock = find_lock(file, F_RDLCK);
+  if (!lock || (lock->l_len != 0 && lock->l_len != get_lock_length(process))) return std::nullopt;
+  return lock->l_pid;
 }
 
 StatusOr<FileDescriptor> open_process(const ClusterProcess& process) {

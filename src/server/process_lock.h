@@ -13,12 +13,14 @@
 
 namespace minitx {
 
-// Creates the directory unless it exists, for the owner of its parent, and closes it to other
-// users.
-Status create_data_directory(const ClusterProcess& process);
+// Keeps other users from locking a directory that release 0.3.0 or earlier has created.
+void protect_data_directory(const ClusterProcess& process);
 
-// Makes concurrent `up` and `down` commands run one after the other. Waits for the lock.
-StatusOr<FileDescriptor> acquire_command_lock(const std::string& data_root);
+// Makes concurrent `up` and `down` commands run one after the other. Waits for the lock. Only their
+// order depends on it, so they run without it if the data root is not writable.
+FileDescriptor acquire_command_lock(const std::string& data_root);
+
+std::string get_lock_path(const ClusterProcess& process);
 
 // The calling process holds the lock until the descriptor is closed.
 StatusOr<FileDescriptor> acquire_process_lock(const ClusterProcess& process);

@@ -25,7 +25,6 @@ constexpr size_t kFormatBatchSize = 32;
 ReplicaOptions get_replica_options(const Settings& settings) {
   ReplicaOptions options;
   options.primary_timeout = settings.primary_timeout.value_or(options.primary_timeout);
-  options.follower_timeout = std::max(options.follower_timeout, options.primary_timeout);
   options.lease_duration = settings.lease_duration.value_or(options.lease_duration);
   for (const Duration timeout : {options.primary_timeout, options.lease_duration}) {
     if (timeout > 0s)
@@ -57,9 +56,9 @@ class Server {
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
                                                   [this](int number) { handle_signal(number); }));
     MINITX_ASSIGN_OR_RETURN(lock_, acquire_process_lock(process_));
-    MINITX_RETURN_IF_ERROR(create_data_directory(process_));
-    MINITX_ASSIGN_OR_RETURN(disk_,
-                            open_disk(*loop_, process_.data_directory, OpenMode::kCreateIfMissing));
+    protect_data_directory(process_);
+    MINITX_ASSIGN_OR_RETURN(disk_, open_disk(*loop_, process_.data_directory,
+                                             OpenMode::kCreateIfMissing, DirectoryOwner::kParent));
     MINITX_ASSIGN_OR_RETURN(network_,
                             create_process_network(*loop_, config_, Credential::kCluster));
     MINITX_RETURN_IF_ERROR(process_.is_manager() ? start_manager() : start_replica());
@@ -133,9 +132,9 @@ StatusOr<size_t> format_batch(ClusterId cluster_id, std::span<const ClusterProce
   std::vector<std::pair<NodeId, std::unique_ptr<Disk>>> disks;
   for (const ClusterProcess& process : processes) {
     if (process.is_manager() || find_process_id(process).has_value()) continue;
-    MINITX_RETURN_IF_ERROR(create_data_directory(process));
     MINITX_ASSIGN_OR_RETURN(auto disk,
-                            open_disk(*loop, process.data_directory, OpenMode::kCreateIfMissing));
+                            open_disk(*loop, process.data_directory, OpenMode::kCreateIfMissing,
+                                      DirectoryOwner::kParent));
     disks.emplace_back(*process.node_id, std::move(disk));
   }
   size_t finished_count = 0;

@@ -14,6 +14,7 @@ import urllib.request
 import minitx
 import pytest
 from counter_load import CounterLoad
+from known_bugs import expect_known_bug
 from local_cluster import MINITX, kill_process, run_in_background, wait_until
 from loopback_hosts import reserve_hosts
 
@@ -126,7 +127,8 @@ def test_idle_connections_do_not_delay_the_exporter(exporter_address):
 
 
 @pytest.mark.parametrize("replica_count", [1])
-def test_rollback_on_the_crashed_node_alone_is_counted(cluster, exporter_address):
+@pytest.mark.parametrize("crashes_again", [False, True], ids=["one-crash", "two-crashes"])
+def test_rollback_on_the_crashed_node_alone_is_counted(cluster, exporter_address, crashes_again):
     def get_metric(name):
         text = fetch_url(f"http://{exporter_address}/metrics")[1]
         return sum(map(float, re.findall(rf"^minitx_{name}{{.*}} (\S+)$", text, re.MULTILINE)))
@@ -148,3 +150,12 @@ def test_rollback_on_the_crashed_node_alone_is_counted(cluster, exporter_address
         wait_until(lambda: crash_with_notice(client), "a rollback notice")
         wait_until(lambda: get_metric("rollbacks_total") == 1, "the counter")
     assert get_metric("last_rollback_epoch") == cluster.get_status()["failure_epoch"]
+    if crashes_again:
+        kill_process(cluster.get_primary(0)["pid"])
+        cluster.start()
+        cluster.wait_until_healthy()
+        failure_epoch = cluster.get_status()["failure_epoch"]
+        wait_until(lambda: f"\nminitx_failure_epoch {failure_epoch}\n" in fetch_url(
+            f"http://{exporter_address}/metrics")[1], "the next poll")
+        with expect_known_bug("PLT8"):
+            assert get_metric("last_rollback_epoch") > 0

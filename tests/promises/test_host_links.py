@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import signal
 
 import pytest
@@ -91,3 +92,18 @@ def test_pause_below_a_long_primary_timeout_causes_no_failover(tmp_path, pauses_
         pauses.close()
         cluster.wait_until_healthy()
         assert cluster.get_status()["failure_epoch"] == expected_epoch
+
+
+def test_idle_primary_with_a_longer_timeout_keeps_its_followers(cluster):
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(
+        re.sub(r"primary_timeout.*", "", text).replace(
+            "[settings]", '[settings]\nprimary_timeout = "120s"')
+    )
+    preferred = cluster.get_replicas(0)[0]
+    preferred.kill_process()
+    preferred.start_process()
+    wait_until(lambda: preferred in cluster.wait_until_healthy(), "the failback")
+    expected_ballot = cluster.get_status()["nodes"][0]["ballot"]
+    cluster.run_command("top", "--count", 4, "--interval", "1s")
+    assert cluster.get_status()["nodes"][0]["ballot"] == expected_ballot

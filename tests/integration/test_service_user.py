@@ -1,0 +1,204 @@
+"""Root, the service user and other users on one host, in unusual but legal layouts."""
+
+import contextlib
+import fcntl
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from known_bugs import expect_known_bug
+from local_cluster import MINITX, REPOSITORY, run_minitx, run_program, wait_until
+from loopback_hosts import reserve_hosts
+from test_local_users import run_as_other_user, write_as_other_user
+from test_root_commands import create_service_link
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+
+USER_ID = 65532
+AS_USER = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
+SHAPE = ["--nodes", 1, "--replicas", 1, "--node-size", "16MiB"]
+
+
+@pytest.fixture
+def tmp_path():
+    """Every user can enter it."""
+    with tempfile.TemporaryDirectory() as directory:
+        os.chmod(directory, 0o755)
+        yield Path(directory)
+
+
+@pytest.fixture
+def cluster(allocate_cluster):
+    """Its directory is empty, and belongs to the service user."""
+    cluster = allocate_cluster()
+    cluster.directory.mkdir()
+    os.chown(cluster.directory, USER_ID, USER_ID)
+    return cluster
+
+
+def initialize_cluster(cluster, *arguments):
+    run_minitx("init", "--dir", cluster.directory, "--data-root", cluster.directory, *SHAPE,
+               "--hosts", reserve_hosts(1)[0], *arguments)
+
+
+def start_as_user(cluster, *prefix):
+    program = shutil.copy(MINITX, cluster.directory.parent)
+    run_program(*AS_USER, *prefix, program, "up", "--format", "--dir", cluster.directory)
+
+
+def test_root_reaches_the_servers_of_a_cluster_that_it_has_initialized(cluster):
+    initialize_cluster(cluster)
+    start_as_user(cluster)
+    cluster.run("write", 0, 0, "x")
+
+
+def test_command_lock_of_root_does_not_block_the_service_user(cluster):
+    os.chown(cluster.directory, 0, USER_ID)
+    cluster.directory.chmod(0o775)
+    initialize_cluster(cluster)
+    os.chown(cluster.cluster_file, USER_ID, USER_ID)
+    cluster.stop()
+    start_as_user(cluster)
+
+
+def test_servers_in_a_user_namespace_admit_no_unmapped_user(cluster):
+    initialize_cluster(cluster)
+    cluster.add_settings("use_proxy = false")
+    os.chown(cluster.cluster_file, 0, 0)
+    start_as_user(cluster, "unshare", "--map-current-user")
+    own_copy = shutil.copy(cluster.cluster_file, cluster.directory / "copy.toml")
+    os.chown(own_copy, USER_ID, USER_ID)
+    assert "serves only root" in write_as_other_user(own_copy)
+
+
+def test_root_without_the_capability_to_change_owners_starts_a_cluster(cluster):
+    run_program("setpriv", "--bounding-set=-chown", MINITX, "up", "--dir", cluster.directory,
+                *SHAPE)
+
+
+def test_down_works_on_a_read_only_data_root(cluster):
+    cluster.start(*SHAPE)
+    script = 'mount --bind -o ro "$1" "$1" && "$2" down --dir "$1"'
+    assert "stopped 2" in run_program("unshare", "--mount", "sh", "-c", script, "sh",
+                                      cluster.directory, MINITX)
+
+
+def test_backup_stays_private_in_a_directory_of_another_user(cluster, tmp_path):
+    cluster.start(*SHAPE)
+    cluster.stop("--manager", 0)
+    node_directory = tmp_path / "backup" / "node-0"
+    command = [MINITX, "backup", "--cluster", cluster.directory, "--output", node_directory.parent]
+    with subprocess.Popen(command) as backup:
+        # The command has checked its output directory once it has an event loop.
+        wait_until(lambda: "eventpoll" in run_program("find", f"/proc/{backup.pid}/fd",
+                                                      "-ignore_readdir_race", "-printf", "%l"),
+                   "the start of the backup")
+        node_directory.mkdir(parents=True)
+        os.chown(node_directory, USER_ID, USER_ID)
+        cluster.start()
+    assert {path.stat().st_uid for path in node_directory.iterdir()} == {0}
+
+
+def test_root_reads_no_secret_through_a_link_of_another_user(cluster):
+    initialize_cluster(cluster, "--tls")
+    path = cluster.directory / "credentials/client.pem"
+    create_service_link(path, f"{path}.original")
+    assert "does not belong to root" in cluster.run("read", 0, 0, 1, check=False).stderr
+
+
+def test_root_writes_no_journal_through_a_link_of_another_user(cluster, tmp_path):
+    cluster.start(*SHAPE)
+    create_service_link(tmp_path / "link", tmp_path / "target")
+    result = run_minitx("bench", "fs", "--cluster", cluster.directory, "--duration", "100ms",
+                        "--journal", tmp_path / "link", check=False)
+    assert "does not belong to root" in result.stderr and not (tmp_path / "target").exists()
+
+
+def test_root_mounts_nothing_through_a_link_of_another_user(cluster, tmp_path):
+    initialize_cluster(cluster)
+    (tmp_path / "target").mkdir()
+    create_service_link(tmp_path / "link", tmp_path / "target")
+    result = cluster.run("fs", "mount", tmp_path / "link", check=False)
+    assert "does not belong to root" in result.stderr
+
+
+def test_owner_of_the_cluster_file_cannot_make_root_write_elsewhere(cluster, tmp_path):
+    initialize_cluster(cluster)
+    target = tmp_path / "target"
+    target.mkdir()
+    text = cluster.cluster_file.read_text()
+    assert '"node-0-0"' in text
+    cluster.cluster_file.write_text(text.replace('"node-0-0"', f'"{target}"'))
+    os.chown(cluster.cluster_file, USER_ID, USER_ID)
+    cluster.run("format", check=False)
+    assert target.stat().st_mode & 0o777 == 0o755
+    with expect_known_bug("HOST12"):
+        assert not list(target.iterdir())
+
+
+@pytest.mark.parametrize("name", ["node-0-0.lock", "node-0-0"])
+def test_descriptor_from_before_the_upgrade_blocks_no_replica(cluster, name):
+    """Up to release 0.3.0, any user could open these."""
+    cluster.start(*SHAPE)
+    cluster.stop()
+    is_file = (cluster.directory / name).is_file()
+    with contextlib.ExitStack() as stack:
+        descriptor = os.open(cluster.directory / name, os.O_RDONLY)
+        stack.callback(os.close, descriptor)
+        (fcntl.lockf if is_file else fcntl.flock)(descriptor, fcntl.LOCK_SH)
+        result = cluster.run("up", check=False)
+        with contextlib.nullcontext() if is_file else expect_known_bug("HOST13"):
+            assert result.returncode == 0, result.stderr
+
+
+def test_search_for_the_proxy_connects_to_no_socket_of_another_user(cluster, tmp_path):
+    initialize_cluster(cluster)
+    program = f"""
+listener = socket.socket(socket.AF_UNIX)
+listener.bind("\\0{cluster.get_proxy_socket_name()}.0123456789abcdef")
+listener.listen()
+print("ready")
+sys.stdin.read()
+print(len(select.select([listener], [], [], 0)[0]))
+"""
+    with run_as_other_user(program) as holder:
+        assert holder.stdout.readline() == "ready\n"
+        cluster.start("--format")
+        assert holder.communicate(timeout=60)[0] == "0\n"
+
+
+def test_down_leaves_another_cluster_on_the_same_data_root(cluster, tmp_path):
+    initialize_cluster(cluster)
+    cluster.start("--format")
+    run_minitx("init", "--dir", tmp_path / "other", "--data-root", cluster.directory, *SHAPE,
+               "--hosts", reserve_hosts(1)[0])
+    assert "stopped 0" in run_minitx("down", "--dir", tmp_path / "other").stdout
+    cluster.run("write", 0, 0, "x")
+
+
+@pytest.mark.parametrize("name", ["node-0-0.lock", "manager-0.lock"])
+def test_down_fails_if_a_process_without_its_lock_file_runs(cluster, tmp_path, name):
+    cluster.start(*SHAPE)
+    (cluster.directory / name).rename(tmp_path / name)
+    result = cluster.run("down", check=False)
+    (tmp_path / name).rename(cluster.directory / name)
+    assert result.returncode == 1 and "still answers" in result.stderr
+
+
+def test_package_keeps_an_existing_group_and_the_modes_of_its_directories(tmp_path):
+    for name in ["usr", "dev", "etc/minitx", "var/lib", "var/cache/ldconfig"]:
+        (tmp_path / name).mkdir(parents=True)
+    for name in ["bin", "sbin", "lib", "lib64"]:
+        (tmp_path / name).symlink_to(f"usr/{name}")
+    (tmp_path / "etc/passwd").write_text("root:x:0:0::/:/bin/sh\n")
+    (tmp_path / "etc/group").write_text("root:x:0:\nminitx:x:990:\n")
+    (tmp_path / "etc/minitx").chmod(0o750)
+    shutil.copy(REPOSITORY / "packaging/postinst", tmp_path)
+    script = 'mount --bind -o ro /usr "$1/usr" && chroot "$1" sh /postinst configure 0.3.0'
+    run_program("unshare", "--mount", "sh", "-c", script, "sh", tmp_path)
+    attributes = (tmp_path / "etc/minitx").stat()
+    assert (attributes.st_uid, attributes.st_mode & 0o777) == (0, 0o750)
+    assert (tmp_path / "var/lib/minitx").stat().st_gid == 990
