@@ -100,6 +100,27 @@ Task<> check_node_is_erasable(Channel& channel, NodeId node_id, uint64_t first_i
                        node_id, *offset);
 }
 
+// Returns whether a header of format version 1 marks a unit, and is zero before its bitmaps.
+bool is_used_version_1_header(ByteView header) {
+  const size_t first_position = header.find_first_not_of('\0');
+  return first_position != ByteView::npos && first_position >= kFirstBitmapOffset;
+}
+
+// Raises `count` to cover the last group of the node that a file system without a table uses.
+Task<> count_used_groups(Channel& channel, NodeId node_id, uint64_t& count) {
+  std::vector<DataRange> ranges =
+      co_await list_group_data(channel, node_id, 0, channel.make_deadline());
+  for (uint64_t end_index = channel.get_group_count(node_id); end_index > count; --end_index) {
+    const Address group = get_group_address(node_id, end_index - 1);
+    while (!ranges.empty() && ranges.back().offset >= get_offset(group) + kGroupHeaderBytes)
+      ranges.pop_back();
+    if (ranges.empty() || ranges.back().get_end() <= get_offset(group)) continue;
+    const Bytes header = co_await channel.read(group, kGroupHeaderBytes, channel.make_deadline());
+    if (is_used_version_1_header(header)) count = end_index;
+  }
+  co_return kDone;
+}
+
 }  // namespace
 
 Task<Bytes> GroupTable::prepare_format(const FormatOptions& options) {
@@ -118,7 +139,14 @@ Task<> GroupTable::load() {
   const TransactionResult result =
       co_await channel_.execute(items, deadline, Acknowledgment::kDurable);
   if (accept_table(result.reads[0])) co_return kDone;
-  const bool is_stored = co_await replace_table(result.reads[0], list_existing_counts(), deadline);
+  channel_.refresh_membership();
+  std::vector<uint64_t> counts(channel_.get_node_count());
+  counts[0] = 1;
+  for (NodeId node_id = 0; node_id < counts.size(); ++node_id) {
+    co_await count_used_groups(channel_, node_id, counts[node_id]);
+  }
+  const bool is_stored =
+      co_await replace_table(result.reads[0], std::move(counts), channel_.make_deadline());
   if (!is_stored) co_await load();
   co_return kDone;
 }

@@ -22,7 +22,8 @@ class GroupTable {
   // Returns the table of a new file system, which owns every group. Fails with ENODEV, changing
   // nothing, if they hold data that `options` may not overwrite; otherwise erases that data.
   Task<Bytes> prepare_format(const FormatOptions& options);
-  // Reads the table. A file system of 0.2.1 or earlier has none, and gets one with every group.
+  // Reads the table. A file system of 0.2.1 or earlier has none, and gets one that ends with the
+  // last used group of each node.
   Task<> load();
 
   // As of the last load or adoption. Never decreases.

@@ -36,5 +36,29 @@ TEST_F(AdoptionTest, AWrongGuessOnAnAdoptedNodeGivesEnospc) {
   expect_consistent();
 }
 
+class GrowthTest : public FileSystemFixture {
+ protected:
+  GrowthTest() : FileSystemFixture(2, 16 * kMebibyte) {}
+
+  uint64_t count_groups() {
+    return run_task(fs_->get_usage()).block_count / Geometry()[Table::kBlocks].unit_count;
+  }
+};
+
+TEST_F(GrowthTest, AFileSystemWithoutATableLeavesLaterDataAlone) {
+  const InodeId file = create_file(root_, "file");
+  while (get_errno(fs_->append(file, Bytes(kMebibyte, 'x'))) == 0) continue;
+  fs_.reset();
+  cluster_.resize_node(1, 24 * kMebibyte);
+  cluster_.resize_node(2, 16 * kMebibyte);
+  cluster_.execute_now(Minitransaction()
+                           .write(0, kGroupTableAddress, Bytes(kGroupTableBytes, '\0'))
+                           .write(1, 21 * kMebibyte, "other data")
+                           .write(2, kGroupBytes, Bytes(kMebibyte, 'o')));
+  fs_ = open_file_system();
+  EXPECT_EQ(count_groups(), 3 + 4);
+  expect_consistent();
+}
+
 }  // namespace
 }  // namespace minitx::fs

@@ -1,0 +1,15 @@
+# TOOL2: the first mount after an upgrade from 0.2.1 overwrote other data on an added node
+
+**Found by** an independent model-run test of the operator's tools.
+
+**How it showed.** After the upgrade, `add-nodes` and writes of an application came before the first mount. That mount changed about 128,000 of their bytes.
+
+**Cause.** A file system of 0.2.1 has no table of its groups. Its first open stored one with every group that existed then.
+
+**Fix.** The table ends with the last group of each node whose header marks a unit and is zero in the 512 bytes before its bitmaps. Later groups are adopted like those of
+a new node, up to the first that holds data. Other data whose first nonzero byte is at offset 512 to 4,095 of a group would still pass for the file system's.
+
+**Cost.** That first open needs every node. The bytes of removed files cannot be told from other data, so a nearly empty file system can lose
+free space until `minitx fs format --overwrite`, which keeps its files.
+
+**Test.** `GrowthTest.AFileSystemWithoutATableLeavesLaterDataAlone`.
