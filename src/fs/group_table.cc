@@ -209,14 +209,6 @@ Task<> GroupTable::refresh_groups() {
   co_return kDone;
 }
 
-Task<> GroupTable::adopt_new_groups() {
-  co_await refresh_groups();
-  for (NodeId node_id = 0; node_id < channel_.get_node_count(); ++node_id) {
-    if (has_new_groups(node_id)) co_await adopt_groups(node_id, channel_.make_deadline());
-  }
-  co_return kDone;
-}
-
 Task<> GroupTable::adopt_all_groups(const FormatOptions& options) {
   for (bool is_stored = false; !is_stored;) {
     co_await load();

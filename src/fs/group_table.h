@@ -40,8 +40,6 @@ class GroupTable {
   Task<> adopt_groups(NodeId node_id, Deadline deadline);
   // Refreshes the membership, and the table if another client may have adopted further groups.
   Task<> refresh_groups();
-  // Calls refresh_groups, and then adopt_groups where has_new_groups.
-  Task<> adopt_new_groups();
   // Adopts every group, and fails like prepare_format.
   Task<> adopt_all_groups(const FormatOptions& options);
 

@@ -23,6 +23,15 @@ Task<> record_if_serving(Volume& volume, NodeId node_id, std::vector<NodeId>& se
   co_return kDone;
 }
 
+Task<std::vector<NodeId>> list_serving_nodes(Volume& volume, std::vector<NodeId> node_ids) {
+  std::vector<NodeId> serving_node_ids;
+  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+    return record_if_serving(volume, node_ids[index], serving_node_ids);
+  };
+  co_await run_in_parallel(node_ids.size(), kMaxSampledGroupCount, make_task);
+  co_return serving_node_ids;
+}
+
 // Removes the groups of the nodes that do not answer, unless that is all of them.
 Task<> remove_unavailable_groups(Volume& volume, std::vector<Address>& groups) {
   std::vector<NodeId> node_ids;
@@ -30,15 +39,24 @@ Task<> remove_unavailable_groups(Volume& volume, std::vector<Address>& groups) {
     if (std::ranges::count(node_ids, get_node_id(group)) == 0)
       node_ids.push_back(get_node_id(group));
   }
-  std::vector<NodeId> serving_node_ids;
-  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
-    return record_if_serving(volume, node_ids[index], serving_node_ids);
-  };
-  co_await run_in_parallel(node_ids.size(), kMaxSampledGroupCount, make_task);
+  const std::vector<NodeId> serving_node_ids = co_await list_serving_nodes(volume, node_ids);
   if (serving_node_ids.empty()) co_return kDone;
   std::erase_if(groups, [&](Address group) {
     return std::ranges::count(serving_node_ids, get_node_id(group)) == 0;
   });
+  co_return kDone;
+}
+
+Task<> adopt_serving_nodes(Volume& volume) {
+  co_await volume.groups.refresh_groups();
+  std::vector<NodeId> node_ids;
+  for (NodeId node_id = 0; node_id < volume.channel.get_node_count(); ++node_id) {
+    if (volume.groups.has_new_groups(node_id)) node_ids.push_back(node_id);
+  }
+  const std::vector<NodeId> serving_node_ids = co_await list_serving_nodes(volume, node_ids);
+  for (const NodeId node_id : serving_node_ids) {
+    co_await volume.groups.adopt_groups(node_id, volume.channel.make_deadline());
+  }
   co_return kDone;
 }
 
@@ -133,7 +151,7 @@ void handle_rollback(Volume& volume) {
 }
 
 Task<Usage> read_usage(Volume& volume) {
-  co_await volume.groups.adopt_new_groups();
+  co_await adopt_serving_nodes(volume);
   const std::vector<Address> groups = volume.groups.list_groups();
   std::vector<Address> sample;
   std::sample(groups.begin(), groups.end(), std::back_inserter(sample), kMaxSampledGroupCount,

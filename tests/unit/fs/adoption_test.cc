@@ -60,5 +60,14 @@ TEST_F(GrowthTest, AFileSystemWithoutATableLeavesLaterDataAlone) {
   expect_consistent();
 }
 
+TEST_F(GrowthTest, UsageOmitsAnAddedNodeUntilItServes) {
+  fs_ = open_file_system({.timeout = std::chrono::seconds(4)});
+  cluster_.resize_node(2, 16 * kMebibyte);
+  cluster_.stopped_node_ids = {2};
+  EXPECT_EQ(count_groups(), 6);
+  cluster_.stopped_node_ids.clear();
+  EXPECT_EQ(count_groups(), 9);
+}
+
 }  // namespace
 }  // namespace minitx::fs
