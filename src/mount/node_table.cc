@@ -11,6 +11,9 @@ void Node::update_attributes(const fs::Attributes& current) {
       (current.size < attributes.size || has_new_permissions)) {
     delivery.record_change();
   }
+  if (current.size < attributes.size) {
+    kernel_size.outdated_size = std::max(kernel_size.outdated_size, attributes.size);
+  }
   attributes = current;
 }
 

@@ -59,6 +59,8 @@ struct KernelSize {
   uint64_t max_size = 0;
   // Among the replies since the last KernelCache::invalidate_attributes.
   uint64_t max_reply_size = 0;
+  // The size before a truncation by another client that no getattr reply has reported, or 0.
+  uint64_t outdated_size = 0;
   uint64_t running_truncation_count = 0;
   uint64_t finished_truncation_count = 0;
   bool is_being_raised = false;

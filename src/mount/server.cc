@@ -82,12 +82,11 @@ Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precede
                              node->get_inode().number);
   }
   const uint64_t truncation_count = node->kernel_size.finished_truncation_count;
-  const uint64_t old_size = node->attributes.size;
   const uint64_t page_version = co_await read_page_version(node);
   const fs::Attributes attributes = node->attributes;
   // Only the reply can lower the size, which also drops the pages. An invalidation would make the
   // kernel discard it.
-  if (precedes_reply && attributes.size < old_size) co_return attributes;
+  if (precedes_reply && attributes.size < node->kernel_size.outdated_size) co_return attributes;
   co_await kernel_cache_.raise_size(node, attributes.size, truncation_count);
   co_await kernel_cache_.revalidate_pages(node, page_version);
   // If the kernel processed an older reply late, it would discard the next one.
@@ -100,6 +99,7 @@ Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precede
 void Server::reply_attributes(Request& request, Node& node,
                               const fs::Attributes& attributes) const {
   node.kernel_size.record_reply(attributes.size);
+  node.kernel_size.outdated_size = 0;
   const struct stat values = make_stat(attributes);
   request.send_reply(fuse_reply_attr, &values, to_seconds(options_.cache_timeout));
 }

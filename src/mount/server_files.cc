@@ -157,6 +157,10 @@ Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t 
     data.resize(std::min<uint64_t>(data.size(), end_offset - offset));
     node->page_copies.record_fill(offset, length, data);
   }
+  if (uses_pages(file) && data.size() < length) {
+    // The kernel lowers its size to the end of a short read.
+    node->kernel_size.min_size = std::min(node->kernel_size.min_size, offset + data.size());
+  }
   request.send_reply(fuse_reply_buf, data.data(), data.size());
   co_return kDone;
 }

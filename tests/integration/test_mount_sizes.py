@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import mmap
 import os
 
 import pytest
@@ -91,3 +92,25 @@ def test_an_idle_descriptor_gets_the_size_after_an_append(file_paths):
     with open_descriptor(left) as reader, open(right, "ab", buffering=0) as appender:
         appender.write(b"record")
         wait_until(lambda: read_with_sendfile(reader) == b"headerrecord", "the appended bytes")
+
+
+def test_a_lock_holder_sees_a_truncation_after_it_has_used_a_mapping(file_paths):
+    left, right = file_paths
+    os.truncate(left, 1 << 20)
+    with open(left, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 6) as memory:
+        os.truncate(right, 1 << 19)
+        fcntl.flock(file, fcntl.LOCK_EX)
+        file.write(memory[:])
+        assert file.seek(0, os.SEEK_END) == 1 << 19
+
+
+def test_a_lock_holder_sees_an_append_after_a_short_read_of_a_page(file_paths):
+    left, right = file_paths
+    os.truncate(left, 1 << 20)
+    with open(left, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 6) as memory:
+        os.truncate(right, 6)
+        assert memory[:] == b"header"
+        with open(right, "ab") as appender:
+            appender.write(b"record")
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert read_with_sendfile(file.fileno()) == b"headerrecord"
