@@ -49,7 +49,7 @@ std::vector<NodePointer> KernelCache::list_cached_nodes() const {
 }
 
 fs::Task<> KernelCache::invalidate_pages(NodePointer node) {
-  if (node->page_fill_count == node->invalidated_fill_count) co_return fs::kDone;
+  if (!node->may_have_pages()) co_return fs::kDone;
   co_await wait_for_delivery(node);
   const uint64_t fill_count = node->page_fill_count;
   const uint64_t copy_sequence = node->page_copies.get_sequence();

@@ -78,6 +78,7 @@ struct WriteContinuation {
 struct Node {
   fs::InodeId get_inode() const { return attributes.inode; }
   bool is_regular_file() const { return S_ISREG(attributes.mode); }
+  bool may_have_pages() const { return page_fill_count != invalidated_fill_count; }
   // Stores attributes that were just read.
   void update_attributes(const fs::Attributes& current);
   // Returns 0 if `owner` has no lock.

@@ -7,6 +7,7 @@
 #include "base/durations.h"
 #include "fs/errors.h"
 #include "fs/volume.h"
+#include "minitx/fs/parallel.h"
 #include "mount/attributes.h"
 #include "mount/permissions.h"
 
@@ -17,6 +18,9 @@ using fs::kDone;
 
 constexpr Duration kForgetTimeout = std::chrono::seconds(1);
 constexpr Duration kMappingRevalidationInterval = std::chrono::milliseconds(500);
+constexpr size_t kMaxRunningRevalidationCount = 16;
+// An unavailable node must not keep locks on other nodes from being granted.
+constexpr Duration kOtherFilesTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -204,29 +208,56 @@ Task<> Server::get_usage(Request& request) {
   co_return kDone;
 }
 
-Task<> Server::revalidate_files(NodeId cluster_node_id, absl::flat_hash_set<NodePointer> nodes) {
-  if (!revalidated_cluster_node_ids_.insert(cluster_node_id).second) co_return kDone;
-  for (const NodePointer& node : nodes) {
-    if (node->open_count == 0 || is_stopping_) continue;
-    (void)co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
-  }
-  revalidated_cluster_node_ids_.erase(cluster_node_id);
+Task<> Server::revalidate_file(NodePointer node) {
+  if (node->open_count == 0 || is_stopping_) co_return kDone;
+  (void)co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
+  co_return kDone;
+}
+
+Task<> Server::revalidate_files(FileGroup group, std::vector<NodePointer> nodes) {
+  if (!revalidated_groups_.insert(group).second) co_return kDone;
+  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+    return revalidate_file(nodes[index]);
+  };
+  co_await fs::run_in_parallel(nodes.size(), kMaxRunningRevalidationCount, make_task);
+  revalidated_groups_.erase(group);
   co_return kDone;
 }
 
 // An access to a cached page sends no request, and neither do some reads at the kernel's size.
 void Server::revalidate_open_files() {
-  // An unavailable node must delay only its own files.
-  absl::flat_hash_map<NodeId, absl::flat_hash_set<NodePointer>> nodes_by_cluster_node;
+  absl::flat_hash_set<fuse_ino_t> node_ids;
+  absl::flat_hash_map<FileGroup, std::vector<NodePointer>> nodes_by_group;
   for (const auto& entry : handles_) {
     const NodePointer& node = entry.second->node;
-    if (node->is_regular_file())
-      nodes_by_cluster_node[node->get_inode().get_node_id()].insert(node);
+    if (!node->is_regular_file() || !node_ids.insert(node->id).second) continue;
+    nodes_by_group[{node->get_inode().get_node_id(), node->may_have_pages()}].push_back(node);
   }
-  for (auto& [cluster_node_id, nodes] : nodes_by_cluster_node) {
-    requests_.start_background_task(revalidate_files(cluster_node_id, std::move(nodes)));
+  for (auto& [group, nodes] : nodes_by_group) {
+    requests_.start_background_task(revalidate_files(group, std::move(nodes)));
   }
   next_revalidation_time_ = Clock::now() + kMappingRevalidationInterval;
+}
+
+Task<> Server::revalidate_writable_pages(NodePointer excluded_node) {
+  const auto running_count = std::make_shared<size_t>(0);
+  const auto revalidate = [](Server& server, NodePointer node,
+                             std::shared_ptr<size_t> count) -> Task<> {
+    ++*count;
+    co_await server.revalidate_file(node);
+    --*count;
+    co_return kDone;
+  };
+  const std::vector<NodePointer> nodes = kernel_cache_.list_cached_nodes();
+  for (const NodePointer& node : nodes) {
+    if (node == excluded_node || node->read_write_handle_count == 0) continue;
+    requests_.start_background_task(revalidate(*this, node, running_count));
+  }
+  const Clock::time_point deadline = Clock::now() + kOtherFilesTimeout;
+  while (*running_count > 0 && Clock::now() < deadline) {
+    co_await file_system_.get_volume().channel.sleep_for(std::chrono::microseconds(200));
+  }
+  co_return kDone;
 }
 
 void Server::run_periodic_tasks() {

@@ -80,6 +80,8 @@ class Server {
 
  private:
   using Clock = std::chrono::steady_clock;
+  // The node of the cluster, and whether the files may have cached pages. No group delays another.
+  using FileGroup = std::pair<NodeId, bool>;
 
   struct Handle {
     NodePointer node;
@@ -121,7 +123,10 @@ class Server {
   // are asynchronous, so later requests can pass them.
   Task<> wait_for_freed_space();
   void revalidate_open_files();
-  Task<> revalidate_files(NodeId cluster_node_id, absl::flat_hash_set<NodePointer> nodes);
+  Task<> revalidate_file(NodePointer node);
+  Task<> revalidate_files(FileGroup group, std::vector<NodePointer> nodes);
+  // A lock may protect other files, and a writeback misses a store of the value in a stale page.
+  Task<> revalidate_writable_pages(NodePointer excluded_node);
 
   // Counts one lookup.
   Task<NodePointer> add_node(Name name, fs::Attributes attributes, std::string link_target);
@@ -176,7 +181,7 @@ class Server {
   absl::flat_hash_set<pid_t> removal_retry_thread_ids_;
   bool is_stopping_ = false;
   // Those for which revalidate_files is running.
-  absl::flat_hash_set<NodeId> revalidated_cluster_node_ids_;
+  absl::flat_hash_set<FileGroup> revalidated_groups_;
   Clock::time_point next_revalidation_time_;
 };
 

@@ -131,7 +131,7 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
 }
 
 Task<> Server::begin_page_fill(NodePointer node) {
-  const bool has_pages = node->page_fill_count != node->invalidated_fill_count;
+  const bool has_pages = node->may_have_pages();
   kernel_cache_.record_page_fill(node);
   if (!has_pages && node->read_write_handle_count > 0) {
     // Otherwise the next refresh would drop the pages because of changes that precede them.

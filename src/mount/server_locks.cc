@@ -66,6 +66,7 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
     co_await unlock_holder(node->get_inode(), lock.kind, lock.owner);
   }
   ++node->lock_holders[owner].grant_count;
+  co_await revalidate_writable_pages(node);
   const auto refreshed = co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
   co_await kernel_cache_.start_delivery(node, request.get_caller().pid);
   if (refreshed.ok() && request.send_success()) co_return kDone;

@@ -2,8 +2,10 @@
 
 import contextlib
 import ctypes
+import fcntl
 import mmap
 import os
+import time
 
 import pytest
 from local_cluster import wait_until
@@ -109,3 +111,17 @@ def test_a_writeback_does_not_drop_the_pages_of_its_mount(start_cluster, tmp_pat
             address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(memory)))
             ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(is_resident))
             assert is_resident.value & 1
+
+
+def test_a_lock_of_another_file_refreshes_a_writable_mapping(mapped_file, tmp_path):
+    memory, _, other = mapped_file
+    with open(tmp_path / "left/lock", "wb") as lock_file:
+        for _ in range(10):
+            os.pwrite(other, b"other", 0)
+            start_time = time.monotonic()
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            # The mount waits 1 s for the other files.
+            has_timed_out = time.monotonic() - start_time >= 1
+            memory[:5] = b"local"
+            memory.flush()
+            assert os.pread(other, 5, 0) == b"local" or has_timed_out
