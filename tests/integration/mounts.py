@@ -1,10 +1,14 @@
 """Runs `minitx fs mount`."""
 
 import contextlib
+import ctypes
 import errno
 import itertools
+import mmap
 import os
+import platform
 import signal
+import struct
 import subprocess
 import sys
 import textwrap
@@ -15,6 +19,8 @@ from pathlib import Path
 import pytest
 from local_cluster import MINITX, wait_until
 
+# Of io_setup, io_submit and io_destroy.
+AIO_CALL_NUMBERS = (206, 209, 207) if platform.machine() == "x86_64" else (0, 2, 1)
 requires_fuse = pytest.mark.skipif(
     not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="no access to /dev/fuse"
 )
@@ -133,3 +139,39 @@ def make_directory_on_node(path, node_id):
         path.rmdir()
         path.mkdir()
     return path
+
+
+def write_asynchronously(descriptor, data, flags=0):
+    """Submits one IOCB_CMD_PWRITE at offset 0 with the RWF_* `flags`, and waits for its end."""
+    setup_number, submit_number, destroy_number = AIO_CALL_NUMBERS
+    call, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
+    with mmap.mmap(-1, len(data)) as buffer:
+        buffer[:] = data
+        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+        iocb = struct.pack("12xIHxxIQQ32x", flags, 1, descriptor, address, len(data))
+        assert call(setup_number, 1, ctypes.byref(context)) == 0
+        assert call(submit_number, context, 1, ctypes.byref(ctypes.c_char_p(iocb))) == 1
+        assert call(destroy_number, context) == 0
+
+
+def read_with_sendfile(descriptor):
+    with open(os.memfd_create("copy"), "rb") as copy:
+        while os.sendfile(copy.fileno(), descriptor, os.fstat(copy.fileno()).st_size, 1 << 20):
+            pass
+        return os.pread(copy.fileno(), 1 << 20, 0)
+
+
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster, root):
+    if subprocess.run(["unshare", "--pid", "--fork", "true"]).returncode != 0:
+        pytest.skip("cannot create a PID namespace")
+    root.mkdir()
+    prefix = ["unshare", "--pid", "--fork", "--kill-child"]
+    options = ["--cluster", cluster.cluster_file, "--timeout", "1000s"]
+    with subprocess.Popen([*prefix, MINITX, "fs", "mount", *options, root]) as process:
+        try:
+            wait_until(lambda: os.path.ismount(root), "the mount")
+            yield
+        finally:
+            process.kill()
+            subprocess.run(["fusermount3", "-q", "-u", "-z", root])

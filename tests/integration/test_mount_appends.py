@@ -1,23 +1,23 @@
 """Appends across mounts, whose flags or extent the kernel does not pass on."""
 
-import ctypes
 import errno
-import mmap
 import os
-import platform
-import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from mounts import mount_twice, open_descriptor, repeat_in_background, requires_fuse
+from mounts import (
+    mount_twice,
+    open_descriptor,
+    repeat_in_background,
+    requires_fuse,
+    write_asynchronously,
+)
 
 pytestmark = [
     requires_fuse,
     pytest.mark.skipif(os.getuid() != 0, reason="the mount needs the permission to trace"),
 ]
 RWF_NOAPPEND = 0x20
-# Of io_setup, io_submit and io_destroy.
-AIO_CALL_NUMBERS = (206, 209, 207) if platform.machine() == "x86_64" else (0, 2, 1)
 
 
 @pytest.fixture
@@ -65,19 +65,6 @@ def test_an_append_of_many_buffers_is_atomic(file_paths, buffer_count):
     data = file_paths[0].read_bytes()
     records = [data[start:start + record_bytes] for start in range(0, len(data), record_bytes)]
     assert sorted(records) == [bytes(record_bytes)] * 50 + [b"\1" * record_bytes] * 50
-
-
-def write_asynchronously(descriptor, data, flags=0):
-    """Submits one IOCB_CMD_PWRITE at offset 0 with the RWF_* `flags`, and waits for its end."""
-    setup_number, submit_number, destroy_number = AIO_CALL_NUMBERS
-    call, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
-    with mmap.mmap(-1, len(data)) as buffer:
-        buffer[:] = data
-        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
-        iocb = struct.pack("12xIHxxIQQ32x", flags, 1, descriptor, address, len(data))
-        assert call(setup_number, 1, ctypes.byref(context)) == 0
-        assert call(submit_number, context, 1, ctypes.byref(ctypes.c_char_p(iocb))) == 1
-        assert call(destroy_number, context) == 0
 
 
 def test_a_large_asynchronous_append_keeps_the_order_of_its_parts(file_paths):

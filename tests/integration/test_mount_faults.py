@@ -13,10 +13,11 @@ from pathlib import Path
 
 import minitx
 import pytest
-from local_cluster import MINITX, is_process_running, run_minitx, wait_until
+from local_cluster import is_process_running, run_minitx, wait_until
 from mounts import (
     make_directory_on_node,
     mount_file_system,
+    mount_in_pid_namespace,
     open_descriptor,
     pause_process,
     requires_fuse,
@@ -392,22 +393,6 @@ def test_a_lookup_that_waits_for_a_node_does_not_block_its_directory(start_clust
                     wait_until_blocked_in_mount(waiter)
                     lister = subprocess.Popen(["ls", root], stdout=subprocess.PIPE)
                     assert lister.communicate(timeout=30)[0] == b"directory\n"
-
-
-@contextlib.contextmanager
-def mount_in_pid_namespace(cluster, root):
-    if subprocess.run(["unshare", "--pid", "--fork", "true"]).returncode != 0:
-        pytest.skip("cannot create a PID namespace")
-    root.mkdir()
-    prefix = ["unshare", "--pid", "--fork", "--kill-child"]
-    options = ["--cluster", cluster.cluster_file, "--timeout", "1000s"]
-    with subprocess.Popen([*prefix, MINITX, "fs", "mount", *options, root]) as process:
-        try:
-            wait_until(lambda: os.path.ismount(root), "the mount")
-            yield
-        finally:
-            process.kill()
-            subprocess.run(["fusermount3", "-q", "-u", "-z", root])
 
 
 def test_a_reader_outside_the_pid_namespace_of_the_mount_can_be_killed(single_node, tmp_path):

@@ -7,7 +7,7 @@ import os
 
 import pytest
 from local_cluster import wait_until
-from mounts import mount_twice, open_descriptor, requires_fuse, start_script
+from mounts import mount_twice, open_descriptor, read_with_sendfile, requires_fuse, start_script
 
 pytestmark = requires_fuse
 ROUND_COUNT = 100
@@ -42,13 +42,6 @@ def repeat_statements(path, *names):
             process = stack.enter_context(start_script(LOOP_SCRIPT, path, STATEMENTS[name]))
             assert process.stdout.readline() == "opened\n"
         yield
-
-
-def read_with_sendfile(descriptor):
-    with open(os.memfd_create("copy"), "rb") as copy:
-        while os.sendfile(copy.fileno(), descriptor, os.fstat(copy.fileno()).st_size, 1 << 20):
-            pass
-        return os.pread(copy.fileno(), 1 << 20, 0)
 
 
 def test_an_open_sees_each_append_beside_a_local_writer(file_paths):

@@ -3,6 +3,7 @@
 
 #include "fs/volume.h"
 #include "process_fixture.h"
+#include "unit/known_bugs.h"
 
 namespace minitx::fs {
 namespace {
@@ -201,6 +202,26 @@ TEST_F(LockTest, AnExpiryNeedsOnlyTheNodesThatWereUsedUnderTheLock) {
   cluster_.run_for(kClientTimeout * 11 / 10);
   EXPECT_EQ(get_errno(second_->set_lock(file, kExclusiveLock)), 0);
   cluster_.stopped_node_ids.clear();
+}
+
+TEST_F(LockTest, AnExpiryNeedsNoNodeButThatOfTheLock) {
+  const InodeId file = run_task(fs_->create(root_, "other", {.node_id = 1})).inode;
+  run_task(first_->set_lock(file_, kExclusiveLock));
+  run_task(first_->write(file, 0, "data"));
+  first_.kill();
+  cluster_.stopped_node_ids = {1};
+  EXPECT_EQ(get_errno(second_->set_lock(file_, kExclusiveLock)), EAGAIN);
+  cluster_.run_for(kRecoveryTime);
+  const int error_number = get_errno(second_->set_lock(file_, kExclusiveLock));
+  cluster_.stopped_node_ids.clear();
+  EXPECT_KNOWN_BUG("KB23", EXPECT_EQ(error_number, 0));
+}
+
+TEST_F(LockTest, APausedHolderKeepsItsLock) {
+  run_task(first_->set_lock(file_, kExclusiveLock));
+  pause_until_expired(first_);
+  const int error_number = get_errno(first_->write(file_, 0, "data"));
+  EXPECT_KNOWN_BUG("W34", EXPECT_EQ(error_number, 0));
 }
 
 class ManyNodesLockTest : public ProcessFixture {

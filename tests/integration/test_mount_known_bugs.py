@@ -1,0 +1,268 @@
+"""The open bugs of the mount. Each has a row under "Known issues" in README.md."""
+
+import contextlib
+import fcntl
+import mmap
+import os
+import select
+import subprocess
+from pathlib import Path
+
+import pytest
+from known_bugs import expect_known_bug
+from local_cluster import wait_until
+from mounts import (
+    mount_in_pid_namespace,
+    mount_twice,
+    open_descriptor,
+    pause_process,
+    read_with_sendfile,
+    repeat_in_background,
+    requires_fuse,
+    start_script,
+    wait_until_blocked_in_mount,
+    write_asynchronously,
+)
+
+pytestmark = requires_fuse
+# A periodic refresh can hide a bug in one round, but not in all.
+ROUND_COUNT = 20
+
+
+@pytest.fixture
+def single_node(start_cluster):
+    return start_cluster(node_count=1, replica_count=1)
+
+
+@pytest.fixture
+def mount_points(single_node, tmp_path):
+    with mount_twice(single_node, tmp_path) as (left, right):
+        (left / "file").write_bytes(b"old")
+        yield left, right
+
+
+@pytest.fixture
+def descriptors(mount_points):
+    with open_descriptor(mount_points[0] / "file", os.O_RDWR) as left:
+        with open_descriptor(mount_points[1] / "file", os.O_RDWR) as right:
+            yield left, right
+
+
+def try_lock(descriptor, set_lock=fcntl.flock):
+    with contextlib.suppress(BlockingIOError):
+        set_lock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True
+    return False
+
+
+def try_kill(process):
+    """Returns whether SIGKILL ends the process within 1 s."""
+    process.kill()
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(timeout=1)
+    return process.returncode is not None
+
+
+def test_a_lock_of_a_directory_excludes_another_mount(mount_points):
+    with open_descriptor(mount_points[0]) as left, open_descriptor(mount_points[1]) as right:
+        assert try_lock(left)
+        with expect_known_bug("KB15"):
+            assert not try_lock(right)
+
+
+def test_a_lock_is_free_when_its_close_returns(mount_points, descriptors):
+    results = []
+    while len(results) < 500 and all(results):
+        with open_descriptor(mount_points[0] / "file") as holder:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+        results.append(try_lock(descriptors[1]))
+        fcntl.flock(descriptors[1], fcntl.LOCK_UN)
+    with expect_known_bug("KB15", is_race=True):
+        assert all(results)
+
+
+def test_the_offset_after_an_append_is_the_size(descriptors):
+    offsets = []
+    for descriptor in descriptors * ROUND_COUNT:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+        os.write(descriptor, b"x")
+        offsets.append(os.lseek(descriptor, 0, os.SEEK_CUR))
+    with expect_known_bug("KB15"):
+        assert offsets == list(range(4, 4 + 2 * ROUND_COUNT))
+
+
+def test_the_parent_of_a_directory_follows_a_move_by_another_mount(mount_points):
+    left, right = mount_points
+    (left / "moved").mkdir()
+    (left / "parent").mkdir()
+    with open_descriptor(left / "moved") as moved:
+        (right / "moved").rename(right / "parent/moved")
+        with expect_known_bug("KB15"):
+            assert os.stat("..", dir_fd=moved).st_ino == (left / "parent").stat().st_ino
+
+
+def test_sendfile_sees_an_append_at_once(descriptors):
+    left, right = descriptors
+    sizes = []
+    for index in range(ROUND_COUNT):
+        os.pwrite(right, b"x", 3 + index)
+        sizes.append(len(read_with_sendfile(left)))
+    # Some kernels send a request for each sendfile call.
+    with expect_known_bug("KB5", is_race=True):
+        assert sizes == list(range(4, 4 + ROUND_COUNT))
+
+
+def test_lseek_sees_a_truncation_without_a_lock(descriptors):
+    left, right = descriptors
+    sizes = []
+    with repeat_in_background(lambda _: os.pwrite(left, b"x", 0)):
+        with repeat_in_background(lambda _: (read_with_sendfile(left), os.fstat(left))):
+            for size in range(200, 0, -1):
+                os.ftruncate(right, size)
+                sizes.append(os.lseek(left, 0, os.SEEK_END))
+    with expect_known_bug("MNT1", is_race=True):
+        assert sizes == list(range(200, 0, -1))
+
+
+def test_an_asynchronous_rwf_append_overwrites_nothing(descriptors):
+    for descriptor in descriptors * 5:
+        write_asynchronously(descriptor, b"x", os.RWF_APPEND)
+    with expect_known_bug("KB2", is_race=True):
+        assert os.fstat(descriptors[0]).st_size == 3 + 10
+
+
+@pytest.mark.parametrize(
+    "bug_id, buffer_count, buffer_bytes", [("MNT5", 1000, 10), ("W33", 1, 3 << 20)]
+)
+def test_a_split_write_is_atomic(mount_points, descriptors, bug_id, buffer_count, buffer_bytes):
+    script = """
+        import os, resource, sys
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+        for _ in range(5):
+            os.writev(descriptor, [bytes(int(sys.argv[3]))] * int(sys.argv[2]))
+    """
+    sizes = {3}
+    with start_script(script, mount_points[0] / "file", buffer_count, buffer_bytes) as writer:
+        while writer.poll() is None:
+            sizes.add(os.fstat(descriptors[1]).st_size)
+        assert writer.returncode == 0
+    with expect_known_bug(bug_id, is_race=True):
+        assert {size % (buffer_count * buffer_bytes) for size in sizes} == {3}
+
+
+def test_a_store_of_the_value_in_a_stale_page_is_written_back(descriptors):
+    left, right = descriptors
+    contents = set()
+    with mmap.mmap(left, 0) as memory:
+        for _ in range(ROUND_COUNT):
+            os.pwrite(right, b"new", 0)
+            memory[:] = b"old"
+            memory.flush()
+            contents.add(os.pread(right, 3, 0))
+    with expect_known_bug("FS1"):
+        assert contents == {b"old"}
+
+
+def test_a_read_into_a_mapping_survives_another_mmap(single_node, mount_points):
+    script = """
+        import ctypes, mmap, os, sys, threading
+        source, target = open(sys.argv[1], "rb", 0), os.open(sys.argv[2], os.O_RDWR)
+        memory = mmap.mmap(target, 0)
+        memory[:] = b"old"
+
+        def map_again():
+            input()
+            ctypes.CDLL(None).mmap(None, 3, mmap.PROT_READ, mmap.MAP_SHARED, target, None)
+
+        input("mapped\\n")
+        threading.Thread(target=map_again).start()
+        source.readinto(memory)
+        memory.flush()
+    """
+    left, right = mount_points
+    (left / "source").write_bytes(b"new")
+    with start_script(script, left / "source", left / "file") as process:
+        assert process.stdout.readline() == "mapped\n"
+        with pause_process(single_node.get_primary(0)["pid"]):
+            print(file=process.stdin, flush=True)
+            wait_until_blocked_in_mount(process)
+            print(file=process.stdin, flush=True)
+            assert not select.select([process.stdout], [], [], 0.2)[0]
+        assert process.wait(timeout=60) == 0
+    with expect_known_bug("API2", is_race=True):
+        assert (right / "file").read_bytes() == b"new"
+
+
+def test_a_close_releases_its_locks_after_an_earlier_writeback_error(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    with mount_twice(cluster, tmp_path) as (left, right):
+        with open(left / "file", "w+b") as file, open(right / "file", "r+b") as other:
+            file.truncate(4 << 20)
+            with mmap.mmap(file.fileno(), 0) as memory:
+                memory[:] = b"m" * len(memory)
+                # Writes the pages back, and reports no error.
+                os.utime(file.fileno())
+                fcntl.lockf(file, fcntl.LOCK_EX)
+                with pytest.raises(OSError):
+                    os.close(os.dup(file.fileno()))
+                is_released = try_lock(other, fcntl.lockf)
+    with expect_known_bug("LIM2"):
+        assert is_released
+
+
+def test_a_deadlock_is_detected(mount_points):
+    script = """
+        import fcntl, os, sys
+        descriptor, offset = os.open(sys.argv[1], os.O_RDWR), int(sys.argv[2])
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
+        input("locked\\n")
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1 - offset)
+    """
+    path = mount_points[0] / "file"
+    with start_script(script, path, 0) as first, start_script(script, path, 1) as second:
+        assert first.stdout.readline() == second.stdout.readline() == "locked\n"
+        for process in [first, second]:
+            print(file=process.stdin, flush=True)
+        with expect_known_bug("KB23"):
+            assert select.select([first.stdout, second.stdout], [], [], 1)[0]
+
+
+def test_a_second_writer_that_waits_for_a_node_can_be_killed(single_node, mount_points):
+    script = """
+        import os, sys
+        descriptor = os.open(sys.argv[1], os.O_WRONLY)
+        input("opened\\n")
+        os.write(descriptor, b"new")
+    """
+    path = mount_points[0] / "file"
+    with start_script(script, path) as first, start_script(script, path) as second:
+        assert first.stdout.readline() == second.stdout.readline() == "opened\n"
+        with pause_process(single_node.get_primary(0)["pid"]):
+            print(file=first.stdin, flush=True)
+            wait_until_blocked_in_mount(first)
+            print(file=second.stdin, flush=True)
+            state_file = Path(f"/proc/{second.pid}/stat")
+            wait_until(lambda: ") D " in state_file.read_text(), "the wait for the inode's lock")
+            is_killed = try_kill(second)
+    with expect_known_bug("MNT14", is_race=True):
+        assert is_killed
+
+
+def test_a_writer_outside_the_pid_namespace_of_the_mount_can_be_killed(single_node, tmp_path):
+    script = """
+        import os, sys
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        input("opened\\n")
+        os.write(descriptor, b"new")
+    """
+    root = tmp_path / "mount"
+    with mount_in_pid_namespace(single_node, root), start_script(script, root / "file") as writer:
+        assert writer.stdout.readline() == "opened\n"
+        with pause_process(single_node.get_primary(0)["pid"]):
+            print(file=writer.stdin, flush=True)
+            wait_until_blocked_in_mount(writer)
+            # A read is interrupted after 5 s.
+            is_killed = any(try_kill(writer) for _ in range(6))
+    with expect_known_bug("PUB6"):
+        assert is_killed
