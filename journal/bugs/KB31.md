@@ -11,6 +11,9 @@
 replica that knows, its disks and messages equal those of a run in which nothing was replaced and the other hosts are
 down. A manager that has lost its directory and starts with a file from before `add-managers` likewise leads until
 another manager connects to it.
+Running replicas that have heard of several managers ignore it (`QuorumRuleTest.ReplicasIgnoreAnEmptiedManagerThatLeadsAlone`).
+`replace` also refuses a sole replica that is paused (`QuorumRuleTest.PausedSoleReplicaIsNotReplaced`), or that answers the
+command although the managers do not hear it. One that nobody reaches looks stopped.
 
 **Cost.** One connection attempt per absent replica every 5 s.
 

@@ -12,6 +12,9 @@ copy as intact. A manager that did not add the node itself starts it for the fir
 of every node, since any of them may hold that entry. If the disks of all managers and all nodes are formatted, no
 evidence is left: that is a new cluster.
 
+The first fix let a blank copy count again once its catch-up had begun. A replica now marks it as incomplete when a primary
+with data leads it (`QuorumRuleTest.FormattedDirectoryIsNotIntactDuringItsCatchUp`).
+
 A later test (TOOL4) showed the same zeros with a leader that had lost its directory too. `format` still accepts the node then,
 because that leader looks like the one of a new cluster, but the node does not serve.
 

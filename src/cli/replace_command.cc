@@ -248,7 +248,11 @@ class Replacer {
     const AddressAllocator allocate_address = editor_.create_allocator();
     std::vector<ReplaceReplica> requests;
     for (const ClusterProcess& replica : replicas) {
-      const NodeStatus& node = report.status.nodes.at(*replica.node_id);
+      NodeStatus node = report.status.nodes.at(*replica.node_id);
+      // A node's only replica keeps serving when it has lost its link to the managers.
+      if (node.replicas.size() == 1 && node.replicas[0].pid == 0) {
+        node.replicas = editor_.get_client().poll_replicas({{*replica.node_id, replica.address}});
+      }
       MINITX_RETURN_IF_ERROR(check_replica_move(replica, node, options_));
       MINITX_ASSIGN_OR_RETURN(ReplicaConfig destination,
                               plan_replacement(replica, allocate_address));

@@ -12,7 +12,8 @@ Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas
   const ReplicaStatus& replaced = replicas[replica_index];
   const bool is_running = replaced.role != ReplicaRole::kDown;
   if (replicas.size() == 1) {
-    if (!is_running) return {};
+    // A paused replica is connected, and so has a pid.
+    if (!is_running && replaced.pid == 0) return {};
     return make_error(StatusCode::kFailedPrecondition,
                       "the only replica of node {} is running; stop it and copy its directory",
                       node_id);

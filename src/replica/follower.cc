@@ -105,7 +105,11 @@ bool Follower::handle_message(const Lead& lead) {
     channel_.send(Follow{.incarnation = incarnation_, .needs_copy = true});
     return true;
   }
-  if (!copy_.is_loaded()) {
+  // A formatted directory of a node that has data may replace a lost disk.
+  const bool has_data =
+      std::ranges::any_of(lead.ballot_ends, [](Lsn lsn) { return get_lsn_index(lsn) != 0; });
+  if (!copy_.is_loaded() || (has_data && copy_.is_intact() && copy_.is_consistent() &&
+                             copy_.get_log().get_last_lsn() == 0)) {
     copy_.erase();
     return true;
   }

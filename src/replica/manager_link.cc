@@ -46,8 +46,13 @@ bool ManagerLink::handle_message(ByteView message) {
   unanswered_report_count_ = 0;
   silent_indexes_.erase(manager_index_);
   if (const auto list = decode_message<ManagerAddresses>(message)) {
+    has_received_list_ = expects_list_ = true;
     return std::ranges::count(list->addresses, addresses_[manager_index_]) == 0 ||
            set_addresses(list->addresses);
+  }
+  // That manager leads alone, on an empty directory and a file from before `add-managers`.
+  if (expects_list_ && !has_received_list_ && get_message_type(message) != Refusal::kType) {
+    return false;
   }
   if (get_message_type(message) == CurrentBallot::kType) {
     retry_count_ = 0;
@@ -91,6 +96,7 @@ void ManagerLink::retry_managers() {
 }
 
 void ManagerLink::connect() {
+  has_received_list_ = false;
   is_leader_announced_ = false;
   channel_.connect(network_, addresses_[manager_index_]);
   unanswered_report_count_ = 0;

@@ -62,6 +62,9 @@ class ManagerLink {
   uint32_t retry_count_ = 0;
   uint32_t unanswered_report_count_ = 0;
   bool is_registered_ = false;
+  // ManagerAddresses has arrived on the current connection, and on any connection.
+  bool has_received_list_ = false;
+  bool expects_list_ = false;
   // The manager has announced its leadership, but may have refused this connection just before.
   bool is_leader_announced_ = false;
   std::set<size_t> silent_indexes_;

@@ -54,6 +54,13 @@ TEST_F(QuorumRuleTest, ReplacementWithoutARemainingMajorityNeedsTheOverride) {
   EXPECT_TRUE(execute_request(request).ok());
 }
 
+TEST_F(QuorumRuleTest, PausedSoleReplicaIsNotReplaced) {
+  start_cluster(1);
+  get_replica(0).process->pause();
+  ASSERT_TRUE(execute_request(GetClusterStatus{}).ok());
+  EXPECT_EQ(execute_request(make_replacement(0)).code(), StatusCode::kFailedPrecondition);
+}
+
 TEST_F(QuorumRuleTest, EmptyReplicasDoNotReviveADeposedPrimary) {
   start_cluster(3);
   get_replica(0).process->pause();
@@ -71,6 +78,23 @@ TEST_F(QuorumRuleTest, EmptyReplicasDoNotReviveADeposedPrimary) {
   wait_until_operator_is_needed();
   ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
   wait_until_healthy();
+}
+
+TEST_F(QuorumRuleTest, ReplicasIgnoreAnEmptiedManagerThatLeadsAlone) {
+  start_cluster(3);
+  config_.managers = {{get_manager().address}, {"second:1"}, {"third:1"}};
+  for (const char* address : {"second:1", "third:1"}) {
+    start_machine(add_machine(address, std::nullopt));
+  }
+  world_.run_for(5s);
+  for (const size_t index : {4, 5}) isolate_machine(machines_[index]);
+  config_.managers.resize(1);
+  restart_on_empty_disk(get_manager());
+  world_.run_for(10s);
+  const Ballot ballot = get_replica(1).get_status().ballot;
+  get_replica(0).kill();
+  world_.run_for(10s);
+  EXPECT_EQ(get_replica(1).get_status().ballot, ballot);
 }
 
 TEST_F(QuorumRuleTest, PrimaryOfTwoReplicasIsReplacedWithoutAForcedRecovery) {
@@ -103,6 +127,20 @@ TEST_F(QuorumRuleTest, FormattedDirectoriesOfANodeThatHasServedAreNotIntact) {
   restart_on_empty_disk(get_manager());
   start_machine(get_replica(0));
   wait_until_operator_is_needed();
+}
+
+TEST_F(QuorumRuleTest, FormattedDirectoryIsNotIntactDuringItsCatchUp) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(1s);
+  get_replica(2).kill();
+  write_bulk_data();
+  coordinator_.reset();
+  restart_on_empty_disk(get_replica(1), true);
+  wait_until([&] { return get_replica(1).get_status().copied_bytes > 0; });
+  EXPECT_FALSE(get_replica(1).get_status().is_intact);
+  wait_until([&] { return is_voter(get_replica(1).get_status()); });
+  EXPECT_TRUE(get_replica(1).get_status().is_intact);
 }
 
 TEST_F(QuorumRuleTest, FormattedNodeWaitsForTheNodeThatKnowsThatItHasServed) {
