@@ -6,10 +6,13 @@
 
 **Cause.** Only a later segment showed that an earlier one had existed.
 
-**Fix.** The metadata holds the sequence of the newest segment. It is stored after the first frame of a segment is written, and before that frame counts as synced.
+**Fix.** The metadata holds the sequence of the newest segment. It is stored after the first frame of a segment is synced, beside the next frames.
+A node's only replica counts the records of that segment as persisted only afterwards.
 A scan requires every segment up to it. A directory of an earlier release gets the value at its first start.
 
-**Cost.** One more sync for the first write to each segment, of 256 KiB to 16 MiB; not measured. A first version waited for both copies
-of the metadata, and failed the p99 bound of `HotWordTest`.
+**Failed attempts.** The first version made every replica wait for both copies of the metadata, and failed the p99 bound of `HotWordTest`. The second waited for one copy;
+an independent model-run check showed that with 80 ms syncs a crash then undid an early acknowledgment after 215 ms (NODE3).
 
-**Test.** `FileFaultTest.MissingLastSegmentsAreDamage`.
+**Cost.** On a sole replica, the first durable update of each segment, of 256 KiB to 16 MiB, waits for one more sync; not measured.
+
+**Test.** `FileFaultTest.MissingLastSegmentsAreDamage` and `FileFaultTest.NewSegmentDelaysOnlyTheConfirmationOfItsRecords`.

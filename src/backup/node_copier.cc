@@ -276,7 +276,10 @@ void NodeCopier::handle_storage_progress() {
   if (status.code() == StatusCode::kResourceExhausted) return handle_storage_failure(status);
   if (!is_log_open() || phase_ == Phase::kFailed) return;
   if (needs_log()) return schedule_request();
-  if (storage_.get_log().get_synced_lsn() == get_last_lsn()) phase_ = Phase::kAtCut;
+  const Log& log = storage_.get_log();
+  if (log.get_synced_lsn() == get_last_lsn() && !log.is_storing_newest_segment()) {
+    phase_ = Phase::kAtCut;
+  }
 }
 
 void NodeCopier::handle_storage_failure(const Status& failure) {

@@ -51,6 +51,7 @@ Log::Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on
       idle_timer_(context.scheduler),
       queue_(context) {
   segment_.sequence = first_segment_sequence_ + index_.get_segments().size() - 1;
+  stored_sequence_ = segment_.sequence;
   const uint64_t log_bytes = index_.count_bytes_before(UINT64_MAX);
   if (const LogSpan* span = index_.find_span_after(anchor.checkpoint_lsn)) {
     position_ = log_bytes - span->offset;
@@ -122,7 +123,9 @@ void Log::flush() {
 }
 
 void Log::confirm_synced_records() {
-  if (written_frame_.get_size() > 0 || is_damaged() || confirmed_lsn_ == get_synced_lsn()) return;
+  if (written_frame_.get_size() > 0 || is_damaged() || lsn_before_last_frame_ == get_synced_lsn()) {
+    return;
+  }
   is_write_requested_ = true;
   start_next_write();
 }
@@ -187,14 +190,9 @@ void Log::start_write() {
   queue_.push([this](DiskCallback callback) {
     file_->write_and_sync(offset_, written_frame_.get_view(), std::move(callback));
   });
-  const bool reaches_barrier = sync_barrier_ && sync_barrier_->lsn <= last_lsn_;
-  if (reaches_barrier) {
+  if (sync_barrier_ && sync_barrier_->lsn <= last_lsn_) {
     queue_.push(std::move(sync_barrier_->operation));
     sync_barrier_.reset();
-  }
-  if (offset_ == 0 || reaches_barrier) {
-    queue_.push(
-        [this](DiskCallback callback) { store_sequence_(segment_.sequence, std::move(callback)); });
   }
   queue_.push_task([this] { finish_write(); });
 }
@@ -228,11 +226,39 @@ void Log::finish_write() {
   if (frame_.batch_bytes > 0 && !idle_timer_.is_pending()) schedule_idle_frame();
   if (file_->is_removed()) {
     mark_damaged(segment_.sequence, frame_.last_lsn, make_removal_error(context_.disk, segment_));
-  } else if (!is_damaged()) {
-    confirmed_lsn_ = frame_.synced_lsn;
   }
+  lsn_before_last_frame_ = frame_.synced_lsn;
+  update_confirmed_lsn();
+  store_newest_segment();
   start_next_write();
   on_synced_();
+}
+
+void Log::store_newest_segment() {
+  const uint64_t sequence = index_.get_segments().back().sequence;
+  // Until the barrier, a restart opens another log.
+  if (is_storing_sequence_ || sync_barrier_ || stored_sequence_ == sequence) return;
+  is_storing_sequence_ = true;
+  sequence_queue_.push([this, sequence](DiskCallback callback) {
+    store_sequence_({log_id_, sequence}, std::move(callback));
+  });
+  sequence_queue_.push_task([this, sequence] {
+    is_storing_sequence_ = false;
+    stored_sequence_ = sequence;
+    update_confirmed_lsn();
+    store_newest_segment();
+    on_synced_();
+  });
+}
+
+void Log::update_confirmed_lsn() {
+  if (is_damaged()) return;
+  confirmed_lsn_ = lsn_before_last_frame_;
+  const std::deque<LogSegment>& segments = index_.get_segments();
+  for (auto segment = segments.rbegin();
+       segment != segments.rend() && segment->sequence > stored_sequence_; ++segment) {
+    confirmed_lsn_ = std::min(confirmed_lsn_, segment->previous_lsn);
+  }
 }
 
 void Log::shrink_frame_buffers() {
@@ -300,6 +326,7 @@ LogAnchor Log::make_anchor(Lsn checkpoint_lsn, Lsn synced_lsn) const {
 void Log::advance_anchor(const LogAnchor& anchor, uint64_t checkpoint_position) {
   checkpoint_position_ = checkpoint_position;
   first_segment_sequence_ = anchor.first_segment_sequence;
+  update_confirmed_lsn();
   release_obsolete_segments();
 }
 

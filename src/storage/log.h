@@ -17,8 +17,9 @@ class LogReader;
 // One write is in flight at a time, and never touches a block that holds synced data.
 class Log {
  public:
-  // Durably records the sequence of a NewestSegment.
-  using SequenceWriter = absl::AnyInvocable<void(uint64_t sequence, DiskCallback callback)>;
+  // Durably stores `segment`.
+  using SequenceWriter =
+      absl::AnyInvocable<void(const NewestSegment& segment, DiskCallback callback)>;
 
   // Continues the log of `scan` in a new segment. Calls `on_synced` after each write.
   // Precondition: the scanned files are durable, and the torn one is removed.
@@ -42,11 +43,12 @@ class Log {
   // The last record of the last batch.
   Lsn get_sealed_lsn() const { return sealed_lsn_; }
   Lsn get_synced_lsn() const { return index_.get_end_lsn(); }
-  // A later frame shows that the records up to this LSN were synced, so that damage to them cannot
-  // pass as a torn tail. It does not advance while is_damaged().
+  // A later frame and the NewestSegment show that the records up to this LSN were synced, so that
+  // their loss cannot pass as a torn tail. It does not advance while is_damaged().
   Lsn get_confirmed_lsn() const { return confirmed_lsn_; }
   // Makes get_confirmed_lsn() reach get_synced_lsn(), with an empty frame if no other follows.
   void confirm_synced_records();
+  bool is_storing_newest_segment() const { return is_storing_sequence_; }
   // The records after this LSN can be read. At most the LSN of the checkpoint, unless is_damaged().
   Lsn get_start_lsn() const { return std::max(index_.get_start_lsn(), damaged_lsn_); }
   // The last LSN of each ballot that has a record, ascending, also before get_start_lsn().
@@ -111,6 +113,8 @@ class Log {
   void start_write();
   void switch_segment(Lsn previous_lsn);
   void finish_write();
+  void store_newest_segment();
+  void update_confirmed_lsn();
   void shrink_frame_buffers();
   void remember_written_batches();
   void schedule_idle_frame();
@@ -130,6 +134,11 @@ class Log {
   Lsn last_lsn_;
   Lsn sealed_lsn_;
   Lsn confirmed_lsn_ = 0;
+  // FrameHeader::synced_lsn of the last synced frame.
+  Lsn lsn_before_last_frame_ = 0;
+  // Of the durable NewestSegment.
+  uint64_t stored_sequence_ = 0;
+  bool is_storing_sequence_ = false;
   uint64_t position_ = 0;
   uint64_t checkpoint_position_ = 0;
 
@@ -160,6 +169,7 @@ class Log {
 
   Timer idle_timer_;
   DiskQueue queue_;
+  DiskQueue sequence_queue_{context_};
 };
 
 // Returns the last LSN that two logs of one node share, given their Log::get_ballot_ends(), or 0.

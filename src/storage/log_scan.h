@@ -37,8 +37,8 @@ struct LogAnchor {
   MINITX_FIELDS(log_id, first_segment_sequence, checkpoint_lsn, synced_lsn, ballot_ends)
 };
 
-// Stored outside the log before any record of that segment counts as synced. Nothing else would
-// show that the last segments are missing. It says nothing about a log with another id.
+// Stored outside the log after the first frame of that segment. Nothing else would show that the
+// last segments are missing. It says nothing about a log with another id.
 struct NewestSegment {
   uint64_t log_id = 0;
   uint64_t sequence = 0;

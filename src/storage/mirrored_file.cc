@@ -115,9 +115,9 @@ MirroredFile::MirroredFile(StorageContext& context, std::string name, const Mirr
   if (current.has_old_version) store(current.payload);
 }
 
-void MirroredFile::store(Bytes payload, Task on_first_copy) {
+void MirroredFile::store(Bytes payload) {
   push_encode(++generation_, std::move(payload));
-  push_writes(std::move(on_first_copy));
+  push_writes();
 }
 
 void MirroredFile::store_encoded(size_t payload_bytes, absl::AnyInvocable<void(char*)> fill) {
@@ -154,9 +154,8 @@ void MirroredFile::finish_copy(uint64_t generation, size_t payload_bytes) {
   buffer_.pad_to_block();
 }
 
-void MirroredFile::push_writes(Task on_first_copy) {
+void MirroredFile::push_writes() {
   push_write(0);
-  if (on_first_copy) queue_.push_task(std::move(on_first_copy));
   push_write(1);
   queue_.push_task([this] { buffer_.clear(kDiskBlockBytes); });
 }

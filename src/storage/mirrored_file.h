@@ -35,8 +35,7 @@ class MirroredFile {
   bool has_value() const { return generation_ > 0; }
   // The next store creates such a copy again.
   bool has_removed_copy() const { return is_copy_removed(0) || is_copy_removed(1); }
-  // `on_first_copy` runs once the value survives a crash, although not yet damage to one copy.
-  void store(Bytes payload, Task on_first_copy = nullptr);
+  void store(Bytes payload);
   // Like store for a large value. Another thread calls `fill`, which writes the `payload_bytes` of
   // the payload, before the value is durable. Precondition: has_value().
   void store_encoded(size_t payload_bytes, absl::AnyInvocable<void(char*)> fill);
@@ -52,7 +51,7 @@ class MirroredFile {
   char* begin_copy(size_t payload_bytes);
   void finish_copy(uint64_t generation, size_t payload_bytes);
   bool is_large() const { return buffer_.get_size() > transfer_.get_piece_bytes(); }
-  void push_writes(Task on_first_copy = nullptr);
+  void push_writes();
   void push_write(size_t copy_index);
 
   const std::string name_;

@@ -176,10 +176,10 @@ void Storage::open_log() {
     }
     // After a process crash, the last frame can be readable without being durable.
     queue_->push_sync(recovered_file_);
-    queue_->push(
-        [this, sequence = scan->index.get_segments().back().sequence](DiskCallback callback) {
-          store_newest_segment(sequence, std::move(callback));
-        });
+    queue_->push([this,
+                  sequence = scan->index.get_segments().back().sequence](DiskCallback callback) {
+      store_newest_segment({store_->get_manifest().anchor.log_id, sequence}, std::move(callback));
+    });
   }
   queue_->push_task([this, scan = *std::move(scan)]() mutable {
     create_log(std::move(scan));
@@ -194,17 +194,17 @@ void Storage::create_log(LogScan scan) {
         if (writer_ != nullptr) writer_->commit_if_persisted(0);
         if (!callback_) context_.handler.handle_storage_progress();
       },
-      [this](uint64_t sequence, DiskCallback callback) {
-        store_newest_segment(sequence, std::move(callback));
+      [this](const NewestSegment& segment, DiskCallback callback) {
+        store_newest_segment(segment, std::move(callback));
       });
 }
 
-void Storage::store_newest_segment(uint64_t sequence, DiskCallback callback) {
-  if (is_import_staged()) return callback({});
-  const uint64_t log_id = store_->get_manifest().anchor.log_id;
-  if (newest_segment_.log_id == log_id && newest_segment_.sequence == sequence) return callback({});
-  newest_segment_ = {log_id, sequence};
-  store_metadata([callback = std::move(callback)]() mutable { callback({}); });
+void Storage::store_newest_segment(const NewestSegment& segment, DiskCallback callback) {
+  if (newest_segment_.get_fields() != segment.get_fields()) {
+    newest_segment_ = segment;
+    store_metadata();
+  }
+  metadata_file_->wait_until_durable([callback = std::move(callback)]() mutable { callback({}); });
 }
 
 void Storage::wait_for_metadata() {

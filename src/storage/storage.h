@@ -141,10 +141,8 @@ class Storage {
   void trim_extent_file();
   // Makes `queue_` wait until the metadata is durable.
   void wait_for_metadata();
-  void store_metadata(Task on_first_copy = nullptr) {
-    metadata_file_->store(encode(metadata_, newest_segment_), std::move(on_first_copy));
-  }
-  void store_newest_segment(uint64_t sequence, DiskCallback callback);
+  void store_metadata() { metadata_file_->store(encode(metadata_, newest_segment_)); }
+  void store_newest_segment(const NewestSegment& segment, DiskCallback callback);
   void run_metadata_callback();
   // Rewrites from memory, once per scrub_interval, what has been removed from the directory.
   void schedule_file_check();

@@ -26,6 +26,7 @@ TEST_F(FileFaultTest, MissingLastSegmentsAreDamage) {
   replica_.kill();
   ASSERT_THAT(replica_.start(), IsOk());
   replica_.sync_random_writes(1);
+  world_.run_for(1s);
   replica_.kill();
   SimulatedDisk::Snapshot files = replica_.disk.take_snapshot();
   const std::vector<std::string> names = list_files("log-");
@@ -79,6 +80,24 @@ TEST_F(FileFaultTest, UnreadableBlockIsHarmlessOrDamage) {
   using testing::StartsWith;
   EXPECT_THAT(needed_names, testing::Each(testing::AnyOf("extents", StartsWith("log-"))));
   EXPECT_LT(needed_names.size() - 1, list_files("log-").size());
+}
+
+TEST_F(FileFaultTest, NewSegmentDelaysOnlyTheConfirmationOfItsRecords) {
+  replica_.runs_checkpoints = false;
+  world_.run_for(1s);
+  replica_.disk.get_options().sync_latency = {80ms, 80ms};
+  const WorldTime start_time = world_.get_time();
+  replica_.sync_random_writes(1);
+  EXPECT_LT(world_.get_time() - start_time, 81ms);
+
+  Log& log = replica_.storage->get_log();
+  log.confirm_synced_records();
+  ASSERT_TRUE(world_.run_until([&] { return log.get_confirmed_lsn() != 0; }, kTestTimeout));
+  replica_.lose_power();
+  SimulatedDisk::Snapshot files = replica_.disk.take_snapshot();
+  files.erase(list_files("log-").front());
+  replica_.disk.restore_snapshot(files);
+  EXPECT_THAT(replica_.start(), HasError(StatusCode::kCorruption, "segment is missing"));
 }
 
 }  // namespace
