@@ -94,10 +94,28 @@ void ReplicaCore::request_exit_permission() {
 
 void ReplicaCore::start_exit() {
   if (std::exchange(is_exiting_, true)) return;
-  stop_timer_.cancel();
+  schedule_exit_timeout();
   if (primary_) return start_hand_over("it is exiting");
   follower_.disconnect();
   continue_exit();
+}
+
+void ReplicaCore::schedule_exit_timeout() {
+  const auto get_repair_position = [this] {
+    const StorageStatistics statistics = copy_.get_storage().get_statistics();
+    return statistics.checkpoint_written_bytes + statistics.scrubbed_bytes;
+  };
+  stop_timer_.start_after(options_.stop_timeout, [=, this, position = get_repair_position()] {
+    if (copy_.get_storage().is_repairing() && copy_.is_disk_healthy() &&
+        get_repair_position() != position) {
+      return schedule_exit_timeout();
+    }
+    has_stop_timed_out_ = true;
+    spdlog::error(
+        "the replica exits before its disk has stored everything: node_id={} stop_timeout_ms={}",
+        node_id_, options_.stop_timeout / 1ms);
+    if (on_stopped_) std::exchange(on_stopped_, nullptr)();
+  });
 }
 
 void ReplicaCore::continue_exit() {
@@ -107,6 +125,10 @@ void ReplicaCore::continue_exit() {
   if (copy_.is_loaded()) {
     copy_.flush_log();
     if (copy_.get_log().get_synced_lsn() < copy_.get_log().get_last_lsn()) return;
+    // Memory may hold the only intact copy of what is being repaired.
+    if (copy_.get_storage().is_repairing() && !copy_.is_damaged()) {
+      return copy_.get_storage().expedite_repair();
+    }
   }
   manager_.schedule_report();
   stop_timer_.defer(std::exchange(on_stopped_, nullptr));

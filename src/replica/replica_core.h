@@ -58,6 +58,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool may_get_exit_permission() const;
   void request_exit_permission();
   void start_exit();
+  void schedule_exit_timeout();
   void continue_exit();
   const NodeConfig* find_node() const;
   Hello create_hello(ConnectionPurpose purpose) const;

@@ -222,5 +222,19 @@ TEST_F(DamageTest, TwoReplicasServeAlthoughTheLongerLogHasADamagedCheckpoint) {
   expect_intact_directory(get_replica(2));
 }
 
+TEST_F(DamageTest, GracefulStopCompletesARepair) {
+  start_cluster(1);
+  write_bulk_data();
+  world_.run_for(1s);
+  damage_files(get_replica(0), "extents");
+  wait_until([&] {
+    return std::ranges::any_of(get_replica(0).get_status().statistics, [](const auto& statistic) {
+      return statistic.name == "damaged_chunk_count" && statistic.value > 0;
+    });
+  });
+  stop_gracefully(get_replica(0));
+  expect_intact_directory(get_replica(0));
+}
+
 }  // namespace
 }  // namespace minitx

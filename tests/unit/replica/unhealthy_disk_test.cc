@@ -117,5 +117,12 @@ TEST_F(UnhealthyDiskTest, BackupGetsTheLargeFrameOfAStallInSeveralReplies) {
   }
 }
 
+TEST_F(UnhealthyDiskTest, ReplicaWithAFullDiskExitsAfterTheStopTimeout) {
+  start_cluster(3);
+  get_replica(2).disk.set_full(true);
+  write_bulk_data();
+  EXPECT_LT(stop_gracefully(get_replica(2)), replica_options_.stop_timeout + 1s);
+}
+
 }  // namespace
 }  // namespace minitx
