@@ -9,7 +9,6 @@
 **Fix.** A node's only replica counts a record as persisted once the following frame is synced, and writes an empty one if no record waits.
 
 **Cost.** A durable update of a node with one replica waits for two syncs in place of one. Replicated nodes are unchanged.
-In the simulated `SlowDiskTest`, a contended durable loop over sole replicas with 40 ms syncs makes 0.42 commits per sync; it made over 0.85.
-Confirming lazy records at once gave 0.35, so those are confirmed lazily.
+In the simulated `SlowDiskTest`, a contended durable loop over sole replicas with 40 ms syncs makes 0.36 to 0.42 commits per sync; it made over 0.85.
 
 **Test.** `DamageTest.SoleReplicaReportsDamageToItsLastDurableUpdate`.

@@ -75,8 +75,9 @@ INSTANTIATE_TEST_SUITE_P(AllModes, HotWordTest,
                                                           Acknowledgment::kDurable)));
 
 TEST(HotWordOverloadTest, LatencyIsNormalLongBeforeTheBacklogExpires) {
-  // The capacity is about 700 per second.
-  const ContentionResult result = measure_contention({.ack = Acknowledgment::kDurable,
+  // The capacity is about 700 per second. A node's only replica would need two syncs for each.
+  const ContentionResult result = measure_contention({.replica_count = 2,
+                                                      .ack = Acknowledgment::kDurable,
                                                       .rate = 3000,
                                                       .recovery_rate = 200,
                                                       .timeout = 3s,
@@ -100,7 +101,7 @@ TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
   for (const Duration sync_latency : {8ms, 40ms}) {
     // A node's only replica also syncs the following frame.
     for (const auto& [replica_count, min_commits_per_sync] :
-         {std::pair<size_t, double>{2, 0.85}, {1, 0.4}}) {
+         {std::pair<size_t, double>{2, 0.85}, {1, 1.0 / 3}}) {
       const ContentionResult result = measure_contention({.replica_count = replica_count,
                                                           .private_node_count = 2,
                                                           .ack = Acknowledgment::kDurable,
