@@ -153,6 +153,8 @@ class Server {
   void open_handle(const Request& request, const NodePointer& node, fuse_file_info& file);
   void close_handle(uint64_t handle_id);
 
+  // For an owner that may have locks. If `lock` is an unlock, this also applies it.
+  Task<> prepare_lock_change(NodePointer node, fs::FileLock lock);
   Task<> wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock lock);
   Task<> release_locks(NodePointer node, LockOwner owner);
   Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
@@ -172,6 +174,7 @@ class Server {
   fs::KeyedMutex refresh_mutex_;
   // By node id. No writeback or page fill starts while read_page_version holds it.
   fs::KeyedMutex version_mutex_;
+  fs::KeyedMutex holder_mutex_;  // By LockHolder::id.
   ReclaimTracker reclaims_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
   uint64_t last_handle_id_ = 0;

@@ -35,18 +35,23 @@ Task<> Server::wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock l
   co_return kDone;
 }
 
+Task<> Server::prepare_lock_change(NodePointer node, fs::FileLock lock) {
+  // An abandoned unlock goes on, and must take effect before the holder's next request.
+  const fs::KeyedMutex::Guard guard = co_await holder_mutex_.acquire(lock.owner);
+  // The call may release bytes, and their next owner has to see every change made under the lock.
+  co_await requests_.wait_for_abandoned_updates();
+  co_await kernel_cache_.invalidate_pages(node);
+  if (lock.mode == fs::LockMode::kUnlocked) co_await file_system_.set_lock(node->get_inode(), lock);
+  co_return kDone;
+}
+
 Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock, bool waits) {
   const NodePointer node = handles_.at(handle_id)->node;
   const LockOwner owner = {lock.kind, lock.owner};
   node->delivery.record_request(request.get_caller().pid);
   lock.owner = node->get_lock_holder_id(owner);
-  if (lock.owner != 0) {
-    // The call may release bytes, and their next owner has to see every change made under the lock.
-    co_await requests_.wait_for_abandoned_updates();
-    co_await kernel_cache_.invalidate_pages(node);
-  }
+  if (lock.owner != 0) co_await prepare_lock_change(node, lock);
   if (lock.mode == fs::LockMode::kUnlocked) {
-    co_await file_system_.set_lock(node->get_inode(), lock);
     request.send_success();
     co_return kDone;
   }

@@ -10,7 +10,7 @@ import signal
 import sqlite3
 import struct
 import types
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from local_cluster import kill_process, wait_until
@@ -22,6 +22,7 @@ from mounts import (
     pause_process,
     repeat_in_background,
     requires_fuse,
+    retry_after_timeout,
     start_script,
     wait_until_blocked_in_mount,
 )
@@ -374,3 +375,29 @@ def test_a_close_releases_its_locks_after_a_failed_writeback(start_cluster, tmp_
                 assert try_lock(other, "lockf")
                 with pytest.raises(OSError, match="No space left"):
                     memory.flush()
+
+
+def test_unlocks_that_have_timed_out_keep_a_later_lock(small_cluster, mount_points, tmp_path):
+    left, root = mount_points[0], tmp_path / "short-timeout"
+    (make_directory_on_node(left / "directory", 1) / "output").write_bytes(b"none")
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mount_file_system(small_cluster, root, "--timeout", "1s"))
+        file, output = (
+            stack.enter_context(retry_after_timeout(open, root / name, "r+b", 0))
+            for name in ["file", "directory/output"]
+        )
+        retry_after_timeout(fcntl.flock, file, fcntl.LOCK_EX)
+        retry_after_timeout(os.pwrite, output.fileno(), b"data", 0)
+        # With cached pages, each lock call waits for another thread of the mount.
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_WILLNEED)
+        executor = stack.enter_context(ThreadPoolExecutor(16))
+        with pause_process(small_cluster.get_primary(1)["pid"]):
+            with pytest.raises(OSError):
+                output.write(b"data")
+            wait([executor.submit(fcntl.flock, file, fcntl.LOCK_UN) for _ in range(16)])
+            locked = executor.submit(retry_after_timeout, fcntl.flock, file, fcntl.LOCK_EX)
+            assert not wait([locked], timeout=0.1).done
+        locked.result()
+        retry_after_timeout(os.pwrite, output.fileno(), b"data", 0)
+        with open_descriptor(left / "file") as other:
+            assert not try_lock(other, "flock")
