@@ -84,7 +84,9 @@ Status mount_and_serve(Client& client, Server& server, const MountOptions& optio
 
 }  // namespace
 
-Status run_mount(Client& client, const MountOptions& options) {
+Status run_mount(Client& client, MountOptions options) {
+  // After the mount, "." would still name the covered directory.
+  options.mount_point = resolve_path(options.mount_point);
   MINITX_ASSIGN_OR_RETURN(
       const auto file_system,
       make_status_or(fs::FileSystem::open(client, {.ack = Acknowledgment::kDurable,

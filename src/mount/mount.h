@@ -25,6 +25,6 @@ struct MountOptions {
 
 // Formats the cluster if it is empty, and serves until the file system is unmounted or the process
 // gets SIGINT, SIGTERM or SIGHUP. `client` must have no background thread.
-Status run_mount(Client& client, const MountOptions& options);
+Status run_mount(Client& client, MountOptions options);
 
 }  // namespace minitx::mount

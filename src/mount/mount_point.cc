@@ -27,16 +27,6 @@ bool is_disconnected(const std::string& path) {
   return statfs(path.c_str(), &values) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
 }
 
-// Unlike realpath, sends no request to the file system at `path`. Returns "" on an error.
-std::string resolve_path(const std::string& path) {
-  const int descriptor = open(path.c_str(), O_PATH | O_CLOEXEC);
-  std::error_code error;
-  std::string resolved_path =
-      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), error);
-  close(descriptor);
-  return resolved_path;
-}
-
 // Returns the type of the topmost mount at `resolved_path`, or "".
 std::string find_mount_type(const std::string& resolved_path) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "r"), endmntent);
@@ -60,6 +50,15 @@ bool detach_mount(std::string resolved_path) {
 }
 
 }  // namespace
+
+std::string resolve_path(const std::string& path) {
+  const int descriptor = open(path.c_str(), O_PATH | O_CLOEXEC);
+  std::error_code error;
+  std::string resolved_path =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), error);
+  close(descriptor);
+  return resolved_path;
+}
 
 Status prepare_mount_point(const std::string& path) {
   while (is_disconnected(path)) {

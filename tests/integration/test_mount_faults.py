@@ -13,7 +13,7 @@ from pathlib import Path
 
 import minitx
 import pytest
-from local_cluster import is_process_running, run_minitx, wait_until
+from local_cluster import MINITX, is_process_running, run_minitx, wait_until
 from mounts import (
     make_directory_on_node,
     mount_file_system,
@@ -295,6 +295,21 @@ def test_a_detached_mount_does_not_unmount_its_successor(single_node, tmp_path):
             detached.terminate()
             assert detached.wait(timeout=60) == 0
             assert os.listdir(root) == ["file"]
+
+
+def test_a_mount_on_its_working_directory_does_not_unmount_its_successor(single_node, tmp_path):
+    root = tmp_path / "mount"
+    root.mkdir()
+    command = [MINITX, "fs", "mount", "--cluster", single_node.cluster_file, "."]
+    with subprocess.Popen(command, cwd=root) as detached, contextlib.ExitStack() as stack:
+        stack.callback(detached.terminate)
+        wait_until(lambda: os.path.ismount(root), "the mount")
+        stack.enter_context(open_descriptor(root))
+        subprocess.run(["fusermount3", "-uz", root], check=True)
+        with mount_file_system(single_node, root):
+            detached.terminate()
+            assert detached.wait(timeout=60) == 0
+            assert os.path.ismount(root)
 
 
 def test_a_mount_point_with_a_running_mount_is_refused(single_node, tmp_path):
