@@ -15,6 +15,7 @@
 #include "minitx/fs/types.h"
 #include "mount/attribute_delivery.h"
 #include "mount/page_copies.h"
+#include "mount/thread_status.h"
 
 namespace minitx::mount {
 
@@ -70,8 +71,9 @@ struct KernelSize {
 struct WriteContinuation {
   pid_t thread_id = 0;
   uint64_t offset = 0;
-  // The rest of the call, which its first request has stored. Empty if it is not known.
-  Bytes stored_bytes;
+  // The rest of the call, which its first request has stored. 0 if the call is not known.
+  size_t stored_byte_count = 0;
+  SystemCall call;
 };
 
 // Its inode is pinned: the kernel may open it after this mount removes its last name.

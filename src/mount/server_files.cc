@@ -207,11 +207,15 @@ Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint6
   const pid_t thread_id = request.get_caller().pid;
   const WriteContinuation expected = std::exchange(node->continuation, {});
   const bool may_continue = expected.thread_id == thread_id && expected.offset == offset;
-  if (may_continue && expected.stored_bytes.starts_with(data)) {
-    if (expected.stored_bytes.size() == data.size()) co_return kDone;
-    node->continuation = {thread_id, offset + data.size(),
-                          expected.stored_bytes.substr(data.size())};
-    co_return kDone;
+  if (may_continue && data.size() <= expected.stored_byte_count) {
+    // The caller's buffers may have changed since they were read.
+    const SystemCall current = co_await wait_for_system_call(file_system_.get_volume(), request);
+    if (current.number < 0 || current == expected.call) {
+      const size_t remaining_count = expected.stored_byte_count - data.size();
+      if (remaining_count == 0) co_return kDone;
+      node->continuation = {thread_id, offset + data.size(), remaining_count, expected.call};
+      co_return kDone;
+    }
   }
   WriteContinuation continuation;
   std::optional<SystemCall> call;
@@ -225,7 +229,7 @@ Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint6
       co_await kernel_cache_.run_on_other_thread(gather);
     }
     if (gathered && gathered->size() > data.size() && gathered->starts_with(data)) {
-      continuation = {thread_id, offset + data.size(), gathered->substr(data.size())};
+      continuation = {thread_id, offset + data.size(), gathered->size() - data.size(), *call};
       data = *std::move(gathered);
     } else if (!gathered && (call->number < 0 || call->is_gathering_write())) {
       // A further request of this call must not be taken for its first.
@@ -235,7 +239,7 @@ Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint6
   auto update = write_for_caller(file_system_.get_volume(), request, node->get_inode(), offset,
                                  std::move(data), file.flags, call);
   co_await run_update(request, std::move(update), node);
-  if (!request.is_abandoned()) node->continuation = std::move(continuation);
+  if (!request.is_abandoned()) node->continuation = continuation;
   co_return kDone;
 }
 

@@ -20,6 +20,7 @@ struct Credentials {
 struct SystemCall {
   // Returns whether it is a write of several buffers.
   bool is_gathering_write() const;
+  bool operator==(const SystemCall&) const = default;
 
   // The thread does not wait, so its call is not visible.
   bool is_running = false;

@@ -72,3 +72,11 @@ def test_a_large_asynchronous_append_keeps_the_order_of_its_parts(file_paths):
     with open_descriptor(file_paths[0], os.O_WRONLY | os.O_APPEND | os.O_DIRECT) as descriptor:
         write_asynchronously(descriptor, data)
     assert list(file_paths[1].read_bytes()[::1 << 20]) == list(range(6))
+
+
+def test_a_buffer_that_changes_during_an_append_is_stored_once(file_paths):
+    counter = memoryview(bytearray(8)).cast("Q")
+    with open_descriptor(file_paths[0], os.O_WRONLY | os.O_APPEND) as descriptor:
+        with repeat_in_background(lambda index: counter.__setitem__(0, index)):
+            byte_count = sum(os.writev(descriptor, [b"x"] * 300 + [counter]) for _ in range(20))
+    assert file_paths[1].stat().st_size == byte_count
