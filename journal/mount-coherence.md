@@ -89,6 +89,8 @@ opener, fails the same way with two processes. An error that never ends would ma
 loss per inode, until the inode is updated after a failed `fsync`, and once more for each process that lost an update. A
 background sync every 100 ms keeps older updates out of that set.
 
+That design of 0.3.0 [was wrong too](bugs/MNT6-PUB5-LIM3.md). Since 0.4.0, each update is durable before its reply.
+
 ## Interrupts
 
 `EINTR` for every `FUSE_INTERRUPT` would fail `stat` for any program with a timer, and report a failure for an update that then
@@ -99,3 +101,17 @@ commits. The kernel also sends the interrupt only for the first signal. So the m
 
 pjdfstest passed 8,798 of 8,798 in both cache modes. Six processes on two mounts ran 39,526 random operations while processes
 and single-replica nodes were killed: no `ESTALE`, 2,569 distinct values from a counter under `lockf`, and a clean `fs check`.
+
+## Cost of the fixes in 0.4.0
+
+Seconds: the median and range of three alternating runs, on two nodes with three replicas and a 32-core VM that other work kept at a load
+average of 7 to 12. The second column has all changes of the mount and the servers up to then, so it does not isolate one fix.
+
+| Workload | 0.3.0 | With the fixes |
+|---|---|---|
+| `tar x` of 937 entries | 5.55 (4.54-6.11) | 6.44 (6.13-7.12) |
+| `ls -lR` | 4.23 (4.22-4.99) | 4.80 (4.23-5.00) |
+| Copy 128 MiB from `/dev/urandom` in calls of 1 MiB, and `fsync` | 1.22 (1.05-1.25) | 1.47 (1.45-1.59) |
+| 4,096 writes of 4 KiB, and `fsync` | 1.60 (1.51-1.70) | 3.05 (2.67-3.60) |
+
+Each small write now waits for a sync, so a slower disk costs more.
