@@ -2,11 +2,10 @@
 
 #include "base/errors.h"
 #include "storage/restore_source.h"
+#include "storage/storage.h"
 
 namespace minitx {
 namespace {
-
-constexpr char kFileName[] = "membership";
 
 struct StoredMembership {
   ClusterId cluster_id = 0;
@@ -30,18 +29,18 @@ MembershipFile::MembershipFile(ClusterId cluster_id, Scheduler& scheduler, Disk&
 StatusOr<Membership> MembershipFile::load_membership() {
   MINITX_ASSIGN_OR_RETURN(backup_id_, read_backup_id(context_.disk, cluster_id_));
   MINITX_ASSIGN_OR_RETURN(const MirroredValue value,
-                          read_value_to_overwrite(context_.disk, kFileName));
+                          read_value_to_overwrite(context_.disk, kMembershipName));
   return decode_membership(cluster_id_, value);
 }
 
 void MembershipFile::store_membership(const Membership& membership) {
   if (membership.version <= stored_version_) return;
   if (!file_) {
-    const StatusOr<MirroredValue> value = read_value_to_overwrite(context_.disk, kFileName);
+    const StatusOr<MirroredValue> value = read_value_to_overwrite(context_.disk, kMembershipName);
     // After a lack of descriptors, the next call tries again.
     if (value.status().code() == StatusCode::kResourceExhausted) return;
     if (!value.ok()) return on_failure_(value.status());
-    file_ = std::make_unique<MirroredFile>(context_, kFileName, *value);
+    file_ = std::make_unique<MirroredFile>(context_, kMembershipName, *value);
     stored_version_ = decode_membership(cluster_id_, *value).version;
     if (membership.version <= stored_version_) return;
   }

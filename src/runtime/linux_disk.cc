@@ -288,9 +288,11 @@ class LinuxDisk final : public Disk {
   OperationGroup operations_{loop_, pool_};
 };
 
-Status lock_directory(int descriptor, const std::string& directory) {
+Status lock_directory(int descriptor, const std::string& directory, OpenMode mode) {
   for (Duration waited_time = 0s; waited_time < kLockTimeout; waited_time += kLockRetryDelay) {
-    if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return {};
+    if (flock(descriptor, (mode == OpenMode::kReadOnly ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) {
+      return {};
+    }
     if (errno != EWOULDBLOCK) return make_system_error("lock data directory", directory);
     std::this_thread::sleep_for(kLockRetryDelay);
   }
@@ -308,7 +310,7 @@ StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& di
   const int descriptor = open_path(directory, O_RDONLY | O_DIRECTORY);
   DirectoryStream stream(descriptor < 0 ? nullptr : fdopendir(descriptor));
   if (stream == nullptr) return make_system_error("open data directory", directory);
-  MINITX_RETURN_IF_ERROR(lock_directory(dirfd(stream.get()), directory));
+  MINITX_RETURN_IF_ERROR(lock_directory(dirfd(stream.get()), directory, mode));
   return std::unique_ptr<Disk>(
       std::make_unique<LinuxDisk>(loop, directory, std::move(stream), mode, owner));
 }

@@ -12,6 +12,7 @@ namespace minitx {
 
 // Opens `directory` and locks it until the Disk is destroyed or the process exits. The lock adds no
 // file. OpenMode::kCreateIfMissing durably creates the directory and its parents.
+// Disks with OpenMode::kReadOnly share the lock.
 // Fails with kNotFound if it is missing, and with kFailedPrecondition if it stays locked for 2 s.
 // `loop` must outlive the disk, and the disk its files.
 StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& directory,

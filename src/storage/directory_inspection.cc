@@ -51,11 +51,13 @@ StatusOr<DirectoryReport> inspect_directory(Disk& disk, const InspectionVisitors
   MINITX_ASSIGN_OR_RETURN(report.metadata, read_metadata(disk));
   MirroredValue stored;
   MINITX_ASSIGN_OR_RETURN(const Manifest manifest, read_manifest(disk, stored));
-  for (const char* name : {kMetadataName, kManifestName}) {
-    MINITX_ASSIGN_OR_RETURN(stored, read_mirrored_value(disk, name));
-    if (stored.stale_copy_index) {
+  for (const char* name : {kMetadataName, kManifestName, kMembershipName}) {
+    const StatusOr<MirroredValue> value = read_mirrored_value(disk, name);
+    if (value.status().code() == StatusCode::kNotFound) continue;
+    if (!value.ok()) return value.status();
+    if (value->stale_copy_index) {
       report.notes.push_back(fmt::format("{}.{} is invalid or old; the other copy is intact", name,
-                                         *stored.stale_copy_index));
+                                         *value->stale_copy_index));
     }
   }
   const std::vector<Extent> extents = manifest.list_extents();

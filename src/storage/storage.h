@@ -20,6 +20,8 @@
 namespace minitx {
 
 inline constexpr const char* kMetadataName = "metadata";
+// An optional mirrored file of the owner.
+inline constexpr const char* kMembershipName = "membership";
 
 struct ReplicaMetadata {
   ClusterId cluster_id = 0;

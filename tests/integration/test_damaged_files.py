@@ -1,5 +1,6 @@
 """Data directories and backups whose files are damaged or read-only."""
 
+import fcntl
 import json
 import os
 import random
@@ -64,3 +65,22 @@ def test_sole_replica_without_its_directory_serves_only_reads(start_cluster):
     assert not cluster.get_status()["healthy"]
     assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
     cluster.stop("--kill")
+
+
+def test_several_processes_can_verify_a_backup(backup_directory):
+    descriptor = os.open(backup_directory / "node-0", os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+        run_minitx("inspect", backup_directory)
+    finally:
+        os.close(descriptor)
+
+
+def test_inspect_reports_a_damaged_membership_file(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.stop()
+    directory = cluster.directory / "node-0-0"
+    for name in ["membership.0", "membership.1"]:
+        (directory / name).write_bytes(b"x" * 4096)
+    result = run_minitx("inspect", directory, check=False)
+    assert result.returncode == 1 and "membership" in result.stderr
