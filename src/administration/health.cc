@@ -120,6 +120,14 @@ std::optional<Problem> find_replica_problem(const ClusterProcess& process,
     return Problem{process.get_name(), "down" + detail,
                    "read its log, then " + describe_restart(host, is_replaceable, selection)};
   }
+  if (replica.copy_total_bytes > 0 && replica.is_disk_full) {
+    return Problem{process.get_name(),
+                   fmt::format("recovering: no space for a copy of {} beside the old data{}",
+                               format_approximate_size(replica.copy_total_bytes), detail),
+                   fmt::format("free space on {}; or, if a majority of the node's replicas is "
+                               "current, stop this one, empty {} and start it",
+                               host, process.data_directory)};
+  }
   if (replica.copy_total_bytes > 0) {
     return Problem{process.get_name(),
                    fmt::format("recovering: copied {} of {} ({}%)",

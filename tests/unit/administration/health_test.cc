@@ -58,5 +58,12 @@ TEST(HealthTest, UnavailableNodeComesBeforeRecoveringReplica) {
   EXPECT_THAT(format_report(report), HasSubstr("copied 1 MiB of 4 MiB (25%)"));
 }
 
+TEST(HealthTest, CopyOnAFullDiskNeedsSpace) {
+  ClusterReport report = make_healthy_report();
+  report.status.nodes[2].replicas[1].is_disk_full = true;
+  report.status.nodes[2].replicas[1].copy_total_bytes = 4 << 20;
+  EXPECT_THAT(format_report(report), HasSubstr("no space for a copy of 4 MiB"));
+}
+
 }  // namespace
 }  // namespace minitx
