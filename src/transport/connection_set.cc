@@ -157,10 +157,18 @@ void ConnectionSet::schedule_cache_expiry() {
 
 void ConnectionSet::close_largest_connections() {
   std::vector<std::pair<size_t, ConnectionId>> sizes;
+  size_t accepted_bytes = 0;
   for (const auto& [connection_id, connection] : connections_) {
+    if (connection->is_accepted()) accepted_bytes += connection->get_buffer_bytes();
     if (const size_t size = connection->get_buffer_bytes()) sizes.emplace_back(size, connection_id);
   }
   std::sort(sizes.begin(), sizes.end(), std::greater());
+  // Clients that exceed their share of the memory must not cost a primary its followers.
+  if (accepted_bytes > limits_.max_buffer_bytes / 4) {
+    std::stable_partition(sizes.begin(), sizes.end(), [this](const auto& entry) {
+      return find_connection(entry.second)->is_accepted();
+    });
+  }
   for (const auto& [size, connection_id] : sizes) {
     if (get_buffer_bytes() <= limits_.max_buffer_bytes) break;
     find_connection(connection_id)

@@ -209,5 +209,21 @@ TEST_F(EchoTest, ListensAgainOnAPortWithLiveConnections) {
   EXPECT_TRUE(server_network_->listen(address_, nullptr).ok());
 }
 
+TEST_F(EchoTest, ClosesAClientBeforeALargerOutgoingConnectionAtTheMemoryLimit) {
+  on_server_message_ = nullptr;
+  NetworkOptions server_options;
+  server_options.limits.max_buffer_bytes = 8 * kMebibyte;
+  start_server(server_options);
+  connect_client(NetworkOptions{}, address_).send_message("hello");
+  ASSERT_TRUE(wait_until([&] { return !accepted_.empty() && !accepted_[0].messages.empty(); }));
+  const Endpoint& outgoing = connect_client(*server_network_, address_);
+  outgoing.send_message("hello");
+  outgoing.send_message(Bytes(5 * kMebibyte, 'x'));
+  accepted_[0].send_message(Bytes(4 * kMebibyte, 'x'));
+  accepted_[0].send_message("x");
+  ASSERT_TRUE(wait_until([&] { return accepted_[0].is_closed() || outgoing.is_closed(); }));
+  EXPECT_FALSE(outgoing.is_closed());
+}
+
 }  // namespace
 }  // namespace minitx
