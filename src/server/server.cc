@@ -102,7 +102,8 @@ class Server {
     } else {
       replica_->stop([this] {
         if (!replica_->has_stop_timed_out()) return stop_loop({});
-        stop_loop({StatusCode::kUnavailable, "stopped, but the other replicas do not serve"});
+        stop_loop({StatusCode::kUnavailable,
+                   "stopped, but the other replicas do not serve, or the disk is full or stalled"});
       });
     }
   }
