@@ -29,7 +29,8 @@ void BatchApplier::add_batch(ByteView batch) {
   Status status =
       visit_records(batch, [this](Lsn lsn, ByteView payload) { return add_record(lsn, payload); });
   if (!status.ok()) return on_failure_(std::move(status));
-  if (queued_bytes_ > kMaxQueuedBytes) apply_all_records();
+  // The queue then shrinks as fast as batches arrive, and no step is much longer than its batch.
+  if (queued_bytes_ > kMaxQueuedBytes) apply_records(TimePoint::max(), 2 * batch.size());
   schedule_slice();
 }
 
@@ -45,14 +46,16 @@ Status BatchApplier::add_record(Lsn lsn, ByteView payload) {
   return {};
 }
 
-void BatchApplier::apply_records(TimePoint end_time) {
-  while (!is_idle() && scheduler_.read_clock() < end_time) {
+void BatchApplier::apply_records(TimePoint end_time, size_t max_bytes) {
+  size_t applied_bytes = 0;
+  while (!is_idle() && applied_bytes < max_bytes && scheduler_.read_clock() < end_time) {
     Record& record = records_.front();
     if (end_time != TimePoint::max() && !record.populator.is_finished()) {
       record.populator.populate_pages(state_.get_image(), scheduler_, end_time);
       continue;
     }
     Status status = state_.apply_record(record.lsn, record.payload);
+    applied_bytes += record.payload.size();
     records_.pop_front();
     if (!status.ok()) {
       records_.clear();

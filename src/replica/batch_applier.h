@@ -31,7 +31,7 @@ class BatchApplier {
   };
 
   Status add_record(Lsn lsn, ByteView payload);
-  void apply_records(TimePoint end_time);
+  void apply_records(TimePoint end_time, size_t max_bytes = SIZE_MAX);
   void schedule_slice();
 
   NodeState& state_;

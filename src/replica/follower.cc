@@ -132,7 +132,8 @@ void Follower::handle_copy_change() {
   session_.phase = Phase::kPrepared;
   session_.written_piece_count = session_.copied_bytes = session_.copy_total_bytes = 0;
   if (!copy_.is_loaded()) return disconnect();
-  channel_.send(Follow{copy_.get_log().get_last_lsn(), incarnation_});
+  channel_.send(Follow{copy_.get_log().get_last_lsn(), incarnation_, /*needs_copy=*/false,
+                       copy_.is_log_full()});
 }
 
 // A voter stays one: it keeps its data until the copy has all that it held.
@@ -296,7 +297,8 @@ void Follower::send_acknowledgment() {
                              .read_round = session_.read_round,
                              .written_piece_count = session_.written_piece_count,
                              .is_disk_healthy = copy_.is_disk_healthy(),
-                             .latest_sync_latency = copy_.get_latest_sync_latency()};
+                             .latest_sync_latency = copy_.get_latest_sync_latency(),
+                             .is_log_full = copy_.is_log_full()};
   if (session_.phase == Phase::kStreaming) {
     acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
     acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();

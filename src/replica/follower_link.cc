@@ -114,6 +114,7 @@ bool FollowerLink::handle_message(const Follow& follow) {
   }
   retry_count_ = 0;
   session_.incarnation = follow.incarnation;
+  session_.is_log_full = follow.is_log_full;
   // Follow is the only answer to the last piece of a copy.
   session_.window = {};
   session_.sent_piece_count = 0;
@@ -164,6 +165,7 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   }
   // Also of a follower that is catching up: it can finish that from the next primary.
   progress_.is_disk_healthy = acknowledgment.is_disk_healthy;
+  session_.is_log_full = acknowledgment.is_log_full && !acknowledgment.is_voter;
   update_reader_retention();
   if (session_.phase < Phase::kReading) {
     session_.window.release_bytes(acknowledgment.written_piece_count);
@@ -213,6 +215,12 @@ void FollowerLink::update_reader_retention() {
 }
 
 bool FollowerLink::is_window_full() const {
+  // A restarted follower first completes its checkpoint, unless that needs more records to be
+  // persisted.
+  if (session_.is_log_full && is_sending_log() &&
+      session_.sent_lsn <= context_.copy.get_persisted_lsn()) {
+    return true;
+  }
   return session_.window.get_byte_count() >= context_.options.follower_window_bytes;
 }
 

@@ -102,6 +102,7 @@ class FollowerLink {
     std::unique_ptr<LogReader> reader;
     // From the start of a copy until the follower has reached the end of the log.
     bool follows_copy = false;
+    bool is_log_full = false;  // On the follower.
     // Set while a read is in progress.
     std::optional<TimePoint> read_start_time;
     // The rate limit allows the next read from this time on.

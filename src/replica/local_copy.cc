@@ -170,6 +170,7 @@ Status LocalCopy::reload() {
   persisted_lsn_ = std::min(persisted_lsn_, last_lsn);
   raise_ballot(get_lsn_ballot(last_lsn));
   watch_background_io();
+  if (is_log_full()) checkpoint_timer_.defer([this] { start_due_checkpoint(); });
   return {};
 }
 
@@ -242,6 +243,12 @@ bool LocalCopy::is_disk_worse_than(Lsn synced_lsn, Duration sync_latency) const 
   if (is_disk_blocked()) return true;
   return pending_sync_ && !is_disk_healthy() && synced_lsn >= pending_sync_->lsn &&
          (scheduler_.get_time() - pending_sync_->start_time) / kSlowSyncFactor > sync_latency;
+}
+
+bool LocalCopy::is_log_full() const {
+  return is_loaded() && !is_import_staged() &&
+         storage_.get_statistics().replay_log_bytes > options_.storage.get_max_replay_bytes() &&
+         (storage_.is_checkpoint_running() || storage_.is_checkpoint_due());
 }
 
 Status LocalCopy::append_batch(ByteView batch) {

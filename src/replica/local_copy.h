@@ -73,6 +73,8 @@ class LocalCopy final : private StorageHandler {
   // `synced_lsn`, with `sync_latency` for its latest sync.
   bool is_disk_worse_than(Lsn synced_lsn, Duration sync_latency) const;
   Duration get_latest_sync_latency() const { return latest_sync_latency_; }
+  // Returns whether the log exceeds its limit, and a checkpoint is about to shorten it.
+  bool is_log_full() const;
   // See Storage::set_image_on_disk.
   void set_image_on_disk(bool is_on_disk);
   // Returns whether the image belongs in memory, but is not all there yet.

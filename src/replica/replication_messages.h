@@ -33,7 +33,8 @@ struct Follow {
   uint64_t incarnation = 0;  // See BallotReply.
   // The follower's data is damaged, so it needs the checkpoint whatever `last_lsn` is.
   bool needs_copy = false;
-  MINITX_FIELDS(last_lsn, incarnation, needs_copy)
+  bool is_log_full = false;  // See LocalCopy.
+  MINITX_FIELDS(last_lsn, incarnation, needs_copy, is_log_full)
 };
 
 struct BeginCopy {
@@ -94,8 +95,10 @@ struct AppendReply {
   bool is_voter = false;
   bool is_disk_healthy = false;
   Duration latest_sync_latency{};
+  bool is_log_full = false;  // See LocalCopy.
   MINITX_COMPACT_FIELDS(append_send_time, hold_time, read_round, received_lsn, synced_lsn,
-                        written_piece_count, is_voter, is_disk_healthy, latest_sync_latency)
+                        written_piece_count, is_voter, is_disk_healthy, latest_sync_latency,
+                        is_log_full)
 };
 
 // The primary has stopped serving for good, so its leases are void.
