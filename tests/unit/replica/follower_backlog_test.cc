@@ -2,6 +2,7 @@
 #include "node/state/records.h"
 #include "replica/batch_applier.h"
 #include "storage/log_batch.h"
+#include "unit/known_bugs.h"
 #include "unit/node/vector_image.h"
 #include "unit/replica/test_cluster.h"
 
@@ -37,6 +38,8 @@ TEST_F(FollowerBacklogTest, FullQueueIsAppliedInSmallSteps) {
   }
   EXPECT_FALSE(applier.is_idle());
   EXPECT_GT(image.read(0, 1)[0], 0);
+  applier.add_batch(make_batch(make_lsn(1, 81), FailuresRecord{}));
+  EXPECT_KNOWN_BUG("KB34", EXPECT_FALSE(applier.is_idle()));
 }
 
 TEST_F(FollowerBacklogTest, CrashingFollowerKeepsItsLogWithinTheLimit) {
