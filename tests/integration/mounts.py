@@ -117,6 +117,15 @@ def wait_until_blocked_in_mount(process):
     )
 
 
+def wait_until_request_is_read(process, other_descriptor):
+    """The kernel withdraws the request of a killed process if the mount has not read it yet.
+
+    `other_descriptor` is of another regular file in that mount. Its flush needs no node.
+    """
+    wait_until_blocked_in_mount(process)
+    os.close(os.dup(other_descriptor))
+
+
 def retry_after_timeout(function, *arguments):
     """Repeats an idempotent call while a short --timeout makes it fail. Returns its result."""
     results = []

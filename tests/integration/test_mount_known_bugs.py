@@ -21,6 +21,7 @@ from mounts import (
     requires_fuse,
     start_script,
     wait_until_blocked_in_mount,
+    wait_until_request_is_read,
     write_asynchronously,
 )
 
@@ -259,9 +260,9 @@ def test_a_writer_outside_the_pid_namespace_of_the_mount_can_be_killed(single_no
     root = tmp_path / "mount"
     with mount_in_pid_namespace(single_node, root), start_script(script, root / "file") as writer:
         assert writer.stdout.readline() == "opened\n"
-        with pause_process(single_node.get_primary(0)["pid"]):
+        with open(root / "other", "wb") as other, pause_process(single_node.get_primary(0)["pid"]):
             print(file=writer.stdin, flush=True)
-            wait_until_blocked_in_mount(writer)
+            wait_until_request_is_read(writer, other.fileno())
             # A read is interrupted after 5 s.
             is_killed = any(try_kill(writer) for _ in range(6))
     with expect_known_bug("PUB6"):

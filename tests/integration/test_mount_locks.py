@@ -25,6 +25,7 @@ from mounts import (
     retry_after_timeout,
     start_script,
     wait_until_blocked_in_mount,
+    wait_until_request_is_read,
 )
 from promises.clock import FaultClock
 
@@ -347,9 +348,9 @@ def test_the_delayed_unlock_of_a_killed_process_keeps_a_later_lock(
     output.write_bytes(b"none")
     with start_script(script, left / "file", lock_kind, output) as process:
         writer = types.SimpleNamespace(pid=int(process.stdout.readline()))
-        with pause_process(small_cluster.get_primary(1)["pid"]):
+        with open(left / "file", "rb") as other, pause_process(small_cluster.get_primary(1)["pid"]):
             print(file=process.stdin, flush=True)
-            wait_until_blocked_in_mount(writer)
+            wait_until_request_is_read(writer, other.fileno())
             os.kill(writer.pid, signal.SIGKILL)
             assert process.stdout.readline() == "opened\n"
             # The write of the killed holder has no outcome yet.
