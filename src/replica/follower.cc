@@ -93,6 +93,11 @@ bool Follower::handle_message(const Lead& lead) {
       !observer_.is_member(lead.primary_address)) {
     return false;
   }
+  const Lsn persisted_lsn = copy_.get_stored_persisted_lsn();
+  has_refused_old_primary_ = get_lsn_ballot(persisted_lsn) != session_.ballot &&
+                             find_common_lsn({persisted_lsn}, lead.ballot_ends) != persisted_lsn &&
+                             !observer_.may_discard_record(persisted_lsn);
+  if (has_refused_old_primary_) return false;
   session_.primary_address = lead.primary_address;
   session_.phase = Phase::kPreparing;
   session_.primary_lsn = lead.ballot_ends.empty() ? 0 : lead.ballot_ends.back();

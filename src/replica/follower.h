@@ -18,6 +18,8 @@ class Follower {
    public:
     virtual ~Observer() = default;
     virtual bool is_member(const std::string& address) const = 0;
+    // Returns whether an operator has given up the record at `lsn`.
+    virtual bool may_discard_record(Lsn lsn) const = 0;
     // The result of is_voter, has_primary or is_fenced may have changed.
     virtual void handle_follower_change() = 0;
   };
@@ -45,6 +47,9 @@ class Follower {
   // Returns whether it follows no primary, and all its leases have expired.
   bool is_fenced() const { return !channel_.is_open() && !lease_timer_.is_pending(); }
   bool is_catching_up() const;
+  // Returns whether the latest primary was refused, because it lacks a persisted record of this
+  // copy.
+  bool has_refused_old_primary() const { return has_refused_old_primary_; }
   // Returns whether an import is running that leaves an intact copy, even if it is aborted.
   bool is_replacing_intact_copy() const {
     return session_.phase == Phase::kImporting && session_.was_intact;
@@ -97,6 +102,7 @@ class Follower {
   Observer& observer_;
   const uint64_t incarnation_ = scheduler_.generate_random();
   bool is_voter_ = false;
+  bool has_refused_old_primary_ = false;
   TimePoint lease_expiry_time_ = TimePoint::min();
   uint64_t acknowledgment_count_ = 0;
 

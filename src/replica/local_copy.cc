@@ -27,6 +27,13 @@ Status rename_foreign_files(Disk& disk, const std::string& prefix) {
   return {};
 }
 
+// Returns the last record up to `lsn` that does not start a ballot, or 0.
+Lsn find_last_data_lsn(std::vector<Lsn> ballot_ends, Lsn lsn) {
+  truncate_ballot_ends(ballot_ends, lsn);
+  std::erase_if(ballot_ends, [](Lsn end_lsn) { return get_lsn_index(end_lsn) == 0; });
+  return ballot_ends.empty() ? 0 : ballot_ends.back();
+}
+
 }  // namespace
 
 LocalCopy::LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions& options,
@@ -82,7 +89,7 @@ void LocalCopy::erase() {
   spdlog::info("the data directory is erased for a copy from the primary: directory={}",
                disk_.get_directory());
   begin_operation();
-  persisted_lsn_ = 0;
+  persisted_lsn_ = stored_persisted_lsn_ = 0;
   if (!foreign_file_prefix_.empty()) {
     const Status status = rename_foreign_files(disk_, std::exchange(foreign_file_prefix_, {}));
     if (!status.ok()) return observer_.handle_fatal_error(status);
@@ -146,9 +153,14 @@ void LocalCopy::finish_operation(Status status) {
     spdlog::warn("no usable copy: node_id={}: {}", node_id_, status.message());
     // Without its manifest, no data can be interpreted.
     MirroredValue stored;
-    const bool holds_data = status.code() == StatusCode::kCorruption &&
-                            foreign_file_prefix_.empty() && read_manifest(disk_, stored).ok();
-    damage_ = holds_data ? status : Status();
+    damage_ = {};
+    if (status.code() == StatusCode::kCorruption && foreign_file_prefix_.empty()) {
+      if (const StatusOr<Manifest> manifest = read_manifest(disk_, stored); manifest.ok()) {
+        damage_ = status;
+        stored_persisted_lsn_ =
+            find_last_data_lsn(manifest->anchor.ballot_ends, manifest->persisted_lsn);
+      }
+    }
   }
   observer_.handle_copy_change();
 }
@@ -168,6 +180,9 @@ Status LocalCopy::reload() {
                       [&](Lsn lsn, ByteView payload) { return apply_record(lsn, payload); }));
   const Lsn last_lsn = get_log().get_last_lsn();
   persisted_lsn_ = std::min(persisted_lsn_, last_lsn);
+  storage_.set_persisted_lsn(persisted_lsn_);
+  stored_persisted_lsn_ =
+      find_last_data_lsn(get_log().get_ballot_ends(), storage_.get_stored_persisted_lsn());
   raise_ballot(get_lsn_ballot(last_lsn));
   watch_background_io();
   if (is_log_full()) checkpoint_timer_.defer([this] { start_due_checkpoint(); });

@@ -67,6 +67,8 @@ class LocalCopy final : private StorageHandler {
   Ballot raise_ballot(Ballot ballot);
   // Returns the highest LSN that is known to be persisted on a majority.
   Lsn get_persisted_lsn() const { return persisted_lsn_; }
+  // Returns the last data record that the directory showed to be persisted when it was read, or 0.
+  Lsn get_stored_persisted_lsn() const { return stored_persisted_lsn_; }
   // Returns whether the disk is neither full nor stalled, and no chunk is lost.
   bool is_disk_healthy() const;
   // Returns whether the disk is unhealthy, and clearly worse than another that has synced up to
@@ -138,6 +140,7 @@ class LocalCopy final : private StorageHandler {
   std::string foreign_file_prefix_;
   Ballot ballot_ = 0;
   Lsn persisted_lsn_ = 0;
+  Lsn stored_persisted_lsn_ = 0;
 
   // The oldest flush that is not yet synced.
   struct PendingSync {

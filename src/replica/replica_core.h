@@ -70,6 +70,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void handle_image_progress() override;
   void handle_fatal_error(Status error) override;
   bool is_member(const std::string& address) const override;
+  bool may_discard_record(Lsn lsn) const override;
   void handle_follower_change() override;
   bool is_awaiting_replication() const override {
     return participant_ && participant_->is_awaiting_replication();

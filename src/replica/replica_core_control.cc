@@ -142,6 +142,10 @@ bool ReplicaCore::change_managers(const std::vector<std::string>& addresses) {
   return manager_.set_addresses(addresses);
 }
 
+bool ReplicaCore::may_discard_record(Lsn lsn) const {
+  return is_loss_accepted(failure_log_, node_id_, lsn);
+}
+
 // Uses failure_log_, because the replicated state gets new entries only from a serving primary.
 void ReplicaCore::report_data_losses() {
   if (!copy_.is_loaded()) return;
@@ -202,14 +206,14 @@ Report ReplicaCore::create_report() {
   // Only an election ends an import from a primary that has lost power.
   status.is_intact = copy_.is_intact() || follower_.is_replacing_intact_copy();
   status.is_catching_up = follower_.is_catching_up();
-  status.is_disk_full = copy_.is_loaded() && copy_.get_storage().get_write_status().code() ==
-                                                 StatusCode::kResourceExhausted;
+  status.is_disk_full =
+      copy_.get_storage().get_write_status().code() == StatusCode::kResourceExhausted;
   // A load postpones the failback. In an election, a partial image is better than one on disk.
   const bool awaits_load = follower_.has_primary() && copy_.is_loading_image();
   status.is_stopping = is_stopping_;
   status.declines_promotion =
       is_stopping_ || !copy_.is_disk_healthy() || follower_.is_catching_up() || awaits_load;
-  status.persisted_lsn = copy_.get_persisted_lsn();
+  status.persisted_lsn = std::max(copy_.get_persisted_lsn(), copy_.get_stored_persisted_lsn());
   status.copied_bytes = follower_.get_copied_bytes();
   status.copy_total_bytes = follower_.get_copy_total_bytes();
   status.problem = describe_problem();
@@ -228,6 +232,10 @@ Report ReplicaCore::create_report() {
 
 std::string ReplicaCore::describe_problem() {
   if (is_stopping_) return "stopping";
+  if (follower_.has_refused_old_primary() && !primary_) {
+    return "it holds durable updates that the primary lacks";
+  }
+  if (copy_.has_lost_chunk()) return "its checkpoint is damaged";
   if (!copy_.get_missing_reason().ok()) return copy_.get_missing_reason().message();
   if (!copy_.is_disk_healthy()) {
     const Status status = copy_.get_storage().get_write_status();

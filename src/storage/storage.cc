@@ -30,7 +30,8 @@ Status remove_data_files(Disk& disk) {
 }
 
 StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored,
-                                               NewestSegment& newest_segment) {
+                                               NewestSegment& newest_segment,
+                                               Lsn* persisted_lsn = nullptr) {
   StatusOr<MirroredValue> value = read_mirrored_value(disk, kMetadataName);
   if (value.status().code() == StatusCode::kNotFound) {
     MINITX_ASSIGN_OR_RETURN(const auto names, disk.list_files());
@@ -46,11 +47,16 @@ StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored
   stored = *std::move(value);
   Decoder decoder(stored.payload);
   ReplicaMetadata metadata;
-  // Format version 2 and earlier lack the NewestSegment.
-  if (!decoder.read(metadata) ||
-      (!decoder.get_remainder().empty() && !decode_into(decoder.get_remainder(), newest_segment))) {
+  Lsn lsn = 0;
+  // Format version 2 and earlier end after the ReplicaMetadata.
+  const auto read_optional = [&](auto& value) {
+    return decoder.get_remainder().empty() || decoder.read(value);
+  };
+  if (!decoder.read(metadata) || !read_optional(newest_segment) || !read_optional(lsn) ||
+      !decoder.get_remainder().empty()) {
     return make_damage_error(disk, kMetadataName, 0, "malformed replica metadata");
   }
+  if (persisted_lsn != nullptr) *persisted_lsn = lsn;
   return metadata;
 }
 
@@ -88,6 +94,7 @@ void Storage::begin_exclusive_operation(StorageCallback callback) {
   callback_ = std::move(callback);
   callback_timer_.cancel();
   file_check_timer_.cancel();
+  persisted_lsn_ = 0;
   scrubber_.reset();
   writer_.reset();
   evictor_.reset();
@@ -116,7 +123,7 @@ void Storage::open(StorageCallback callback) {
   if (metadata_file_ == nullptr) {
     MirroredValue stored;
     StatusOr<ReplicaMetadata> metadata =
-        read_stored_metadata(context_.disk, stored, newest_segment_);
+        read_stored_metadata(context_.disk, stored, newest_segment_, &stored_persisted_lsn_);
     if (!metadata.ok()) return finish_exclusive_operation(metadata.status());
     metadata_ = *std::move(metadata);
     metadata_file_ = std::make_unique<MirroredFile>(context_, kMetadataName, stored);
@@ -201,6 +208,7 @@ void Storage::create_log(LogScan scan) {
 
 void Storage::store_newest_segment(const NewestSegment& segment, DiskCallback callback) {
   if (newest_segment_.get_fields() != segment.get_fields()) {
+    if (newest_segment_.log_id != segment.log_id) stored_persisted_lsn_ = 0;
     newest_segment_ = segment;
     store_metadata();
   }
@@ -361,7 +369,11 @@ void Storage::schedule_file_check() {
   file_check_timer_.start_after(context_.options.scrub_interval, [this] {
     schedule_file_check();
     if (context_.blocked_queue_count > 0) return;
-    if (metadata_file_->has_removed_copy()) store_metadata();
+    const Lsn lsn = std::min(persisted_lsn_, log_->get_synced_lsn());
+    const bool has_new_lsn = lsn > stored_persisted_lsn_ &&
+                             newest_segment_.log_id == store_->get_manifest().anchor.log_id;
+    if (has_new_lsn) stored_persisted_lsn_ = lsn;
+    if (has_new_lsn || metadata_file_->has_removed_copy()) store_metadata();
     if (const auto names = context_.disk.list_files(); names.ok())
       log_->check_segment_files(*names);
     if (!store_->has_removed_manifest_copy()) return;
@@ -438,7 +450,14 @@ void Storage::begin_checkpoint(Bytes snapshot) {
   writer_->begin_checkpoint(std::move(snapshot));
 }
 
+Lsn Storage::get_stored_persisted_lsn() const {
+  const Manifest& manifest = store_->get_manifest();
+  const bool is_same_log = newest_segment_.log_id == manifest.anchor.log_id;
+  return std::max(manifest.persisted_lsn, is_same_log ? stored_persisted_lsn_ : 0);
+}
+
 void Storage::set_persisted_lsn(Lsn lsn) {
+  persisted_lsn_ = lsn;
   if (writer_ != nullptr) writer_->commit_if_persisted(lsn);
 }
 

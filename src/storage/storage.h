@@ -116,6 +116,9 @@ class Storage {
   // The checkpoint is fuzzy: the image is consistent only once the log has reached this LSN. It
   // exceeds the last LSN only after an import.
   Lsn get_consistent_lsn() const;
+  // The highest value of set_persisted_lsn in the manifest or the metadata, which gets it once per
+  // scrub_interval.
+  Lsn get_stored_persisted_lsn() const;
   // Meaningless if there is no checkpoint.
   ByteView get_snapshot() const { return store_->get_manifest().snapshot; }
   // Also works without a checkpoint: the export then has LSN 0.
@@ -143,7 +146,9 @@ class Storage {
   void trim_extent_file();
   // Makes `queue_` wait until the metadata is durable.
   void wait_for_metadata();
-  void store_metadata() { metadata_file_->store(encode(metadata_, newest_segment_)); }
+  void store_metadata() {
+    metadata_file_->store(encode(metadata_, newest_segment_, stored_persisted_lsn_));
+  }
   void store_newest_segment(const NewestSegment& segment, DiskCallback callback);
   void run_metadata_callback();
   // Rewrites from memory, once per scrub_interval, what has been removed from the directory.
@@ -154,6 +159,10 @@ class Storage {
   StorageContext context_;
   ReplicaMetadata metadata_;
   NewestSegment newest_segment_;
+  // Of the log of `newest_segment_`.
+  Lsn stored_persisted_lsn_ = 0;
+  // Since the last exclusive operation.
+  Lsn persisted_lsn_ = 0;
   std::unique_ptr<MirroredFile> metadata_file_;
   // The callbacks of save_metadata whose values are durable.
   std::deque<Task> metadata_callbacks_;

@@ -236,5 +236,40 @@ TEST_F(DamageTest, GracefulStopCompletesARepair) {
   expect_intact_directory(get_replica(0));
 }
 
+// The parameter is whether the current disk has a checkpoint.
+class ReturningDiskTest : public DamageTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Checkpoint, ReturningDiskTest, testing::Bool());
+
+TEST_P(ReturningDiskTest, CurrentDiskStopsANodeOnOldDisks) {
+  start_cluster(3);
+  world_.run_for(3s);
+  std::vector<SimulatedDisk::Snapshot> old_disks;
+  old_disks.reserve(machines_.size());
+  for (const TestMachine& machine : machines_) old_disks.push_back(machine.disk.take_snapshot());
+  if (GetParam()) {
+    write_bulk_data();
+  } else {
+    increment_counter();
+    world_.run_for(replica_options_.storage.scrub_interval);
+  }
+  coordinator_.reset();
+  for (TestMachine& machine : machines_) machine.kill();
+  const SimulatedDisk::Snapshot current_disk = get_replica(1).disk.take_snapshot();
+  for (size_t index = 0; index < machines_.size(); ++index) {
+    machines_[index].disk.restore_snapshot(old_disks[index]);
+    start_machine(machines_[index]);
+  }
+  wait_until_healthy();
+
+  get_replica(1).kill();
+  get_replica(1).disk.restore_snapshot(current_disk);
+  start_machine(get_replica(1));
+  wait_until_operator_is_needed();
+  EXPECT_EQ(get_replica(1).get_status().last_lsn, inspect_files(current_disk)->last_lsn);
+  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+  wait_until_healthy();
+  expect_equal_images();
+}
+
 }  // namespace
 }  // namespace minitx
