@@ -13,8 +13,9 @@ constexpr Duration kRetryInterval = 100ms;
 
 }  // namespace
 
-void Administrator::submit_request(Bytes request, Task on_done) {
-  requests_.push_back({std::move(request), std::move(on_done)});
+void Administrator::submit_request(Bytes request, Task on_done,
+                                   absl::AnyInvocable<bool()> may_be_refused) {
+  requests_.push_back({std::move(request), std::move(on_done), std::move(may_be_refused)});
   if (requests_.size() == 1) send_request();
 }
 
@@ -64,6 +65,7 @@ void Administrator::send_request() {
   connection_ = process_.connect(state_.random.draw_element(state_.config.managers).address, *this);
   send_message(*connection_, Hello{.cluster_id = state_.config.cluster_id,
                                    .purpose = ConnectionPurpose::kAdministration});
+  was_refusable_when_sent_ = requests_.front().may_be_refused();
   const Bytes& message = requests_.front().message;
   message.copy(connection_->append_message(message.size()), message.size());
   timer_.start_after(kRetryInterval, [this] { send_request(); });
@@ -79,10 +81,9 @@ void Administrator::handle_message(ByteView message) {
   } else if (const auto refusal = decode_message<Refusal>(message);
              refusal && refusal->code != StatusCode::kUnavailable) {
     if (refusal->code != StatusCode::kFailedPrecondition ||
-        get_message_type(requests_.front().message) != ReplaceReplica::kType) {
+        !(was_refusable_when_sent_ || requests_.front().may_be_refused())) {
       return state_.report_violation(make_violation("request_refused", refusal->message));
     }
-    // The node's other replicas must return first, which may take a later request.
     connection_.reset();
     std::rotate(requests_.begin(), requests_.begin() + 1, requests_.end());
   }

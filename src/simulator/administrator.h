@@ -16,7 +16,11 @@ class Administrator final : private ConnectionHandler {
 
   // Sends the encoded `request` until a manager confirms it, and then runs `on_done` outside every
   // pass. Requests are sent one at a time.
-  void submit_request(Bytes request, Task on_done);
+  // A refusal with kFailedPrecondition is a violation, unless `may_be_refused` holds when the
+  // request is sent or refused. The request then goes behind the others, which it may depend on.
+  void submit_request(
+      Bytes request, Task on_done,
+      absl::AnyInvocable<bool()> may_be_refused = [] { return false; });
   bool is_idle() const { return requests_.empty(); }
   // Runs the world until the other managers have approved the move of one, and every replica has
   // answered the new addresses or has refused the connection.
@@ -26,6 +30,7 @@ class Administrator final : private ConnectionHandler {
   struct Request {
     Bytes message;
     Task on_done;
+    absl::AnyInvocable<bool()> may_be_refused;
   };
 
   void send_request();
@@ -37,6 +42,7 @@ class Administrator final : private ConnectionHandler {
   Timer timer_;
   std::unique_ptr<Connection> connection_;
   std::deque<Request> requests_;
+  bool was_refusable_when_sent_ = false;
 };
 
 }  // namespace minitx::simulator

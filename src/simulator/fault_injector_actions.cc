@@ -240,9 +240,28 @@ void FaultInjector::replace_replica() {
     --host.active_fault_count;
     --active_fault_count_;
   };
-  administrator_.submit_request(encode(ReplaceReplica::kType, request), [this, start_new_replica] {
-    state_.world.schedule_task(draw_fault_duration(), start_new_replica);
-  });
+  const auto is_other_replica_impaired = [this, &host] {
+    const NodeId node_id = host.get_node_id();
+    bool has_leader = false;
+    for (const auto& manager : cluster_.get_managers()) {
+      if (manager->get_leader() == nullptr) continue;
+      has_leader = true;
+      const std::vector<NodeStatus> nodes = manager->get_leader()->get_cluster_status().nodes;
+      if (node_id >= nodes.size()) return true;
+      for (size_t index = 0; index < nodes[node_id].replicas.size(); ++index) {
+        const ReplicaStatus& other = nodes[node_id].replicas[index];
+        if (cluster_.get_replicas(node_id)[index].get() == &host) continue;
+        if (!is_current(other) || !has_usable_copy(other)) return true;
+      }
+    }
+    return !has_leader;
+  };
+  administrator_.submit_request(
+      encode(ReplaceReplica::kType, request),
+      [this, start_new_replica] {
+        state_.world.schedule_task(draw_fault_duration(), start_new_replica);
+      },
+      [=] { return loses_disk && is_other_replica_impaired(); });
 }
 
 void FaultInjector::enlarge_node() {
