@@ -9,7 +9,7 @@ results looked only at the age of the oldest unpersisted record, not at how long
 
 **Fix.** `SpeculationGate` makes the node's points too old for an early result in two cases:
 
-- The time from an append to its persistence exceeds 100 ms. That estimate follows one slow sync at once, and falls gradually.
+- The time from an append to its persistence exceeds 60 ms (see NODE3.md). That estimate follows one slow sync at once, and falls gradually.
 - An update of more than 4 MiB is waiting, undecided or unpersisted. It runs only once the earlier records are persisted.
 
 Requests that were slow because of their item count are fixed in KB27-PR3-PR4.md.

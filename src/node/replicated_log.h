@@ -18,6 +18,11 @@ enum class Urgency : uint8_t {
   kLazy,
 };
 
+// No early result is given while records take longer than this to persist. A record may need three
+// syncs within the 200 ms of P4: that of the write in flight, a new segment's metadata, and its
+// own.
+inline constexpr Duration kMaxEarlySyncLatency = 60ms;
+
 using ReadTicket = uint64_t;
 
 // Participant::handle_log_progress is called, outside these methods, whenever an LSN advances, a

@@ -8,7 +8,6 @@
 
 #include "base/errors.h"
 #include "control/quorum.h"
-#include "protocol/durability_table.h"
 
 namespace minitx {
 
@@ -131,7 +130,7 @@ void Primary::update_positions() {
     while (!commit_groups_.empty() && commit_groups_.front().last_lsn <= synced_lsn) {
       const Duration latency = scheduler_.get_time() - commit_groups_.front().start_time;
       // Early acknowledgments must stop at the first slow sync, and not when the average follows.
-      if (latency > kSpeculationLimit && latency > get_sync_latency()) {
+      if (latency > kMaxEarlySyncLatency && latency > get_sync_latency()) {
         sync_latency_ = SmoothedDuration(latency);
       } else {
         sync_latency_.add_sample(latency);

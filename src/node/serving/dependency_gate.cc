@@ -36,15 +36,18 @@ bool DependencyGate::collect_dependencies(Request& request, bool has_new_record)
   const TimePoint now = context_.scheduler.get_time();
   const Duration max_age = std::clamp(kInheritanceSyncCount * context_.log.get_sync_latency(),
                                       kMinInheritanceLimit, kSpeculationLimit);
+  // Where all disks are slow, every point has the extra age, which is no sign of a stall.
+  const TimePoint new_point_time = now - context_.speculation.get_extra_point_age();
   DependencyVector old_points;
   for (const Point& point : vector) {
-    if (point.node_id == context_.node_id || point.origin_time >= now - max_age / 2) continue;
+    if (point.node_id == context_.node_id || point.origin_time >= new_point_time - max_age / 2)
+      continue;
     // Otherwise the next requests could wait for a point that has long been persisted.
     links_.get_link(point.node_id).watch_lsn(point.lsn);
     // A request for one node passes its session's points to no other, so only S11 limits their age.
     const bool is_own_point = !request.is_distributed() &&
                               find_point_lsn(request.prepare.vector, point.node_id) == point.lsn;
-    if (point.origin_time < now - (is_own_point ? kSpeculationLimit : max_age))
+    if (point.origin_time < new_point_time - (is_own_point ? kSpeculationLimit : max_age))
       old_points.push_back(point);
   }
   // A vote on a stalled log would hand an old point to the other participants.

@@ -16,8 +16,7 @@ struct PrimaryContext {
   // Returns the local point `lsn` with the age of the oldest unpersisted record, or with one that
   // rules out an early acknowledgment (S11).
   Point make_local_point(Lsn lsn) const {
-    const Duration extra_age = speculation.allows_early_results() ? 0ns : kSpeculationLimit + 1ms;
-    return {node_id, lsn, log.get_oldest_unpersisted_time() - extra_age};
+    return {node_id, lsn, log.get_oldest_unpersisted_time() - speculation.get_extra_point_age()};
   }
 
   template <typename Record>

@@ -12,8 +12,10 @@ class SpeculationGate {
  public:
   explicit SpeculationGate(ReplicatedLog& log) : log_(log) {}
 
-  bool allows_early_results() const {
-    return !has_large_update() && log_.get_sync_latency() <= kSpeculationLimit;
+  // Returns what to add to the age of a new point: zero, or enough to rule out an early result.
+  Duration get_extra_point_age() const {
+    const bool is_slow = has_large_update() || log_.get_sync_latency() > kMaxEarlySyncLatency;
+    return is_slow ? kSpeculationLimit + 1ms : 0ns;
   }
 
   // A large update lasts from before its vote to its outcome, and runs only after is_draining.

@@ -6,6 +6,14 @@ namespace {
 
 using EarlyResultAgeTest = TestCluster;
 
+TEST_F(EarlyResultAgeTest, ThreeSyncsMustFitIntoTheBound) {
+  start_cluster(1);
+  increment_counter();
+  get_replica(0).disk.get_options().sync_latency = {70ms, 70ms};
+  increment_counter();
+  EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly}).durable);
+}
+
 TEST_F(EarlyResultAgeTest, SteadilySlowDisksGiveNoOlderUndurableResult) {
   start_cluster(3);
   const auto set_sync_latency = [this](Duration latency) {
