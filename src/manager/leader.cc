@@ -30,7 +30,8 @@ Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
       keeper_(keeper),
       consensus_(consensus),
       replicas_(options, scheduler, keeper),
-      subscribers_(scheduler, replicas_.get_old_disk_detector()) {
+      subscribers_(scheduler, replicas_.get_old_disk_detector()),
+      marker_timer_(scheduler) {
   if (consensus == nullptr) return;
   Membership membership = keeper.get_state().membership;
   if (!add_former_managers(consensus->get_list().former_addresses, membership)) return;
@@ -43,6 +44,7 @@ void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hel
     case ConnectionPurpose::kControl:
       return replicas_.accept_connection(std::move(connection), hello);
     case ConnectionPurpose::kSubscriber:
+      schedule_marker_repair(hello.failure_log.epoch);
       return subscribers_.accept_connection(std::move(connection), hello,
                                             keeper_.get_stored_state());
     case ConnectionPurpose::kAdministration: {
@@ -165,6 +167,27 @@ Status Leader::handle_request(ChannelId id, const StoreEvidence& request) {
     keeper_.run_when_stored([this, id, status = get_cluster_status()] { send_reply(id, status); });
   });
   return {};
+}
+
+// A client may hold a backup's marker that the servers have lost. Nodes refuse that client until
+// their failure epoch has reached the marker, so further markers raise it to the client's.
+void Leader::schedule_marker_repair(FailureEpoch client_epoch) {
+  // A client is usually ahead only until a replica has reported the missing entries.
+  constexpr Duration kRepairDelay = 5s;
+  // Per leader, because a client's epoch is unverified.
+  constexpr size_t kMaxRepairedMarkerCount = 64;
+  highest_client_epoch_ = std::max(highest_client_epoch_, client_epoch);
+  const auto needs_marker = [this] {
+    return keeper_.get_state().failure_log.get_epoch() < highest_client_epoch_ &&
+           repaired_marker_count_ < kMaxRepairedMarkerCount;
+  };
+  if (marker_timer_.is_pending() || !needs_marker()) return;
+  marker_timer_.start_after(kRepairDelay, [this, needs_marker] {
+    for (; needs_marker() && check_confirmation().ok(); ++repaired_marker_count_) {
+      keeper_.modify_state().failure_log.append_entry({.node_id = kMarkerNodeId});
+    }
+    schedule_marker_repair(0);
+  });
 }
 
 template <typename MembershipRequest>

@@ -36,6 +36,7 @@ class Leader {
   Status handle_request(ChannelId id, const StoreEvidence& request);
   template <typename MembershipRequest>
   Status handle_request(ChannelId id, const MembershipRequest& request);
+  void schedule_marker_repair(FailureEpoch client_epoch);
   Status check_adoption() const;
   Status check_confirmation() const;
   // Fails if a replica that `membership` adds has the address of a manager.
@@ -54,6 +55,9 @@ class Leader {
   SubscriberSet subscribers_;
   ChannelId next_channel_id_ = 0;
   std::map<ChannelId, Tool> tools_;
+  FailureEpoch highest_client_epoch_ = 0;
+  size_t repaired_marker_count_ = 0;
+  Timer marker_timer_;
 };
 
 }  // namespace minitx
