@@ -13,7 +13,7 @@ look like a store over another mount's append. So a page is filled only up to th
 A store of the value that the page already shows cannot be detected. It counts as preceding another mount's write of that byte.
 A lock refreshes the pages, so this does not affect stores under one.
 
-**Cost.** Memory for the copies. Every 100 ms, if they exceed 256 MiB, the mount writes back and drops those pages, so a larger
+**Cost.** Memory for the copies. Every 100 ms, if they exceed 256 MiB, the mount writes back and drops the oldest pages, so a larger
 working set is read again. Not measured.
 
 **Tests.** `test_mount_mappings.py`.

@@ -12,6 +12,7 @@ namespace minitx::mount {
 namespace {
 
 constexpr size_t kMaxPageCopyBytes = size_t{256} << 20;
+constexpr size_t kRetainedPageCopyBytes = size_t{224} << 20;
 // A FUSE_NOTIFY_STORE that takes longer waits for a page, and has already set the size.
 constexpr Duration kRaiseTimeout = std::chrono::seconds(1);
 
@@ -63,6 +64,25 @@ fs::Task<> KernelCache::invalidate_pages(NodePointer node) {
   co_return fs::kDone;
 }
 
+fs::Task<> KernelCache::drop_oldest_pages(NodePointer node, double share) {
+  co_await wait_for_delivery(node);
+  if (node->page_copies.get_byte_count() == 0) co_return fs::kDone;
+  const uint64_t sequence = node->page_copies.find_sequence(share);
+  const std::vector<uint64_t> offsets = node->page_copies.list_offsets(sequence);
+  const std::function<void()> notify = [session = session_, id = node->id, &offsets] {
+    for (size_t index = 0; index < offsets.size();) {
+      const uint64_t begin = offsets[index];
+      uint64_t end = begin;
+      for (; index < offsets.size() && offsets[index] == end; ++index)
+        end += PageCopies::kPageBytes;
+      fuse_lowlevel_notify_inval_inode(session, id, begin, end - begin);
+    }
+  };
+  co_await notify_inode(node, notify);
+  node->page_copies.erase_pages(sequence);
+  co_return fs::kDone;
+}
+
 fs::Task<> KernelCache::limit_page_copies() {
   if (is_limiting_page_copies_) co_return fs::kDone;
   std::vector<NodePointer> nodes = list_cached_nodes();
@@ -71,7 +91,8 @@ fs::Task<> KernelCache::limit_page_copies() {
   for (const NodePointer& node : nodes) byte_count += node->page_copies.get_byte_count();
   if (byte_count <= kMaxPageCopyBytes) co_return fs::kDone;
   is_limiting_page_copies_ = true;
-  for (const NodePointer& node : nodes) (void)co_await invalidate_pages(node).capture();
+  const double share = 1 - kRetainedPageCopyBytes / static_cast<double>(byte_count);
+  for (const NodePointer& node : nodes) (void)co_await drop_oldest_pages(node, share).capture();
   is_limiting_page_copies_ = false;
   co_return fs::kDone;
 }

@@ -38,7 +38,7 @@ class KernelCache {
   // before the reply to a read, write, truncation or fsync, during which the kernel holds locks
   // that this needs. The kernel discards the attributes from the requests that are in flight.
   fs::Task<> invalidate_pages(NodePointer node);
-  // Drops the copied pages if they exceed 256 MiB. The kernel does not report its evictions.
+  // Drops the oldest copied pages if all exceed 256 MiB. The kernel does not report its evictions.
   fs::Task<> limit_page_copies();
   // Calls invalidate_pages unless the pages have `data_version`, which was just read.
   fs::Task<> revalidate_pages(NodePointer node, uint64_t data_version);
@@ -62,6 +62,7 @@ class KernelCache {
   fs::Task<> run_on_other_thread(std::function<void()> notify);
 
  private:
+  fs::Task<> drop_oldest_pages(NodePointer node, double share);
   fs::Task<> wait_while(std::function<bool()> condition, fs::Deadline deadline);
   fs::Task<> notify_inode(NodePointer node, std::function<void()> notify);
 

@@ -52,6 +52,25 @@ void PageCopies::confirm_writeback(uint64_t offset, size_t length) {
   }
 }
 
+uint64_t PageCopies::find_sequence(double share) const {
+  std::vector<uint64_t> sequences;
+  sequences.reserve(pages_.size());
+  for (const auto& entry : pages_) sequences.push_back(entry.second.sequence);
+  const auto position =
+      sequences.begin() + static_cast<ptrdiff_t>(share * static_cast<double>(sequences.size()));
+  std::ranges::nth_element(sequences, position);
+  return *position;
+}
+
+std::vector<uint64_t> PageCopies::list_offsets(uint64_t sequence) const {
+  std::vector<uint64_t> offsets;
+  for (const auto& [offset, page] : pages_) {
+    if (page.sequence <= sequence) offsets.push_back(offset);
+  }
+  std::ranges::sort(offsets);
+  return offsets;
+}
+
 void PageCopies::erase_pages(uint64_t sequence) {
   absl::erase_if(pages_, [&](const auto& entry) { return entry.second.sequence <= sequence; });
   if (pages_.empty()) pages_.rehash(0);

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <bitset>
+#include <vector>
 
 #include "minitx/fs/types.h"
 
@@ -27,6 +28,11 @@ class PageCopies {
   // confirm_writeback, the next mask has those bytes too.
   Bytes record_writeback(uint64_t offset, ByteView data);
   void confirm_writeback(uint64_t offset, size_t length);
+  // Returns the sequence up to which `share` of the pages were filled. Precondition: there is a
+  // page, and 0 <= share < 1.
+  uint64_t find_sequence(double share) const;
+  // Returns the offsets of the pages that erase_pages would erase, in ascending order.
+  std::vector<uint64_t> list_offsets(uint64_t sequence) const;
   // Erases the pages that were not filled after get_sequence() had returned `sequence`.
   void erase_pages(uint64_t sequence);
 

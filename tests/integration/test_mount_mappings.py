@@ -98,6 +98,25 @@ def test_a_writeback_keeps_a_time_that_was_set_after_the_store(mapped_file):
     assert os.fstat(other).st_mtime_ns == 5
 
 
+def is_page_resident(memory, offset):
+    state = ctypes.c_ubyte()
+    address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(memory, offset)))
+    assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(state)) == 0
+    return state.value & 1 == 1
+
+
+def test_the_limit_on_writable_pages_drops_only_the_oldest(start_cluster, tmp_path):
+    with mount_twice(start_cluster(node_count=1, replica_count=1), tmp_path) as (left, _):
+        with open(left / "file", "w+b") as file:
+            file.truncate(260 << 20)
+            with mmap.mmap(file.fileno(), 0) as memory:
+                assert not any(memory[::mmap.PAGESIZE])
+                wait_until(lambda: not is_page_resident(memory, 0), "the drop of the first page")
+                # An invalidation of the whole file would reach the later pages meanwhile.
+                time.sleep(0.5)
+                assert is_page_resident(memory, 200 << 20)
+
+
 def test_a_writeback_does_not_drop_the_pages_of_its_mount(start_cluster, tmp_path):
     """A read call whose buffer is in a dropped page would lose its bytes."""
     with mount_twice(start_cluster(node_count=1, replica_count=1), tmp_path) as (left, _):
@@ -107,10 +126,7 @@ def test_a_writeback_does_not_drop_the_pages_of_its_mount(start_cluster, tmp_pat
             memory.flush()
             os.fstat(file.fileno())
             assert (left / "file").read_bytes() == b"new"
-            is_resident = ctypes.c_ubyte()
-            address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(memory)))
-            ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(is_resident))
-            assert is_resident.value & 1
+            assert is_page_resident(memory, 0)
 
 
 def test_a_lock_of_another_file_refreshes_a_writable_mapping(mapped_file, tmp_path):
