@@ -25,6 +25,7 @@
 #include "fs/keyed_mutex.h"
 #include "fs/names.h"
 #include "minitx/fs/file_system.h"
+#include "mount/deadlocks.h"
 #include "mount/kernel_cache.h"
 #include "mount/mount.h"
 #include "mount/node_table.h"
@@ -155,7 +156,7 @@ class Server {
 
   // For an owner that may have locks. If `lock` is an unlock, this also applies it.
   Task<> prepare_lock_change(NodePointer node, fs::FileLock lock);
-  Task<> wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock lock);
+  Task<> wait_for_lock(Request& request, LockWait wait);
   Task<> release_locks(NodePointer node, LockOwner owner);
   Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
   Task<> begin_page_fill(NodePointer node);
@@ -175,6 +176,7 @@ class Server {
   // By node id. No writeback or page fill starts while read_page_version holds it.
   fs::KeyedMutex version_mutex_;
   fs::KeyedMutex holder_mutex_;  // By LockHolder::id.
+  std::list<LockWait> lock_waits_;
   ReclaimTracker reclaims_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
   uint64_t last_handle_id_ = 0;

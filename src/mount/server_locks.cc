@@ -1,8 +1,12 @@
 // The requests of Server about file locks. The library keeps the locks of all mounts.
+#include <absl/cleanup/cleanup.h>
+#include <sys/syscall.h>
+
 #include <utility>
 
 #include "fs/errors.h"
 #include "mount/attributes.h"
+#include "mount/file_updates.h"
 #include "mount/server.h"
 
 namespace minitx::mount {
@@ -21,13 +25,25 @@ Task<> Server::get_lock(Request& request, fuse_ino_t node_id, fs::FileLock lock)
   co_return kDone;
 }
 
-Task<> Server::wait_for_lock(Request& request, fs::InodeId inode, fs::FileLock lock) {
+Task<> Server::wait_for_lock(Request& request, LockWait wait) {
+  fs::Volume& volume = file_system_.get_volume();
+  if (has_deadlock(volume.state, lock_waits_, wait)) {
+    // Linux detects no deadlock of flock or OFD locks, and a request does not mark the latter.
+    const SystemCall call = co_await wait_for_system_call(volume, request);
+    if (call.number == SYS_fcntl && call.arguments[1] == F_SETLKW) {
+      co_return fs::make_errno(EDEADLK, "deadlock at inode_number={}",
+                               wait.node->get_inode().number);
+    }
+  }
+  const auto position = lock_waits_.insert(lock_waits_.end(), wait);
+  const absl::Cleanup end_wait = [this, position] { lock_waits_.erase(position); };
   const std::function<bool()> is_cancelled = [&] {
     request.record_progress();
     return request.is_interrupted() || is_stopping_;
   };
   const fs::Result<> locked =
-      co_await file_system_.wait_for_lock(inode, lock, is_cancelled).capture();
+      co_await file_system_.wait_for_lock(wait.node->get_inode(), wait.lock, is_cancelled)
+          .capture();
   if (locked.error().number == EINTR && is_stopping_) {
     co_return fs::make_errno(ENOTCONN, "the mount is stopping");
   }
@@ -62,7 +78,8 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
     holder.handle_id = handle_id;
     lock.owner = holder.id;
     if (waits) {
-      co_await wait_for_lock(request, node->get_inode(), lock);
+      const LockWait wait = {node, owner, lock};
+      co_await wait_for_lock(request, wait);
     } else {
       co_await file_system_.set_lock(node->get_inode(), lock);
     }

@@ -212,7 +212,7 @@ def test_a_close_releases_its_locks_after_an_earlier_writeback_error(start_clust
         assert is_released
 
 
-def test_a_deadlock_is_detected(mount_points):
+def test_a_deadlock_across_mounts_is_detected(mount_points):
     script = """
         import fcntl, os, sys
         descriptor, offset = os.open(sys.argv[1], os.O_RDWR), int(sys.argv[2])
@@ -220,8 +220,8 @@ def test_a_deadlock_is_detected(mount_points):
         input("locked\\n")
         fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1 - offset)
     """
-    path = mount_points[0] / "file"
-    with start_script(script, path, 0) as first, start_script(script, path, 1) as second:
+    left, right = (root / "file" for root in mount_points)
+    with start_script(script, left, 0) as first, start_script(script, right, 1) as second:
         assert first.stdout.readline() == second.stdout.readline() == "locked\n"
         for process in [first, second]:
             print(file=process.stdin, flush=True)

@@ -402,3 +402,24 @@ def test_unlocks_that_have_timed_out_keep_a_later_lock(small_cluster, mount_poin
         retry_after_timeout(os.pwrite, output.fileno(), b"data", 0)
         with open_descriptor(left / "file") as other:
             assert not try_lock(other, "flock")
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="the mount needs the permission to trace")
+def test_a_deadlock_within_one_mount_is_detected(mount_points):
+    script = """
+        import fcntl, os, sys
+        descriptor, offset = os.open(sys.argv[1], os.O_RDWR), int(sys.argv[2])
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
+        input("locked\\n")
+        try:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, (offset + 1) % 3)
+        except OSError as error:
+            sys.exit(error.errno)
+    """
+    path = mount_points[0] / "file"
+    with contextlib.ExitStack() as stack:
+        processes = [stack.enter_context(start_script(script, path, index)) for index in range(3)]
+        assert [process.stdout.readline() for process in processes] == ["locked\n"] * 3
+        for process in processes:
+            print(file=process.stdin, flush=True)
+        assert sorted(process.wait(timeout=30) for process in processes) == [0, 0, errno.EDEADLK]
