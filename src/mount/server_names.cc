@@ -102,8 +102,10 @@ Task<> Server::look_up(Request& request, Name name) {
   request.allow_interruption();
   const fs::InodeId directory = nodes_.get_node(name.parent_id)->get_inode();
   co_await check_access(request, nodes_.get_node(name.parent_id), X_OK);
+  const bool is_open_retry = open_retries_.contains(request.get_caller().pid);
   // Repeats if another mount frees the inode between the two operations.
   while (true) {
+    const Clock::time_point start_time = Clock::now();
     const auto found = co_await file_system_.lookup(directory, name.name).capture();
     if (found.error().number == ENOENT && !request.is_abandoned()) nodes_.remove_name(name);
     // ENOENT is right only if it is the directory that does not exist.
@@ -117,12 +119,17 @@ Task<> Server::look_up(Request& request, Name name) {
       auto target = co_await file_system_.read_link(found->inode).capture();
       error = target.error();
       if (target.ok()) link_target = *std::move(target);
-    } else if (S_ISREG(found->mode) && open_retries_.contains(request.get_caller().pid)) {
+    } else if (S_ISREG(found->mode) && is_open_retry) {
       const fs::Result<> opened = co_await file_system_.open_inode(found->inode).capture();
       error = opened.error();
       if (opened.ok()) start_open_retry(request).opened_inode = found->inode;
     }
-    if (error.number == ESTALE) continue;
+    if (error.number == ESTALE && !request.is_abandoned()) {
+      // Both clients wait for the same syncs, so without a delay this one would lose each race.
+      fs::Volume& volume = file_system_.get_volume();
+      co_await volume.channel.sleep_for((Clock::now() - start_time) * (volume.random() % 32) / 16);
+      continue;
+    }
     if (error.number != 0) co_return error;
     co_return co_await reply_entry(request, std::move(name), *found, std::move(link_target));
   }
