@@ -34,7 +34,7 @@ def test_down_stops_everything_and_keeps_early_acknowledged_writes(cluster):
     with minitx.connect(cluster.cluster_file) as client:
         update = minitx.Minitransaction().write(0, 0, b"a").write(2, 0, b"b")
         client.create_session().execute(update, ack="early")
-    cluster.stop()
+        cluster.stop()
     assert not any(map(is_process_running, pids))
     assert cluster.run("status", check=False).returncode == 1
     assert [problem["subject"] for problem in cluster.get_status()["problems"]] == ["cluster"]

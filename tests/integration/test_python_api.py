@@ -161,10 +161,12 @@ def test_unknown_outcome_is_resolved_later(cluster, session):
 
 
 INTERRUPT_SCRIPT = """
-import os, signal, sys, threading, minitx
+import os, signal, sys, threading
 # A shell starts background jobs with SIGINT ignored, and Python then installs no handler.
 signal.signal(signal.SIGINT, signal.default_int_handler)
-session = minitx.connect(sys.argv[1]).create_session()
+import minitx
+client = minitx.connect(sys.argv[1])
+session = client.create_session()
 session.execute(minitx.Minitransaction().read(0, 0, 1))
 print("connected", flush=True)
 sys.stdin.readline()
@@ -173,6 +175,11 @@ try:
     session.execute(minitx.Minitransaction().add(0, 0, 1), timeout=600)
 except KeyboardInterrupt:
     print("interrupted", session.execute(minitx.Minitransaction().read(1, 0, 1)).reads[0][0])
+try:
+    threading.Timer(0.1, client.close).start()
+    session.execute(minitx.Minitransaction().add(0, 0, 1), timeout=600)
+except (minitx.OutcomeUnknownError, minitx.FailedPreconditionError):
+    print("closed")
 """
 
 
@@ -187,7 +194,7 @@ def test_signal_ends_a_blocked_call(cluster):
             assert process.stdout.readline() == "connected\n"
             with pause_node(cluster, 0):
                 output, _ = process.communicate("\n", timeout=60)
-            assert (process.returncode, output) == (0, "interrupted 0\n")
+            assert (process.returncode, output) == (0, "interrupted 0\nclosed\n")
         finally:
             process.kill()
 
