@@ -23,6 +23,9 @@ began, or, if the directory was damaged, as soon as a primary connected. An eras
 
 **Rejected.** Repairing only the chunk that the export has read: a fault that damages many chunks would restart the copy once for each.
 
+**Defects of the first version,** both from an independent model-run review. The full pass counted its chunks, and skipped some if the manifest grew meanwhile.
+A second renaming replaced the files of the first.
+
 **Cost.** A copy needs disk space for a second checkpoint, and `extents` does not shrink afterwards. After damage, catch-ups and backups wait for one read of
 the whole checkpoint. A copy that is interrupted between its last piece and its consistent LSN starts again. None of these was measured.
 

@@ -17,9 +17,12 @@ constexpr char kForeignPrefix[] = "foreign-";
 constexpr int kSlowSyncFactor = 4;
 
 // Renames the files of `disk`, so that an erasure spares them.
-Status rename_foreign_files(Disk& disk, const std::string& prefix) {
+Status rename_foreign_files(Disk& disk, std::string prefix) {
   const StatusOr<std::vector<std::string>> names = disk.list_files();
   if (!names.ok()) return names.status();
+  while (std::ranges::any_of(*names, [&](const auto& name) { return name.starts_with(prefix); })) {
+    prefix += "later-";
+  }
   for (const std::string& name : *names) {
     if (name.starts_with(kForeignPrefix)) continue;
     MINITX_RETURN_IF_ERROR(disk.rename_file(name, prefix + name));

@@ -23,7 +23,9 @@ CheckpointScrubber::~CheckpointScrubber() {
 }
 
 void CheckpointScrubber::start_full_pass() {
-  remaining_chunk_count_ = store_.get_manifest().chunks.size();
+  for (const ChunkRecord& chunk : store_.get_manifest().chunks) {
+    pass_chunk_indexes_.insert(pass_chunk_indexes_.end(), chunk.chunk_index);
+  }
   if (!pinned_version_) schedule_next_chunk();
 }
 
@@ -34,13 +36,17 @@ void CheckpointScrubber::schedule_next_chunk() {
 
 void CheckpointScrubber::start_read() {
   const std::vector<ChunkRecord>& chunks = store_.get_manifest().chunks;
-  if (chunks.empty()) {
-    remaining_chunk_count_ = 0;
-    return schedule_next_chunk();
+  if (is_in_full_pass()) {
+    const uint32_t chunk_index = *pass_chunk_indexes_.begin();
+    const ChunkRecord* chunk = store_.get_manifest().find_chunk(chunk_index);
+    chunk_ = chunk != nullptr ? *chunk : ChunkRecord{chunk_index};
+  } else {
+    if (chunks.empty()) return schedule_next_chunk();
+    next_record_index_ %= chunks.size();
+    chunk_ = chunks[next_record_index_++];
   }
-  next_record_index_ %= chunks.size();
-  chunk_ = chunks[next_record_index_++];
   pinned_version_ = store_.pin_extents();
+  if (chunk_.extents.empty()) return finish_chunk({});
   // An open descriptor would hide that the file has been removed or replaced.
   auto file = open_extent_file(context_.disk);
   if (!file.ok()) {
@@ -69,7 +75,8 @@ void CheckpointScrubber::finish_chunk(const Status& status) {
   store_.unpin_extents(*std::exchange(pinned_version_, std::nullopt));
   const bool is_damaged = !status.ok() && is_current;
   if (is_damaged && !is_in_full_pass()) start_full_pass();
-  const bool has_pass_ended = is_in_full_pass() && --remaining_chunk_count_ == 0;
+  const bool has_pass_ended =
+      pass_chunk_indexes_.erase(chunk_.chunk_index) > 0 && !is_in_full_pass();
   schedule_next_chunk();
   if (is_damaged) on_damage_(chunk_.chunk_index, status);
   if (has_pass_ended) context_.handler.handle_storage_progress();

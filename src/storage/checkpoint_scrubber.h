@@ -19,7 +19,7 @@ class CheckpointScrubber {
   // Verifies every chunk without pauses. Damage that the scrubber finds also starts such a pass,
   // because one fault can damage many chunks.
   void start_full_pass();
-  bool is_in_full_pass() const { return remaining_chunk_count_ > 0; }
+  bool is_in_full_pass() const { return !pass_chunk_indexes_.empty(); }
 
  private:
   void schedule_next_chunk();
@@ -31,8 +31,8 @@ class CheckpointScrubber {
   DamageCallback on_damage_;
   // Modulo the number of chunks in the manifest.
   uint64_t next_record_index_;
-  // Of the full pass, including the chunk in progress.
-  size_t remaining_chunk_count_ = 0;
+  // The chunks that the full pass has yet to finish.
+  std::set<uint32_t> pass_chunk_indexes_;
   // The chunk in progress, if `pinned_version_` is set.
   ChunkRecord chunk_;
   std::optional<uint64_t> pinned_version_;

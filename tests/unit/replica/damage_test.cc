@@ -271,5 +271,18 @@ TEST_P(ReturningDiskTest, CurrentDiskStopsANodeOnOldDisks) {
   expect_equal_images();
 }
 
+TEST_F(DamageTest, RenamedFilesReplaceNoEarlierOnes) {
+  start_cluster(3);
+  TestMachine& machine = get_replica(2);
+  for (int round = 0; round < 2; ++round) {
+    machine.kill();
+    damage_files(machine, "metadata");
+    start_machine(machine);
+    wait_until_healthy();
+  }
+  EXPECT_THAT(*machine.mount->list_files(),
+              testing::Contains(testing::EndsWith("-manifest.0")).Times(2));
+}
+
 }  // namespace
 }  // namespace minitx

@@ -100,5 +100,26 @@ TEST_F(FileFaultTest, NewSegmentDelaysOnlyTheConfirmationOfItsRecords) {
   EXPECT_THAT(replica_.start(), HasError(StatusCode::kCorruption, "segment is missing"));
 }
 
+TEST_F(FileFaultTest, RepairCoversEveryChunkAlthoughTheCheckpointGrows) {
+  const auto write_chunks = [&](uint64_t first_index) {
+    for (uint64_t index = first_index; index < 80; index += 2) {
+      replica_.append_write(index * replica_.options.chunk_bytes, "x");
+    }
+  };
+  write_chunks(0);
+  replica_.complete_checkpoint();
+  FileContent& extents = *replica_.disk.find_file(kExtentFileName);
+  for (uint64_t offset = 0; offset < extents.get_size(); offset += kDiskBlockBytes) {
+    extents.flip_bit(offset, 0);
+  }
+  replica_.disk.get_options().read_slowdown = 200;
+  ASSERT_TRUE(world_.run_until([&] { return replica_.storage->is_repairing(); }, kTestTimeout));
+  write_chunks(1);
+  ASSERT_TRUE(world_.run_until([&] { return !replica_.storage->is_repairing(); }, kTestTimeout));
+  replica_.lose_power();
+  ASSERT_THAT(replica_.start(), IsOk());
+  replica_.check_contents();
+}
+
 }  // namespace
 }  // namespace minitx
