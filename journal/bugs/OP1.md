@@ -14,7 +14,7 @@ been enough: two commands in sequence could still replace two unreachable replic
 **Cost.** A replica can no longer be replaced while another replica of its node is down, except with
 `--accept-data-loss`. The simulator's operator now repeats such a refused request, and passes the override when it moves
 a replica with its disk.
-A refusal fails the seed if the leader shows all other replicas as current, or if it lasts 60 s.
+A refusal fails the seed if the leader shows all other replicas as current, or if they have been current and free of faults for 5 s.
 
 **Test.** `QuorumRuleTest.OnlyOneOfConcurrentReplacementsIsStored`,
 `QuorumRuleTest.ReplacementWithoutARemainingMajorityNeedsTheOverride`.

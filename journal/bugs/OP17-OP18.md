@@ -14,4 +14,5 @@ reused an address still loads.
 
 **Cost.** A replica that moves back gets a higher port.
 
-**Test.** `MembershipMergeTest.FormerAddressIsNeverAssignedAgain`.
+**Test.** `MembershipMergeTest.FormerAddressIsNeverAssignedAgain`,
+`QuorumRuleTest.MoveBackToARunningFormerVoterLosesNoUpdate`.

@@ -64,10 +64,17 @@ void FaultInjector::move_manager() {
   const size_t index = random_.draw_index(cluster_.get_managers().size());
   ManagerHost& host = *cluster_.get_managers()[index];
   spdlog::debug("move {}", host.get_name());
+  const auto has_ballot = [](ReplicaHost* replica) {
+    return replica->get_replica() != nullptr && replica->get_replica()->get_status().ballot != 0;
+  };
+  const bool may_lack_state =
+      std::ranges::none_of(cluster_.get_managers(),
+                           [](const auto& manager) { return manager->get_leader() != nullptr; }) &&
+      (is_manager_state_old_ || std::ranges::none_of(replicas_, has_ballot));
   crash_hosts({&host}, draw_crash_kind());
   ++host.port;
   state_.config.managers[index].address = host.get_address();
-  administrator_.announce_managers(index);
+  administrator_.announce_managers(index, may_lack_state);
 }
 
 void FaultInjector::interrupt_shared_store() {
@@ -256,12 +263,24 @@ void FaultInjector::replace_replica() {
     }
     return !has_leader;
   };
+  // The leader's view may trail the faults and the replicas by a few reports.
+  auto has_recent_fault = [this, &host, fault_time = state_.world.get_time()]() mutable {
+    const auto is_impaired = [&](const auto& other) {
+      return other.get() != &host &&
+             (other->get_replica() == nullptr || !is_current(other->get_replica()->get_status()));
+    };
+    if (active_fault_count_ > 1 ||
+        std::ranges::any_of(cluster_.get_replicas(host.get_node_id()), is_impaired)) {
+      fault_time = state_.world.get_time();
+    }
+    return state_.world.get_time() - fault_time < 5s;
+  };
   administrator_.submit_request(
       encode(ReplaceReplica::kType, request),
       [this, start_new_replica] {
         state_.world.schedule_task(draw_fault_duration(), start_new_replica);
       },
-      [=] { return loses_disk && is_other_replica_impaired(); });
+      [=]() mutable { return loses_disk && has_recent_fault() && is_other_replica_impaired(); });
 }
 
 void FaultInjector::enlarge_node() {

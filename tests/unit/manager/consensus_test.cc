@@ -98,7 +98,9 @@ class ConsensusTest : public testing::Test {
     bool is_confirmed = false;
     MessageChannel channel(
         [&](ByteView message) {
-          is_confirmed = get_message_type(message) != Refusal::kType;
+          is_confirmed = std::is_same_v<Request, SetManagers>
+                             ? decode_message<ManagerAddresses>(message).has_value()
+                             : decode_message<ChangeReply>(message).has_value();
           return false;
         },
         [] {});

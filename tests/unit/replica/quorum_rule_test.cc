@@ -61,6 +61,32 @@ TEST_F(QuorumRuleTest, PausedSoleReplicaIsNotReplaced) {
   EXPECT_EQ(execute_request(make_replacement(0)).code(), StatusCode::kFailedPrecondition);
 }
 
+TEST_F(QuorumRuleTest, MoveBackToARunningFormerVoterLosesNoUpdate) {
+  start_cluster(3);
+  TestMachine& spare = add_machine("spare1:1", 0);
+  isolate_machine(get_replica(1));
+  ASSERT_TRUE(execute_request(make_replacement(1)).ok());
+  start_machine(spare);
+  wait_until_healthy();
+  world_.get_network().partition_hosts(get_replica(0).address, get_replica(2).address);
+  increment_counter();
+  for (TestMachine* machine : {&get_replica(0), &spare, &get_manager()}) machine->lose_power();
+  for (const size_t index : {1, 2}) {
+    world_.get_network().reset_connections(get_replica(index).address);
+  }
+  world_.get_network().heal_partitions();
+  start_machine(get_manager());
+  world_.run_for(5s);
+  ASSERT_TRUE(is_voter(get_replica(1).get_status()));
+  ReplaceReplica request{0, spare.address, {get_replica(1).address}};
+  // The address is refused even without the check of the quorum.
+  request.accepts_data_loss = true;
+  EXPECT_EQ(execute_request(request).code(), StatusCode::kInvalidArgument);
+  world_.run_for(5s);
+  for (TestMachine* machine : {&get_replica(0), &spare}) start_machine(*machine);
+  EXPECT_EQ(read_counter(), 1);
+}
+
 TEST_F(QuorumRuleTest, EmptyReplicasDoNotReviveADeposedPrimary) {
   start_cluster(3);
   get_replica(0).process->pause();
