@@ -11,7 +11,7 @@ kernel by answering `ESTALE`. The kernel repeats a call once, and the second att
 
 That was not enough: the test failed once on a busy disk. With durable updates, the lookup of a repeated open saw a new file only after its sync, when
 the other mount was about to remove it. It lost that race hundreds of times in a row, until the mount forgot after 10 s that the open was a repeated one.
-The lookup now remembers that, and waits for a random part of two attempts.
+The lookup now remembers that, and waits for a random part of two attempts. So does a create whose existing file is gone again.
 
 **What remains.** A call that loses the race twice still gets `ESTALE` if the name is a symbolic link or a special file, if it would
 truncate a set-id file, or if the answer depends on groups in another PID namespace.

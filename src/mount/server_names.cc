@@ -17,6 +17,8 @@ using fs::kDone;
 
 // The offsets 1 and 2 follow "." and "..". Each further one is a cursor of the library plus 2.
 constexpr off_t kDotEntryCount = 2;
+// A longer attempt has waited for a node, and not only for syncs.
+constexpr Duration kMaxAttemptDuration = std::chrono::milliseconds(500);
 
 class DirectoryBuffer {
  public:
@@ -61,6 +63,12 @@ Task<fs::Attributes> start_creation(fs::FileSystem& file_system, fs::InodeId dir
     return file_system.make_directory(directory, std::move(name), options);
   if (options.type != S_IFLNK) return file_system.create(directory, std::move(name), options);
   return file_system.make_symlink(directory, std::move(name), std::move(link_target), options);
+}
+
+// Two clients that race wait for the same syncs, so without a random delay one can lose each time.
+Task<> delay_next_attempt(fs::Volume& volume, Duration attempt_duration) {
+  return volume.channel.sleep_for(std::min(attempt_duration, kMaxAttemptDuration) *
+                                  (volume.random() % 32) / 16);
 }
 
 }  // namespace
@@ -125,9 +133,7 @@ Task<> Server::look_up(Request& request, Name name) {
       if (opened.ok()) start_open_retry(request).opened_inode = found->inode;
     }
     if (error.number == ESTALE && !request.is_abandoned()) {
-      // Both clients wait for the same syncs, so without a delay this one would lose each race.
-      fs::Volume& volume = file_system_.get_volume();
-      co_await volume.channel.sleep_for((Clock::now() - start_time) * (volume.random() % 32) / 16);
+      co_await delay_next_attempt(file_system_.get_volume(), Clock::now() - start_time);
       continue;
     }
     if (error.number != 0) co_return error;
@@ -195,6 +201,7 @@ Task<> Server::create(Request& request, Name name, mode_t mode, fuse_file_info f
   const std::string no_target;
   std::optional<fs::Attributes> attributes;
   while (!attributes) {
+    const Clock::time_point start_time = Clock::now();
     const auto created =
         co_await create_inode(request, parent, name.name, options, no_target).capture();
     if (created.ok()) {
@@ -202,6 +209,9 @@ Task<> Server::create(Request& request, Name name, mode_t mode, fuse_file_info f
 
     } else if (created.error().number == EEXIST && (file.flags & O_EXCL) == 0) {
       attributes = co_await open_existing_file(request, parent, name.name, file.flags);
+      if (!attributes) {
+        co_await delay_next_attempt(file_system_.get_volume(), Clock::now() - start_time);
+      }
     } else {
       co_return created.error();
     }
