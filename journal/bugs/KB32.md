@@ -1,4 +1,4 @@
-# KB32: a client's false vote LSN kept an outcome for ever
+# KB32: a client's false vote LSN kept an outcome for ever, and malformed server messages aborted a replica
 
 Listed among the known limits of 0.3.0 by a model-run review.
 
@@ -15,3 +15,11 @@ and true decisions would have needed a resolution.
 **Cost.** Two more integers per progress report.
 
 **Tests.** `RetentionTest.FalseVoteLsnKeepsNoOutcome`, `FalseVoteLsnDoesNotDisplaceTheOutcomeOfAnotherClient`.
+
+## Malformed messages of servers
+
+A membership with a node above 1 TiB made the primary log a resize and abort. A replica now rejects such a membership, and one with
+a node without replicas, before it stores it. Test: `MalformedMembershipTest`.
+
+That case came from reading. The `reply`, `server_message` and `node_state` fuzzers, with their tolerance for failed checks switched
+off, found none in 15 minutes each on a busy machine. That is too few runs to remove the tolerance, so it stays.

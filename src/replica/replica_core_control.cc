@@ -115,6 +115,11 @@ void ReplicaCore::store_membership() {
 
 bool ReplicaCore::handle_message(const Membership& membership) {
   if (membership.version <= membership_.version) return true;
+  if (std::ranges::any_of(membership.nodes, [](const NodeConfig& node) {
+        return node.size_bytes > kMaxNodeBytes || node.replicas.empty();
+      })) {
+    return false;
+  }
   membership_ = membership;
   store_membership();
   config_.nodes = membership.nodes;
