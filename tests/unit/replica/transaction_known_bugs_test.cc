@@ -1,0 +1,205 @@
+// The open bugs of the commit protocol; see "Known issues" in README.md.
+#include "control/control_messages.h"
+#include "unit/known_bugs.h"
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class TransactionKnownBugTest : public TestCluster {
+ protected:
+  struct Client {
+    Client(SimulatedWorld& world, const ClusterConfig& config, size_t index)
+        : process(world, "client" + std::to_string(index)), coordinator(config, process, process) {}
+    void start_transaction(const Minitransaction& transaction, ExecuteOptions options = {}) {
+      result.reset();
+      coordinator.execute(session_id, transaction, options,
+                          [this](TransactionResult value) { result = std::move(value); });
+    }
+    SimulatedProcess process;
+    Coordinator coordinator;
+    SessionId session_id = coordinator.create_session({});
+    std::optional<TransactionResult> result;
+  };
+
+  Client& add_client() { return clients_.emplace_back(world_, config_, clients_.size()); }
+  TransactionResult await_result(Client& client) {
+    wait_until([&] { return client.result.has_value(); });
+    return *client.result;
+  }
+  // Returns a client that has a connection to each of the first `node_count` nodes.
+  Client& connect_client(NodeId node_count = 1) {
+    Client& client = add_client();
+    Minitransaction transaction;
+    for (NodeId node_id = 0; node_id < node_count; ++node_id) transaction.add(node_id, 8, 1);
+    client.start_transaction(transaction);
+    world_.run_for(3s);
+    return client;
+  }
+  // Returns the id of an early `update` that depends on an early update of node 0.
+  TransactionId execute_dependent_update(Client& client, const Minitransaction& update) {
+    get_replica(0).disk.stall_for(50ms);
+    for (const Minitransaction& transaction : {Minitransaction().add(0, 0, 1), update}) {
+      client.start_transaction(transaction, {Acknowledgment::kEarly});
+      EXPECT_FALSE(await_result(client).durable);
+    }
+    return client.result->transaction_id;
+  }
+  void force_node0(const SimulatedDisk::Snapshot& old_disk) {
+    world_.run_for(3s);
+    get_replica(0).kill();
+    get_replica(0).disk.restore_snapshot(old_disk);
+    start_machine(get_replica(0));
+    wait_until_operator_is_needed();
+    ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
+    wait_until([&] { return get_node_status().is_available; });
+  }
+
+  std::deque<Client> clients_;
+};
+
+TEST_F(TransactionKnownBugTest, ForcedRecoverySplitsNoUpdateOfOtherNodes) {
+  start_cluster(1, 3);
+  Client& client = connect_client(3);
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  execute_dependent_update(client, Minitransaction().add(1, 0, 1).add(2, 0, 1));
+  world_.run_for(20ms);
+  get_replica(0, 2).kill();
+  force_node0(old_disk);
+  start_machine(get_replica(0, 2));
+  wait_until_healthy();
+  ASSERT_EQ(read_counter(1), 1);
+  const uint64_t counter = read_counter(2);
+  EXPECT_KNOWN_BUG("NODE1", EXPECT_EQ(counter, 1));
+}
+
+TEST_F(TransactionKnownBugTest, NoticeAfterAForcedRecoveryListsNoSurvivingUpdate) {
+  start_cluster(1, 2);
+  Client& client = connect_client(2);
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  const TransactionId id = execute_dependent_update(client, Minitransaction().add(1, 0, 1));
+  for (const TestMachine& machine : machines_) {
+    world_.get_network().partition_hosts(client.process.get_host_name(), machine.address);
+  }
+  force_node0(old_disk);
+  world_.get_network().get_options().reset_after_partition_probability = 1;
+  world_.get_network().heal_partitions();
+  std::optional<RollbackNotice> notice;
+  wait_until([&] {
+    return (notice = client.coordinator.get_rollback_notice(client.session_id)).has_value();
+  });
+  ASSERT_EQ(read_counter(1), 1);
+  EXPECT_KNOWN_BUG("NODE5", EXPECT_EQ(std::ranges::count(notice->transaction_ids, id), 0));
+}
+
+TEST_F(TransactionKnownBugTest, OperatorCanReleaseTheLocksThatAwaitALostNode) {
+  start_cluster(1, 2);
+  Client& client = connect_client(2);
+  get_replica(0, 1).lose_power();
+  client.start_transaction(Minitransaction().add(0, 0, 1).add(1, 0, 1));
+  wait_until([&] { return get_replica(0).get_status().lock_count == 1; });
+  client.process.lose_power();
+  get_replica(0, 1).disk.restore_snapshot({});
+  format_directory(get_replica(0, 1), config_.cluster_id);
+  start_machine(get_replica(0, 1));
+  wait_until_operator_is_needed(1);
+  SCOPED_TRACE(execute_request(ForceRecovery{1}).message());
+  world_.run_for(20s);
+  const uint64_t lock_count = get_replica(0).get_status().lock_count;
+  EXPECT_KNOWN_BUG("OP14", EXPECT_EQ(lock_count, 0));
+}
+
+TEST_F(TransactionKnownBugTest, BrokenLinkOfTwoSoleReplicasKeepsNoLock) {
+  start_cluster(1, 2);
+  Client& client = connect_client(2);
+  world_.get_network().partition_hosts(get_replica(0, 0).address, get_replica(0, 1).address);
+  client.start_transaction(Minitransaction().add(0, 0, 1).add(1, 0, 1));
+  wait_until([&] { return get_replica(0).get_status().lock_count == 1; });
+  client.process.lose_power();
+  world_.run_for(30s);
+  const uint64_t lock_count = get_replica(0).get_status().lock_count;
+  EXPECT_KNOWN_BUG("KB9", EXPECT_EQ(lock_count, 0));
+}
+
+TEST_F(TransactionKnownBugTest, OutcomeIsKnownAfterALongDisconnection) {
+  config_.settings.client_expiry = 5s;
+  start_cluster(1);
+  Client& client = connect_client();
+  client.start_transaction(Minitransaction().add(0, 0, 1), {.timeout = 100s});
+  world_.get_network().block_link(get_replica(0).address, client.process.get_host_name());
+  world_.run_for(1s);
+  world_.get_network().block_link(client.process.get_host_name(), get_replica(0).address);
+  // The restart closes the client's connection.
+  get_replica(0).kill();
+  start_machine(get_replica(0));
+  world_.run_for(30s);
+  world_.get_network().heal_partitions();
+  const TransactionResult result = await_result(client);
+  EXPECT_KNOWN_BUG("KB30", EXPECT_TRUE(result.committed));
+}
+
+TEST_F(TransactionKnownBugTest, CrashAfterADiskStallUndoesNoOldAcknowledgment) {
+  start_cluster(1);
+  increment_counter();
+  get_replica(0).disk.stall_for(400ms);
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly}).committed);
+  world_.run_for(300ms);
+  get_replica(0).lose_power();
+  start_machine(get_replica(0));
+  wait_until_healthy();
+  world_.run_for(1s);
+  EXPECT_KNOWN_BUG("KB18", EXPECT_EQ(rollback_count_, 0));
+}
+
+TEST_F(TransactionKnownBugTest, StoppedClockGivesNoEarlyResultThatIsAlreadyLost) {
+  start_cluster(1);
+  Client& client = connect_client();
+  get_replica(0).disk.stall_for(50ms);
+  const Lsn last_lsn = get_replica(0).get_status().last_lsn;
+  client.start_transaction(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly, 1s});
+  wait_until([&] { return get_replica(0).get_status().last_lsn > last_lsn; });
+  client.process.freeze();
+  world_.run_for(10ms);
+  get_replica(0).lose_power();
+  world_.run_for(1s);
+  client.process.resume();
+  const TransactionResult result = await_result(client);
+  EXPECT_KNOWN_BUG("KB17", EXPECT_FALSE(result.committed));
+}
+
+TEST_F(TransactionKnownBugTest, LargeMaskedUpdateDelaysOtherRequestsLittle) {
+  start_cluster(1);
+  Client& client = connect_client();
+  // A real primary has needed 1.3 s for 32 MiB of data and as much of mask.
+  get_replica(0).process->set_cpu_costs({.per_kibibyte = 20us});
+  const Bytes data(kNodeBytes / 2, 'a');
+  Minitransaction update;
+  for (int count = 0; count < 16; ++count) update.write(0, data.size(), data, data);
+  client.start_transaction(update);
+  Duration max_latency{};
+  while (!client.result) {
+    const WorldTime start_time = world_.get_time();
+    read_counter();
+    max_latency = std::max(max_latency, world_.get_time() - start_time);
+  }
+  ASSERT_TRUE(client.result->committed);
+  EXPECT_KNOWN_BUG("KB27", EXPECT_LT(max_latency, 100ms));
+}
+
+TEST_F(TransactionKnownBugTest, AbandonedReservationsOfManyClientsDelayAnUpdateLittle) {
+  start_cluster(1);
+  for (int count = 0; count < 200; ++count)
+    add_client().start_transaction(Minitransaction().read(0, 0, 1));
+  world_.run_for(1s);
+  for (const char* expected : {"a", "b"}) {
+    for (Client& client : clients_) {
+      client.start_transaction(Minitransaction().compare(0, 0, expected).write(0, 0, "c"));
+    }
+    world_.run_for(5ms);
+  }
+  const Duration latency = increment_counter();
+  EXPECT_KNOWN_BUG("UNR3", EXPECT_LT(latency, 200ms));
+}
+
+}  // namespace
+}  // namespace minitx
