@@ -11,7 +11,7 @@ managers' ports. OP8: `replace --manager` did not tell an added node.
 list. A replica that knows several managers refuses a list of one. The leader refuses a manager's address for a replica,
 and `add-managers` asks it for the manager count. A manager keeps its stored list if its file is outdated.
 
-**Cost.** Moving the only manager needs half the replicas of each node, or `--accept-data-loss`.
+**Cost.** Moving the only manager needs a majority of each node, or `--accept-data-loss`.
 
 **Test.** `tests/integration/test_manager_moves.py`, `ConsensusTest.ReplicaCannotHaveTheAddressOfAManager`,
 `ConsensusTest.RestartWithAnOutdatedFileKeepsTheStoredList`.

@@ -72,7 +72,7 @@ Status check_manager_list(const ClusterConfig& config, const ReplicaSurvey& surv
   return {};
 }
 
-// The old manager may still run behind a partition, and must then lose the quorum of every node.
+// The old manager may still run behind a partition, and could replace replicas with half of a node.
 Status check_replica_quorums(const ClusterConfig& config, const ReplicaSurvey& survey) {
   const std::string manager_host = get_address_host(config.managers[0].address);
   for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
@@ -83,12 +83,12 @@ Status check_replica_quorums(const ClusterConfig& config, const ReplicaSurvey& s
       answer_count += survey.managers_by_replica.count(replica.address);
       has_other_host = has_other_host || get_address_host(replica.address) != manager_host;
     }
-    if (!has_other_host || answer_count >= get_blocking_count(replicas.size())) continue;
+    if (!has_other_host || answer_count >= get_majority_count(replicas.size())) continue;
     return make_error(StatusCode::kFailedPrecondition,
                       "too few replicas answer to move the only manager: node_id={} "
                       "answer_count={} required_count={}; "
                       "start them or, if they are lost for good, pass --accept-data-loss",
-                      node_id, answer_count, get_blocking_count(replicas.size()));
+                      node_id, answer_count, get_majority_count(replicas.size()));
   }
   return {};
 }

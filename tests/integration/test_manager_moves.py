@@ -53,6 +53,16 @@ def test_only_manager_does_not_move_without_a_quorum_of_each_node(cluster, hosts
     cluster.run(*arguments, "--accept-data-loss")
 
 
+def test_only_manager_does_not_move_with_one_of_two_replicas(allocate_cluster, hosts):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:2], "--replicas", 2)
+    cluster.wait_until_healthy()
+    cluster.stop("--host", hosts[0], "--kill")
+    arguments = ["replace", "--host", hosts[0], "--with", hosts[2]]
+    assert "too few replicas answer" in cluster.run(*arguments, check=False).stderr
+    cluster.run(*arguments, "--accept-data-loss")
+    cluster.wait_until_healthy()
+
+
 def test_replaced_only_manager_exits_when_it_restarts(cluster, hosts):
     old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
     cluster.stop("--manager", 0)
