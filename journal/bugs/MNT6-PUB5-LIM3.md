@@ -13,6 +13,9 @@ does not identify the writer: the id is 0 across PID namespaces, and unrelated t
 `--sync` is accepted without effect. The hold of an open file is durable too, which fixes MNT18: a rollback undid an `open`,
 another mount freed the file, and the descriptor gave `ESTALE`.
 
+LIM3 still showed after that, if the outage outlasted `--timeout`: the writeback failed, and other processes took the kernel's error. A writeback now
+goes on until it commits, and `fsync` waits for it (`test_a_writeback_outlasts_its_timeout`). So do all unlocks of that mount.
+
 | Rejected on paper | Why |
 |---|---|
 | Resolve the process at the update, and make only unidentified updates durable | `mv a b && sync .` has two processes. Even exact ids do not say whose updates an `fsync` is meant to cover. |

@@ -116,6 +116,7 @@ struct Node {
   // `page_data_version` omits it.
   uint64_t writeback_version_sum = 0;
   uint64_t running_writeback_count = 0;
+  uint64_t unfinished_writeback_count = 0;  // Includes those that wait to start.
   // A writable shared mapping needs a handle with O_RDWR, and the first one drops all earlier
   // pages. So pages are copied only while there is such a handle.
   uint64_t read_write_handle_count = 0;

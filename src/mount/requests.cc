@@ -60,19 +60,26 @@ Task<> RequestTable::begin_update(Request& request, NodeIds node_ids) {
   const auto shares_node = [&node_ids](const Request* other) {
     return absl::c_find_first_of(node_ids, other->updated_node_ids_) != node_ids.end();
   };
-  while (!request.is_abandoned_ && absl::c_any_of(abandoned_updates_, shares_node)) {
+  const auto is_cancelled = [&request] {
+    return request.is_abandoned_ && !request.is_update_required_;
+  };
+  while (!is_cancelled() && absl::c_any_of(abandoned_updates_, shares_node)) {
     co_await wait_for_next_abandoned_update();
   }
-  if (request.is_abandoned_) {
+  if (is_cancelled()) {
     co_return fs::make_errno(EINTR, "the request is abandoned: thread_id={}", request.caller_.pid);
   }
   request.updated_node_ids_ = std::move(node_ids);
+  if (request.is_abandoned_) abandoned_updates_.push_back(&request);
   co_return fs::kDone;
 }
 
 Task<> RequestTable::wait_for_abandoned_updates() {
   const uint64_t end_index = abandoned_count_;
-  while (!abandoned_updates_.empty() && abandoned_updates_.front()->abandoned_index_ < end_index) {
+  const auto is_earlier = [end_index](const Request* update) {
+    return update->abandoned_index_ < end_index;
+  };
+  while (absl::c_any_of(abandoned_updates_, is_earlier)) {
     co_await wait_for_next_abandoned_update();
   }
   co_return fs::kDone;

@@ -37,6 +37,8 @@ class Request {
   bool is_interrupted() const { return handle_ == nullptr || fuse_req_interrupted(handle_) != 0; }
   // Declares that the caller can repeat the call after EINTR. See RequestTable::is_caller_killed.
   void allow_interruption() { allows_interruption_ = true; }
+  // Lets the update begin even after the request is abandoned.
+  void require_update() { is_update_required_ = true; }
   // Restarts the timeout.
   void record_progress() { progress_time_ = std::chrono::steady_clock::now(); }
 
@@ -67,6 +69,7 @@ class Request {
   // RequestTable::abandoned_count_ before it was abandoned.
   uint64_t abandoned_index_ = 0;
   bool allows_interruption_ = false;
+  bool is_update_required_ = false;
   bool has_waited_ = false;
   bool is_abandoned_ = false;
 };

@@ -68,11 +68,22 @@ Task<> Server::check_access(Request& request, NodePointer node, uint32_t mask) {
                            request.get_caller().uid, mask, node->get_inode().number);
 }
 
-Task<uint64_t> Server::read_page_version(NodePointer node) {
-  const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
+Task<> Server::drain_writebacks(NodePointer node) {
   while (node->running_writeback_count > 0) {
     co_await file_system_.get_volume().channel.sleep_for(std::chrono::milliseconds(1));
   }
+  co_return kDone;
+}
+
+Task<> Server::wait_for_writebacks(NodePointer node) {
+  if (node->unfinished_writeback_count == 0) co_return kDone;
+  const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
+  co_return co_await drain_writebacks(node);
+}
+
+Task<uint64_t> Server::read_page_version(NodePointer node) {
+  const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
+  co_await drain_writebacks(node);
   const fs::Result<> refreshed = co_await refresh_attributes(node).capture();
   if (!refreshed.ok()) co_return refreshed.error();
   co_return node->attributes.data_version - node->writeback_version_sum;

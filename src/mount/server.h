@@ -162,6 +162,13 @@ class Server {
   Task<> begin_page_fill(NodePointer node);
   Task<> store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
                      fuse_file_info file);
+  // Outlasts an outage: the kernel does not send the pages again, and reports the error of a
+  // timeout to whichever process asks first.
+  Task<uint64_t> store_writeback(fs::InodeId inode, uint64_t offset, Bytes data, Bytes mask);
+  // Waits for those that have arrived, also if they are abandoned.
+  Task<> wait_for_writebacks(NodePointer node);
+  // Precondition: the caller holds the node's key of version_mutex_.
+  Task<> drain_writebacks(NodePointer node);
   Task<> write_back(Request& request, NodePointer node, Bytes data, off_t offset);
   // Await before the reply to a write or an allocation.
   Task<> finish_write(Request& request, NodePointer node, uint64_t end_offset);

@@ -120,6 +120,7 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
     node->fails_next_flush = false;
     co_return node->writeback_error;
   }
+  co_await wait_for_writebacks(node);
   // The read waits for the early acknowledgments that library clients got for this inode.
   const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
   if (!attributes.ok() && attributes.error().number != ESTALE) co_return attributes.error();
@@ -175,11 +176,22 @@ Task<> Server::finish_write(Request& request, NodePointer node, uint64_t end_off
   co_return kDone;
 }
 
+Task<uint64_t> Server::store_writeback(fs::InodeId inode, uint64_t offset, Bytes data, Bytes mask) {
+  while (true) {
+    const fs::Result<uint64_t> stored =
+        co_await write_masked_bytes(file_system_.get_volume(), inode, offset, data, mask).capture();
+    if (stored.ok()) co_return *stored;
+    const int error_number = stored.error().number;
+    if (is_stopping_ || (error_number != ETIMEDOUT && error_number != EINPROGRESS))
+      co_return stored.error();
+  }
+}
+
 Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t offset) {
   const size_t length = data.size();
   Bytes mask = node->page_copies.record_writeback(offset, data);
-  auto update = write_masked_bytes(file_system_.get_volume(), node->get_inode(), offset,
-                                   std::move(data), std::move(mask));
+  request.require_update();
+  ++node->unfinished_writeback_count;
   request.set_error_handler([node, length](Request& failed_request, int error_number) {
     // After an error, the kernel would end the next close without the flush that releases locks.
     if (node->lock_holders.empty()) return;
@@ -193,10 +205,14 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
     const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
     ++node->running_writeback_count;
   }
-  const absl::Cleanup end_writeback = [&node] { --node->running_writeback_count; };
+  const absl::Cleanup end_writeback = [&node] {
+    --node->running_writeback_count;
+    --node->unfinished_writeback_count;
+  };
+  auto update = store_writeback(node->get_inode(), offset, std::move(data), std::move(mask));
   const uint64_t version_delta = co_await run_update(request, std::move(update), node);
-  node->writeback_version_sum += version_delta;
   if (request.send_reply(fuse_reply_write, length)) {
+    node->writeback_version_sum += version_delta;
     node->page_copies.confirm_writeback(offset, length);
   }
   co_return kDone;

@@ -57,6 +57,7 @@ Task<> Server::prepare_lock_change(NodePointer node, fs::FileLock lock) {
   // The call may release bytes, and their next owner has to see every change made under the lock.
   co_await requests_.wait_for_abandoned_updates();
   co_await kernel_cache_.invalidate_pages(node);
+  co_await wait_for_writebacks(node);
   if (lock.mode == fs::LockMode::kUnlocked) co_await file_system_.set_lock(node->get_inode(), lock);
   co_return kDone;
 }
@@ -104,6 +105,7 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
 Task<> Server::release_locks(NodePointer node, LockOwner owner) {
   const uint64_t holder_id = node->get_lock_holder_id(owner);
   node->lock_holders.erase(owner);
+  co_await wait_for_writebacks(node);
   co_return co_await unlock_holder(node->get_inode(), owner.first, holder_id);
 }
 

@@ -165,6 +165,31 @@ def test_a_sync_waits_for_the_disk(single_node, undo_updates, tmp_path, method):
             assert process.stdout.readline().strip() in ["failed", (left / "file").read_text()]
 
 
+def test_a_writeback_outlasts_its_timeout(single_node, undo_updates, tmp_path):
+    """Another process can take the error, so the writer may rely on a later fsync."""
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root):
+        (root / "file").write_bytes(b"--")
+    script = """
+        import contextlib, mmap, os, sys
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        input(f"{memory[:].decode()}\\n")
+        for offset in range(2):
+            memory[offset] = ord("m")
+            with contextlib.suppress(OSError):
+                memory.flush()
+    """
+    with mount_file_system(single_node, root, "--timeout", "4s"):
+        with start_script(script, root / "file") as process:
+            assert process.stdout.readline() == "--\n"
+            with undo_updates():
+                print(file=process.stdin, flush=True)
+                assert process.wait(timeout=60) == 0
+        retry_after_timeout(sync_path, root / "file")
+    with mount_file_system(single_node, root):
+        assert (root / "file").read_bytes() == b"mm"
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT, signal.SIGQUIT], ids=str)
 def test_a_call_that_waits_for_a_node_can_be_killed(single_node, tmp_path, signal_number):
     script = """
