@@ -6,7 +6,7 @@
 
 **Cause.** The mount removed whatever had the name, and the kernel marked the inode of its earlier lookup as dead.
 
-**Fix.** `rmdir`, and a `rename` over a directory, require that the name still has the directory of the lookup. Otherwise the kernel repeats
+**Fix.** `rmdir`, and a `rename` over a directory, require that the name still has the directory of the lookup, unless that is removed. Otherwise the kernel repeats
 the call, and a second race gives `ENOENT`.
 
 **Cost.** None.

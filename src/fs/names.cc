@@ -100,8 +100,13 @@ Task<> expect_outside_subtree(Transaction& transaction, InodeId directory, Inode
 
 Task<> check_removal(Transaction& transaction, const Probe& probe, const RemovalCheck& check) {
   if (check.expected_inode && check.expected_inode != probe.target) {
-    co_return make_errno(EAGAIN, "inode_number={} no longer has name=\"{}\"",
-                         check.expected_inode->number, probe.name);
+    const Result<Inode> expected =
+        co_await load_inode(transaction, *check.expected_inode).capture();
+    if (!expected.ok() && expected.error().number != ESTALE) co_return expected.error();
+    if (expected.ok() && !expected->is_unlinked()) {
+      co_return make_errno(EAGAIN, "inode_number={} no longer has name=\"{}\"",
+                           check.expected_inode->number, probe.name);
+    }
   }
   if (!probe.target || !check.is_owner_allowed) co_return kDone;
   const InodeId id = *probe.target;

@@ -31,7 +31,7 @@ Task<> link_inode(Transaction& transaction, InodeId inode, Name name);
 struct RemovalCheck {
   // If set, it must accept the inode's user_id, or the update fails with EPERM.
   std::function<bool(uint32_t user_id)> is_owner_allowed;
-  // If set, it must have the name, or the update fails with EAGAIN.
+  // If set, it must have this name or none, or the update fails with EAGAIN.
   std::optional<InodeId> expected_inode;
 };
 

@@ -254,3 +254,13 @@ def test_a_removal_keeps_a_directory_that_has_lost_the_name(mount_points):
         (left / "current").rmdir()
         assert os.listdir(left) == ["previous"]
         assert os.listdir(directory) == os.listdir(left / "previous") == ["inner"]
+
+
+def test_renames_of_two_mounts_over_one_directory_succeed(mount_points):
+    def replace_target(root):
+        for _ in range(500):
+            (root / root.name).mkdir()
+            (root / root.name).rename(root / "target")
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(replace_target, mount_points))
