@@ -79,7 +79,21 @@ def assert_io_error(function, *arguments):
     assert raised.value.errno == errno.EIO
 
 
-def test_no_update_returns_before_it_is_durable(single_node, undo_updates, tmp_path):
+def assert_blocked(process, thread_count=1):
+    """Waits until all threads of the process sleep, and asserts that it prints nothing for 1 s."""
+
+    def is_blocked_or_printing():
+        if select.select([process.stdout], [], [], 0)[0]:
+            return True
+        paths = Path(f"/proc/{process.pid}/task").glob("*/wchan")
+        return sum(path.read_text() != "0" for path in paths) == thread_count
+
+    wait_until(is_blocked_or_printing, f"thread_count={thread_count} blocked threads")
+    assert not select.select([process.stdout], [], [], 1)[0]
+
+
+@pytest.mark.parametrize("mode", ["default", "cached", "pid-namespace"])
+def test_no_update_returns_before_it_is_durable(single_node, undo_updates, tmp_path, mode):
     """Each update runs on a thread that then exits, and its process never calls fsync."""
     script = """
         import mmap, os, sys, threading
@@ -108,7 +122,9 @@ def test_no_update_returns_before_it_is_durable(single_node, undo_updates, tmp_p
             threading.Thread(target=run_update, args=[name]).start()
     """
     root = tmp_path / "mount"
-    with mount_file_system(single_node, root):
+    mount = mount_in_pid_namespace if mode == "pid-namespace" else mount_file_system
+    options = ["--page-cache", "--cache-timeout", "1000s"] if mode == "cached" else []
+    with mount(single_node, root, *options):
         directory_names = ["source", "destination", "created", "unlinked", "linked", "made"]
         file_names = ["written", "mapped", "truncated", "chmodded", "target"]
         for name in directory_names:
@@ -120,7 +136,7 @@ def test_no_update_returns_before_it_is_durable(single_node, undo_updates, tmp_p
             sync_path(root)
             with undo_updates():
                 print(file=process.stdin, flush=True)
-                assert not select.select([process.stdout], [], [], 1)[0]
+                assert_blocked(process, thread_count=10)
             finished_names = set(process.stdout.read().split())
         is_applied = {
             "rename": (root / "destination/file").exists() and not (root / "source/file").exists(),
@@ -161,8 +177,37 @@ def test_a_sync_waits_for_the_disk(single_node, undo_updates, tmp_path, method):
             assert process.stdout.readline() == "opened\n"
             with undo_updates():
                 print(file=process.stdin, flush=True)
-                assert not select.select([process.stdout], [], [], 1)[0]
+                wait_until_blocked_in_mount(process)
+                assert_blocked(process)
             assert process.stdout.readline().strip() in ["failed", (left / "file").read_text()]
+
+
+def test_fsync_waits_for_the_early_update_of_another_client(single_node, undo_updates, tmp_path):
+    script = """
+        import os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        input("opened\\n")
+        os.fsync(descriptor)
+        print("synced")
+    """
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root), minitx.connect(single_node.cluster_file) as client:
+        session = client.create_session()
+        (root / "file").write_bytes(b"old")
+        size_offset = (root / "file").stat().st_ino * INODE_BYTES + INODE_SIZE_OFFSET
+        with start_script(script, root / "file") as process:
+            assert process.stdout.readline() == "opened\n"
+            with undo_updates():
+                update = minitx.Minitransaction().write(0, size_offset, b"\7")
+                assert session.execute(update, ack="early").committed
+                print(file=process.stdin, flush=True)
+                wait_until_blocked_in_mount(process)
+                assert_blocked(process)
+            assert process.stdout.readline() == "synced\n"
+        assert (root / "file").stat().st_size == 3
+        with pytest.raises(minitx.RollbackError):
+            session.wait_until_durable()
+        session.acknowledge_rollback(session.get_rollback_notice().failure_epoch)
 
 
 def test_a_writeback_outlasts_its_timeout(single_node, undo_updates, tmp_path):
@@ -370,6 +415,8 @@ def test_durable_callers_see_nothing_of_an_unsynced_update(single_node, undo_upd
         update.write(0, int.from_bytes(pointer, "little"), b"new")
         descriptor = retry_after_timeout(os.open, root / "file", os.O_RDONLY)
         stack.callback(os.close, descriptor)
+        stack.enter_context(mount_file_system(single_node, tmp_path / "default"))
+        default_descriptor = stack.enter_context(open_descriptor(tmp_path / "default/file"))
         with undo_updates():
             assert session.execute(update, ack="early").committed
             for item in ["read 0 0 1", "compare 0 0 hex:00", "allocate 0 0 1"]:
@@ -378,7 +425,8 @@ def test_durable_callers_see_nothing_of_an_unsynced_update(single_node, undo_upd
             assert_io_error(os.pread, descriptor, 3, 0)
             assert_io_error(os.rmdir, root / "empty")
         assert retry_after_timeout(os.pread, descriptor, 3, 0) == b"old"
-        retry_after_timeout(os.fsync, descriptor)
+        assert os.pread(default_descriptor, 3, 0) == b"old"
+        os.fsync(default_descriptor)
         with pytest.raises(minitx.RollbackError):
             session.wait_until_durable()
         session.acknowledge_rollback(session.get_rollback_notice().failure_epoch)

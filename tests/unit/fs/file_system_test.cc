@@ -314,16 +314,19 @@ TEST_F(FileSystemTest, AllocationLeavesANodeAfterTwoFullBitmaps) {
     cluster_.execute_now(Minitransaction().write(0, group + layout.bitmap_offset,
                                                  Bytes(layout.unit_count / 8, '\xff')));
   }
-  std::vector<uint32_t> exchange_counts;
+  // Each with its number of failed allocations and claims.
+  std::vector<std::pair<uint32_t, uint32_t>> exchange_counts;
   for (int index = 0; index < 32; ++index) {
     fs_ = open_file_system();
     const InodeId file = create_file(root_, std::to_string(index));
     Trace trace;
     run_task(fs_->allocate_blocks(file, 0, 1).record_trace(trace));
-    exchange_counts.push_back(trace.exchange_count);
+    exchange_counts.emplace_back(trace.exchange_count, trace.bitmap_collision_count);
+    // A split of the directory would show the next client that the node is full.
+    run_task(fs_->unlink(root_, std::to_string(index)));
   }
   // The third exchange probes a random node, which may be the full one.
-  EXPECT_LE(std::ranges::min(exchange_counts), 4);
+  EXPECT_EQ(std::ranges::min(exchange_counts), std::pair(4U, 2U));
 }
 
 class SmallClusterTest : public FileSystemFixture {
