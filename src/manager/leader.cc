@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "control/former_managers.h"
+#include "control/quorum.h"
 #include "control/replacement_rule.h"
 #include "manager/membership_changes.h"
 
@@ -188,6 +189,40 @@ void Leader::schedule_marker_repair(FailureEpoch client_epoch) {
     }
     schedule_marker_repair(0);
   });
+}
+
+Status Leader::check_majorities() const {
+  const std::vector<NodeStatus> nodes = replicas_.get_node_statuses();
+  for (NodeId node_id = 0; node_id < nodes.size(); ++node_id) {
+    const std::vector<ReplicaStatus>& replicas = nodes[node_id].replicas;
+    const size_t answer_count =
+        replicas.size() - std::ranges::count(replicas, ReplicaRole::kDown, &ReplicaStatus::role);
+    // A move of the manager does not ask the nodes that are entirely on its host.
+    const auto is_on_own_host = [&](const ReplicaConfig& replica) {
+      return replica.address.starts_with(address_.substr(0, address_.rfind(':') + 1));
+    };
+    if (std::ranges::all_of(nodes[node_id].config.replicas, is_on_own_host)) continue;
+    if (nodes[node_id].ballot == 0 || answer_count >= get_majority_count(replicas.size())) continue;
+    return make_error(StatusCode::kUnavailable,
+                      "too few replicas confirm that the only manager has not been replaced; start "
+                      "them: node_id={} answer_count={} required_count={}",
+                      node_id, answer_count, get_majority_count(replicas.size()));
+  }
+  return {};
+}
+
+// Only the replicas know whether an only manager has a successor, which may assign the same ids.
+Status Leader::handle_request(ChannelId id, const AddNodes& request) {
+  if (consensus_ == nullptr || consensus_->get_list().addresses.size() > 1 ||
+      request.first_node_id != keeper_.get_state().membership.nodes.size()) {
+    return handle_request<AddNodes>(id, request);
+  }
+  replicas_.poll_replicas([this, id, request] {
+    Status status = check_majorities();
+    if (status.ok()) status = handle_request<AddNodes>(id, request);
+    if (!status.ok()) send_reply(id, Refusal{status.code(), status.message()});
+  });
+  return {};
 }
 
 template <typename MembershipRequest>

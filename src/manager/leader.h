@@ -34,11 +34,14 @@ class Leader {
   Status handle_request(ChannelId id, const ForceRecovery& request);
   Status handle_request(ChannelId id, const AppendMarker& request);
   Status handle_request(ChannelId id, const StoreEvidence& request);
+  Status handle_request(ChannelId id, const AddNodes& request);
   template <typename MembershipRequest>
   Status handle_request(ChannelId id, const MembershipRequest& request);
   void schedule_marker_repair(FailureEpoch client_epoch);
   Status check_adoption() const;
   Status check_confirmation() const;
+  // Fails unless a majority of each node that has served has answered the last poll.
+  Status check_majorities() const;
   // Fails if a replica that `membership` adds has the address of a manager.
   Status check_manager_addresses(const Membership& membership) const;
   // Precondition: the request changes the membership.

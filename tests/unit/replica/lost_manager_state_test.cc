@@ -30,7 +30,16 @@ TEST_F(LostManagerStateTest, ChangeThatNoReplicaStoredSurvives) {
 }
 
 TEST_F(LostManagerStateTest, BackupWaitsForAStoppedAddedNode) {
-  revert_change(AddNodes{1, {{kNodeBytes, {{"added:1"}}}}});
+  start_cluster(1);
+  coordinator_.reset();
+  world_.run_for(2s);
+  const std::array old_disks = {machines_[0].disk.take_snapshot(),
+                                machines_[1].disk.take_snapshot()};
+  ASSERT_TRUE(execute_request(AddNodes{1, {{kNodeBytes, {{"added:1"}}}}}).ok());
+  for (TestMachine& machine : machines_) machine.kill();
+  for (const size_t index : {0, 1}) machines_[index].disk.restore_snapshot(old_disks[index]);
+  for (TestMachine& machine : machines_) start_machine(machine);
+  wait_until_healthy();
   EXPECT_KNOWN_BUG("KB22", EXPECT_FALSE(execute_request(AppendMarker{}).ok()));
 }
 

@@ -123,6 +123,16 @@ TEST_F(QuorumRuleTest, ReplicasIgnoreAnEmptiedManagerThatLeadsAlone) {
   EXPECT_EQ(get_replica(1).get_status().ballot, ballot);
 }
 
+TEST_F(QuorumRuleTest, OnlyManagerThatIsCutOffAddsNoNode) {
+  start_cluster(3);
+  for (const size_t index : {1, 2}) isolate_machine(get_replica(index));
+  const AddNodes request{1, {{kNodeBytes, {{"added:1"}}}}};
+  EXPECT_EQ(execute_request(request).code(), StatusCode::kUnavailable);
+  world_.get_network().heal_partitions();
+  wait_until_healthy();
+  EXPECT_TRUE(execute_request(request).ok());
+}
+
 TEST_F(QuorumRuleTest, PrimaryOfTwoReplicasIsReplacedWithoutAForcedRecovery) {
   start_cluster(2);
   increment_counter();
