@@ -155,6 +155,17 @@ AddressAllocator create_sequential_allocator(const ClusterConfig& config) {
   return create_sequential_allocator(config, base_port);
 }
 
+AddressAllocator skip_ports(AddressAllocator allocate_address, uint16_t max_port) {
+  return [allocate_address = std::move(allocate_address), max_port](const std::string& host) {
+    while (true) {
+      StatusOr<std::string> address = allocate_address(host);
+      if (!address.ok() || is_loopback_host(host) || split_address(*address)->port > max_port) {
+        return address;
+      }
+    }
+  };
+}
+
 Status place_nodes(const PlacementOptions& options, const AddressAllocator& allocate_address,
                    ClusterConfig& config) {
   MINITX_RETURN_IF_ERROR(validate_options(options, config.nodes.size()));

@@ -43,6 +43,8 @@ using AddressAllocator = std::function<StatusOr<std::string>(const std::string& 
 AddressAllocator create_sequential_allocator(const ClusterConfig& config, uint16_t base_port);
 // A new host starts at the cluster's lowest port, from which the default proxy_port follows.
 AddressAllocator create_sequential_allocator(const ClusterConfig& config);
+// Skips the ports up to `max_port`, except on loopback hosts, whose ports are random.
+AddressAllocator skip_ports(AddressAllocator allocate_address, uint16_t max_port);
 
 // Appends nodes to `config`. A node's replicas get different hosts, unless all hosts are loopback
 // addresses, and as many different zones as possible. Primaries and replicas go to the hosts that

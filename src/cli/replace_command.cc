@@ -105,6 +105,7 @@ class Replacer {
       MINITX_RETURN_IF_ERROR(editor_.fetch_membership());
     } else {
       survey_ = editor_.survey_replicas();
+      knows_former_addresses_ = survey_.membership.version != 0;
     }
     MINITX_ASSIGN_OR_RETURN(const auto processes,
                             select_processes(editor_.get_config(), options_.filter));
@@ -222,8 +223,12 @@ class Replacer {
 
   // Returns whether the new manager has started. It needs no copy of the old one's directory.
   StatusOr<bool> replace_manager(ClusterProcess manager) {
+    // Increasing ports avoid the manager's former addresses if no server can list them.
+    const AddressAllocator allocate_address =
+        skip_ports(editor_.create_allocator(),
+                   knows_former_addresses_ ? 0 : split_address(manager.address)->port);
     MINITX_ASSIGN_OR_RETURN(const ReplicaConfig destination,
-                            plan_replacement(manager, editor_.create_allocator()));
+                            plan_replacement(manager, allocate_address));
     ClusterConfig config = editor_.get_config();
     config.managers[manager.index] = {destination.address, destination.data_directory};
     MINITX_RETURN_IF_ERROR(editor_.validate_change(config));
@@ -278,6 +283,7 @@ class Replacer {
   MembershipEditor editor_;
   // Empty if a manager leads.
   ReplicaSurvey survey_;
+  bool knows_former_addresses_ = true;
   size_t next_host_index_ = 0;
 };
 

@@ -117,5 +117,10 @@ TEST(PlacementTest, NewHostStartsAtTheLowestPortOfTheCluster) {
   EXPECT_EQ(*create_sequential_allocator(config)("second"), "second:9000");
 }
 
+TEST(PlacementTest, SkippedPortsAreNotAllocated) {
+  const ClusterConfig config{.managers = {{"first:9000"}}};
+  EXPECT_EQ(*skip_ports(create_sequential_allocator(config), 9001)("second"), "second:9002");
+}
+
 }  // namespace
 }  // namespace minitx
