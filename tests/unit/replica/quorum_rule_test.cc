@@ -1,6 +1,7 @@
 // Replacements, lost disks and formatted directories that would leave a node without a quorum.
 #include <fmt/core.h>
 
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -177,6 +178,21 @@ TEST_F(QuorumRuleTest, FormattedDirectoryIsNotIntactDuringItsCatchUp) {
   EXPECT_FALSE(get_replica(1).get_status().is_intact);
   wait_until([&] { return is_voter(get_replica(1).get_status()); });
   EXPECT_TRUE(get_replica(1).get_status().is_intact);
+}
+
+// A replica that is still blank afterwards counts as a lost disk.
+TEST_F(QuorumRuleTest, NodeFirstServesWhenNoCopyIsBlank) {
+  bool serves_with_blank_copy = false;
+  world_.get_network().partition_hosts("node0-0:1", "node0-1:1");
+  world_.schedule_task(5s, [&] {
+    serves_with_blank_copy =
+        get_replica(0).get_status().is_serving && get_replica(1).get_status().is_blank;
+    world_.get_network().heal_partitions();
+  });
+  start_cluster(3);
+  world_.run_for(5s);
+  increment_counter();
+  EXPECT_KNOWN_BUG("MEM1", EXPECT_FALSE(serves_with_blank_copy));
 }
 
 TEST_F(QuorumRuleTest, FormattedNodeWaitsForTheNodeThatKnowsThatItHasServed) {
