@@ -14,8 +14,7 @@ The restore marker of OP9 has a random nonce. A client that knows one marker of 
 another. Every server sends those entries first, so none of that client's requests is sent.
 
 A record beside `cluster.toml` was rejected: it is lost together with the disks. If a manager loses its state during the
-first start of a restored cluster, one history can get two markers, and a client that saw only the first must connect
-again. A cluster that an earlier release restored has no marker, so its clients are not protected.
+first start of a restored cluster, one history can get two markers, which at first [ended its clients](LIB3.md). A cluster that an earlier release restored has no marker, so its clients are not protected.
 
 ## Cost
 

@@ -81,6 +81,8 @@ StatusOr<NodeReport> inspect_node_disk(Disk& disk) {
                           inspect_directory(disk, {restore_snapshot, apply_record}));
   NodeReport report{std::move(storage), image.get_size(), state.get_failure_log().get_epoch()};
   report_votes(state, metadata->node_id, report);
+  std::ranges::copy_if(state.get_failure_log().get_entries_after(0),
+                       std::back_inserter(report.restore_markers), is_restore_marker);
   const FailureEntry* entry = state.get_failure_log().find_latest_entry(metadata->node_id);
   report.ends_in_failover =
       entry == nullptr || entry->ballot < get_lsn_ballot(report.storage.last_lsn);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "backup/catalog.h"
+#include "protocol/restore_marker.h"
 #include "storage/directory_inspection.h"
 
 namespace minitx {
@@ -26,6 +27,7 @@ struct NodeReport {
   std::vector<Point> committed_points;
   // The failure log lacks the entry of the last record's ballot.
   bool ends_in_failover = false;
+  std::vector<FailureEntry> restore_markers;
 };
 
 // Verifies every checksum, and replays the log without keeping the image.

@@ -124,12 +124,20 @@ StatusOr<ClusterConfig> plan_restored_cluster(const Catalog& catalog, uint32_t r
 }
 
 StatusOr<RestorePlan> verify_and_plan_restore(const std::string& directory, const Catalog& catalog,
+                                              ClusterId target_id,
                                               std::span<const ClusterProcess> replicas) {
   std::set<NodeId> node_ids;
   for (const ClusterProcess& replica : replicas) node_ids.insert(*replica.node_id);
   NodeReports reports;
   MINITX_RETURN_IF_ERROR(
       verify_nodes(directory, catalog, {node_ids.begin(), node_ids.end()}, reports));
+  for (const auto& [node_id, report] : reports) {
+    if (list_backup_ids(target_id, report.restore_markers).empty()) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "the backup descends from the target: cluster_id={:016x}; create a new "
+                      "cluster with `minitx init --for-restore`, so that old clients are refused",
+                      target_id);
+  }
   if (requires_all_reports(catalog, reports)) {
     if (const Status status = verify_all_nodes(directory, catalog, reports); !status.ok()) {
       return make_error(status.code(),
@@ -162,8 +170,9 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
   MINITX_RETURN_IF_ERROR(check_restore_target(catalog, config, replicas));
   MINITX_RETURN_IF_ERROR(check_local_address_space(config, replicas));
   std::erase_if(replicas, [](const ClusterProcess& process) { return process.is_manager(); });
-  MINITX_ASSIGN_OR_RETURN(const RestorePlan plan,
-                          verify_and_plan_restore(options.backup_directory, catalog, replicas));
+  MINITX_ASSIGN_OR_RETURN(
+      const RestorePlan plan,
+      verify_and_plan_restore(options.backup_directory, catalog, config.cluster_id, replicas));
   if (plan.undecided_update_count > 0) {
     fmt::print(stderr,
                "warning: the restore omits {} in progress at the cut, because a backup of release "

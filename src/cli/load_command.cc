@@ -93,7 +93,17 @@ class OverwriteGuard {
   }
 
   void update_group_table(const Bytes& bytes) {
-    if (std::exchange(group_table_, bytes) != bytes) file_system_.emplace(client_);
+    if (std::exchange(group_table_, bytes) != bytes && bytes != loaded_group_table_)
+      file_system_.emplace(client_);
+  }
+
+  // The input may be the image of a file system, which is then no conflict.
+  void record_input(uint64_t offset, ByteView input) {
+    const uint64_t start = std::max<uint64_t>(offset, fs::kGroupTableAddress);
+    const uint64_t end =
+        std::min<uint64_t>(offset + input.size(), fs::kGroupTableAddress + fs::kGroupTableBytes);
+    if (options_.node_id != 0 || start >= end) return;
+    input.copy(&loaded_group_table_[start - fs::kGroupTableAddress], end - start, start - offset);
   }
 
  private:
@@ -109,6 +119,7 @@ class OverwriteGuard {
   // Not older than `group_table_`.
   std::optional<fs::FileSystemExtent> file_system_;
   Bytes group_table_ = Bytes(fs::kGroupTableBytes, '\0');
+  Bytes loaded_group_table_ = group_table_;
   const uint64_t node_bytes_;
   uint64_t checked_end_ = 0;
 };
@@ -139,6 +150,7 @@ class Loader {
         record_failure(offset_, conflict);
         break;
       }
+      if (guard_) guard_->record_input(offset_, ByteView(buffer).substr(0, *length));
       submit_chunk({offset_, buffer.substr(0, *length), Bytes(guard_ ? *length : 0, '\0')});
       offset_ += *length;
       wait_for_chunks(options_.depth - 1);

@@ -412,7 +412,8 @@ Status Coordinator::merge_failure_entries(const FailureEntries& message) {
       durability_.get_failure_log().find_missing_entries(message.start_epoch, message.entries);
   if (!entries.ok() || entries->empty()) return entries.status();
   // Every server sends the entry first, so no connection gets any further.
-  if (is_repeated_restore(durability_.get_failure_log().get_entries_after(0), *entries)) {
+  if (is_repeated_restore(durability_.get_failure_log().get_entries_after(message.start_epoch),
+                          message.entries)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the cluster was restored from a backup after this client's "
                       "failure_epoch={}; connect again",

@@ -36,16 +36,23 @@ inline std::vector<uint64_t> list_backup_ids(ClusterId cluster_id,
   return backup_ids;
 }
 
-// Returns whether both lists, which are disjoint, have a restore marker of the same cluster.
-inline bool is_repeated_restore(std::span<const FailureEntry> known_entries,
-                                std::span<const FailureEntry> new_entries) {
-  return std::ranges::any_of(new_entries, [&](const FailureEntry& entry) {
-    if (entry.node_id != kMarkerNodeId || !entry.primary_address.starts_with(kRestoreLabel))
-      return false;
-    const std::string prefix = entry.primary_address.substr(0, entry.primary_address.rfind('-'));
-    return std::ranges::any_of(known_entries, [&](const FailureEntry& known) {
-      return known.node_id == kMarkerNodeId && known.primary_address.starts_with(prefix);
-    });
+inline bool is_restore_marker(const FailureEntry& entry) {
+  return entry.node_id == kMarkerNodeId && entry.primary_address.starts_with(kRestoreLabel);
+}
+
+// Returns whether `server_entries` lacks a restore marker of `client_entries`, and has another of
+// the same cluster. Both lists follow the common start of the two logs.
+inline bool is_repeated_restore(std::span<const FailureEntry> client_entries,
+                                std::span<const FailureEntry> server_entries) {
+  return std::ranges::any_of(client_entries, [&](const FailureEntry& marker) {
+    if (!is_restore_marker(marker)) return false;
+    const std::string_view name = marker.primary_address;
+    const auto has_marker = [&](std::string_view prefix) {
+      return std::ranges::any_of(server_entries, [&](const FailureEntry& entry) {
+        return is_restore_marker(entry) && entry.primary_address.starts_with(prefix);
+      });
+    };
+    return has_marker(name.substr(0, name.rfind('-'))) && !has_marker(name);
   });
 }
 

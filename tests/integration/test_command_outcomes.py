@@ -133,3 +133,13 @@ def test_load_stops_at_groups_that_the_file_system_adopts_meanwhile(cluster):
     cluster.run("fs", "format")
     cluster.run("add-nodes", "--nodes", 1)
     check_load_stops_at_file_system(cluster)
+
+
+def test_load_accepts_the_file_system_in_its_own_input(start_cluster, tmp_path):
+    source, target = [start_cluster(1, 1, "16MiB") for _ in range(2)]
+    source.run("fs", "format")
+    source.run("write", 0, "15MiB", "data")
+    image = source.run("read", 0, 0, "16MiB", "--raw", text=False).stdout
+    (tmp_path / "image").write_bytes(image)
+    target.run("load", 0, 0, tmp_path / "image")
+    assert target.run("read", 0, 0, "16MiB", "--raw", text=False).stdout == image

@@ -1,10 +1,12 @@
 """Replicas and clients of different restores never work together."""
 
+import contextlib
 import os
 import shutil
 import subprocess
 import sys
 
+import minitx
 import pytest
 from local_cluster import REPOSITORY, run_minitx, wait_until
 from mounts import pause_process
@@ -92,3 +94,46 @@ def test_client_is_refused_after_a_second_restore_with_the_same_cluster_file(
             client.kill()
     assert (client.returncode, error) == (0, "")
     assert cluster.run("read", 0, 0, 9, "--raw").stdout == "old" + 6 * "\0"
+
+
+def restore_cluster(source, target, *arguments, **options):
+    source.run("backup", "--output", source.directory / "backup")
+    return run_minitx("restore", "--from", source.directory / "backup", "--dir", target.directory,
+                      *arguments, **options)
+
+
+def test_restore_refuses_a_cluster_from_which_the_backup_descends(start_cluster, allocate_cluster):
+    source = start_cluster(node_count=1, replica_count=1)
+    first, second = allocate_cluster(), allocate_cluster()
+    for parent, child in [(source, first), (first, second)]:
+        restore_cluster(parent, child, "--replicas", 1)
+        child.start()
+    first.stop()
+    for name in ["node-0-0", "manager-0"]:
+        shutil.rmtree(first.directory / name)
+    result = restore_cluster(second, first, check=False)
+    assert result.returncode == 2 and "descends from the target" in result.stderr
+    assert not (first.directory / "node-0-0").exists()
+
+
+def test_client_of_a_restored_cluster_outlasts_an_emptied_manager(start_cluster, allocate_cluster):
+    cluster = allocate_cluster()
+    restore_cluster(start_cluster(node_count=2, replica_count=1), cluster, "--replicas", 1)
+    cluster.start("--manager", 0)
+    cluster.start("--node", 0)
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+
+        def try_update():
+            with contextlib.suppress(minitx.AbortedError, minitx.OutcomeUnknownError):
+                return session.execute(minitx.Minitransaction().add(0, 0, 1), timeout=1).committed
+
+        wait_until(try_update, "the first update")
+        cluster.stop("--kill")
+        shutil.rmtree(cluster.directory / "manager-0")
+        # This replica has never started, so its failure log lacks the marker of the restore.
+        cluster.start("--manager", 0)
+        cluster.run("up", "--node", 1, "--timeout", "1s", check=False)
+        wait_until(lambda: cluster.get_status()["failure_epoch"] > 0, "the adoption")
+        cluster.start()
+        wait_until(try_update, "an update after the restart", 30)
