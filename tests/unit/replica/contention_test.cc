@@ -1,4 +1,5 @@
 // Throughput and fairness at hot words, in simulated time.
+#include "unit/known_bugs.h"
 #include "unit/replica/contention_load.h"
 
 namespace minitx {
@@ -75,17 +76,23 @@ INSTANTIATE_TEST_SUITE_P(AllModes, HotWordTest,
                                                           Acknowledgment::kDurable)));
 
 TEST(HotWordOverloadTest, LatencyIsNormalLongBeforeTheBacklogExpires) {
-  // The capacity is about 700 per second. A node's only replica would need two syncs for each.
-  const ContentionResult result = measure_contention({.replica_count = 2,
-                                                      .ack = Acknowledgment::kDurable,
-                                                      .rate = 3000,
-                                                      .recovery_rate = 200,
-                                                      .timeout = 3s,
-                                                      .warm_up = 2500ms,
-                                                      .recovery_duration = 3s,
-                                                      .sync_latency = 1200us,
-                                                      .has_bystander = false});
-  EXPECT_LT(result.recovery_time, 1s);
+  const auto measure_recovery_time = [](size_t replica_count, Duration sync_latency) {
+    return measure_contention({.replica_count = replica_count,
+                               .ack = Acknowledgment::kDurable,
+                               .rate = 3000,
+                               .recovery_rate = 200,
+                               .timeout = 3s,
+                               .warm_up = 2500ms,
+                               .recovery_duration = 3s,
+                               .sync_latency = sync_latency,
+                               .has_bystander = false})
+               .recovery_time /
+           1.0s;
+  };
+  EXPECT_LT(measure_recovery_time(1, 1200us), 1);
+  // The capacity is about 700 per second. A node's only replica needs two syncs for each commit.
+  EXPECT_LT(measure_recovery_time(1, 600us), 1);
+  EXPECT_LT(measure_recovery_time(2, 1200us), 1);
 }
 
 TEST(HotWordOverloadTest, ClientsWithoutHistoryMeetInOneQueue) {
@@ -99,20 +106,27 @@ TEST(HotWordOverloadTest, ClientsWithoutHistoryMeetInOneQueue) {
 
 TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
   for (const Duration sync_latency : {8ms, 40ms}) {
+    const auto measure_commits_per_sync = [&](size_t replica_count) {
+      return measure_contention({.replica_count = replica_count,
+                                 .private_node_count = 2,
+                                 .ack = Acknowledgment::kDurable,
+                                 .session_count = 8,
+                                 .warm_up = 20 * sync_latency,
+                                 .duration = 100 * sync_latency,
+                                 .sync_latency = sync_latency,
+                                 .has_bystander = false})
+                 .commits_per_second *
+             (sync_latency / 1.0s);
+    };
+    EXPECT_GT(measure_commits_per_sync(2), 0.85);
     // A node's only replica also syncs the following frame.
-    for (const auto& [replica_count, min_commits_per_sync] :
-         {std::pair<size_t, double>{2, 0.85}, {1, 1.0 / 3}}) {
-      const ContentionResult result = measure_contention({.replica_count = replica_count,
-                                                          .private_node_count = 2,
-                                                          .ack = Acknowledgment::kDurable,
-                                                          .session_count = 8,
-                                                          .warm_up = 20 * sync_latency,
-                                                          .duration = 100 * sync_latency,
-                                                          .sync_latency = sync_latency,
-                                                          .has_bystander = false});
-      EXPECT_GT(result.commits_per_second, min_commits_per_sync * (1s / sync_latency))
-          << "replica_count=" << replica_count;
+    const double commits_per_sync = measure_commits_per_sync(1);
+    if (sync_latency == 8ms) {
+      EXPECT_GT(commits_per_sync, 0.425);
+    } else {
+      EXPECT_KNOWN_BUG("KB13", EXPECT_GT(commits_per_sync, 0.425));
     }
+    EXPECT_KNOWN_BUG("KB13", EXPECT_GT(commits_per_sync, 0.85));
   }
 }
 
