@@ -198,6 +198,7 @@ void Log::start_write() {
 }
 
 void Log::switch_segment(Lsn previous_lsn) {
+  is_previous_file_removed_ = file_ != nullptr && !is_segment_damaged() && file_->is_removed();
   const uint64_t sequence = segment_.sequence + 1;
   segment_ = pool_.take_segment();
   segment_.sequence = sequence;
@@ -224,7 +225,12 @@ void Log::finish_write() {
   remember_written_batches();
   written_frame_.clear();
   if (frame_.batch_bytes > 0 && !idle_timer_.is_pending()) schedule_idle_frame();
-  if (file_->is_removed()) {
+  if (std::exchange(is_previous_file_removed_, false)) {
+    const std::deque<LogSegment>& segments = index_.get_segments();
+    const LogSegment& previous = segments[segments.size() - 2];
+    mark_damaged(previous.sequence, segment_.previous_lsn,
+                 make_removal_error(context_.disk, previous));
+  } else if (file_->is_removed()) {
     mark_damaged(segment_.sequence, frame_.last_lsn, make_removal_error(context_.disk, segment_));
   }
   lsn_before_last_frame_ = frame_.synced_lsn;

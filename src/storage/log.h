@@ -159,6 +159,7 @@ class Log {
   LogSegment segment_;
   uint64_t offset_ = 0;
   std::unique_ptr<File> file_;
+  bool is_previous_file_removed_ = false;
 
   Lsn retained_lsn_ = ~Lsn{0};
   uint64_t max_retained_bytes_ = 0;

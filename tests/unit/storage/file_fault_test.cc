@@ -1,4 +1,5 @@
 // Files that are missing, unreadable, or not the storage engine's own.
+#include "unit/known_bugs.h"
 #include "unit/storage/test_replica.h"
 
 namespace minitx {
@@ -119,6 +120,26 @@ TEST_F(FileFaultTest, RepairCoversEveryChunkAlthoughTheCheckpointGrows) {
   replica_.lose_power();
   ASSERT_THAT(replica_.start(), IsOk());
   replica_.check_contents();
+}
+
+TEST_F(FileFaultTest, RemovedLogIsFoundAtASegmentSwitch) {
+  replica_.runs_checkpoints = false;
+  replica_.sync_random_writes(1);
+  world_.run_for(1s);
+  for (const std::string& name : list_files("log-")) {
+    ASSERT_THAT(replica_.mount->remove_file(name), IsOk());
+  }
+  replica_.append_write(0, Bytes(replica_.options.min_segment_bytes, 'x'));
+  replica_.sync_log();
+  EXPECT_TRUE(replica_.storage->is_repairing());
+}
+
+TEST_F(FileFaultTest, RemovedCheckpointIsFoundByTheNextWrite) {
+  replica_.sync_random_writes(1);
+  replica_.complete_checkpoint();
+  ASSERT_THAT(replica_.mount->remove_file(kExtentFileName), IsOk());
+  replica_.sync_random_writes(1);
+  EXPECT_KNOWN_BUG("CORE3", EXPECT_TRUE(replica_.storage->is_repairing()));
 }
 
 }  // namespace
