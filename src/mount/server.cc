@@ -154,10 +154,6 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
     if (changes.size && set_id_bits != 0)
       changes.permissions = node->attributes.mode & ~set_id_bits;
   }
-  if (changes.modification_time && !changes.size && node->read_write_handle_count > 0) {
-    // A later writeback of the earlier stores would replace the time.
-    co_await kernel_cache_.invalidate_pages(node);
-  }
   const uint64_t truncation_count = changes.size ? 1 : 0;
   node->kernel_size.running_truncation_count += truncation_count;
   const absl::Cleanup end_truncation = [&node, truncation_count] {

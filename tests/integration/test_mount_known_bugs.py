@@ -165,6 +165,19 @@ def test_a_store_of_the_value_in_a_stale_page_is_written_back(descriptors):
         assert contents == {b"old"}
 
 
+def test_a_writeback_keeps_a_time_that_was_set_after_the_store(descriptors):
+    left, right = descriptors
+    times = set()
+    with mmap.mmap(left, 0) as memory:
+        for index in range(ROUND_COUNT):
+            memory[0] = index
+            os.utime(left, ns=(5, 5))
+            memory.flush()
+            times.add(os.fstat(right).st_mtime_ns)
+    with expect_known_bug("API9"):
+        assert times == {5}
+
+
 def test_a_read_into_a_mapping_survives_another_mmap(single_node, mount_points):
     script = """
         import ctypes, mmap, os, sys, threading
@@ -202,12 +215,12 @@ def test_a_close_releases_its_locks_after_an_earlier_writeback_error(start_clust
             file.truncate(4 << 20)
             with mmap.mmap(file.fileno(), 0) as memory:
                 memory[:] = b"m" * len(memory)
-                # Writes the pages back, and reports no error.
-                os.utime(file.fileno())
-                fcntl.lockf(file, fcntl.LOCK_EX)
-                with pytest.raises(OSError):
-                    os.close(os.dup(file.fileno()))
-                is_released = try_lock(other, fcntl.lockf)
+                # A new mapping writes the pages back, and reports no error.
+                with mmap.mmap(file.fileno(), 0):
+                    fcntl.lockf(file, fcntl.LOCK_EX)
+                    with pytest.raises(OSError):
+                        os.close(os.dup(file.fileno()))
+                    is_released = try_lock(other, fcntl.lockf)
     with expect_known_bug("LIM2"):
         assert is_released
 

@@ -90,14 +90,6 @@ def test_an_unavailable_node_does_not_stop_the_refresh_of_other_mappings(start_c
                 wait_until(lambda: mappings[0][:] == data, "the new byte in the mapping")
 
 
-def test_a_writeback_keeps_a_time_that_was_set_after_the_store(mapped_file):
-    memory, local, other = mapped_file
-    memory[0] = 1
-    os.utime(local, ns=(5, 5))
-    memory.flush()
-    assert os.fstat(other).st_mtime_ns == 5
-
-
 def is_page_resident(memory, offset):
     state = ctypes.c_ubyte()
     address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(memory, offset)))
@@ -125,6 +117,7 @@ def test_a_writeback_does_not_drop_the_pages_of_its_mount(start_cluster, tmp_pat
             memory[:] = b"new"
             memory.flush()
             os.fstat(file.fileno())
+            os.utime(file.fileno(), ns=(5, 5))
             assert (left / "file").read_bytes() == b"new"
             assert is_page_resident(memory, 0)
 
