@@ -15,6 +15,8 @@ another mount freed the file, and the descriptor gave `ESTALE`.
 
 LIM3 still showed after that, if the outage outlasted `--timeout`: the writeback failed, and other processes took the kernel's error. A writeback now
 goes on until it commits, and `fsync` waits for it (`test_a_writeback_outlasts_its_timeout`). So do all unlocks of that mount.
+A first version also repeated a writeback whose outcome was unknown. An independent model-run check saw that this could overwrite another mount's later write. The mount now
+reads the bytes back, and otherwise fails each `fsync` of the file (`test_a_writeback_with_an_unknown_outcome_is_not_repeated`).
 
 | Rejected on paper | Why |
 |---|---|

@@ -22,6 +22,20 @@ constexpr Duration kOpenRetryTimeout = std::chrono::seconds(10);
 constexpr size_t kMinSplitWriteBytes = 256;
 constexpr size_t kMaxGatheredBytes = size_t{1} << 20;
 
+bool are_masked_bytes_equal(ByteView stored, ByteView data, ByteView mask) {
+  for (size_t index = 0; index < stored.size(); ++index) {
+    if (mask[index] != 0 && stored[index] != data[index]) return false;
+  }
+  return true;
+}
+
+fs::Error make_uncertain_writeback_error(fs::InodeId inode) {
+  return fs::make_errno(EIO,
+                        "an outage may have lost a writeback of inode_number={}; its fsync fails "
+                        "until the next mount",
+                        inode.number);
+}
+
 // Only a read or write that bypasses the page cache has a lock owner.
 bool uses_pages(const fuse_file_info& file) { return file.lock_owner == 0; }
 
@@ -121,6 +135,9 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
     co_return node->writeback_error;
   }
   co_await wait_for_writebacks(node);
+  if (uncertain_generations_.contains(node->get_inode().generation)) {
+    co_return make_uncertain_writeback_error(node->get_inode());
+  }
   // The read waits for the early acknowledgments that library clients got for this inode.
   const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
   if (!attributes.ok() && attributes.error().number != ESTALE) co_return attributes.error();
@@ -181,10 +198,18 @@ Task<uint64_t> Server::store_writeback(fs::InodeId inode, uint64_t offset, Bytes
     const fs::Result<uint64_t> stored =
         co_await write_masked_bytes(file_system_.get_volume(), inode, offset, data, mask).capture();
     if (stored.ok()) co_return *stored;
-    const int error_number = stored.error().number;
-    if (is_stopping_ || (error_number != ETIMEDOUT && error_number != EINPROGRESS))
-      co_return stored.error();
+    if (stored.error().number == EINPROGRESS) break;
+    if (is_stopping_ || stored.error().number != ETIMEDOUT) co_return stored.error();
   }
+  // It may have committed, and a repetition could then overwrite a later write of another mount.
+  while (!is_stopping_) {
+    const fs::Result<Bytes> current =
+        co_await file_system_.read(inode, offset, data.size()).capture();
+    if (current.ok() && are_masked_bytes_equal(*current, data, mask)) co_return 0;
+    if (current.error().number != ETIMEDOUT && current.error().number != EINPROGRESS) break;
+  }
+  uncertain_generations_.insert(inode.generation);
+  co_return make_uncertain_writeback_error(inode);
 }
 
 Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t offset) {

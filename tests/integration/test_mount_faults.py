@@ -235,6 +235,31 @@ def test_a_writeback_outlasts_its_timeout(single_node, undo_updates, tmp_path):
         assert (root / "file").read_bytes() == b"mm"
 
 
+def test_a_writeback_with_an_unknown_outcome_is_not_repeated(single_node, undo_updates, tmp_path):
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root):
+        (root / "file").write_bytes(b"-")
+    script = """
+        import contextlib, mmap, os, sys, time
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        input(f"{memory[:].decode()}\\n")
+        memory[:] = b"m"
+        with contextlib.suppress(OSError):
+            memory.flush()
+        # The library waits 30 s for the outcome.
+        time.sleep(32)
+    """
+    with mount_file_system(single_node, root, "--timeout", "4s"):
+        with start_script(script, root / "file") as process:
+            assert process.stdout.readline() == "-\n"
+            with undo_updates():
+                print(file=process.stdin, flush=True)
+                assert process.wait(timeout=90) == 0
+        data = retry_after_timeout((root / "file").read_bytes)
+        exit_codes = [subprocess.run(["sync", root / "file"]).returncode for _ in range(3)]
+        assert (data, exit_codes) == (b"-", [1, 1, 1])
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT, signal.SIGQUIT], ids=str)
 def test_a_call_that_waits_for_a_node_can_be_killed(single_node, tmp_path, signal_number):
     script = """
