@@ -4,6 +4,7 @@ import contextlib
 
 import minitx
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import MINITX, kill_process, run_in_background, run_program, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from test_monitoring import fetch_url
@@ -31,6 +32,22 @@ def test_idle_clients_leave_the_managers_to_replicas_and_commands(allocate_clust
         wait_until(lambda: len(cluster.get_replicas(0, "follower")) == 2, "the catch-up")
         kill_process(cluster.get_primary(0)["pid"])
         cluster.run("write", 0, 0, "x", "--timeout", "60s")
+
+
+def test_status_names_the_descriptor_limit_of_a_manager(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.stop()
+    cluster.add_settings("use_proxy = false")
+    run_program("prlimit", f"--nofile={DESCRIPTOR_LIMIT}", MINITX, "up", "--manager", 0,
+                "--dir", cluster.directory)
+    cluster.start()
+    cluster.wait_until_healthy()
+    with contextlib.ExitStack() as clients:
+        for _ in range(DESCRIPTOR_LIMIT):
+            clients.enter_context(minitx.connect(cluster.cluster_file))
+        problems = cluster.get_status()["problems"]
+    with expect_known_bug("PX4"):
+        assert any("descriptor limit" in problem["next_step"] for problem in problems)
 
 
 def test_exporter_reports_added_managers(allocate_cluster):
