@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "control/quorum.h"
 #include "manager/cluster_state.h"
 #include "manager/manager_list.h"
 
@@ -46,7 +47,15 @@ Status ReplicatedStateStore::start_consensus() {
   MINITX_RETURN_IF_ERROR(decode_state(cluster_id_, copy_.get_values()).status());
   ManagerList list = copy_.get_manager_list();
   if (copy_.get_position().version == 0 && list.former_addresses.empty()) list = {};
-  if (is_outdated(file_addresses_, list)) {
+  if (copy_.is_override_obsolete(file_addresses_)) list = {};
+  // A majority of the stored list could otherwise elect a leader without the file's managers.
+  const size_t omitted_count =
+      std::ranges::count_if(list.addresses, [&](const std::string& address) {
+        return std::ranges::count(file_addresses_, address) == 0;
+      });
+  const bool omits_majority = std::ranges::count(list.addresses, address_) != 0 &&
+                              omitted_count >= get_majority_count(list.addresses.size());
+  if (omits_majority || is_outdated(file_addresses_, list)) {
     spdlog::warn("cluster.toml has an outdated list of managers: managers={}",
                  absl::StrJoin(list.addresses, ","));
   } else {

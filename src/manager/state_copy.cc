@@ -63,6 +63,9 @@ Status StateCopy::decode_state(StoredState stored) {
   MINITX_RETURN_IF_ERROR(extract_value(values_, kOverrideKey, address_override));
   manager_list_ =
       merge_former_addresses({address_override.addresses}, {address_override.file_addresses});
+  if (!values_.contains(kManagerListKey)) {
+    override_file_addresses_ = address_override.file_addresses;
+  }
   MINITX_RETURN_IF_ERROR(extract_value(values_, kManagerListKey, manager_list_));
   return extract_value(values_, kEvidenceKey, evidence_);
 }

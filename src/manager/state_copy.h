@@ -24,6 +24,11 @@ class StateCopy {
   Term get_stored_promise() const { return stored_promise_; }
   // Has no addresses until the first set_manager_list.
   const ManagerList& get_manager_list() const { return manager_list_; }
+  // Returns whether the list is one that version 0.3.0 would ignore with this file.
+  bool is_override_obsolete(const std::vector<std::string>& file_addresses) const {
+    return !override_file_addresses_.empty() && file_addresses != override_file_addresses_ &&
+           file_addresses != manager_list_.addresses;
+  }
   const StoreEvidence& get_evidence() const { return evidence_; }
   // Returns whether the last write has failed, or the present one is overdue.
   bool has_disk_fault() const;
@@ -52,6 +57,7 @@ class StateCopy {
   Term promised_term_;
   Term stored_promise_;
   ManagerList manager_list_;
+  std::vector<std::string> override_file_addresses_;
   StoreEvidence evidence_;
   uint64_t store_version_ = 0;
   // An empty value removes its key.

@@ -363,6 +363,34 @@ TEST_F(ConsensusTest, AddedManagersGetNoStateBeforeTheFirstHasStoredTheList) {
   EXPECT_EQ(std::ranges::count_if(machines_, &ManagerMachine::is_leader), 1);
 }
 
+TEST_F(ConsensusTest, FileThatSharesNoMajorityWithTheStoredListIsIgnored) {
+  start_all();
+  config_ = plan_move(1);
+  config_ = plan_move(2);
+  machines_[0].kill();
+  for (const size_t index : {0, 3, 4}) start_manager(index);
+  world_.run_for(10s);
+  EXPECT_EQ(std::ranges::count_if(machines_, &ManagerMachine::is_leader), 1);
+}
+
+TEST_F(ConsensusTest, OverrideOfVersion1IsIgnoredIfTheFileHasChanged) {
+  using Addresses = std::vector<std::string>;
+  {
+    SimulatedProcess process(world_, machines_[2].address);
+    const std::unique_ptr<Disk> mount = machines_[2].disk.mount(process);
+    const std::unique_ptr<StateStore> store = create_file_state_store(process, *mount);
+    const Bytes value =
+        encode(Addresses{"first:1", "old:1", "third:1"}, Addresses{"moved:1", "old:1", "third:1"});
+    store->compare_and_swap(0, {{"managers", value}},
+                            [](const StatusOr<uint64_t>& version) { EXPECT_TRUE(version.ok()); });
+    world_.run_for(1s);
+  }
+  for (const size_t index : {0, 1, 2}) start_manager(index);
+  world_.run_for(5s);
+  ASSERT_TRUE(wait_for_leader({0, 1, 2}));
+  EXPECT_TRUE(get_status().lagging_managers.empty());
+}
+
 TEST_F(ConsensusTest, ReplicaCannotHaveTheAddressOfAManager) {
   start_all();
   const auto purpose = ConnectionPurpose::kAdministration;
