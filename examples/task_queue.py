@@ -9,7 +9,6 @@ Usage: PYTHONPATH=python python3 examples/task_queue.py CLUSTER_FILE [TASK_COUNT
 
 from __future__ import annotations
 
-import contextlib
 import struct
 import sys
 import time
@@ -37,10 +36,16 @@ class TaskQueue:
         self._positions = {HEAD_OFFSET: 0, TAIL_OFFSET: 0}
 
     def clear(self) -> None:
-        """Pops every task. Resetting the positions would invalidate those that handles know."""
-        with contextlib.suppress(Empty):
-            while True:
-                self.pop_task()
+        """Raises both positions to the higher one, because other handles rely on their growth."""
+
+        def build_transaction(_: list[minitx.FailedCompare]) -> minitx.Minitransaction:
+            read = minitx.Minitransaction().read(0, HEAD_OFFSET, 2 * WORD.size)
+            positions = self._session.execute(read).reads[0]
+            transaction = minitx.Minitransaction().compare(0, HEAD_OFFSET, positions)
+            (highest,) = max(WORD.iter_unpack(positions))
+            return transaction.write(0, HEAD_OFFSET, 2 * WORD.pack(highest))
+
+        self._commit_update(build_transaction)
 
     def push_task(self, task: bytes) -> None:
         """Raises queue.Full."""

@@ -5,6 +5,7 @@ import re
 import subprocess
 import sys
 
+import pytest
 from local_cluster import BUILD_DIRECTORY, REPOSITORY, kill_process, run_program
 
 
@@ -35,6 +36,15 @@ def test_task_queue_example(cluster):
         sys.executable, script, cluster.cluster_file, "300", PYTHONPATH=REPOSITORY / "python"
     )
     assert "each of 300 tasks was delivered once" in output
+
+
+@pytest.mark.parametrize("offset", [0, 8], ids=["head", "tail"])
+def test_task_queue_example_starts_on_used_memory(start_cluster, offset):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("write", 0, offset, "hello")
+    output = run_program(sys.executable, REPOSITORY / "examples/task_queue.py",
+                         cluster.cluster_file, "8", timeout=30, PYTHONPATH=REPOSITORY / "python")
+    assert "each of 8 tasks was delivered once" in output
 
 
 def test_bank_transfer_example_survives_a_crash(cluster):
