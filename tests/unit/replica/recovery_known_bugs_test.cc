@@ -1,0 +1,191 @@
+// Open bugs in which a node answers wrongly after a forced recovery, a revert or a stopped clock.
+#include "control/control_messages.h"
+#include "unit/known_bugs.h"
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class RecoveryKnownBugsTest : public TestCluster {
+ protected:
+  TransactionResult execute_on_second_client(const Minitransaction& transaction) {
+    if (!second_coordinator_) {
+      second_coordinator_ =
+          std::make_unique<Coordinator>(config_, second_process_, second_process_);
+      second_session_id_ = second_coordinator_->create_session({});
+    }
+    std::optional<TransactionResult> result;
+    second_coordinator_->execute(second_session_id_, transaction, {},
+                                 [&](TransactionResult value) { result = std::move(value); });
+    wait_until([&] { return result.has_value(); });
+    return *result;
+  }
+
+  // Returns whether counter_read_ committed with the value from before increment_counter.
+  static bool has_initial_counter(const TransactionResult& result) {
+    return result.committed && decode<uint64_t>(result.reads[0]) == uint64_t{0};
+  }
+
+  void restart_on_snapshot(TestMachine& machine, const SimulatedDisk::Snapshot& snapshot) {
+    machine.kill();
+    machine.disk.restore_snapshot(snapshot);
+    start_machine(machine);
+  }
+
+  // Reverts a sole replica to before a durable update that only the first client has seen.
+  void revert_update_without_manager() {
+    start_cluster(1);
+    const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+    get_manager().kill();
+    increment_counter();
+    restart_on_snapshot(get_replica(0), old_disk);
+  }
+
+  const Minitransaction counter_read_ = Minitransaction().read(0, 0, sizeof(uint64_t));
+  SimulatedProcess second_process_{world_, "second-client"};
+  std::unique_ptr<Coordinator> second_coordinator_;
+  SessionId second_session_id_ = 0;
+};
+
+TEST_F(RecoveryKnownBugsTest, ForcedRecoveryDoesNotApplyAnAbortedUpdate) {
+  start_cluster(3);
+  increment_counter();
+  for (const size_t index : {1, 2}) {
+    world_.get_network().partition_hosts(get_replica(0).address, get_replica(index).address);
+  }
+  const TransactionResult result = execute(Minitransaction().add(0, 0, 100), {.timeout = 50ms});
+  ASSERT_EQ(result.status.code(), StatusCode::kOutcomeUnknown);
+  get_replica(0).kill();
+  ASSERT_EQ(read_counter(), 1);
+  std::optional<TransactionResult> outcome;
+  coordinator_->get_outcome(session_id_, result.transaction_id, 10s,
+                            [&](TransactionResult value) { outcome = std::move(value); });
+  wait_until([&] { return outcome.has_value(); });
+  ASSERT_EQ(outcome->status.code(), StatusCode::kAborted);
+
+  for (const size_t index : {1, 2}) restart_on_snapshot(get_replica(index), {});
+  world_.get_network().heal_partitions();
+  start_machine(get_replica(0));
+  wait_until_operator_is_needed();
+  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
+  const uint64_t counter = read_counter();
+  EXPECT_KNOWN_BUG("REP8", EXPECT_EQ(counter, 1));
+}
+
+TEST_F(RecoveryKnownBugsTest, OldDiskWithoutAWitnessServesNoOldBytes) {
+  revert_update_without_manager();
+  coordinator_.reset();
+  start_machine(get_manager());
+  world_.run_for(10s);
+  const TransactionResult result = execute_on_second_client(counter_read_);
+  EXPECT_KNOWN_BUG("KB7(a)", EXPECT_FALSE(has_initial_counter(result)));
+}
+
+TEST_F(RecoveryKnownBugsTest, OldDiskServesNoOldBytesWhileItsWitnessIsDown) {
+  start_cluster(1, 2);
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  get_manager().kill();
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
+  // Node 1 learns the persisted LSN of node 0 meanwhile.
+  world_.run_for(5s);
+  coordinator_.reset();
+  get_replica(0, 1).kill();
+  restart_on_snapshot(get_replica(0), old_disk);
+  start_machine(get_manager());
+  const TransactionResult result = execute_on_second_client(counter_read_);
+  EXPECT_KNOWN_BUG("KB7(b)", EXPECT_FALSE(has_initial_counter(result)));
+  start_machine(get_replica(0, 1));
+  wait_until_operator_is_needed();
+}
+
+TEST_F(RecoveryKnownBugsTest, OldDiskServesNoOldBytesWhileItsWitnessHasNoManagerLink) {
+  start_cluster(1, 2);
+  SimulatedNetwork& network = world_.get_network();
+  network.partition_hosts(get_manager().address, get_replica(0, 1).address);
+  world_.run_for(10s);
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
+  // Node 1 receives the decision, and node 0 crashes before its next report.
+  world_.run_for(1ms);
+  coordinator_.reset();
+  restart_on_snapshot(get_replica(0), old_disk);
+  const TransactionResult result = execute_on_second_client(counter_read_);
+  EXPECT_KNOWN_BUG("REC7", EXPECT_FALSE(has_initial_counter(result)));
+  network.heal_partitions();
+  wait_until(
+      [&] { return get_node_status().needs_operator || get_node_status().claimed_lost_lsn != 0; });
+}
+
+TEST_F(RecoveryKnownBugsTest, OldDiskThatAClientHasDetectedServesNoOtherClient) {
+  revert_update_without_manager();
+  start_machine(get_manager());
+  ASSERT_EQ(execute(counter_read_).status.code(), StatusCode::kDataLoss);
+  world_.run_for(10s);
+  ASSERT_NE(get_node_status().claimed_lost_lsn, 0);
+  const TransactionResult result = execute_on_second_client(counter_read_);
+  EXPECT_KNOWN_BUG("KB7(c)", EXPECT_FALSE(has_initial_counter(result)));
+}
+
+TEST_F(RecoveryKnownBugsTest, IdleClientDetectsALossInAReusedBallot) {
+  start_cluster(1);
+  get_replica(0).kill();
+  const std::array old_disks = {machines_[0].disk.take_snapshot(),
+                                machines_[1].disk.take_snapshot()};
+  start_machine(get_replica(0));
+  increment_counter();
+  const Ballot ballot = get_node_status().ballot;
+
+  for (const size_t index : {0, 1}) restart_on_snapshot(machines_[index], old_disks[index]);
+  // The reused ballot ends above the LSN that the first client has seen.
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_TRUE(execute_on_second_client(Minitransaction().add(0, 8, 1)).committed);
+  }
+  ASSERT_EQ(get_node_status().ballot, ballot);
+  get_replica(0).kill();
+  start_machine(get_replica(0));
+  wait_until_healthy();
+  const TransactionResult result = execute(counter_read_);
+  EXPECT_KNOWN_BUG("KB7(d)", EXPECT_FALSE(has_initial_counter(result)));
+}
+
+// A simulated process cannot be reverted. The test builds the state after a revert instead: the
+// manager has received one report with a persisted LSN that the running primary does not have.
+TEST_F(RecoveryKnownBugsTest, RunningPrimaryBelowItsReportedPersistedLsnIsFenced) {
+  start_cluster(1);
+  increment_counter();
+  bool is_reported = false;
+  world_.get_network().set_message_editor([&](const MessageEvent& event) -> std::vector<Bytes> {
+    if (event.source_host != get_replica(0).address ||
+        event.destination_host != get_manager().address) {
+      return {Bytes(event.data)};
+    }
+    std::optional<Report> report = decode_message<Report>(event.data);
+    if (!report) return {Bytes(event.data)};
+    report->status.persisted_lsn = report->status.synced_lsn = report->status.last_lsn += 100;
+    is_reported = true;
+    return {encode(Report::kType, *report)};
+  });
+  wait_until([&] { return is_reported; });
+  world_.get_network().set_message_editor({});
+  const Lsn reported_lsn = get_node_status().replicas[0].persisted_lsn;
+  world_.run_for(10s);
+  ASSERT_LT(get_replica(0).get_status().last_lsn, reported_lsn);
+  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_FALSE(get_replica(0).get_status().is_serving));
+}
+
+TEST_F(RecoveryKnownBugsTest, PrimaryWithALeaseAndAStoppedClockServesNoOldBytes) {
+  replica_options_.lease_duration = 150ms;
+  start_cluster(3);
+  ASSERT_TRUE(has_initial_counter(execute_on_second_client(counter_read_)));
+  // Only the second client reaches replica 0, and it does not learn of the failover.
+  world_.get_network().partition_hosts(second_process_.get_host_name(), get_manager().address);
+  isolate_machine(get_replica(0));
+  get_replica(0).process->freeze();
+  increment_counter();
+  get_replica(0).process->resume();
+  const TransactionResult result = execute_on_second_client(counter_read_);
+  EXPECT_KNOWN_BUG("W14", EXPECT_FALSE(has_initial_counter(result)));
+}
+
+}  // namespace
+}  // namespace minitx
