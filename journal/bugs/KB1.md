@@ -10,6 +10,6 @@
 
 **What no fix can decide.** With one disk of three, the abort stays. In one run, replica A holds a vote, and the client has the durable result. In another, A holds the same vote, B and C persist its revocation, and the client has an abort. B and C then lose their disks before their next report. A's log and the managers' state are identical in both runs.
 
-**Cost.** The recovery trusts those disks to be current, as `replace` does. One more poll per forced recovery; not measured.
+**Cost.** The recovery trusts those disks to be current, as `replace` does, which causes [FORCE1 and FORCE2](FORCE1-FORCE2.md). One more poll per forced recovery; not measured.
 
 **Test.** `ForcedRecoveryTest.IntactMajorityKeepsAnUpdateWhoseVotesAreOpen` and `ElectionWaitsForASlowReplicaWithABetterLog`.

@@ -1,6 +1,7 @@
 // What a forced recovery keeps, what it drops, and what an interrupted one leaves behind.
 #include <gmock/gmock.h>
 
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -49,6 +50,29 @@ TEST_F(ForcedRecoveryTest, IntactMajorityKeepsAnUpdateWhoseVotesAreOpen) {
   for (const NodeId node_id : {0, 1}) force_recovery(node_id);
   EXPECT_EQ(read_counter(0), 1);
   EXPECT_EQ(read_counter(1), 1);
+}
+
+TEST_F(ForcedRecoveryTest, RecoveryFromTwoOldDisksAcceptsTheLoss) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(1s);
+  const std::array old_disks = {get_replica(0).disk.take_snapshot(),
+                                get_replica(1).disk.take_snapshot()};
+  get_manager().kill();
+  increment_counter();
+  kill_replicas();
+  start_machine(get_manager());
+  for (const size_t index : {0, 1}) {
+    get_replica(index).disk.restore_snapshot(old_disks[index]);
+    start_machine(get_replica(index));
+  }
+  force_recovery();
+  wait_until([&] { return get_node_status().is_available; });
+  // Without an acceptance, a vote commits although the lost records hold its revocation.
+  const Ballot accepted_ballot = get_manager().manager->get_failure_log().get_accepted_ballot(0);
+  EXPECT_KNOWN_BUG("FORCE1", EXPECT_GT(accepted_ballot, 0));
+  const Status status = execute(Minitransaction().add(0, 0, 1)).status;
+  EXPECT_KNOWN_BUG("FORCE2", EXPECT_NE(status.code(), StatusCode::kDataLoss));
 }
 
 TEST_F(ForcedRecoveryTest, ElectionWaitsForASlowReplicaWithABetterLog) {
