@@ -6,7 +6,7 @@
 
 **Cause.** The wait for witnesses has timeouts, and skips nodes that left the manager earlier.
 
-**Fix.** Not yet merged. Commit b92c2a2, which a merge without changes keeps in the history, lets an election without half of the voters wait for every other node and manager, with `force-recovery` as the override. Its first version let an outdated poll displace the current one, so that the election never ended. It still fails `ChecksFailWithoutRule/stored_persisted_lsn`, probably because the simulator never overrides the wait. It also changes several fault tests, which nobody has checked independently.
+**Fix.** Not yet merged. Commit 5f006e3, which a merge without changes keeps in the history, lets an election without half of the voters wait for every other node and manager, with `force-recovery` as the override. Its first version let an outdated poll displace the current one, so that the election never ended. It still fails `ChecksFailWithoutRule/stored_persisted_lsn`, probably because the simulator never overrides the wait. It also changes several fault tests, which nobody has checked independently.
 
 **Cost.** That fix would keep a node whose replicas all crash down while any other node is down.
 
