@@ -16,6 +16,8 @@ namespace {
 // Repeated elections slow down by up to this factor, so that they cannot use up the ballots.
 constexpr int kMaxElectionTimeoutFactor = 16;
 constexpr int kMaxFailbackDelayFactor = 128;
+// The absent replicas and managers of a forced recovery may know higher ballots.
+constexpr Ballot kForcedBallotSkip = 4096;
 // A follower that has not synced a record this long after a majority is not current.
 constexpr Duration kMaxFollowerLag = 1s;
 
@@ -71,6 +73,10 @@ std::vector<ReplicaStatus> NodeSupervisor::select_statuses(Predicate predicate) 
     if (get_entry_ballot() != 0) discount_blank_copy(statuses.back());
   }
   return statuses;
+}
+
+std::vector<ReplicaStatus> NodeSupervisor::get_fenced_statuses() const {
+  return select_statuses([this](const ReplicaView& replica) { return is_fenced(replica); });
 }
 
 std::optional<size_t> NodeSupervisor::find_replica(const std::string& address) const {
@@ -194,7 +200,15 @@ void NodeSupervisor::advance() {
 }
 
 QuorumKind NodeSupervisor::find_attached_quorum() const {
-  return find_quorum(select_statuses([](const ReplicaView&) { return true; }), is_forced_);
+  return find_quorum(select_statuses([](const ReplicaView&) { return true; }), is_forced());
+}
+
+bool NodeSupervisor::is_forced() const {
+  if (!forced_recovery_) return false;
+  const std::vector<ReplicaStatus> statuses =
+      select_statuses([](const ReplicaView&) { return true; });
+  const size_t best_index = choose_primary(statuses, QuorumKind::kForced, std::nullopt);
+  return replicas_[best_index].report.end_lsn >= forced_recovery_->end_lsn;
 }
 
 std::optional<NodeId> NodeSupervisor::find_first_start_witness() const {
@@ -202,17 +216,17 @@ std::optional<NodeId> NodeSupervisor::find_first_start_witness() const {
       get_entry_ballot() == 0 && std::ranges::all_of(replicas_, [](const ReplicaView& replica) {
         return replica.report.status.last_lsn == 0;
       });
-  return is_first_start && may_be_old_ && !is_forced_ ? host_.find_unconfirmed_node()
-                                                      : std::nullopt;
+  return is_first_start && may_be_old_ && !is_forced() ? host_.find_unconfirmed_node()
+                                                       : std::nullopt;
 }
 
 // A peer's answer can arrive after the promotion, and even after the failure entry.
 bool NodeSupervisor::has_old_primary() const {
-  if (is_forced_) return false;
   const std::optional<size_t> index = find_primary();
   if (index && replicas_[*index].report.awaits_failure_entry &&
       get_entry_ballot() < get_stored_ballot()) {
-    return detector_.find_missing_updates(node_id_, replicas_[*index].report.end_lsn).has_value();
+    return keeper_.get_state().failure_log.get_accepted_ballot(node_id_) < get_stored_ballot() &&
+           detector_.find_missing_updates(node_id_, replicas_[*index].report.end_lsn).has_value();
   }
   return detector_.has_confirmed_loss(node_id_);
 }
@@ -251,18 +265,14 @@ void NodeSupervisor::append_failure_entry() {
   const std::string& address = get_config().replicas[*index].address;
   spdlog::info("new primary: node_id={} ballot={} address={} end_lsn={:#x}", node_id_,
                get_stored_ballot(), address, report.end_lsn);
-  if (is_forced_) {
-    keeper_.modify_state().failure_log.append_entry(
-        make_loss_acceptance(node_id_, get_stored_ballot()));
-  }
   keeper_.modify_state().failure_log.append_entry(
       {node_id_, get_stored_ballot(), report.end_lsn, address});
-  is_forced_ = false;
+  forced_recovery_.reset();
   attempt_count_ = 0;
 }
 
 void NodeSupervisor::start_election() {
-  if (get_stored_ballot() == kMaxBallot) return;
+  if (keeper_.get_state().ballots[node_id_].ballot == kMaxBallot) return;
   suspect_index_ = find_primary();
   grace_start_time_.reset();
   election_timer_.cancel();
@@ -283,7 +293,8 @@ bool NodeSupervisor::consult_peers() {
   if (get_entry_ballot() == 0) return true;
   if (consultation_state_ == ConsultationState::kNotStarted) {
     consultation_state_ = ConsultationState::kRunning;
-    detector_.consult_peers(node_id_, last_attach_time_ + options_.absent_peer_timeout,
+    detector_.consult_peers(node_id_,
+                            last_attach_time_ + (is_forced() ? 0s : options_.absent_peer_timeout),
                             [this, id = consultation_id_] {
                               if (id != consultation_id_) return;
                               consultation_state_ = ConsultationState::kFinished;
@@ -298,12 +309,11 @@ bool NodeSupervisor::is_fenced(const ReplicaView& replica) const {
 }
 
 void NodeSupervisor::finish_election() {
-  const std::vector<ReplicaStatus> statuses =
-      select_statuses([this](const ReplicaView& replica) { return is_fenced(replica); });
-  const QuorumKind quorum = find_quorum(statuses, is_forced_);
-  if (quorum == QuorumKind::kNone || find_missing_updates()) return;
+  const std::vector<ReplicaStatus> statuses = get_fenced_statuses();
+  const QuorumKind quorum = find_quorum(statuses, is_forced());
+  if (quorum == QuorumKind::kNone || (!is_forced() && find_missing_updates())) return;
   // Voters have run since they caught up, so an ordinary failover needs no other node (S14).
-  if (quorum == QuorumKind::kAllPresent && !consult_peers()) return;
+  if (quorum != QuorumKind::kVoters && !consult_peers()) return;
 
   bool is_answer_expected = false;
   for (size_t index = 0; index < replicas_.size(); ++index) {
@@ -323,6 +333,7 @@ void NodeSupervisor::finish_election() {
   }
 
   const size_t index = choose_primary(statuses, quorum, suspect_index_);
+  if (is_forced() && !prepare_forced_promotion(index)) return;
   replicas_[index].channel->send(Promote{std::exchange(open_ballot_, 0), statuses[index].last_lsn});
   promoted_index_ = index;
   const Duration timeout = double_duration(options_.election_timeout, attempt_count_++,
@@ -331,6 +342,26 @@ void NodeSupervisor::finish_election() {
     promoted_index_.reset();
     advance();
   });
+}
+
+bool NodeSupervisor::prepare_forced_promotion(size_t index) {
+  const auto is_candidate = [](const ReplicaView& replica) {
+    return !replica.is_unresponsive && has_usable_copy(replica.report.status);
+  };
+  for (const ReplicaView& replica : replicas_) {
+    if (is_candidate(replica) && !is_fenced(replica)) return false;
+  }
+  const Report& best = replicas_[index].report;
+  if (best.end_lsn < forced_recovery_->end_lsn) return false;
+  if (keeper_.get_state().failure_log.get_accepted_ballot(node_id_) < open_ballot_) {
+    // One of that many copies has every persisted record. An acceptance would abort its open votes.
+    const size_t copy_count = std::ranges::count_if(get_fenced_statuses(), has_usable_copy);
+    if (copy_count >= get_blocking_count(replicas_.size()) && !find_missing_updates()) return true;
+    spdlog::warn("a data loss is accepted: node_id={} ballot={}", node_id_, open_ballot_);
+    keeper_.modify_state().failure_log.append_entry(make_loss_acceptance(node_id_, open_ballot_));
+    keeper_.run_when_stored([this] { advance(); });
+  }
+  return keeper_.get_stored_state().failure_log.get_accepted_ballot(node_id_) >= open_ballot_;
 }
 
 bool NodeSupervisor::can_fail_back() const {
@@ -361,10 +392,9 @@ void NodeSupervisor::schedule_failback() {
 }
 
 std::optional<std::string> NodeSupervisor::find_missing_updates() const {
-  if (is_forced_ || open_ballot_ == 0) return std::nullopt;
-  const std::vector<ReplicaStatus> statuses =
-      select_statuses([this](const ReplicaView& replica) { return is_fenced(replica); });
-  const QuorumKind quorum = find_quorum(statuses, false);
+  if (open_ballot_ == 0) return std::nullopt;
+  const std::vector<ReplicaStatus> statuses = get_fenced_statuses();
+  const QuorumKind quorum = find_quorum(statuses, is_forced());
   if (quorum == QuorumKind::kNone) return std::nullopt;
   const Report& best = replicas_[choose_primary(statuses, quorum, std::nullopt)].report;
   if (auto reason = detector_.find_missing_updates(node_id_, best.end_lsn)) return reason;
@@ -404,7 +434,8 @@ Status NodeSupervisor::force_recovery() {
     return make_error(StatusCode::kFailedPrecondition,
                       "the node does not need a forced recovery: node_id={}", node_id_);
   }
-  if (find_quorum(status.replicas, true) == QuorumKind::kNone) {
+  const QuorumKind quorum = find_quorum(status.replicas, true);
+  if (quorum == QuorumKind::kNone) {
     return make_error(StatusCode::kFailedPrecondition,
                       "a forced recovery needs a majority of the replicas running, on empty "
                       "directories if need be, and one intact copy: node_id={}, {}",
@@ -416,7 +447,11 @@ Status NodeSupervisor::force_recovery() {
                       "the running replicas still have a primary: node_id={}", node_id_);
   }
   spdlog::warn("recovery is forced: node_id={}", node_id_);
-  is_forced_ = true;
+  const size_t best_index = choose_primary(status.replicas, quorum, std::nullopt);
+  forced_recovery_ = {replicas_[best_index].report.end_lsn};
+  Ballot& ballot = keeper_.modify_state().ballots[node_id_].ballot;
+  ballot += std::min(kForcedBallotSkip, (kMaxBallot - ballot) / 2);
+  start_election();
   confirm_state();
   confirm_ballot();
   advance();
@@ -450,10 +485,10 @@ NodeStatus NodeSupervisor::get_status() const {
     }
   } else if (primary_index && status.replicas[*primary_index].has_primary && !has_lost_primary()) {
     status.wait_reason = "a new primary is waiting for a majority to have its log";
-  } else if (find_quorum(status.replicas, is_forced_) == QuorumKind::kNone) {
+  } else if (find_quorum(status.replicas, is_forced()) == QuorumKind::kNone) {
     status.wait_reason = "no quorum: " + describe_missing_replicas(status.replicas);
     status.needs_operator = true;
-  } else if (std::optional<std::string> reason = find_missing_updates()) {
+  } else if (std::optional<std::string> reason = find_missing_updates(); reason && !is_forced()) {
     status.wait_reason = *std::move(reason);
     status.needs_operator = true;
   } else if (host_.is_adopting_state()) {

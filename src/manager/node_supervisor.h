@@ -63,6 +63,12 @@ class NodeSupervisor {
     bool is_unresponsive = false;
   };
 
+  // An operator's permission, until the next failure entry. It covers no log that ends before
+  // `end_lsn`, the end of the best log at the time of the request.
+  struct ForcedRecovery {
+    Lsn end_lsn = 0;
+  };
+
   enum class ConsultationState : uint8_t { kNotStarted, kRunning, kFinished };
 
   const NodeConfig& get_config() const;
@@ -71,7 +77,10 @@ class NodeSupervisor {
   template <typename Predicate>
   std::vector<ReplicaStatus> select_statuses(Predicate predicate) const;
   std::optional<size_t> find_primary() const;
+  std::vector<ReplicaStatus> get_fenced_statuses() const;
   QuorumKind find_attached_quorum() const;
+  // Returns whether forced_recovery_ covers the best log of the attached replicas.
+  bool is_forced() const;
   bool has_lost_primary() const;
   // Returns whether the primary of the stored ballot is in contact with a majority.
   bool has_primary_with_majority() const;
@@ -93,6 +102,9 @@ class NodeSupervisor {
   void append_failure_entry();
   void start_election();
   void finish_election();
+  // Returns whether a forced election may promote the replica at `index` now. Otherwise it starts
+  // the step that must precede that.
+  bool prepare_forced_promotion(size_t index);
   // Starts to ask the other nodes for this node's persisted LSN, unless that has begun. Returns
   // whether they have answered.
   bool consult_peers();
@@ -119,7 +131,7 @@ class NodeSupervisor {
   Lsn previous_lag_sample_lsn_ = 0;
   TimePoint lag_sample_time_;
   TimePoint last_attach_time_;
-  bool is_forced_ = false;
+  std::optional<ForcedRecovery> forced_recovery_;
 
   // The ballot that this manager issued and has given to no replica yet, or 0.
   Ballot open_ballot_ = 0;

@@ -16,6 +16,8 @@ void raise_ballots(ClusterState& state) {
     const FailureEntry* entry = state.failure_log.find_latest_entry(node_id);
     Ballot& ballot = state.ballots[node_id].ballot;
     if (entry != nullptr) ballot = std::clamp(entry->ballot, ballot, kMaxBallot);
+    // An interrupted forced recovery leaves an acceptance that would also cover new records.
+    ballot = std::clamp(state.failure_log.get_accepted_ballot(node_id), ballot, kMaxBallot);
   }
 }
 

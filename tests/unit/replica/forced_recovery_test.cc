@@ -1,0 +1,136 @@
+// What a forced recovery keeps, what it drops, and what an interrupted one leaves behind.
+#include <gmock/gmock.h>
+
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class ForcedRecoveryTest : public TestCluster {
+ protected:
+  void kill_replicas() {
+    for (TestMachine& machine : machines_) {
+      if (machine.node_id) machine.kill();
+    }
+  }
+
+  // Restarts the replicas of node 0, all but one on an empty disk.
+  void lose_disks_except(size_t survivor_index) {
+    kill_replicas();
+    for (size_t index = 0; index < 3; ++index) {
+      if (index != survivor_index) get_replica(index).disk.restore_snapshot();
+      start_machine(get_replica(index));
+    }
+  }
+
+  void force_recovery(NodeId node_id = 0) {
+    wait_until_operator_is_needed(node_id);
+    ASSERT_EQ(execute_request(ForceRecovery{node_id}).message(), "");
+  }
+
+  void wait_for_promotion(size_t index) {
+    wait_until([&] { return get_replica(index).get_status().role == ReplicaRole::kPrimary; });
+  }
+
+  void replace_client() {
+    coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
+    session_id_ = coordinator_->create_session({});
+  }
+};
+
+TEST_F(ForcedRecoveryTest, IntactMajorityKeepsAnUpdateWhoseVotesAreOpen) {
+  start_cluster(3, 2);
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
+  kill_replicas();
+  replace_client();
+  for (const NodeId node_id : {0, 1}) {
+    for (const size_t index : {0, 1}) start_machine(get_replica(index, node_id));
+  }
+  for (const NodeId node_id : {0, 1}) force_recovery(node_id);
+  EXPECT_EQ(read_counter(0), 1);
+  EXPECT_EQ(read_counter(1), 1);
+}
+
+TEST_F(ForcedRecoveryTest, ElectionWaitsForASlowReplicaWithABetterLog) {
+  start_cluster(5);
+  get_replica(0).kill();
+  increment_counter();
+  kill_replicas();
+  for (const size_t index : {2, 3}) get_replica(index).disk.restore_snapshot();
+  for (const size_t index : {0, 1, 2, 3}) start_machine(get_replica(index));
+  wait_until_operator_is_needed();
+  get_replica(1).process->pause();
+  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
+  world_.run_for(200ms);
+  get_replica(1).process->resume();
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(ForcedRecoveryTest, LossAcceptanceIsStoredBeforeThePromotion) {
+  start_cluster(3);
+  increment_counter();
+  lose_disks_except(2);
+  force_recovery();
+  wait_for_promotion(2);
+  get_manager().lose_power();
+  start_machine(get_manager());
+  wait_until_healthy();
+  EXPECT_GT(get_manager().manager->get_failure_log().get_accepted_ballot(0), 1);
+}
+
+TEST_F(ForcedRecoveryTest, InterruptedRecoveryDoesNotAdmitOlderDisks) {
+  start_cluster(3);
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  increment_counter();
+  world_.run_for(3s);
+  lose_disks_except(2);
+  force_recovery();
+  wait_for_promotion(2);
+  kill_replicas();
+  for (size_t index = 0; index < 3; ++index) {
+    get_replica(index).disk.restore_snapshot(old_disk);
+    start_machine(get_replica(index));
+  }
+  wait_until_operator_is_needed();
+  EXPECT_THAT(get_node_status().wait_reason, testing::HasSubstr("the data directory is old"));
+}
+
+// The parameter is the number of ballots of the abandoned history.
+class AbandonedHistoryTest : public ForcedRecoveryTest, public testing::WithParamInterface<int> {};
+
+TEST_P(AbandonedHistoryTest, ReturningReplicaDoesNotReplaceLaterUpdates) {
+  start_cluster(3);
+  get_replica(0).kill();
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  increment_counter();
+  for (int count = 1; count < GetParam(); ++count) {
+    kill_replicas();
+    for (size_t index = 0; index < 3; ++index) start_machine(get_replica(index));
+    wait_until_healthy();
+    increment_counter();
+  }
+  coordinator_.reset();
+  for (TestMachine& machine : machines_) machine.kill();
+  get_replica(0).disk.restore_snapshot(old_disk);
+  start_machine(get_replica(0));
+  for (TestMachine* machine : {&get_manager(), &get_replica(2)}) {
+    machine->disk.restore_snapshot();
+    start_machine(*machine);
+  }
+  force_recovery();
+  replace_client();
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_TRUE(execute(Minitransaction().add(0, 0, 100).write(0, 8 + count, "x")).committed);
+  }
+
+  kill_replicas();
+  for (size_t index = 0; index < 3; ++index) start_machine(get_replica(index));
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), 500);
+  expect_equal_images();
+}
+
+INSTANTIATE_TEST_SUITE_P(, AbandonedHistoryTest, testing::Values(1, 3));
+
+}  // namespace
+}  // namespace minitx
