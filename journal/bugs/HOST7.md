@@ -8,6 +8,6 @@
 
 **Fix.** That id is trusted only in a namespace that maps every user.
 
-**Cost.** None.
+**Cost.** [FORCE4](FORCE4.md).
 
 **Test.** `test_servers_in_a_user_namespace_admit_no_unmapped_user`.

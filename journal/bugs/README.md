@@ -34,12 +34,16 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [CL18](CL18.md) | a result was delivered as committed after its rollback notice had been acknowledged |
 | [CL19](CL19.md) | an item that was copied within its minitransaction committed a wrong mask |
 | [CL20](CL20.md) | three invalid arguments got other errors, and a polled client started threads |
+| [CLOCK1](CLOCK1.md) | the correction of a slow wall clock counts twice in start times (open) |
 | [CORE2](CORE2.md) | a two-node update on a slow link never committed |
 | [CORE3](CORE3.md) | a replica whose data directory was removed kept giving durable acknowledgments |
 | [CORE4](CORE4.md) | failover and failback alternate without backoff |
 | [DATA1](DATA1.md) | a `rename` over a directory gave `ENOENT` in a race |
 | [DATA2](DATA2.md) | removed log files went unnoticed if the next frame started a new segment |
 | [FORCE1, FORCE2](FORCE1-FORCE2.md) | a forced recovery takes two old disks for current ones (open) |
+| [FORCE3](FORCE3.md) | two forced recoveries use the same ballot (open) |
+| [FORCE4](FORCE4.md) | a loopback cluster of user 65534 in a user namespace refuses itself (open) |
+| [FORCE5](FORCE5.md) | `force-recovery` refuses a waiting node whose primary runs (open) |
 | [FS1](FS1.md) | a store through a mapping was lost if the stale page already had its value |
 | [FS2, FS3](FS2-FS3.md) | a lock holder with a mapping got a wrong size after another mount's truncation |
 | [FS4](FS4.md) | an unlock that had timed out released a later lock |

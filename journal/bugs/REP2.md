@@ -6,7 +6,7 @@
 
 **Cause.** A forced quorum need not include any process that knows the highest ballot, and the election took the next one.
 
-**Fix.** A forced recovery skips 4,096 ballots, or half of those that are left. The abandoned log then loses every election, is truncated at the last common record, and lies under the loss acceptance. No skip is provably enough, and a ballot that is used twice is [not yet detected](KB7.md).
+**Fix.** A forced recovery skips 4,096 ballots, or half of those that are left. The abandoned log then loses every election, is truncated at the last common record, and lies under the loss acceptance. Two recoveries from one ballot [still collide](FORCE3.md), and a ballot that is used twice is [not yet detected](KB7.md).
 
 **Cost.** Each forced recovery uses 4,097 of a node's 1,048,575 ballots.
 

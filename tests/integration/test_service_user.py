@@ -74,6 +74,18 @@ def test_servers_in_a_user_namespace_admit_no_unmapped_user(cluster):
     assert "serves only root" in write_as_other_user(own_copy)
 
 
+def test_servers_of_the_overflow_user_in_a_user_namespace_serve(allocate_cluster):
+    cluster = allocate_cluster()
+    initialize_cluster(cluster)
+    cluster.add_settings("use_proxy = false")
+    command = ["unshare", "--map-user=65534", MINITX, "up", "--format", "--timeout", "10s"]
+    result = subprocess.run([*command, "--dir", cluster.directory], capture_output=True, text=True,
+                            timeout=60)
+    assert "started node 0" in (cluster.directory / "node-0-0.log").read_text()
+    with expect_known_bug("FORCE4"):
+        assert result.returncode == 0, result.stderr
+
+
 def test_root_without_the_capability_to_change_owners_starts_a_cluster(cluster):
     run_program("setpriv", "--bounding-set=-chown", MINITX, "up", "--dir", cluster.directory,
                 *SHAPE)

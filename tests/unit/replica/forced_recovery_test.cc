@@ -75,6 +75,37 @@ TEST_F(ForcedRecoveryTest, RecoveryFromTwoOldDisksAcceptsTheLoss) {
   EXPECT_KNOWN_BUG("FORCE2", EXPECT_NE(status.code(), StatusCode::kDataLoss));
 }
 
+TEST_F(ForcedRecoveryTest, TwoRecoveriesFromOneBallotGetDifferentBallots) {
+  start_cluster(3);
+  increment_counter();
+  kill_replicas();
+  for (const size_t index : {1, 2}) start_machine(get_replica(index));
+  force_recovery();
+  increment_counter();
+  const Ballot abandoned_ballot = get_node_status().ballot;
+  coordinator_.reset();
+  for (TestMachine& machine : machines_) machine.kill();
+  start_machine(get_replica(0));
+  for (TestMachine* machine : {&get_manager(), &get_replica(2)}) {
+    machine->disk.restore_snapshot();
+    start_machine(*machine);
+  }
+  force_recovery();
+  wait_until([&] { return get_node_status().is_available; });
+  EXPECT_KNOWN_BUG("FORCE3", EXPECT_NE(get_node_status().ballot, abandoned_ballot));
+}
+
+TEST_F(ForcedRecoveryTest, WaitingNodeWithARunningPrimaryCanBeForced) {
+  start_cluster(3);
+  increment_counter();
+  get_replica(2).kill();
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) machine->kill();
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) start_machine(*machine);
+  world_.run_for(20s);
+  const bool can_serve = get_node_status().is_available || execute_request(ForceRecovery{0}).ok();
+  EXPECT_KNOWN_BUG("FORCE5", EXPECT_TRUE(can_serve));
+}
+
 TEST_F(ForcedRecoveryTest, ElectionWaitsForASlowReplicaWithABetterLog) {
   start_cluster(5);
   get_replica(0).kill();

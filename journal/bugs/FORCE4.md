@@ -1,0 +1,13 @@
+# FORCE4: a loopback cluster of user 65534 in a user namespace refuses itself (open)
+
+**Found by** an independent model-run test of the fixes of forced recovery and for local users.
+
+**How it showed.** It never served, and the error wrongly said that the server had another user. 0.3.0 works.
+
+**Cause.** The fix of [HOST7](HOST7.md) distrusts that id, which the kernel also reports for every unmapped user.
+
+**Fix.** None was tried. The fix of HOST7 stays, because that bug admitted every local user.
+
+**Cost.** None yet.
+
+**Test.** `test_servers_of_the_overflow_user_in_a_user_namespace_serve`, an expected failure.
