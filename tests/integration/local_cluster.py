@@ -9,6 +9,7 @@ import socket
 import subprocess
 import time
 import tomllib
+import weakref
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -16,11 +17,20 @@ BUILD_DIRECTORY = Path(os.environ.get("MINITX_BUILD_DIRECTORY", REPOSITORY / "bu
 MINITX = BUILD_DIRECTORY / "bin" / "minitx"
 RESERVATION_HOST = "127.255.255.254"
 
+_clusters = weakref.WeakSet()
+
+
+def reserve_ports_of_all_clusters():
+    """A command such as `restore --dir` chooses ports, and exits before a server binds them."""
+    for cluster in list(_clusters):
+        cluster.reserve_ports()
+
 
 def run_minitx(*arguments, check=True, input=None, text=True, timeout=120):
     """Returns the CompletedProcess. With check=True, asserts that the exit code is 0."""
     command = [str(MINITX), *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, input=input, text=text, timeout=timeout)
+    reserve_ports_of_all_clusters()
     assert not check or result.returncode == 0, (
         f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
     )
@@ -34,6 +44,7 @@ def run_program(*command, directory=None, timeout=120, **variables):
         list(map(str, command)), cwd=directory, env=environment, capture_output=True, text=True,
         timeout=timeout,
     )
+    reserve_ports_of_all_clusters()
     assert result.returncode == 0, f"{command}:\n{result.stdout}{result.stderr}"
     return result.stdout
 
@@ -91,6 +102,7 @@ class LocalCluster:
         self.directory = Path(directory)
         self.cluster_file = self.directory / "cluster.toml"
         self._port_reservations = {}
+        _clusters.add(self)
 
     def reserve_ports(self):
         """Keeps a concurrent `minitx up` from choosing the port of a stopped process.
@@ -100,19 +112,20 @@ class LocalCluster:
         text = self.cluster_file.read_text(errors="replace") if self.cluster_file.is_file() else ""
         ports = set(map(int, re.findall(r'"127\.0\.0\.1:(\d+)"', text)))
         for port in ports - self._port_reservations.keys():
-            reservation = self._port_reservations[port] = socket.socket()
+            # Threads of one test may get here together.
+            reservation = self._port_reservations.setdefault(port, socket.socket())
             # Another test may hold the same fixed port.
             with contextlib.suppress(OSError, OverflowError):
                 reservation.bind((RESERVATION_HOST, port))
 
     def release_ports(self):
+        _clusters.discard(self)
         while self._port_reservations:
             self._port_reservations.popitem()[1].close()
 
     def start(self, *arguments):
         """Creates the cluster, or starts its stopped processes."""
         run_minitx("up", "--dir", self.directory, *arguments)
-        self.reserve_ports()
 
     def stop(self, *arguments):
         run_minitx("down", "--dir", self.directory, *arguments)
@@ -125,9 +138,7 @@ class LocalCluster:
 
     def run(self, *arguments, **options):
         """Runs a command with --cluster; takes the options of run_minitx."""
-        result = run_minitx(*arguments, "--cluster", self.cluster_file, **options)
-        self.reserve_ports()
-        return result
+        return run_minitx(*arguments, "--cluster", self.cluster_file, **options)
 
     def run_json(self, *arguments, **options):
         return json.loads(self.run(*arguments, "--json", **options).stdout)
