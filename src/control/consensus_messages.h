@@ -69,10 +69,14 @@ struct PeerStatus {
   // The sender and the leaderless managers that it reaches can hold an election.
   bool has_quorum = false;
   bool is_stopping = false;
+  // The sender keeps displaced state that no leader has stored yet.
+  bool has_evidence = false;
+  // The sender's state includes what every manager had stored, even if some disks were old.
+  bool has_merged_state = false;
   bool operator==(const PeerStatus&) const = default;
   MINITX_FIELDS(incarnation, heard_mask, role, promised_term, is_promise_stored, has_disk_fault,
                 accepted_position, stored_position, round, is_voter, is_settled, has_quorum,
-                is_stopping)
+                is_stopping, has_evidence, has_merged_state)
 };
 
 struct NamedValue {

@@ -39,6 +39,7 @@ Consensus::Consensus(ClusterId cluster_id, ManagerList list, size_t own_index,
 void Consensus::inherit_promises(const Consensus& predecessor) {
   status_.promised_term = predecessor.status_.promised_term;
   status_.is_voter = predecessor.status_.is_voter;
+  status_.has_merged_state = predecessor.status_.has_merged_state;
   status_.is_stopping = predecessor.status_.is_stopping;
 }
 
@@ -102,6 +103,7 @@ void Consensus::update_own_status() {
   copy_.raise_promised_term(status_.promised_term);
   status_.is_promise_stored = copy_.get_stored_promise() >= status_.promised_term;
   status_.has_disk_fault = copy_.has_disk_fault();
+  status_.has_evidence = get_encoded_size(copy_.get_evidence()) > get_encoded_size(StoreEvidence{});
   status_.accepted_position = copy_.get_position();
   status_.stored_position = copy_.get_stored_position();
   status_.is_voter = status_.is_voter || status_.stored_position.term == joined_term_;
@@ -144,6 +146,9 @@ void Consensus::run_election() {
   if (const PeerStatus* leader = find_leader()) {
     status_.role = ConsensusRole::kFollower;
     status_.round = leader->round;
+    if (status_.accepted_position >= leader->accepted_position) {
+      status_.has_merged_state = leader->has_merged_state;
+    }
     return;
   }
   status_.role = ConsensusRole::kLeaderless;
@@ -189,6 +194,8 @@ void Consensus::count_votes() {
                status_.promised_term.number, votes.size(),
                std::ranges::count_if(votes, &PeerStatus::is_voter));
   status_.role = ConsensusRole::kLeader;
+  const size_t merged_count = std::ranges::count_if(votes, &PeerStatus::has_merged_state);
+  status_.has_merged_state = merged_count >= get_majority_count(get_manager_count());
   record_term_start();
   confirmed_round_ = 0;
   for (size_t index = 0; index < get_manager_count(); ++index) {
@@ -263,7 +270,11 @@ void Consensus::lead_followers() {
     if (find_follower(index) && !std::exchange(followers_[index].has_snapshot, true)) {
       send_update(index, copy_.get_values(), true);
     }
+    const PeerStatus* follower = find_follower(index);
+    followers_[index].is_merged |=
+        follower && follower->accepted_position.term == term && !follower->has_evidence;
   }
+  status_.has_merged_state = find_unmerged_manager() == nullptr;
   const PeerStatus* excluded = !excluded_index_ ? nullptr
                                : excluded_index_ == peers_.get_own_index()
                                    ? &status_
@@ -292,6 +303,16 @@ void Consensus::start_commit(const StateValues& changes, std::optional<size_t> e
   for (size_t index = 0; index < get_manager_count(); ++index) {
     if (followers_[index].has_snapshot) send_update(index, changes, false);
   }
+}
+
+const std::string* Consensus::find_unmerged_manager() const {
+  if (status_.has_merged_state) return nullptr;
+  for (size_t index = 0; index < get_manager_count(); ++index) {
+    if (index != peers_.get_own_index() && !followers_[index].is_merged) {
+      return &peers_.get_addresses()[index];
+    }
+  }
+  return nullptr;
 }
 
 std::vector<std::string> Consensus::list_lagging_managers() const {

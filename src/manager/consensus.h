@@ -48,6 +48,8 @@ class Consensus final : private ManagerPeers::Observer {
   void start_commit(const StateValues& changes, std::optional<size_t> excluded_index = {});
   // Returns the addresses of the managers that could not store a change now.
   std::vector<std::string> list_lagging_managers() const;
+  // Returns the address of a manager that may have stored more than this one, or nullptr.
+  const std::string* find_unmerged_manager() const;
 
  private:
   // The leader's view of another manager.
@@ -57,6 +59,8 @@ class Consensus final : private ManagerPeers::Observer {
     // restarted voter of a later leader.
     uint64_t admission_round = 0;
     bool has_snapshot = false;
+    // This term has stored all that the follower knew.
+    bool is_merged = false;
   };
 
   void handle_peer_change() override { schedule_step(); }

@@ -18,8 +18,8 @@ struct ManagerOptions {
   Duration election_grace_period = 20ms;
   // Limits the wait for all replicas' answers to a Poll.
   Duration poll_timeout = 300ms;
-  // Before a restarted node serves, the manager waits this long for other nodes that stopped with
-  // it or later, since only they may know that its disks are old.
+  // A restarted node waits for every absent server that may know that its disks are old. After this
+  // time, which covers a restart of that server, an operator may override the wait.
   Duration absent_peer_timeout = 2s;
   // The persisted LSNs that the replicas report are stored together after this delay.
   Duration persisted_lsn_store_interval = 500ms;

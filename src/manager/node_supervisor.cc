@@ -104,7 +104,7 @@ void NodeSupervisor::detach_replica(size_t index) {
   replicas_[index] = {};
   if (promoted_index_ == index) promoted_index_.reset();
   detector_.store_persisted_lsn(node_id_);
-  detector_.record_presence(node_id_, has_reporting_quorum());
+  record_presence();
   advance();
 }
 
@@ -117,8 +117,11 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   detect_lag(replica.report.status);
   replica.channel->send(CurrentBallot{get_stored_ballot(), is_ballot_confirmed_});
   detector_.raise_persisted_lsn(node_id_, report.status.persisted_lsn);
-  detector_.record_presence(node_id_, has_reporting_quorum());
-  if (report.status.is_serving) detector_.record_primary_report(node_id_);
+  record_presence();
+  if (old_status.is_serving && !report.status.is_serving) {
+    finished_ballot_ = old_status.ballot;
+    reset_consultation();
+  }
   if (report.status.ballot > keeper_.get_state().ballots[node_id_].ballot) {
     keeper_.modify_state().ballots[node_id_].ballot = std::min(report.status.ballot, kMaxBallot);
   }
@@ -189,7 +192,10 @@ void NodeSupervisor::advance() {
     election_timer_.cancel();
   }
   // The new ballot fences that primary, and the election then waits for an operator.
-  if (has_old_primary()) return start_election();
+  if (has_old_primary()) {
+    forced_recovery_.reset();
+    return start_election();
+  }
   if (has_lost_primary() && !promoted_index_) {
     // An election that cannot succeed would only fence a primary that may still be alive.
     if (find_attached_quorum() != QuorumKind::kNone) start_election();
@@ -247,14 +253,30 @@ bool NodeSupervisor::has_primary_with_majority() const {
   return count >= get_majority_count(replicas_.size());
 }
 
-bool NodeSupervisor::has_reporting_quorum() const {
+template <typename Predicate>
+bool NodeSupervisor::has_quorum_among(Predicate predicate) const {
   size_t attached_count = 0;
   size_t voter_count = 0;
   for (const ReplicaView& replica : replicas_) {
+    if (!predicate(replica)) continue;
     attached_count += replica.channel != nullptr;
     voter_count += is_voter(replica.report.status);
   }
   return attached_count == replicas_.size() || voter_count >= get_majority_count(replicas_.size());
+}
+
+bool NodeSupervisor::has_reporting_quorum() const {
+  return has_quorum_among([](const ReplicaView&) { return true; });
+}
+
+void NodeSupervisor::record_presence() {
+  const auto is_responsive = [](const ReplicaView& replica) { return !replica.is_unresponsive; };
+  detector_.record_presence(node_id_, has_quorum_among(is_responsive));
+}
+
+void NodeSupervisor::mark_unresponsive(size_t index) {
+  replicas_[index].is_unresponsive = true;
+  record_presence();
 }
 
 void NodeSupervisor::append_failure_entry() {
@@ -289,17 +311,22 @@ void NodeSupervisor::reset_consultation() {
   ++consultation_id_;
 }
 
+bool NodeSupervisor::needs_witnesses() const {
+  const size_t voter_count = std::ranges::count_if(
+      replicas_, [](const ReplicaView& replica) { return is_voter(replica.report.status); });
+  return !is_forced() && finished_ballot_ != get_entry_ballot() &&
+         voter_count < get_blocking_count(replicas_.size());
+}
+
 bool NodeSupervisor::consult_peers() {
   if (get_entry_ballot() == 0) return true;
   if (consultation_state_ == ConsultationState::kNotStarted) {
     consultation_state_ = ConsultationState::kRunning;
-    detector_.consult_peers(node_id_,
-                            last_attach_time_ + (is_forced() ? 0s : options_.absent_peer_timeout),
-                            [this, id = consultation_id_] {
-                              if (id != consultation_id_) return;
-                              consultation_state_ = ConsultationState::kFinished;
-                              advance();
-                            });
+    detector_.consult_peers(node_id_, needs_witnesses(), [this, id = consultation_id_] {
+      if (id != consultation_id_) return;
+      consultation_state_ = ConsultationState::kFinished;
+      advance();
+    });
   }
   return consultation_state_ == ConsultationState::kFinished;
 }
@@ -505,6 +532,16 @@ NodeStatus NodeSupervisor::get_status() const {
         status.ballot);
   } else if (open_ballot_ != 0 && consultation_state_ == ConsultationState::kRunning) {
     status.wait_reason = "the manager is asking the other nodes whether the data directory is old";
+    const std::optional<std::string> witness = detector_.find_absent_witness(node_id_);
+    // Until the replicas are fenced, their logs have not been compared with the known LSN.
+    if (witness && needs_witnesses() &&
+        find_quorum(get_fenced_statuses(), false) != QuorumKind::kNone) {
+      status.wait_reason = fmt::format(
+          "the restart waits for {}, which may know of durable updates that this node lacks",
+          *witness);
+      status.needs_operator =
+          scheduler_.get_time() - last_attach_time_ >= options_.absent_peer_timeout;
+    }
   } else {
     status.wait_reason = "an election is in progress";
   }

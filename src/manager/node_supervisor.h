@@ -40,7 +40,7 @@ class NodeSupervisor {
   void detach_replica(size_t index);
   void handle_report(size_t index, const Report& report);
   // The replica counts as down in get_status until its next report.
-  void mark_unresponsive(size_t index) { replicas_[index].is_unresponsive = true; }
+  void mark_unresponsive(size_t index);
   // Asks every attached replica that is not stopping for a Report.
   void request_reports();
   // Sends a newly stored ballot to the replicas.
@@ -76,6 +76,9 @@ class NodeSupervisor {
   Ballot get_entry_ballot() const;
   template <typename Predicate>
   std::vector<ReplicaStatus> select_statuses(Predicate predicate) const;
+  // As has_reporting_quorum, for the replicas that satisfy `predicate`.
+  template <typename Predicate>
+  bool has_quorum_among(Predicate predicate) const;
   std::optional<size_t> find_primary() const;
   std::vector<ReplicaStatus> get_fenced_statuses() const;
   QuorumKind find_attached_quorum() const;
@@ -95,6 +98,10 @@ class NodeSupervisor {
   // Returns a node that may know that this one, whose copies are blank, has served before.
   std::optional<NodeId> find_first_start_witness() const;
 
+  // Returns whether only other nodes can tell that the fenced replicas have every persisted record.
+  bool needs_witnesses() const;
+
+  void record_presence();
   void detect_lag(ReplicaStatus& status);
   void confirm_state();
   void confirm_ballot();
@@ -131,6 +138,9 @@ class NodeSupervisor {
   Lsn previous_lag_sample_lsn_ = 0;
   TimePoint lag_sample_time_;
   TimePoint last_attach_time_;
+  // The primary of this ballot has reported its persisted LSN after it stopped serving. This is not
+  // stored, because a reverted store would present it as proof.
+  Ballot finished_ballot_ = 0;
   std::optional<ForcedRecovery> forced_recovery_;
 
   // The ballot that this manager issued and has given to no replica yet, or 0.

@@ -17,14 +17,13 @@ constexpr Duration kPresenceCheckInterval = 10ms;
 OldDiskDetector::OldDiskDetector(const ManagerOptions& options, Scheduler& scheduler,
                                  StateKeeper& keeper, PollFunction poll_replicas)
     : options_(options),
-      scheduler_(scheduler),
       keeper_(keeper),
       poll_replicas_(std::move(poll_replicas)),
       consultation_timer_(scheduler),
       store_timer_(scheduler) {}
 
 void OldDiskDetector::add_node(NodeId node_id) {
-  nodes_.push_back({.absence_start_time = scheduler_.get_time()});
+  nodes_.emplace_back();
   if (!is_rule_enabled(SafetyRule::kStoredPersistedLsn)) return;
   raise_persisted_lsn(node_id, keeper_.get_stored_state().ballots[node_id].persisted_lsn);
 }
@@ -84,56 +83,62 @@ std::optional<std::string> OldDiskDetector::find_missing_updates(NodeId node_id,
       end_lsn, persisted_lsn);
 }
 
-void OldDiskDetector::record_primary_report(NodeId node_id) {
-  nodes_[node_id].primary_report_time = scheduler_.get_time();
-}
-
 void OldDiskDetector::record_presence(NodeId node_id, bool is_present) {
-  std::optional<TimePoint>& start_time = nodes_[node_id].absence_start_time;
-  if (is_present) {
-    start_time.reset();
-  } else if (!start_time) {
-    start_time = scheduler_.get_time();
-    ++departure_count_;
-  }
+  if (std::exchange(nodes_[node_id].is_present, is_present) && !is_present) ++departure_count_;
 }
 
-void OldDiskDetector::consult_peers(NodeId node_id, TimePoint deadline, Task on_done) {
+std::optional<std::string> OldDiskDetector::find_absent_witness(NodeId node_id) const {
+  for (NodeId witness_id = 0; witness_id < nodes_.size(); ++witness_id) {
+    if (witness_id != node_id && !nodes_[witness_id].is_present &&
+        get_failure_log().find_latest_entry(witness_id) != nullptr) {
+      return fmt::format("the replicas of node {}", witness_id);
+    }
+  }
+  if (const std::string* address = consensus_ ? consensus_->find_unmerged_manager() : nullptr) {
+    return "manager " + *address;
+  }
+  return std::nullopt;
+}
+
+void OldDiskDetector::consult_peers(NodeId node_id, bool awaits_witnesses, Task on_done) {
   nodes_[node_id].consulted_ballot = get_failure_log().find_latest_entry(node_id)->ballot;
-  consultations_.push_back({node_id, deadline, std::move(on_done)});
+  consultations_[node_id] = {.id = ++nodes_[node_id].consultation_id,
+                             .awaits_witnesses = awaits_witnesses,
+                             .on_done = std::move(on_done)};
+  schedule_consultations();
+}
+
+void OldDiskDetector::schedule_consultations() {
   consultation_timer_.defer([this] { start_due_consultations(); });
 }
 
 void OldDiskDetector::start_due_consultations() {
-  std::optional<TimePoint> last_absence_time;
-  for (const NodeEvidence& node : nodes_) {
-    last_absence_time = std::max(last_absence_time, node.absence_start_time);
-  }
-  for (Consultation& consultation : std::exchange(consultations_, {})) {
-    // A node that left before the primary's last report has seen no more than the manager.
-    if (last_absence_time >= nodes_[consultation.node_id].primary_report_time &&
-        scheduler_.get_time() < consultation.deadline) {
-      consultations_.push_back(std::move(consultation));
+  for (auto& [node_id, consultation] : std::exchange(consultations_, {})) {
+    if (consultation.has_polled && find_absent_witness(node_id)) {
+      consultations_.try_emplace(node_id, std::move(consultation));
     } else if (!is_rule_enabled(SafetyRule::kPeerConsultation)) {
       consultation.on_done();
     } else {
-      poll_peers(std::move(consultation));
+      poll_peers(node_id, std::move(consultation));
     }
   }
   if (consultations_.empty()) return;
   consultation_timer_.start_after(kPresenceCheckInterval, [this] { start_due_consultations(); });
 }
 
-// A node that disconnects during the poll may not have answered.
-void OldDiskDetector::poll_peers(Consultation consultation) {
-  const NodeId node_id = consultation.node_id;
-  poll_replicas_(node_id,
-                 [this, count = departure_count_, polled = std::move(consultation)]() mutable {
-                   if (count == departure_count_ || scheduler_.get_time() >= polled.deadline) {
-                     return polled.on_done();
-                   }
-                   consult_peers(polled.node_id, polled.deadline, std::move(polled.on_done));
-                 });
+// A node that disconnects or times out during the poll has not answered.
+void OldDiskDetector::poll_peers(NodeId node_id, Consultation consultation) {
+  consultation.has_polled = true;
+  const bool is_complete = !find_absent_witness(node_id);
+  poll_replicas_(node_id, [this, node_id, is_complete, count = departure_count_,
+                           polled = std::move(consultation)]() mutable {
+    if (polled.id != nodes_[node_id].consultation_id) return;
+    if (!polled.awaits_witnesses || (is_complete && count == departure_count_)) {
+      return polled.on_done();
+    }
+    consultations_[node_id] = std::move(polled);
+    schedule_consultations();
+  });
 }
 
 bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {

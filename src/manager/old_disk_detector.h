@@ -2,10 +2,12 @@
 // that it or any replica has seen. A log that ends below that LSN lacks durable updates.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "manager/consensus.h"
 #include "manager/state_keeper.h"
 #include "protocol/data_loss.h"
 
@@ -22,6 +24,8 @@ class OldDiskDetector {
   OldDiskDetector(const ManagerOptions& options, Scheduler& scheduler, StateKeeper& keeper,
                   PollFunction poll_replicas);
 
+  // `consensus` is null with etcd, and otherwise must outlive the detector.
+  void set_consensus(const Consensus* consensus) { consensus_ = consensus; }
   // Precondition: `node_id` is the number of earlier calls, and is in the stored membership.
   void add_node(NodeId node_id);
 
@@ -39,14 +43,15 @@ class OldDiskDetector {
   // Returns why a log whose last data record is `end_lsn` must not serve.
   std::optional<std::string> find_missing_updates(NodeId node_id, Lsn end_lsn) const;
 
-  // Call when the node's serving primary reports, after which no peer knows a higher persisted LSN.
-  void record_primary_report(NodeId node_id);
-  // Call when the node's attached replicas change. `is_present`: they have its replicated records.
+  // Call when the node's answering replicas change. `is_present`: they have its replicated records.
   void record_presence(NodeId node_id, bool is_present);
-  // Polls the other nodes, and then runs `on_done`. If a node that may know more than the manager
-  // is absent, first waits for it until `deadline`, since it may be restarting too.
+  // Describes an absent node or manager that may know more of `node_id`. A node counts whenever it
+  // left, since it may be running without a manager.
+  std::optional<std::string> find_absent_witness(NodeId node_id) const;
+  // Polls the other nodes, and then runs `on_done`. With `awaits_witnesses`, it waits without a
+  // timeout for a poll that all of them answer. May drop the task of an earlier call for the node.
   // Precondition: the node has a failure entry.
-  void consult_peers(NodeId node_id, TimePoint deadline, Task on_done);
+  void consult_peers(NodeId node_id, bool awaits_witnesses, Task on_done);
 
   // Polls the replicas, once per node and ballot. Returns false if the node id is invalid.
   bool verify_claim(const DataLossClaim& claim);
@@ -60,29 +65,31 @@ class OldDiskDetector {
     Lsn claimed_lsn = 0;
     // The ballot of the latest failure entry at the last consult_peers.
     Ballot consulted_ballot = 0;
-    TimePoint primary_report_time = TimePoint::min();
-    // When the node became absent, or this manager the leader. Unset while the node is present.
-    std::optional<TimePoint> absence_start_time;
+    uint64_t consultation_id = 0;
+    bool is_present = false;
   };
   struct Consultation {
-    NodeId node_id = 0;
-    TimePoint deadline;
+    uint64_t id = 0;
+    bool awaits_witnesses = false;
+    // The first poll is not delayed, since a present replica may already expose the disks.
+    bool has_polled = false;
     Task on_done;
   };
 
   const FailureLog& get_failure_log() const { return keeper_.get_state().failure_log; }
+  void schedule_consultations();
   void start_due_consultations();
-  void poll_peers(Consultation consultation);
+  void poll_peers(NodeId node_id, Consultation consultation);
 
   const ManagerOptions& options_;
-  Scheduler& scheduler_;
   StateKeeper& keeper_;
+  const Consensus* consensus_ = nullptr;
   PollFunction poll_replicas_;
   std::vector<NodeEvidence> nodes_;
   // How often a present node has become absent.
   uint64_t departure_count_ = 0;
-  // Those that wait for an absent node.
-  std::vector<Consultation> consultations_;
+  // Those that wait for an absent witness.
+  std::map<NodeId, Consultation> consultations_;
   Timer consultation_timer_;
   // Pending while a persisted LSN is not stored.
   Timer store_timer_;

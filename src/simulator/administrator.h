@@ -11,8 +11,8 @@ namespace minitx::simulator {
 
 class Administrator final : private ConnectionHandler {
  public:
-  explicit Administrator(SimulationState& state)
-      : state_(state), process_(state.world, "operator"), timer_(process_) {}
+  explicit Administrator(SimulationState& state, const std::string& host_name = "operator")
+      : state_(state), process_(state.world, host_name), timer_(process_) {}
 
   // Sends the encoded `request` until a manager confirms it, and then runs `on_done` outside every
   // pass. Requests are sent one at a time.

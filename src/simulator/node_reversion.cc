@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "control/administration_messages.h"
 #include "node/node_state.h"
+#include "simulator/administrator.h"
 
 namespace minitx::simulator {
 namespace {
@@ -17,6 +19,8 @@ constexpr Duration kMaxPeerStartDelay = 500ms;
 constexpr Duration kPreconditionTimeout = 1s;
 constexpr Duration kVerdictTimeout = 15s;
 constexpr Duration kPollInterval = 10ms;
+
+constexpr std::string_view kOldDiskReason = "the data directory is old";
 
 class NodeReversion {
  public:
@@ -49,6 +53,8 @@ class NodeReversion {
     if (uses_peer) {
       state_.world.run_for(state_.random.draw_choice<Duration>({0ms, 10ms, kMaxPeerStartDelay}));
       start_hosts(peers_);
+    } else {
+      override_witness_wait();
     }
     check_node_waits();
 
@@ -128,17 +134,29 @@ class NodeReversion {
     return true;
   }
 
+  bool needs_operator(std::string_view reason_prefix) const {
+    const std::vector<NodeStatus> nodes = get_node_statuses();
+    return !nodes.empty() && nodes[node_id_].needs_operator &&
+           nodes[node_id_].wait_reason.starts_with(reason_prefix);
+  }
+
+  // If the managers name only the stopped peers, an operator who trusts the disks ends the wait.
+  void override_witness_wait() {
+    const auto awaits_witness = [&] { return needs_operator("the restart waits"); };
+    wait_until([&] { return awaits_witness() || needs_operator(kOldDiskReason); }, kVerdictTimeout);
+    if (!awaits_witness()) return;
+    Administrator administrator(state_, "reversion-operator");
+    administrator.submit_request(encode(ForceRecovery::kType, ForceRecovery{node_id_}), [] {});
+    wait_until([&] { return administrator.is_idle(); }, kVerdictTimeout);
+  }
+
   void check_node_waits() {
     // A primary serves from its failure entry on, even if a late report stops it at once.
     const auto has_served = [&] {
       const Manager* leader = find_leader();
       return leader != nullptr && leader->get_failure_log().is_lost(node_id_, missing_lsn_);
     };
-    const auto is_refused = [&] {
-      const std::vector<NodeStatus> nodes = get_node_statuses();
-      return !nodes.empty() && nodes[node_id_].needs_operator &&
-             nodes[node_id_].wait_reason.starts_with("the data directory is old");
-    };
+    const auto is_refused = [&] { return needs_operator(kOldDiskReason); };
     if (!wait_until([&] { return has_served() || is_refused(); }, kVerdictTimeout)) {
       state_.report_violation(make_violation(
           "no_progress", "the manager does not name the old disks" + cluster_.describe_replicas()));

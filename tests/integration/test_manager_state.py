@@ -5,6 +5,7 @@ import shutil
 import pytest
 from counter_load import CounterLoad
 from local_cluster import wait_until
+from witness_wait import start_without_peer
 
 
 @pytest.fixture(params=["empty", "reverted"])
@@ -71,7 +72,7 @@ def test_nodes_that_start_late_recover(start_cluster, replica_count, damage_kind
     damage_managers()
 
     start_managers(cluster)
-    cluster.start("--node", 0)
+    start_without_peer(cluster)
     cluster.run("write", 0, 0, "new")
     cluster.start("--node", 1)
     cluster.run("exec", "compare 0 0 new", "compare 1 0 new", "write 0 0 end", "write 1 0 end")
@@ -96,7 +97,10 @@ def test_added_and_enlarged_nodes_recover(start_cluster, replica_count, damage_k
     damage_managers()
 
     start_managers(cluster)
-    cluster.start("--node", first_node_id)
+    if first_node_id == 0:
+        cluster.start("--node", 0)
+    else:
+        start_without_peer(cluster, 1)
     cluster.start()
     cluster.wait_until_healthy()
     assert len(cluster.get_status()["nodes"]) == 2
@@ -123,11 +127,11 @@ def test_replaced_replica_recovers(start_cluster, damage_kind):
 
 
 @pytest.mark.parametrize("damage_kind", ["reverted"], ids=["intact"])
-def test_absent_node_blocks_no_election_of_another(start_cluster, replica_count):
+def test_absent_node_blocks_no_forced_election_of_another(start_cluster, replica_count):
     cluster = start_cluster(node_count=2, replica_count=replica_count)
     cluster.stop("--kill")
     start_managers(cluster)
-    cluster.start("--node", 0)
+    start_without_peer(cluster)
     cluster.run("write", 0, 0, "new")
     problems = wait_until(lambda: cluster.get_status()["problems"], "a problem")
     assert any(

@@ -10,6 +10,7 @@ import minitx
 import pytest
 from local_cluster import REPOSITORY, run_minitx, wait_until
 from mounts import pause_process
+from witness_wait import start_without_peer
 
 
 @pytest.mark.parametrize("first_name, second_name", [("old", "new"), ("new", "old")])
@@ -120,7 +121,7 @@ def test_client_of_a_restored_cluster_outlasts_an_emptied_manager(start_cluster,
     cluster = allocate_cluster()
     restore_cluster(start_cluster(node_count=2, replica_count=1), cluster, "--replicas", 1)
     cluster.start("--manager", 0)
-    cluster.start("--node", 0)
+    start_without_peer(cluster)
     with minitx.connect(cluster.cluster_file) as client:
         session = client.create_session()
 

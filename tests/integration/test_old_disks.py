@@ -7,6 +7,7 @@ import time
 import minitx
 import pytest
 from local_cluster import MINITX, wait_until
+from witness_wait import override_witness_wait
 
 WRITE_COUNT = 20
 
@@ -185,7 +186,8 @@ def test_returning_peer_stops_node_until_recovery_is_forced(cluster):
     cluster.stop("--kill")
     replace_with_old_copy(cluster)
     cluster.start("--manager", 0)
-    cluster.start("--node", 0)
+    start_processes(cluster, "--node", 0)
+    override_witness_wait(cluster)
     wait_until(lambda: cluster.get_status()["nodes"][0]["available"], "node 0")
     start_processes(cluster)
     expect_waiting_node(cluster, "durable updates are lost")

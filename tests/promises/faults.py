@@ -654,11 +654,23 @@ def is_node_available(cluster: Cluster, node_id: int) -> bool:
     return node_id < len(nodes) and bool(nodes[node_id]["available"])
 
 
+def override_witness_wait(cluster: Cluster, node_id: int) -> None:
+    def is_waiting() -> bool:
+        nodes = cluster.get_status()["nodes"]
+        if node_id >= len(nodes) or not nodes[node_id]["needs_operator"]:
+            return False
+        return "the restart waits" in nodes[node_id]["wait_reason"]
+
+    wait_until(is_waiting, f"the wait for a witness: node_id={node_id}")
+    cluster.run_command("force-recovery", "--node", node_id, "--accept-data-loss")
+
+
 def lose_manager_state(context: FaultContext) -> Steps:
     """The managers' disks, unused with etcd, are emptied or reverted after an enlargement.
 
     The nodes stop one by one, so that each lacks the failure entries of the later ones. The first
-    to stop starts first, and must serve before the others return.
+    to stop starts first. It must wait for the others, and then serve without them, and without any
+    loss, by a forced recovery.
     """
     cluster = context.cluster
     managers = [server for server in cluster.managers if server.port]
@@ -674,6 +686,8 @@ def lose_manager_state(context: FaultContext) -> Steps:
         primary = next(server for server in context.primaries if server.node_id == next_node_id)
         kill_servers(context, [primary])
         primary.start_process()
+        if cluster.options.replica_count == 1:
+            override_witness_wait(cluster, next_node_id)
         item = f"add {next_node_id} {layout.UNUSED_OFFSET} 1"
         cluster.run_command("exec", "--timeout", "20s", item)
     kill_servers(context, managers + cluster.get_replicas(node_ids[-1]))
@@ -683,6 +697,7 @@ def lose_manager_state(context: FaultContext) -> Steps:
         if is_empty:
             erase_disk(server)
     start_servers(context, managers + cluster.get_replicas(node_ids[0]))
+    override_witness_wait(cluster, node_ids[0])
     wait_until(lambda: is_node_available(cluster, node_ids[0]), "the first node after the loss")
     for node_id in context.generator.sample(node_ids[1:], CLUSTER_SIZE - 1):
         start_servers(context, cluster.get_replicas(node_id))

@@ -70,7 +70,7 @@ TEST_F(ClientCredentialTest, FalseFailureEntryIsRefused) {
 TEST_F(ClientCredentialTest, NodeWithoutManagerGetsTheClientsEntryFromAPeer) {
   increment_counter(0);
   world_.get_network().partition_hosts(get_manager().address, get_replica(0).address);
-  get_replica(0, 1).kill();
+  stop_gracefully(get_replica(0, 1));
   start_machine(get_replica(0, 1));
   increment_counter(1);
   increment_counter(0);

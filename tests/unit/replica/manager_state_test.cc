@@ -13,6 +13,12 @@ class ManagerStateTest : public TestCluster {
     get_manager().disk.restore_snapshot(disk);
     start_machine(get_manager());
   }
+  // Starts node 0, and overrides its wait for node 1.
+  void start_without_peer() {
+    start_machine(get_replica(0));
+    wait_until_operator_is_needed();
+    ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+  }
   void restart_machine(TestMachine& machine) {
     machine.kill();
     start_machine(machine);
@@ -33,11 +39,12 @@ TEST_F(ManagerStateTest, DivergedFailureLogsMergeUnderARunningClient) {
   start_cluster(1, 2);
   const SimulatedDisk::Snapshot old_disk = get_manager().disk.take_snapshot();
   get_replica(0).kill();
-  restart_machine(get_replica(0, 1));
+  stop_gracefully(get_replica(0, 1));
+  start_machine(get_replica(0, 1));
   increment_counter(1);
   get_replica(0, 1).kill();
   restart_manager(old_disk);
-  start_machine(get_replica(0));
+  start_without_peer();
   increment_counter(0);
   start_machine(get_replica(0, 1));
   EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
@@ -110,7 +117,7 @@ TEST_F(ManagerStateTest, ChangesOnBothSidesOfARevertMerge) {
   world_.run_for(1s);
   get_replica(0, 1).kill();
   restart_manager(old_disk);
-  start_machine(get_replica(0));
+  start_without_peer();
   increment_counter(0);
   ASSERT_TRUE(execute_request(EnlargeNode{0, 3 * kNodeBytes}).ok());
   // Node 1 might know of a node 2, and of the marker's epoch.

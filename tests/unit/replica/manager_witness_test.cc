@@ -65,9 +65,26 @@ TEST_F(ManagerWitnessTest, LateManagerStopsANodeOnAnOldDisk) {
   for (TestMachine& machine : machines_) machine.kill();
   for (const size_t index : {0, 1}) machines_[index].disk.restore_snapshot(old_disks[index]);
   for (const size_t index : {0, 1, 2}) start_machine(machines_[index]);
-  world_.run_for(10s);
+  expect_waiting_node();
   start_machine(machines_[3]);
   expect_waiting_node();
+}
+
+TEST_F(ManagerWitnessTest, RestartDoesNotWaitForALeaderThatItsVotersHaveReplaced) {
+  start_with_three_managers();
+  get_manager().kill();
+  get_replica(0).kill();
+  start_machine(get_replica(0));
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(ManagerWitnessTest, RestartOfAllManagersWaitsForTheLastOne) {
+  start_with_three_managers();
+  for (TestMachine& machine : machines_) machine.kill();
+  for (const size_t index : {0, 1, 2}) start_machine(machines_[index]);
+  expect_waiting_node();
+  start_machine(machines_[3]);
+  EXPECT_EQ(read_counter(), 1);
 }
 
 }  // namespace

@@ -70,6 +70,12 @@ class OldDiskTest : public TestCluster, public testing::WithParamInterface<size_
     EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8)).status.ok());
   }
 
+  void override_wait() {
+    wait_until([&] { return get_node_status().wait_reason.starts_with("the restart waits"); });
+    wait_until([&] { return get_node_status().needs_operator; });
+    ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+  }
+
   Ballot get_entry_ballot() {
     return get_manager().manager->get_failure_log().find_latest_entry(0)->ballot;
   }
@@ -118,12 +124,71 @@ TEST_P(OldDiskTest, ManagerWaitsForAPeerThatRestartsLater) {
   EXPECT_EQ(read_counter(), 2);
 }
 
-TEST_P(OldDiskTest, RestartDoesNotWaitForAPeerThatStoppedEarlier) {
+TEST_P(OldDiskTest, RestartWaitsForAnAbsentPeerWithoutATimeout) {
+  update_without_manager();
   kill_node(1);
-  world_.run_for(2s);
+  const Snapshots current_disks = swap_disks(old_disks_);
+  start_machine(get_manager());
+  expect_wait_reason("waits for the replicas of node 1");
+  start_node(1);
+  expect_wait_reason("the data directory is old");
+  swap_disks(current_disks);
+  EXPECT_EQ(read_counter(), 2);
+}
+
+TEST_P(OldDiskTest, RestartWaitsForAPeerThatHasLostOnlyItsManagerLink) {
+  const auto cut_manager_links = [this](NodeId node_id) {
+    for (size_t index = 0; index < GetParam(); ++index) {
+      world_.get_network().partition_hosts(get_manager().address,
+                                           get_replica(index, node_id).address);
+    }
+  };
+  cut_manager_links(1);
+  world_.run_for(10s);
+  old_disks_ = take_snapshots();
+  cut_manager_links(0);
+  increment_both_counters();
+  world_.run_for(20ms);
+  kill_node(0);
+  world_.run_for(10s);
+  for (size_t index = 0; index < GetParam(); ++index) {
+    world_.get_network().unblock_link(get_manager().address, get_replica(index).address);
+    world_.get_network().unblock_link(get_replica(index).address, get_manager().address);
+  }
+  swap_disks(old_disks_);
+  expect_wait_reason("waits for the replicas of node 1");
+  world_.get_network().heal_partitions();
+  expect_wait_reason("the data directory is old");
+}
+
+TEST_P(OldDiskTest, RestartWaitsForAPausedPeer) {
+  for (size_t index = 0; index < GetParam(); ++index) get_replica(index, 1).process->pause();
   kill_node(0);
   start_node(0);
+  expect_wait_reason("waits for the replicas of node 1");
+  for (size_t index = 0; index < GetParam(); ++index) get_replica(index, 1).process->resume();
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_P(OldDiskTest, RestartAfterAGracefulStopWaitsForNoPeer) {
+  kill_node(1);
+  std::vector<TestMachine*> replicas;
+  for (size_t index = 0; index < GetParam(); ++index) replicas.push_back(&get_replica(index));
+  stop_gracefully(replicas);
+  start_node(0);
   EXPECT_LT(increment_counter(), 300ms);
+}
+
+TEST_P(OldDiskTest, OverrideOfTheWaitForAPeerLosesNothing) {
+  increment_both_counters();
+  kill_node(0);
+  kill_node(1);
+  start_node(0);
+  override_wait();
+  wait_until([&] { return get_node_status().is_available; });
+  start_node(1);
+  EXPECT_EQ(read_counter(0), 2);
+  EXPECT_EQ(read_counter(1), 2);
 }
 
 TEST_P(OldDiskTest, AnswerAfterThePromotionPreventsTheFailureEntry) {
@@ -134,6 +199,7 @@ TEST_P(OldDiskTest, AnswerAfterThePromotionPreventsTheFailureEntry) {
   const Ballot entry_ballot = get_entry_ballot();
   for (size_t index = 0; index < GetParam(); ++index) get_replica(index, 1).process->pause();
   const Snapshots current_disks = swap_disks(old_disks_);
+  override_wait();
   wait_until([&] { return get_replica(0).get_status().role == ReplicaRole::kPrimary; });
   for (size_t index = 0; index < GetParam(); ++index) {
     get_replica(index).disk.stall_for(100ms);
@@ -153,6 +219,7 @@ TEST_P(OldDiskTest, LateProofStopsTheNodeUntilRecoveryIsForced) {
   kill_node(1);
   swap_disks(old_disks_);
   start_machine(get_manager());
+  override_wait();
   wait_until([&] { return get_node_status().is_available; });
   start_node(1);
   expect_wait_reason("durable updates are lost");
@@ -173,6 +240,7 @@ TEST_P(OldDiskTest, LateDecisionOfAClientIsOnlyAClaim) {
   kill_node(1);
   swap_disks(old_disks_);
   start_machine(get_manager());
+  override_wait();
   wait_until([&] { return get_node_status().is_available; });
   start_node(1);
   world_.run_for(10s);

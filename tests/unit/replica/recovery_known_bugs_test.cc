@@ -93,7 +93,7 @@ TEST_F(RecoveryKnownBugsTest, OldDiskServesNoOldBytesWhileItsWitnessIsDown) {
   restart_on_snapshot(get_replica(0), old_disk);
   start_machine(get_manager());
   const TransactionResult result = execute_on_second_client(counter_read_);
-  EXPECT_KNOWN_BUG("KB7(b)", EXPECT_FALSE(has_initial_counter(result)));
+  EXPECT_FALSE(has_initial_counter(result));
   start_machine(get_replica(0, 1));
   wait_until_operator_is_needed();
 }
@@ -110,7 +110,7 @@ TEST_F(RecoveryKnownBugsTest, OldDiskServesNoOldBytesWhileItsWitnessHasNoManager
   coordinator_.reset();
   restart_on_snapshot(get_replica(0), old_disk);
   const TransactionResult result = execute_on_second_client(counter_read_);
-  EXPECT_KNOWN_BUG("REC7", EXPECT_FALSE(has_initial_counter(result)));
+  EXPECT_FALSE(has_initial_counter(result));
   network.heal_partitions();
   wait_until(
       [&] { return get_node_status().needs_operator || get_node_status().claimed_lost_lsn != 0; });
