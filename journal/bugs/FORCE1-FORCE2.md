@@ -1,13 +1,17 @@
-# FORCE1, FORCE2: a forced recovery takes two old disks for current ones (open)
+# FORCE1, FORCE2: a forced recovery took two old disks for current ones (FORCE1 is partly open)
 
 **Found by** an independent model-run test of the fixes of forced recovery.
 
 **How it showed.** FORCE1: with one disk from a snapshot, and another that had crashed between a vote and its revocation, an aborted update committed. FORCE2: after a recovery from two reverted hosts, old clients kept their data-loss errors, and the node stopped when the third host returned, until the command was repeated. 0.3.0 has neither.
 
-**Cause.** Since the fix of [KB1](KB1.md), no loss acceptance is appended if half of the copies are usable and no running witness objects.
+**Cause.** The first fix of [KB1](KB1.md) appended no loss acceptance if half of the copies were usable and no running witness objected. One marker had two effects, and KB1 needs to omit only the second: it overrides witnesses, and it aborts undecided updates.
 
-**Fix.** None yet. The fix of KB1 stays, because that bug lost a durable update after an ordinary power loss, and these need a reverted disk. The managers see the same evidence in both cases, so the operator would have to state whether the disks are current.
+**Fix.** Every forced recovery appends an acceptance, which now has a scope. The narrowest overrides witnesses, and has clients and resolvers ask every participant, as in [REC3](REC3.md) and [REC4](REC4.md). An attempt whose votes all still exist then commits. A resolver counts only answers from its own failure epoch, so that all participants decide by the same scope. `force-recovery --old-disks` selects the widest scope, under which those attempts abort.
 
-**Cost.** None yet.
+**What no fix can decide.** Without `--old-disks`, FORCE1 remains. In one run, replicas A, B and C hold a vote, the client gets its durable result, everything crashes, and B and C return. In another, C crashes, B gets a snapshot, A and B persist a revocation, the client gets an abort, A is lost, and B is reverted. All surviving state is identical, and the first run needs a commit, the second an abort. Only the operator knows of the snapshot. The default serves the first run, which takes only a power loss.
 
-**Test.** `ForcedRecoveryTest.RecoveryFromTwoOldDisksAcceptsTheLoss`, an expected failure. For FORCE1 it shows the missing acceptance, not the commit.
+**Rejected.** Reporting an abort only once the managers have stored the revocation's LSN puts them on the commit path, and does not help if they share the reverted and the lost host.
+
+**Cost.** A recovery that loses nothing now also revokes the updates in flight, which then need an answer from all their participants. Not measured.
+
+**Tests.** `ForcedRecoveryTest.RecoveryFromTwoOldDisksAcceptsTheLoss`, `AcceptanceScopeTest`, and `LostRevocationTest.AbortedUpdateDoesNotCommit`, whose case without the option is an expected failure.

@@ -16,8 +16,6 @@ persisted, because the votes no longer imply it.
 
 **Cost.** Such an attempt keeps its locks until all participants answer, or one has decided.
 
-**What remains.** If a forced recovery loses a persisted point, a node that had learned of its persistence keeps the dependent
-commits, and one that had not undoes them. The first has dropped its undo items, and the second cannot tell this from a point
-that was never persisted without asking every participant. No attempt at that exchange was made.
+[NODE1](NODE1-NODE5.md) covers the commits that depend on a lost point.
 
 **Tests.** `AcceptedLossTest`.

@@ -86,7 +86,9 @@ Problem describe_unavailable_node(NodeId node_id, const NodeStatus& node) {
         "--node {}` resumes from the remaining replicas and may lose durable updates",
         node_id);
     if (std::ranges::none_of(node.replicas, has_usable_copy)) {
-      next_step += ". That needs one intact copy; without any, `minitx restore` a backup";
+      next_step +=
+          ". That needs one intact copy; without any, `minitx restore` a backup, or give up the "
+          "node's data with --lost";
     }
     if (node.ballot == 0 && !has_down_replica &&
         std::ranges::count(node.replicas, Lsn{0}, &ReplicaStatus::last_lsn) ==

@@ -23,6 +23,8 @@ struct MembershipOptions {
   uint64_t size_bytes = 0;
   bool skips_start = false;
   bool accepts_data_loss = false;
+  bool has_old_disks = false;
+  bool is_node_lost = false;
 };
 
 std::vector<Host> list_replica_hosts(const ClusterConfig& config) {
@@ -147,11 +149,14 @@ Status force_recovery(const MembershipOptions& options, MembershipEditor& editor
   if (!options.accepts_data_loss) {
     return make_error(StatusCode::kInvalidArgument,
                       "node {} would resume from its best running replica, which may lack durable "
-                      "updates; pass --accept-data-loss to confirm",
+                      "updates; pass --accept-data-loss to confirm, and also --old-disks if a data "
+                      "directory may be an earlier copy",
                       *options.node_id);
   }
-  MINITX_RETURN_IF_ERROR(
-      editor.get_client().apply_change(ForceRecovery{*options.node_id}).status());
+  MINITX_RETURN_IF_ERROR(editor.get_client()
+                             .apply_change(ForceRecovery{*options.node_id, options.has_old_disks,
+                                                         options.is_node_lost})
+                             .status());
   fmt::print("forced the recovery of node {}\n", *options.node_id);
   return {};
 }
@@ -201,6 +206,10 @@ void register_membership_commands(CLI::App& app) {
       add_membership_command(app, "force-recovery", "Resume a node that waits for a lost replica",
                              options, force_recovery);
   force.add_option("--node", options->node_id, "Node id")->required();
+  force.add_flag("--old-disks", options->has_old_disks,
+                 "A data directory may be a snapshot or another earlier copy");
+  force.add_flag("--lost", options->is_node_lost,
+                 "Every copy is lost: restart the node with all bytes zero");
   force.add_flag("--accept-data-loss", options->accepts_data_loss,
                  "Confirm that durable updates may be lost");
 }

@@ -127,7 +127,11 @@ struct EnlargeNode {
 struct ForceRecovery {
   static constexpr MessageType kType = 200;
   NodeId node_id = 0;
-  MINITX_FIELDS(node_id)
+  // The operator cannot rule out that a running replica has a reverted data directory.
+  bool has_old_disks = false;
+  // The node restarts with all bytes zero. Refused unless every replica runs on a blank directory.
+  bool is_node_lost = false;
+  MINITX_FIELDS(node_id, has_old_disks, is_node_lost)
 };
 
 // From a manager: stored state that the leader may lack. The leader stores it

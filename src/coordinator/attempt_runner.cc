@@ -61,7 +61,10 @@ bool is_lost_only_by_acceptance(const DependencyVector& vector, const FailureLog
   bool is_lost = false;
   for (const Point& point : vector) {
     if (!failure_log.is_lost(point.node_id, point.lsn)) continue;
-    if (!is_loss_accepted(failure_log, point.node_id, point.lsn)) return false;
+    if (failure_log.get_accepted_ballot(point.node_id, AcceptanceScope::kRevocations) <=
+        get_lsn_ballot(point.lsn)) {
+      return false;
+    }
     is_lost = true;
   }
   return is_lost;
@@ -437,7 +440,13 @@ void AttemptRunner::check_for_loss(Transaction& transaction) {
   }
   const bool has_attempt =
       transaction.stage == Stage::kVoting || transaction.stage == Stage::kResolving;
-  if (!has_attempt || participant_outcomes_.contains(transaction.sequence)) return;
+  if (!has_attempt) return;
+  if (const auto found = participant_outcomes_.find(transaction.sequence);
+      found != participant_outcomes_.end()) {
+    // A participant may have undone its commit since it answered.
+    std::ranges::replace(found->second, Verdict::kCommitted, Verdict::kWaiting);
+    return;
+  }
   track_loss_acceptances();
   if (needs_every_outcome(transaction)) {
     if (transaction.stage == Stage::kVoting) start_resolution(transaction);
@@ -492,7 +501,10 @@ void AttemptRunner::handle_participant_outcome(Transaction& transaction, size_t 
                                                Reply& reply) {
   std::vector<Verdict>& outcomes = participant_outcomes_.at(transaction.sequence);
   if (reply.verdict == Verdict::kCommitted) {
-    if (!transaction.tally.add_reply(participant_index, reply, durability_)) return;
+    const bool awaits_undo = std::ranges::any_of(reply.vector, [this](const Point& point) {
+      return durability_.get_failure_log().requires_undo(point.node_id, point.lsn);
+    });
+    if (awaits_undo || !transaction.tally.add_reply(participant_index, reply, durability_)) return;
     transaction.share_states[participant_index].has_read_data = true;
     transaction.read_data[participant_index].swap(reply.data);
   } else if (reply.verdict != Verdict::kAborted && reply.verdict != Verdict::kUnknown) {

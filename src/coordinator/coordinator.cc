@@ -383,7 +383,7 @@ void Coordinator::deliver_result(Transaction& transaction, SessionState& session
   }
   if (transaction.is_overdue) return session.set_outcome(std::move(result));
   if (result.status.ok()) {
-    if (!result.durable) session.add_early_result(transaction.id, transaction.vector);
+    if (!result.durable) session.add_early_result(transaction);
     retry_tracker_.record_result(transaction, session.get_failed_compare_hash(),
                                  scheduler_.get_time());
   } else if (result.status.code() == StatusCode::kOutcomeUnknown) {

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/safety_rules.h"
+#include "coordinator/transaction.h"
 
 namespace minitx {
 namespace {
@@ -40,9 +41,17 @@ const DependencyVector& SessionState::get_vector() {
   return vector_;
 }
 
-void SessionState::add_early_result(TransactionId transaction_id, const DependencyVector& vector) {
-  early_results_.push_back({transaction_id, vector, context_.scheduler.get_time(), ++last_serial_});
-  context_.durability.merge_vector(vector, vector_);
+void SessionState::add_early_result(const Transaction& transaction) {
+  early_results_.push_back({transaction.id,
+                            transaction.vector,
+                            context_.scheduler.get_time(),
+                            ++last_serial_,
+                            {},
+                            transaction.plan.is_update() && transaction.result.committed});
+  for (const TransactionPlan::Share& share : transaction.plan.get_shares()) {
+    early_results_.back().participant_ids.push_back(share.node_id);
+  }
+  context_.durability.merge_vector(transaction.vector, vector_);
   if (!awaited_point_) handle_persisted_point();
   if (options_.on_durability_overdue && !overdue_timer_.is_pending()) report_overdue_results();
 }
@@ -71,9 +80,34 @@ void SessionState::handle_persisted_point() {
   }
 }
 
+void SessionState::remove_accepted_points(EarlyResult& result) {
+  const FailureLog& failure_log = context_.durability.get_failure_log();
+  DependencyVector remaining_points;
+  std::optional<NodeId> lost_participant_id;
+  for (const Point& point : result.vector) {
+    if (failure_log.requires_undo(point.node_id, point.lsn)) return;
+    if (!failure_log.is_lost(point.node_id, point.lsn)) {
+      remaining_points.push_back(point);
+    } else if (std::ranges::count(result.participant_ids, point.node_id) != 0) {
+      lost_participant_id = point.node_id;
+    }
+  }
+  if (lost_participant_id) {
+    if (!result.is_committed_update || result.participant_ids.size() == 1) return;
+    partial_loss_ = make_error(StatusCode::kDataLoss,
+                               "data loss: after a forced recovery, an update may be missing on "
+                               "one node and applied on others: transaction_id={} node_id={}",
+                               result.transaction_id, *lost_participant_id);
+  }
+  result.vector = std::move(remaining_points);
+}
+
 void SessionState::handle_failure_entries(absl::btree_set<NodeId>& lost_node_ids) {
   const DurabilityTable& durability = context_.durability;
   vector_.clear();
+  for (EarlyResult& result : early_results_) remove_accepted_points(result);
+  if (!partial_loss_.ok() && !durability_waiters_.empty())
+    fail_durability_waiters(std::exchange(partial_loss_, {}));
   std::erase_if(early_results_, [&](const EarlyResult& result) {
     if (durability.is_lost(result.vector)) {
       unpublished_ids_.push_back(result.transaction_id);
@@ -111,8 +145,12 @@ void SessionState::raise_rollback(const std::vector<TransactionId>& lost_ids) {
         },
         {});
   }
+  fail_durability_waiters(check_rollback());
+}
+
+void SessionState::fail_durability_waiters(const Status& error) {
   for (Waiter<StatusCallback>& waiter : durability_waiters_) {
-    context_.callbacks.post_call(id_, std::move(waiter.callback), check_rollback());
+    context_.callbacks.post_call(id_, std::move(waiter.callback), error);
   }
   durability_waiters_.clear();
 }
@@ -136,6 +174,9 @@ void SessionState::report_overdue_results() {
 }
 
 void SessionState::wait_until_durable(Duration timeout, StatusCallback callback) {
+  if (!notice_ && !partial_loss_.ok()) {
+    return context_.callbacks.post_call(id_, std::move(callback), std::exchange(partial_loss_, {}));
+  }
   if (notice_ || (early_results_.empty() && unpublished_ids_.empty())) {
     return context_.callbacks.post_call(id_, std::move(callback), check_rollback());
   }

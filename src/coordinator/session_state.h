@@ -14,6 +14,8 @@
 
 namespace minitx {
 
+struct Transaction;
+
 // For an owner that passes results to the application later than the coordinator's callback. Gets
 // the ids of lost early results. Removes those that the application has not received, which the
 // owner must then report as aborted. Returns false if the application is still receiving another;
@@ -43,8 +45,8 @@ class SessionState {
   // For the CompareRetryTracker.
   uint64_t& get_failed_compare_hash() { return failed_compare_hash_; }
 
-  // Precondition: `vector` is pruned, not empty, not lost, and watched.
-  void add_early_result(TransactionId transaction_id, const DependencyVector& vector);
+  // Precondition: its vector is pruned, not empty, not lost, and watched.
+  void add_early_result(const Transaction& transaction);
   // Returns whether the oldest result that is not durable yet has at most the id `last_id`.
   bool is_awaiting_durability(TransactionId last_id) const {
     return !early_results_.empty() && early_results_.front().transaction_id <= last_id;
@@ -76,6 +78,8 @@ class SessionState {
     DependencyVector vector;
     TimePoint ack_time;
     uint64_t serial;
+    absl::InlinedVector<NodeId, 4> participant_ids;
+    bool is_committed_update;
   };
   // Waits for the early results up to the serial `key`, or for the outcome of the transaction
   // `key`.
@@ -88,6 +92,10 @@ class SessionState {
     Timer timer;
   };
 
+  // Removes the lost points of a result that a forced recovery leaves in effect on some node, and
+  // that therefore belongs in no notice.
+  void remove_accepted_points(EarlyResult& result);
+  void fail_durability_waiters(const Status& error);
   Status check_rollback() const;
   void stop_awaiting_point();
   void raise_rollback(const std::vector<TransactionId>& lost_ids);
@@ -111,6 +119,8 @@ class SessionState {
   std::vector<TransactionId> unpublished_ids_;
   std::optional<RollbackNotice> notice_;
   RollbackNotice acknowledged_notice_;
+  // For the next wait_until_durable, if only some participants have kept an early result.
+  Status partial_loss_;
 
   absl::btree_map<TransactionId, std::optional<TransactionResult>> late_outcomes_;
   std::list<Waiter<ResultCallback>> outcome_waiters_;

@@ -148,7 +148,7 @@ Status Leader::handle_request(ChannelId id, const GetClusterStatus&) {
 Status Leader::handle_request(ChannelId id, const ForceRecovery& request) {
   MINITX_RETURN_IF_ERROR(check_adoption());
   MINITX_RETURN_IF_ERROR(check_node_id(request.node_id, keeper_.get_stored_state().membership));
-  MINITX_RETURN_IF_ERROR(replicas_.get_supervisor(request.node_id).force_recovery());
+  MINITX_RETURN_IF_ERROR(replicas_.get_supervisor(request.node_id).force_recovery(request));
   reply_when_stored(id);
   return {};
 }

@@ -70,7 +70,9 @@ std::vector<ReplicaStatus> NodeSupervisor::select_statuses(Predicate predicate) 
   statuses.reserve(replicas_.size());
   for (const ReplicaView& replica : replicas_) {
     statuses.push_back(predicate(replica) ? replica.report.status : ReplicaStatus{});
-    if (get_entry_ballot() != 0) discount_blank_copy(statuses.back());
+    if (get_entry_ballot() != 0 && !(forced_recovery_ && forced_recovery_->request.is_node_lost)) {
+      discount_blank_copy(statuses.back());
+    }
   }
   return statuses;
 }
@@ -231,7 +233,8 @@ bool NodeSupervisor::has_old_primary() const {
   const std::optional<size_t> index = find_primary();
   if (index && replicas_[*index].report.awaits_failure_entry &&
       get_entry_ballot() < get_stored_ballot()) {
-    return keeper_.get_state().failure_log.get_accepted_ballot(node_id_) < get_stored_ballot() &&
+    return keeper_.get_state().failure_log.get_accepted_ballot(
+               node_id_, AcceptanceScope::kDependencies) < get_stored_ballot() &&
            detector_.find_missing_updates(node_id_, replicas_[*index].report.end_lsn).has_value();
   }
   return detector_.has_confirmed_loss(node_id_);
@@ -380,15 +383,32 @@ bool NodeSupervisor::prepare_forced_promotion(size_t index) {
   }
   const Report& best = replicas_[index].report;
   if (best.end_lsn < forced_recovery_->end_lsn) return false;
-  if (keeper_.get_state().failure_log.get_accepted_ballot(node_id_) < open_ballot_) {
-    // One of that many copies has every persisted record. An acceptance would abort its open votes.
-    const size_t copy_count = std::ranges::count_if(get_fenced_statuses(), has_usable_copy);
-    if (copy_count >= get_blocking_count(replicas_.size()) && !find_missing_updates()) return true;
-    spdlog::warn("a data loss is accepted: node_id={} ballot={}", node_id_, open_ballot_);
-    keeper_.modify_state().failure_log.append_entry(make_loss_acceptance(node_id_, open_ballot_));
+  return accept_loss(choose_acceptance_scope());
+}
+
+AcceptanceScope NodeSupervisor::choose_acceptance_scope() const {
+  const ForceRecovery& request = forced_recovery_->request;
+  if (request.has_old_disks || request.is_node_lost || find_missing_updates()) {
+    return AcceptanceScope::kDependencies;
+  }
+  // One of that many copies has every persisted record.
+  const size_t copy_count = std::ranges::count_if(get_fenced_statuses(), has_usable_copy);
+  if (copy_count >= get_blocking_count(replicas_.size())) return AcceptanceScope::kWitnesses;
+  return detector_.find_absent_witness(node_id_) ? AcceptanceScope::kDependencies
+                                                 : AcceptanceScope::kRevocations;
+}
+
+bool NodeSupervisor::accept_loss(AcceptanceScope scope) {
+  const Ballot ballot = get_stored_ballot();
+  if (keeper_.get_state().failure_log.get_accepted_ballot(node_id_, scope) < ballot) {
+    spdlog::warn(
+        "a data loss is accepted: node_id={} ballot={} aborts_open_votes={} keeps_dependents={}",
+        node_id_, ballot, scope >= AcceptanceScope::kRevocations,
+        scope >= AcceptanceScope::kDependencies);
+    keeper_.modify_state().failure_log.append_entry(make_loss_acceptance(node_id_, ballot, scope));
     keeper_.run_when_stored([this] { advance(); });
   }
-  return keeper_.get_stored_state().failure_log.get_accepted_ballot(node_id_) >= open_ballot_;
+  return keeper_.get_stored_state().failure_log.get_accepted_ballot(node_id_, scope) >= ballot;
 }
 
 bool NodeSupervisor::can_fail_back() const {
@@ -449,7 +469,20 @@ std::string NodeSupervisor::describe_missing_replicas(
   return absl::StrJoin(descriptions, ", ");
 }
 
-Status NodeSupervisor::force_recovery() {
+Status NodeSupervisor::check_lost_node() const {
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    const ReplicaStatus& replica = replicas_[index].report.status;
+    if (replica.is_blank && has_usable_copy(replica)) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "each replica of a lost node must run on a directory that `minitx format "
+                      "--node {0} --lost` has created: node_id={0} address={1} last_lsn={2:#x}",
+                      node_id_, get_config().replicas[index].address, replica.last_lsn);
+  }
+  return {};
+}
+
+Status NodeSupervisor::force_recovery(const ForceRecovery& request) {
+  if (request.is_node_lost) MINITX_RETURN_IF_ERROR(check_lost_node());
   const NodeStatus status = get_status();
   if (!status.needs_operator && status.claimed_lost_lsn != 0) {
     spdlog::warn("a data loss is accepted: node_id={}", node_id_);
@@ -461,21 +494,21 @@ Status NodeSupervisor::force_recovery() {
     return make_error(StatusCode::kFailedPrecondition,
                       "the node does not need a forced recovery: node_id={}", node_id_);
   }
-  const QuorumKind quorum = find_quorum(status.replicas, true);
+  const QuorumKind quorum =
+      request.is_node_lost ? QuorumKind::kAllPresent : find_quorum(status.replicas, true);
   if (quorum == QuorumKind::kNone) {
     return make_error(StatusCode::kFailedPrecondition,
                       "a forced recovery needs a majority of the replicas running, on empty "
                       "directories if need be, and one intact copy: node_id={}, {}",
                       node_id_, describe_missing_replicas(status.replicas));
   }
-  // Otherwise no election would start now, and the permission would apply to a later one.
-  if (!has_lost_primary()) {
+  if (has_primary_with_majority()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the running replicas still have a primary: node_id={}", node_id_);
   }
   spdlog::warn("recovery is forced: node_id={}", node_id_);
   const size_t best_index = choose_primary(status.replicas, quorum, std::nullopt);
-  forced_recovery_ = {replicas_[best_index].report.end_lsn};
+  forced_recovery_ = {replicas_[best_index].report.end_lsn, request};
   Ballot& ballot = keeper_.modify_state().ballots[node_id_].ballot;
   ballot += std::min(kForcedBallotSkip, (kMaxBallot - ballot) / 2);
   start_election();
@@ -506,7 +539,9 @@ NodeStatus NodeSupervisor::get_status() const {
     status.wait_reason = "the primary has no quorum: " + describe_missing_replicas(status.replicas);
     if (!is_ballot_confirmed_) {
       // The primary may be deposed, and the replicas that knew of that may have lost their disks.
-      status.needs_operator = has_lost_primary() && find_attached_quorum() == QuorumKind::kNone;
+      status.needs_operator =
+          find_attached_quorum() == QuorumKind::kNone && !has_primary_with_majority() &&
+          (has_lost_primary() || find_quorum(status.replicas, true) != QuorumKind::kNone);
       status.wait_reason +=
           "; since the manager has restarted too, the missing replica must return or be replaced";
     }

@@ -53,7 +53,7 @@ class NodeSupervisor {
   bool has_reporting_quorum() const;
   // Returns whether the stored state has all that the node's replicas know.
   bool is_state_confirmed() const { return is_state_confirmed_; }
-  Status force_recovery();
+  Status force_recovery(const ForceRecovery& request);
   NodeStatus get_status() const;
 
  private:
@@ -67,6 +67,7 @@ class NodeSupervisor {
   // `end_lsn`, the end of the best log at the time of the request.
   struct ForcedRecovery {
     Lsn end_lsn = 0;
+    ForceRecovery request;
   };
 
   enum class ConsultationState : uint8_t { kNotStarted, kRunning, kFinished };
@@ -112,6 +113,10 @@ class NodeSupervisor {
   // Returns whether a forced election may promote the replica at `index` now. Otherwise it starts
   // the step that must precede that.
   bool prepare_forced_promotion(size_t index);
+  AcceptanceScope choose_acceptance_scope() const;
+  // Appends an acceptance for the stored ballot, unless there is one. Returns whether it is stored.
+  bool accept_loss(AcceptanceScope scope);
+  Status check_lost_node() const;
   // Starts to ask the other nodes for this node's persisted LSN, unless that has begun. Returns
   // whether they have answered.
   bool consult_peers();

@@ -84,7 +84,7 @@ class NodeState {
 
   const NodeId node_id_;
   Image& image_;
-  DurabilityTable durability_;
+  DurabilityTable durability_{&FailureLog::requires_undo};
   absl::flat_hash_map<AttemptId, OpenVote> open_votes_;
   size_t open_vote_bytes_ = 0;
   SpeculativeCommits speculative_commits_;

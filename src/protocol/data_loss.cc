@@ -2,8 +2,11 @@
 
 namespace minitx {
 
-FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot) {
-  return {.node_id = kMarkerNodeId, .ballot = ballot, .end_lsn = node_id};
+FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot, AcceptanceScope scope) {
+  return {.node_id = kMarkerNodeId,
+          .ballot = ballot,
+          .end_lsn = node_id,
+          .primary_address = std::string(kAcceptanceLabels[static_cast<size_t>(scope)])};
 }
 
 bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn) {

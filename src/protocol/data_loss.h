@@ -19,7 +19,8 @@ struct DataLossClaim {
 
 // Returns the marker entry by which an operator accepts the loss of any records that `node_id`
 // wrote before `ballot`. Its end_lsn holds the node id.
-FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot);
+FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot,
+                                  AcceptanceScope scope = AcceptanceScope::kRevocations);
 
 // Returns whether an operator has accepted the loss of records of the ballot of `lsn`.
 bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn);

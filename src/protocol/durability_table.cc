@@ -75,8 +75,7 @@ bool DurabilityTable::is_well_formed(const DependencyVector& vector) const {
 }
 
 bool DurabilityTable::is_loss_hidden_by(const Point& point, Lsn newer_lsn) const {
-  return get_lsn_ballot(point.lsn) != get_lsn_ballot(newer_lsn) &&
-         failure_log_.is_lost(point.node_id, point.lsn) &&
+  return get_lsn_ballot(point.lsn) != get_lsn_ballot(newer_lsn) && is_point_lost(point) &&
          is_rule_enabled(SafetyRule::kLossCheckBeforeMerge);
 }
 
@@ -86,9 +85,8 @@ bool DurabilityTable::is_persisted(const Point& point) const {
 }
 
 bool DurabilityTable::is_lost(const DependencyVector& vector) const {
-  return std::any_of(vector.begin(), vector.end(), [this](const Point& point) {
-    return failure_log_.is_lost(point.node_id, point.lsn);
-  });
+  return std::any_of(vector.begin(), vector.end(),
+                     [this](const Point& point) { return is_point_lost(point); });
 }
 
 void DurabilityTable::merge_point(const Point& point, DependencyVector& target) const {

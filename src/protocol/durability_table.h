@@ -47,6 +47,12 @@ void reset_origin_times(DependencyVector& vector);
 // point (S10), so a vector that was lost stays lost.
 class DurabilityTable {
  public:
+  // Decides which points count as lost: FailureLog::requires_undo on a node, otherwise is_lost.
+  using LossPredicate = bool (FailureLog::*)(NodeId, Lsn) const;
+
+  DurabilityTable() = default;
+  explicit DurabilityTable(LossPredicate loss_predicate) : loss_predicate_(loss_predicate) {}
+
   const FailureLog& get_failure_log() const { return failure_log_; }
   // Precondition: `entries` is a result of FailureLog::find_missing_entries.
   void append_failure_entries(std::span<const FailureEntry> entries);
@@ -75,10 +81,14 @@ class DurabilityTable {
   void prune_vector(DependencyVector& vector) const;
 
  private:
+  bool is_point_lost(const Point& point) const {
+    return (failure_log_.*loss_predicate_)(point.node_id, point.lsn);
+  }
   // Returns whether `point` is lost although its node has the later `newer_lsn`.
   bool is_loss_hidden_by(const Point& point, Lsn newer_lsn) const;
   void check_for_data_loss(NodeId node_id, Lsn persisted_lsn);
 
+  LossPredicate loss_predicate_ = &FailureLog::is_lost;
   FailureLog failure_log_;
   std::vector<Lsn> persisted_lsns_;
   std::map<NodeId, Lsn> data_losses_;

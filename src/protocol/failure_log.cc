@@ -51,14 +51,41 @@ const FailureEntry* FailureLog::find_latest_entry(NodeId node_id) const {
 }
 
 bool FailureLog::is_lost(NodeId node_id, Lsn lsn) const {
-  if (node_id >= entry_indexes_.size()) return false;
+  return find_losing_ballot(node_id, lsn) != 0;
+}
+
+bool FailureLog::requires_undo(NodeId node_id, Lsn lsn) const {
+  const Ballot losing_ballot = find_losing_ballot(node_id, lsn);
+  return losing_ballot != 0 &&
+         std::ranges::none_of(get_acceptances(node_id), [&](const Acceptance& acceptance) {
+           return acceptance.scope == AcceptanceScope::kDependencies &&
+                  acceptance.ballot > get_lsn_ballot(lsn) && acceptance.ballot <= losing_ballot;
+         });
+}
+
+std::span<const FailureLog::Acceptance> FailureLog::get_acceptances(NodeId node_id) const {
+  if (node_id >= acceptances_.size()) return {};
+  return acceptances_[node_id];
+}
+
+Ballot FailureLog::get_accepted_ballot(NodeId node_id, AcceptanceScope scope) const {
+  Ballot ballot = 0;
+  for (const Acceptance& acceptance : get_acceptances(node_id)) {
+    if (acceptance.scope >= scope) ballot = std::max(ballot, acceptance.ballot);
+  }
+  return ballot;
+}
+
+Ballot FailureLog::find_losing_ballot(NodeId node_id, Lsn lsn) const {
+  if (node_id >= entry_indexes_.size()) return 0;
   // A takeover from an old disk can lose records that an earlier takeover has kept.
   const std::vector<uint32_t>& indexes = entry_indexes_[node_id];
   const auto takeover = std::partition_point(indexes.begin(), indexes.end(), [&](uint32_t index) {
     return entries_[index].ballot <= get_lsn_ballot(lsn);
   });
-  return std::any_of(takeover, indexes.end(),
-                     [&](uint32_t index) { return lsn > entries_[index].end_lsn; });
+  const auto found = std::find_if(takeover, indexes.end(),
+                                  [&](uint32_t index) { return lsn > entries_[index].end_lsn; });
+  return found == indexes.end() ? 0 : entries_[*found].ballot;
 }
 
 void FailureLog::append_entry(FailureEntry entry) {
@@ -78,8 +105,13 @@ void FailureLog::append_entry(FailureEntry entry) {
     });
     indexes.insert(position, get_epoch());
   } else if (entry.ballot != 0 && entry.end_lsn < kMaxNodeCount) {
-    if (entry.end_lsn >= accepted_ballots_.size()) accepted_ballots_.resize(entry.end_lsn + 1);
-    accepted_ballots_[entry.end_lsn] = std::max(accepted_ballots_[entry.end_lsn], entry.ballot);
+    if (entry.end_lsn >= acceptances_.size()) acceptances_.resize(entry.end_lsn + 1);
+    Acceptance acceptance{entry.ballot};
+    if (const auto* label = std::ranges::find(kAcceptanceLabels, entry.primary_address);
+        label != kAcceptanceLabels.end()) {
+      acceptance.scope = static_cast<AcceptanceScope>(label - kAcceptanceLabels.begin());
+    }
+    acceptances_[entry.end_lsn].push_back(acceptance);
   }
   entries_.push_back(std::move(entry));
 }

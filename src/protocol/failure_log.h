@@ -9,6 +9,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,6 +36,20 @@ struct FailureEntry {
   uint64_t digest = 0;
   MINITX_FIELDS(node_id, ballot, end_lsn, primary_address, digest)
 };
+
+// What a loss acceptance assumes about the records that the node lacks; see data_loss.h. Each scope
+// includes the earlier ones.
+enum class AcceptanceScope : uint8_t {
+  // None was persisted, as far as the manager can tell. A witness that knows better stops nothing.
+  kWitnesses,
+  // They may include a revocation, so complete votes no longer imply a commit.
+  kRevocations,
+  // Some process may have seen them persisted and kept their dependents, so no node undoes those.
+  kDependencies,
+};
+// By scope: the primary_address of the acceptance. Release 0.3.0 wrote only the empty one.
+inline constexpr std::array<std::string_view, 3> kAcceptanceLabels = {"witnesses", "",
+                                                                      "dependencies"};
 
 // Lets the owner of another copy find the entries that this copy may lack.
 struct FailureLogSummary {
@@ -71,10 +86,11 @@ class FailureLog {
   }
   // Returns whether any entry of a later ballot ends before `lsn`.
   bool is_lost(NodeId node_id, Lsn lsn) const;
-  // Returns the highest ballot of the loss acceptances of `node_id`, or 0; see data_loss.h.
-  Ballot get_accepted_ballot(NodeId node_id) const {
-    return node_id < accepted_ballots_.size() ? accepted_ballots_[node_id] : 0;
-  }
+  // Like is_lost, but ignores the entries from an acceptance with kDependencies on.
+  bool requires_undo(NodeId node_id, Lsn lsn) const;
+  // Returns the highest ballot of the loss acceptances of `node_id` that include `scope`, or 0.
+  Ballot get_accepted_ballot(NodeId node_id,
+                             AcceptanceScope scope = AcceptanceScope::kWitnesses) const;
 
   // Sets the entry's digest and appends it. Only the manager creates entries.
   void append_entry(FailureEntry entry);
@@ -88,11 +104,20 @@ class FailureLog {
   Status merge_entries(FailureEpoch start_epoch, std::span<const FailureEntry> entries);
 
  private:
+  struct Acceptance {
+    Ballot ballot = 0;
+    AcceptanceScope scope = AcceptanceScope::kRevocations;
+  };
+
+  std::span<const Acceptance> get_acceptances(NodeId node_id) const;
+  // Returns the lowest ballot above that of `lsn` whose entry ends before `lsn`, or 0.
+  Ballot find_losing_ballot(NodeId node_id, Lsn lsn) const;
+
   std::vector<FailureEntry> entries_;
   absl::flat_hash_set<uint64_t> entry_hashes_;
   // For each node, the indexes of its entries, in ballot order.
   std::vector<std::vector<uint32_t>> entry_indexes_;
-  std::vector<Ballot> accepted_ballots_;  // By node id.
+  std::vector<std::vector<Acceptance>> acceptances_;  // By node id.
 };
 
 }  // namespace minitx

@@ -166,7 +166,7 @@ enum class Verdict : uint8_t {
   // has_accepted_loss.
   kWaiting,
   // To a client: it expired, and its outcomes were dropped (S5). To a resolver: has_accepted_loss
-  // holds, and the sender has no commit.
+  // holds, and the sender has no commit. The LSN of its vote is 0 if it has none.
   kUnknown,
   // Aborted, because an older transaction has reserved the range whose offset `data` encodes.
   kReserved,
@@ -193,8 +193,9 @@ struct Reply {
   Bytes data;
   // To a client whose start times are behind: the highest that the node has seen. Otherwise 0.
   Duration latest_start_time{};
+  FailureEpoch failure_epoch = 0;  // Of the sender, for kUnknown to a resolver.
   MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, vector, votes, data, failed_positions,
-                        refusal_code, reservation_queues, latest_start_time)
+                        refusal_code, reservation_queues, latest_start_time, failure_epoch)
 };
 
 // Client or resolver to participant. Not answered.

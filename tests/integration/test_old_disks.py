@@ -7,7 +7,6 @@ import time
 import minitx
 import pytest
 from local_cluster import MINITX, wait_until
-from witness_wait import override_witness_wait
 
 WRITE_COUNT = 20
 
@@ -185,10 +184,16 @@ def test_returning_peer_stops_node_until_recovery_is_forced(cluster):
     wait_until_peer_has_asked_node(cluster)
     cluster.stop("--kill")
     replace_with_old_copy(cluster)
+    # Node 1 runs on blank directories until node 0 serves.
+    copy_directories(cluster, "witness", "node-1-?")
+    for directory in cluster.directory.glob("node-1-?"):
+        shutil.rmtree(directory)
     cluster.start("--manager", 0)
-    start_processes(cluster, "--node", 0)
-    override_witness_wait(cluster)
+    cluster.run("format", "--node", 1, "--lost")
+    start_processes(cluster)
     wait_until(lambda: cluster.get_status()["nodes"][0]["available"], "node 0")
+    cluster.stop("--kill", "--node", 1)
+    restore_directories(cluster, "witness")
     start_processes(cluster)
     expect_waiting_node(cluster, "durable updates are lost")
     force_recovery(cluster)

@@ -34,6 +34,7 @@ std::unique_ptr<Reply> ReplyQueue::create_reply(const AttemptId& attempt_id, Ver
   reply->votes.clear();
   reply->failed_positions.clear();
   reply->data.clear();
+  reply->failure_epoch = 0;
   return reply;
 }
 

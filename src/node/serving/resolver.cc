@@ -34,6 +34,17 @@ TimePoint get_arrival_deadline(const Request& vote) {
   return vote.stage_time + std::min(timeout, kMaxArrivalTimeout);
 }
 
+// `decision` has an answer of each of `participants`, for which has_accepted_loss holds.
+bool may_commit_after_loss(const ParticipantList& participants, const Decision& decision,
+                           const FailureLog& failure_log) {
+  return std::ranges::count(decision.votes, Lsn{0}, &VoteSummary::lsn) == 0 &&
+         std::ranges::none_of(participants, [&](const ParticipantToken& participant) {
+           return failure_log.get_accepted_ballot(participant.node_id,
+                                                  AcceptanceScope::kRevocations) >
+                  get_lsn_ballot(participant.token);
+         });
+}
+
 }  // namespace
 
 Resolver::Resolver(PrimaryContext& context, NodeLinks& links, const InboundConnections& connections,
@@ -121,9 +132,7 @@ void Resolver::abort_lost_votes() {
     }
   }
   for (const auto& [attempt_id, resolution] : resolutions_) {
-    if (!resolution->is_tally_after_loss && may_have_lost_revocation(resolution->vote)) {
-      start_sealing(*resolution);
-    }
+    if (may_have_lost_revocation(resolution->vote)) start_sealing(*resolution);
   }
 }
 
@@ -213,7 +222,6 @@ void Resolver::run_round(Resolution& resolution) {
     if (resolution.mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) {
       vote.is_sealed = true;
     }
-    resolution.is_tally_after_loss = may_have_lost_revocation(vote);
     resolution.tally.reset(vote.get_id(), participants.size());
     Reply local_vote{.verdict = Verdict::kYes};
     fill_vote_reply(vote, context_.node_id, false, local_vote);
@@ -279,15 +287,21 @@ void Resolver::handle_reply(NodeId node_id, const Reply& reply) {
   }
   const bool is_polling = resolution.mode == QueryMode::kPoll;
   const bool is_final = reply.verdict == Verdict::kCommitted;
-  const bool must_abort = !is_final && may_have_lost_revocation(resolution.vote);
-  const bool counts = must_abort ? reply.verdict == Verdict::kUnknown
-                                 : is_final || reply.verdict == Verdict::kSealed ||
-                                       (reply.verdict == Verdict::kYes && is_polling);
+  const FailureLog& failure_log = context_.state.get_failure_log();
+  const bool is_after_loss = !is_final && may_have_lost_revocation(resolution.vote);
+  // With equal epochs, the sender has the same entries (S9), and so decides by the same rule.
+  const bool counts = is_after_loss ? reply.verdict == Verdict::kUnknown &&
+                                          reply.failure_epoch == failure_log.get_epoch()
+                                    : is_final || reply.verdict == Verdict::kSealed ||
+                                          (reply.verdict == Verdict::kYes && is_polling);
   if (!index || !counts || !resolution.tally.add_reply(*index, reply, context_.get_durability()) ||
       !resolution.tally.is_complete()) {
     return;
   }
-  if (must_abort) return finish_resolution(resolution, Decision{.attempt_id = reply.attempt_id});
+  if (is_after_loss && !may_commit_after_loss(resolution.vote.prepare.participants,
+                                              resolution.tally.get_decision(), failure_log)) {
+    return finish_resolution(resolution, Decision{.attempt_id = reply.attempt_id});
+  }
   if (is_polling && !is_final && resolution.vote.prepare.is_update) {
     return start_sealing(resolution);
   }
@@ -405,10 +419,14 @@ void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {
   if (mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) vote.is_sealed = true;
   Verdict verdict = vote.is_sealed || mode == QueryMode::kSeal ? Verdict::kSealed : Verdict::kYes;
   if (may_have_lost_revocation(vote)) {
+    vote.is_sealed = true;
     verdict = mode == QueryMode::kRevoke ? Verdict::kWaiting : Verdict::kUnknown;
   }
   auto reply = replies_.create_reply(vote.get_id(), verdict);
   fill_vote_reply(vote, context_.node_id, mode == QueryMode::kRevoke, *reply);
+  if (verdict == Verdict::kUnknown) {
+    reply->failure_epoch = context_.state.get_failure_log().get_epoch();
+  }
   replies_.send_reply(token, std::move(reply));
 }
 
@@ -444,6 +462,7 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
              may_have_lost_attempt(failure_log, context_.node_id, query.token)) {
     reply->verdict = Verdict::kUnknown;
     reply->votes.push_back({context_.node_id});
+    reply->failure_epoch = failure_log.get_epoch();
   } else if (may_await_prepare(query)) {
     reply->verdict = Verdict::kWaiting;
   } else {

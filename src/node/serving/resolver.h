@@ -55,7 +55,6 @@ class Resolver {
     QueryMode mode = QueryMode::kPoll;
     // False until the queries of `mode` have been sent.
     bool is_started = false;
-    bool is_tally_after_loss = false;  // may_have_lost_revocation held when `tally` was reset.
     uint32_t round_count = 0;
     std::optional<TimePoint> start_time;
     bool is_client_notified = false;

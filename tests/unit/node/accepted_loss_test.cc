@@ -15,6 +15,12 @@ class AcceptedLossTest : public testing::Test {
       ASSERT_EQ(client_.deliver_prepare(attempt_, node_id), Verdict::kYes);
     }
   }
+  void persist_logs_repeatedly() {
+    for (int round = 0; round < 10; ++round) {
+      cluster_.run_for(1s);
+      for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) cluster_.persist_log(node_id);
+    }
+  }
   void expect_outcome(std::initializer_list<NodeId> node_ids, bool is_committed) {
     cluster_.run_for(10s);
     for (const NodeId node_id : node_ids) {
@@ -67,7 +73,18 @@ TEST_F(AcceptedLossTest, LateDecisionOfTheClientCommitsNothing) {
   expect_outcome({1}, false);
 }
 
-TEST_F(AcceptedLossTest, LostVoteDoesNotAbortWhatAnotherParticipantHasCommitted) {
+TEST_F(AcceptedLossTest, CompleteVotesCommitIfNoRevocationCanBeLost) {
+  deliver_prepares();
+  cluster_.persist_log(0);
+  cluster_.force_recovery(0, AcceptanceScope::kWitnesses);
+  persist_logs_repeatedly();
+  expect_outcome({0, 1, 2, 3}, true);
+}
+
+class AcceptanceScopeTest : public AcceptedLossTest,
+                            public testing::WithParamInterface<AcceptanceScope> {};
+
+TEST_P(AcceptanceScopeTest, LostVoteDoesNotAbortWhatAnotherParticipantHasCommitted) {
   deliver_prepares();
   // Without a vector, as if the vote of node 0 had been persisted on the disks that are then lost.
   Decision decision{.attempt_id = {1, attempt_.prepare.sequence}, .is_commit = true};
@@ -76,15 +93,16 @@ TEST_F(AcceptedLossTest, LostVoteDoesNotAbortWhatAnotherParticipantHasCommitted)
   }
   client_.deliver_message(1, decision);
   for (const NodeId node_id : {2, 3}) cluster_.set_link_blocked(1, node_id, true);
-  cluster_.force_recovery(0);
+  cluster_.force_recovery(0, GetParam());
   cluster_.run_for(5s);
   for (const NodeId node_id : {2, 3}) cluster_.set_link_blocked(1, node_id, false);
-  for (int round = 0; round < 10; ++round) {
-    cluster_.run_for(1s);
-    for (const NodeId node_id : {1, 2, 3}) cluster_.persist_log(node_id);
-  }
+  persist_logs_repeatedly();
   expect_outcome({1, 2, 3}, true);
 }
+
+INSTANTIATE_TEST_SUITE_P(, AcceptanceScopeTest,
+                         testing::Values(AcceptanceScope::kWitnesses, AcceptanceScope::kRevocations,
+                                         AcceptanceScope::kDependencies));
 
 }  // namespace
 }  // namespace minitx

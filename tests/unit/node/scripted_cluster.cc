@@ -74,8 +74,9 @@ void ScriptedCluster::set_link_blocked(NodeId first_node_id, NodeId second_node_
   world_.get_network().unblock_link(second_host, first_host);
 }
 
-void ScriptedCluster::force_recovery(NodeId node_id) {
-  failure_log_.append_entry(make_loss_acceptance(node_id, get_log(node_id).get_ballot() + 1));
+void ScriptedCluster::force_recovery(NodeId node_id, AcceptanceScope scope) {
+  failure_log_.append_entry(
+      make_loss_acceptance(node_id, get_log(node_id).get_ballot() + 1, scope));
   crash_node(node_id);
 }
 

@@ -70,7 +70,7 @@ class ScriptedCluster {
   // Restarts the node from its persisted records, and announces that to every node.
   void crash_node(NodeId node_id);
   // Likewise, and announces that an operator has accepted the loss of persisted records.
-  void force_recovery(NodeId node_id);
+  void force_recovery(NodeId node_id, AcceptanceScope scope = AcceptanceScope::kRevocations);
 
   Bytes read_image(NodeId node_id, uint64_t offset, uint64_t length);
   const ManualLog& get_log(NodeId node_id) const { return nodes_[node_id]->log; }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/data_loss.h"
+
 namespace minitx {
 namespace {
 
@@ -54,6 +56,19 @@ TEST(DurabilityTableTest, MergeKeepsTheHighestUnpersistedPointWithItsOwnAge) {
   table.merge_point({0, make_lsn(4, 8), TimePoint(2s)}, vector);
   EXPECT_EQ(find_point_lsn(vector, 0), make_lsn(4, 8));
   EXPECT_EQ(get_oldest_origin_time(vector), TimePoint(2s));
+}
+
+TEST(FailureLogTest, AcceptanceKeepsOnlyTheDependentsOfItsOwnLoss) {
+  FailureLog log;
+  log.append_entry({0, 4, make_lsn(1, 100)});
+  log.append_entry(make_loss_acceptance(0, 5, AcceptanceScope::kDependencies));
+  log.append_entry({0, 5, make_lsn(1, 20)});
+  log.append_entry({0, 6, make_lsn(5, 7)});
+  for (const Lsn lsn : {make_lsn(1, 21), make_lsn(4, 9)}) {
+    EXPECT_TRUE(log.is_lost(0, lsn));
+    EXPECT_FALSE(log.requires_undo(0, lsn));
+  }
+  for (const Lsn lsn : {make_lsn(1, 101), make_lsn(5, 8)}) EXPECT_TRUE(log.requires_undo(0, lsn));
 }
 
 TEST(FailureLogTest, MergeAcceptsOverlapAndRejectsGaps) {

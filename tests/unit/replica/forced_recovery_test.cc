@@ -68,12 +68,54 @@ TEST_F(ForcedRecoveryTest, RecoveryFromTwoOldDisksAcceptsTheLoss) {
   }
   force_recovery();
   wait_until([&] { return get_node_status().is_available; });
-  // Without an acceptance, a vote commits although the lost records hold its revocation.
-  const Ballot accepted_ballot = get_manager().manager->get_failure_log().get_accepted_ballot(0);
-  EXPECT_KNOWN_BUG("FORCE1", EXPECT_GT(accepted_ballot, 0));
-  const Status status = execute(Minitransaction().add(0, 0, 1)).status;
-  EXPECT_KNOWN_BUG("FORCE2", EXPECT_NE(status.code(), StatusCode::kDataLoss));
+  EXPECT_EQ(execute(Minitransaction().add(0, 0, 1)).status.message(), "");
+  start_machine(get_replica(2));
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), 2);
 }
+
+// The parameter is ForceRecovery::has_old_disks.
+class LostRevocationTest : public ForcedRecoveryTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LostRevocationTest, AbortedUpdateDoesNotCommit) {
+  start_cluster(3, 2);
+  ASSERT_TRUE(execute(Minitransaction().add(0, 8, 1).add(1, 8, 1)).committed);
+  world_.run_for(10s);
+  get_manager().kill();
+  SimulatedNetwork& network = world_.get_network();
+  for (size_t index = 0; index < 9; ++index) {
+    network.partition_hosts(get_replica(index / 3).address, get_replica(index % 3, 1).address);
+  }
+  network.block_link(get_replica(0, 1).address, client_process_.get_host_name());
+  std::optional<TransactionResult> result;
+  const auto store_result = [&](TransactionResult value) { result = std::move(value); };
+  coordinator_->execute(session_id_, Minitransaction().add(0, 0, 1).add(1, 0, 1), {.timeout = 1s},
+                        store_result);
+  world_.run_for(100ms);
+  network.block_link(client_process_.get_host_name(), get_replica(0, 1).address);
+  get_replica(2).kill();
+  const SimulatedDisk::Snapshot old_disk = get_replica(1).disk.take_snapshot();
+  wait_until([&] { return result.has_value(); });
+  ASSERT_EQ(result->status.code(), StatusCode::kAborted);
+
+  kill_replicas();
+  replace_client();
+  network.heal_partitions();
+  get_replica(1).disk.restore_snapshot(old_disk);
+  for (TestMachine& machine : machines_) {
+    if (&machine != &get_replica(0)) start_machine(machine);
+  }
+  wait_until_operator_is_needed();
+  ASSERT_EQ(execute_request(ForceRecovery{.has_old_disks = GetParam()}).message(), "");
+  const uint64_t counter = read_counter();
+  if (GetParam()) {
+    EXPECT_EQ(counter, 0);
+  } else {
+    EXPECT_KNOWN_BUG("FORCE1", EXPECT_EQ(counter, 0));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostRevocationTest, testing::Bool());
 
 TEST_F(ForcedRecoveryTest, TwoRecoveriesFromOneBallotGetDifferentBallots) {
   start_cluster(3);
@@ -102,8 +144,9 @@ TEST_F(ForcedRecoveryTest, WaitingNodeWithARunningPrimaryCanBeForced) {
   for (TestMachine* machine : {&get_manager(), &get_replica(1)}) machine->kill();
   for (TestMachine* machine : {&get_manager(), &get_replica(1)}) start_machine(*machine);
   world_.run_for(20s);
-  const bool can_serve = get_node_status().is_available || execute_request(ForceRecovery{0}).ok();
-  EXPECT_KNOWN_BUG("FORCE5", EXPECT_TRUE(can_serve));
+  force_recovery();
+  increment_counter();
+  EXPECT_EQ(read_counter(), 2);
 }
 
 TEST_F(ForcedRecoveryTest, ElectionWaitsForASlowReplicaWithABetterLog) {

@@ -50,8 +50,8 @@ TEST_F(ManagerStateTest, DivergedFailureLogsMergeUnderARunningClient) {
   EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
   EXPECT_EQ(read_counter(0), 2);
   EXPECT_EQ(read_counter(1), 2);
-  EXPECT_EQ(get_failure_epoch(), 5);
-  EXPECT_EQ(coordinator_->get_failure_epoch(), 5);
+  EXPECT_EQ(get_failure_epoch(), 6);
+  EXPECT_EQ(coordinator_->get_failure_epoch(), 6);
 }
 
 TEST_F(ManagerStateTest, ClientKeepsWorkingWithEntriesThatNoServerHas) {

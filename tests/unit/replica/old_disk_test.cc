@@ -64,6 +64,27 @@ class OldDiskTest : public TestCluster, public testing::WithParamInterface<size_
     session_id_ = coordinator_->create_session({});
   }
 
+  // Node 1 runs on blank directories until node 0 serves from `old_disks_`.
+  void serve_old_disks_before_the_witness_returns() {
+    kill_node(1);
+    Snapshots witness_disks;
+    for (size_t index = 0; index < GetParam(); ++index) {
+      TestMachine& machine = get_replica(index, 1);
+      witness_disks.push_back(machine.disk.take_snapshot());
+      machine.disk.restore_snapshot();
+      format_directory(machine, config_.cluster_id);
+    }
+    start_node(1);
+    swap_disks(old_disks_);
+    start_machine(get_manager());
+    wait_until([&] { return get_node_status().is_available; });
+    kill_node(1);
+    for (size_t index = 0; index < GetParam(); ++index) {
+      get_replica(index, 1).disk.restore_snapshot(witness_disks[index]);
+    }
+    start_node(1);
+  }
+
   void expect_wait_reason(const std::string& reason) {
     wait_until_operator_is_needed();
     EXPECT_THAT(get_node_status().wait_reason, HasSubstr(reason));
@@ -216,12 +237,7 @@ TEST_P(OldDiskTest, AnswerAfterThePromotionPreventsTheFailureEntry) {
 
 TEST_P(OldDiskTest, LateProofStopsTheNodeUntilRecoveryIsForced) {
   update_without_manager(5s);
-  kill_node(1);
-  swap_disks(old_disks_);
-  start_machine(get_manager());
-  override_wait();
-  wait_until([&] { return get_node_status().is_available; });
-  start_node(1);
+  serve_old_disks_before_the_witness_returns();
   expect_wait_reason("durable updates are lost");
 
   kill_node(1);
@@ -237,12 +253,7 @@ TEST_P(OldDiskTest, LateProofStopsTheNodeUntilRecoveryIsForced) {
 
 TEST_P(OldDiskTest, LateDecisionOfAClientIsOnlyAClaim) {
   update_without_manager();
-  kill_node(1);
-  swap_disks(old_disks_);
-  start_machine(get_manager());
-  override_wait();
-  wait_until([&] { return get_node_status().is_available; });
-  start_node(1);
+  serve_old_disks_before_the_witness_returns();
   world_.run_for(10s);
   EXPECT_TRUE(get_node_status().is_available);
   EXPECT_NE(get_node_status().claimed_lost_lsn, 0);

@@ -36,78 +36,9 @@ class TransactionKnownBugTest : public TestCluster {
     world_.run_for(3s);
     return client;
   }
-  // Returns the id of an early `update` that depends on an early update of node 0.
-  TransactionId execute_dependent_update(Client& client, const Minitransaction& update) {
-    get_replica(0).disk.stall_for(50ms);
-    for (const Minitransaction& transaction : {Minitransaction().add(0, 0, 1), update}) {
-      client.start_transaction(transaction, {Acknowledgment::kEarly});
-      EXPECT_FALSE(await_result(client).durable);
-    }
-    return client.result->transaction_id;
-  }
-  void force_node0(const SimulatedDisk::Snapshot& old_disk) {
-    world_.run_for(3s);
-    get_replica(0).kill();
-    get_replica(0).disk.restore_snapshot(old_disk);
-    start_machine(get_replica(0));
-    wait_until_operator_is_needed();
-    ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
-    wait_until([&] { return get_node_status().is_available; });
-  }
 
   std::deque<Client> clients_;
 };
-
-TEST_F(TransactionKnownBugTest, ForcedRecoverySplitsNoUpdateOfOtherNodes) {
-  start_cluster(1, 3);
-  Client& client = connect_client(3);
-  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
-  execute_dependent_update(client, Minitransaction().add(1, 0, 1).add(2, 0, 1));
-  world_.run_for(20ms);
-  get_replica(0, 2).kill();
-  force_node0(old_disk);
-  start_machine(get_replica(0, 2));
-  wait_until_healthy();
-  ASSERT_EQ(read_counter(1), 1);
-  const uint64_t counter = read_counter(2);
-  EXPECT_KNOWN_BUG("NODE1", EXPECT_EQ(counter, 1));
-}
-
-TEST_F(TransactionKnownBugTest, NoticeAfterAForcedRecoveryListsNoSurvivingUpdate) {
-  start_cluster(1, 2);
-  Client& client = connect_client(2);
-  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
-  const TransactionId id = execute_dependent_update(client, Minitransaction().add(1, 0, 1));
-  for (const TestMachine& machine : machines_) {
-    world_.get_network().partition_hosts(client.process.get_host_name(), machine.address);
-  }
-  force_node0(old_disk);
-  world_.get_network().get_options().reset_after_partition_probability = 1;
-  world_.get_network().heal_partitions();
-  std::optional<RollbackNotice> notice;
-  wait_until([&] {
-    return (notice = client.coordinator.get_rollback_notice(client.session_id)).has_value();
-  });
-  ASSERT_EQ(read_counter(1), 1);
-  EXPECT_KNOWN_BUG("NODE5", EXPECT_EQ(std::ranges::count(notice->transaction_ids, id), 0));
-}
-
-TEST_F(TransactionKnownBugTest, OperatorCanReleaseTheLocksThatAwaitALostNode) {
-  start_cluster(1, 2);
-  Client& client = connect_client(2);
-  get_replica(0, 1).lose_power();
-  client.start_transaction(Minitransaction().add(0, 0, 1).add(1, 0, 1));
-  wait_until([&] { return get_replica(0).get_status().lock_count == 1; });
-  client.process.lose_power();
-  get_replica(0, 1).disk.restore_snapshot({});
-  format_directory(get_replica(0, 1), config_.cluster_id);
-  start_machine(get_replica(0, 1));
-  wait_until_operator_is_needed(1);
-  SCOPED_TRACE(execute_request(ForceRecovery{1}).message());
-  world_.run_for(20s);
-  const uint64_t lock_count = get_replica(0).get_status().lock_count;
-  EXPECT_KNOWN_BUG("OP14", EXPECT_EQ(lock_count, 0));
-}
 
 TEST_F(TransactionKnownBugTest, BrokenLinkOfTwoSoleReplicasKeepsNoLock) {
   start_cluster(1, 2);

@@ -1,0 +1,17 @@
+# NODE1, NODE5: after a forced recovery, healthy nodes and clients disagreed on what was undone
+
+**Found by** an independent model-run check of the fixes of REC3 and REC4. 0.3.0 has both.
+
+**How it showed.** An update of nodes 1 and 2 followed an early write to node 0, and became durable. Node 0 was then forced from an older disk. NODE1: the update stayed on node 1, and was undone on node 2, which had crashed meanwhile. NODE5: a client that was cut off got a notice for an update that node 1 kept. Under load, acknowledged updates also vanished from all nodes without a notice.
+
+**Cause.** The rollback assumes that a lost point was never persisted. Here it was, and each process that had seen that kept the dependents, while the others undid them. If only the client had seen it, all nodes undid an update that it had reported as durable.
+
+**Fix.** If any process may have seen a missing record persisted, the acceptance says so, and no node undoes or aborts anything for the points that this recovery loses. That applies if a witness objects, if the operator passes `--old-disks` or `--lost`, and if a witness is absent while fewer than half of the copies are usable. A notice then lists only the reads of the forced node and the updates of that node alone. An early update of that node and others may be incomplete, so it is neither undone nor durable: the session's next `wait_until_durable` fails with a data-loss error.
+
+**Rejected.** Undoing only above the highest LSN that the servers have witnessed misses what a client or a crashed node has seen. Never undoing after any forced recovery would leave the early updates in flight incomplete, even if the remaining disk has every persisted record.
+
+**What no fix can decide.** If no server has any sign of a missing persisted record, the servers' state equals that after an ordinary crash, which needs the undo. As for [FORCE1](FORCE1-FORCE2.md), only `--old-disks` then selects the other rule.
+
+**Cost.** Where the rule applies, updates of the forced node and others that were in flight stay incomplete, like the durable ones that it lacks. Each early result keeps its participants' ids. Not measured.
+
+**Tests.** `ForcedDependencyTest`, `FailureLogTest.AcceptanceKeepsOnlyTheDependentsOfItsOwnLoss`.

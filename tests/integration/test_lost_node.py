@@ -1,0 +1,82 @@
+"""A node whose every copy is lost for good."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+
+import minitx
+from local_cluster import kill_process, wait_until
+
+FORCE_ARGUMENTS = ("force-recovery", "--node", 1, "--accept-data-loss")
+CLIENT_PROGRAM = """
+import sys, minitx
+session = minitx.connect(sys.argv[1]).create_session()
+for _ in range(2):
+    session.execute(minitx.Minitransaction().add(0, 0, 1).add(1, 0, 1), timeout=600)
+    print(flush=True)
+    input()
+"""
+
+
+def leave_vote_on_node_0(cluster):
+    """Commits one update of both nodes, and kills the client and node 1 during a second."""
+    pids = [replica["pid"] for replica in cluster.get_replicas(1)]
+    with subprocess.Popen(
+        [sys.executable, "-c", CLIENT_PROGRAM, cluster.cluster_file],
+        env={**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as client:
+        try:
+            client.stdout.readline()
+            wait_until(lambda: count_locks(cluster) == 0, "the first decision")
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            print(file=client.stdin, flush=True)
+            wait_until(lambda: count_locks(cluster) == 1, "the vote of node 0")
+        finally:
+            client.kill()
+            for pid in pids:
+                kill_process(pid)
+
+
+def count_locks(cluster):
+    return cluster.get_status()["nodes"][0]["lock_count"]
+
+
+def read_word(session, node_id):
+    result = session.execute(minitx.Minitransaction().read(node_id, 0, 8), timeout=30)
+    return int.from_bytes(result.reads[0], "little")
+
+
+def test_declaring_a_node_lost_releases_the_other_nodes(start_cluster, replica_count):
+    cluster = start_cluster(node_count=2, replica_count=replica_count, node_size="8MiB")
+    leave_vote_on_node_0(cluster)
+    for directory in cluster.directory.glob("node-1-?"):
+        shutil.rmtree(directory)
+    wait_until(
+        lambda: "format --node 1 --lost"
+        in cluster.run(*FORCE_ARGUMENTS, "--lost", check=False).stderr,
+        "the refusal for absent replicas",
+    )
+
+    cluster.run("format", "--node", 1, "--lost")
+    cluster.run("up", "--timeout", "100ms", check=False)
+    wait_until(
+        lambda: len(cluster.get_replicas(1, "recovering")) == replica_count, "the new replicas"
+    )
+    assert cluster.run(*FORCE_ARGUMENTS, check=False).returncode != 0
+    assert count_locks(cluster) == 1
+    wait_until(
+        lambda: cluster.run(*FORCE_ARGUMENTS, "--lost", check=False).returncode == 0,
+        "the loaded directories",
+    )
+
+    cluster.wait_until_healthy()
+    with minitx.connect(cluster.cluster_file) as client:
+        session = client.create_session()
+        assert [read_word(session, node_id) for node_id in (0, 1)] == [1, 0]
+        assert session.execute(minitx.Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed
