@@ -85,7 +85,10 @@ StatusOr<MirroredValue> read_mirrored_value(Disk& disk, const std::string& name)
     }
     return make_damage_error(disk, get_copy_name(name, 1), 0, "neither copy is valid");
   }
+  const bool has_old_version = std::ranges::any_of(
+      copies, [](const auto& copy) { return copy.ok() && copy->has_old_version; });
   MirroredValue value = *std::move(copies[newest_index]);
+  value.has_old_version = has_old_version;
   if (generations[0] != generations[1]) value.stale_copy_index = 1 - newest_index;
   return value;
 }
@@ -112,7 +115,11 @@ MirroredFile::MirroredFile(StorageContext& context, std::string name, const Mirr
     push_encode(generation_, current.payload);
     push_write(*current.stale_copy_index);
   }
-  if (current.has_old_version) store(current.payload);
+  // A migration is no update: other files refer to the generation.
+  if (current.has_old_version) {
+    push_encode(generation_, current.payload);
+    push_writes();
+  }
 }
 
 void MirroredFile::store(Bytes payload) {

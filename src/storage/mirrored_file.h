@@ -17,7 +17,7 @@ struct MirroredValue {
   Bytes payload;
   // The copy that is invalid or older, if there is one.
   std::optional<size_t> stale_copy_index;
-  // An earlier release has written the newest copy.
+  // An earlier release has written a copy.
   bool has_old_version = false;
 };
 

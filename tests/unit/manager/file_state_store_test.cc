@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "simulated_env/disk.h"
+#include "storage/checksum.h"
 #include "storage/mirrored_file.h"
 
 namespace minitx {
@@ -38,6 +39,21 @@ class FileStateStoreTest : public testing::Test {
     });
     EXPECT_TRUE(world_.run_until([&] { return code.has_value(); }, 1s));
     return *code;
+  }
+
+  // Gives every file the format version of release 0.3.0.
+  void downgrade_files() {
+    constexpr size_t kVersionOffset = 12;
+    constexpr size_t kPayloadSizeOffset = 24;
+    for (const auto& [name, content] : disk_.take_snapshot()) {
+      Bytes bytes(content.get_size(), 0);
+      content.read(0, bytes);
+      const size_t size = kPayloadSizeOffset + sizeof(uint64_t) +
+                          load_fixed<uint64_t>(ByteView(bytes).substr(kPayloadSizeOffset));
+      store_fixed(&bytes[kVersionOffset], uint32_t{2});
+      store_fixed(bytes.data(), compute_leading_checksum(ByteView(bytes).substr(0, size)));
+      disk_.find_file(name)->write_durably(0, bytes);
+    }
   }
 
   SimulatedWorld world_{1};
@@ -104,6 +120,31 @@ TEST_F(FileStateStoreTest, InterruptedSmallAndLargeChangesAreAtomic) {
   }
   EXPECT_GT(read_mirrored_value(*mount_, "manager-state")->generation, 5);
   EXPECT_GT(read_mirrored_value(*mount_, "manager-changes")->generation, 5);
+}
+
+TEST_F(FileStateStoreTest, ChangesBeforeAndAfterAnInterruptedMigrationSurvive) {
+  StateValues expected{{"large", Bytes(20'000, 1)}};
+  ASSERT_EQ(compare_and_swap(0, expected), StatusCode::kOk);
+  const auto add_key = [&] {
+    const std::string key = std::to_string(expected.size());
+    ASSERT_EQ(compare_and_swap(load_state().version, {{key, expected[key]}}), StatusCode::kOk);
+  };
+  add_key();
+  for (Duration delay = 0us; delay < 4ms; delay += 100us) {
+    restart_store();
+    downgrade_files();
+    store_->load([](const auto&) {});
+    world_.run_for(delay);
+    restart_store();
+    add_key();
+    restart_store();
+    ASSERT_TRUE(load_state().values == expected) << "delay=" << delay.count();
+    for (const auto& [name, content] : disk_.take_snapshot()) {
+      Bytes header(kDiskBlockBytes, 0);
+      content.read(0, header);
+      ASSERT_EQ(header.substr(8, 8), Bytes("MTXM\3\0\0\0", 8)) << name;
+    }
+  }
 }
 
 TEST_F(FileStateStoreTest, FailedSyncIsReported) {
