@@ -312,10 +312,13 @@ void LocalCopy::handle_storage_progress() {
 }
 
 void LocalCopy::start_due_checkpoint() {
-  if (storage_.is_checkpoint_due() && is_consistent() && applier_->is_idle()) {
-    storage_.begin_checkpoint(state_->serialize_snapshot());
-    if (!background_io_timer_.is_pending()) watch_background_io();
+  if (!storage_.is_checkpoint_due() || !is_consistent()) return;
+  // No further storage progress may follow, since the primary sends nothing to a full log.
+  if (!applier_->is_idle()) {
+    return checkpoint_timer_.start_after(kNextPassDelay, [this] { start_due_checkpoint(); });
   }
+  storage_.begin_checkpoint(state_->serialize_snapshot());
+  if (!background_io_timer_.is_pending()) watch_background_io();
 }
 
 void LocalCopy::handle_read_failure(const Status& failure) {

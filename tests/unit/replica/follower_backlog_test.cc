@@ -65,5 +65,24 @@ TEST_F(FollowerBacklogTest, CrashingFollowerKeepsItsLogWithinTheLimit) {
   }
 }
 
+TEST_F(FollowerBacklogTest, FollowerThatAppliesSlowlyCatchesUpOnAnIdleNode) {
+  replica_options_.min_retained_log_bytes = 1 << 30;
+  start_cluster(3);
+  TestMachine& follower = get_replica(1);
+  increment_counter();
+  wait_until(
+      [&] { return follower.get_status().synced_lsn == get_replica(0).get_status().last_lsn; });
+  world_.run_for(100ms);
+  follower.kill();
+  Minitransaction update;
+  for (uint64_t offset = 0; offset < kNodeBytes; offset += 1024) {
+    update.write(0, offset, Bytes(64, 'a'));
+  }
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(execute(update).committed);
+  start_machine(follower);
+  follower.process->set_cpu_costs({.per_request = 1ms});
+  wait_until_healthy();
+}
+
 }  // namespace
 }  // namespace minitx
