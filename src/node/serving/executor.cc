@@ -1,5 +1,7 @@
 #include "node/serving/executor.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "node/serving/data_map_builder.h"
 #include "protocol/item_validation.h"
 
@@ -8,6 +10,17 @@ namespace {
 
 // A step of a smaller update takes less than kSpeculationLimit.
 constexpr size_t kMaxSmallUpdateBytes = size_t{4} << 20;
+// A page fault takes as long as an update of this many bytes.
+constexpr size_t kPageFaultCostBytes = 512;
+constexpr size_t kPageBytes = 4096;
+
+// Counts the first page of each item, and nothing for a request with few items.
+size_t get_page_fault_cost(const Prepare& prepare) {
+  if (prepare.items.size() < PagePopulator::kMinPageCount) return 0;
+  absl::flat_hash_set<uint64_t> page_indexes;
+  for (const PrepareItem& item : prepare.items) page_indexes.insert(item.offset / kPageBytes);
+  return page_indexes.size() * kPageFaultCostBytes;
+}
 
 // Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
 // member directly follows its leader's.
@@ -199,10 +212,17 @@ bool Executor::check_preconditions(Request& request) {
 }
 
 void Executor::register_large_update(Request& request) {
-  if (!request.prepare.is_update || request.is_large_update) return;
-  size_t byte_count = request.encoded_prepare.size();
-  for (const PrepareItem& item : request.prepare.items) {
-    if (item.kind == ItemKind::kRead) byte_count += item.length;
+  if (request.is_large_update) return;
+  size_t byte_count = get_page_fault_cost(request.prepare);
+  if (request.prepare.is_update) {
+    byte_count += request.encoded_prepare.size();
+    for (const PrepareItem& item : request.prepare.items) {
+      if (item.kind == ItemKind::kRead) byte_count += item.length;
+    }
+  } else if (byte_count > kMaxSmallUpdateBytes &&
+             context_.log.get_write_status().code() == StatusCode::kResourceExhausted) {
+    // A node with a full disk persists nothing, and still answers reads.
+    return;
   }
   request.is_large_update = byte_count > kMaxSmallUpdateBytes;
   if (request.is_large_update) context_.speculation.begin_large_update();

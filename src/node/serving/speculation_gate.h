@@ -19,6 +19,7 @@ class SpeculationGate {
   }
 
   // A large update lasts from before its vote to its outcome, and runs only after is_draining.
+  // A read-only request with very many items counts as one too.
   void begin_large_update() {
     if (!has_large_update()) {
       last_early_lsn_ = log_.get_last_lsn();

@@ -27,5 +27,22 @@ TEST(LargeUpdateTest, RunsAfterEarlyResultsArePersistedAndWithholdsNewOnes) {
   EXPECT_TRUE(allows_early_result());
 }
 
+TEST(LargeUpdateTest, RequestWithManyItemsRunsAfterEarlyResultsArePersisted) {
+  for (const bool is_update : {true, false}) {
+    ScriptedCluster cluster(1, 36 << 20);
+    ScriptedClient client(cluster, 1);
+    auto early = client.create_attempt(Minitransaction().add(0, 0, 1));
+    ASSERT_EQ(client.deliver_prepare(early, 0), Verdict::kCommitted);
+    Minitransaction transaction;
+    for (uint64_t index = 1; index <= 9000; ++index) {
+      is_update ? transaction.allocate(0, 4096 * index, 8) : transaction.read(0, 4096 * index, 8);
+    }
+    auto large = client.create_attempt(transaction);
+    EXPECT_EQ(client.deliver_prepare(large, 0), std::nullopt) << "is_update=" << is_update;
+    cluster.persist_log(0);
+    EXPECT_EQ(client.get_verdict(large, 0), Verdict::kCommitted);
+  }
+}
+
 }  // namespace
 }  // namespace minitx
