@@ -2,17 +2,29 @@
 
 **Found by** an independent model-run check of the fixes of the mount, before their release.
 
-**How it showed.** Two mounts took turns under a separate lock file. One wrote a record, and the other stored its own over it through a mapping. The file got a mix of both.
+**How it showed.** Two mounts took turns. One wrote a record, and the other stored its own over it through a mapping. The file got a mix of both.
 
-**Cause.** Since the fix of [KB14](KB14.md), a writeback stores only the bytes that differ from the page as it was read. That page was up to 500 ms old.
+**Cause.** Since the fix of [KB14](KB14.md), a writeback stores only the bytes that differ from the page as it was read. That page was up to 500 ms old,
+because a write did not wait for other mounts.
 
-**Fix.** Each granted lock refreshes all pages that the mount can write, and waits up to 1 s for that. The periodic check also no longer queues
-files with pages behind the other open files.
+**First fix.** Each granted lock refreshes all pages that the mount can write. Programs that took turns without a lock still lost stores.
 
-**What remains.** Programs that take turns without a file lock or an `fstat` can still lose such a store. The mount sees the same bytes as in KB14,
-where the page must not win. Failing each such `msync` was rejected, since programs that share a page but no byte would get that error all the time.
-Only a write that first revokes the pages of all other mounts would fix both.
+**Fix.** Leases (`src/fs/leases.h`). A mount's record of an open file is linked to the inode. A change that finds another client's record raises a count in the
+inode, and waits until that mount has refreshed its kernel and acknowledged the count. The change reads the list in its own minitransaction, so an unshared file takes no further exchange.
+A writeback compares its mount's lease. If that has expired and an unchanged byte of the page differs from the file, it gives `EIO`.
 
-**Cost.** For each lock, one read per other file that is open with `O_RDWR` and has cached pages.
+| Rejected on paper | Why |
+|---|---|
+| Fail each `msync` of a page that another mount has changed | Programs that share a page but no byte would get that error all the time. |
+| Revoke the pages before the write | Page faults would have to wait for a writer that may be dead, and the new size is not known yet. |
+| Wait in the writeback | Two mounts with dirty pages would wait for each other. The next `fsync`, `close` or unlock waits instead. |
+| Signal through the mount's client record | A write would need the node of that record. |
 
-**Test.** `test_a_lock_of_another_file_refreshes_a_writable_mapping`.
+The kernel suspends writebacks during a truncation, and locks a page during a write with `--page-cache`. Of two such calls that
+run at once on two mounts, the earlier one therefore does not wait for the other mount.
+
+**Cost.** An update of a file that another mount has open takes two more durable updates and a poll: up to about 100 ms if the file was idle. If that mount is dead, it waits for its
+`--client-timeout`. A mount polls each node on which it has open files ten times a second, and an `open` takes one more read.
+[mount-coherence.md](../mount-coherence.md#cost-of-the-fixes-in-040) has measurements.
+
+**Tests.** `test_mount_leases.py`, `LeaseTest`, `test_a_lock_of_another_file_refreshes_a_writable_mapping`.

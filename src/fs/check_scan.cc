@@ -152,8 +152,8 @@ class GroupScanner {
       return scan_.report_problem(ProblemKind::kInvalidInode, "inode_number={} type={:#o}",
                                   id.number, id.get_type());
     }
-    scan_.inodes[address] = {inode.generation, inode.link_count, inode.parent,
-                             inode.reference_count, inode.first_lock};
+    scan_.inodes[address] = {inode.generation,      inode.link_count, inode.parent,
+                             inode.reference_count, inode.first_lock, inode.get_first_lease()};
     inodes_.push_back({id, inode});
   }
 

@@ -18,6 +18,7 @@ struct InodeSummary {
   Address parent = 0;
   uint32_t reference_count = 0;
   LockIndex first_lock = 0;
+  LockIndex first_lease = 0;
 };
 
 struct EntrySummary {

@@ -48,6 +48,9 @@ struct InodeUse {
   bool is_unlinked = false;  // By this client.
   // Oldest first. update_holds keeps at most one.
   std::vector<Hold> holds;
+  // With ClientState::takes_leases: the changes that need an announcement, and how many have one.
+  uint64_t change_count = 0;
+  uint64_t announced_change_count = 0;
 };
 
 // The locks of one owner and kind on one inode.
@@ -86,7 +89,7 @@ class TaskGroup {
 };
 
 // Keys of ClientState::tasks. The task for a client record has that client's nonce, which is
-// larger.
+// larger, and that for another client's lease has its token.
 enum TaskKey : uint64_t { kSweeperTask, kRepairTask, kShutdownTask };
 inline constexpr uint64_t kMinNonce = 4;
 
@@ -99,6 +102,8 @@ struct ClientState {
   bool is_registered() const { return id != ClientId(); }
 
   ClientId id;
+  // True for a mount, which acknowledges announcements and makes its own. See leases.h.
+  bool takes_leases = false;
   // The last value for ClientRecord::uses_fences, and the last one before `fences` was cleared.
   uint64_t fence_sequence = 1;
   uint64_t cleared_fence_sequence = 1;
@@ -108,6 +113,8 @@ struct ClientState {
 
   // By generation. Only update_holds erases entries.
   absl::node_hash_map<uint64_t, InodeUse> inode_uses;
+  // The keys of those that have a hold, or are releasing their last one.
+  absl::flat_hash_set<uint64_t> held_generations;
   // Grows with each rollback and expiry, which can remove the holds of earlier epochs.
   uint64_t hold_epoch = 0;
 

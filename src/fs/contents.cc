@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fs/block_map.h"
+#include "fs/leases.h"
 
 namespace minitx::fs {
 namespace {
@@ -176,11 +177,13 @@ Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, Byt
     }
     transaction.write_uncached(block, padded.empty() ? piece : ByteView(padded));
   }
-  if (!blocks.empty()) {
-    finish_write(transaction, map, id, offset);
-    update_data_version(transaction, id);
+  if (blocks.empty()) {
+    co_await transaction.commit();
+    co_return kDone;
   }
-  co_await transaction.commit();
+  finish_write(transaction, map, id, offset);
+  update_data_version(transaction, id);
+  co_await commit_data_change(transaction, id);
   co_return kDone;
 }
 
@@ -227,7 +230,7 @@ Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uin
     for (const Field& hole : holes) co_await map.add_block(hole, node_id, kUnwrittenFlag);
   }
   if (!blocks.empty()) finish_write(transaction, map, id, offset + length);
-  co_await transaction.commit();
+  co_await commit_data_change(transaction, id);
   co_return kDone;
 }
 
@@ -254,7 +257,11 @@ Task<bool> change_attributes(Transaction& transaction, InodeId id,
     }
     update_change_time(transaction, id);
   }
-  co_await transaction.commit();
+  if (changes.size) {
+    co_await commit_data_change(transaction, id);
+  } else {
+    co_await transaction.commit();
+  }
   co_return is_complete;
 }
 
@@ -267,7 +274,7 @@ Task<bool> punch_hole(Transaction& transaction, InodeId id, BlockRange range) {
   map.write_block_count();
   update_write_time(transaction, id);
   update_data_version(transaction, id);
-  co_await transaction.commit();
+  co_await commit_data_change(transaction, id);
   co_return !stop_index;
 }
 

@@ -1,5 +1,6 @@
 #include "fs/holds.h"
 
+#include "fs/leases.h"
 #include "fs/liveness.h"
 #include "fs/references.h"
 #include "fs/sweeper.h"
@@ -7,15 +8,27 @@
 namespace minitx::fs {
 namespace {
 
+constexpr uint32_t kMinDelayedAttemptIndex = 3;
+constexpr uint32_t kMaxDelayExponent = 12;
+
 bool has_current_hold(const ClientState& state, const InodeUse& use) {
   return !use.holds.empty() && use.holds.back().epoch == state.hold_epoch;
 }
 
 Task<Hold> add_hold(Transaction& transaction, InodeId id) {
   transaction.omit_fence();
-  co_await load_referable_inode(transaction, id);
+  if (const uint32_t index = transaction.get_attempt_index();
+      index >= kMinDelayedAttemptIndex && transaction.get_volume().state.takes_leases) {
+    // Of the mounts that open one file at once, only one per commit can link its lease.
+    Volume& volume = transaction.get_volume();
+    co_await volume.channel.sleep_for(
+        std::chrono::microseconds(volume.random() % (100U << std::min(index, kMaxDelayExponent))));
+    volume.cache.erase(get_inode_address(id));
+  }
+  const Inode inode = co_await load_referable_inode(transaction, id);
   const ClientId client = co_await register_client(transaction.get_volume(), id.get_node_id());
   Hold hold = co_await create_hold(transaction, get_inode_address(id), client);
+  co_await link_lease(transaction, id, inode, hold.stored);
   add_to_reference_count(transaction, id, 1);
   co_await transaction.commit();
   co_return hold;
@@ -65,6 +78,7 @@ InodeUse& get_inode_use(Volume& volume, InodeId inode) {
 
 void attach_hold(Volume& volume, InodeUse& use, Hold hold) {
   use.holds.push_back(std::move(hold));
+  volume.state.held_generations.insert(use.inode.generation);
   if (!has_current_hold(volume.state, use)) request_repair(volume);
 }
 
@@ -81,12 +95,16 @@ Task<> update_holds(Volume& volume, uint64_t generation) {
     if (hold.ok()) attach_hold(volume, use, *std::move(hold));
   }
   while (use.holds.size() > (use.needs_hold() ? 1 : 0)) {
-    Task<> release = release_hold(volume, std::move(use.holds.front()));
-    use.holds.erase(use.holds.begin());
+    // Within one epoch the oldest stays, since another client may be waiting for that lease.
+    const auto hold =
+        use.holds.front().epoch == use.holds.back().epoch ? use.holds.end() - 1 : use.holds.begin();
+    Task<> release = release_hold(volume, std::move(*hold));
+    use.holds.erase(hold);
     const Result<> released = co_await release.capture();
     // With a hold that it needs, the caller has no use for this error.
     if (!released.ok() && !use.needs_hold()) error = released.error();
   }
+  if (use.holds.empty()) state.held_generations.erase(generation);
   if (use.pin_count == 0 && use.open_count == 0) state.inode_uses.erase(generation);
   if (error.number != 0) co_return error;
   co_return kDone;

@@ -38,7 +38,7 @@ Attributes make_attributes(Address address, const Inode& inode) {
           .mode = id.get_type() | inode.permissions,
           .user_id = inode.user_id,
           .group_id = inode.group_id,
-          .device = id.get_type() == S_IFDIR ? 0 : inode.device,
+          .device = id.get_type() == S_IFDIR || id.get_type() == S_IFREG ? 0 : inode.device,
           .link_count = inode.link_count,
           .size = inode.size,
           .block_count = inode.block_count,

@@ -52,7 +52,8 @@ constexpr Address get_group_address(NodeId node_id, uint64_t group_index) {
   return make_address(node_id, (group_index + 1) * kGroupBytes);
 }
 
-// Version 2 is a subset of version 3, which adds overflow blocks and ClientRecord::fenced_nodes.
+// Version 2 is a subset of version 3, which adds overflow blocks, leases and
+// ClientRecord::fenced_nodes.
 // Version 1 is version 2 with zeros in the newer fields, except that it can have inodes without a
 // name and without a reference. The sweeper frees those, and then changes the version.
 inline constexpr uint32_t kFormatVersion = 3;
@@ -79,6 +80,12 @@ inline constexpr uint64_t kUnlinkedFlag = uint64_t{1} << 63;
 // The position of a state record on its node. 0 means none.
 using LockIndex = uint32_t;
 
+// See leases.h.
+struct LeaseList {
+  LockIndex first_lease;        // Valid if Inode::has_leases is 1.
+  uint32_t announcement_count;  // Starts with any value, and wraps around.
+};
+
 struct Inode {
   // The type in the low 4 bits, then random bits, then kUnlinkedFlag. 0 if the inode is free.
   uint64_t generation = 0;
@@ -104,16 +111,19 @@ struct Inode {
   union {
     uint64_t device = 0;
     uint64_t name_version;  // Of a directory. Each rename stores a random value; see lookup.h.
+    LeaseList leases;       // Of a regular file.
   };
   uint16_t permissions = 0;
   // A hint: an owner has waited long for a lock since the last unlock.
-  uint16_t has_lock_waiter = 0;
+  uint8_t has_lock_waiter = 0;
+  uint8_t has_leases = 0;
   uint32_t user_id = 0;
   uint32_t group_id = 0;
   LockIndex first_lock = 0;
 
   bool matches(InodeId id) const { return (generation & ~kUnlinkedFlag) == id.generation; }
   bool is_unlinked() const { return (generation & kUnlinkedFlag) != 0; }
+  LockIndex get_first_lease() const { return has_leases != 0 ? leases.first_lease : 0; }
 };
 static_assert(sizeof(Inode) == 256);
 

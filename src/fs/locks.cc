@@ -101,10 +101,10 @@ Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& hold
   if (is_unlock) {
     const Address flag = MINITX_INODE_FIELD(id, has_lock_waiter).get_address();
     transaction.read(flag, sizeof(inode.has_lock_waiter));
-    transaction.write_uncached(flag, view_bytes(uint16_t{0}));
+    transaction.write_uncached(flag, view_bytes(uint8_t{0}));
   }
   const TransactionResult result = co_await transaction.commit();
-  if (is_unlock && parse_bytes<uint16_t>(result.reads[0]) != 0) {
+  if (is_unlock && parse_bytes<uint8_t>(result.reads[0]) != 0) {
     volume.state.contended_generation = id.generation;
   }
   // The client has expired meanwhile, so the stored locks are abandoned.
@@ -115,7 +115,7 @@ Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& hold
 Task<> set_waiter_flag(Transaction& transaction, InodeId id) {
   co_await expect_live_inode(transaction, id);
   transaction.write_uncached(MINITX_INODE_FIELD(id, has_lock_waiter).get_address(),
-                             view_bytes(uint16_t{1}));
+                             view_bytes(uint8_t{1}));
   co_await transaction.commit();
   co_return kDone;
 }

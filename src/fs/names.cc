@@ -4,6 +4,7 @@
 
 #include "fs/directory.h"
 #include "fs/holds.h"
+#include "fs/leases.h"
 #include "fs/liveness.h"
 #include "fs/placement.h"
 #include "fs/references.h"
@@ -45,6 +46,7 @@ Task<UnlinkedInode> drop_last_link(Transaction& transaction, InodeId id, const I
   ClientId client;
   if (is_used_here) client = co_await register_client(volume, id.get_node_id());
   Hold hold = co_await create_hold(transaction, get_inode_address(id), client);
+  co_await link_lease(transaction, id, inode, hold.stored);
   transaction.write(MINITX_INODE_FIELD(id, link_count), view_bytes(uint32_t{0}));
   add_to_reference_count(transaction, id, 1);
   update_change_time(transaction, id);
@@ -151,6 +153,7 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
     const ClientId client = co_await register_client(volume, get_node_id(address));
     hold = co_await create_hold(transaction, address, client);
     inode.reference_count = 1;
+    make_lease(transaction, inode, hold->stored);
   }
   transaction.create(address, view_bytes(inode));
   co_await insert_entry(transaction, probe, make_inode_id(address, inode.generation));

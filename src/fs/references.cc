@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "fs/block_map.h"
+#include "fs/leases.h"
 
 namespace minitx::fs {
 namespace {
@@ -15,15 +16,6 @@ void expect_reference_count(Transaction& transaction, InodeId id, const Inode& i
 
 Error make_invalid_reference_error(Address address) {
   return make_errno(EIO, "invalid state record: address={:#x}", address);
-}
-
-Task<Reference> load_reference(Transaction& transaction, Address address) {
-  if (!transaction.is_valid_address(Table::kStates, address)) {
-    co_return make_invalid_reference_error(address);
-  }
-  const ByteView bytes = co_await transaction.load(address, kStateBytes);
-  transaction.expect({address}, bytes);
-  co_return parse_bytes<Reference>(bytes);
 }
 
 void free_state_record(Transaction& transaction, Address address) {
@@ -46,15 +38,17 @@ Task<Inode> load_referenced_inode(Transaction& transaction, const StoredReferenc
 }
 
 // Returns false if the hold remains, because the inode has more blocks to free.
-Task<bool> remove_hold(Transaction& transaction, Address address, InodeId id, const Inode& inode) {
+Task<bool> remove_hold(Transaction& transaction, const StoredReference& hold, InodeId id,
+                       const Inode& inode) {
   if (inode.is_unlinked()) expect_reference_count(transaction, id, inode);
   if (inode.is_unlinked() && inode.reference_count == 1) {
     const bool is_freed = co_await free_inode(transaction, id, inode);
     if (!is_freed) co_return false;
   } else {
     add_to_reference_count(transaction, id, -1);
+    co_await unlink_lease(transaction, id, hold.reference);
   }
-  free_state_record(transaction, address);
+  free_state_record(transaction, hold.address);
   co_return true;
 }
 
@@ -78,7 +72,8 @@ Task<bool> remove_reference(Transaction& transaction, const StoredReference& sto
     if (current.is_lock()) {
       co_await remove_locks(transaction, current, id, inode);
     } else {
-      is_removed = co_await remove_hold(transaction, stored.address, id, inode);
+      const StoredReference hold = {stored.address, current};
+      is_removed = co_await remove_hold(transaction, hold, id, inode);
     }
   }
   co_await transaction.commit();
@@ -125,6 +120,15 @@ Task<Address> claim_state_record(Transaction& transaction, NodeId node_id) {
 }
 
 Token make_token(Volume& volume) { return {volume.state.tokens, volume.random() | 1}; }
+
+Task<Reference> load_reference(Transaction& transaction, Address address) {
+  if (!transaction.is_valid_address(Table::kStates, address)) {
+    co_return make_invalid_reference_error(address);
+  }
+  const ByteView bytes = co_await transaction.load(address, kStateBytes);
+  transaction.expect({address}, bytes);
+  co_return parse_bytes<Reference>(bytes);
+}
 
 Task<Inode> load_referable_inode(Transaction& transaction, InodeId id) {
   const Inode inode = co_await load_inode(transaction, id);

@@ -13,6 +13,9 @@ inline constexpr size_t kMaxLocksPerInode = 4096;
 Task<Address> claim_state_record(Transaction& transaction, NodeId node_id);
 Token make_token(Volume& volume);
 
+// Returns and expects the record. Fails with EIO if `address` is not that of a state record.
+Task<Reference> load_reference(Transaction& transaction, Address address);
+
 // Like load_inode, and expects that the inode can take another reference.
 Task<Inode> load_referable_inode(Transaction& transaction, InodeId id);
 // Stores a hold on the inode at `inode`. The caller counts it in Inode::reference_count.

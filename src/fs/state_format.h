@@ -25,7 +25,7 @@ struct ClientId {
   bool operator==(const ClientId&) const = default;
 };
 
-enum class StateKind : uint16_t { kFree, kClient, kHold, kRangeLock, kWholeFileLock };
+enum class StateKind : uint16_t { kFree, kClient, kHold, kRangeLock, kWholeFileLock, kLease };
 
 // A superset of some node ids, modulo kBitCount.
 struct FencedNodes {
@@ -81,6 +81,25 @@ struct Reference {
   }
 };
 
+// The fields of a Reference that is a hold of a mount on a regular file. See leases.h.
+struct Lease {
+  ClientId client;
+  StateKind kind = StateKind::kLease;
+  uint16_t reserved = 0;
+  // Values of LeaseList::announcement_count: the last one that the mount has acknowledged, and that
+  // of its own last announcement with Announcement::blocks_refresh.
+  uint32_t acknowledged_count = 0;
+  uint64_t token = 0;
+  Address inode = 0;
+  uint32_t blocked_count = 0;
+  uint32_t padding = 0;
+  uint64_t progress_count = 0;  // Grows while a long refresh advances.
+  // The leases of an inode form a list that starts at Inode::leases, newest first.
+  LockIndex next_lease = 0;
+  LockIndex previous_lease = 0;
+};
+
+static_assert(sizeof(Lease) == kStateBytes && offsetof(Lease, inode) == offsetof(Reference, inode));
 static_assert(sizeof(ClientRecord) == kStateBytes && sizeof(Reference) == kStateBytes);
 static_assert(offsetof(ClientRecord, kind) == offsetof(Reference, kind));
 

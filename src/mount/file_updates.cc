@@ -7,6 +7,7 @@
 
 #include "fs/contents.h"
 #include "fs/inodes.h"
+#include "fs/leases.h"
 #include "mount/attributes.h"
 
 namespace minitx::mount {
@@ -51,15 +52,20 @@ Task<> stage_caller_write(fs::Transaction& transaction, CallerWrite& write) {
   co_return fs::kDone;
 }
 
-Task<uint64_t> stage_masked_write(fs::Transaction& transaction, fs::InodeId id, uint64_t offset,
-                                  ByteView data, ByteView mask) {
+Task<uint64_t> stage_masked_write(fs::Transaction& transaction, const Writeback& writeback,
+                                  bool& has_lease) {
+  const fs::InodeId id = writeback.inode;
+  const uint64_t offset = writeback.offset;
+  if (writeback.page_lease)
+    has_lease = co_await fs::is_lease_stored(transaction, *writeback.page_lease);
   const fs::Inode inode = co_await fs::load_regular_file(transaction, id);
   transaction.expect(MINITX_INODE_FIELD(id, size), fs::view_bytes(inode.size));
-  mask = mask.substr(0, inode.size - std::min(inode.size, offset));
+  const ByteView mask = writeback.mask.substr(0, inode.size - std::min(inode.size, offset));
   // Both are 0 if no byte remains.
   const size_t end = mask.find_last_not_of('\0') + 1;
   const size_t begin = std::min(mask.find_first_not_of('\0'), end);
-  co_await fs::write_contents(transaction, id, offset + begin, data.substr(begin, end - begin),
+  co_await fs::write_contents(transaction, id, offset + begin,
+                              writeback.data.substr(begin, end - begin),
                               mask.substr(begin, end - begin));
   co_return begin < end ? transaction.get_version_delta() : 0;
 }
@@ -85,12 +91,22 @@ Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId 
   co_return co_await fs::run_transaction(volume, stage);
 }
 
-Task<uint64_t> write_masked_bytes(fs::Volume& volume, fs::InodeId inode, uint64_t offset,
-                                  Bytes data, Bytes mask) {
-  return fs::run_transaction(
-      volume, [=, data = std::move(data), mask = std::move(mask)](fs::Transaction& transaction) {
-        return stage_masked_write(transaction, inode, offset, data, mask);
-      });
+Task<uint64_t> write_masked_bytes(fs::Volume& volume, const Writeback& writeback) {
+  bool has_lease = false;
+  const auto write_stage = [&](fs::Transaction& transaction) {
+    return stage_masked_write(transaction, writeback, has_lease);
+  };
+  const uint64_t version_delta = co_await fs::run_transaction(volume, write_stage);
+  if (has_lease) co_return version_delta;
+  const auto read_stage = [&](fs::Transaction& transaction) {
+    return fs::read_contents(transaction, writeback.inode, writeback.offset, writeback.data.size());
+  };
+  const fs::Result<Bytes> stored = co_await fs::run_transaction(volume, read_stage).capture();
+  if (stored.ok() && writeback.data.starts_with(*stored)) co_return version_delta;
+  co_return fs::make_errno(EIO,
+                           "a store through a mapping may be lost, because its page was stale "
+                           "after the expiry of this mount: inode_number={} offset={}",
+                           writeback.inode.number, writeback.offset);
 }
 
 }  // namespace minitx::mount

@@ -17,9 +17,17 @@ fs::Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::Inod
                             uint64_t offset, Bytes data, int open_flags,
                             std::optional<SystemCall> call);
 
+struct Writeback {
+  fs::InodeId inode;
+  uint64_t offset = 0;
+  ByteView data;
+  ByteView mask;
+  std::optional<fs::StoredReference> page_lease;  // See Node::page_lease.
+};
+
 // Stores the bytes of `data` whose byte in `mask` is 0xff, except those beyond the end of the file.
-// Returns what that has added to Attributes::data_version.
-fs::Task<uint64_t> write_masked_bytes(fs::Volume& volume, fs::InodeId inode, uint64_t offset,
-                                      Bytes data, Bytes mask);
+// Returns what that has added to Attributes::data_version. If the lease has ended and another byte
+// of `data` differs from the file, that byte may be a store too, so this fails with EIO afterwards.
+fs::Task<uint64_t> write_masked_bytes(fs::Volume& volume, const Writeback& writeback);
 
 }  // namespace minitx::mount

@@ -7,10 +7,12 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "fs/state_format.h"
 #include "minitx/fs/result.h"
 #include "minitx/fs/types.h"
 #include "mount/attribute_delivery.h"
@@ -112,11 +114,14 @@ struct Node {
   uint64_t page_fill_count = 0;
   uint64_t invalidated_fill_count = 0;
   uint64_t page_data_version = 0;
+  // While it is stored, no page lacks a change that has returned on another client.
+  std::optional<fs::StoredReference> page_lease;
   // What this node's writebacks have added to the data version. They make no page stale, so
   // `page_data_version` omits it.
   uint64_t writeback_version_sum = 0;
   uint64_t running_writeback_count = 0;
   uint64_t unfinished_writeback_count = 0;  // Includes those that wait to start.
+  bool has_new_writeback = false;  // One has finished since Server::poll_leases last looked.
   // A writable shared mapping needs a handle with O_RDWR, and the first one drops all earlier
   // pages. So pages are copied only while there is such a handle.
   uint64_t read_write_handle_count = 0;

@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "base/durations.h"
+#include "fs/contents.h"
 #include "fs/errors.h"
+#include "fs/leases.h"
 #include "fs/volume.h"
 #include "minitx/fs/parallel.h"
 #include "mount/attributes.h"
@@ -28,7 +30,9 @@ Server::Server(fs::FileSystem& file_system, const MountOptions& options)
     : file_system_(file_system),
       options_(options),
       nodes_(file_system.get_root()),
-      kernel_cache_(file_system.get_volume().channel) {}
+      kernel_cache_(file_system.get_volume().channel) {
+  file_system.get_volume().state.takes_leases = true;
+}
 
 bool Server::is_removal_race(const fs::Error& error) const {
   return error.number == ESTALE && options_.cache_timeout == Duration::zero();
@@ -47,8 +51,12 @@ Task<> Server::forget(Request& request, fuse_ino_t node_id, uint64_t lookup_coun
   return drop_lookups(nodes_.get_node(node_id), lookup_count);
 }
 
-Task<> Server::refresh_attributes(NodePointer node) {
-  const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
+Task<> Server::refresh_attributes(NodePointer node, bool omits_fence) {
+  const auto stage = [&](fs::Transaction& transaction) {
+    if (omits_fence) transaction.omit_fence();
+    return fs::read_attributes(transaction, node->get_inode());
+  };
+  const auto attributes = co_await fs::run_transaction(file_system_.get_volume(), stage).capture();
   if (attributes.ok()) {
     node->update_attributes(*attributes);
   } else if (is_removal_race(attributes.error())) {
@@ -81,15 +89,16 @@ Task<> Server::wait_for_writebacks(NodePointer node) {
   co_return co_await drain_writebacks(node);
 }
 
-Task<uint64_t> Server::read_page_version(NodePointer node) {
+Task<uint64_t> Server::read_page_version(NodePointer node, bool omits_fence) {
   const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
   co_await drain_writebacks(node);
-  const fs::Result<> refreshed = co_await refresh_attributes(node).capture();
+  const fs::Result<> refreshed = co_await refresh_attributes(node, omits_fence).capture();
   if (!refreshed.ok()) co_return refreshed.error();
   co_return node->attributes.data_version - node->writeback_version_sum;
 }
 
-Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precedes_reply) {
+Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precedes_reply,
+                                                  bool omits_fence) {
   const Clock::time_point start_time = Clock::now();
   const fs::KeyedMutex::Guard guard = co_await refresh_mutex_.acquire(node->id);
   if (Clock::now() - start_time >= options_.timeout) {
@@ -97,13 +106,15 @@ Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precede
                              node->get_inode().number);
   }
   const uint64_t truncation_count = node->kernel_size.finished_truncation_count;
-  const uint64_t page_version = co_await read_page_version(node);
+  const auto lease = fs::find_own_lease(file_system_.get_volume(), node->get_inode());
+  const uint64_t page_version = co_await read_page_version(node, omits_fence);
   const fs::Attributes attributes = node->attributes;
   // Only the reply can lower the size, which also drops the pages. An invalidation would make the
   // kernel discard it.
   if (precedes_reply && attributes.size < node->kernel_size.outdated_size) co_return attributes;
   co_await kernel_cache_.raise_size(node, attributes.size, truncation_count);
   co_await kernel_cache_.revalidate_pages(node, page_version);
+  node->page_lease = lease;
   // If the kernel processed an older reply late, it would discard the next one.
   if (!precedes_reply && attributes.size < node->kernel_size.max_reply_size) {
     kernel_cache_.invalidate_attributes(*node);
@@ -154,12 +165,6 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
     if (changes.size && set_id_bits != 0)
       changes.permissions = node->attributes.mode & ~set_id_bits;
   }
-  const uint64_t truncation_count = changes.size ? 1 : 0;
-  node->kernel_size.running_truncation_count += truncation_count;
-  const absl::Cleanup end_truncation = [&node, truncation_count] {
-    node->kernel_size.running_truncation_count -= truncation_count;
-    node->kernel_size.finished_truncation_count += truncation_count;
-  };
   const fs::Result<> changed =
       co_await run_update(request, file_system_.set_attributes(node->get_inode(), changes), node)
           .capture();
@@ -169,6 +174,13 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
     co_return changed.error();
   }
   apply_changes(changes, node->attributes);
+  if (changes.size) co_await announce_changes(request, node, /*blocks_refresh=*/true);
+  const uint64_t truncation_count = changes.size ? 1 : 0;
+  node->kernel_size.running_truncation_count += truncation_count;
+  const absl::Cleanup end_truncation = [&node, truncation_count] {
+    node->kernel_size.running_truncation_count -= truncation_count;
+    node->kernel_size.finished_truncation_count += truncation_count;
+  };
   co_await refresh_attributes(node);
   if (changes.size) co_await kernel_cache_.wait_for_raised_size(node);
   // The kernel never discards this reply.
@@ -270,6 +282,7 @@ Task<> Server::revalidate_writable_pages(NodePointer excluded_node) {
 void Server::run_periodic_tasks() {
   requests_.abandon_requests(options_.timeout);
   requests_.start_background_task(kernel_cache_.limit_page_copies());
+  poll_all_leases();
   const Clock::time_point now = Clock::now();
   if (now >= next_revalidation_time_) revalidate_open_files();
   std::vector<pid_t> expired_thread_ids;

@@ -10,6 +10,7 @@
 //
 // server.cc has the requests about inodes, server_names.cc those about directories,
 // server_files.cc those about open files, and server_locks.cc those about locks.
+// server_leases.cc has the mount's part of fs/leases.h.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -110,14 +111,16 @@ class Server {
   template <typename T>
   Task<T> run_in_directory(Task<T> task);
 
-  Task<> refresh_attributes(NodePointer node);
+  // With `omits_fence`, these also work while this mount has lost its locks.
+  Task<> refresh_attributes(NodePointer node, bool omits_fence = false);
   // Repeats the kernel's permission check, with the attributes that it has just requested for it.
   static Task<> check_access(Request& request, NodePointer node, uint32_t mask);
   // Refreshes the attributes, and returns the current value for Node::page_data_version.
-  Task<uint64_t> read_page_version(NodePointer node);
+  Task<uint64_t> read_page_version(NodePointer node, bool omits_fence = false);
   // Reads the attributes of a regular file, raises the kernel's size to theirs, and drops stale
   // pages. `precedes_reply` says that the kernel gets the result next.
-  Task<fs::Attributes> refresh_kernel_cache(NodePointer node, bool precedes_reply);
+  Task<fs::Attributes> refresh_kernel_cache(NodePointer node, bool precedes_reply,
+                                            bool omits_fence = false);
   void reply_attributes(Request& request, Node& node, const fs::Attributes& attributes) const;
   Task<> drop_lookups(NodePointer node, uint64_t lookup_count);
   // Waits until the files that are unlinked and closed now have been freed. Their forget requests
@@ -128,6 +131,15 @@ class Server {
   Task<> revalidate_files(FileGroup group, std::vector<NodePointer> nodes);
   // A lock may protect other files, and a writeback misses a store of the value in a stale page.
   Task<> revalidate_writable_pages(NodePointer excluded_node);
+
+  // Waits until the other mounts have seen the changes that this one has made to the file. Set
+  // `blocks_refresh` if the kernel locks pages or suspends writebacks until the reply.
+  Task<> announce_changes(Request& request, NodePointer node, bool blocks_refresh = false);
+  void poll_all_leases();
+  Task<> poll_leases(NodeId node_id, std::vector<fs::InodeId> inodes,
+                     std::vector<fs::StoredReference> leases);
+  // Acknowledges announcements until none has come for a while.
+  Task<> serve_lease(fs::InodeId inode, fs::StoredReference lease);
 
   // Counts one lookup.
   Task<NodePointer> add_node(Name name, fs::Attributes attributes, std::string link_target);
@@ -164,7 +176,7 @@ class Server {
                      fuse_file_info file);
   // Outlasts an outage: the kernel does not send the pages again, and reports the error of a
   // timeout to whichever process asks first.
-  Task<uint64_t> store_writeback(fs::InodeId inode, uint64_t offset, Bytes data, Bytes mask);
+  Task<uint64_t> store_writeback(NodePointer node, uint64_t offset, Bytes data, Bytes mask);
   // Waits for those that have arrived, also if they are abandoned.
   Task<> wait_for_writebacks(NodePointer node);
   // Precondition: the caller holds the node's key of version_mutex_.
@@ -196,6 +208,9 @@ class Server {
   bool is_stopping_ = false;
   // Those for which revalidate_files is running.
   absl::flat_hash_set<FileGroup> revalidated_groups_;
+  // Those for which poll_leases and serve_lease are running.
+  absl::flat_hash_set<NodeId> polled_node_ids_;
+  absl::flat_hash_set<uint64_t> served_lease_tokens_;
   Clock::time_point next_revalidation_time_;
 };
 

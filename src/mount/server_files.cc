@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "fs/errors.h"
+#include "fs/leases.h"
 #include "mount/attributes.h"
 #include "mount/direct_io.h"
 #include "mount/file_updates.h"
@@ -68,8 +69,10 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
   const bool bypasses_page_cache = node->is_regular_file() && (appends || !uses_page_cache());
   file.direct_io = bypasses_page_cache ? 1 : 0;
   file.fh = ++last_handle_id_;
-  if (node->open_count++ == 0)
+  if (node->open_count++ == 0) {
     node->page_data_version = node->attributes.data_version - node->writeback_version_sum;
+    node->page_lease = fs::find_own_lease(file_system_.get_volume(), node->get_inode());
+  }
   const bool is_read_write = (file.flags & O_ACCMODE) == O_RDWR;
   if (is_read_write) ++node->read_write_handle_count;
   handles_[file.fh] = std::make_shared<Handle>(
@@ -104,13 +107,16 @@ Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
     // A read call whose buffer is in a dropped page of a mapping would lose its bytes.
     file.keep_cache =
         node->read_write_handle_count > 0 && node->page_copies.get_byte_count() > 0 ? 1 : 0;
-    // The kernel may have discarded the replies to the lookup and the getattr of this open.
-    if (file.keep_cache != 0 || node->attributes.size > node->kernel_size.min_size) {
-      co_await refresh_kernel_cache(node, /*precedes_reply=*/false);
-    }
     const fs::Result<> opened = co_await file_system_.open_inode(node->get_inode()).capture();
     if (opened.error().number == ESTALE) start_open_retry(request);
     if (!opened.ok()) co_return opened.error();
+    // Changes before the lease had no announcement. The kernel may also have discarded the replies
+    // to the lookup and the getattr of this open.
+    const auto refreshed = co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
+    if (!refreshed.ok()) {
+      close_in_background(node->get_inode());
+      co_return refreshed.error();
+    }
     if (node->read_write_handle_count == 0) file.keep_cache = 0;
   }
   open_handle(request, node, file);
@@ -138,6 +144,7 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
   if (uncertain_generations_.contains(node->get_inode().generation)) {
     co_return make_uncertain_writeback_error(node->get_inode());
   }
+  co_await announce_changes(request, node);
   // The read waits for the early acknowledgments that library clients got for this inode.
   const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
   if (!attributes.ok() && attributes.error().number != ESTALE) co_return attributes.error();
@@ -193,10 +200,12 @@ Task<> Server::finish_write(Request& request, NodePointer node, uint64_t end_off
   co_return kDone;
 }
 
-Task<uint64_t> Server::store_writeback(fs::InodeId inode, uint64_t offset, Bytes data, Bytes mask) {
+Task<uint64_t> Server::store_writeback(NodePointer node, uint64_t offset, Bytes data, Bytes mask) {
+  const fs::InodeId inode = node->get_inode();
+  const Writeback writeback = {inode, offset, data, mask, node->page_lease};
   while (true) {
     const fs::Result<uint64_t> stored =
-        co_await write_masked_bytes(file_system_.get_volume(), inode, offset, data, mask).capture();
+        co_await write_masked_bytes(file_system_.get_volume(), writeback).capture();
     if (stored.ok()) co_return *stored;
     if (stored.error().number == EINPROGRESS) break;
     if (is_stopping_ || stored.error().number != ETIMEDOUT) co_return stored.error();
@@ -234,10 +243,11 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
     --node->running_writeback_count;
     --node->unfinished_writeback_count;
   };
-  auto update = store_writeback(node->get_inode(), offset, std::move(data), std::move(mask));
+  auto update = store_writeback(node, offset, std::move(data), std::move(mask));
   const uint64_t version_delta = co_await run_update(request, std::move(update), node);
   if (request.send_reply(fuse_reply_write, length)) {
     node->writeback_version_sum += version_delta;
+    node->has_new_writeback = true;
     node->page_copies.confirm_writeback(offset, length);
   }
   co_return kDone;
@@ -299,6 +309,7 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
     node->attributes.mode &= ~get_set_id_bits(node->attributes.mode);
     kernel_cache_.invalidate_attributes(*node);
   }
+  co_await announce_changes(request, node, /*blocks_refresh=*/uses_pages(file));
   co_await finish_write(request, node, offset + length);
   request.send_reply(fuse_reply_write, length);
   co_return kDone;
@@ -317,6 +328,7 @@ Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t of
     co_await run_update(request, std::move(update), node);
     request.record_progress();
   }
+  co_await announce_changes(request, node);
   co_await finish_write(request, node, end_offset);
   request.send_success();
   co_return kDone;

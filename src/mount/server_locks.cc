@@ -69,6 +69,7 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
   lock.owner = node->get_lock_holder_id(owner);
   if (lock.owner != 0) co_await prepare_lock_change(node, lock);
   if (lock.mode == fs::LockMode::kUnlocked) {
+    co_await announce_changes(request, node);
     request.send_success();
     co_return kDone;
   }
@@ -120,6 +121,7 @@ Task<> Server::flush(Request& request, fuse_ino_t node_id, uint64_t owner_id) {
   const LockOwner owner = {fs::LockKind::kRange, owner_id};
   if (node->lock_holders.contains(owner)) co_await release_locks(node, owner);
   if (std::exchange(node->fails_next_flush, false)) co_return node->writeback_error;
+  co_await announce_changes(request, node);
   request.send_success();
   co_return kDone;
 }

@@ -200,13 +200,14 @@ Task<> Server::create(Request& request, Name name, mode_t mode, fuse_file_info f
   options.opens_inode = true;
   const std::string no_target;
   std::optional<fs::Attributes> attributes;
+  bool is_created = false;
   while (!attributes) {
     const Clock::time_point start_time = Clock::now();
     const auto created =
         co_await create_inode(request, parent, name.name, options, no_target).capture();
     if (created.ok()) {
       attributes = *created;
-
+      is_created = true;
     } else if (created.error().number == EEXIST && (file.flags & O_EXCL) == 0) {
       attributes = co_await open_existing_file(request, parent, name.name, file.flags);
       if (!attributes) {
@@ -217,6 +218,11 @@ Task<> Server::create(Request& request, Name name, mode_t mode, fuse_file_info f
     }
   }
   const NodePointer node = co_await add_node(std::move(name), *attributes, no_target);
+  if (!is_created) {
+    const fs::Result<> announced = co_await announce_changes(request, node).capture();
+    const auto refreshed = co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
+    if (!announced.ok() || !refreshed.ok()) request.send_error(EIO);
+  }
   const fuse_entry_param entry = make_entry(*node);
   open_handle(request, node, file);
   if (!request.send_reply(fuse_reply_create, &entry, &file)) {

@@ -110,10 +110,14 @@ def pause_process(pid):
 
 
 def wait_until_blocked_in_mount(process):
-    wchan = Path(f"/proc/{process.pid}/wchan")
+    wait_until_thread_is_blocked(process.pid)
+
+
+def wait_until_thread_is_blocked(thread_id):
+    wchan = Path(f"/proc/{thread_id}/wchan")
     wait_until(
         lambda: wchan.read_text().startswith(("request_wait_answer", "fuse_", "__fuse_")),
-        f"a FUSE request of pid={process.pid}",
+        f"a FUSE request of thread_id={thread_id}",
     )
 
 
@@ -124,6 +128,25 @@ def wait_until_request_is_read(process, other_descriptor):
     """
     wait_until_blocked_in_mount(process)
     os.close(os.dup(other_descriptor))
+
+
+def race_with_append(cluster, directory, write):
+    """Calls write(descriptor) on an empty file. Another mount appends b"first" after the kernel has
+    built the first request. Returns the result of the call, and then the bytes of the file.
+    """
+    left, right = directory / "left", directory / "right"
+    with mount_file_system(cluster, left) as process, mount_file_system(cluster, right):
+        with open(left / "file", "w+b") as local, open(right / "file", "a+b") as other:
+            with ThreadPoolExecutor(1) as writer, ThreadPoolExecutor(1) as appender:
+                thread_id = writer.submit(threading.get_native_id).result()
+                with pause_process(process.pid):
+                    os.waitpid(process.pid, os.WUNTRACED)
+                    written = writer.submit(write, local.fileno())
+                    wait_until_thread_is_blocked(thread_id)
+                    appended = appender.submit(os.write, other.fileno(), b"first")
+                    wait_until(lambda: os.fstat(other.fileno()).st_size > 0, "the append")
+                assert appended.result() == 5
+                return written.result(), os.pread(other.fileno(), 100, 0)
 
 
 def retry_after_timeout(function, *arguments):
@@ -150,17 +173,27 @@ def make_directory_on_node(path, node_id):
     return path
 
 
-def write_asynchronously(descriptor, data, flags=0):
-    """Submits one IOCB_CMD_PWRITE at offset 0 with the RWF_* `flags`, and waits for its end."""
+def submit_request(descriptor, opcode, data, flags=0):
+    """Runs one IOCB_CMD_* `opcode` at offset 0 with the RWF_* `flags`. Returns its buffer."""
     setup_number, submit_number, destroy_number = AIO_CALL_NUMBERS
     call, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
     with mmap.mmap(-1, len(data)) as buffer:
         buffer[:] = data
         address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
-        iocb = struct.pack("12xIHxxIQQ32x", flags, 1, descriptor, address, len(data))
+        iocb = struct.pack("12xIHxxIQQ32x", flags, opcode, descriptor, address, len(data))
         assert call(setup_number, 1, ctypes.byref(context)) == 0
         assert call(submit_number, context, 1, ctypes.byref(ctypes.c_char_p(iocb))) == 1
         assert call(destroy_number, context) == 0
+        return buffer[:]
+
+
+def read_asynchronously(descriptor, length):
+    """Pads the result with zeros."""
+    return submit_request(descriptor, 0, bytes(length))
+
+
+def write_asynchronously(descriptor, data, flags=0):
+    submit_request(descriptor, 1, data, flags)
 
 
 def read_with_sendfile(descriptor):

@@ -16,6 +16,7 @@ from mounts import (
     mount_twice,
     open_descriptor,
     pause_process,
+    race_with_append,
     read_with_sendfile,
     repeat_in_background,
     requires_fuse,
@@ -82,14 +83,25 @@ def test_a_lock_is_free_when_its_close_returns(mount_points, descriptors):
         assert all(results)
 
 
-def test_the_offset_after_an_append_is_the_size(descriptors):
-    offsets = []
-    for descriptor in descriptors * ROUND_COUNT:
+def test_the_offset_after_a_racing_append_is_the_size(single_node, tmp_path):
+    def append(descriptor):
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
-        os.write(descriptor, b"x")
-        offsets.append(os.lseek(descriptor, 0, os.SEEK_CUR))
+        os.write(descriptor, b"second")
+        return os.lseek(descriptor, 0, os.SEEK_CUR)
+
+    offset, contents = race_with_append(single_node, tmp_path, append)
+    assert contents == b"firstsecond"
     with expect_known_bug("KB15"):
-        assert offsets == list(range(4, 4 + 2 * ROUND_COUNT))
+        assert offset == len(contents)
+
+
+def test_a_racing_asynchronous_rwf_append_overwrites_nothing(single_node, tmp_path):
+    def append(descriptor):
+        write_asynchronously(descriptor, b"second", os.RWF_APPEND)
+
+    _, contents = race_with_append(single_node, tmp_path, append)
+    with expect_known_bug("KB2"):
+        assert contents == b"firstsecond"
 
 
 def test_the_parent_of_a_directory_follows_a_move_by_another_mount(mount_points):
@@ -102,17 +114,6 @@ def test_the_parent_of_a_directory_follows_a_move_by_another_mount(mount_points)
             assert os.stat("..", dir_fd=moved).st_ino == (left / "parent").stat().st_ino
 
 
-def test_sendfile_sees_an_append_at_once(descriptors):
-    left, right = descriptors
-    sizes = []
-    for index in range(ROUND_COUNT):
-        os.pwrite(right, b"x", 3 + index)
-        sizes.append(len(read_with_sendfile(left)))
-    # Some kernels send a request for each sendfile call.
-    with expect_known_bug("KB5", is_race=True):
-        assert sizes == list(range(4, 4 + ROUND_COUNT))
-
-
 def test_lseek_sees_a_truncation_without_a_lock(descriptors):
     left, right = descriptors
     sizes = []
@@ -123,13 +124,6 @@ def test_lseek_sees_a_truncation_without_a_lock(descriptors):
                 sizes.append(os.lseek(left, 0, os.SEEK_END))
     with expect_known_bug("MNT1", is_race=True):
         assert sizes == list(range(200, 0, -1))
-
-
-def test_an_asynchronous_rwf_append_overwrites_nothing(descriptors):
-    for descriptor in descriptors * 5:
-        write_asynchronously(descriptor, b"x", os.RWF_APPEND)
-    with expect_known_bug("KB2", is_race=True):
-        assert os.fstat(descriptors[0]).st_size == 3 + 10
 
 
 @pytest.mark.parametrize(
@@ -150,19 +144,6 @@ def test_a_split_write_is_atomic(mount_points, descriptors, bug_id, buffer_count
         assert writer.returncode == 0
     with expect_known_bug(bug_id, is_race=True):
         assert {size % (buffer_count * buffer_bytes) for size in sizes} == {3}
-
-
-def test_a_store_of_the_value_in_a_stale_page_is_written_back(descriptors):
-    left, right = descriptors
-    contents = set()
-    with mmap.mmap(left, 0) as memory:
-        for _ in range(ROUND_COUNT):
-            os.pwrite(right, b"new", 0)
-            memory[:] = b"old"
-            memory.flush()
-            contents.add(os.pread(right, 3, 0))
-    with expect_known_bug("FS1"):
-        assert contents == {b"old"}
 
 
 def test_a_writeback_keeps_a_time_that_was_set_after_the_store(descriptors):

@@ -1,0 +1,275 @@
+#include "fs/leases.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "fs/bulk_read.h"
+#include "fs/liveness.h"
+#include "fs/references.h"
+#include "fs/sweeper.h"
+
+namespace minitx::fs {
+namespace {
+
+constexpr Duration kMinPollDelay = std::chrono::microseconds(500);
+constexpr Duration kMaxPollDelay = std::chrono::milliseconds(50);
+// A running mount usually acknowledges within this time.
+constexpr Duration kLivenessCheckDelay = std::chrono::milliseconds(200);
+
+bool has_reached(uint32_t count, uint32_t target_count) {
+  return static_cast<int32_t>(count - target_count) >= 0;
+}
+
+// `current` is the record at the address of `lease`.
+bool is_only_lease(const StoredReference& lease, const Lease& current) {
+  return current.token == lease.reference.token && current.next_lease == 0 &&
+         current.previous_lease == 0;
+}
+
+Task<Address> get_lease_address(Volume& volume, InodeId id, LockIndex index) {
+  const Address address = get_lock_address(id.get_node_id(), index);
+  if (volume.geometry[Table::kStates].contains(address) && volume.channel.contains(address)) {
+    co_return address;
+  }
+  co_return make_errno(EIO, "invalid lease: inode_number={} address={:#x}", id.number, address);
+}
+
+// Returns the new list, or std::nullopt if no other client has a lease.
+Task<std::optional<LeaseList>> raise_announcement_count(Transaction& transaction, InodeId id,
+                                                        bool blocks_refresh) {
+  transaction.omit_fence();
+  transaction.require_durable_result();
+  const Inode inode = co_await load_inode(transaction, id);
+  transaction.expect(MINITX_INODE_FIELD(id, has_leases), view_bytes(inode.has_leases));
+  transaction.expect(MINITX_INODE_FIELD(id, leases), view_bytes(inode.leases));
+  const std::optional<StoredReference> own = find_own_lease(transaction.get_volume(), id);
+  Lease current;
+  if (own) {
+    const Reference reference = co_await load_reference(transaction, own->address);
+    current = std::bit_cast<Lease>(reference);
+  }
+  if (inode.has_leases == 0 || (own && is_only_lease(*own, current))) {
+    co_await transaction.commit();
+    co_return std::nullopt;
+  }
+  LeaseList leases = inode.leases;
+  const uint32_t count = ++leases.announcement_count;
+  transaction.write(MINITX_INODE_FIELD(id, leases), view_bytes(leases));
+  if (own && current.token == own->reference.token) {
+    if (current.acknowledged_count + 1 == count) current.acknowledged_count = count;
+    if (blocks_refresh) current.blocked_count = count;
+    transaction.write({own->address}, view_bytes(current));
+  }
+  co_await transaction.commit();
+  co_return leases;
+}
+
+Task<> release_if_abandoned(Volume& volume, StoredReference lease) {
+  const bool is_released = co_await is_abandoned(volume, lease.reference);
+  if (is_released) co_return co_await release_reference(volume, lease);
+  watch_client(volume, lease.reference.client);
+  co_return kDone;
+}
+
+// Returns the next lease after the one at `index`, or std::nullopt if that one has ended.
+Task<std::optional<LockIndex>> wait_for_lease(Volume& volume, InodeId id, LockIndex index,
+                                              uint32_t count, const Announcement& announcement,
+                                              Deadline& deadline) {
+  const Address address = co_await get_lease_address(volume, id, index);
+  Channel& channel = volume.durable_channel;
+  Duration total_delay = Duration::zero();
+  for (std::optional<uint64_t> progress_count;;) {
+    const Bytes bytes = co_await channel.read(address, kStateBytes, deadline);
+    const auto lease = parse_bytes<Lease>(bytes);
+    if (lease.kind != StateKind::kLease || lease.inode != get_inode_address(id)) {
+      co_return std::nullopt;
+    }
+    if (lease.client == volume.state.id || has_reached(lease.acknowledged_count, count) ||
+        (announcement.blocks_refresh && has_reached(lease.blocked_count, count))) {
+      co_return lease.next_lease;
+    }
+    const bool has_progress = progress_count && *progress_count != lease.progress_count;
+    progress_count = lease.progress_count;
+    if (has_progress) deadline = channel.make_deadline();
+    if (announcement.should_wait && !announcement.should_wait(has_progress)) {
+      co_return make_errno(EINTR, "wait for a lease was cancelled: inode_number={}", id.number);
+    }
+    if (total_delay >= kLivenessCheckDelay) {
+      const StoredReference stored = {address, parse_bytes<Reference>(bytes)};
+      volume.state.tasks.start(lease.token, release_if_abandoned(volume, stored));
+    }
+    const Duration delay = std::clamp(total_delay / 8, kMinPollDelay, kMaxPollDelay);
+    total_delay += delay;
+    co_await channel.sleep_for(delay);
+  }
+}
+
+Task<> update_own_lease(Volume& volume, StoredReference lease,
+                        std::function<void(Transaction&)> update) {
+  const auto stage = [&](Transaction& transaction) -> Task<> {
+    transaction.omit_fence();
+    const bool is_stored = co_await is_lease_stored(transaction, lease);
+    if (is_stored) update(transaction);
+    co_await transaction.commit();
+    co_return kDone;
+  };
+  co_return co_await run_transaction(volume, stage);
+}
+
+}  // namespace
+
+bool make_lease(Transaction& transaction, Inode& inode, StoredReference& hold) {
+  Reference& reference = hold.reference;
+  if (!transaction.get_volume().state.takes_leases || reference.client == ClientId() ||
+      make_inode_id(reference.inode, inode.generation).get_type() != S_IFREG) {
+    return false;
+  }
+  const LeaseList leases = {inode.get_first_lease(), inode.leases.announcement_count};
+  reference = std::bit_cast<Reference>(Lease{.client = reference.client,
+                                             .acknowledged_count = leases.announcement_count,
+                                             .token = reference.token,
+                                             .inode = reference.inode,
+                                             .blocked_count = leases.announcement_count,
+                                             .next_lease = leases.first_lease});
+  transaction.create(hold.address, view_bytes(reference));
+  inode.leases = {get_lock_index(hold.address), leases.announcement_count};
+  inode.has_leases = 1;
+  return true;
+}
+
+Task<> link_lease(Transaction& transaction, InodeId id, Inode inode, StoredReference& hold) {
+  Inode changed = inode;
+  if (!make_lease(transaction, changed, hold)) co_return kDone;
+  transaction.expect(MINITX_INODE_FIELD(id, has_leases), view_bytes(inode.has_leases));
+  transaction.expect(MINITX_INODE_FIELD(id, leases), view_bytes(inode.leases));
+  transaction.write(MINITX_INODE_FIELD(id, has_leases), view_bytes(changed.has_leases));
+  transaction.write(MINITX_INODE_FIELD(id, leases), view_bytes(changed.leases));
+  if (inode.has_leases == 0) co_return kDone;
+  const Address next =
+      co_await get_lease_address(transaction.get_volume(), id, inode.leases.first_lease);
+  transaction.write({next, offsetof(Lease, previous_lease)},
+                    view_bytes(changed.leases.first_lease));
+  co_return kDone;
+}
+
+Task<> unlink_lease(Transaction& transaction, InodeId id, Reference hold) {
+  if (hold.kind != StateKind::kLease) co_return kDone;
+  Volume& volume = transaction.get_volume();
+  const auto lease = std::bit_cast<Lease>(hold);
+  if (lease.next_lease != 0) {
+    const Address next = co_await get_lease_address(volume, id, lease.next_lease);
+    transaction.write({next, offsetof(Lease, previous_lease)}, view_bytes(lease.previous_lease));
+  }
+  if (lease.previous_lease != 0) {
+    const Address previous = co_await get_lease_address(volume, id, lease.previous_lease);
+    transaction.write({previous, offsetof(Lease, next_lease)}, view_bytes(lease.next_lease));
+  } else if (lease.next_lease != 0) {
+    transaction.write(MINITX_INODE_FIELD(id, leases.first_lease), view_bytes(lease.next_lease));
+  } else {
+    transaction.write(MINITX_INODE_FIELD(id, has_leases), view_bytes(uint8_t{0}));
+  }
+  co_return kDone;
+}
+
+std::optional<StoredReference> find_own_lease(const Volume& volume, InodeId id) {
+  const auto use = volume.state.inode_uses.find(id.generation);
+  if (use == volume.state.inode_uses.end()) return std::nullopt;
+  for (const Hold& hold : use->second.holds) {
+    if (hold.epoch == use->second.holds.back().epoch &&
+        hold.stored.reference.kind == StateKind::kLease) {
+      return hold.stored;
+    }
+  }
+  return std::nullopt;
+}
+
+Task<bool> is_lease_stored(Transaction& transaction, StoredReference lease) {
+  const ByteView bytes = co_await transaction.load(lease.address, kStateBytes);
+  const uint64_t token = parse_bytes<Lease>(bytes).token;
+  transaction.expect_identity({lease.address, offsetof(Lease, token)}, view_bytes(token));
+  co_return token == lease.reference.token;
+}
+
+Task<> commit_data_change(Transaction& transaction, InodeId id) {
+  Volume& volume = transaction.get_volume();
+  const std::optional<StoredReference> own = find_own_lease(volume, id);
+  const size_t read_index =
+      transaction.read(MINITX_INODE_FIELD(id, has_leases).get_address(), sizeof(uint8_t));
+  if (own) transaction.read(own->address, kStateBytes);
+  const TransactionResult result = co_await transaction.commit();
+  if (parse_bytes<uint8_t>(result.reads[read_index]) == 0 ||
+      (own && is_only_lease(*own, parse_bytes<Lease>(result.reads[read_index + 1])))) {
+    co_return kDone;
+  }
+  if (volume.state.takes_leases) {
+    const auto use = volume.state.inode_uses.find(id.generation);
+    if (use != volume.state.inode_uses.end()) ++use->second.change_count;
+    co_return kDone;
+  }
+  const Announcement announcement;
+  const Result<> announced = co_await announce_change(volume, id, announcement).capture();
+  if (announced.ok()) co_return kDone;
+  co_return make_errno(EINPROGRESS,
+                       "the update of inode_number={} has committed, but a mount that has the file "
+                       "open has not acknowledged it: {}",
+                       id.number, announced.error().message);
+}
+
+Task<> announce_change(Volume& volume, InodeId id, const Announcement& announcement) {
+  const auto stage = [&](Transaction& transaction) {
+    return raise_announcement_count(transaction, id, announcement.blocks_refresh);
+  };
+  const auto raised = co_await run_transaction(volume, stage).capture();
+  if (!raised.ok() && raised.error().number != ESTALE) co_return raised.error();
+  const LeaseList leases = raised.ok() ? raised->value_or(LeaseList()) : LeaseList();
+  // New leases enter at the front, so a walk from any lease reaches all earlier ones.
+  Deadline deadline = volume.channel.make_deadline();
+  for (LockIndex index = leases.first_lease; index != 0;) {
+    const std::optional<LockIndex> next = co_await wait_for_lease(
+        volume, id, index, leases.announcement_count, announcement, deadline);
+    if (next) {
+      index = *next;
+      continue;
+    }
+    const Bytes bytes =
+        co_await volume.durable_channel.read(get_inode_address(id), sizeof(Inode), deadline);
+    const auto inode = parse_bytes<Inode>(bytes);
+    index = inode.matches(id) ? inode.get_first_lease() : 0;
+  }
+  co_return kDone;
+}
+
+Task<std::vector<std::optional<uint32_t>>> read_pending_announcements(
+    Volume& volume, std::vector<StoredReference> leases) {
+  std::vector<Range> ranges;
+  for (const StoredReference& lease : leases) {
+    ranges.push_back({lease.address, kStateBytes});
+    ranges.push_back({lease.reference.inode + offsetof(Inode, leases), sizeof(LeaseList)});
+  }
+  const std::vector<Bytes> contents = co_await read_ranges(volume.durable_channel, ranges);
+  std::vector<std::optional<uint32_t>> counts(leases.size());
+  for (size_t index = 0; index < leases.size(); ++index) {
+    const auto current = parse_bytes<Lease>(contents[2 * index]);
+    const uint32_t count = parse_bytes<LeaseList>(contents[2 * index + 1]).announcement_count;
+    if (current.token == leases[index].reference.token && current.acknowledged_count != count) {
+      counts[index] = count;
+    }
+  }
+  co_return counts;
+}
+
+Task<> acknowledge_announcement(Volume& volume, StoredReference lease,
+                                uint32_t announcement_count) {
+  return update_own_lease(volume, lease, [=](Transaction& transaction) {
+    transaction.write({lease.address, offsetof(Lease, acknowledged_count)},
+                      view_bytes(announcement_count));
+  });
+}
+
+Task<> report_refresh_progress(Volume& volume, StoredReference lease) {
+  return update_own_lease(volume, lease, [=](Transaction& transaction) {
+    transaction.add({lease.address, offsetof(Lease, progress_count)}, 1);
+  });
+}
+
+}  // namespace minitx::fs

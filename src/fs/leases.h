@@ -1,0 +1,52 @@
+// Leases: a change of a file's data or size returns only after every other mount that has the file
+// open has refreshed its kernel's pages and size, which the kernel uses without a request.
+//
+// Each hold of a mount on a regular file is a lease. A client whose change finds another client's
+// lease announces the change after the commit, by raising a count in the inode. It then waits until
+// each earlier lease has acknowledged that count or is gone. A mount polls the counts of its
+// leases, and reads the file's attributes after it has taken one. A dead mount's leases end with
+// its expiry.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "fs/inodes.h"
+
+namespace minitx::fs {
+
+// Turns the result of create_hold into a lease, if it has to be one, and updates the list in
+// `inode`. Returns whether it did. This suffices for an inode that the transaction creates.
+bool make_lease(Transaction& transaction, Inode& inode, StoredReference& hold);
+// Like make_lease, for a stored inode that comes from load_inode.
+Task<> link_lease(Transaction& transaction, InodeId id, Inode inode, StoredReference& hold);
+// Does nothing unless `hold`, which comes from load_reference, is a lease.
+Task<> unlink_lease(Transaction& transaction, InodeId id, Reference hold);
+// Returns this client's lease of the file.
+std::optional<StoredReference> find_own_lease(const Volume& volume, InodeId id);
+// Returns and expects whether `lease` is still stored.
+Task<bool> is_lease_stored(Transaction& transaction, StoredReference lease);
+
+// Commits a change of the data or size, and announces it. A client that takes leases only counts it
+// in InodeUse::change_count, because it must not wait in each kind of request.
+Task<> commit_data_change(Transaction& transaction, InodeId id);
+
+struct Announcement {
+  // This client may be unable to refresh the file before the wait ends. So that two such clients do
+  // not wait for each other, the earlier one does not wait for the later one.
+  bool blocks_refresh = false;
+  // Precedes each further poll, and returns false to end the wait with EINTR. May be empty.
+  std::function<bool(bool has_progress)> should_wait;
+};
+// Fails with ETIMEDOUT if a lease shows no progress for FileSystemOptions::timeout.
+Task<> announce_change(Volume& volume, InodeId id, const Announcement& announcement);
+
+// Returns, for each of this client's `leases`, the count that it has to acknowledge.
+Task<std::vector<std::optional<uint32_t>>> read_pending_announcements(
+    Volume& volume, std::vector<StoredReference> leases);
+Task<> acknowledge_announcement(Volume& volume, StoredReference lease, uint32_t announcement_count);
+// Restarts the timeouts of the clients that wait for `lease`.
+Task<> report_refresh_progress(Volume& volume, StoredReference lease);
+
+}  // namespace minitx::fs

@@ -1,0 +1,109 @@
+// The part of Server that announces its changes of files, and acknowledges those of other clients.
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "fs/leases.h"
+#include "mount/server.h"
+
+namespace minitx::mount {
+namespace {
+
+using fs::kDone;
+
+// A file is polled more often for this long after an announcement.
+constexpr Duration kFastPollDuration = std::chrono::milliseconds(500);
+constexpr Duration kMinPollDelay = std::chrono::microseconds(500);
+
+}  // namespace
+
+Task<> Server::announce_changes(Request& request, NodePointer node, bool blocks_refresh) {
+  fs::Volume& volume = file_system_.get_volume();
+  auto& uses = volume.state.inode_uses;
+  const fs::InodeId inode = node->get_inode();
+  if (!uses.contains(inode.generation)) co_return kDone;
+  const uint64_t change_count = uses.at(inode.generation).change_count;
+  if (change_count == uses.at(inode.generation).announced_change_count) co_return kDone;
+  const fs::Announcement announcement = {blocks_refresh, [&](bool has_progress) {
+                                           if (has_progress) request.record_progress();
+                                           return !request.is_abandoned() && !is_stopping_;
+                                         }};
+  const fs::Result<> announced =
+      co_await fs::announce_change(volume, inode, announcement).capture();
+  if (!announced.ok() && is_stopping_) co_return fs::make_errno(ENOTCONN, "the mount is stopping");
+  if (!announced.ok()) co_return announced.error();
+  // Only a request without a reply keeps the inode pinned.
+  if (request.is_abandoned()) co_return kDone;
+  uint64_t& announced_count = uses.at(inode.generation).announced_change_count;
+  announced_count = std::max(announced_count, change_count);
+  co_return kDone;
+}
+
+Task<> Server::serve_lease(fs::InodeId inode, fs::StoredReference lease) {
+  const uint64_t token = lease.reference.token;
+  served_lease_tokens_.insert(token);
+  const absl::Cleanup end_service = [this, token] { served_lease_tokens_.erase(token); };
+  fs::Volume& volume = file_system_.get_volume();
+  const std::vector<fs::StoredReference> leases(1, lease);
+  Clock::time_point last_time = Clock::now();
+  while (!is_stopping_ && Clock::now() - last_time < kFastPollDuration) {
+    const auto counts = co_await fs::read_pending_announcements(volume, leases);
+    const std::optional<uint32_t> count = counts[0];
+    if (!count) {
+      co_await volume.channel.sleep_for(std::max(kMinPollDelay, (Clock::now() - last_time) / 8));
+      continue;
+    }
+    if (const NodePointer node = nodes_.find_node(0, inode)) {
+      const uint64_t truncation_count = node->kernel_size.finished_truncation_count;
+      co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
+      // A truncation keeps the refresh from raising the size.
+      if (node->kernel_size.has_truncation_since(truncation_count)) continue;
+    }
+    co_await fs::acknowledge_announcement(volume, lease, *count);
+    last_time = Clock::now();
+  }
+  co_return kDone;
+}
+
+Task<> Server::poll_leases(NodeId node_id, std::vector<fs::InodeId> inodes,
+                           std::vector<fs::StoredReference> leases) {
+  polled_node_ids_.insert(node_id);
+  const absl::Cleanup end_poll = [this, node_id] { polled_node_ids_.erase(node_id); };
+  fs::Volume& volume = file_system_.get_volume();
+  const auto counts = co_await fs::read_pending_announcements(volume, leases).capture();
+  for (size_t index = 0; counts.ok() && index < leases.size(); ++index) {
+    if (!(*counts)[index]) continue;
+    const NodePointer node = nodes_.find_node(0, inodes[index]);
+    const bool has_progress = node && std::exchange(node->has_new_writeback, false);
+    if (!served_lease_tokens_.contains(leases[index].reference.token)) {
+      requests_.start_background_task(serve_lease(inodes[index], leases[index]));
+    } else if (has_progress) {
+      // An invalidation writes the dirty pages back one at a time.
+      requests_.start_background_task(fs::report_refresh_progress(volume, leases[index]));
+    }
+  }
+  co_return kDone;
+}
+
+void Server::poll_all_leases() {
+  struct Batch {
+    std::vector<fs::InodeId> inodes;
+    std::vector<fs::StoredReference> leases;
+  };
+  absl::flat_hash_map<NodeId, Batch> batches;
+  const fs::Volume& volume = file_system_.get_volume();
+  for (const uint64_t generation : volume.state.held_generations) {
+    const fs::InodeId inode = volume.state.inode_uses.at(generation).inode;
+    const std::optional<fs::StoredReference> lease = fs::find_own_lease(volume, inode);
+    if (!lease || polled_node_ids_.contains(inode.get_node_id())) continue;
+    batches[inode.get_node_id()].inodes.push_back(inode);
+    batches[inode.get_node_id()].leases.push_back(*lease);
+  }
+  for (auto& [node_id, batch] : batches) {
+    requests_.start_background_task(
+        poll_leases(node_id, std::move(batch.inodes), std::move(batch.leases)));
+  }
+}
+
+}  // namespace minitx::mount

@@ -1,0 +1,183 @@
+"""A change of a file returns only after the other mounts that have it open have seen it."""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+
+import pytest
+from local_cluster import wait_until
+from mounts import (
+    make_directory_on_node,
+    mount_file_system,
+    mount_twice,
+    open_descriptor,
+    pause_process,
+    read_asynchronously,
+    read_with_sendfile,
+    requires_fuse,
+    start_script,
+    write_asynchronously,
+)
+
+pytestmark = requires_fuse
+# The periodic refresh can hide a bug in one round, but not in all.
+ROUND_COUNT = 20
+
+
+@pytest.fixture
+def single_node(start_cluster):
+    return start_cluster(node_count=1, replica_count=1)
+
+
+@pytest.fixture(params=[[], ["--page-cache"]], ids=["default", "page-cache"])
+def descriptors(single_node, tmp_path, request):
+    with mount_twice(single_node, tmp_path, *request.param) as (left, right):
+        (left / "file").write_bytes(b"old")
+        with open_descriptor(left / "file", os.O_RDWR) as local:
+            with open_descriptor(right / "file", os.O_RDWR) as other:
+                yield local, other
+
+
+@pytest.fixture
+def expiring_mount(single_node, tmp_path):
+    """Yields a mount's Popen, a descriptor on it, and one on a mount that does not expire."""
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(single_node, left, "--client-timeout", "1s") as process:
+        with mount_file_system(single_node, right):
+            (right / "file").write_bytes(b"old")
+            with open_descriptor(right / "file", os.O_RDWR) as other:
+                local = os.open(left / "file", os.O_RDWR)
+                yield process, local, other
+                with contextlib.suppress(OSError):
+                    os.close(local)
+
+
+def write_bytes(descriptor):
+    os.pwrite(descriptor, b"new", 0)
+
+
+def store_bytes(descriptor):
+    with mmap.mmap(descriptor, 0) as memory:
+        memory[:] = b"new"
+        memory.flush()
+
+
+def truncate_and_extend(descriptor):
+    os.ftruncate(descriptor, 0)
+    os.ftruncate(descriptor, 3)
+
+
+@pytest.mark.parametrize("change_file", [write_bytes, store_bytes, truncate_and_extend])
+def test_a_store_of_the_value_in_a_stale_page_is_written_back(descriptors, change_file):
+    local, other = descriptors
+    with mmap.mmap(local, 0) as memory:
+        for _ in range(ROUND_COUNT):
+            change_file(other)
+            memory[:] = b"old"
+            memory.flush()
+            assert os.pread(other, 3, 0) == b"old"
+
+
+def test_every_kind_of_read_sees_an_append_at_once(descriptors):
+    local, other = descriptors
+    expected = b"old"
+    for _ in range(ROUND_COUNT):
+        os.pwrite(other, b"x", len(expected))
+        expected += b"x"
+        assert read_with_sendfile(local) == expected
+        assert read_asynchronously(local, len(expected)) == expected
+
+
+def test_a_mapping_sees_an_appended_page_at_once(descriptors):
+    local, other = descriptors
+    os.ftruncate(local, ROUND_COUNT * mmap.PAGESIZE)
+    with mmap.mmap(local, 0) as memory, open_descriptor("/proc/self/mem") as process_memory:
+        address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+        os.ftruncate(local, 0)
+        for offset in range(0, len(memory), mmap.PAGESIZE):
+            os.pwrite(other, b"x", offset)
+            # This gives EIO where a load would give SIGBUS.
+            assert os.pread(process_memory, 1, address + offset) == b"x"
+
+
+def test_appends_in_turn_start_at_the_size(descriptors):
+    for descriptor in descriptors * 5:
+        write_asynchronously(descriptor, b"x", os.RWF_APPEND)
+    for size, descriptor in enumerate(descriptors * ROUND_COUNT, 3 + 10 + 1):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+        os.write(descriptor, b"x")
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == size
+
+
+def test_two_mounts_with_dirty_pages_do_not_wait_for_each_other(descriptors, tmp_path):
+    script = """
+        import mmap, os, sys
+        descriptor, offset = os.open(sys.argv[1], os.O_RDWR), int(sys.argv[2])
+        memory = mmap.mmap(descriptor, 0)
+        input("mapped\\n")
+        for value in range(30):
+            for update in [
+                memory.flush,
+                lambda: os.pwrite(descriptor, bytes([value]), 5000 + offset),
+                lambda: os.ftruncate(descriptor, 10000),
+            ]:
+                memory[offset] += 1
+                update()
+        memory.flush()
+    """
+    os.ftruncate(descriptors[0], 10000)
+    with start_script(script, tmp_path / "left/file", 3) as first:
+        with start_script(script, tmp_path / "right/file", 4) as second:
+            assert first.stdout.readline() == second.stdout.readline() == "mapped\n"
+            for process in [first, second]:
+                print(file=process.stdin, flush=True)
+            assert first.wait(timeout=120) == second.wait(timeout=120) == 0
+    assert os.pread(descriptors[0], 2, 3) == bytes([90, 90])
+    assert os.pread(descriptors[0], 2, 5003) == bytes([29, 29])
+
+
+def test_a_write_outlasts_a_killed_mount_that_had_the_file_open(expiring_mount):
+    process, _, other = expiring_mount
+    process.kill()
+    process.wait()
+    assert os.pwrite(other, b"new", 0) == 3
+
+
+def test_a_store_into_a_stale_page_of_an_expired_mount_gives_an_error(expiring_mount):
+    process, local, other = expiring_mount
+    with mmap.mmap(local, 0) as memory:
+        memory[:] = b"old"
+        with pause_process(process.pid):
+            os.pwrite(other, b"new", 0)
+            memory[:] = b"old"
+        with pytest.raises(OSError) as error:
+            memory.flush()
+        assert error.value.errno == errno.EIO
+        wait_until(lambda: memory[:] == b"new", "the refresh of the page")
+
+
+def test_a_mount_that_has_lost_its_locks_does_not_block_writes(expiring_mount):
+    process, local, other = expiring_mount
+    fcntl.flock(local, fcntl.LOCK_EX)
+    with pause_process(process.pid):
+        fcntl.flock(other, fcntl.LOCK_EX)
+    for _ in range(ROUND_COUNT):
+        with pytest.raises(OSError):
+            os.pread(local, 3, 0)
+        assert os.pwrite(other, b"new", 0) == 3
+
+
+def test_a_write_needs_no_node_but_that_of_its_file(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    with mount_twice(cluster, tmp_path) as (left, right):
+        # The first open puts the mount's client record on node 1.
+        (make_directory_on_node(left / "directory", 1) / "file").write_bytes(b"0")
+        (right / "file").write_bytes(b"0")
+        with open(left / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            with open(right / "file", "r+b") as other, pause_process(cluster.get_primary(1)["pid"]):
+                for data in [b"1", b"2", b"3"]:
+                    os.pwrite(other.fileno(), data, 0)
+                    assert memory[:] == data
