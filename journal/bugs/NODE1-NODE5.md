@@ -14,4 +14,4 @@
 
 **Cost.** Where the rule applies, updates of the forced node and others that were in flight stay incomplete, like the durable ones that it lacks. Each early result keeps its participants' ids. Not measured.
 
-**Tests.** `ForcedDependencyTest`, `FailureLogTest.AcceptanceKeepsOnlyTheDependentsOfItsOwnLoss`.
+**Tests.** `ForcedDependencyTest`, `SyncReportsAnUpdateThatAForcedRecoveryLeftIncomplete`, `FailureLogTest.AcceptanceKeepsOnlyTheDependentsOfItsOwnLoss`.

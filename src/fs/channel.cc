@@ -141,6 +141,9 @@ Task<> Channel::sync() {
   const Status status = co_await durability;
   if (status.code() == StatusCode::kRollback) {
     handle_rollback();
+  } else if (status.code() == StatusCode::kDataLoss) {
+    on_rollback_();
+    ++rollback_count_;
   } else if (!status.ok()) {
     co_return make_errno(ETIMEDOUT, "updates are not durable yet: {}", status.message());
   }

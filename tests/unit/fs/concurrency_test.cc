@@ -27,6 +27,11 @@ TEST_F(ConcurrencyTest, EverySyncReportsARollback) {
   EXPECT_EQ(get_errno(process->sync()), 0);
 }
 
+TEST_F(ConcurrencyTest, SyncReportsAnUpdateThatAForcedRecoveryLeftIncomplete) {
+  cluster_.next_durability_status = {StatusCode::kDataLoss, "injected"};
+  EXPECT_EQ(get_errno(fs_->sync()), EIO);
+}
+
 TEST_F(ConcurrencyTest, ARefusedWaiterKeepsTheLockOfAnotherWaiterOfItsOwner) {
   constexpr FileLock kShared = {LockKind::kWholeFile, LockMode::kShared};
   constexpr FileLock kExclusive = {LockKind::kWholeFile, LockMode::kExclusive};

@@ -63,7 +63,8 @@ class MemoryCluster::MemorySession : public Session {
   }
   void wait_until_durable_async(Duration, StatusCallback callback) override {
     schedule_event([=, this] {
-      callback(get_rollback_notice() ? Status(StatusCode::kRollback, "injected") : Status());
+      callback(get_rollback_notice() ? Status(StatusCode::kRollback, "injected")
+                                     : std::exchange(cluster_.next_durability_status, {}));
     });
   }
   std::optional<RollbackNotice> get_rollback_notice() override {
