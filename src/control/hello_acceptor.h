@@ -19,8 +19,10 @@ class HelloAcceptor {
 
   Status listen(Network& network, const std::string& address);
   void close();
-  // Fails if the next client with a socket of its own would be refused.
-  Status check_capacity() { return listener_ ? listener_->check_capacity(1) : Status(); }
+  // Fails if clients may not use `socket_count` further sockets.
+  Status check_capacity(int socket_count = 1) {
+    return listener_ ? listener_->check_capacity(socket_count) : Status();
+  }
 
  private:
   void accept_connection(std::unique_ptr<Connection> connection);

@@ -24,7 +24,8 @@ bool receive_message(InboundConnection& connection, ByteView input, Message&& me
 }
 
 bool has_client_credential(InboundConnection& connection) {
-  return connection.get_channel().get_connection().get_peer_credential() == Credential::kClient;
+  return connection.is_relayed_client() ||
+         connection.get_channel().get_connection().get_peer_credential() == Credential::kClient;
 }
 
 }  // namespace

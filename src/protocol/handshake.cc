@@ -23,7 +23,7 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
   }
   const std::optional<Hello> hello = decode_message<Hello>(message);
   if (!hello || hello->magic != kProtocolMagic ||
-      hello->purpose > ConnectionPurpose::kBallotCheck) {
+      hello->purpose > ConnectionPurpose::kRelayedClient) {
     return make_error(StatusCode::kInvalidArgument, "malformed hello: message_bytes={}",
                       message.size());
   }
@@ -36,7 +36,8 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
   const bool is_open_to_clients = hello->purpose == ConnectionPurpose::kClient ||
                                   hello->purpose == ConnectionPurpose::kSubscriber ||
                                   hello->purpose == ConnectionPurpose::kLeaderWatch ||
-                                  hello->purpose == ConnectionPurpose::kBallotCheck;
+                                  hello->purpose == ConnectionPurpose::kBallotCheck ||
+                                  hello->purpose == ConnectionPurpose::kRelayedClient;
   if (!is_open_to_clients && connection.get_peer_credential() != Credential::kCluster) {
     return make_error(StatusCode::kPermissionDenied,
                       "the connection requires the cluster credential: purpose={}",

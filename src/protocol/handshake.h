@@ -23,7 +23,8 @@ using MessageType = uint8_t;
 inline constexpr uint32_t kProtocolMagic = 0x58544e4d;  // "MNTX"
 inline constexpr uint16_t kProtocolVersion = 3;
 
-// Only kClient, kSubscriber, kLeaderWatch and kBallotCheck are open to Credential::kClient.
+// Only kClient, kSubscriber, kLeaderWatch, kBallotCheck and kRelayedClient are open to
+// Credential::kClient.
 enum class ConnectionPurpose : uint8_t {
   kClient,          // Client to primary.
   kPeer,            // Primary to another node's primary.
@@ -34,6 +35,7 @@ enum class ConnectionPurpose : uint8_t {
   kLeaderWatch,     // Client or replica to every manager.
   kConsensus,       // Between managers.
   kBallotCheck,     // Client to follower.
+  kRelayedClient,   // As kClient, through a follower. It never has the cluster credential.
 };
 
 struct Hello {

@@ -149,23 +149,26 @@ std::string NodeLink::choose_address() const {
   // A new primary refuses until it has its own failure entry, and another replica may be the silent
   // machine that it replaces.
   const bool may_serve_soon = was_refused_ && failure_count_ < kNewPrimaryAttemptCount;
-  const bool is_long_silence = get_silence() >= kMaxLivenessTimeout;
   // During a failover, the other replicas would only spend a handshake on a refusal.
-  const bool is_failing_over = standby_ && standby_->is_awaiting_failover() && !is_long_silence;
+  const bool is_failing_over = standby_ && standby_->is_awaiting_failover() && !needs_relay();
   if (may_serve_soon || is_failing_over || failure_count_ % 2 == 0) return entry->primary_address;
-  if (links_.hello_.purpose == ConnectionPurpose::kPeer && is_long_silence)
-    return choose_relay_address(*entry);
+  if (needs_relay()) return choose_relay_address(*entry);
   return replicas[failure_count_ / 2 % replicas.size()].address;
 }
 
-// Only the link to the primary may be broken. Any other replica relays a peer's connection.
+// Only the link to the primary may be broken.
+bool NodeLink::needs_relay() const { return was_relayed_ || get_silence() >= kMaxLivenessTimeout; }
+
+// Any other replica relays a peer's connection, and the node's followers relay a client's.
 std::string NodeLink::choose_relay_address(const FailureEntry& entry) const {
   const std::vector<NodeConfig>& nodes = links_.get_nodes();
   std::vector<std::string> addresses;
-  for (size_t distance = 0; distance < nodes.size() && addresses.size() < kRelayCandidateCount;
+  const bool is_peer = links_.hello_.purpose == ConnectionPurpose::kPeer;
+  const size_t node_count = is_peer ? nodes.size() : 1;
+  for (size_t distance = 0; distance < node_count && addresses.size() < kRelayCandidateCount;
        ++distance) {
     const size_t node_id = (node_id_ + distance) % nodes.size();
-    if (node_id == links_.hello_.sender_id) continue;
+    if (is_peer && node_id == links_.hello_.sender_id) continue;
     for (const ReplicaConfig& replica : nodes[node_id].replicas) {
       if (replica.address != entry.primary_address) addresses.push_back(replica.address);
     }
@@ -184,6 +187,11 @@ void NodeLink::open_connection() {
   channel_->report_membership_version(links_.membership_);
   Hello hello = links_.hello_;
   hello.node_id = node_id_;
+  if (const FailureEntry* entry = failure_log.find_latest_entry(node_id_);
+      hello.purpose == ConnectionPurpose::kClient && needs_relay() && entry != nullptr &&
+      address_ != entry->primary_address) {
+    hello.purpose = ConnectionPurpose::kRelayedClient;
+  }
   hello.failure_log = failure_log.create_summary();
   send_message(channel_->get_connection(), hello);
   request_time_ = links_.scheduler_.get_time();
@@ -374,6 +382,7 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
                             welcome_ballot_));
     return;
   }
+  was_relayed_ = ballot == entry->ballot && address_ != entry->primary_address;
   welcome_ballot_ = ballot;
   term_id_ = welcome.term_id;
   token_ = welcome.token;

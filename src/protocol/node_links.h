@@ -109,6 +109,7 @@ class NodeLink final : private ConnectionHandler {
   void open_connection();
   void start_accepting_queries();
   std::string choose_address() const;
+  bool needs_relay() const;
   std::string choose_relay_address(const FailureEntry& entry) const;
   void open_standby_connection();
   void start_liveness_timer();
@@ -130,6 +131,7 @@ class NodeLink final : private ConnectionHandler {
   FailureEpoch new_primary_epoch_ = 0;
   uint32_t failure_count_ = 0;
   bool was_refused_ = false;  // The last connection ended with a Refusal.
+  bool was_relayed_ = false;  // The last Welcome came through a relay.
   bool is_queued_ = false;    // In the LinkOpeningQueue.
   // Until this time, the link opens only on demand.
   TimePoint min_opening_time_ = TimePoint::min();

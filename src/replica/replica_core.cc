@@ -154,7 +154,12 @@ Hello ReplicaCore::create_hello(ConnectionPurpose purpose) const {
 }
 
 // A peer that knows `entry`, and so the primary, comes here only if it cannot reach that primary.
-bool ReplicaCore::should_relay_peer(const Hello& hello, const FailureEntry& entry) const {
+bool ReplicaCore::should_relay_peer(const Hello& hello, const FailureEntry& entry) {
+  // The listener does not count the outgoing socket of a route.
+  const bool may_relay_client =
+      hello.purpose == ConnectionPurpose::kRelayedClient && hello.node_id == node_id_ &&
+      acceptor_.check_capacity(static_cast<int>(peer_relay_.get_route_count()) + 1).ok();
+  if (hello.purpose != ConnectionPurpose::kPeer && !may_relay_client) return false;
   if (hello.node_id == node_id_ &&
       (participant_ || !follower_.has_primary() || entry.ballot != ballot_)) {
     return false;
@@ -175,12 +180,12 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
     return ballot_responder_.accept_connection(std::move(connection));
   }
   if (const FailureEntry* entry = failure_log_.find_latest_entry(hello.node_id);
-      hello.purpose == ConnectionPurpose::kPeer && entry != nullptr &&
-      should_relay_peer(hello, *entry)) {
+      entry != nullptr && should_relay_peer(hello, *entry)) {
     return peer_relay_.accept_connection(std::move(connection), hello, entry->primary_address);
   }
   if (hello.node_id != node_id_ || hello.purpose == ConnectionPurpose::kControl ||
-      hello.purpose >= ConnectionPurpose::kLeaderWatch) {
+      (hello.purpose >= ConnectionPurpose::kLeaderWatch &&
+       hello.purpose != ConnectionPurpose::kRelayedClient)) {
     return send_refusal(
         *connection,
         make_error(StatusCode::kFailedPrecondition,

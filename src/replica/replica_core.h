@@ -6,13 +6,13 @@
 #include <memory>
 
 #include "control/hello_acceptor.h"
+#include "control/peer_relay.h"
 #include "node/participant.h"
 #include "replica/backup_source.h"
 #include "replica/ballot_responder.h"
 #include "replica/follower.h"
 #include "replica/manager_link.h"
 #include "replica/membership_file.h"
-#include "replica/peer_relay.h"
 #include "replica/preconnected_network.h"
 #include "replica/primary.h"
 
@@ -42,7 +42,7 @@ class ReplicaCore final : private LocalCopy::Observer,
  private:
   // Connections, in replica_core.cc.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
-  bool should_relay_peer(const Hello& hello, const FailureEntry& entry) const;
+  bool should_relay_peer(const Hello& hello, const FailureEntry& entry);
   void accept_primary(std::unique_ptr<Connection> connection, const Hello& hello);
   void accept_tool(std::unique_ptr<Connection> connection);
   bool handle_backup_request(uint64_t tool_id, ByteView message);

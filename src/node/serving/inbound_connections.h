@@ -35,13 +35,15 @@ class InboundConnection final : private ConnectionHandler {
         delayed_input_timer_(scheduler),
         token_(token),
         sender_id_(hello.sender_id),
-        is_client_(hello.purpose == ConnectionPurpose::kClient) {
+        is_relayed_client_(hello.purpose == ConnectionPurpose::kRelayedClient),
+        is_client_(hello.purpose == ConnectionPurpose::kClient || is_relayed_client_) {
     channel_.get_connection().set_handler(*this);
     channel_.set_peer_log(hello.failure_log);
   }
 
   Channel& get_channel() { return channel_; }
   Token get_token() const { return token_; }
+  bool is_relayed_client() const { return is_relayed_client_; }
   bool is_client() const { return is_client_; }
   // Precondition: is_client().
   ClientId get_client_id() const { return sender_id_; }
@@ -108,6 +110,7 @@ class InboundConnection final : private ConnectionHandler {
   Timer delayed_input_timer_;  // Pending while a large message is incomplete.
   const Token token_;
   const uint64_t sender_id_;
+  const bool is_relayed_client_;
   const bool is_client_;
   uint64_t last_sequence_ = 0;
   absl::btree_set<uint64_t> forbidden_sequences_;

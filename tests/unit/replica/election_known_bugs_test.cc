@@ -93,15 +93,6 @@ TEST_F(ElectionKnownBugsTest, ConnectedMajorityOfFiveReplicasGetsAPrimary) {
   EXPECT_KNOWN_BUG("REP4", EXPECT_TRUE(commits_after_timeout()));
 }
 
-TEST_F(ElectionKnownBugsTest, PrimaryThatNoClientReachesIsReplaced) {
-  start_cluster(3);
-  increment_counter();
-  world_.get_network().partition_hosts(client_process_.get_host_name(), get_replica(0).address);
-  // This request lets the client detect the partition.
-  execute(Minitransaction().read(0, 0, 8));
-  EXPECT_KNOWN_BUG("W15", EXPECT_TRUE(commits_after_timeout()));
-}
-
 TEST_F(ElectionKnownBugsTest, FailbacksToAReplicaThatFailsAsPrimaryBackOff) {
   start_cluster(3);
   Duration failback_delay{};

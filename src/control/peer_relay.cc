@@ -1,4 +1,4 @@
-#include "replica/peer_relay.h"
+#include "control/peer_relay.h"
 
 namespace minitx {
 namespace {
@@ -11,28 +11,28 @@ constexpr Duration kRouteLifetime = 60s;
 PeerRelay::Route::Route(PeerRelay& relay, RouteId route_id)
     : peer(
           [this](ByteView message) {
-            primary.send_encoded(message);
+            server.send_encoded(message);
             return true;
           },
           [&relay, route_id] { relay.close_route(route_id); }),
-      primary(
+      server(
           [this](ByteView message) {
             peer.send_encoded(message);
             return true;
           },
           [&relay, route_id] { relay.close_route(route_id); }),
-      timer(relay.scheduler_) {
-  timer.start_after(kRouteLifetime, [&relay, route_id] { relay.close_route(route_id); });
-}
+      timer(relay.scheduler_) {}
 
 void PeerRelay::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
-                                  const std::string& primary_address) {
-  const RouteId route_id{hello.sender_id, hello.node_id};
-  close_route(route_id);
+                                  const std::string& server_address) {
+  const RouteId route_id = next_route_id_++;
   Route& route = routes_.try_emplace(route_id, *this, route_id).first->second;
   route.peer.adopt(std::move(connection));
-  route.primary.connect(network_, primary_address);
-  route.primary.send(hello);
+  route.server.connect(network_, server_address);
+  route.server.send(hello);
+  // A replica returns to the direct link by itself, at the leader's notice.
+  if (hello.purpose == ConnectionPurpose::kControl) return;
+  route.timer.start_after(kRouteLifetime, [this, route_id] { close_route(route_id); });
 }
 
 }  // namespace minitx

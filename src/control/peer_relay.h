@@ -1,5 +1,5 @@
-// Carries the connection of a peer, another node's primary, to a primary that it cannot reach.
-// Without it, one broken link would keep the locks of a dead client for as long as it lasts.
+// Carries the connection of a peer to a server that it cannot reach, so that one broken link stops
+// no client, resolution or election.
 #pragma once
 
 #include <map>
@@ -13,18 +13,19 @@ class PeerRelay {
  public:
   PeerRelay(Scheduler& scheduler, Network& network) : scheduler_(scheduler), network_(network) {}
 
-  // Replaces any earlier connection of the same two nodes. Precondition: the purpose of `hello` is
-  // kPeer.
+  // Sends `hello` to `server_address`, and then passes on every message in both directions. That
+  // server sees this process's credential, so it must restrict a client by hello.purpose.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
-                         const std::string& primary_address);
+                         const std::string& server_address);
+  size_t get_route_count() const { return routes_.size(); }
 
  private:
-  using RouteId = std::pair<uint64_t, NodeId>;  // The node ids of the peer and of the primary.
+  using RouteId = uint64_t;
 
   struct Route {
     Route(PeerRelay& relay, RouteId route_id);
     MessageChannel peer;
-    MessageChannel primary;
+    MessageChannel server;
     Timer timer;
   };
 
@@ -32,6 +33,7 @@ class PeerRelay {
 
   Scheduler& scheduler_;
   Network& network_;
+  RouteId next_route_id_ = 0;
   std::map<RouteId, Route> routes_;
 };
 

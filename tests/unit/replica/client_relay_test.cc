@@ -1,0 +1,68 @@
+// A client whose link to the primary is broken, while the servers reach each other.
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class ClientRelayTest : public TestCluster {
+ protected:
+  ClientRelayTest() {
+    world_.get_network().assign_client_credential(client_process_.get_host_name());
+    start_cluster(3);
+    increment_counter();
+    world_.get_network().partition_hosts(client_process_.get_host_name(), get_replica(0).address);
+  }
+};
+
+TEST_F(ClientRelayTest, ClientCommitsThroughAFollowerWithoutAFailover) {
+  EXPECT_EQ(read_counter(), 1);
+  // Longer than two routes last.
+  for (int count = 0; count < 150; ++count) {
+    EXPECT_LT(increment_counter(), 2s);
+    world_.run_for(1s);
+  }
+  EXPECT_EQ(read_counter(), 151);
+  EXPECT_EQ(get_failure_epoch(), 1);
+}
+
+TEST_F(ClientRelayTest, UpdateThatWasSentOnTheBrokenLinkCommitsOnce) {
+  increment_counter();
+  EXPECT_EQ(read_counter(), 2);
+}
+
+TEST_F(ClientRelayTest, OtherFollowerReplacesAFailedRelay) {
+  for (const size_t index : {1, 2}) {
+    increment_counter();
+    get_replica(index).kill();
+    increment_counter();
+    start_machine(get_replica(index));
+    wait_until_healthy();
+  }
+  EXPECT_EQ(read_counter(), 5);
+}
+
+TEST_F(ClientRelayTest, RelayDoesNotGiveAClientTheClusterCredential) {
+  FailureLog false_log = get_manager().manager->get_failure_log();
+  std::optional<Refusal> refusal;
+  MessageChannel channel(
+      [&](ByteView message) {
+        refusal = decode_message<Refusal>(message);
+        return true;
+      },
+      [] {});
+  channel.connect(client_process_, get_replica(1).address);
+  channel.send(Hello{.cluster_id = config_.cluster_id,
+                     .purpose = ConnectionPurpose::kRelayedClient,
+                     .sender_id = 99,
+                     .failure_log = false_log.create_summary()});
+  false_log.append_entry({.node_id = 0, .ballot = 100, .primary_address = "absent:1"});
+  channel.send(copy_entries_after(false_log, 1));
+  wait_until([&] { return !channel.is_open(); });
+  ASSERT_TRUE(refusal.has_value());
+  EXPECT_TRUE(refusal->message.starts_with("no server confirms")) << refusal->message;
+  EXPECT_TRUE(get_replica(0).get_status().is_serving);
+  EXPECT_EQ(get_failure_epoch(), 1);
+}
+
+}  // namespace
+}  // namespace minitx
