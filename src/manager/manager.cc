@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "control/former_managers.h"
 #include "control/hello_acceptor.h"
+#include "control/peer_relay.h"
 #include "manager/graceful_stop.h"
 #include "manager/leader.h"
 #include "manager/manager_list.h"
@@ -114,10 +115,22 @@ class Manager::Implementation final : public StateKeeper::Observer,
     if (hello.purpose == ConnectionPurpose::kConsensus && replicated_store_) {
       return replicated_store_->accept_connection(std::move(connection), hello);
     }
+    if (hello.purpose == ConnectionPurpose::kRelayedControl) {
+      return relay_replica(std::move(connection), hello);
+    }
     if (hello.purpose != ConnectionPurpose::kAdministration) send_addresses(*connection);
     if (leader_) return leader_->accept_connection(std::move(connection), hello);
     send_refusal(*connection, make_error(StatusCode::kUnavailable,
                                          "the manager is not the leader: address={}", address_));
+  }
+
+  void relay_replica(std::unique_ptr<Connection> connection, Hello hello) {
+    const std::vector<std::string> addresses = get_consensus()
+                                                   ? get_consensus()->get_peers().get_addresses()
+                                                   : list_manager_addresses(config_.managers);
+    if (leader_ || hello.sender_id >= addresses.size()) return;
+    hello.purpose = ConnectionPurpose::kControl;
+    relay_.accept_connection(std::move(connection), hello, addresses[hello.sender_id]);
   }
 
   void send_addresses(Connection& connection) {
@@ -191,6 +204,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
   std::unique_ptr<Leader> leader_;
   std::optional<ReplacementDetector> replacement_detector_;
   HelloAcceptor acceptor_;
+  PeerRelay relay_{scheduler_, network_};
   Timer fatal_error_timer_;
   Task on_stopped_;
   uint64_t catch_up_position_ = 0;

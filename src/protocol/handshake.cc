@@ -23,7 +23,7 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
   }
   const std::optional<Hello> hello = decode_message<Hello>(message);
   if (!hello || hello->magic != kProtocolMagic ||
-      hello->purpose > ConnectionPurpose::kRelayedClient) {
+      hello->purpose > ConnectionPurpose::kRelayedControl) {
     return make_error(StatusCode::kInvalidArgument, "malformed hello: message_bytes={}",
                       message.size());
   }

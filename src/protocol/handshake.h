@@ -36,6 +36,7 @@ enum class ConnectionPurpose : uint8_t {
   kConsensus,       // Between managers.
   kBallotCheck,     // Client to follower.
   kRelayedClient,   // As kClient, through a follower. It never has the cluster credential.
+  kRelayedControl,  // As kControl, through another manager. sender_id is the target's index.
 };
 
 struct Hello {

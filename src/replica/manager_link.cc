@@ -37,7 +37,7 @@ bool ManagerLink::handle_message(ByteView message) {
   // Another server may have the address of a stopped manager.
   if (const auto refusal = decode_message<Refusal>(message);
       refusal && is_foreign_server_refusal({refusal->code, {}})) {
-    if (std::exchange(last_refusal_, refusal->message) != refusal->message) {
+    if (!is_relayed_ && std::exchange(last_refusal_, refusal->message) != refusal->message) {
       spdlog::warn("the server at a manager's address refuses the replica: address={}: {}",
                    addresses_[manager_index_], refusal->message);
     }
@@ -56,6 +56,7 @@ bool ManagerLink::handle_message(ByteView message) {
   }
   if (get_message_type(message) == CurrentBallot::kType) {
     retry_count_ = 0;
+    silent_indexes_.clear();
     is_registered_ = true;
     is_leader_announced_ = false;
   }
@@ -63,7 +64,7 @@ bool ManagerLink::handle_message(ByteView message) {
 }
 
 void ManagerLink::follow_leader(size_t index) {
-  if (index == manager_index_ && channel_.is_open()) {
+  if (index == manager_index_ && channel_.is_open() && !is_relayed_) {
     is_leader_announced_ = !is_registered_;
     return;
   }
@@ -95,12 +96,21 @@ void ManagerLink::retry_managers() {
   if (timer_.is_pending() && !channel_.is_open()) connect();
 }
 
-void ManagerLink::connect() {
+bool ManagerLink::choose_relay() {
+  for (size_t count = 0; count < addresses_.size(); ++count) {
+    relay_index_ = (relay_index_ + 1) % addresses_.size();
+    if (!silent_indexes_.contains(relay_index_)) return true;
+  }
+  return false;
+}
+
+void ManagerLink::connect(bool is_relayed) {
+  is_relayed_ = is_relayed;
   has_received_list_ = false;
   is_leader_announced_ = false;
-  channel_.connect(network_, addresses_[manager_index_]);
+  channel_.connect(network_, addresses_[is_relayed ? relay_index_ : manager_index_]);
   unanswered_report_count_ = 0;
-  observer_.send_registration(channel_);
+  observer_.send_registration(channel_, is_relayed ? std::optional(manager_index_) : std::nullopt);
   send_periodic_report();
 }
 
@@ -108,7 +118,10 @@ void ManagerLink::try_next_manager() {
   if (is_leader_announced_) return connect();
   channel_.close();
   is_registered_ = false;
-  if (unanswered_report_count_ > 0) silent_indexes_.insert(manager_index_);
+  if (unanswered_report_count_ > 0) {
+    silent_indexes_.insert(manager_index_);
+    if (!is_relayed_ && choose_relay()) return connect(/*is_relayed=*/true);
+  }
   manager_index_ = (manager_index_ + 1) % addresses_.size();
   const Duration interval = options_.reconnect_interval;
   const Duration delay = draw_backoff(scheduler_, interval, retry_count_++ / addresses_.size(),

@@ -1,5 +1,5 @@
 // A replica's connection to the leading manager, which it finds by trying the managers in turn, or
-// from a new leader's notice.
+// from a new leader's notice. A manager that does not answer is also tried through another one.
 #pragma once
 
 #include <set>
@@ -16,8 +16,9 @@ class ManagerLink {
   class Observer {
    public:
     virtual ~Observer() = default;
-    // Sends Hello and Registration on a new connection.
-    virtual void send_registration(MessageChannel& channel) = 0;
+    // Sends Hello and Registration on a new connection. With `target_index`, the receiver is to
+    // relay the connection to the manager at that index.
+    virtual void send_registration(MessageChannel& channel, std::optional<size_t> target_index) = 0;
     virtual void send_report(MessageChannel& channel) = 0;
     // As MessageChannel::MessageCallback.
     virtual bool handle_manager_message(ByteView message) = 0;
@@ -47,7 +48,9 @@ class ManagerLink {
  private:
   bool handle_message(ByteView message);
   void follow_leader(size_t index);
-  void connect();
+  void connect(bool is_relayed = false);
+  // Moves relay_index_ to the next manager that has answered. Returns false if there is none.
+  bool choose_relay();
   void try_next_manager();
   void send_periodic_report();
 
@@ -59,6 +62,9 @@ class ManagerLink {
   MessageChannel channel_;
   LeaderWatcher watcher_;
   size_t manager_index_ = 0;
+  // The connection to manager_index_ goes through the manager at relay_index_.
+  bool is_relayed_ = false;
+  size_t relay_index_ = 0;
   uint32_t retry_count_ = 0;
   uint32_t unanswered_report_count_ = 0;
   bool is_registered_ = false;

@@ -80,7 +80,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void handle_term_end(Ballot ballot) override;
 
   // The exchange with the manager, in replica_core_control.cc.
-  void send_registration(MessageChannel& channel) override;
+  void send_registration(MessageChannel& channel, std::optional<size_t> target_index) override;
   void send_report(MessageChannel& channel) override;
   bool handle_manager_message(ByteView message) override;
   bool handle_message(const CurrentBallot& current);

@@ -27,9 +27,12 @@ KnownLsn get_known_lsn(const NodeState& state, NodeId node_id) {
 
 }  // namespace
 
-void ReplicaCore::send_registration(MessageChannel& channel) {
+void ReplicaCore::send_registration(MessageChannel& channel, std::optional<size_t> target_index) {
   merge_logged_failures();
-  channel.send(create_hello(ConnectionPurpose::kControl));
+  Hello hello =
+      create_hello(target_index ? ConnectionPurpose::kRelayedControl : ConnectionPurpose::kControl);
+  if (target_index) hello.sender_id = *target_index;
+  channel.send(hello);
   channel.send(Registration{address_,
                             membership_.version == 0 ? 0 : compute_membership_digest(membership_),
                             copy_.is_loaded() ? copy_.get_storage().get_image().get_size() : 0,

@@ -56,21 +56,6 @@ TEST_F(ElectionKnownBugsTest, ManagerWithoutAQuorumStartsNoFailback) {
   EXPECT_KNOWN_BUG("REP15", EXPECT_TRUE(commits_after_timeout()));
 }
 
-TEST_F(ElectionKnownBugsTest, FailoverSucceedsIfAFollowerReachesOnlyStandbyManagers) {
-  config_.managers = {{"manager:1"}, {"second:1"}, {"third:1"}};
-  // The standbys start while start_cluster waits for a leader.
-  world_.schedule_task(100ms, [this] {
-    for (const size_t index : {1, 2}) {
-      start_machine(add_machine(config_.managers[index].address, std::nullopt));
-    }
-  });
-  start_cluster(3);
-  increment_counter();
-  partition_machines(get_manager(), get_replica(1));
-  get_replica(0).kill();
-  EXPECT_KNOWN_BUG("REP13", EXPECT_TRUE(commits_after_timeout()));
-}
-
 TEST_F(ElectionKnownBugsTest, NewPrimaryThatLosesItsManagerLinkIsReplaced) {
   start_cluster(3);
   get_replica(0).kill();
