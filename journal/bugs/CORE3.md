@@ -8,8 +8,8 @@
 
 **Fix.** The log checks the link count of its segment after each write. A removed segment is damage, which a checkpoint repairs, and a sole replica counts nothing
 as persisted until then. Every 5 s the storage also looks for other removed files and rewrites them from memory. Without the directory, writes wait as on a full disk.
-If only files other than the current segment are removed, acknowledgments continue until they are rewritten; a crash meanwhile is reported as damage.
+The first version acknowledged updates for up to 5 s if only other files were removed. Each write now also looks for those, if the directory has changed.
 
-**Cost.** One `statx` for each log write, and one listing of the directory every 5 s; not measured.
+**Cost.** Two `stat` calls for each log write, and one lookup per file for the writes within 20 ms of a change of the directory; not measured.
 
-**Test.** `DamageTest.SoleReplicaRewritesRemovedFilesBeforeItAcknowledgesAnUpdate`, `DamageTest.IdleReplicaRewritesEachRemovedFile` and `test_sole_replica_without_its_directory_serves_only_reads`.
+**Test.** `DamageTest.SoleReplicaRewritesRemovedFilesBeforeItAcknowledgesAnUpdate`, `DamageTest.SoleReplicaRewritesEachRemovedFileBeforeItAcknowledgesAnUpdate`, `DamageTest.IdleReplicaRewritesEachRemovedFile` and `test_sole_replica_without_its_directory_serves_only_reads`.

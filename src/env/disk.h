@@ -63,6 +63,10 @@ class Disk {
   virtual void create_file(const std::string& name, DiskCallback callback) = 0;
   // Returns the file names in ascending order.
   virtual StatusOr<std::vector<std::string>> list_files() = 0;
+  // Unlike list_files, these two never wait for a concurrent create_file.
+  virtual bool has_file(const std::string& name) = 0;
+  // Returns whether a name may have been added or removed since the last call.
+  virtual bool poll_directory_change() = 0;
   // Atomically replaces `new_name`. Open files stay usable.
   virtual Status rename_file(const std::string& old_name, const std::string& new_name) = 0;
   virtual Status remove_file(const std::string& name) = 0;

@@ -24,6 +24,7 @@ constexpr size_t kMaxDiskThreadCount = 64;
 // For the files that a replica opens after its start, with two followers that are catching up.
 constexpr size_t kReservedDescriptorCount = 16;
 // The lock of a killed process lasts until its writes have ended.
+constexpr Duration kMaxTimestampGranularity = 20ms;
 constexpr Duration kLockTimeout = 2s;
 constexpr Duration kLockRetryDelay = 2ms;
 
@@ -247,6 +248,22 @@ class LinuxDisk final : public Disk {
     return names;
   }
 
+  bool has_file(const std::string& name) override {
+    return faccessat(descriptor_, name.c_str(), F_OK, 0) == 0 || errno != ENOENT;
+  }
+
+  bool poll_directory_change() override {
+    struct stat attributes {};
+    if (fstat(descriptor_, &attributes) != 0) return true;
+    const auto now = std::chrono::steady_clock::now();
+    const std::pair change_time(attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec);
+    if (std::exchange(change_time_, change_time) != change_time) {
+      ambiguity_end_time_ = now + kMaxTimestampGranularity;
+    }
+    // Until that time, a further change can get the same timestamp.
+    return std::exchange(poll_time_, now) < ambiguity_end_time_;
+  }
+
   Status rename_file(const std::string& old_name, const std::string& new_name) override {
     if (renameat(descriptor_, old_name.c_str(), descriptor_, new_name.c_str()) == 0) {
       return {};
@@ -282,6 +299,9 @@ class LinuxDisk final : public Disk {
   const DirectoryStream stream_;
   const int descriptor_ = dirfd(stream_.get());
   const int access_flag_;
+  std::pair<time_t, int64_t> change_time_;
+  std::chrono::steady_clock::time_point ambiguity_end_time_;
+  std::chrono::steady_clock::time_point poll_time_;
   std::unique_ptr<WriteRing> ring_;
   DescriptorReserve reserve_{kReservedDescriptorCount};
   WorkerPool pool_{kMaxDiskThreadCount};

@@ -191,6 +191,9 @@ class SimulatedDisk::MountedDisk final : public Disk {
     return names;
   }
 
+  bool has_file(const std::string& name) override { return disk_.files_.contains(name); }
+  bool poll_directory_change() override { return true; }
+
   Status rename_file(const std::string& old_name, const std::string& new_name) override {
     if (!disk_.files_.contains(old_name)) return make_missing_error(old_name);
     disk_.change_directory(disk_.files_.at(old_name), new_name);

@@ -29,8 +29,8 @@ void prefetch_next_records(const char* record, size_t size) {
   }
 }
 
-Status make_removal_error(const Disk& disk, const LogSegment& segment) {
-  return make_damage_error(disk, segment.file_name, 0, "the file has been removed");
+Status make_removal_error(const Disk& disk, const std::string& file_name) {
+  return make_damage_error(disk, file_name, 0, "the file has been removed");
 }
 
 }  // namespace
@@ -135,14 +135,18 @@ void Log::truncate_suffix(Lsn last_lsn, Task on_done) {
   flush();
 }
 
-void Log::check_segment_files(const std::vector<std::string>& file_names) {
-  for (const LogSegment& segment : index_.get_segments()) {
-    if (segment.sequence <= damaged_sequence_ ||
-        std::ranges::binary_search(file_names, segment.file_name)) {
+void Log::check_files() {
+  const std::deque<LogSegment>& segments = index_.get_segments();
+  for (const LogSegment& segment : segments) {
+    if (segment.sequence <= damaged_sequence_ || context_.disk.has_file(segment.file_name)) {
       continue;
     }
-    return mark_damaged(index_.get_segments().back().sequence, get_synced_lsn(),
-                        make_removal_error(context_.disk, segment));
+    return mark_damaged(segments.back().sequence, get_synced_lsn(),
+                        make_removal_error(context_.disk, segment.file_name));
+  }
+  if (const char* name = segments.empty() || is_damaged() ? nullptr : find_removed_file_()) {
+    mark_damaged(segments.back().sequence, get_synced_lsn(),
+                 make_removal_error(context_.disk, name));
   }
 }
 
@@ -229,9 +233,12 @@ void Log::finish_write() {
     const std::deque<LogSegment>& segments = index_.get_segments();
     const LogSegment& previous = segments[segments.size() - 2];
     mark_damaged(previous.sequence, segment_.previous_lsn,
-                 make_removal_error(context_.disk, previous));
+                 make_removal_error(context_.disk, previous.file_name));
   } else if (file_->is_removed()) {
-    mark_damaged(segment_.sequence, frame_.last_lsn, make_removal_error(context_.disk, segment_));
+    mark_damaged(segment_.sequence, frame_.last_lsn,
+                 make_removal_error(context_.disk, segment_.file_name));
+  } else if (!is_damaged() && context_.disk.poll_directory_change()) {
+    check_files();
   }
   lsn_before_last_frame_ = frame_.synced_lsn;
   update_confirmed_lsn();

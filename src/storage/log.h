@@ -84,8 +84,13 @@ class Log {
   void set_sync_barrier(Lsn lsn, DiskQueue::Operation operation) {
     sync_barrier_ = {lsn, std::move(operation)};
   }
-  // Marks the segments that the ascending `file_names` lack as damaged.
-  void check_segment_files(const std::vector<std::string>& file_names);
+  // `find_removed_file` returns the name of a missing file, other than a segment, that a restart
+  // needs, or nullptr.
+  void set_file_check(absl::AnyInvocable<const char*()> find_removed_file) {
+    find_removed_file_ = std::move(find_removed_file);
+  }
+  // Marks the log as damaged if a restart lacks a file. Each write does so too.
+  void check_files();
   // Returns whether damage has been found in a segment that a restart needs.
   bool is_damaged() const { return damaged_sequence_ >= first_segment_sequence_; }
   // Returns whether a checkpoint would now make the damaged segments obsolete.
@@ -125,6 +130,7 @@ class Log {
   const uint64_t log_id_;
   uint64_t first_segment_sequence_;
   Task on_synced_;
+  absl::AnyInvocable<const char*()> find_removed_file_ = [] { return nullptr; };
   SequenceWriter store_sequence_;
   SegmentPool pool_;
   LogIndex index_;

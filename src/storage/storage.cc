@@ -343,6 +343,7 @@ Status Storage::reload(absl::FunctionRef<Status(ByteView)> restore_snapshot,
   scrubber_ = std::make_unique<CheckpointScrubber>(
       context_, *store_,
       [this](uint32_t chunk_index, const Status& damage) { repair_chunk(chunk_index, damage); });
+  log_->set_file_check([this] { return find_removed_file(); });
   schedule_file_check();
   if (get_checkpoint_lsn() != 0) MINITX_RETURN_IF_ERROR(restore_snapshot(manifest.snapshot));
   MINITX_RETURN_IF_ERROR(log_->replay_records(get_checkpoint_lsn(), apply_record));
@@ -365,17 +366,24 @@ void Storage::set_image_on_disk(bool is_on_disk) {
   }
 }
 
+const char* Storage::find_removed_file() const {
+  if (metadata_file_->has_removed_copy()) return kMetadataName;
+  if (store_->has_removed_manifest_copy()) return kManifestName;
+  const bool has_extents =
+      store_->get_manifest().chunks.empty() || context_.disk.has_file(kExtentFileName);
+  return has_extents ? nullptr : kExtentFileName;
+}
+
 void Storage::schedule_file_check() {
   file_check_timer_.start_after(context_.options.scrub_interval, [this] {
     schedule_file_check();
     if (context_.blocked_queue_count > 0) return;
+    log_->check_files();
     const Lsn lsn = std::min(persisted_lsn_, log_->get_synced_lsn());
     const bool has_new_lsn = lsn > stored_persisted_lsn_ &&
                              newest_segment_.log_id == store_->get_manifest().anchor.log_id;
     if (has_new_lsn) stored_persisted_lsn_ = lsn;
     if (has_new_lsn || metadata_file_->has_removed_copy()) store_metadata();
-    if (const auto names = context_.disk.list_files(); names.ok())
-      log_->check_segment_files(*names);
     if (!store_->has_removed_manifest_copy()) return;
     writer_->request_checkpoint();
     context_.handler.handle_storage_progress();
@@ -443,6 +451,7 @@ void Storage::begin_checkpoint(Bytes snapshot) {
   // This checkpoint must not refer to the extents of a removed file.
   if (const Status status = open_extent_file(context_.disk).status();
       status.code() == StatusCode::kCorruption) {
+    log_->check_files();
     for (const ChunkRecord& chunk : store_->get_manifest().chunks) {
       repair_chunk(chunk.chunk_index, status);
     }

@@ -152,6 +152,7 @@ class Storage {
   void store_newest_segment(const NewestSegment& segment, DiskCallback callback);
   void run_metadata_callback();
   // Rewrites from memory, once per scrub_interval, what has been removed from the directory.
+  const char* find_removed_file() const;
   void schedule_file_check();
   void start_eviction();
   void repair_chunk(uint32_t chunk_index, const Status& damage);

@@ -189,6 +189,25 @@ TEST_F(DamageTest, SoleReplicaRewritesRemovedFilesBeforeItAcknowledgesAnUpdate) 
   EXPECT_EQ(read_counter(), 2);
 }
 
+TEST_F(DamageTest, SoleReplicaRewritesEachRemovedFileBeforeItAcknowledgesAnUpdate) {
+  start_cluster(1);
+  write_bulk_data();
+  TestMachine& machine = get_replica(0);
+  uint64_t expected_counter = 0;
+  for (const char* prefix : {"extents", "manifest", "metadata"}) {
+    world_.run_for(3s);
+    increment_counter();
+    for (const auto& [name, content] : machine.disk.take_snapshot()) {
+      ASSERT_TRUE(!name.starts_with(prefix) || machine.mount->remove_file(name).ok());
+    }
+    increment_counter();
+    machine.kill();
+    expect_intact_directory(machine);
+    start_machine(machine);
+    ASSERT_EQ(read_counter(), expected_counter += 2) << prefix;
+  }
+}
+
 TEST_F(DamageTest, IdleReplicaRewritesEachRemovedFile) {
   start_cluster(1);
   write_bulk_data();

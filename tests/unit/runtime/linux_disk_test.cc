@@ -88,6 +88,19 @@ TEST_F(LinuxDiskTest, RenamesListsAndRemovesFiles) {
   EXPECT_THAT(unwrap(disk_->list_files()), ElementsAre("archive"));
 }
 
+TEST_F(LinuxDiskTest, ReportsEveryRemovalByAnotherProcess) {
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_TRUE(disk_->open_file("image", OpenMode::kCreateIfMissing).ok());
+    // Otherwise the removal has the same timestamp as the creation.
+    while (disk_->poll_directory_change() && round % 2 == 0) {
+    }
+    ASSERT_TRUE(disk_->has_file("image"));
+    ASSERT_EQ(unlink((data_directory_ + "/image").c_str()), 0);
+    EXPECT_TRUE(disk_->poll_directory_change());
+    EXPECT_FALSE(disk_->has_file("image"));
+  }
+}
+
 TEST_F(LinuxDiskTest, LocksTheDirectoryUntilDestruction) {
   EXPECT_EQ(open_disk(*loop_, data_directory_, OpenMode::kExisting).status().code(),
             StatusCode::kFailedPrecondition);

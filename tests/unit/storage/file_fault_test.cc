@@ -1,5 +1,4 @@
 // Files that are missing, unreadable, or not the storage engine's own.
-#include "unit/known_bugs.h"
 #include "unit/storage/test_replica.h"
 
 namespace minitx {
@@ -139,7 +138,7 @@ TEST_F(FileFaultTest, RemovedCheckpointIsFoundByTheNextWrite) {
   replica_.complete_checkpoint();
   ASSERT_THAT(replica_.mount->remove_file(kExtentFileName), IsOk());
   replica_.sync_random_writes(1);
-  EXPECT_KNOWN_BUG("CORE3", EXPECT_TRUE(replica_.storage->is_repairing()));
+  EXPECT_TRUE(replica_.storage->is_repairing());
 }
 
 }  // namespace
