@@ -203,7 +203,7 @@ class Server {
   // By thread id.
   absl::flat_hash_map<pid_t, OpenRetry> open_retries_;
   absl::flat_hash_set<pid_t> removal_retry_thread_ids_;
-  // The inodes with a writeback whose outcome stayed unknown, and whose bytes the file lacks.
+  // The inodes with a writeback that exceeded its timeout, and whose bytes the file may lack.
   absl::flat_hash_set<uint64_t> uncertain_generations_;
   bool is_stopping_ = false;
   // Those for which revalidate_files is running.

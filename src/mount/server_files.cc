@@ -226,6 +226,8 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
   Bytes mask = node->page_copies.record_writeback(offset, data);
   request.require_update();
   ++node->unfinished_writeback_count;
+  // After a timeout the kernel may forget the node, and a later fsync must still find it.
+  ++node->lookup_count;
   request.set_error_handler([node, length](Request& failed_request, int error_number) {
     // After an error, the kernel would end the next close without the flush that releases locks.
     if (node->lock_holders.empty()) return;
@@ -239,14 +241,20 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
     const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
     ++node->running_writeback_count;
   }
-  const absl::Cleanup end_writeback = [&node] {
+  const absl::Cleanup end_writeback = [this, &node] {
     --node->running_writeback_count;
     --node->unfinished_writeback_count;
+    requests_.start_background_task(drop_lookups(node, 1));
   };
   auto update = store_writeback(node, offset, std::move(data), std::move(mask));
-  const uint64_t version_delta = co_await run_update(request, std::move(update), node);
+  const auto version_delta = co_await run_update(request, std::move(update), node).capture();
+  if (!version_delta.ok()) {
+    // Any process may have taken the error of the timeout.
+    if (request.is_abandoned()) uncertain_generations_.insert(node->get_inode().generation);
+    co_return version_delta.error();
+  }
   if (request.send_reply(fuse_reply_write, length)) {
-    node->writeback_version_sum += version_delta;
+    node->writeback_version_sum += *version_delta;
     node->has_new_writeback = true;
     node->page_copies.confirm_writeback(offset, length);
   }

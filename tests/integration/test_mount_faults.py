@@ -235,6 +235,43 @@ def test_a_writeback_outlasts_its_timeout(single_node, undo_updates, tmp_path):
         assert (root / "file").read_bytes() == b"mm"
 
 
+@pytest.mark.parametrize("is_forgotten", [False, True], ids=["cached", "forgotten"])
+def test_fsync_waits_for_the_repeated_writeback_to_another_node(
+    start_cluster, tmp_path, is_forgotten
+):
+    cluster = start_cluster(node_count=2, replica_count=1, node_size="8MiB")
+    root = tmp_path / "mount"
+    with mount_file_system(cluster, root):
+        # The inode is on node 0, which has no space for the last block.
+        space = os.statvfs(root)
+        (root / "file").write_bytes(b"-" * (space.f_bavail * 3 // 4 * space.f_frsize))
+    script = """
+        import contextlib, mmap, os, sys
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        input(f"{memory[-1:].decode()}\\n")
+        memory[-1:] = b"m"
+        with contextlib.suppress(OSError):
+            memory.flush()
+    """
+    with mount_file_system(cluster, root, "--timeout", "2s"):
+        with start_script(script, root / "file") as process:
+            assert process.stdout.readline() == "-\n"
+            cluster.stop("--kill", "--node", 1)
+            print(file=process.stdin, flush=True)
+            assert process.wait(timeout=60) == 0
+        if is_forgotten:
+            with mount_file_system(cluster, tmp_path / "other"):
+                (tmp_path / "other/file").rename(tmp_path / "other/renamed")
+                assert not (root / "file").exists()
+                (tmp_path / "other/renamed").rename(tmp_path / "other/file")
+        for _ in range(3):
+            assert_io_error(sync_path, root / "file")
+        cluster.start()
+        retry_after_timeout(sync_path, root / "file")
+    with mount_file_system(cluster, root):
+        assert (root / "file").read_bytes()[-1:] == b"m"
+
+
 def test_a_writeback_with_an_unknown_outcome_is_not_repeated(single_node, undo_updates, tmp_path):
     root = tmp_path / "mount"
     with mount_file_system(single_node, root):
