@@ -109,6 +109,8 @@ struct ClientState {
   uint64_t cleared_fence_sequence = 1;
   // By node: a value that its fence had while the record of `id` existed.
   absl::flat_hash_map<NodeId, uint64_t> fences;
+  // By node: how many updates that compare its fence have an unknown outcome.
+  absl::flat_hash_map<NodeId, uint64_t> unknown_update_counts;
   absl::flat_hash_set<uint64_t> tokens;
 
   // By generation. Only update_holds erases entries.

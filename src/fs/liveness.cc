@@ -31,6 +31,7 @@ Minitransaction make_record_removal(Volume& volume, ClientId id, ByteView expect
 
 void forget_registration(ClientState& state) {
   state.id = {};
+  state.unknown_update_counts.clear();
   state.fences.clear();
 }
 
@@ -48,7 +49,8 @@ void handle_own_expiry(Volume& volume, ClientId id) {
 // Without locks, the client needs no fence, and its expiry no other node.
 Task<> clear_fenced_nodes(Volume& volume) {
   ClientState& state = volume.state;
-  if (!state.locks.empty() || state.fences.empty()) co_return kDone;
+  if (!state.locks.empty() || !state.unknown_update_counts.empty() || state.fences.empty())
+    co_return kDone;
   state.fences.clear();
   state.cleared_fence_sequence = state.fence_sequence;
   const NodeId node_id = get_node_id(state.id.address);
@@ -180,6 +182,7 @@ Task<> send_heartbeat(Volume& volume) {
 }
 
 Task<> unregister_client(Volume& volume) {
+  co_await fence_unknown_updates(volume);
   const ClientId id = volume.state.id;
   forget_registration(volume.state);
   if (id == ClientId()) co_return kDone;
@@ -195,6 +198,19 @@ Task<uint64_t> load_fence(Volume& volume, NodeId node_id, Deadline deadline) {
     co_await read_fence(volume, node_id, deadline);
   }
   co_return make_lost_locks_error(volume);
+}
+
+Task<> fence_unknown_updates(Volume& volume) {
+  auto& counts = volume.state.unknown_update_counts;
+  while (!counts.empty()) {
+    const NodeId node_id = counts.begin()->first;
+    const uint64_t count = counts.begin()->second;
+    Minitransaction items;
+    items.add(node_id, get_offset(get_fence_address(node_id)), 1);
+    co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+    if (counts.contains(node_id) && counts.at(node_id) == count) counts.erase(node_id);
+  }
+  co_return kDone;
 }
 
 Error make_lost_locks_error(const Volume& volume) {

@@ -21,6 +21,9 @@ Task<> unregister_client(Volume& volume);
 
 // Returns the value to compare with the fence of `node_id`. Fails with EIO while locks are lost.
 Task<uint64_t> load_fence(Volume& volume, NodeId node_id, Deadline deadline);
+// Changes the fences of the updates whose outcome is unknown, so that none can commit afterwards.
+// Must precede each release of a lock of this client.
+Task<> fence_unknown_updates(Volume& volume);
 Error make_lost_locks_error(const Volume& volume);
 
 // Returns false if the client has ended or expired, which is final.

@@ -82,6 +82,8 @@ Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& hold
   const uint64_t token = holder.token.get_value();
   Volume& volume = transaction.get_volume();
   transaction.require_durable_result();
+  transaction.mark_as_lock_change();
+  if (!holder.ranges.empty()) co_await fence_unknown_updates(volume);
   const Inode inode = co_await load_referable_inode(transaction, id);
   const ClientId client = co_await register_client(volume, id.get_node_id());
   const std::vector<StoredReference> locks = co_await load_locks(transaction, id, inode);

@@ -260,7 +260,9 @@ Task<> release_everything(Volume& volume) {
 
 Task<bool> is_abandoned(Volume& volume, Reference reference) {
   if (reference.client == volume.state.id || reference.client == ClientId()) {
-    co_return !volume.state.tokens.contains(reference.token);
+    if (volume.state.tokens.contains(reference.token)) co_return false;
+    if (reference.is_lock()) co_await fence_unknown_updates(volume);
+    co_return true;
   }
   const bool is_alive = co_await is_client_alive(volume, reference.client);
   co_return !is_alive;

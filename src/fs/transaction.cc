@@ -257,13 +257,28 @@ Task<> Transaction::append_fence_compare() {
   co_return kDone;
 }
 
+void Transaction::record_unknown_outcome() {
+  const auto is_update = [](const auto& item) {
+    return item.kind != ItemKind::kCompare && item.kind != ItemKind::kRead;
+  };
+  if (is_lock_change_ || std::ranges::none_of(items_.get_items(), is_update)) return;
+  for (const Guard& guard : guards_) {
+    if (guard.kind == Guard::Kind::kFence)
+      ++volume_.state.unknown_update_counts[static_cast<NodeId>(guard.key)];
+  }
+}
+
 Task<TransactionResult> Transaction::commit() {
   append_bitmap_items();
   if (is_fence_missing()) co_await append_fence_compare();
   Channel::Exchange exchange = volume_.channel.send(items_, deadline_, ack_);
   TransactionResult result = co_await exchange;
   if (!result.status.ok()) {
-    result = co_await volume_.channel.recover_result(result, items_, deadline_, ack_);
+    auto recovered =
+        co_await volume_.channel.recover_result(result, items_, deadline_, ack_).capture();
+    if (recovered.error().number == EINPROGRESS) record_unknown_outcome();
+    if (!recovered.ok()) co_return recovered.error();
+    result = *std::move(recovered);
   }
   if (!result.committed) co_await handle_failure(result);
   confirmed_guard_count_ = guards_.size();

@@ -107,6 +107,8 @@ class Transaction {
 
   // For a transaction that only changes holds or abandoned locks. See liveness.h.
   void omit_fence() { needs_fence_ = false; }
+  // For a change of this client's locks. The next one excludes it; see OwnerLocks::version.
+  void mark_as_lock_change() { is_lock_change_ = true; }
   void require_durable_result() { ack_ = Acknowledgment::kDurable; }
 
   // Executes the items. Fails with ERESTART if a compare or the allocation fails.
@@ -142,6 +144,7 @@ class Transaction {
   void append_bitmap_items();
   bool is_fence_missing() const { return needs_fence_ && !volume_.state.locks.empty(); }
   Task<> append_fence_compare();
+  void record_unknown_outcome();
   void apply_to_cache(const CacheUpdate& update);
   void handle_commit(const TransactionResult& result);
   // Returns ERESTART.
@@ -155,6 +158,7 @@ class Transaction {
   uint64_t version_delta_ = 0;
   std::optional<Acknowledgment> ack_;
   bool needs_fence_ = true;
+  bool is_lock_change_ = false;
   Minitransaction items_;
   std::optional<NodeId> substitute_node_id_;  // For a node that is nearly full.
   size_t read_count_ = 0;

@@ -1,0 +1,64 @@
+// Which minitransactions compare a fence, and when a client changes one itself.
+#include "fs/volume.h"
+#include "process_fixture.h"
+#include "unit/known_bugs.h"
+
+namespace minitx::fs {
+namespace {
+
+constexpr FileLock kExclusiveLock = {.mode = LockMode::kExclusive};
+
+// The holder of a lock on node 0 has a write to node 1 whose outcome is unknown.
+class DelayedWriteTest : public ProcessFixture {
+ protected:
+  DelayedWriteTest() {
+    const InodeId file = run_task(fs_->create(root_, "file", {.node_id = 1})).inode;
+    run_task(holder_->set_lock(lock_file_, kExclusiveLock));
+    run_task(holder_->write(file, 0, "first"));
+    cluster_.run_until_idle();
+    holder_.client.on_execute = [this](const Minitransaction& items, const ExecuteOptions&) {
+      if (items.get_items()[0].node_id == 1) delayed_write_ = items;
+    };
+    cluster_.unknown_outcome_probability = 1;
+    cluster_.withholds_outcomes = true;
+    EXPECT_EQ(get_errno(holder_->write(file, 0, "later")), EINPROGRESS);
+    cluster_.unknown_outcome_probability = 0;
+    holder_.client.on_execute = nullptr;
+    EXPECT_TRUE(cluster_.execute_now(delayed_write_).committed);
+  }
+
+  void expect_write_is_fenced() {
+    run_task(fs_->set_lock(lock_file_, kExclusiveLock));
+    EXPECT_FALSE(cluster_.execute_now(delayed_write_).committed);
+  }
+
+  Process& holder_ = start_process({.timeout = std::chrono::seconds(2)});
+  const InodeId lock_file_ = create_file(root_, "lock");
+  Minitransaction delayed_write_;
+};
+
+TEST_F(DelayedWriteTest, CannotCommitAfterTheUnlock) {
+  run_task(holder_->set_lock(lock_file_, {}));
+  expect_write_is_fenced();
+}
+
+TEST_F(DelayedWriteTest, KeepsTheLockWhileItsNodeIsUnavailable) {
+  cluster_.stopped_node_ids = {1};
+  EXPECT_EQ(get_errno(holder_->set_lock(lock_file_, {})), ETIMEDOUT);
+  cluster_.run_for(kRecoveryTime);
+  EXPECT_EQ(get_errno(fs_->set_lock(lock_file_, kExclusiveLock)), EAGAIN);
+  cluster_.stopped_node_ids.clear();
+  cluster_.run_for(kRecoveryTime);
+  expect_write_is_fenced();
+}
+
+TEST_F(DelayedWriteTest, CannotCommitAfterAShutdownInAnOutage) {
+  cluster_.stopped_node_ids = {1};
+  holder_.file_system.reset();
+  cluster_.stopped_node_ids.clear();
+  cluster_.run_for(kRecoveryTime);
+  expect_write_is_fenced();
+}
+
+}  // namespace
+}  // namespace minitx::fs
