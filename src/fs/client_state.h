@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <algorithm>
 #include <memory>
 #include <tuple>
 #include <vector>
@@ -100,6 +101,10 @@ struct ClientState {
     return absl::Cleanup([this] { --sweeper_pause_count; });
   }
   bool is_registered() const { return id != ClientId(); }
+  bool has_granted_lock() const {
+    return std::ranges::any_of(locks,
+                               [](const auto& entry) { return !entry.second.ranges.empty(); });
+  }
 
   ClientId id;
   // True for a mount, which acknowledges announcements and makes its own. See leases.h.

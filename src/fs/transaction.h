@@ -142,7 +142,9 @@ class Transaction {
   Address record_claim(Table table, BitmapBits bits);
   void drop_claims();
   void append_bitmap_items();
-  bool is_fence_missing() const { return needs_fence_ && !volume_.state.locks.empty(); }
+  bool is_fence_missing() const {
+    return needs_fence_ && (is_lock_change_ || volume_.state.has_granted_lock());
+  }
   Task<> append_fence_compare();
   void record_unknown_outcome();
   void apply_to_cache(const CacheUpdate& update);

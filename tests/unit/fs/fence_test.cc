@@ -60,5 +60,34 @@ TEST_F(DelayedWriteTest, CannotCommitAfterAShutdownInAnOutage) {
   expect_write_is_fenced();
 }
 
+// The record of the client is on node 1, which is stopped. It has started a lock call on node 0.
+class UnavailableRecordTest : public ProcessFixture {
+ protected:
+  UnavailableRecordTest() {
+    run_task(fs_->create(root_, "open", {.node_id = 1, .opens_inode = true}));
+    const InodeId lock_file = create_file(root_, "lock");
+    cluster_.stopped_node_ids = {1};
+    start_task(fs_->set_lock(lock_file, kExclusiveLock),
+               [this](const Result<>& result) { is_locked_ = result.ok(); });
+    cluster_.run_for(std::chrono::seconds(1));
+  }
+  ~UnavailableRecordTest() override {
+    cluster_.stopped_node_ids.clear();
+    cluster_.run_for(kClientTimeout);
+    EXPECT_TRUE(is_locked_);
+  }
+
+  const InodeId file_ = create_file_with_contents("file", "data");
+  bool is_locked_ = false;
+};
+
+TEST_F(UnavailableRecordTest, ALockCallDelaysNoOtherOperation) {
+  EXPECT_EQ(get_errno(fs_->read(file_, 0, 4)), 0);
+}
+
+TEST_F(UnavailableRecordTest, ALockNeedsNoNodeButThatOfItsFile) {
+  EXPECT_KNOWN_BUG("KB23", EXPECT_TRUE(is_locked_));
+}
+
 }  // namespace
 }  // namespace minitx::fs
