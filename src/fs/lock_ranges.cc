@@ -56,6 +56,26 @@ std::vector<FileLock> weaken_locks(const std::vector<FileLock>& ranges, const Fi
   return weakened;
 }
 
+std::optional<FileLock> find_excess_lock(const std::vector<FileLock>& ranges,
+                                         const std::vector<FileLock>& allowed) {
+  for (const FileLock& range : ranges) {
+    for (FileLock part = range; part.first_offset <= range.last_offset;
+         part.first_offset = part.last_offset + 1) {
+      const auto next =
+          std::ranges::lower_bound(allowed, part.first_offset, {}, &FileLock::last_offset);
+      const bool is_covered = next != allowed.end() && next->first_offset <= part.first_offset;
+      part.mode = is_covered ? next->mode : LockMode::kUnlocked;
+      part.last_offset = range.last_offset;
+      if (next != allowed.end()) {
+        part.last_offset =
+            std::min(part.last_offset, is_covered ? next->last_offset : next->first_offset - 1);
+      }
+      if (part.mode < range.mode) return part;
+    }
+  }
+  return std::nullopt;
+}
+
 bool are_conflicting(const FileLock& left, const FileLock& right) {
   return left.kind == right.kind && left.first_offset <= right.last_offset &&
          right.first_offset <= left.last_offset &&

@@ -1,6 +1,7 @@
 // Locked ranges: their stored form, and the rules of POSIX.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "fs/state_format.h"
@@ -17,6 +18,11 @@ std::vector<FileLock> apply_lock(const std::vector<FileLock>& ranges, const File
 
 // Like apply_lock, but no byte gets a stronger mode than it has.
 std::vector<FileLock> weaken_locks(const std::vector<FileLock>& ranges, const FileLock& change);
+
+// Returns a change that weakens some bytes of `ranges` to their mode in `allowed`, or std::nullopt
+// if no byte has a stronger one. Both are sorted and disjoint.
+std::optional<FileLock> find_excess_lock(const std::vector<FileLock>& ranges,
+                                         const std::vector<FileLock>& allowed);
 
 // Returns whether two owners cannot have these locks at the same time.
 bool are_conflicting(const FileLock& left, const FileLock& right);

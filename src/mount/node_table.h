@@ -39,7 +39,10 @@ using LockOwner = std::pair<fs::LockKind, uint64_t>;
 struct LockHolder {
   uint64_t id = 0;         // FileLock::owner for the library. Never reused, and never 0.
   uint64_t handle_id = 0;  // Of the last lock request.
-  uint64_t grant_count = 0;
+  // What the callers know that they have. A request that fails after its grant can leave more.
+  std::vector<fs::FileLock> reported_ranges;
+  bool has_unreported_grant = false;
+  uint64_t running_request_count = 0;
 };
 
 // Bounds of the kernel's size of a file. The kernel may discard a reply, or process it late.
@@ -88,6 +91,11 @@ struct Node {
   // Returns 0 if `owner` has no lock.
   uint64_t get_lock_holder_id(const LockOwner& owner) const {
     return lock_holders.contains(owner) ? lock_holders.at(owner).id : 0;
+  }
+  // Returns null if the holder has ended.
+  LockHolder* find_lock_holder(const LockOwner& owner, uint64_t holder_id) {
+    const auto entry = lock_holders.find(owner);
+    return entry != lock_holders.end() && entry->second.id == holder_id ? &entry->second : nullptr;
   }
 
   fuse_ino_t id = 0;

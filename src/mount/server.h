@@ -169,6 +169,9 @@ class Server {
   // For an owner that may have locks. If `lock` is an unlock, this also applies it.
   Task<> prepare_lock_change(NodePointer node, fs::FileLock lock);
   Task<> wait_for_lock(Request& request, LockWait wait);
+  // Sends the reply. Returns false instead if the owner has closed the file meanwhile.
+  Task<bool> grant_lock(Request& request, LockWait wait, bool waits);
+  Task<> undo_unreported_grants(NodePointer node, LockOwner owner, uint64_t holder_id);
   Task<> release_locks(NodePointer node, LockOwner owner);
   Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
   Task<> begin_page_fill(NodePointer node);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "fs/errors.h"
+#include "fs/lock_ranges.h"
 #include "mount/attributes.h"
 #include "mount/file_updates.h"
 #include "mount/server.h"
@@ -62,6 +63,48 @@ Task<> Server::prepare_lock_change(NodePointer node, fs::FileLock lock) {
   co_return kDone;
 }
 
+Task<bool> Server::grant_lock(Request& request, LockWait wait, bool waits) {
+  const NodePointer& node = wait.node;
+  if (waits) {
+    co_await wait_for_lock(request, wait);
+  } else {
+    co_await file_system_.set_lock(node->get_inode(), wait.lock);
+  }
+  if (node->get_lock_holder_id(wait.owner) != wait.lock.owner) {
+    co_await unlock_holder(node->get_inode(), wait.lock.kind, wait.lock.owner);
+    co_return false;
+  }
+  co_await revalidate_writable_pages(node);
+  const auto refreshed = co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
+  co_await kernel_cache_.start_delivery(node, request.get_caller().pid);
+  const bool is_reported = refreshed.ok() && request.send_success();
+  if (LockHolder* holder = node->find_lock_holder(wait.owner, wait.lock.owner)) {
+    if (is_reported) holder->reported_ranges = fs::apply_lock(holder->reported_ranges, wait.lock);
+    if (!is_reported) holder->has_unreported_grant = true;
+  }
+  if (!refreshed.ok()) co_return refreshed.error();
+  co_return true;
+}
+
+Task<> Server::undo_unreported_grants(NodePointer node, LockOwner owner, uint64_t holder_id) {
+  // The holder's next request waits for this.
+  const fs::KeyedMutex::Guard guard = co_await holder_mutex_.acquire(holder_id);
+  const auto& locks = file_system_.get_volume().state.locks;
+  const fs::OwnerKey key = {node->get_inode().generation, owner.first, holder_id};
+  while (LockHolder* holder = node->find_lock_holder(owner, holder_id)) {
+    if (!holder->has_unreported_grant || holder->running_request_count > 0 || is_stopping_) break;
+    const std::optional<fs::FileLock> change =
+        locks.contains(key) ? fs::find_excess_lock(locks.at(key).ranges, holder->reported_ranges)
+                            : std::nullopt;
+    holder->has_unreported_grant = change.has_value();
+    if (!change) break;
+    const auto changed = co_await file_system_.set_lock(node->get_inode(), *change).capture();
+    const int error_number = changed.error().number;
+    if (!changed.ok() && error_number != ETIMEDOUT && error_number != EINPROGRESS) break;
+  }
+  co_return kDone;
+}
+
 Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock, bool waits) {
   const NodePointer node = handles_.at(handle_id)->node;
   const LockOwner owner = {lock.kind, lock.owner};
@@ -69,37 +112,28 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
   lock.owner = node->get_lock_holder_id(owner);
   if (lock.owner != 0) co_await prepare_lock_change(node, lock);
   if (lock.mode == fs::LockMode::kUnlocked) {
+    if (LockHolder* holder = node->find_lock_holder(owner, lock.owner)) {
+      holder->reported_ranges = fs::apply_lock(holder->reported_ranges, lock);
+    }
     co_await announce_changes(request, node);
     request.send_success();
     co_return kDone;
   }
-  while (true) {
-    if (request.is_abandoned()) co_return kDone;
+  while (!request.is_abandoned()) {
     LockHolder& holder = node->lock_holders[owner];
     if (holder.id == 0) holder.id = ++last_lock_holder_id_;
     holder.handle_id = handle_id;
     lock.owner = holder.id;
-    if (waits) {
-      const LockWait wait = {node, owner, lock};
-      co_await wait_for_lock(request, wait);
-    } else {
-      co_await file_system_.set_lock(node->get_inode(), lock);
+    ++holder.running_request_count;
+    const LockWait wait = {node, owner, lock};
+    const fs::Result<bool> is_granted = co_await grant_lock(request, wait, waits).capture();
+    if (LockHolder* current = node->find_lock_holder(owner, lock.owner)) {
+      --current->running_request_count;
+      requests_.start_background_task(undo_unreported_grants(node, owner, lock.owner));
     }
-    if (node->get_lock_holder_id(owner) == lock.owner) break;
-    // The owner has closed a descriptor of the file meanwhile.
-    co_await unlock_holder(node->get_inode(), lock.kind, lock.owner);
+    if (!is_granted.ok()) co_return is_granted.error();
+    if (*is_granted) break;
   }
-  ++node->lock_holders[owner].grant_count;
-  co_await revalidate_writable_pages(node);
-  const auto refreshed = co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
-  co_await kernel_cache_.start_delivery(node, request.get_caller().pid);
-  if (refreshed.ok() && request.send_success()) co_return kDone;
-  // A caller whose only request has failed does not unlock.
-  if (node->get_lock_holder_id(owner) == lock.owner &&
-      --node->lock_holders[owner].grant_count == 0) {
-    co_await release_locks(node, owner);
-  }
-  if (!refreshed.ok()) co_return refreshed.error();
   co_return kDone;
 }
 

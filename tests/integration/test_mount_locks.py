@@ -423,3 +423,28 @@ def test_a_deadlock_within_one_mount_is_detected(mount_points):
         for process in processes:
             print(file=process.stdin, flush=True)
         assert sorted(process.wait(timeout=30) for process in processes) == [0, 0, errno.EDEADLK]
+
+
+@pytest.mark.parametrize("earlier_mode", [fcntl.LOCK_UN, fcntl.LOCK_SH], ids=["none", "shared"])
+def test_a_lock_call_that_times_out_changes_no_lock(start_cluster, tmp_path, earlier_mode):
+    def can_lock(descriptor, mode, offset):
+        with contextlib.suppress(BlockingIOError):
+            fcntl.lockf(descriptor, mode | fcntl.LOCK_NB, 1, offset)
+            fcntl.lockf(descriptor, fcntl.LOCK_UN)
+            return True
+        return False
+
+    cluster = start_cluster(node_count=1, replica_count=1)
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(cluster, left, "--timeout", "2s"), mount_file_system(cluster, right):
+        with open(right / "file", "w+b") as other, open(left / "file", "r+b") as local:
+            retry_after_timeout(fcntl.lockf, local, fcntl.LOCK_EX, 1)
+            retry_after_timeout(fcntl.lockf, local, earlier_mode, 1)
+            with pause_process(cluster.get_primary(0)["pid"]), pytest.raises(OSError):
+                fcntl.lockf(local, fcntl.LOCK_EX, 2)
+            # This takes effect after the call that has failed.
+            retry_after_timeout(fcntl.lockf, local, fcntl.LOCK_EX, 1, 5)
+            wait_until(lambda: can_lock(other, fcntl.LOCK_EX, 1), "the release of the new byte")
+            wait_until(lambda: can_lock(other, fcntl.LOCK_SH, 0), "the earlier mode of byte 0")
+            assert can_lock(other, fcntl.LOCK_EX, 0) == (earlier_mode == fcntl.LOCK_UN)
+            assert not can_lock(other, fcntl.LOCK_SH, 5)
