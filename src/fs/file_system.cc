@@ -18,6 +18,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kMinClientTimeout(10);
 constexpr std::chrono::milliseconds kMaxClientTimeout = std::chrono::hours(1);
+// Another thread's poll can finish a task just before the poll of its waiter starts.
+constexpr Duration kPollTimeout = std::chrono::milliseconds(2);
 
 Task<> open_volume(Volume& volume) {
   co_await load_superblock(volume);
@@ -84,12 +86,6 @@ FileSystem::~FileSystem() {
 
 void FileSystem::run_and_wait(const std::function<void(const std::function<void()>&)>& start) {
   Client& client = volume_->channel.get_client();
-  if (!volume_->options.use_background_thread) {
-    bool is_finished = false;
-    start([&] { is_finished = true; });
-    while (!is_finished) client.poll(std::chrono::seconds(1));
-    return;
-  }
   // The waiter returns only after `start` has, because `start` refers to the waiter's stack.
   const auto is_finished = std::make_shared<std::promise<void>>();
   const auto has_started = std::make_shared<std::promise<void>>();
@@ -98,7 +94,13 @@ void FileSystem::run_and_wait(const std::function<void(const std::function<void(
     start([is_finished] { is_finished->set_value(); });
     has_started->set_value();
   });
-  for (const std::future<void>& future : futures) future.wait();
+  for (const std::future<void>& future : futures) {
+    while (!volume_->options.use_background_thread &&
+           future.wait_for(Duration::zero()) != std::future_status::ready) {
+      client.poll(kPollTimeout);
+    }
+    future.wait();
+  }
 }
 
 InodeId FileSystem::get_root() const { return volume_->root; }
