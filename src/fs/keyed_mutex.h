@@ -27,7 +27,9 @@ class KeyedMutex {
   auto acquire(uint64_t key) {
     struct Awaiter {
       bool await_ready() { return mutex.waiters_.try_emplace(key).second; }
-      void await_suspend(std::coroutine_handle<> waiter) { mutex.waiters_[key].push_back(waiter); }
+      void await_suspend(std::coroutine_handle<> waiter) {
+        mutex.waiters_[key].waiters.push_back(waiter);
+      }
       Guard await_resume() { return {mutex, key}; }
 
       KeyedMutex& mutex;
@@ -40,17 +42,34 @@ class KeyedMutex {
   void close() { waiters_.clear(); }
 
  private:
+  struct Queue {
+    std::list<std::coroutine_handle<>> waiters;
+    // Not null while release resumes the holder. That call also resumes the next one, so that the
+    // stack does not grow with the waiters that finish at once.
+    bool* is_released = nullptr;
+  };
+
   void release(uint64_t key) {
-    const auto entry = waiters_.find(key);
-    if (entry == waiters_.end()) return;
-    if (entry->second.empty()) return waiters_.erase(entry);
-    const std::coroutine_handle<> waiter = entry->second.front();
-    entry->second.pop_front();
-    waiter.resume();
+    for (auto entry = waiters_.find(key); entry != waiters_.end();) {
+      Queue& queue = entry->second;
+      if (queue.is_released != nullptr) {
+        *queue.is_released = true;
+        return;
+      }
+      if (queue.waiters.empty()) return waiters_.erase(entry);
+      const std::coroutine_handle<> waiter = queue.waiters.front();
+      queue.waiters.pop_front();
+      bool is_released = false;
+      queue.is_released = &is_released;
+      waiter.resume();
+      entry = waiters_.find(key);
+      if (entry != waiters_.end()) entry->second.is_released = nullptr;
+      if (!is_released) return;
+    }
   }
 
   // Has an entry for each key that is held.
-  absl::flat_hash_map<uint64_t, std::list<std::coroutine_handle<>>> waiters_;
+  absl::flat_hash_map<uint64_t, Queue> waiters_;
 };
 
 }  // namespace minitx::fs
