@@ -162,6 +162,7 @@ class Server {
   OpenRetry& start_open_retry(const Request& request);
   void end_open_retry(pid_t thread_id);
   void close_in_background(fs::InodeId inode);
+  Task<> refresh_for_open(NodePointer node, bool keeps_pages);
   // Takes over one open_inode if the node is a regular file, and fills `file` for the reply.
   void open_handle(const Request& request, const NodePointer& node, fuse_file_info& file);
   void close_handle(uint64_t handle_id);

@@ -98,6 +98,16 @@ void Server::close_handle(uint64_t handle_id) {
   close_in_background(node->get_inode());
 }
 
+Task<> Server::refresh_for_open(NodePointer node, bool keeps_pages) {
+  // Changes before the lease had no announcement.
+  if (node->open_count == 0) co_await refresh_attributes(node);
+  // The kernel may have discarded the replies to the lookup and the getattr of this open.
+  if (keeps_pages || node->attributes.size > node->kernel_size.min_size) {
+    co_await refresh_kernel_cache(node, /*precedes_reply=*/false);
+  }
+  co_return kDone;
+}
+
 Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   request.allow_interruption();
   const NodePointer node = nodes_.get_node(node_id);
@@ -110,9 +120,7 @@ Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
     const fs::Result<> opened = co_await file_system_.open_inode(node->get_inode()).capture();
     if (opened.error().number == ESTALE) start_open_retry(request);
     if (!opened.ok()) co_return opened.error();
-    // Changes before the lease had no announcement. The kernel may also have discarded the replies
-    // to the lookup and the getattr of this open.
-    const auto refreshed = co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
+    const fs::Result<> refreshed = co_await refresh_for_open(node, file.keep_cache != 0).capture();
     if (!refreshed.ok()) {
       close_in_background(node->get_inode());
       co_return refreshed.error();
