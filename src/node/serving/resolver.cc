@@ -28,10 +28,13 @@ constexpr Duration kMaxFirstPollDelay = 4ms;
 constexpr Duration kMinStallTime = 20ms;
 constexpr int kStallRoundTripCount = 16;
 
+Duration get_arrival_timeout(const Request& request) {
+  return std::min<Duration>(1us * request.prepare.arrival_timeout_us, kMaxArrivalTimeout);
+}
+
 // Returns when all the prepares of the attempt should have arrived at their participants.
 TimePoint get_arrival_deadline(const Request& vote) {
-  const Duration timeout = std::chrono::microseconds(vote.prepare.arrival_timeout_us);
-  return vote.stage_time + std::min(timeout, kMaxArrivalTimeout);
+  return vote.stage_time + get_arrival_timeout(vote);
 }
 
 // `decision` has an answer of each of `participants`, for which has_accepted_loss holds.
@@ -399,7 +402,14 @@ bool Resolver::may_await_prepare(const Query& query) const {
 }
 
 bool Resolver::may_keep_waiting(const Request& request, const Query& query) const {
-  if (query.is_before_arrival_deadline) return true;
+  // The arrival timeout doubles with each abort, so it outgrows every holder that makes progress,
+  // but not one that is in doubt.
+  const LockOwner* holder = find_root_holder(request);
+  if (query.is_before_arrival_deadline &&
+      (holder == nullptr || !holder->is_stalled ||
+       context_.scheduler.get_time() - holder->hold_time < get_arrival_timeout(request))) {
+    return true;
+  }
   if (query.mode != QueryMode::kPoll || request.priority > query.waiter_priority) return false;
   if (request.stage == Request::Stage::kQueued) return true;
   // The client can wait for the points instead, without the locks that block the waiter. This
@@ -408,7 +418,6 @@ bool Resolver::may_keep_waiting(const Request& request, const Query& query) cons
       request.prepare.reservation_step != ReservationStep::kUse) {
     return false;
   }
-  const LockOwner* holder = find_root_holder(request);
   // Its queue has no holder, and continues in the next pass.
   if (holder == nullptr && request.stage == Request::Stage::kAwaitingLocks) return true;
   const TimePoint progress_time = holder != nullptr ? holder->hold_time : request.stage_time;

@@ -1,0 +1,55 @@
+// A live client's update that cannot finish must not keep the locks of a healthy node.
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class BlockedAttemptTest : public TestCluster {
+ protected:
+  struct Client {
+    Client(SimulatedWorld& world, const ClusterConfig& config, const std::string& name)
+        : process(world, name), coordinator(config, process, process) {}
+    void start_update(const Minitransaction& update) {
+      coordinator.execute(coordinator.create_session({}), update, {.timeout = kTimeout},
+                          [](const TransactionResult&) {});
+    }
+    SimulatedProcess process;
+    Coordinator coordinator;
+  };
+
+  Client& connect_client() {
+    Client& client =
+        clients_.emplace_back(world_, config_, "client" + std::to_string(clients_.size()));
+    Minitransaction update;
+    for (NodeId node_id = 0; node_id < config_.nodes.size(); ++node_id) update.add(node_id, 8, 1);
+    client.start_update(update);
+    world_.run_for(3s);
+    return client;
+  }
+
+  void expect_short_waits_on_node1() {
+    for (const WorldTime end_time = world_.get_time() + 10s; world_.get_time() < end_time;) {
+      const WorldTime start_time = world_.get_time();
+      ASSERT_TRUE(execute(Minitransaction().write(1, 0, "b")).committed);
+      ASSERT_LT((world_.get_time() - start_time) / 1ms, 150);
+      world_.run_for(5ms);
+    }
+  }
+
+  std::deque<Client> clients_;
+};
+
+TEST_F(BlockedAttemptTest, WaitForBytesInDoubtKeepsNoLockOfAnotherNode) {
+  start_cluster(1, 3);
+  Client& dead_client = connect_client();
+  Client& client = connect_client();
+  get_replica(0, 2).process->pause();
+  dead_client.start_update(Minitransaction().write(0, 0, "d").write(2, 0, "d"));
+  world_.run_for(5ms);
+  dead_client.process.kill();
+  client.start_update(Minitransaction().write(0, 0, "a").write(1, 0, "a"));
+  expect_short_waits_on_node1();
+}
+
+}  // namespace
+}  // namespace minitx
