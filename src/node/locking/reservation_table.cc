@@ -156,7 +156,7 @@ std::optional<uint64_t> ReservationTable::find_older_reservation(
     if (older == nullptr) continue;
     const Access& reserved = *std::ranges::find_if(
         older->accesses, [&](const Access& other) { return has_conflict(access, other); });
-    return reserved.offset;
+    return std::max(reserved.offset, access.offset);
   }
   return std::nullopt;
 }

@@ -55,6 +55,14 @@ TEST_F(ReservationTest, RejectsYoungerUpdatesButNotReadsOrFailedCompares) {
   EXPECT_EQ(write_first_byte(), Verdict::kCommitted);
 }
 
+// A client reserves only a byte that it compares, and would otherwise stay the youngest.
+TEST_F(ReservationTest, RejectionNamesAByteOfTheRejectedUpdate) {
+  start_attempt(Minitransaction().compare(0, 0, Bytes(1024, 0)), ReservationStep::kAcquire);
+  const Attempt update = start_attempt(Minitransaction().write(0, 512, "w"));
+  ASSERT_EQ(get_verdict(update), Verdict::kReserved);
+  EXPECT_EQ(decode<uint64_t>(client_.get_reply(update, 0).data), 512);
+}
+
 TEST_F(ReservationTest, OlderUpdatePasses) {
   const Attempt request = request_first_byte();
   Attempt older = client_.create_attempt(Minitransaction().write(0, 0, "o"));
