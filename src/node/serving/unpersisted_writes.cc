@@ -2,14 +2,17 @@
 
 #include <utility>
 
+#include "minitx/minitransaction.h"
+
 namespace minitx {
 namespace {
 
 constexpr size_t kInitialRunCount = 256;
 constexpr size_t kMaxIdleRunCount = 65536;
 constexpr int kChainIndexBits = 12;
-// A request's further masks are ignored, since each of their bytes could need a run.
-constexpr size_t kMaxMaskBytes = size_t{16} << 10;
+// Beyond this many runs, a request's masks are ignored, since each of their bytes could need one.
+// Unmasked items stay below it, although merge_accesses describes them by masks.
+constexpr size_t kMaxMaskedRunCount = 2 * kMaxItemCount + kMaxTransactionBytes / kBucketBytes;
 
 }  // namespace
 
@@ -22,17 +25,18 @@ size_t UnpersistedWrites::get_chain_index(uint64_t bucket) {
 
 void UnpersistedWrites::add_writes(std::span<const Access> accesses, Lsn lsn) {
   highest_lsn_ = std::max(highest_lsn_, lsn);
-  size_t mask_bytes = 0;
+  size_t masked_run_count = 0;
   for (Access access : accesses) {
     if (access.mode == AccessMode::kRead) continue;
-    if (access.mask != nullptr) mask_bytes += access.length;
-    if (mask_bytes > kMaxMaskBytes) access.mask = nullptr;
     for (uint64_t begin = access.offset; begin < access.get_end();) {
       const uint64_t limit = std::min(access.get_end(), (begin / kBucketBytes + 1) * kBucketBytes);
       const uint8_t mask_byte = access.get_mask_byte(begin);
       uint64_t end = access.mask == nullptr ? limit : begin + 1;
       while (end < limit && access.get_mask_byte(end) == mask_byte) ++end;
       if (mask_byte != 0) add_run(begin, static_cast<uint32_t>(end - begin), mask_byte, lsn);
+      if (mask_byte != 0 && access.mask != nullptr && ++masked_run_count > kMaxMaskedRunCount) {
+        access.mask = nullptr;
+      }
       begin = end;
     }
   }

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "node/locking/access_merging.h"
+#include "node/serving/unpersisted_writes.h"
 #include "unit/node/scripted_cluster.h"
 
 namespace minitx {
@@ -99,6 +100,20 @@ TEST(ManyItemsTest, MergedAccessesHaveTheSameConflicts) {
                 std::any_of(accesses.begin(), accesses.end(), conflicts));
     }
   }
+}
+
+TEST(ManyItemsTest, GapsBetweenMergedWritesCreateNoDependency) {
+  AccessList accesses;
+  AccessMasks masks;
+  for (uint64_t index = 0; index < kItemCount; ++index) {
+    accesses.push_back({16 * index, 8, AccessMode::kWrite});
+  }
+  merge_accesses(accesses, masks);
+  UnpersistedWrites writes;
+  writes.add_writes(accesses, 7);
+  constexpr uint64_t kLastOffset = 16 * (kItemCount - 1);
+  EXPECT_EQ(writes.find_highest_lsn(std::array{Access{kLastOffset, 8, AccessMode::kRead}}), 7);
+  EXPECT_EQ(writes.find_highest_lsn(std::array{Access{kLastOffset - 8, 8, AccessMode::kRead}}), 0);
 }
 
 }  // namespace
