@@ -77,10 +77,17 @@ LockOwner* QueuePolicy::find_shortage_blocker(Request& request) const {
   // A batch must not pass on a wait for another range, or for a failed node. For the same reason it
   // does not queue behind an ordinary waiter.
   request.is_batched = !has_locked_compare && !locks_.has_stalled_holder(request.accesses);
-  if (request.is_batched) join_batch(request, locks_.find_batched_waiter(request));
-  LockOwner* waiter = request.is_batched ? locks_.find_batched_waiter(request)
-                                         : locks_.find_earlier_waiter(request);
+  if (!request.is_batched) return find_predecessor(request, *holder);
+  join_batch(request, locks_.find_batched_waiter(request));
+  LockOwner* waiter = locks_.find_batched_waiter(request);
   return waiter != nullptr ? waiter : holder;
+}
+
+// A waiter for a healthy holder must not inherit the wait for a stalled one.
+LockOwner* QueuePolicy::find_predecessor(const Request& request, LockOwner& holder) const {
+  LockOwner* waiter = holder.is_stalled ? locks_.find_earlier_waiter(request)
+                                        : locks_.find_unstalled_waiter(request);
+  return waiter != nullptr ? waiter : &holder;
 }
 
 LockOwner* QueuePolicy::find_queue_blocker(const Request& request) const {
@@ -91,8 +98,7 @@ LockOwner* QueuePolicy::find_queue_blocker(const Request& request) const {
   if (holder == nullptr && !respects_waiters(request)) return locks_.find_batched_waiter(request);
   // Otherwise one lock that is in doubt would spread to every range of every waiter.
   if (holder == nullptr) return locks_.find_unstalled_waiter(request);
-  LockOwner* waiter = locks_.find_earlier_waiter(request);
-  return waiter != nullptr ? waiter : holder;
+  return find_predecessor(request, *holder);
 }
 
 }  // namespace minitx

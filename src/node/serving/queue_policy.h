@@ -21,6 +21,7 @@ class QueuePolicy {
 
  private:
   LockOwner* find_shortage_blocker(Request& request) const;
+  LockOwner* find_predecessor(const Request& request, LockOwner& holder) const;
   LockOwner* find_queue_blocker(const Request& request) const;
 
   LockTable& locks_;

@@ -71,6 +71,21 @@ TEST_F(ContentionTest, WaiterForAStalledHolderDelaysNoUpdateOfUnlockedBytes) {
   EXPECT_EQ(client_.get_verdict(wide, 0), std::nullopt);
 }
 
+TEST_F(ContentionTest, WaiterForAStalledHolderDelaysNoWaiterForAHealthyOne) {
+  ScriptedClient::Attempt stalled = hold_locks(Minitransaction().write(0, 0, "a"), 10ms);
+  cluster_.pause_replication(1);
+  other_client_.deliver_prepare(stalled, 1);
+  cluster_.persist_log(0);
+  const auto wide = start_attempt(Minitransaction().read(0, 0, 4096));
+  cluster_.run_for(60ms);
+  ScriptedClient::Attempt healthy = hold_locks(Minitransaction().write(0, 3000, "b"));
+  const auto update = start_attempt(Minitransaction().write(0, 3000, "c"));
+  EXPECT_EQ(client_.get_verdict(update, 0), std::nullopt);
+  other_client_.deliver_revocation(healthy, 0);
+  EXPECT_EQ(client_.get_verdict(update, 0), Verdict::kCommitted);
+  EXPECT_EQ(client_.get_verdict(wide, 0), std::nullopt);
+}
+
 TEST_F(ContentionTest, QueuedReadsRunTogetherAheadOfTheVotersBetweenThem) {
   ScriptedClient::Attempt holder = hold_locks(Minitransaction().add(0, 0, 'a'));
   const auto first_read = start_attempt(Minitransaction().read(0, 0, 1));
