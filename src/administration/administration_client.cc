@@ -72,6 +72,7 @@ class AdministrationClient::Exchange final : public ConnectionHandler {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kDiscoveryInterval = 1s;
 constexpr Duration kLookupTimeout = 30s;
 
 std::vector<std::pair<NodeId, std::string>> list_replica_addresses(const ClusterConfig& config) {
@@ -266,6 +267,16 @@ ReplicaSurvey AdministrationClient::survey_replicas() {
   }
 }
 
+void AdministrationClient::discover_managers() {
+  for (const auto& [replica_address, addresses] : survey_replicas().managers_by_replica) {
+    for (const std::string& address : addresses) {
+      if (std::ranges::count(config_.managers, address, &ManagerConfig::address) == 0) {
+        config_.managers.push_back({address});
+      }
+    }
+  }
+}
+
 size_t AdministrationClient::announce_managers() {
   const SetManagers request{list_manager_addresses(config_.managers)};
   const std::vector<ReplicaStatus> replicas =
@@ -361,6 +372,7 @@ void AdministrationClient::wait_for_exchanges(const Exchanges& exchanges, bool s
 StatusOr<std::unique_ptr<AdministrationClient::Exchange>> AdministrationClient::call_leader(
     ByteView request, MessageType reply_type, Duration timeout) {
   const TimePoint deadline = loop_->read_clock() + timeout;
+  TimePoint discovery_time = TimePoint::min();
   while (true) {
     Exchanges exchanges = start_manager_exchanges(request, reply_type);
     wait_for_exchanges(exchanges, /*stops_at_success=*/true);
@@ -376,6 +388,11 @@ StatusOr<std::unique_ptr<AdministrationClient::Exchange>> AdministrationClient::
       return make_error(StatusCode::kUnavailable, "no manager accepted the request; {}: {}",
                         config_.managers.front().address,
                         exchanges.front()->get_status().message());
+    }
+    if (discovers_managers_ && loop_->read_clock() >= discovery_time &&
+        std::ranges::none_of(exchanges, &Exchange::was_refused)) {
+      discover_managers();
+      discovery_time = loop_->read_clock() + kDiscoveryInterval;
     }
     loop_->run_until([] { return false; }, kRetryInterval);
   }

@@ -83,6 +83,8 @@ class AdministrationClient {
   // Tells every replica the managers of get_config(). Returns how many did not confirm it.
   size_t announce_managers();
 
+  // While no known manager answers, later requests then ask the replicas for further ones.
+  void enable_manager_discovery() { discovers_managers_ = true; }
   // These two retry until `timeout` while no manager leads, and always try once.
   StatusOr<ManagerState> get_manager_state(Duration timeout = kChangeTimeout);
   // `Request` is a message that ChangeReply answers.
@@ -99,6 +101,7 @@ class AdministrationClient {
 
   std::vector<ReplicaStatus> call_replicas(
       const std::vector<std::pair<NodeId, std::string>>& node_ids_and_addresses, ByteView request);
+  void discover_managers();
   void adopt_node(NodeId node_id, NodeConfig& node);
   void adopt_membership(Membership& membership);
   // An empty `request` subscribes.
@@ -109,6 +112,7 @@ class AdministrationClient {
   StatusOr<ChangeReply> apply_encoded_change(ByteView request, Duration timeout);
 
   ClusterConfig config_;
+  bool discovers_managers_ = false;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Network> network_;
 };

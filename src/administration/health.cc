@@ -52,6 +52,21 @@ HostStates get_host_states(const ClusterReport& report) {
 }
 
 void find_manager_problems(const ClusterReport& report, std::vector<Problem>& problems) {
+  // The only manager leads alone until an added one has connected.
+  if (const size_t count = report.status.manager_count;
+      count != 0 && count < report.managers.size()) {
+    problems.push_back(
+        {"managers",
+         fmt::format("the leader does not have the file's list: manager_count={}", count),
+         "start the added managers with the current cluster.toml"});
+  }
+  for (const std::string& address : report.status.lagging_managers) {
+    if (std::ranges::count(report.managers, address, &ManagerStatus::address) != 0) continue;
+    problems.push_back(
+        {"manager " + address,
+         "is in the leader's list but not in cluster.toml, and lacks the leader's state",
+         "if a `replace` has failed, repeat it; otherwise install the current cluster.toml"});
+  }
   for (size_t index = 0; index < report.managers.size(); ++index) {
     const ManagerStatus& manager = report.managers[index];
     const std::string name = ClusterProcess{std::nullopt, index, manager.address}.get_name();

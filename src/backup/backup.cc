@@ -70,6 +70,7 @@ StatusOr<Catalog> copy_cluster(const ClusterConfig& config, const BackupOptions&
                       options.output_directory);
   }
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
+  client->enable_manager_discovery();
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   MINITX_ASSIGN_OR_RETURN(
       const auto network,

@@ -85,8 +85,13 @@ StatusOr<std::vector<std::string>> choose_added_manager_hosts(const ClusterConfi
 Status add_managers(const MembershipOptions& options, MembershipEditor& editor) {
   ClusterConfig config = editor.get_config();
   // The file may be older than an earlier addition.
-  const size_t manager_count = std::max<size_t>(
-      config.managers.size(), editor.get_client().poll_managers().status.manager_count);
+  const ClusterReport report = editor.get_client().poll_managers();
+  const size_t manager_count =
+      std::max<size_t>(config.managers.size(), report.status.manager_count);
+  if (manager_count == 1 && !report.has_leader()) {
+    return make_error(StatusCode::kUnavailable, "the manager does not lead: {}",
+                      report.managers.front().problem);
+  }
   if (manager_count > 1) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the cluster already has several managers: manager_count={}", manager_count);

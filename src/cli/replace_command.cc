@@ -105,7 +105,6 @@ class Replacer {
       MINITX_RETURN_IF_ERROR(editor_.fetch_membership());
     } else {
       survey_ = editor_.survey_replicas();
-      knows_former_addresses_ = survey_.membership.version != 0;
     }
     MINITX_ASSIGN_OR_RETURN(const auto processes,
                             select_processes(editor_.get_config(), options_.filter));
@@ -215,18 +214,19 @@ class Replacer {
                  ? Status()
                  : status;
     }
-    return make_error(status.code(),
-                      "{}; a majority of the managers must approve the move, so start them or, if "
-                      "they are lost for good, pass --accept-data-loss",
-                      status.message());
+    return make_error(
+        status.code(),
+        "{}; a majority of the managers must approve the move, and may still do so; start them "
+        "and repeat the command or, if they are lost for good, pass --accept-data-loss",
+        status.message());
   }
 
   // Returns whether the new manager has started. It needs no copy of the old one's directory.
   StatusOr<bool> replace_manager(ClusterProcess manager) {
-    // Increasing ports avoid the manager's former addresses if no server can list them.
+    // Increasing ports avoid the manager's former addresses, also in a later move in which no
+    // server can list them.
     const AddressAllocator allocate_address =
-        skip_ports(editor_.create_allocator(),
-                   knows_former_addresses_ ? 0 : split_address(manager.address)->port);
+        skip_ports(editor_.create_allocator(), split_address(manager.address)->port);
     MINITX_ASSIGN_OR_RETURN(const ReplicaConfig destination,
                             plan_replacement(manager, allocate_address));
     ClusterConfig config = editor_.get_config();
@@ -283,7 +283,6 @@ class Replacer {
   MembershipEditor editor_;
   // Empty if a manager leads.
   ReplicaSurvey survey_;
-  bool knows_former_addresses_ = true;
   size_t next_host_index_ = 0;
 };
 

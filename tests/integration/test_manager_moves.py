@@ -1,10 +1,14 @@
 """Changes of the managers from outdated files, without a quorum, and the return of an old one."""
 
 import shutil
+import signal
+import subprocess
 
 import pytest
-from local_cluster import run_minitx
+from local_cluster import MINITX, run_in_background, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
+
+from promises.network import can_create_namespaces
 
 
 @pytest.fixture
@@ -100,3 +104,50 @@ def test_two_lost_hosts_are_replaced_only_with_the_override(allocate_cluster, ho
         cluster.run("force-recovery", "--node", node_id, "--accept-data-loss")
     cluster.wait_until_healthy()
     assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
+
+
+def test_added_manager_that_the_leader_does_not_know_is_unhealthy(cluster):
+    """The first manager leads alone until an added one has connected."""
+    cluster.run("add-managers", "--no-start")
+    assert any("does not have the file's list" in problem["cause"]
+               for problem in cluster.get_status()["problems"])
+
+
+def test_running_backup_follows_a_move_of_the_only_manager(cluster, hosts):
+    cluster.run("write", 0, 0, "-", input="data" * (1 << 20))
+    output_directory = cluster.directory / "backup"
+    with run_in_background(MINITX, "backup", "--cluster", cluster.cluster_file, "--output",
+                           output_directory, "--max-rate", "1MiB", "--timeout", "20s") as backup:
+        wait_until(output_directory.exists, "the start of the backup")
+        backup.send_signal(signal.SIGSTOP)
+        cluster.stop("--manager", 0, "--kill")
+        cluster.run("replace", "--manager", 0, "--with", hosts[3])
+        backup.send_signal(signal.SIGCONT)
+        assert backup.wait(timeout=120) == 0
+    run_minitx("inspect", output_directory)
+
+
+def test_move_in_a_stopped_cluster_avoids_the_former_addresses(tmp_path):
+    if not can_create_namespaces():
+        pytest.skip("creating network namespaces is not permitted")
+    run_minitx("init", "--dir", tmp_path, "--data-root", tmp_path, "--nodes", 1, "--replicas", 1,
+               "--hosts", "192.0.2.1")
+    script = """
+        ip link set lo up
+        ip address add 192.0.2.1/24 dev lo
+        run() { "$0" "$@" --cluster cluster.toml; }
+        run up --format
+        for host in 192.0.2.1 192.0.2.2; do
+            run down --manager 0
+            run replace --manager 0 --with $host
+        done
+        run down
+        run replace --manager 0 --with 192.0.2.1 --accept-data-loss --no-start
+        run up
+    """
+    result = subprocess.run(
+        ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec", script,
+         MINITX],
+        cwd=tmp_path, capture_output=True, text=True, timeout=120,
+    )
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -35,6 +35,12 @@ TEST(HealthTest, HealthyClusterTakesThreeLines) {
             "managers: 1/1 running, leader host0:1\n");
 }
 
+TEST(HealthTest, LaggingManagerThatTheFileLacksIsAProblem) {
+  ClusterReport report = make_healthy_report();
+  report.status.lagging_managers = {"moved:1"};
+  EXPECT_THAT(format_report(report), HasSubstr("manager moved:1: is in the leader's list"));
+}
+
 TEST(HealthTest, LostHostIsOneProblem) {
   ClusterReport report = make_healthy_report();
   for (NodeStatus& node : report.status.nodes) {
