@@ -74,7 +74,11 @@ void FaultInjector::move_manager() {
   crash_hosts({&host}, draw_crash_kind());
   ++host.port;
   state_.config.managers[index].address = host.get_address();
+  // The other managers adopt the list of a started manager, which would hide a missing approval.
+  host.is_held = true;
   administrator_.announce_managers(index, may_lack_state);
+  host.is_held = false;
+  if (host.active_fault_count == 0) host.start();
 }
 
 void FaultInjector::interrupt_shared_store() {

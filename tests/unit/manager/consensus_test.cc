@@ -270,7 +270,74 @@ TEST_F(ConsensusTest, VoteCountsOnlyOnceItIsStored) {
   machines_[leader_index_].kill();
   machines_[1].process->resume();
   world_.get_network().heal_partitions();
+  // A resumed leader reports its former role and state until it is deposed.
+  ASSERT_TRUE(world_.run_until([&] { return !machines_[1].is_leader(); }, 10s));
   ASSERT_TRUE(wait_for_leader({0, 1, 2}));
+  EXPECT_EQ(get_size(), 2);
+}
+
+// The parameter is the time from the end of the voter's disk stall to its power loss, in us.
+class StoredPromiseTest : public ConsensusTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Delays, StoredPromiseTest, testing::Range(0, 3000, 100));
+
+TEST_P(StoredPromiseTest, RestartedVoterKeepsItsPromise) {
+  start_all();
+  machines_[2].disk.set_stalled(true);
+  machines_[0].kill();
+  for (int count = 0; count < 3; ++count) {
+    world_.run_for(3s);
+    world_.get_network().reset_connections(machines_[1].address);
+  }
+  world_.run_for(3s);
+  machines_[2].disk.set_stalled(false);
+  world_.run_for(GetParam() * 1us);
+  machines_[1].process->freeze();
+  isolate_manager(1);
+  machines_[2].lose_power();
+  for (const size_t index : {0, 2}) start_manager(index);
+  ASSERT_TRUE(wait_for_leader({0, 2}));
+  ASSERT_TRUE(set_size(leader_index_, 2));
+  machines_[leader_index_].kill();
+  machines_[1].process->resume();
+  world_.get_network().heal_partitions();
+  // A resumed leader reports its former role and state until it is deposed.
+  ASSERT_TRUE(world_.run_until([&] { return !machines_[1].is_leader(); }, 10s));
+  ASSERT_TRUE(wait_for_leader({0, 1, 2}));
+  EXPECT_EQ(get_size(), 2);
+}
+
+TEST_F(ConsensusTest, ReplacedManagerDoesNotCountTowardItsOwnMove) {
+  start_all();
+  const ClusterConfig config = plan_move(1);
+  machines_[1].kill();
+  world_.run_for(1s);
+  machines_[2].disk.set_stalled(true);
+  EXPECT_FALSE(set_managers(0, config));
+  start_manager(1);
+  world_.run_for(1s);
+  EXPECT_FALSE(set_managers(0, config));
+  machines_[2].disk.set_stalled(false);
+  world_.run_for(5s);
+  EXPECT_TRUE(set_managers(0, config));
+}
+
+TEST_F(ConsensusTest, TermOfAFormerListDisplacesNoLaterChange) {
+  start_all();
+  isolate_manager(0);
+  for (int count = 0; count < 5; ++count) {
+    world_.run_for(3s);
+    world_.get_network().reset_connections(machines_[1].address);
+  }
+  for (const size_t index : {1, 2}) machines_[index].kill();
+  const ClusterConfig config = plan_move(1);
+  ASSERT_TRUE(set_managers(0, config, true));
+  start_manager(3, config);
+  ASSERT_TRUE(wait_for_leader({0, 3}));
+  ASSERT_TRUE(set_size(leader_index_, 2));
+  machines_[leader_index_].kill();
+  world_.get_network().heal_partitions();
+  start_manager(2, config);
+  ASSERT_TRUE(wait_for_leader({0, 2, 3}));
   EXPECT_EQ(get_size(), 2);
 }
 

@@ -72,11 +72,13 @@ TEST_F(RetentionTest, FollowersAllowTimeForTheSnapshotOfLargeResults) {
 }
 
 TEST_F(RetentionTest, ReadsOfOpenVotesCountTowardTheLimit) {
-  uint64_t vote_count = 0;
-  for (std::optional<Verdict> verdict; verdict != Verdict::kRefused;) {
-    ASSERT_LT(++vote_count, kExcessiveCount);
+  for (uint64_t vote_count = 1;; ++vote_count) {
+    ASSERT_LT(vote_count, kExcessiveCount);
     auto attempt = client_.create_attempt(make_large_read_update().add(1, 0, 1));
-    verdict = client_.deliver_prepare(attempt, 0);
+    if (client_.deliver_prepare(attempt, 0) != Verdict::kRefused) continue;
+    // max_queued_request_bytes refuses a single client too.
+    EXPECT_THAT(client_.get_reply(attempt, 0).data, testing::HasSubstr("max_retained_bytes="));
+    return;
   }
 }
 

@@ -20,6 +20,7 @@ class CurrentReplicaTest : public TestCluster {
     world_.get_network().heal_partitions();
     wait_until([&] { return get_node_status().replicas[2].copy_total_bytes > 0; });
     ASSERT_TRUE(is_voter(get_node_status().replicas[2]));
+    EXPECT_TRUE(get_replica(2).get_status().is_catching_up);
   }
 };
 
@@ -45,6 +46,16 @@ TEST_F(CurrentReplicaTest, LaggingFollowerIsReportedAndAwaitedByAStop) {
   increment_counter();
   world_.run_for(4s);
   EXPECT_THAT(get_node_status().replicas[2].problem, testing::HasSubstr("lagging"));
+  stop_gracefully(get_replica(1));
+  EXPECT_LT(increment_counter(), 1s);
+}
+
+TEST_F(CurrentReplicaTest, StopWaitsForAFollowerWhoseLagIsNotYetDetected) {
+  replica_options_.disk_stall_timeout = 1h;
+  start_cluster(3);
+  get_replica(2).disk.stall_for(3s);
+  increment_counter();
+  world_.run_for(200ms);
   stop_gracefully(get_replica(1));
   EXPECT_LT(increment_counter(), 1s);
 }

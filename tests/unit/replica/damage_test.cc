@@ -282,7 +282,14 @@ TEST_P(ReturningDiskTest, CurrentDiskStopsANodeOnOldDisks) {
 
   get_replica(1).kill();
   get_replica(1).disk.restore_snapshot(current_disk);
+  // The manager cannot stop the primary yet, so only the follower's refusal protects the disk.
+  for (const size_t index : {0, 2}) {
+    world_.get_network().partition_hosts(get_manager().address, get_replica(index).address);
+  }
+  get_manager().disk.stall_for(3s);
   start_machine(get_replica(1));
+  world_.run_for(3s);
+  world_.get_network().heal_partitions();
   wait_until_operator_is_needed();
   EXPECT_EQ(get_replica(1).get_status().last_lsn, inspect_files(current_disk)->last_lsn);
   ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
