@@ -6,8 +6,8 @@
 
 **Cause.** A forced quorum need not include any process that knows the highest ballot, and the election took the next one.
 
-**Fix.** A forced recovery skips 4,096 ballots, or half of those that are left. The abandoned log then loses every election, is truncated at the last common record, and lies under the loss acceptance. Two recoveries from one ballot [still collide](FORCE3.md), and a ballot that is used twice is [not yet detected](KB7.md).
+**Fix.** A forced recovery skips 4,096 ballots, or half of those that are left. The abandoned log then loses every election, is truncated at the last common record, and lies under the loss acceptance. No skip is always enough; [term ids](FORCE3.md) expose the remaining cases, and that fix lowers the skip to 1,024 for disks that seem current.
 
-**Cost.** Each forced recovery uses 4,097 of a node's 1,048,575 ballots.
+**Cost.** Each forced recovery uses up to 4,097 of a node's 1,048,575 ballots.
 
 **Test.** `AbandonedHistoryTest.ReturningReplicaDoesNotReplaceLaterUpdates`, also with an abandoned history that had the higher ballot.

@@ -1,16 +1,21 @@
-# REP8, OP7: a forced recovery applies an update that was reported as aborted
-
-**Status.** Open. No fix has been attempted yet.
+# REP8, OP7: a forced recovery applied an update that was reported as aborted
 
 **Found by** independent model-run tests of replication and of the operator's commands.
 
-**Symptom.** An isolated primary logs an update, which `get_outcome` reports as aborted after the failover. The other
-two disks are lost. After `force-recovery`, the update is visible.
+**Symptom.** An isolated primary logged an update, which `get_outcome` reported as aborted after the failover. The other
+two disks were lost. After `force-recovery`, the update was visible.
 
-**Cause.** The forced election promotes the survivor with its whole log, including the records that a failure entry
+**Cause.** The forced election promoted the survivor with its whole log, including the records that a failure entry
 declares lost.
 
-**Possible fix, untested.** Truncate lost data records before the logs are ranked. The start record of a ballot without
-data must not count, and a checkpoint beyond the truncation point needs a refusal.
+**Fix.** Once the loss acceptance is stored, the manager has the best replica truncate its last data records if an entry has lost them,
+and ranks the logs again. An entry does not count if it has lost a record known to be persisted, because it then came from an old disk, or if
+it belongs to a [diverged history](FORCE3.md). The command is refused if the checkpoint depends on the lost records.
 
-**Test.** Expected to fail: `RecoveryKnownBugsTest.ForcedRecoveryDoesNotApplyAnAbortedUpdate`.
+**What no fix can decide.** If every server's copy of that failure entry is lost too, the survivor's log equals that of a primary whose
+update was acknowledged as durable. The update then still commits.
+
+**Cost.** One reload of the copy per truncation; not measured.
+
+**Tests.** `DeposedPrimaryTest.ForcedRecoveryDoesNotApplyAnAbortedUpdate`, `ForcedRecoveryTest.EntryOfAnOldDiskTruncatesNoDurableUpdate`, and for
+the remainder the expected failure `AbortOutlastsEveryCopyOfItsFailureEntry`.

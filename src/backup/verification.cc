@@ -75,7 +75,7 @@ StatusOr<NodeReport> inspect_node_disk(Disk& disk) {
   NodeState state(metadata->node_id, image);
   const auto restore_snapshot = [&](ByteView snapshot) { return state.restore_snapshot(snapshot); };
   const auto apply_record = [&](Lsn lsn, ByteView payload) {
-    return get_lsn_index(lsn) == 0 ? Status() : state.apply_record(lsn, payload);
+    return state.apply_record(lsn, payload);
   };
   MINITX_ASSIGN_OR_RETURN(DirectoryReport storage,
                           inspect_directory(disk, {restore_snapshot, apply_record}));

@@ -3,7 +3,7 @@
 //
 // Fixed, for MINITX_FIELDS and for values outside a struct: integers, enums, durations and time
 // points are fixed-width little-endian. Byte strings and sequences have a 32-bit length prefix. A
-// struct is the concatenation of its fields.
+// struct is the concatenation of its fields, unless it has the methods write_fixed and read_fixed.
 //
 // Compact, for MINITX_COMPACT_FIELDS: lengths and scalars are LEB128 varints, in zigzag form if
 // signed. A uint64_t is its low 44 bits, shifted left over a flag, and then its high 20 bits if the
@@ -218,6 +218,8 @@ template <typename T, typename Sink>
 inline void write_fixed(const T& value, Sink& sink) {
   if constexpr (Scalar<T>) {
     sink.write_bytes(&value, sizeof(T));
+  } else if constexpr (requires { value.write_fixed(sink); }) {
+    value.write_fixed(sink);
   } else if constexpr (Struct<T>) {
     std::apply([&](const auto&... fields) { (write_fixed(fields, sink), ...); },
                value.get_fields());
@@ -294,6 +296,8 @@ class Decoder {
       std::memcpy(static_cast<void*>(&value), input_.data(), sizeof(T));
       input_.remove_prefix(sizeof(T));
       return true;
+    } else if constexpr (requires { value.read_fixed(*this); }) {
+      return value.read_fixed(*this);
     } else if constexpr (codec::Struct<T>) {
       return std::apply([&](auto&... fields) { return (read_fixed(fields) && ...); },
                         value.get_fields());

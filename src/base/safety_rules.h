@@ -31,6 +31,10 @@ enum class SafetyRule : uint8_t {
   kPeerConsultation,            // S14
   kStoredPersistedLsn,          // S14
   kBallotConfirmation,          // S14
+  kAcceptedRevocations,         // S15
+  kKeptDependents,              // S15
+  kLostRecordTruncation,        // S15
+  kTermIds,                     // S16
   kFailureLogMerge,             // Copies of the failure log merge although their orders differ.
   kStoredMembership,            // Replicas keep the membership on disk.
   kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.

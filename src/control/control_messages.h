@@ -12,6 +12,7 @@
 
 #include "control/replica_status.h"
 #include "protocol/handshake.h"
+#include "protocol/primary_term.h"
 
 namespace minitx {
 
@@ -36,7 +37,13 @@ struct Report {
   bool awaits_failure_entry = false;
   // The last record of the replica's log that does not start a ballot, or 0.
   Lsn end_lsn = 0;
-  MINITX_FIELDS(status, awaits_failure_entry, end_lsn)
+  // The log cannot be truncated before this LSN, because the checkpoint depends on it.
+  Lsn consistent_lsn = 0;
+  // PrimaryTerm::id of the last record.
+  uint64_t term_id = 0;
+  // The log's terms that have a failure entry, and are forced or have a reused ballot.
+  std::vector<PrimaryTerm> terms;
+  MINITX_FIELDS(status, awaits_failure_entry, end_lsn, consistent_lsn, term_id, terms)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
@@ -46,6 +53,16 @@ struct CurrentBallot {
   // No primary has had a higher ballot, even if the manager started from an old state.
   bool is_confirmed = false;
   MINITX_FIELDS(ballot, is_confirmed)
+};
+
+// Removes the records after `surviving_lsn` from a fenced replica whose log still ends at
+// `last_lsn`.
+struct TruncateLog {
+  static constexpr MessageType kType = 151;
+  Ballot ballot = 0;
+  Lsn last_lsn = 0;
+  Lsn surviving_lsn = 0;
+  MINITX_FIELDS(ballot, last_lsn, surviving_lsn)
 };
 
 // Makes the receiver the primary of `ballot`, if its log still ends at `last_lsn`.

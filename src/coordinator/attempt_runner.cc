@@ -76,6 +76,12 @@ Status check_data_loss(const Transaction& transaction, const DurabilityTable& du
   for (const auto& [node_id, lsn] : durability.get_data_losses()) {
     const auto shares = transaction.plan.get_shares();
     if (std::ranges::find(shares, node_id, &TransactionPlan::Share::node_id) != shares.end()) {
+      if (has_unaccepted_reuse(durability.get_failure_log(), node_id)) {
+        return make_error(StatusCode::kDataLoss,
+                          "data loss: node {} has served from two diverged sets of data "
+                          "directories; tell the operator, and connect again: reused_ballot={}",
+                          node_id, durability.get_failure_log().get_reused_ballot(node_id));
+      }
       return make_error(StatusCode::kDataLoss,
                         "data loss: node {0} restarted on an old data directory, without durable "
                         "updates that this client has seen; `minitx force-recovery --node {0}` "

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/safety_rules.h"
 #include "control/quorum.h"
+#include "manager/abandoned_records.h"
 #include "protocol/backoff.h"
 
 namespace minitx {
@@ -18,11 +19,22 @@ constexpr int kMaxElectionTimeoutFactor = 16;
 constexpr int kMaxFailbackDelayFactor = 128;
 // The absent replicas and managers of a forced recovery may know higher ballots.
 constexpr Ballot kForcedBallotSkip = 4096;
+// For disks that seem current. Only a lost or reverted disk can hide an earlier forced recovery,
+// so the later recovery usually gets the higher ballot.
+constexpr Ballot kIntactBallotSkip = 1024;
+constexpr char kDivergedProblem[] =
+    "may hold a diverged history (if no majority agrees, keep one directory and empty the others)";
 // A follower that has not synced a record this long after a majority is not current.
 constexpr Duration kMaxFollowerLag = 1s;
 
 bool is_following(const ReplicaStatus& status) {
   return status.role == ReplicaRole::kFollower && status.has_primary && is_current(status);
+}
+
+// One of that many copies has every persisted record, unless a disk is reverted.
+bool has_blocking_copies(std::span<const ReplicaStatus> statuses) {
+  return static_cast<size_t>(std::ranges::count_if(statuses, has_usable_copy)) >=
+         get_blocking_count(statuses.size());
 }
 
 void move_statistics(ReplicaStatus& source, ReplicaStatus& destination) {
@@ -68,10 +80,18 @@ template <typename Predicate>
 std::vector<ReplicaStatus> NodeSupervisor::select_statuses(Predicate predicate) const {
   std::vector<ReplicaStatus> statuses;
   statuses.reserve(replicas_.size());
+  absl::InlinedVector<const Report*, kMaxReplicaCount> reports;
+  for (const ReplicaView& replica : replicas_) reports.push_back(&replica.report);
   for (const ReplicaView& replica : replicas_) {
-    statuses.push_back(predicate(replica) ? replica.report.status : ReplicaStatus{});
+    ReplicaStatus& status =
+        statuses.emplace_back(predicate(replica) ? replica.report.status : ReplicaStatus{});
+    if (status.role != ReplicaRole::kDown && is_history_in_doubt(replica.report, reports)) {
+      status.role = ReplicaRole::kRecovering;
+      status.is_intact = status.is_serving = status.has_primary = false;
+      status.problem = kDivergedProblem;
+    }
     if (get_entry_ballot() != 0 && !(forced_recovery_ && forced_recovery_->request.is_node_lost)) {
-      discount_blank_copy(statuses.back());
+      discount_blank_copy(status);
     }
   }
   return statuses;
@@ -291,7 +311,7 @@ void NodeSupervisor::append_failure_entry() {
   spdlog::info("new primary: node_id={} ballot={} address={} end_lsn={:#x}", node_id_,
                get_stored_ballot(), address, report.end_lsn);
   keeper_.modify_state().failure_log.append_entry(
-      {node_id_, get_stored_ballot(), report.end_lsn, address});
+      {node_id_, get_stored_ballot(), report.end_lsn, address, /*digest=*/0, report.term_id});
   forced_recovery_.reset();
   attempt_count_ = 0;
 }
@@ -383,7 +403,34 @@ bool NodeSupervisor::prepare_forced_promotion(size_t index) {
   }
   const Report& best = replicas_[index].report;
   if (best.end_lsn < forced_recovery_->end_lsn) return false;
-  return accept_loss(choose_acceptance_scope());
+  const FailureLog& failure_log = keeper_.get_state().failure_log;
+  if (failure_log.get_accepted_ballot(node_id_) < open_ballot_) {
+    forced_recovery_->witnessed_lsn = detector_.get_persisted_lsn(node_id_);
+  }
+  const Lsn surviving_lsn =
+      find_surviving_lsn(failure_log, node_id_, best, forced_recovery_->witnessed_lsn);
+  if (!check_truncation(index, surviving_lsn).ok()) {
+    forced_recovery_.reset();
+    return false;
+  }
+  if (!accept_loss(choose_acceptance_scope())) return false;
+  if (surviving_lsn == best.end_lsn) return true;
+  // The replica's next report leads to a new ranking.
+  forced_recovery_->end_lsn =
+      std::min(forced_recovery_->end_lsn, get_lsn_index(surviving_lsn) == 0 ? 0 : surviving_lsn);
+  replicas_[index].channel->send(TruncateLog{open_ballot_, best.status.last_lsn, surviving_lsn});
+  return false;
+}
+
+Status NodeSupervisor::check_truncation(size_t index, Lsn surviving_lsn) const {
+  const Report& report = replicas_[index].report;
+  if (surviving_lsn >= std::min(report.end_lsn, report.consistent_lsn)) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the checkpoint of the best replica holds updates that a failover has aborted; "
+                    "empty its directory, or restore a backup: node_id={} address={} "
+                    "consistent_lsn={:#x} surviving_lsn={:#x}",
+                    node_id_, get_config().replicas[index].address, report.consistent_lsn,
+                    surviving_lsn);
 }
 
 AcceptanceScope NodeSupervisor::choose_acceptance_scope() const {
@@ -391,9 +438,7 @@ AcceptanceScope NodeSupervisor::choose_acceptance_scope() const {
   if (request.has_old_disks || request.is_node_lost || find_missing_updates()) {
     return AcceptanceScope::kDependencies;
   }
-  // One of that many copies has every persisted record.
-  const size_t copy_count = std::ranges::count_if(get_fenced_statuses(), has_usable_copy);
-  if (copy_count >= get_blocking_count(replicas_.size())) return AcceptanceScope::kWitnesses;
+  if (has_blocking_copies(get_fenced_statuses())) return AcceptanceScope::kWitnesses;
   return detector_.find_absent_witness(node_id_) ? AcceptanceScope::kDependencies
                                                  : AcceptanceScope::kRevocations;
 }
@@ -459,10 +504,11 @@ std::string NodeSupervisor::describe_missing_replicas(
   for (size_t index = 0; index < statuses.size(); ++index) {
     const ReplicaStatus& status = statuses[index];
     if (is_current(status)) continue;
-    const char* condition = status.role == ReplicaRole::kDown ? "is down"
-                            : status.is_disk_full             ? "has a full disk"
-                            : status.is_intact                ? "has not caught up"
-                                                              : "has no intact copy";
+    const char* condition = status.role == ReplicaRole::kDown    ? "is down"
+                            : status.problem == kDivergedProblem ? kDivergedProblem
+                            : status.is_disk_full                ? "has a full disk"
+                            : status.is_intact                   ? "has not caught up"
+                                                                 : "has no intact copy";
     descriptions.push_back(
         fmt::format("replica {} {}", get_config().replicas[index].address, condition));
   }
@@ -506,11 +552,20 @@ Status NodeSupervisor::force_recovery(const ForceRecovery& request) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the running replicas still have a primary: node_id={}", node_id_);
   }
-  spdlog::warn("recovery is forced: node_id={}", node_id_);
   const size_t best_index = choose_primary(status.replicas, quorum, std::nullopt);
-  forced_recovery_ = {replicas_[best_index].report.end_lsn, request};
+  const Report& best = replicas_[best_index].report;
+  const Lsn witnessed_lsn = detector_.get_persisted_lsn(node_id_);
+  MINITX_RETURN_IF_ERROR(check_truncation(
+      best_index,
+      find_surviving_lsn(keeper_.get_state().failure_log, node_id_, best, witnessed_lsn)));
+  spdlog::warn("recovery is forced: node_id={}", node_id_);
+  forced_recovery_ = {best.end_lsn, request, witnessed_lsn};
+  const Ballot skip =
+      !request.has_old_disks && !request.is_node_lost && has_blocking_copies(status.replicas)
+          ? kIntactBallotSkip
+          : kForcedBallotSkip;
   Ballot& ballot = keeper_.modify_state().ballots[node_id_].ballot;
-  ballot += std::min(kForcedBallotSkip, (kMaxBallot - ballot) / 2);
+  ballot += std::min(skip, (kMaxBallot - ballot) / 2);
   start_election();
   confirm_state();
   confirm_ballot();

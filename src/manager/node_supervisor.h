@@ -68,6 +68,8 @@ class NodeSupervisor {
   struct ForcedRecovery {
     Lsn end_lsn = 0;
     ForceRecovery request;
+    // The detector's persisted LSN before the acceptance, which lets it forget a lost one.
+    Lsn witnessed_lsn = 0;
   };
 
   enum class ConsultationState : uint8_t { kNotStarted, kRunning, kFinished };
@@ -117,6 +119,8 @@ class NodeSupervisor {
   // Appends an acceptance for the stored ballot, unless there is one. Returns whether it is stored.
   bool accept_loss(AcceptanceScope scope);
   Status check_lost_node() const;
+  // Fails if the replica at `index` cannot drop its data records after `surviving_lsn`.
+  Status check_truncation(size_t index, Lsn surviving_lsn) const;
   // Starts to ask the other nodes for this node's persisted LSN, unless that has begun. Returns
   // whether they have answered.
   bool consult_peers();

@@ -63,12 +63,19 @@ void OldDiskDetector::store_persisted_lsn(NodeId node_id) {
 }
 
 bool OldDiskDetector::has_confirmed_loss(NodeId node_id) const {
-  return is_data_loss(get_failure_log(), node_id, nodes_[node_id].persisted_lsn);
+  return has_unaccepted_reuse(get_failure_log(), node_id) ||
+         is_data_loss(get_failure_log(), node_id, nodes_[node_id].persisted_lsn);
 }
 
 std::optional<std::string> OldDiskDetector::find_missing_updates(NodeId node_id,
                                                                  Lsn end_lsn) const {
   const Lsn persisted_lsn = nodes_[node_id].persisted_lsn;
+  if (has_unaccepted_reuse(get_failure_log(), node_id)) {
+    return fmt::format(
+        "durable updates are lost, because the node has served from two diverged sets of data "
+        "directories: reused_ballot={}",
+        get_failure_log().get_reused_ballot(node_id));
+  }
   if (has_confirmed_loss(node_id)) {
     return fmt::format(
         "durable updates are lost, because the node restarted on an old data directory while the "

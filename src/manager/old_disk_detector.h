@@ -35,6 +35,7 @@ class OldDiskDetector {
   // counts as a persisted LSN only against the restart that consult_peers checks; if it is already
   // lost, it is a claim.
   void raise_durable_vote_lsn(NodeId node_id, Lsn lsn);
+  Lsn get_persisted_lsn(NodeId node_id) const { return nodes_[node_id].persisted_lsn; }
   // These skip the delay of persisted_lsn_store_interval.
   void store_persisted_lsn(NodeId node_id);
   void store_persisted_lsns();

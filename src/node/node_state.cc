@@ -11,8 +11,9 @@
 namespace minitx {
 namespace {
 
-// Of the snapshot. Version 1 differs only in the encoding of the open votes.
-constexpr uint16_t kStateFormatVersion = 2;
+// Of the snapshot. Version 2 lacks the terms at its end, and version 1 also encodes the open votes
+// differently.
+constexpr uint16_t kStateFormatVersion = 3;
 
 // Has the encoding of `*value`.
 template <typename Value>
@@ -187,6 +188,14 @@ bool NodeState::replay_record(Lsn lsn, ByteView payload, Record& record) {
   return decode_record(payload, record) && replay_decoded_record(lsn, record);
 }
 
+bool NodeState::replay_ballot_start(Lsn lsn, ByteView payload) {
+  if (payload.empty()) return true;
+  TermRecord record;
+  if (!decode_record(payload, record) || record.term.ballot != get_lsn_ballot(lsn)) return false;
+  terms_.push_back(record.term);
+  return true;
+}
+
 bool NodeState::replay_vote_commit(Lsn lsn, ByteView payload) {
   if (!decode_record(payload, replayed_commit_)) return false;
   const auto vote = open_votes_.find(replayed_commit_.commit.attempt_id);
@@ -220,7 +229,9 @@ Status NodeState::apply_record(Lsn lsn, ByteView payload) {
   payload = packer_.unpack_record(payload);
   const auto replay_as = [&](auto&& record) { return replay_record(lsn, payload, record); };
   const int type = payload.empty() ? 0 : static_cast<uint8_t>(payload.front());
-  if (type == (static_cast<int>(RecordType::kVote) & ~kCompactRecordFlag)) {
+  if (get_lsn_index(lsn) == 0) {
+    if (replay_ballot_start(lsn, payload)) return {};
+  } else if (type == (static_cast<int>(RecordType::kVote) & ~kCompactRecordFlag)) {
     if (const std::optional<Bytes> vote = convert_version1_vote(payload.substr(1))) {
       return apply_record(lsn, encode(VoteRecord::kType) + *vote);
     }
@@ -252,39 +263,40 @@ Bytes NodeState::serialize_snapshot() const {
   for (const SpeculativeCommits::Commit* commit : speculative_commits_.get_commits()) {
     snapshot.speculative_commits.push_back({commit});
   }
-  return encode(kStateFormatVersion, snapshot);
+  return encode(kStateFormatVersion, snapshot, terms_);
 }
 
 Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
   Decoder decoder(encoded_snapshot);
   uint16_t version = 0;
-  if (decoder.read(version) && version != 1 && version != kStateFormatVersion) {
+  if (decoder.read(version) && (version == 0 || version > kStateFormatVersion)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "unsupported node state format: version={} max_supported_version={}", version,
                       kStateFormatVersion);
   }
   Status malformed = make_error(StatusCode::kCorruption, "malformed node state: snapshot_bytes={}",
                                 encoded_snapshot.size());
-  std::optional<Snapshot> snapshot = decode<Snapshot>(decoder.get_remainder());
-  if (!snapshot || snapshot->image_bytes > kMaxNodeBytes ||
-      snapshot->persisted_lsns.size() > kMaxNodeCount ||
-      !is_valid_record(FailuresRecord{snapshot->failures}) ||
-      !outcomes_.restore_snapshot(snapshot->outcomes)) {
+  Snapshot snapshot;
+  if (!decoder.read(snapshot) || (version == kStateFormatVersion && !decoder.read(terms_)) ||
+      !decoder.get_remainder().empty() || snapshot.image_bytes > kMaxNodeBytes ||
+      snapshot.persisted_lsns.size() > kMaxNodeCount ||
+      !is_valid_record(FailuresRecord{snapshot.failures}) ||
+      !outcomes_.restore_snapshot(snapshot.outcomes)) {
     return malformed;
   }
-  image_.grow(snapshot->image_bytes);
-  durability_.append_failure_entries(snapshot->failures.entries);
-  for (NodeId node_id = 0; node_id < snapshot->persisted_lsns.size(); ++node_id) {
-    durability_.advance_persisted_lsn(node_id, snapshot->persisted_lsns[node_id]);
+  image_.grow(snapshot.image_bytes);
+  durability_.append_failure_entries(snapshot.failures.entries);
+  for (NodeId node_id = 0; node_id < snapshot.persisted_lsns.size(); ++node_id) {
+    durability_.advance_persisted_lsn(node_id, snapshot.persisted_lsns[node_id]);
   }
-  for (OpenVote& vote : snapshot->open_votes) {
+  for (OpenVote& vote : snapshot.open_votes) {
     if (version == 1) vote.record = convert_version1_vote(vote.record).value_or(Bytes());
     const std::optional<VoteRecord> record = decode<VoteRecord>(vote.record);
     if (!record || !is_valid_record(*record)) return malformed;
     add_open_vote(record->attempt_id, std::move(vote));
   }
   Lsn previous_lsn = 0;
-  for (SpeculativeCommits::Commit& commit : snapshot->speculative_commits) {
+  for (SpeculativeCommits::Commit& commit : snapshot.speculative_commits) {
     if (commit.lsn <= std::exchange(previous_lsn, commit.lsn) ||
         !is_valid_commit(commit.remote_points, commit.undo_items)) {
       return malformed;

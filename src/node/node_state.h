@@ -52,6 +52,8 @@ class NodeState {
   Image& get_image() { return image_; }
   const DurabilityTable& get_durability() const { return durability_; }
   const FailureLog& get_failure_log() const { return durability_.get_failure_log(); }
+  // The terms of the log, in ballot order. Omits those of releases up to 0.3.0.
+  const std::vector<PrimaryTerm>& get_terms() const { return terms_; }
   // Returns the highest record of `node_id` known to be persisted that does not start a ballot.
   Lsn get_known_persisted_lsn(NodeId node_id) const;
   // Returns the highest vote of `node_id` in a kept commit that is durable, or 0. That vote is
@@ -73,6 +75,7 @@ class NodeState {
   void remove_open_vote(const AttemptId& attempt_id);
   template <typename Record>
   bool replay_record(Lsn lsn, ByteView payload, Record& record);
+  bool replay_ballot_start(Lsn lsn, ByteView payload);
   bool replay_vote_commit(Lsn lsn, ByteView payload);
   template <typename Record>
   bool replay_decoded_record(Lsn lsn, Record& record);
@@ -89,6 +92,7 @@ class NodeState {
   size_t open_vote_bytes_ = 0;
   SpeculativeCommits speculative_commits_;
   OutcomeTable outcomes_;
+  std::vector<PrimaryTerm> terms_;
   // Reused for their capacity.
   VoteCommitRecord replayed_commit_;
   Prepare replayed_prepare_;

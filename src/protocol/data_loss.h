@@ -29,8 +29,13 @@ bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn);
 // may lack the vote or the outcome of an attempt. `lsn` is the token or the vote of that attempt.
 bool may_have_lost_attempt(const FailureLog& failure_log, NodeId node_id, Lsn lsn);
 
-// Returns whether `failure_log` has lost the record at `persisted_lsn`, and no operator has
-// accepted that. A record that starts a ballot holds no data, and is never reported.
+// Returns whether two primaries of `node_id` have served in one ballot, and no operator has
+// accepted that. The node can keep the records of only one.
+bool has_unaccepted_reuse(const FailureLog& failure_log, NodeId node_id);
+
+// Returns whether `failure_log` has lost the record at `persisted_lsn`, or may have in a reused
+// ballot, and no operator has accepted that. A record that starts a ballot holds no data, and is
+// never reported.
 bool is_data_loss(const FailureLog& failure_log, NodeId node_id, Lsn persisted_lsn);
 
 }  // namespace minitx

@@ -13,10 +13,18 @@ namespace {
 
 uint64_t compute_entry_hash(const FailureEntry& entry) {
   const Bytes encoded = encode(entry.node_id, entry.ballot, entry.end_lsn, entry.primary_address);
-  return XXH3_64bits(encoded.data(), encoded.size());
+  return XXH3_64bits(encoded.data(), encoded.size()) + entry.term_id;
 }
 
 }  // namespace
+
+bool FailureEntry::read_fixed(Decoder& decoder) {
+  const auto read_values = [&](auto&... values) { return (decoder.read_fixed(values) && ...); };
+  term_id = 0;
+  if (!read_values(node_id, ballot, end_lsn, primary_address, digest)) return false;
+  return (std::exchange(ballot, ballot & ~kTermIdFlag) & kTermIdFlag) == 0 ||
+         (read_values(term_id) && term_id != 0);
+}
 
 FailureLogSummary FailureLog::create_summary() const {
   FailureLogSummary summary{get_epoch()};
@@ -103,6 +111,14 @@ void FailureLog::append_entry(FailureEntry entry) {
       const FailureEntry& other = entries_[index];
       return std::tie(other.ballot, other.end_lsn) <= std::tie(entry.ballot, entry.end_lsn);
     });
+    const auto has_other_term = [&](uint32_t index) {
+      return entries_[index].ballot == entry.ballot && entries_[index].term_id != entry.term_id;
+    };
+    if ((position != indexes.begin() && has_other_term(position[-1])) ||
+        (position != indexes.end() && has_other_term(*position))) {
+      reused_ballots_.resize(entry_indexes_.size());
+      reused_ballots_[entry.node_id] = std::max(reused_ballots_[entry.node_id], entry.ballot);
+    }
     indexes.insert(position, get_epoch());
   } else if (entry.ballot != 0 && entry.end_lsn < kMaxNodeCount) {
     if (entry.end_lsn >= acceptances_.size()) acceptances_.resize(entry.end_lsn + 1);

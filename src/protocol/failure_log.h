@@ -34,7 +34,23 @@ struct FailureEntry {
   std::string primary_address;
   // FailureLog::get_digest after this entry, in the copy that sent it.
   uint64_t digest = 0;
-  MINITX_FIELDS(node_id, ballot, end_lsn, primary_address, digest)
+  // PrimaryTerm::id of the primary. 0 in a marker, and in an entry of a release up to 0.3.0.
+  uint64_t term_id = 0;
+  MINITX_FIELDS(node_id, ballot, end_lsn, primary_address, digest, term_id)
+
+  // Set in the encoded ballot if term_id is encoded, so that stored entries without it stay valid.
+  static constexpr Ballot kTermIdFlag = Ballot{1} << 31;
+
+  template <typename Sink>
+  void write_fixed(Sink& sink) const {
+    const auto write_values = [&](const auto&... values) {
+      (codec::write_fixed(values, sink), ...);
+    };
+    write_values(node_id, term_id == 0 ? ballot : ballot | kTermIdFlag, end_lsn, primary_address,
+                 digest);
+    if (term_id != 0) write_values(term_id);
+  }
+  [[nodiscard]] bool read_fixed(Decoder& decoder);
 };
 
 // What a loss acceptance assumes about the records that the node lacks; see data_loss.h. Each scope
@@ -91,6 +107,10 @@ class FailureLog {
   // Returns the highest ballot of the loss acceptances of `node_id` that include `scope`, or 0.
   Ballot get_accepted_ballot(NodeId node_id,
                              AcceptanceScope scope = AcceptanceScope::kWitnesses) const;
+  // Returns the highest ballot of `node_id` that has entries of two terms, or 0.
+  Ballot get_reused_ballot(NodeId node_id) const {
+    return node_id < reused_ballots_.size() ? reused_ballots_[node_id] : 0;
+  }
 
   // Sets the entry's digest and appends it. Only the manager creates entries.
   void append_entry(FailureEntry entry);
@@ -118,6 +138,7 @@ class FailureLog {
   // For each node, the indexes of its entries, in ballot order.
   std::vector<std::vector<uint32_t>> entry_indexes_;
   std::vector<std::vector<Acceptance>> acceptances_;  // By node id.
+  std::vector<Ballot> reused_ballots_;                // By node id.
 };
 
 }  // namespace minitx

@@ -35,12 +35,12 @@ void BatchApplier::add_batch(ByteView batch) {
 }
 
 Status BatchApplier::add_record(Lsn lsn, ByteView payload) {
-  if (get_lsn_index(lsn) == 0) return {};
   PagePopulator populator = list_scattered_pages(payload);
   if (is_idle() && populator.is_finished()) return state_.apply_record(lsn, payload);
   records_.push_back({lsn, Bytes(payload), std::move(populator)});
   queued_bytes_ += sizeof(Record) + payload.size();
-  if (RecordType type{}; Decoder(payload).read(type) && type == RecordType::kFailures) {
+  if (RecordType type{};
+      Decoder(payload).read(type) && (type == RecordType::kFailures || type == RecordType::kTerm)) {
     apply_all_records();
   }
   return {};

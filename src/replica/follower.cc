@@ -93,9 +93,18 @@ bool Follower::handle_message(const Lead& lead) {
       !observer_.is_member(lead.primary_address)) {
     return false;
   }
+  const std::span<const PrimaryTerm> terms =
+      copy_.is_loaded() ? std::span(copy_.get_terms()) : std::span<const PrimaryTerm>();
+  if (lead.has_lost_majority && have_diverged(terms, lead.terms)) return false;
+  const Ballot diverged_ballot = find_diverged_ballot(terms, lead.terms);
+  std::vector<Lsn> primary_ends = lead.ballot_ends;
+  // Records of this term came from this primary, although a delayed Lead may not list them.
+  extend_ballot_ends(primary_ends, make_lsn(session_.ballot, kMaxLsnIndex));
+  if (diverged_ballot != 0) {
+    std::erase_if(primary_ends, [&](Lsn lsn) { return get_lsn_ballot(lsn) >= diverged_ballot; });
+  }
   const Lsn persisted_lsn = copy_.get_stored_persisted_lsn();
-  has_refused_old_primary_ = get_lsn_ballot(persisted_lsn) != session_.ballot &&
-                             find_common_lsn({persisted_lsn}, lead.ballot_ends) != persisted_lsn &&
+  has_refused_old_primary_ = find_common_lsn({persisted_lsn}, primary_ends) != persisted_lsn &&
                              !observer_.may_discard_record(persisted_lsn);
   if (has_refused_old_primary_) return false;
   session_.primary_address = lead.primary_address;
@@ -119,10 +128,7 @@ bool Follower::handle_message(const Lead& lead) {
     return true;
   }
   const Log& log = copy_.get_log();
-  // Records of this ballot came from this primary, although a delayed Lead may not list them.
-  const Lsn common_lsn = get_lsn_ballot(log.get_last_lsn()) == session_.ballot
-                             ? log.get_last_lsn()
-                             : find_common_lsn(log.get_ballot_ends(), lead.ballot_ends);
+  const Lsn common_lsn = find_common_lsn(log.get_ballot_ends(), primary_ends);
   if (common_lsn < log.get_last_lsn()) {
     copy_.truncate_log(common_lsn);
   } else {

@@ -42,7 +42,8 @@ FollowerLink::FollowerLink(Context& context, std::string address)
 void FollowerLink::connect() {
   channel_.connect(context_.network, address_);
   channel_.send(context_.hello);
-  channel_.send(Lead{context_.primary_address, context_.copy.get_log().get_ballot_ends()});
+  channel_.send(Lead{context_.primary_address, context_.copy.get_log().get_ballot_ends(),
+                     context_.copy.get_terms(), context_.observer.has_lost_majority()});
 }
 
 void FollowerLink::reconnect() {

@@ -31,6 +31,7 @@ class FollowerLink {
     virtual ~Observer() = default;
     virtual Lsn get_retained_lsn() const = 0;
     virtual bool is_receipt_awaited() const = 0;
+    virtual bool has_lost_majority() const = 0;  // See Lead.
     virtual void handle_follower_progress() = 0;
     // Must not destroy the link.
     virtual void handle_higher_ballot(Ballot ballot) = 0;

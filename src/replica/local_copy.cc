@@ -178,9 +178,9 @@ Status LocalCopy::reload() {
   state_ = std::make_unique<NodeState>(node_id_, storage_.get_image());
   applier_.emplace(*state_, scheduler_,
                    [this](Status status) { observer_.handle_fatal_error(std::move(status)); });
-  MINITX_RETURN_IF_ERROR(
-      storage_.reload([&](ByteView snapshot) { return state_->restore_snapshot(snapshot); },
-                      [&](Lsn lsn, ByteView payload) { return apply_record(lsn, payload); }));
+  MINITX_RETURN_IF_ERROR(storage_.reload(
+      [&](ByteView snapshot) { return state_->restore_snapshot(snapshot); },
+      [&](Lsn lsn, ByteView payload) { return state_->apply_record(lsn, payload); }));
   const Lsn last_lsn = get_log().get_last_lsn();
   persisted_lsn_ = std::min(persisted_lsn_, last_lsn);
   storage_.set_persisted_lsn(persisted_lsn_);
@@ -221,10 +221,6 @@ void LocalCopy::watch_background_io() {
                                 after.checkpoint_count == before.checkpoint_count;
     watch_background_io();
   });
-}
-
-Status LocalCopy::apply_record(Lsn lsn, ByteView payload) {
-  return get_lsn_index(lsn) == 0 ? Status() : state_->apply_record(lsn, payload);
 }
 
 bool LocalCopy::is_intact() const {

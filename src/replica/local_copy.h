@@ -93,6 +93,7 @@ class LocalCopy final : private StorageHandler {
   // Applies the rest of the log first.
   NodeState& get_state();
   const FailureLog& get_failure_log() const { return state_->get_failure_log(); }
+  const std::vector<PrimaryTerm>& get_terms() const { return state_->get_terms(); }
   // Appends and applies a batch from the primary. Fails without effect if it is malformed or does
   // not continue the log.
   Status append_batch(ByteView batch);
@@ -115,7 +116,6 @@ class LocalCopy final : private StorageHandler {
   void finish_operation(Status status);
   void clear_replaced_damage();
   Status reload();
-  Status apply_record(Lsn lsn, ByteView payload);
   void start_due_checkpoint();
   void watch_background_io();
 

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
 #include "control/quorum.h"
 
 namespace minitx {
@@ -26,7 +27,14 @@ Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& 
       read_round_timer_(scheduler),
       heartbeat_timer_(scheduler),
       term_end_timer_(scheduler) {
-  copy_.get_log().append_record(last_lsn_, 0, [](char*) {});
+  const PrimaryTerm term{
+      ballot_, is_rule_enabled(SafetyRule::kTermIds) ? scheduler.generate_random() | 1 : 1,
+      observer.may_discard_record(copy.get_log().get_last_lsn())};
+  const Bytes payload = encode(TermRecord::kType, TermRecord{term});
+  const Status status = copy_.get_state().apply_record(last_lsn_, payload);
+  MINITX_CHECK(status.ok(), "{}", status.message());
+  copy_.get_log().append_record(last_lsn_, payload.size(),
+                                [&](char* output) { payload.copy(output, payload.size()); });
   copy_.flush_log();
   commit_groups_.push_back({last_lsn_, scheduler_.get_time()});
 }
@@ -173,6 +181,10 @@ bool Primary::forms_majority_with(std::span<const uint64_t> incarnations) const 
 
 size_t Primary::get_connected_count() const {
   return std::ranges::count_if(links_, &FollowerLink::is_connected);
+}
+
+bool Primary::has_lost_majority() const {
+  return is_established() && get_connected_count() + 1 < get_majority_count(links_.size() + 1);
 }
 
 bool Primary::has_follower_majority() const {

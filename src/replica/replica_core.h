@@ -84,6 +84,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void send_report(MessageChannel& channel) override;
   bool handle_manager_message(ByteView message) override;
   bool handle_message(const CurrentBallot& current);
+  bool handle_message(const TruncateLog& truncation);
   bool handle_message(const Promote& promotion);
   bool handle_message(const HandOver& hand_over);
   bool handle_message(const ExitPermission& permission);

@@ -55,8 +55,8 @@ void ReplicaCore::send_new_failure_entries(MessageChannel& channel) {
 }
 
 bool ReplicaCore::handle_manager_message(ByteView message) {
-  return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, HandOver, Membership,
-                          ExitPermission, CatchUpProgress, GetReplicaState, Refusal>(
+  return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, TruncateLog, HandOver,
+                          Membership, ExitPermission, CatchUpProgress, GetReplicaState, Refusal>(
       message, [this](const auto& decoded) { return handle_message(decoded); });
 }
 
@@ -72,6 +72,21 @@ bool ReplicaCore::handle_message(const HandOver& hand_over) {
   if (primary_ && hand_over.ballot == ballot_) {
     start_hand_over(is_stopping_ ? "it is stopping" : "the preferred replica is back");
   }
+  return true;
+}
+
+bool ReplicaCore::handle_message(const TruncateLog& truncation) {
+  if (truncation.ballot != ballot_ || primary_ || is_exiting_ || !follower_.is_fenced() ||
+      !copy_.is_intact() || copy_.is_import_staged() ||
+      copy_.get_log().get_last_lsn() != truncation.last_lsn) {
+    return true;
+  }
+  const Lsn lsn = truncation.surviving_lsn;
+  if (!may_discard_record(truncation.last_lsn) || lsn < copy_.get_storage().get_consistent_lsn() ||
+      find_common_lsn({lsn}, copy_.get_log().get_ballot_ends()) != lsn) {
+    return false;
+  }
+  copy_.truncate_log(lsn);
   return true;
 }
 
@@ -232,6 +247,16 @@ Report ReplicaCore::create_report() {
     status.synced_lsn = copy_.get_log().get_synced_lsn();
     status.checkpoint_lsn = copy_.get_storage().get_checkpoint_lsn();
     report.end_lsn = find_end_lsn(copy_.get_log());
+    report.consistent_lsn = copy_.get_storage().get_consistent_lsn();
+    for (const PrimaryTerm& term : copy_.get_terms()) {
+      report.term_id = term.id;
+      if (!term.is_forced && term.ballot != failure_log_.get_reused_ballot(node_id_)) continue;
+      if (term.ballot <= get_lsn_ballot(report.end_lsn) ||
+          std::ranges::count(failure_log_.get_entries_after(0), term.id, &FailureEntry::term_id) !=
+              0) {
+        report.terms.push_back(term);
+      }
+    }
   }
   report.awaits_failure_entry =
       primary_ && !participant_ && !primary_->is_handing_over() && primary_->is_established();

@@ -15,6 +15,7 @@
 
 #include "env/scheduler.h"
 #include "protocol/handshake.h"
+#include "protocol/primary_term.h"
 
 namespace minitx {
 
@@ -23,7 +24,11 @@ struct Lead {
   std::string primary_address;
   // Log::get_ballot_ends() of the primary.
   std::vector<Lsn> ballot_ends;
-  MINITX_FIELDS(primary_address, ballot_ends)
+  std::vector<PrimaryTerm> terms;
+  // A majority has had the primary's log, but is not connected now. A forced recovery may have
+  // abandoned that log.
+  bool has_lost_majority = false;
+  MINITX_FIELDS(primary_address, ballot_ends, terms, has_lost_majority)
 };
 
 // The follower's log is a prefix of the primary's, and ends at `last_lsn`.

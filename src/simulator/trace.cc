@@ -91,7 +91,7 @@ std::string format_message(ByteView data) {
       Hello, Refusal, FailureEntries, Membership, ManagerAddresses, SubscriptionProbe, Confirmation,
       Welcome, Prepare, Reply, Decision, Query, Watch, Watermark, Blocking, ExpediteVote,
       DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport, Registration, Report,
-      CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport, DataLossClaim,
+      CurrentBallot, Promote, TruncateLog, HandOver, Poll, PollReply, DataLossReport, DataLossClaim,
       GetReplicaState, ReplicaState, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign,
       Depose, BallotRequest, BallotReply, LeaderNotice, MembershipUnchanged, PeerStatus,
       StateUpdate>(data);

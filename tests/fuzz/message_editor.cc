@@ -43,10 +43,10 @@ const MessageFormats& get_formats() {
         create_plain_formats<Hello, SubscriptionProbe, Refusal, FailureEntries, Membership,
                              ManagerAddresses, Lead, Follow, BeginCopy, BeginLog, Append,
                              AppendReply, Resign, Depose, Registration, Report, CurrentBallot,
-                             Promote, HandOver, Poll, PollReply, DataLossReport, DataLossClaim,
-                             GetReplicaState, ReplicaState, GetReplicaStatus, GetClusterStatus,
-                             ReplaceReplica, AddNodes, EnlargeNode, ForceRecovery, AppendMarker,
-                             SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
+                             Promote, TruncateLog, HandOver, Poll, PollReply, DataLossReport,
+                             DataLossClaim, GetReplicaState, ReplicaState, GetReplicaStatus,
+                             GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode, ForceRecovery,
+                             AppendMarker, SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
     result.merge(
         create_transaction_formats<Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch,
                                    Watermark, Blocking, ExpediteVote, ProgressRequest, Progress,

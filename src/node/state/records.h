@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/locking/access.h"
+#include "protocol/primary_term.h"
 #include "protocol/transaction_messages.h"
 
 namespace minitx {
@@ -30,6 +31,7 @@ enum class RecordType : uint8_t {
   kRetirement = 12,
   kPacked = 13 | kCompactRecordFlag,
   kVoteCommit = 14 | kCompactRecordFlag,
+  kTerm = 15,
 };
 
 struct ImageWrite {
@@ -166,6 +168,13 @@ struct ResizeRecord {
   static constexpr RecordType kType = RecordType::kResize;
   uint64_t size_bytes = 0;
   MINITX_FIELDS(size_bytes)
+};
+
+// The record that starts a ballot. Releases up to 0.3.0 left its payload empty.
+struct TermRecord {
+  static constexpr RecordType kType = RecordType::kTerm;
+  PrimaryTerm term;
+  MINITX_FIELDS(term)
 };
 
 // Stands for the payload of a vote or a commit that has runs of zeros; see RecordPacker.

@@ -134,7 +134,7 @@ TEST_F(ForcedRecoveryTest, TwoRecoveriesFromOneBallotGetDifferentBallots) {
   }
   force_recovery();
   wait_until([&] { return get_node_status().is_available; });
-  EXPECT_KNOWN_BUG("FORCE3", EXPECT_NE(get_node_status().ballot, abandoned_ballot));
+  EXPECT_GT(get_node_status().ballot, abandoned_ballot);
 }
 
 TEST_F(ForcedRecoveryTest, WaitingNodeWithARunningPrimaryCanBeForced) {
@@ -192,6 +192,149 @@ TEST_F(ForcedRecoveryTest, InterruptedRecoveryDoesNotAdmitOlderDisks) {
   wait_until_operator_is_needed();
   EXPECT_THAT(get_node_status().wait_reason, testing::HasSubstr("the data directory is old"));
 }
+
+class DeposedPrimaryTest : public ForcedRecoveryTest {
+ protected:
+  // Replica 0 stops with an update in its log that the client then learns to be aborted.
+  DeposedPrimaryTest() {
+    start_cluster(3);
+    increment_counter();
+    for (const size_t index : {1, 2}) {
+      world_.get_network().partition_hosts(get_replica(0).address, get_replica(index).address);
+    }
+    const TransactionResult result = execute(Minitransaction().add(0, 0, 100), {.timeout = 50ms});
+    EXPECT_EQ(result.status.code(), StatusCode::kOutcomeUnknown);
+    get_replica(0).kill();
+    std::optional<TransactionResult> outcome;
+    coordinator_->get_outcome(session_id_, result.transaction_id, 10s,
+                              [&](TransactionResult value) { outcome = std::move(value); });
+    wait_until([&] { return outcome.has_value(); });
+    EXPECT_EQ(outcome->status.code(), StatusCode::kAborted);
+    world_.get_network().heal_partitions();
+  }
+};
+
+TEST_F(DeposedPrimaryTest, ForcedRecoveryDoesNotApplyAnAbortedUpdate) {
+  lose_disks_except(0);
+  force_recovery();
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(DeposedPrimaryTest, AbortOutlastsEveryCopyOfItsFailureEntry) {
+  coordinator_.reset();
+  get_manager().kill();
+  get_manager().disk.restore_snapshot();
+  lose_disks_except(0);
+  start_machine(get_manager());
+  force_recovery();
+  replace_client();
+  const uint64_t counter = read_counter();
+  EXPECT_KNOWN_BUG("REP8", EXPECT_EQ(counter, 1));
+}
+
+TEST_F(ForcedRecoveryTest, EntryOfAnOldDiskTruncatesNoDurableUpdate) {
+  start_cluster(1);
+  const auto swap_disk = [&](const SimulatedDisk::Snapshot& snapshot) {
+    get_replica(0).kill();
+    SimulatedDisk::Snapshot previous_snapshot = get_replica(0).disk.take_snapshot();
+    get_replica(0).disk.restore_snapshot(snapshot);
+    start_machine(get_replica(0));
+    return previous_snapshot;
+  };
+  increment_counter();
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  get_manager().kill();
+  increment_counter();
+  world_.run_for(10s);
+  replace_client();
+  const SimulatedDisk::Snapshot current_disk = swap_disk(old_disk);
+  start_machine(get_manager());
+  wait_until_healthy();
+  swap_disk(current_disk);
+  force_recovery();
+  EXPECT_EQ(read_counter(), 2);
+}
+
+// Replica 1 is down with one history, while the others and the manager continue a second that does
+// not know of it. The parameters: whether each began with a forced recovery or with a restart, and
+// the number of ballots of the first.
+class DivergedHistoryTest : public ForcedRecoveryTest,
+                            public testing::WithParamInterface<std::tuple<bool, int>> {
+ protected:
+  DivergedHistoryTest() {
+    const auto [is_forced, ballot_count] = GetParam();
+    start_cluster(3);
+    increment_counter();
+    std::vector<SimulatedDisk::Snapshot> snapshots;
+    for (TestMachine& machine : machines_) {
+      const bool is_lost =
+          is_forced && (&machine == &get_replica(1) || &machine == &get_replica(2));
+      snapshots.push_back(is_lost ? SimulatedDisk::Snapshot() : machine.disk.take_snapshot());
+    }
+    start_history(snapshots);
+    for (int count = 1; count < ballot_count; ++count) {
+      increment_counter();
+      restart_replicas();
+    }
+    for (int count = 0; count < 30; ++count) increment_counter();
+    world_.run_for(10s);
+    abandoned_disk_ = get_replica(1).disk.take_snapshot();
+    start_history(snapshots);
+    EXPECT_TRUE(execute(Minitransaction().add(0, 0, 100)).committed);
+    get_replica(1).kill();
+    get_replica(1).disk.restore_snapshot(abandoned_disk_);
+  }
+
+  void start_history(const std::vector<SimulatedDisk::Snapshot>& snapshots) {
+    coordinator_.reset();
+    for (TestMachine& machine : machines_) machine.kill();
+    for (size_t index = 0; index < machines_.size(); ++index) {
+      machines_[index].disk.restore_snapshot(snapshots[index]);
+      start_machine(machines_[index]);
+    }
+    if (std::get<0>(GetParam())) force_recovery();
+    wait_until_healthy();
+    replace_client();
+  }
+
+  void restart_replicas() {
+    kill_replicas();
+    for (size_t index = 0; index < 3; ++index) start_machine(get_replica(index));
+  }
+
+  void expect_second_history_after_recovery() {
+    world_.run_for(3s);
+    force_recovery();
+    wait_until_healthy();
+    EXPECT_EQ(read_counter(), 101);
+    expect_equal_images();
+  }
+
+  SimulatedDisk::Snapshot abandoned_disk_;
+};
+
+TEST_P(DivergedHistoryTest, ReturningReplicaDoesNotJoinTheOtherHistory) {
+  start_machine(get_replica(1));
+  expect_second_history_after_recovery();
+}
+
+TEST_P(DivergedHistoryTest, HistoryOfTheMajorityWinsAfterARestart) {
+  restart_replicas();
+  expect_second_history_after_recovery();
+}
+
+TEST_P(DivergedHistoryTest, OperatorChoosesIfNoHistoryHasAMajority) {
+  get_replica(2).kill();
+  get_replica(2).disk.restore_snapshot();
+  restart_replicas();
+  world_.run_for(3s);
+  EXPECT_THAT(execute_request(ForceRecovery{0}).message(), testing::HasSubstr("diverged"));
+  lose_disks_except(0);
+  expect_second_history_after_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(, DivergedHistoryTest,
+                         testing::Combine(testing::Bool(), testing::Values(1, 3)));
 
 // The parameter is the number of ballots of the abandoned history.
 class AbandonedHistoryTest : public ForcedRecoveryTest, public testing::WithParamInterface<int> {};

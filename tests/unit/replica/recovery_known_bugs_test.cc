@@ -47,31 +47,6 @@ class RecoveryKnownBugsTest : public TestCluster {
   SessionId second_session_id_ = 0;
 };
 
-TEST_F(RecoveryKnownBugsTest, ForcedRecoveryDoesNotApplyAnAbortedUpdate) {
-  start_cluster(3);
-  increment_counter();
-  for (const size_t index : {1, 2}) {
-    world_.get_network().partition_hosts(get_replica(0).address, get_replica(index).address);
-  }
-  const TransactionResult result = execute(Minitransaction().add(0, 0, 100), {.timeout = 50ms});
-  ASSERT_EQ(result.status.code(), StatusCode::kOutcomeUnknown);
-  get_replica(0).kill();
-  ASSERT_EQ(read_counter(), 1);
-  std::optional<TransactionResult> outcome;
-  coordinator_->get_outcome(session_id_, result.transaction_id, 10s,
-                            [&](TransactionResult value) { outcome = std::move(value); });
-  wait_until([&] { return outcome.has_value(); });
-  ASSERT_EQ(outcome->status.code(), StatusCode::kAborted);
-
-  for (const size_t index : {1, 2}) restart_on_snapshot(get_replica(index), {});
-  world_.get_network().heal_partitions();
-  start_machine(get_replica(0));
-  wait_until_operator_is_needed();
-  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
-  const uint64_t counter = read_counter();
-  EXPECT_KNOWN_BUG("REP8", EXPECT_EQ(counter, 1));
-}
-
 TEST_F(RecoveryKnownBugsTest, OldDiskWithoutAWitnessServesNoOldBytes) {
   revert_update_without_manager();
   coordinator_.reset();
@@ -145,7 +120,7 @@ TEST_F(RecoveryKnownBugsTest, IdleClientDetectsALossInAReusedBallot) {
   start_machine(get_replica(0));
   wait_until_healthy();
   const TransactionResult result = execute(counter_read_);
-  EXPECT_KNOWN_BUG("KB7(d)", EXPECT_FALSE(has_initial_counter(result)));
+  EXPECT_EQ(result.status.code(), StatusCode::kDataLoss);
 }
 
 // A simulated process cannot be reverted. The test builds the state after a revert instead: the

@@ -85,13 +85,16 @@ TEST_F(TransactionKnownBugTest, CrashAfterADiskStallUndoesNoOldAcknowledgment) {
 TEST_F(TransactionKnownBugTest, StoppedClockGivesNoEarlyResultThatIsAlreadyLost) {
   start_cluster(1);
   Client& client = connect_client();
+  const SimulatedDisk::Snapshot synced_disk = get_replica(0).disk.take_snapshot();
   get_replica(0).disk.stall_for(50ms);
   const Lsn last_lsn = get_replica(0).get_status().last_lsn;
   client.start_transaction(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly, 1s});
   wait_until([&] { return get_replica(0).get_status().last_lsn > last_lsn; });
   client.process.freeze();
   world_.run_for(10ms);
-  get_replica(0).lose_power();
+  // lose_power would also drop the unread reply at random.
+  get_replica(0).kill();
+  get_replica(0).disk.restore_snapshot(synced_disk);
   world_.run_for(1s);
   client.process.resume();
   const TransactionResult result = await_result(client);

@@ -1,0 +1,48 @@
+// The identity of a primary's term. Reverted managers or a forced recovery can issue a ballot
+// twice, so equal LSNs name the same record only if their terms are equal too.
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "base/codec.h"
+
+namespace minitx {
+
+struct PrimaryTerm {
+  Ballot ballot = 0;
+  // Random, and not 0.
+  uint64_t id = 0;
+  // The term is the first in its log after a loss acceptance.
+  bool is_forced = false;
+  bool operator==(const PrimaryTerm&) const = default;
+  MINITX_FIELDS(ballot, id, is_forced)
+};
+
+// Returns the lowest ballot that has different terms in two lists in ballot order, or 0.
+inline Ballot find_diverged_ballot(std::span<const PrimaryTerm> left_terms,
+                                   std::span<const PrimaryTerm> right_terms) {
+  for (const PrimaryTerm& left : left_terms) {
+    const auto right = std::ranges::lower_bound(right_terms, left.ballot, {}, &PrimaryTerm::ballot);
+    if (right != right_terms.end() && right->ballot == left.ballot && right->id != left.id) {
+      return left.ballot;
+    }
+  }
+  return 0;
+}
+
+// Returns whether two logs with these terms continue different histories. Their ballots then do not
+// tell which is newer.
+inline bool have_diverged(std::span<const PrimaryTerm> left_terms,
+                          std::span<const PrimaryTerm> right_terms) {
+  const auto has_own_recovery = [](std::span<const PrimaryTerm> terms,
+                                   std::span<const PrimaryTerm> other_terms) {
+    return std::ranges::any_of(terms, [&](const PrimaryTerm& term) {
+      return term.is_forced && std::ranges::count(other_terms, term) == 0;
+    });
+  };
+  return find_diverged_ballot(left_terms, right_terms) != 0 ||
+         (has_own_recovery(left_terms, right_terms) && has_own_recovery(right_terms, left_terms));
+}
+
+}  // namespace minitx
