@@ -15,6 +15,8 @@ goes on with the old size. Each write, each applied reply and each notification 
 - Only a reply can lower the size. A lock request now reads the attributes, and invalidates only if something has changed. After
   another mount's truncation, the mount also suspends its notifications and write replies for that file from a lookup or lock until the thread's
   next `getattr` is processed (`src/mount/attribute_delivery.h`).
+- That suspension is a timer, and a plain `lseek` starts none, so it could still return the size before a truncation. Before the mount answers its `getattr`, it now
+  calls `statx` on the caller's descriptor in `/proc`, until `AT_STATX_DONT_SYNC` shows that the kernel has applied a reply.
 
 | Rejected from the kernel's source | Why |
 |---|---|
@@ -22,10 +24,10 @@ goes on with the old size. Each write, each applied reply and each notification 
 | A store of the real last byte | It would overwrite a newer store through a mapping. The notification has an unreadable buffer: `fuse_notify_store` sets the size, and then fails to copy. |
 | A new node id for a changed file | Processes of one mount would no longer share its pages. |
 
-**What remains.** The kernel does not say when it has processed a reply, so a suspension ends after 100 to 300 ms. Without a lock or
-an open there is none. Beside a local writer, the kernel can then keep a size from before another mount's truncation.
+**What remains.** `/proc` does not show the descriptors of a caller in another PID namespace. A notification during its `getattr` can still make the kernel keep the size before a truncation.
+`fuse_do_getattr` takes the version before it queues the request, so the mount cannot know when to hold a notification back.
 
 **Cost.** One more read per lock. The `getattr` requests of one open file run in turn. After another mount's truncation or
-`chmod`, a local write can wait up to 300 ms.
+`chmod`, a local write can wait up to 300 ms. After any truncation, an `lseek` to the end takes one more read.
 
 **Tests.** `test_mount_sizes.py`.

@@ -71,6 +71,7 @@ Status mount_and_serve(Client& client, Server& server, const MountOptions& optio
     return make_error(StatusCode::kIoError, "cannot mount: mount_point={}", options.mount_point);
   }
   const std::optional<dev_t> device_number = find_device_number(options.mount_point);
+  server.set_device_number(device_number.value_or(0));
   Status status = {StatusCode::kIoError, "cannot set the I/O functions of the FUSE session"};
   if (request_direct_io_mappings(*session)) {
     const Watchdog watchdog(options.mount_point);

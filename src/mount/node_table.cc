@@ -13,6 +13,7 @@ void Node::update_attributes(const fs::Attributes& current) {
   }
   if (current.size < attributes.size) {
     kernel_size.outdated_size = std::max(kernel_size.outdated_size, attributes.size);
+    ++kernel_size.reduction_count;
   }
   attributes = current;
 }

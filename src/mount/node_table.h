@@ -67,6 +67,10 @@ struct KernelSize {
   uint64_t max_reply_size = 0;
   // The size before a truncation by another client that no getattr reply has reported, or 0.
   uint64_t outdated_size = 0;
+  // How often the file was found smaller than the kernel may think, and that count when the
+  // kernel's size was last found not to be too large.
+  uint64_t reduction_count = 0;
+  uint64_t confirmed_reduction_count = 0;
   uint64_t running_truncation_count = 0;
   uint64_t finished_truncation_count = 0;
   bool is_being_raised = false;

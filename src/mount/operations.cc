@@ -65,8 +65,8 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
 }
 
 void add_inode_operations(fuse_lowlevel_ops& operations) {
-  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
-    dispatch(request, &Server::get_attributes, node);
+  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    dispatch(request, &Server::get_attributes, node, file != nullptr);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {

@@ -24,6 +24,18 @@ constexpr size_t kMaxRunningRevalidationCount = 16;
 // An unavailable node must not keep locks on other nodes from being granted.
 constexpr Duration kOtherFilesTimeout = std::chrono::seconds(1);
 
+// Makes the kernel request the size of a file. Returns whether its own size is then no larger, or
+// std::nullopt on an error.
+std::optional<bool> fetch_kernel_size(const std::string& path) {
+  struct statx reported = {};
+  struct statx cached = {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_SIZE, &reported) != 0 ||
+      statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &cached) != 0) {
+    return std::nullopt;
+  }
+  return cached.stx_size <= reported.stx_size;
+}
+
 }  // namespace
 
 Server::Server(fs::FileSystem& file_system, const MountOptions& options)
@@ -130,17 +142,38 @@ void Server::reply_attributes(Request& request, Node& node,
   request.send_reply(fuse_reply_attr, &values, to_seconds(options_.cache_timeout));
 }
 
-Task<> Server::get_attributes(Request& request, fuse_ino_t node_id) {
+Task<> Server::lower_kernel_size(const Request& request, NodePointer node) {
+  KernelSize& kernel_size = node->kernel_size;
+  if (kernel_size.confirmed_reduction_count == kernel_size.reduction_count) co_return kDone;
+  std::optional<bool> is_lowered = false;
+  const std::function<void()> fetch_size = [&is_lowered, thread_id = request.get_caller().pid,
+                                            file = get_file_id(*node)] {
+    const std::optional<std::string> path = find_descriptor_path(thread_id, file);
+    is_lowered = path ? fetch_kernel_size(*path) : std::nullopt;
+  };
+  while (is_lowered == false && !request.is_abandoned()) {
+    const uint64_t reduction_count = kernel_size.reduction_count;
+    // The end of a write would extend the kernel's size again.
+    const bool is_final = !node->delivery.has_unprocessed_write_reply();
+    co_await kernel_cache_.run_on_other_thread(fetch_size);
+    if (is_lowered == true && is_final) kernel_size.confirmed_reduction_count = reduction_count;
+  }
+  co_return kDone;
+}
+
+Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_handle) {
   request.allow_interruption();
   const NodePointer node = nodes_.get_node(node_id);
   const pid_t thread_id = request.get_caller().pid;
   if (node->is_regular_file() && node->open_count > 0 &&
-      !node->delivery.awaits_getattr(thread_id)) {
+      !node->delivery.awaits_getattr(thread_id) && !is_own_thread(thread_id)) {
     node->delivery.record_request(thread_id);
     const fs::Attributes attributes = co_await refresh_kernel_cache(node, /*precedes_reply=*/true);
+    if (has_handle) co_await lower_kernel_size(request, node);
     reply_attributes(request, *node, attributes);
   } else {
     co_await refresh_attributes(node);
+    if (has_handle) co_await lower_kernel_size(request, node);
     node->delivery.record_getattr_reply(thread_id);
     reply_attributes(request, *node, node->attributes);
   }

@@ -44,9 +44,11 @@ class Server {
   // Valid after FUSE_INIT has arrived.
   bool uses_page_cache() const;
   KernelCache& get_kernel_cache() { return kernel_cache_; }
+  void set_device_number(dev_t device_number) { device_number_ = device_number; }
 
   Task<> forget(Request& request, fuse_ino_t node_id, uint64_t lookup_count);
-  Task<> get_attributes(Request& request, fuse_ino_t node_id);
+  // `has_handle` is true for lseek and for a read through the page cache.
+  Task<> get_attributes(Request& request, fuse_ino_t node_id, bool has_handle);
   // `has_handle` is true for ftruncate.
   Task<> set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes,
                         bool has_handle);
@@ -121,6 +123,10 @@ class Server {
   // pages. `precedes_reply` says that the kernel gets the result next.
   Task<fs::Attributes> refresh_kernel_cache(NodePointer node, bool precedes_reply,
                                             bool omits_fence = false);
+  // For a caller that goes on with the kernel's size even if the kernel discards the reply. No
+  // notification lowers a size, so the mount calls stat on the file until the kernel has it.
+  Task<> lower_kernel_size(const Request& request, NodePointer node);
+  FileId get_file_id(const Node& node) const { return {device_number_, node.get_inode().number}; }
   void reply_attributes(Request& request, Node& node, const fs::Attributes& attributes) const;
   Task<> drop_lookups(NodePointer node, uint64_t lookup_count);
   // Waits until the files that are unlinked and closed now have been freed. Their forget requests
@@ -191,6 +197,7 @@ class Server {
 
   fs::FileSystem& file_system_;
   const MountOptions& options_;
+  dev_t device_number_ = 0;
   RequestTable requests_;
   NodeTable nodes_;
   KernelCache kernel_cache_;

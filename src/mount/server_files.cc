@@ -204,7 +204,10 @@ Task<> Server::finish_write(Request& request, NodePointer node, uint64_t end_off
   if (!request.is_abandoned()) node->kernel_size.record_extension(end_offset);
   node->delivery.record_write_reply(request.get_caller().pid);
   // The kernel extends its size to `end_offset`, even if the file was truncated during the wait.
-  if (node->attributes.size < end_offset) node->delivery.record_change();
+  if (node->attributes.size < end_offset) {
+    node->delivery.record_change();
+    ++node->kernel_size.reduction_count;
+  }
   co_return kDone;
 }
 

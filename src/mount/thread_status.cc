@@ -1,8 +1,11 @@
 #include "mount/thread_status.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -10,6 +13,7 @@
 #include <csignal>
 #include <cstdint>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
@@ -93,6 +97,24 @@ std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall
   if (!read_memory({bytes.data(), bytes.size()}, buffers)) return std::nullopt;
   return bytes;
 }
+
+bool is_same_file(const std::string& path, FileId file) {
+  struct statx values = {};
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &values) == 0 &&
+         makedev(values.stx_dev_major, values.stx_dev_minor) == file.device_number &&
+         values.stx_ino == file.inode_number;
+}
+
+std::optional<std::string> find_descriptor_path(pid_t thread_id, FileId file) {
+  std::error_code error;
+  std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error);
+  for (; !error && entry != end(entry); entry.increment(error)) {
+    if (is_same_file(entry->path(), file)) return entry->path();
+  }
+  return std::nullopt;
+}
+
+bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
 
 std::optional<Credentials> find_credentials(pid_t thread_id, uid_t user_id, uid_t owner_id) {
   const std::string status = read_thread_file(thread_id, "status");

@@ -17,6 +17,11 @@ struct Credentials {
   uint64_t capability_mask = 0;
 };
 
+struct FileId {
+  dev_t device_number = 0;
+  uint64_t inode_number = 0;
+};
+
 struct SystemCall {
   // Returns whether it is a write of several buffers.
   bool is_gathering_write() const;
@@ -37,6 +42,13 @@ SystemCall read_system_call(pid_t thread_id);
 // fault can make this wait for the mount.
 std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call,
                                                size_t max_bytes);
+// Returns whether `path` names the file. Sends no request to its file system.
+bool is_same_file(const std::string& path, FileId file);
+// Returns the path in /proc of a descriptor that the thread has for the file. A call with that path
+// needs no lookup in the mount, and so no lock of a directory.
+std::optional<std::string> find_descriptor_path(pid_t thread_id, FileId file);
+// Returns whether the thread belongs to the mount's own process.
+bool is_own_thread(pid_t thread_id);
 // Returns the credentials that apply to a file of `owner_id`. Returns std::nullopt unless the
 // thread exists and accesses files as `user_id`.
 std::optional<Credentials> find_credentials(pid_t thread_id, uid_t user_id, uid_t owner_id);

@@ -17,8 +17,6 @@ from mounts import (
     open_descriptor,
     pause_process,
     race_with_append,
-    read_with_sendfile,
-    repeat_in_background,
     requires_fuse,
     start_script,
     wait_until_blocked_in_mount,
@@ -112,18 +110,6 @@ def test_the_parent_of_a_directory_follows_a_move_by_another_mount(mount_points)
         (right / "moved").rename(right / "parent/moved")
         with expect_known_bug("KB15"):
             assert os.stat("..", dir_fd=moved).st_ino == (left / "parent").stat().st_ino
-
-
-def test_lseek_sees_a_truncation_without_a_lock(descriptors):
-    left, right = descriptors
-    sizes = []
-    with repeat_in_background(lambda _: os.pwrite(left, b"x", 0)):
-        with repeat_in_background(lambda _: (read_with_sendfile(left), os.fstat(left))):
-            for size in range(200, 0, -1):
-                os.ftruncate(right, size)
-                sizes.append(os.lseek(left, 0, os.SEEK_END))
-    with expect_known_bug("MNT1", is_race=True):
-        assert sizes == list(range(200, 0, -1))
 
 
 @pytest.mark.parametrize(

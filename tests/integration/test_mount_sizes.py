@@ -13,7 +13,7 @@ pytestmark = requires_fuse
 ROUND_COUNT = 100
 # Arguments: the path, and a statement to repeat.
 LOOP_SCRIPT = """
-    import fcntl, os, sys
+    import fcntl, mmap, os, sys
     descriptor = os.open(sys.argv[1], os.O_RDWR)
     statement = compile(sys.argv[2], "statement", "exec")
     print("opened")
@@ -22,6 +22,7 @@ LOOP_SCRIPT = """
 """
 STATEMENTS = {
     "write": "os.pwrite(descriptor, b'h', 0)",
+    "map": "mmap.mmap(descriptor, 1)[0]",
     "fstat": "os.fstat(descriptor)",
     "lock": "[fcntl.lockf(descriptor, mode, 1, 1) for mode in (fcntl.LOCK_SH, fcntl.LOCK_UN)]",
 }
@@ -78,6 +79,15 @@ def test_a_lock_holder_sees_each_truncation_beside_other_users(file_paths):
                 fcntl.lockf(descriptor, fcntl.LOCK_EX, 1)
                 assert os.lseek(descriptor, 0, os.SEEK_END) == size
                 fcntl.lockf(descriptor, fcntl.LOCK_UN, 1)
+
+
+def test_lseek_sees_each_truncation_without_a_lock(file_paths):
+    left, right = file_paths
+    with repeat_statements(left, "write", "map", "lock", "fstat"):
+        with open_descriptor(left) as descriptor, open_descriptor(right, os.O_RDWR) as other:
+            for size in range(ROUND_COUNT, 0, -1):
+                os.ftruncate(other, size)
+                assert os.lseek(descriptor, 0, os.SEEK_END) == size
 
 
 def test_an_idle_descriptor_gets_the_size_after_an_append(file_paths):
