@@ -16,6 +16,6 @@ These stay open. The reasons come from the source of Linux 6.12, and no fix was 
 
 SQLite in WAL mode did not fail after the fix of [KB14](KB14.md): four processes on two mounts made 2,400 right commits in one run. That is no proof, so it stays unsupported.
 
-A write above 1,020 KiB is not atomic either. The method of [MNT5](MNT5.md) could raise that limit to 8 MiB, for callers that the mount may trace.
+A write above 1,020 KiB was not atomic either. The method of [MNT5](MNT5.md) has raised that limit to 8 MiB, for callers that the mount may trace.
 
 **Tests.** `test_mount_known_bugs.py` and `LockTest.APausedHolderKeepsItsLock`, marked as expected failures.

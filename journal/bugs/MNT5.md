@@ -6,8 +6,8 @@
 
 **Cause.** `fuse_direct_io` puts at most 256 page fragments into a request, and marks neither the first nor the last. Each became its own append.
 
-**Fix.** For a write of at least 256 bytes, the mount reads the system call as for [KB2](KB2-MNT13.md). If it has several buffers of up to 1 MiB in
-total, the mount copies them with `process_vm_readv`, checks that they start with the request's bytes, and commits them at once. It answers the
+**Fix.** For a write of at least 256 bytes, the mount reads the system call as for [KB2](KB2-MNT13.md). If the call has up to 8 MiB below
+the caller's `RLIMIT_FSIZE`, the mount copies them with `process_vm_readv`, checks that they start with the request's bytes, and commits them at once. It answers the
 remaining requests of the call without an update.
 
 | Rejected on paper | Why |
@@ -16,8 +16,8 @@ remaining requests of the call without an update.
 | Collect the requests, and commit with the last | If that failed, the call would return the count of bytes that were never stored. |
 | Refuse such calls | They are right on a file that one mount uses. |
 
-**What remains.** The call is still split where `/proc` does not show it, and for a caller with `RLIMIT_FSIZE`, whose call the kernel may shorten.
+**What remains.** The call is still split where `/proc` does not show it, and above the 8 MiB of one minitransaction (W33).
 
-**Cost.** One read of `/proc` for each write of at least 256 bytes, and a copy on another thread for one with several buffers.
+**Cost.** One read of `/proc` for each write of at least 256 bytes, and a copy on another thread for a `writev` and for a call that the kernel splits.
 
-**Test.** `test_an_append_of_many_buffers_is_atomic`.
+**Tests.** `test_a_split_write_is_atomic`, `test_an_append_of_many_buffers_is_atomic`.

@@ -76,7 +76,7 @@ struct KernelSize {
   bool is_being_raised = false;
 };
 
-// The kernel splits a writev call after 256 page fragments. This describes its next request.
+// The kernel splits a write call after 256 page fragments. This describes its next request.
 struct WriteContinuation {
   pid_t thread_id = 0;
   uint64_t offset = 0;

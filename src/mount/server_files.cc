@@ -7,6 +7,7 @@
 #include "fs/errors.h"
 #include "fs/leases.h"
 #include "mount/attributes.h"
+#include "mount/caller_memory.h"
 #include "mount/direct_io.h"
 #include "mount/file_updates.h"
 #include "mount/permissions.h"
@@ -21,7 +22,6 @@ using fs::kDone;
 constexpr Duration kOpenRetryTimeout = std::chrono::seconds(10);
 // The first request of a split call has 256 page fragments of at least one byte.
 constexpr size_t kMinSplitWriteBytes = 256;
-constexpr size_t kMaxGatheredBytes = size_t{1} << 20;
 
 bool are_masked_bytes_equal(ByteView stored, ByteView data, ByteView mask) {
   for (size_t index = 0; index < stored.size(); ++index) {
@@ -289,26 +289,40 @@ Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint6
   }
   WriteContinuation continuation;
   std::optional<SystemCall> call;
+  std::optional<Bytes> gathered;
   if (!uses_pages(file) && data.size() >= kMinSplitWriteBytes) {
     call = co_await wait_for_system_call(file_system_.get_volume(), request);
-    std::optional<Bytes> gathered;
-    if (call->is_gathering_write() && !may_continue) {
+    if (call->may_write_more(data.size()) &&
+        !(may_continue && (expected.call.number < 0 || expected.call == *call))) {
       const std::function<void()> gather = [&] {
-        gathered = read_gathered_bytes(thread_id, *call, kMaxGatheredBytes);
+        gathered = read_gathered_bytes(thread_id, *call, offset, fs::kMaxTransferBytes);
       };
       co_await kernel_cache_.run_on_other_thread(gather);
     }
-    if (gathered && gathered->size() > data.size() && gathered->starts_with(data)) {
-      continuation = {thread_id, offset + data.size(), gathered->size() - data.size(), *call};
-      data = *std::move(gathered);
-    } else if (!gathered && (call->number < 0 || call->is_gathering_write())) {
+    if ((call->number < 0 || call->may_write_more(data.size())) &&
+        (!gathered || gathered->size() != data.size())) {
       // A further request of this call must not be taken for its first.
-      continuation = {thread_id, offset + data.size()};
+      continuation = {thread_id, offset + data.size(), 0, *call};
     }
   }
-  auto update = write_for_caller(file_system_.get_volume(), request, node->get_inode(), offset,
-                                 std::move(data), file.flags, call);
-  co_await run_update(request, std::move(update), node);
+  const auto store_bytes = [&](Bytes bytes) {
+    return run_update(request,
+                      write_for_caller(file_system_.get_volume(), request, node->get_inode(),
+                                       offset, std::move(bytes), file.flags, call),
+                      node);
+  };
+  bool is_stored = false;
+  if (gathered && gathered->size() > data.size() && gathered->starts_with(data)) {
+    const size_t remaining_count = gathered->size() - data.size();
+    const fs::Result<> stored = co_await store_bytes(*std::move(gathered)).capture();
+    is_stored = stored.ok();
+    if (is_stored) continuation.stored_byte_count = remaining_count;
+    // A call that does not fit writes a part.
+    if (!is_stored && stored.error().number != ENOSPC && stored.error().number != EFBIG) {
+      co_return stored.error();
+    }
+  }
+  if (!is_stored) co_await store_bytes(std::move(data));
   if (!request.is_abandoned()) node->continuation = continuation;
   co_return kDone;
 }

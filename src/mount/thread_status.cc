@@ -2,14 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
-#include <bit>
+#include <algorithm>
 #include <csignal>
 #include <cstdint>
 #include <cstdlib>
@@ -21,6 +19,10 @@
 
 namespace minitx::mount {
 namespace {
+
+bool is_any_of(long number, std::initializer_list<long> numbers) {
+  return std::ranges::count(numbers, number) > 0;
+}
 
 // Returns an empty string if the thread does not exist.
 std::string read_thread_file(pid_t thread_id, std::string_view name) {
@@ -71,31 +73,17 @@ SystemCall read_system_call(pid_t thread_id) {
   return call;
 }
 
-bool SystemCall::is_gathering_write() const {
-  return (number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2) &&
-         arguments[2] > 1 && arguments[2] <= UIO_MAXIOV;
+bool SystemCall::is_read() const {
+  return is_any_of(number, {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
 }
 
-std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call,
-                                               size_t max_bytes) {
-  const auto read_memory = [thread_id](iovec destination, const std::vector<iovec>& sources) {
-    return process_vm_readv(thread_id, &destination, 1, sources.data(), sources.size(), 0) ==
-           static_cast<ssize_t>(destination.iov_len);
-  };
-  std::vector<iovec> buffers(call.arguments[2]);
-  const size_t array_bytes = buffers.size() * sizeof(iovec);
-  rlimit size_limit = {};
-  if (!read_memory({buffers.data(), array_bytes},
-                   {{std::bit_cast<void*>(call.arguments[1]), array_bytes}}) ||
-      prlimit(thread_id, RLIMIT_FSIZE, nullptr, &size_limit) != 0) {
-    return std::nullopt;
-  }
-  size_t byte_count = 0;
-  for (const iovec& buffer : buffers) byte_count += buffer.iov_len;
-  if (byte_count > max_bytes || size_limit.rlim_cur != RLIM_INFINITY) return std::string();
-  std::string bytes(byte_count, '\0');
-  if (!read_memory({bytes.data(), bytes.size()}, buffers)) return std::nullopt;
-  return bytes;
+bool SystemCall::is_write() const {
+  return is_any_of(number, {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
+}
+
+bool SystemCall::has_buffer_array() const {
+  return is_any_of(number,
+                   {SYS_readv, SYS_preadv, SYS_preadv2, SYS_writev, SYS_pwritev, SYS_pwritev2});
 }
 
 bool is_same_file(const std::string& path, FileId file) {

@@ -23,8 +23,14 @@ struct FileId {
 };
 
 struct SystemCall {
-  // Returns whether it is a write of several buffers.
-  bool is_gathering_write() const;
+  // These do not include the asynchronous calls.
+  bool is_read() const;
+  bool is_write() const;
+  bool has_buffer_array() const;
+  // Returns whether it is a write that may have more than `byte_count` bytes.
+  bool may_write_more(size_t byte_count) const {
+    return is_write() && (has_buffer_array() || arguments[2] > byte_count);
+  }
   bool operator==(const SystemCall&) const = default;
 
   // The thread does not wait, so its call is not visible.
@@ -37,11 +43,6 @@ struct SystemCall {
 // Precondition: the thread has a request without a reply. Otherwise this can wait for an execve,
 // which can wait for the mount.
 SystemCall read_system_call(pid_t thread_id);
-// Returns the bytes of a writev call from the thread's memory. The result is empty if they exceed
-// `max_bytes`, or if the kernel may write only a part. Returns std::nullopt on an error. A page
-// fault can make this wait for the mount.
-std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call,
-                                               size_t max_bytes);
 // Returns whether `path` names the file. Sends no request to its file system.
 bool is_same_file(const std::string& path, FileId file);
 // Returns the path in /proc of a descriptor that the thread has for the file. A call with that path

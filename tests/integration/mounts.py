@@ -217,3 +217,21 @@ def mount_in_pid_namespace(cluster, root):
         finally:
             process.kill()
             subprocess.run(["fusermount3", "-q", "-u", "-z", root])
+
+
+def observe_sizes_during_appends(path, other_path, buffer_count, buffer_bytes):
+    """Returns the sizes that `other_path` shows while a process with a file size limit appends."""
+    script = """
+        import os, resource, sys
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+        buffers = [bytes(int(sys.argv[3]))] * int(sys.argv[2])
+        for _ in range(3):
+            os.writev(descriptor, buffers) if len(buffers) > 1 else os.write(descriptor, *buffers)
+    """
+    sizes = set()
+    with start_script(script, path, buffer_count, buffer_bytes) as writer:
+        while writer.poll() is None:
+            sizes.add(other_path.stat().st_size)
+        assert writer.returncode == 0
+    return sizes | {other_path.stat().st_size}

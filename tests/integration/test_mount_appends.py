@@ -7,9 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from mounts import (
     mount_twice,
+    observe_sizes_during_appends,
     open_descriptor,
     repeat_in_background,
     requires_fuse,
+    start_script,
     write_asynchronously,
 )
 
@@ -80,3 +82,33 @@ def test_a_buffer_that_changes_during_an_append_is_stored_once(file_paths):
         with repeat_in_background(lambda index: counter.__setitem__(0, index)):
             byte_count = sum(os.writev(descriptor, [b"x"] * 300 + [counter]) for _ in range(20))
     assert file_paths[1].stat().st_size == byte_count
+
+
+@pytest.mark.parametrize("buffer_count, buffer_bytes", [(1000, 10), (1, 8 << 20), (3, 1 << 20)])
+def test_a_split_write_is_atomic(file_paths, buffer_count, buffer_bytes):
+    sizes = observe_sizes_during_appends(*file_paths, buffer_count, buffer_bytes)
+    assert max(sizes) == 3 * buffer_count * buffer_bytes
+    assert {size % (buffer_count * buffer_bytes) for size in sizes} == {0}
+
+
+@pytest.mark.parametrize("size_limit", [(3 << 20) + 5, (10 << 20) + 5])
+def test_a_split_write_ends_at_the_file_size_limit(file_paths, size_limit):
+    script = """
+        import os, resource, sys
+        resource.setrlimit(resource.RLIMIT_FSIZE, (int(sys.argv[2]),) * 2)
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+        print(os.write(descriptor, bytes(9 << 20) + b"x" * (3 << 20)))
+    """
+    with start_script(script, file_paths[0], size_limit) as writer:
+        assert writer.stdout.readline() == f"{size_limit}\n"
+    data = file_paths[1].read_bytes()
+    assert (len(data), data.count(0)) == (size_limit, min(size_limit, 9 << 20))
+
+
+def test_a_split_write_that_does_not_fit_writes_a_part(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    data = os.urandom(4 << 20)
+    with mount_twice(cluster, tmp_path) as (left, right), open(left / "file", "wb", 0) as file:
+        byte_count = file.write(data)
+        assert byte_count > 1 << 20
+        assert (right / "file").read_bytes() == data[:byte_count]

@@ -12,8 +12,10 @@ import pytest
 from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
+    mount_file_system,
     mount_in_pid_namespace,
     mount_twice,
+    observe_sizes_during_appends,
     open_descriptor,
     pause_process,
     race_with_append,
@@ -46,6 +48,15 @@ def descriptors(mount_points):
     with open_descriptor(mount_points[0] / "file", os.O_RDWR) as left:
         with open_descriptor(mount_points[1] / "file", os.O_RDWR) as right:
             yield left, right
+
+
+@pytest.fixture
+def untraced_mount_points(single_node, tmp_path):
+    """The first mount cannot see its callers."""
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_in_pid_namespace(single_node, left), mount_file_system(single_node, right):
+        (right / "file").write_bytes(b"old")
+        yield left, right
 
 
 def try_lock(descriptor, set_lock=fcntl.flock):
@@ -112,24 +123,17 @@ def test_the_parent_of_a_directory_follows_a_move_by_another_mount(mount_points)
             assert os.stat("..", dir_fd=moved).st_ino == (left / "parent").stat().st_ino
 
 
-@pytest.mark.parametrize(
-    "bug_id, buffer_count, buffer_bytes", [("MNT5", 1000, 10), ("W33", 1, 3 << 20)]
-)
-def test_a_split_write_is_atomic(mount_points, descriptors, bug_id, buffer_count, buffer_bytes):
-    script = """
-        import os, resource, sys
-        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
-        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
-        for _ in range(5):
-            os.writev(descriptor, [bytes(int(sys.argv[3]))] * int(sys.argv[2]))
-    """
-    sizes = {3}
-    with start_script(script, mount_points[0] / "file", buffer_count, buffer_bytes) as writer:
-        while writer.poll() is None:
-            sizes.add(os.fstat(descriptors[1]).st_size)
-        assert writer.returncode == 0
-    with expect_known_bug(bug_id, is_race=True):
-        assert {size % (buffer_count * buffer_bytes) for size in sizes} == {3}
+def test_a_write_above_the_transfer_limit_is_atomic(mount_points):
+    sizes = observe_sizes_during_appends(*(root / "file" for root in mount_points), 1, 9 << 20)
+    with expect_known_bug("W33", is_race=True):
+        assert {size % (9 << 20) for size in sizes} == {3}
+
+
+def test_a_split_write_of_an_untraced_caller_is_atomic(untraced_mount_points):
+    paths = [root / "file" for root in untraced_mount_points]
+    sizes = observe_sizes_during_appends(*paths, 1000, 10)
+    with expect_known_bug("MNT5", is_race=True):
+        assert {size % 10000 for size in sizes} == {3}
 
 
 def test_a_writeback_keeps_a_time_that_was_set_after_the_store(descriptors):

@@ -1,0 +1,17 @@
+// The buffers of the system call in which a thread waits for the mount. This needs the permission
+// to trace the thread. A page fault can make each function wait for the mount.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "mount/thread_status.h"
+
+namespace minitx::mount {
+
+// Returns the bytes that the kernel writes for a call that starts at `offset`. The result is empty
+// if they exceed `max_bytes`. Returns std::nullopt on an error.
+std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call,
+                                               uint64_t offset, size_t max_bytes);
+
+}  // namespace minitx::mount
