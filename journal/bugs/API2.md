@@ -10,9 +10,13 @@ the bytes go to pages that are never written back. The mount invalidated after i
 **Fix.** The mount subtracts what its writebacks have added to the version, and reads the version while none is running. A new modification time, and
 a further open of a mapped file, no longer make the kernel drop the pages.
 
-**What remains.** Other invalidations during such a read still lose its bytes. `fuse_file_mmap` makes one without a request, and the kernel takes the
-buffer's pages before the mount sees the read, so the mount can neither exclude nor detect them. `--page-cache` has no such reads, but its writes are not atomic.
+**Second fix.** Other invalidations during such a read still lost its bytes. `fuse_file_mmap` makes one without a request, and `fuse_get_user_pages` takes the
+pages before the mount sees the read, so the mount cannot exclude them. If `/proc` shows that the buffer is in such a mapping, the mount now stores the bytes there
+itself with `process_vm_writev`, until it can read them back.
 
-**Cost.** A `stat` of a file waits for its running writebacks. The first page fault of a writable file takes one more read.
+**What remains.** That needs the call, so it does not cover a caller that the mount may not trace, an asynchronous read, or a direct read from another file system or mount.
 
-**Test.** `test_a_writeback_does_not_drop_the_pages_of_its_mount`.
+**Cost.** A `stat` of a file waits for its running writebacks. The first page fault of a writable file takes one more read. While a mount may have a writable mapping,
+each `read` also reads two files in `/proc`.
+
+**Tests.** `test_a_writeback_does_not_drop_the_pages_of_its_mount`, `test_a_read_into_a_mapping_survives_an_invalidation`.

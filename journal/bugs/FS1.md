@@ -12,6 +12,7 @@ because a write did not wait for other mounts.
 **Fix.** Leases (`src/fs/leases.h`). A mount's record of an open file is linked to the inode. A change that finds another client's record raises a count in the
 inode, and waits until that mount has refreshed its kernel and acknowledged the count. The change reads the list in its own minitransaction, so an unshared file takes no further exchange.
 A writeback compares its mount's lease. If that has expired and an unchanged byte of the page differs from the file, it gives `EIO`.
+A `read` by a caller that the mount may trace also refreshes writable pages, because it can show a write that has not returned yet.
 
 | Rejected on paper | Why |
 |---|---|

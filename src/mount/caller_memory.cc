@@ -1,6 +1,8 @@
 #include "mount/caller_memory.h"
 
+#include <fmt/core.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -11,6 +13,8 @@ namespace minitx::mount {
 namespace {
 
 using Buffers = std::vector<iovec>;
+
+constexpr int kMaxCopyAttemptCount = 1000;
 
 bool read_memory(pid_t thread_id, iovec destination, const Buffers& sources) {
   return process_vm_readv(thread_id, &destination, 1, sources.data(), sources.size(), 0) ==
@@ -42,6 +46,30 @@ size_t count_bytes(const Buffers& buffers) {
   return byte_count;
 }
 
+Buffers slice_buffers(const Buffers& buffers, size_t position, size_t length) {
+  Buffers slice;
+  for (const iovec& buffer : buffers) {
+    const size_t skipped_count = std::min(position, buffer.iov_len);
+    const size_t byte_count = std::min(length, buffer.iov_len - skipped_count);
+    if (byte_count > 0)
+      slice.push_back({static_cast<char*>(buffer.iov_base) + skipped_count, byte_count});
+    position -= skipped_count;
+    length -= byte_count;
+  }
+  return slice;
+}
+
+bool overlaps_range(const Buffers& buffers, AddressRange range) {
+  return std::ranges::any_of(buffers, [range](const iovec& buffer) {
+    const auto address = std::bit_cast<uint64_t>(buffer.iov_base);
+    return address < range.end && range.begin < address + buffer.iov_len;
+  });
+}
+
+bool is_descriptor_of(pid_t thread_id, uint64_t descriptor, FileId file) {
+  return is_same_file(fmt::format("/proc/{}/fd/{}", thread_id, static_cast<int>(descriptor)), file);
+}
+
 }  // namespace
 
 std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call,
@@ -57,6 +85,39 @@ std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall
   std::string bytes(byte_count, '\0');
   if (!read_memory(thread_id, {bytes.data(), bytes.size()}, buffers)) return std::nullopt;
   return bytes;
+}
+
+bool copy_to_mapped_buffer(pid_t thread_id, const SystemCall& call, FileId file, uint64_t offset,
+                           std::string_view data) {
+  Buffers buffers = list_buffers(thread_id, call);
+  const auto has_buffer = [&](AddressRange range) { return overlaps_range(buffers, range); };
+  if (std::ranges::none_of(list_shared_mappings(thread_id, file.device_number), has_buffer) ||
+      !is_descriptor_of(thread_id, call.arguments[0], file)) {
+    return true;
+  }
+  const bool has_offset =
+      call.number != SYS_read && call.number != SYS_readv && call.arguments[3] != UINT64_MAX;
+  // The kernel updates a descriptor's offset only at the end of a call.
+  const uint64_t call_offset =
+      has_offset ? call.arguments[3]
+                 : read_descriptor_offset(thread_id, static_cast<int>(call.arguments[0]));
+  buffers = slice_buffers(buffers, offset - call_offset, data.size());
+  if (count_bytes(buffers) != data.size()) return false;
+  for (int index = 0; index < kMaxCopyAttemptCount && !data.empty(); ++index) {
+    std::string stored(data);
+    const iovec local = {stored.data(), stored.size()};
+    // The kernel reports an invalid buffer.
+    if (process_vm_writev(thread_id, &local, 1, buffers.data(), buffers.size(), 0) !=
+            std::ssize(data) ||
+        !read_memory(thread_id, local, buffers)) {
+      return true;
+    }
+    // This copy pins pages too. Bytes that can be read afterwards are in the file's current pages.
+    const size_t stored_count = std::ranges::mismatch(data, stored).in1 - data.begin();
+    data.remove_prefix(stored_count);
+    buffers = slice_buffers(buffers, stored_count, data.size());
+  }
+  return data.empty();
 }
 
 }  // namespace minitx::mount

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "mount/thread_status.h"
 
@@ -13,5 +14,10 @@ namespace minitx::mount {
 // if they exceed `max_bytes`. Returns std::nullopt on an error.
 std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call,
                                                uint64_t offset, size_t max_bytes);
+// For a read call of `file`: stores `data`, which is at `offset`, if its buffer is in a shared
+// mapping of a file of that mount. The kernel has pinned those pages, and its own copy is lost if
+// an invalidation removes them from their file. Returns false if the buffer kept losing the bytes.
+bool copy_to_mapped_buffer(pid_t thread_id, const SystemCall& call, FileId file, uint64_t offset,
+                           std::string_view data);
 
 }  // namespace minitx::mount

@@ -33,7 +33,7 @@ void RequestTable::abandon_requests(Duration timeout) {
   const auto now = std::chrono::steady_clock::now();
   for (Request& request : requests_) {
     if (request.handle_ == nullptr || !std::exchange(request.has_waited_, true)) continue;
-    if (now - request.progress_time_ >= timeout) {
+    if (now - request.progress_time_ >= timeout && !request.is_timeout_suspended_) {
       spdlog::error("a system call timed out: thread_id={} timeout_ms={}", request.caller_.pid,
                     timeout / std::chrono::milliseconds(1));
       request.send_error(EIO);

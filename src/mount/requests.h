@@ -39,6 +39,8 @@ class Request {
   void allow_interruption() { allows_interruption_ = true; }
   // Lets the update begin even after the request is abandoned.
   void require_update() { is_update_required_ = true; }
+  // From now on, the request is abandoned only if its caller is killed.
+  void suspend_timeout() { is_timeout_suspended_ = true; }
   // Restarts the timeout.
   void record_progress() { progress_time_ = std::chrono::steady_clock::now(); }
 
@@ -70,6 +72,7 @@ class Request {
   uint64_t abandoned_index_ = 0;
   bool allows_interruption_ = false;
   bool is_update_required_ = false;
+  bool is_timeout_suspended_ = false;
   bool has_waited_ = false;
   bool is_abandoned_ = false;
 };

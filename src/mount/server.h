@@ -182,6 +182,9 @@ class Server {
   Task<> release_locks(NodePointer node, LockOwner owner);
   Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
   Task<> begin_page_fill(NodePointer node);
+  // Await before the reply to a read that bypasses the page cache.
+  Task<> reconcile_read_with_mappings(Request& request, NodePointer node, uint64_t offset,
+                                      ByteView data);
   Task<> store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
                      fuse_file_info file);
   // Outlasts an outage: the kernel does not send the pages again, and reports the error of a
@@ -209,6 +212,8 @@ class Server {
   std::list<LockWait> lock_waits_;
   ReclaimTracker reclaims_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
+  // The nodes that may have a writable shared mapping.
+  absl::flat_hash_set<fuse_ino_t> mapped_node_ids_;
   uint64_t last_handle_id_ = 0;
   uint64_t last_lock_holder_id_ = 0;
   // By thread id.

@@ -84,7 +84,9 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
 void Server::close_handle(uint64_t handle_id) {
   const std::shared_ptr<Handle> handle = handles_.extract(handle_id).mapped();
   const NodePointer& node = handle->node;
-  if (handle->is_read_write) --node->read_write_handle_count;
+  if (handle->is_read_write && --node->read_write_handle_count == 0) {
+    mapped_node_ids_.erase(node->id);
+  }
   if (--node->open_count == 0) kernel_cache_.forget_pages(*node);
   if (!node->is_regular_file()) return;
   // These are the owners of flock and OFD locks. A flush has released the POSIX locks.
@@ -165,6 +167,7 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
 
 Task<> Server::begin_page_fill(NodePointer node) {
   const bool has_pages = node->may_have_pages();
+  if (node->read_write_handle_count > 0) mapped_node_ids_.insert(node->id);
   kernel_cache_.record_page_fill(node);
   if (!has_pages && node->read_write_handle_count > 0) {
     // Otherwise the next refresh would drop the pages because of changes that precede them.
@@ -174,6 +177,31 @@ Task<> Server::begin_page_fill(NodePointer node) {
     const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
   }
   co_return kDone;
+}
+
+Task<> Server::reconcile_read_with_mappings(Request& request, NodePointer node, uint64_t offset,
+                                            ByteView data) {
+  if (mapped_node_ids_.empty() || data.empty()) co_return kDone;
+  const SystemCall call = co_await wait_for_system_call(file_system_.get_volume(), request);
+  if (!call.is_read()) co_return kDone;
+  // `data` can be from a write that has not returned yet, and the caller may store over it next.
+  if (node->read_write_handle_count > 0 && node->may_have_pages()) {
+    co_await refresh_kernel_cache(node, /*precedes_reply=*/false);
+  }
+  if (request.is_abandoned()) co_return kDone;
+  bool is_copied = false;
+  const std::function<void()> copy = [&, thread_id = request.get_caller().pid,
+                                      file = get_file_id(*node)] {
+    is_copied = copy_to_mapped_buffer(thread_id, call, file, offset, data);
+  };
+  // The caller must not reuse its buffer during the copy, whose page faults have their own
+  // timeouts.
+  request.suspend_timeout();
+  co_await kernel_cache_.run_on_other_thread(copy);
+  if (is_copied) co_return kDone;
+  co_return fs::make_errno(EIO,
+                           "cannot store a read of inode_number={} in the mapping of thread_id={}",
+                           node->get_inode().number, request.get_caller().pid);
 }
 
 Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t offset) {
@@ -194,6 +222,7 @@ Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t 
     // The kernel lowers its size to the end of a short read.
     node->kernel_size.min_size = std::min(node->kernel_size.min_size, offset + data.size());
   }
+  if (!uses_pages(file)) co_await reconcile_read_with_mappings(request, node, offset, data);
   request.send_reply(fuse_reply_buf, data.data(), data.size());
   co_return kDone;
 }

@@ -102,6 +102,29 @@ std::optional<std::string> find_descriptor_path(pid_t thread_id, FileId file) {
   return std::nullopt;
 }
 
+uint64_t read_descriptor_offset(pid_t thread_id, int descriptor) {
+  const std::string text = "\n" + read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
+  return std::strtoull(find_field(text, "pos").c_str(), nullptr, 10);
+}
+
+std::vector<AddressRange> list_shared_mappings(pid_t thread_id, dev_t device_number) {
+  const std::string device =
+      fmt::format("{:02x}:{:02x}", major(device_number), minor(device_number));
+  std::istringstream lines(read_thread_file(thread_id, "maps"));
+  std::vector<AddressRange> ranges;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find(device) == std::string::npos) continue;
+    AddressRange range;
+    char dash = 0;
+    std::array<std::string, 3> fields;  // The permissions, the offset and the device.
+    std::istringstream(line) >> std::hex >> range.begin >> dash >> range.end >> fields[0] >>
+        fields[1] >> fields[2];
+    if (fields[2] == device && fields[0][1] == 'w' && fields[0].ends_with('s'))
+      ranges.push_back(range);
+  }
+  return ranges;
+}
+
 bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
 
 std::optional<Credentials> find_credentials(pid_t thread_id, uid_t user_id, uid_t owner_id) {

@@ -22,6 +22,11 @@ struct FileId {
   uint64_t inode_number = 0;
 };
 
+struct AddressRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
 struct SystemCall {
   // These do not include the asynchronous calls.
   bool is_read() const;
@@ -48,6 +53,9 @@ bool is_same_file(const std::string& path, FileId file);
 // Returns the path in /proc of a descriptor that the thread has for the file. A call with that path
 // needs no lookup in the mount, and so no lock of a directory.
 std::optional<std::string> find_descriptor_path(pid_t thread_id, FileId file);
+uint64_t read_descriptor_offset(pid_t thread_id, int descriptor);
+// Returns the thread's writable shared mappings of files on a device. Can wait for a page fault.
+std::vector<AddressRange> list_shared_mappings(pid_t thread_id, dev_t device_number);
 // Returns whether the thread belongs to the mount's own process.
 bool is_own_thread(pid_t thread_id);
 // Returns the credentials that apply to a file of `owner_id`. Returns std::nullopt unless the

@@ -7,6 +7,7 @@ import itertools
 import mmap
 import os
 import platform
+import re
 import signal
 import struct
 import subprocess
@@ -21,6 +22,7 @@ from local_cluster import MINITX, wait_until
 
 # Of io_setup, io_submit and io_destroy.
 AIO_CALL_NUMBERS = (206, 209, 207) if platform.machine() == "x86_64" else (0, 2, 1)
+MAP_AGAIN = "ctypes.CDLL(None).mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, target, None)"
 requires_fuse = pytest.mark.skipif(
     not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="no access to /dev/fuse"
 )
@@ -235,3 +237,37 @@ def observe_sizes_during_appends(path, other_path, buffer_count, buffer_bytes):
             sizes.add(other_path.stat().st_size)
         assert writer.returncode == 0
     return sizes | {other_path.stat().st_size}
+
+
+def read_into_dropped_mapping(cluster, root, read, drop):
+    """Runs the statement `read` from root/source into a mapping of root/file, and `drop` meanwhile.
+
+    Both can use `source`, `source_file`, `target` and `memory`.
+    """
+    script = """
+        import ctypes, fcntl, mmap, os, sys, threading
+        source, target = os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[2], os.O_RDWR)
+        source_file = open(source, "rb", 0)
+        fcntl.flock(target, fcntl.LOCK_EX)
+        memory = mmap.mmap(target, 0)
+        memory[:] = memory[:]
+        dropper = threading.Thread(target=lambda: (input(), exec(sys.argv[4])))
+        input("mapped\\n")
+        dropper.start()
+        print(dropper.native_id)
+        exec(sys.argv[3])
+        dropper.join()
+        memory.flush()
+    """
+    with start_script(script, root / "source", root / "file", read, drop) as process:
+        assert process.stdout.readline() == "mapped\n"
+        with pause_process(cluster.get_primary(0)["pid"]):
+            print(file=process.stdin, flush=True)
+            wait_until_blocked_in_mount(process)
+            print(file=process.stdin, flush=True)
+            call_file = Path(f"/proc/{process.stdout.readline().strip()}/wchan")
+            wait_until(
+                lambda: re.search("folio|page|fuse|request", call_file.read_text()),
+                "the start of the invalidation",
+            )
+        assert process.wait(timeout=60) == 0

@@ -12,6 +12,7 @@ import pytest
 from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
+    MAP_AGAIN,
     mount_file_system,
     mount_in_pid_namespace,
     mount_twice,
@@ -19,6 +20,7 @@ from mounts import (
     open_descriptor,
     pause_process,
     race_with_append,
+    read_into_dropped_mapping,
     requires_fuse,
     start_script,
     wait_until_blocked_in_mount,
@@ -149,32 +151,10 @@ def test_a_writeback_keeps_a_time_that_was_set_after_the_store(descriptors):
         assert times == {5}
 
 
-def test_a_read_into_a_mapping_survives_another_mmap(single_node, mount_points):
-    script = """
-        import ctypes, mmap, os, sys, threading
-        source, target = open(sys.argv[1], "rb", 0), os.open(sys.argv[2], os.O_RDWR)
-        memory = mmap.mmap(target, 0)
-        memory[:] = b"old"
-
-        def map_again():
-            input()
-            ctypes.CDLL(None).mmap(None, 3, mmap.PROT_READ, mmap.MAP_SHARED, target, None)
-
-        input("mapped\\n")
-        threading.Thread(target=map_again).start()
-        source.readinto(memory)
-        memory.flush()
-    """
-    left, right = mount_points
-    (left / "source").write_bytes(b"new")
-    with start_script(script, left / "source", left / "file") as process:
-        assert process.stdout.readline() == "mapped\n"
-        with pause_process(single_node.get_primary(0)["pid"]):
-            print(file=process.stdin, flush=True)
-            wait_until_blocked_in_mount(process)
-            print(file=process.stdin, flush=True)
-            assert not select.select([process.stdout], [], [], 0.2)[0]
-        assert process.wait(timeout=60) == 0
+def test_an_untraced_read_into_a_mapping_survives_another_mmap(single_node, untraced_mount_points):
+    left, right = untraced_mount_points
+    (right / "source").write_bytes(b"new")
+    read_into_dropped_mapping(single_node, left, "os.readv(source, [memory])", MAP_AGAIN)
     with expect_known_bug("API2", is_race=True):
         assert (right / "file").read_bytes() == b"new"
 
