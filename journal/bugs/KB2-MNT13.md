@@ -11,9 +11,11 @@ plain write at the size that the kernel last saw.
 `/proc/TID/syscall`. The idea and the first test come from the unreleased commit 3736378. That version asked only within bounds of
 the kernel's size, and gave up after 100 ms. This one turns off `FUSE_ASYNC_DIO`, so the thread of every write blocks, and needs neither.
 
-**What remains.** `/proc` does not show the call to a mount that may not trace the caller, for a caller in another PID namespace, or for
-`io_submit` and io_uring. The request then equals that of a legal overwrite, so it cannot be refused either.
+**Second fix.** With the leases of [FS1](FS1.md), the kernel's size includes every append that has returned. The mount also reads the flags of an `io_submit` call from the caller's memory.
+
+**What remains.** A concurrent append can be overwritten where the flags stay unknown: if the mount may not trace the caller, with io_uring, or if one `io_submit` has different
+flags for one file or over 1,024 requests. The request then equals that of a legal overwrite, so it cannot be refused either.
 
 **Cost.** One read of `/proc` for each write that does not start at the end of its file. Asynchronous direct I/O runs synchronously.
 
-**Tests.** `test_rwf_append_overwrites_nothing`, `test_rwf_noappend_writes_at_its_offset`.
+**Tests.** `test_a_write_that_races_an_append_follows_its_flags`, `test_rwf_append_overwrites_nothing`, `test_rwf_noappend_writes_at_its_offset`.

@@ -1,6 +1,7 @@
 #include "mount/caller_memory.h"
 
 #include <fmt/core.h>
+#include <linux/aio_abi.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -118,6 +119,22 @@ bool copy_to_mapped_buffer(pid_t thread_id, const SystemCall& call, FileId file,
     buffers = slice_buffers(buffers, stored_count, data.size());
   }
   return data.empty();
+}
+
+uint64_t read_submitted_flags(pid_t thread_id, const SystemCall& call, FileId file) {
+  std::optional<uint64_t> flags;
+  for (const uint64_t address :
+       read_array<uint64_t>(thread_id, call.arguments[2], call.arguments[1])) {
+    for (const iocb& request : read_array<iocb>(thread_id, address, 1)) {
+      if ((request.aio_lio_opcode == IOCB_CMD_PWRITE ||
+           request.aio_lio_opcode == IOCB_CMD_PWRITEV) &&
+          is_descriptor_of(thread_id, request.aio_fildes, file)) {
+        flags = flags.value_or(UINT64_MAX) & static_cast<uint64_t>(request.aio_rw_flags);
+      }
+    }
+    if (flags == 0U) break;
+  }
+  return flags.value_or(0);
 }
 
 }  // namespace minitx::mount

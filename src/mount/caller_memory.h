@@ -19,5 +19,7 @@ std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall
 // an invalidation removes them from their file. Returns false if the buffer kept losing the bytes.
 bool copy_to_mapped_buffer(pid_t thread_id, const SystemCall& call, FileId file, uint64_t offset,
                            std::string_view data);
+// Returns the RWF_* flags that all writes of an io_submit call to `file` have.
+uint64_t read_submitted_flags(pid_t thread_id, const SystemCall& call, FileId file);
 
 }  // namespace minitx::mount

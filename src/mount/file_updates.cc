@@ -1,8 +1,5 @@
 #include "mount/file_updates.h"
 
-#include <sys/syscall.h>
-#include <sys/uio.h>
-
 #include <algorithm>
 
 #include "fs/contents.h"
@@ -13,23 +10,14 @@
 namespace minitx::mount {
 namespace {
 
-// RWF_NOAPPEND of Linux 6.9.
-constexpr uint64_t kNoAppendFlag = 0x20;
-
-bool is_appending_call(const SystemCall& call, int open_flags) {
-  const uint64_t call_flags = call.number == SYS_pwritev2 ? call.arguments.back() : 0;
-  if ((call_flags & kNoAppendFlag) != 0) return false;
-  return (call_flags & RWF_APPEND) != 0 || (open_flags & O_APPEND) != 0;
-}
-
 // Lasts for all attempts of a write.
 struct CallerWrite {
   const Request& request;
   fs::InodeId inode;
   uint64_t offset = 0;
   ByteView data;
-  int open_flags = 0;
-  std::optional<SystemCall> call;
+  const std::function<Task<bool>()>& detect_append;
+  std::optional<bool> is_append;
 };
 
 Task<> stage_caller_write(fs::Transaction& transaction, CallerWrite& write) {
@@ -41,10 +29,10 @@ Task<> stage_caller_write(fs::Transaction& transaction, CallerWrite& write) {
     if (cleared != inode.permissions) transaction.write(field, fs::view_bytes(cleared));
   }
   // At the end of the file both kinds of write are equal, and an append compares the size.
-  if (inode.size != write.offset && !write.call) {
-    write.call = co_await wait_for_system_call(transaction.get_volume(), write.request);
+  if (inode.size != write.offset && !write.is_append) {
+    write.is_append = co_await write.detect_append();
   }
-  if (write.call && !is_appending_call(*write.call, write.open_flags)) {
+  if (write.is_append == false) {
     co_return co_await fs::write_contents(transaction, write.inode, write.offset, write.data);
   }
   transaction.expect(MINITX_INODE_FIELD(write.inode, size), fs::view_bytes(inode.size));
@@ -82,9 +70,9 @@ Task<SystemCall> wait_for_system_call(fs::Volume& volume, const Request& request
 }
 
 Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
-                        uint64_t offset, Bytes data, int open_flags,
-                        std::optional<SystemCall> call) {
-  CallerWrite write = {request, inode, offset, data, open_flags, call};
+                        uint64_t offset, Bytes data,
+                        const std::function<Task<bool>()>& detect_append) {
+  CallerWrite write = {request, inode, offset, data, detect_append};
   const auto stage = [&write](fs::Transaction& transaction) {
     return stage_caller_write(transaction, write);
   };

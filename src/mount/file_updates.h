@@ -11,11 +11,11 @@ namespace minitx::mount {
 fs::Task<SystemCall> wait_for_system_call(fs::Volume& volume, const Request& request);
 
 // Writes `data` at `offset`, or appends it if the caller's system call appends. `offset` is then
-// the size that the kernel last saw. `open_flags` lack the call's RWF_APPEND or RWF_NOAPPEND.
+// the size that the kernel last saw. Calls `detect_append` only if that makes a difference.
 // Clears the set-id bits unless the caller is root.
 fs::Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
-                            uint64_t offset, Bytes data, int open_flags,
-                            std::optional<SystemCall> call);
+                            uint64_t offset, Bytes data,
+                            const std::function<fs::Task<bool>()>& detect_append);
 
 struct Writeback {
   fs::InodeId inode;

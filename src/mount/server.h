@@ -185,6 +185,9 @@ class Server {
   // Await before the reply to a read that bypasses the page cache.
   Task<> reconcile_read_with_mappings(Request& request, NodePointer node, uint64_t offset,
                                       ByteView data);
+  // `open_flags` lack the call's RWF_APPEND or RWF_NOAPPEND. `call` is empty if it is not read yet.
+  Task<bool> is_appending_call(const Request& request, NodePointer node, int open_flags,
+                               std::optional<SystemCall> call);
   Task<> store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
                      fuse_file_info file);
   // Outlasts an outage: the kernel does not send the pages again, and reports the error of a

@@ -1,5 +1,7 @@
 // The requests of Server about open files.
 #include <absl/cleanup/cleanup.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <utility>
@@ -22,6 +24,8 @@ using fs::kDone;
 constexpr Duration kOpenRetryTimeout = std::chrono::seconds(10);
 // The first request of a split call has 256 page fragments of at least one byte.
 constexpr size_t kMinSplitWriteBytes = 256;
+// RWF_NOAPPEND of Linux 6.9.
+constexpr uint64_t kNoAppendFlag = 0x20;
 
 bool are_masked_bytes_equal(ByteView stored, ByteView data, ByteView mask) {
   for (size_t index = 0; index < stored.size(); ++index) {
@@ -301,6 +305,23 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
   co_return kDone;
 }
 
+Task<bool> Server::is_appending_call(const Request& request, NodePointer node, int open_flags,
+                                     std::optional<SystemCall> call) {
+  if (!call) call = co_await wait_for_system_call(file_system_.get_volume(), request);
+  uint64_t call_flags = call->number == SYS_pwritev2 ? call->arguments.back() : 0;
+  if (call->number == SYS_io_submit) {
+    const std::function<void()> read_flags = [&, thread_id = request.get_caller().pid,
+                                              file = get_file_id(*node)] {
+      call_flags = read_submitted_flags(thread_id, *call, file);
+    };
+    co_await kernel_cache_.run_on_other_thread(read_flags);
+    // The caller may have ended, or reused its memory.
+    if (request.is_abandoned()) co_return fs::make_errno(EINTR, "the write is abandoned");
+  }
+  if ((call_flags & kNoAppendFlag) != 0) co_return false;
+  co_return (call_flags & RWF_APPEND) != 0 || (open_flags & O_APPEND) != 0;
+}
+
 Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
                            fuse_file_info file) {
   const pid_t thread_id = request.get_caller().pid;
@@ -334,10 +355,13 @@ Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint6
       continuation = {thread_id, offset + data.size(), 0, *call};
     }
   }
+  const std::function<Task<bool>()> detect_append = [&] {
+    return is_appending_call(request, node, file.flags, call);
+  };
   const auto store_bytes = [&](Bytes bytes) {
     return run_update(request,
                       write_for_caller(file_system_.get_volume(), request, node->get_inode(),
-                                       offset, std::move(bytes), file.flags, call),
+                                       offset, std::move(bytes), detect_append),
                       node);
   };
   bool is_stored = false;

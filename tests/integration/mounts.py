@@ -14,6 +14,7 @@ import subprocess
 import sys
 import textwrap
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -132,17 +133,18 @@ def wait_until_request_is_read(process, other_descriptor):
     os.close(os.dup(other_descriptor))
 
 
-def race_with_append(cluster, directory, write):
+def race_with_append(cluster, directory, write, mount=mount_file_system):
     """Calls write(descriptor) on an empty file. Another mount appends b"first" after the kernel has
     built the first request. Returns the result of the call, and then the bytes of the file.
     """
     left, right = directory / "left", directory / "right"
-    with mount_file_system(cluster, left) as process, mount_file_system(cluster, right):
+    with mount(cluster, left) as process, mount_file_system(cluster, right):
         with open(left / "file", "w+b") as local, open(right / "file", "a+b") as other:
             with ThreadPoolExecutor(1) as writer, ThreadPoolExecutor(1) as appender:
                 thread_id = writer.submit(threading.get_native_id).result()
+                state_file = Path(f"/proc/{process.pid}/stat")
                 with pause_process(process.pid):
-                    os.waitpid(process.pid, os.WUNTRACED)
+                    wait_until(lambda: ") T " in state_file.read_text(), "the pause of the mount")
                     written = writer.submit(write, local.fileno())
                     wait_until_thread_is_blocked(thread_id)
                     appended = appender.submit(os.write, other.fileno(), b"first")
@@ -207,6 +209,7 @@ def read_with_sendfile(descriptor):
 
 @contextlib.contextmanager
 def mount_in_pid_namespace(cluster, root):
+    """Yields an object with the `pid` of the mount."""
     if subprocess.run(["unshare", "--pid", "--fork", "true"]).returncode != 0:
         pytest.skip("cannot create a PID namespace")
     root.mkdir()
@@ -215,7 +218,8 @@ def mount_in_pid_namespace(cluster, root):
     with subprocess.Popen([*prefix, MINITX, "fs", "mount", *options, root]) as process:
         try:
             wait_until(lambda: os.path.ismount(root), "the mount")
-            yield
+            children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
+            yield types.SimpleNamespace(pid=int(children))
         finally:
             process.kill()
             subprocess.run(["fusermount3", "-q", "-u", "-z", root])

@@ -9,6 +9,7 @@ from mounts import (
     mount_twice,
     observe_sizes_during_appends,
     open_descriptor,
+    race_with_append,
     repeat_in_background,
     requires_fuse,
     start_script,
@@ -112,3 +113,18 @@ def test_a_split_write_that_does_not_fit_writes_a_part(start_cluster, tmp_path):
         byte_count = file.write(data)
         assert byte_count > 1 << 20
         assert (right / "file").read_bytes() == data[:byte_count]
+
+
+@pytest.mark.parametrize("flags, expected", [(os.RWF_APPEND, b"firstsecond"), (0, b"second")])
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_a_write_that_races_an_append_follows_its_flags(
+    start_cluster, tmp_path, flags, expected, is_asynchronous
+):
+    def write(descriptor):
+        if is_asynchronous:
+            write_asynchronously(descriptor, b"second", flags)
+        else:
+            os.pwritev(descriptor, [b"second"], 0, flags)
+
+    cluster = start_cluster(node_count=1, replica_count=1)
+    assert race_with_append(cluster, tmp_path, write)[1] == expected

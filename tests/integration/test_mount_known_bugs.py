@@ -25,7 +25,6 @@ from mounts import (
     start_script,
     wait_until_blocked_in_mount,
     wait_until_request_is_read,
-    write_asynchronously,
 )
 
 pytestmark = requires_fuse
@@ -106,11 +105,11 @@ def test_the_offset_after_a_racing_append_is_the_size(single_node, tmp_path):
         assert offset == len(contents)
 
 
-def test_a_racing_asynchronous_rwf_append_overwrites_nothing(single_node, tmp_path):
+def test_a_racing_rwf_append_of_an_untraced_caller_overwrites_nothing(single_node, tmp_path):
     def append(descriptor):
-        write_asynchronously(descriptor, b"second", os.RWF_APPEND)
+        os.pwritev(descriptor, [b"second"], 0, os.RWF_APPEND)
 
-    _, contents = race_with_append(single_node, tmp_path, append)
+    _, contents = race_with_append(single_node, tmp_path, append, mount_in_pid_namespace)
     with expect_known_bug("KB2"):
         assert contents == b"firstsecond"
 
