@@ -80,9 +80,9 @@ struct KernelSize {
 struct WriteContinuation {
   pid_t thread_id = 0;
   uint64_t offset = 0;
-  // The rest of the call, which its first request has stored. 0 if the call is not known.
-  size_t stored_byte_count = 0;
+  size_t remaining_count = 0;  // In bytes. 0 if the call is not known.
   SystemCall call;
+  bool is_stored = false;  // The first request has stored the whole call.
 };
 
 // Its inode is pinned: the kernel may open it after this mount removes its last name.

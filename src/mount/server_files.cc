@@ -327,32 +327,33 @@ Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint6
   const pid_t thread_id = request.get_caller().pid;
   const WriteContinuation expected = std::exchange(node->continuation, {});
   const bool may_continue = expected.thread_id == thread_id && expected.offset == offset;
-  if (may_continue && data.size() <= expected.stored_byte_count) {
-    // The caller's buffers may have changed since they were read.
-    const SystemCall current = co_await wait_for_system_call(file_system_.get_volume(), request);
-    if (current.number < 0 || current == expected.call) {
-      const size_t remaining_count = expected.stored_byte_count - data.size();
-      if (remaining_count == 0) co_return kDone;
-      node->continuation = {thread_id, offset + data.size(), remaining_count, expected.call};
-      co_return kDone;
-    }
-  }
   WriteContinuation continuation;
   std::optional<SystemCall> call;
   std::optional<Bytes> gathered;
-  if (!uses_pages(file) && data.size() >= kMinSplitWriteBytes) {
+  bool is_continued = false;
+  if (may_continue && data.size() <= expected.remaining_count) {
+    // The caller's buffers may have changed since they were read.
     call = co_await wait_for_system_call(file_system_.get_volume(), request);
-    if (call->may_write_more(data.size()) &&
-        !(may_continue && (expected.call.number < 0 || expected.call == *call))) {
+    is_continued = call->number < 0 || *call == expected.call;
+  }
+  if (is_continued) {
+    if (data.size() < expected.remaining_count) {
+      continuation = {thread_id, offset + data.size(), expected.remaining_count - data.size(),
+                      expected.call};
+    }
+  } else if (!uses_pages(file) && data.size() >= kMinSplitWriteBytes) {
+    call = co_await wait_for_system_call(file_system_.get_volume(), request);
+    if (call->may_write_more(data.size()) && !may_continue) {
       const std::function<void()> gather = [&] {
         gathered = read_gathered_bytes(thread_id, *call, offset, fs::kMaxTransferBytes);
       };
       co_await kernel_cache_.run_on_other_thread(gather);
     }
-    if ((call->number < 0 || call->may_write_more(data.size())) &&
-        (!gathered || gathered->size() != data.size())) {
+    if (gathered && gathered->size() > data.size()) {
+      continuation = {thread_id, offset + data.size(), gathered->size() - data.size(), *call};
+    } else if (!gathered && (call->number < 0 || call->may_write_more(data.size()))) {
       // A further request of this call must not be taken for its first.
-      continuation = {thread_id, offset + data.size(), 0, *call};
+      continuation = {thread_id, offset + data.size()};
     }
   }
   const std::function<Task<bool>()> detect_append = [&] {
@@ -364,18 +365,17 @@ Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint6
                                        offset, std::move(bytes), detect_append),
                       node);
   };
-  bool is_stored = false;
+  bool is_stored = is_continued && expected.is_stored;
   if (gathered && gathered->size() > data.size() && gathered->starts_with(data)) {
-    const size_t remaining_count = gathered->size() - data.size();
     const fs::Result<> stored = co_await store_bytes(*std::move(gathered)).capture();
     is_stored = stored.ok();
-    if (is_stored) continuation.stored_byte_count = remaining_count;
     // A call that does not fit writes a part.
     if (!is_stored && stored.error().number != ENOSPC && stored.error().number != EFBIG) {
       co_return stored.error();
     }
   }
   if (!is_stored) co_await store_bytes(std::move(data));
+  continuation.is_stored = is_stored;
   if (!request.is_abandoned()) node->continuation = continuation;
   co_return kDone;
 }

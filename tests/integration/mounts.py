@@ -249,18 +249,26 @@ def read_into_dropped_mapping(cluster, root, read, drop):
     Both can use `source`, `source_file`, `target` and `memory`.
     """
     script = """
-        import ctypes, fcntl, mmap, os, sys, threading
+        import ctypes, fcntl, mmap, os, sys, threading, time
         source, target = os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[2], os.O_RDWR)
         source_file = open(source, "rb", 0)
         fcntl.flock(target, fcntl.LOCK_EX)
         memory = mmap.mmap(target, 0)
         memory[:] = memory[:]
-        dropper = threading.Thread(target=lambda: (input(), exec(sys.argv[4])))
+        is_dropped = threading.Event()
+
+        def drop_pages():
+            input()
+            exec(sys.argv[4])
+            is_dropped.set()
+            time.sleep(1000)
+
+        dropper = threading.Thread(target=drop_pages, daemon=True)
         input("mapped\\n")
         dropper.start()
         print(dropper.native_id)
         exec(sys.argv[3])
-        dropper.join()
+        is_dropped.wait()
         memory.flush()
     """
     with start_script(script, root / "source", root / "file", read, drop) as process:
@@ -271,7 +279,7 @@ def read_into_dropped_mapping(cluster, root, read, drop):
             print(file=process.stdin, flush=True)
             call_file = Path(f"/proc/{process.stdout.readline().strip()}/wchan")
             wait_until(
-                lambda: re.search("folio|page|fuse|request", call_file.read_text()),
-                "the start of the invalidation",
+                lambda: re.search("folio|page|fuse|request|nanosleep", call_file.read_text()),
+                "the start or end of the invalidation",
             )
         assert process.wait(timeout=60) == 0

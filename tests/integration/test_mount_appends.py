@@ -98,12 +98,12 @@ def test_a_split_write_ends_at_the_file_size_limit(file_paths, size_limit):
         import os, resource, sys
         resource.setrlimit(resource.RLIMIT_FSIZE, (int(sys.argv[2]),) * 2)
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
-        print(os.write(descriptor, bytes(9 << 20) + b"x" * (3 << 20)))
+        print(os.write(descriptor, bytes(int(sys.argv[2]) - 5) + b"x" * (1 << 20)))
     """
     with start_script(script, file_paths[0], size_limit) as writer:
         assert writer.stdout.readline() == f"{size_limit}\n"
     data = file_paths[1].read_bytes()
-    assert (len(data), data.count(0)) == (size_limit, min(size_limit, 9 << 20))
+    assert (len(data), data.count(0)) == (size_limit, size_limit - 5)
 
 
 def test_a_split_write_that_does_not_fit_writes_a_part(start_cluster, tmp_path):

@@ -21,6 +21,7 @@ from mounts import (
     pause_process,
     race_with_append,
     read_into_dropped_mapping,
+    repeat_in_background,
     requires_fuse,
     start_script,
     wait_until_blocked_in_mount,
@@ -122,6 +123,28 @@ def test_the_parent_of_a_directory_follows_a_move_by_another_mount(mount_points)
         (right / "moved").rename(right / "parent/moved")
         with expect_known_bug("KB15"):
             assert os.stat("..", dir_fd=moved).st_ino == (left / "parent").stat().st_ino
+
+
+def test_lseek_of_an_untraced_caller_sees_a_truncation(untraced_mount_points):
+    script = """
+        import fcntl, mmap, os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        memory = mmap.mmap(descriptor, 1, prot=mmap.PROT_READ)
+        print("mapped")
+        while memory[:]:
+            fcntl.flock(descriptor, fcntl.LOCK_SH)
+    """
+    left, right = (root / "file" for root in untraced_mount_points)
+    sizes = []
+    with open_descriptor(left, os.O_RDWR) as local, start_script(script, left) as process:
+        assert process.stdout.readline() == "mapped\n"
+        with repeat_in_background(lambda _: os.pwrite(local, b"x", 0)):
+            with repeat_in_background(lambda _: os.fstat(local)):
+                for size in range(200, 0, -1):
+                    os.truncate(right, size)
+                    sizes.append(os.lseek(local, 0, os.SEEK_END))
+    with expect_known_bug("MNT1", is_race=True):
+        assert sizes == list(range(200, 0, -1))
 
 
 def test_a_write_above_the_transfer_limit_is_atomic(mount_points):
