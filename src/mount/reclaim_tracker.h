@@ -2,13 +2,11 @@
 // runs after the reply to the unlink, so later requests may have to wait for it.
 #pragma once
 
-#include <coroutine>
-#include <cstdint>
-#include <deque>
-#include <set>
-#include <utility>
+#include <algorithm>
+#include <chrono>
+#include <list>
 
-#include "minitx/fs/task.h"
+#include "fs/channel.h"
 
 namespace minitx::mount {
 
@@ -17,43 +15,34 @@ class ReclaimTracker {
   // Further removals wait while this many reclaims are running.
   static constexpr size_t kMaxRunningCount = 64;
 
-  size_t get_running_count() const { return running_ids_.size(); }
+  explicit ReclaimTracker(fs::Channel& channel) : channel_(channel) {}
+
+  size_t get_running_count() const { return start_times_.size(); }
 
   // Succeeds even if `reclaim`, an unpin or a close, fails.
   fs::Task<> run_reclaim(fs::Task<> reclaim) {
-    const uint64_t id = next_id_++;
-    running_ids_.insert(id);
+    const auto position = start_times_.insert(start_times_.end(), Clock::now());
     (void)co_await reclaim.capture();
-    running_ids_.erase(id);
-    while (!waiters_.empty() && has_finished_before(waiters_.front().first)) {
-      const std::coroutine_handle<> waiter = waiters_.front().second;
-      waiters_.pop_front();
-      waiter.resume();
-    }
+    start_times_.erase(position);
     co_return fs::kDone;
   }
 
-  // Awaits the reclaims that are running now, but no later ones.
-  auto wait_for_running_reclaims() {
-    struct Awaiter : std::suspend_always {
-      bool await_ready() const { return tracker.running_ids_.empty(); }
-      void await_suspend(std::coroutine_handle<> waiter) {
-        tracker.waiters_.emplace_back(tracker.next_id_, waiter);
-      }
-      ReclaimTracker& tracker;
-    };
-    return Awaiter{{}, *this};
+  // Awaits the reclaims that are running now, but no later ones. One that has run for
+  // `max_duration` probably waits for an unavailable node, and no longer counts.
+  fs::Task<> wait_for_running_reclaims(Duration max_duration) {
+    const Clock::time_point end_time = Clock::now();
+    while (true) {
+      const auto oldest = std::ranges::upper_bound(start_times_, Clock::now() - max_duration);
+      if (oldest == start_times_.end() || *oldest > end_time) co_return fs::kDone;
+      co_await channel_.sleep_for(std::chrono::milliseconds(1));
+    }
   }
 
  private:
-  bool has_finished_before(uint64_t end_id) const {
-    return running_ids_.empty() || *running_ids_.begin() >= end_id;
-  }
+  using Clock = std::chrono::steady_clock;
 
-  uint64_t next_id_ = 0;
-  std::set<uint64_t> running_ids_;
-  // At most one per FUSE request, each with the first id that it does not wait for.
-  std::deque<std::pair<uint64_t, std::coroutine_handle<>>> waiters_;
+  fs::Channel& channel_;
+  std::list<Clock::time_point> start_times_;  // In ascending order.
 };
 
 }  // namespace minitx::mount

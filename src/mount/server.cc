@@ -19,6 +19,7 @@ namespace {
 using fs::kDone;
 
 constexpr Duration kForgetTimeout = std::chrono::seconds(1);
+constexpr Duration kReclaimTimeout = std::chrono::seconds(5);
 constexpr Duration kMappingRevalidationInterval = std::chrono::milliseconds(500);
 constexpr size_t kMaxRunningRevalidationCount = 16;
 // An unavailable node must not keep locks on other nodes from being granted.
@@ -42,7 +43,8 @@ Server::Server(fs::FileSystem& file_system, const MountOptions& options)
     : file_system_(file_system),
       options_(options),
       nodes_(file_system.get_root()),
-      kernel_cache_(file_system.get_volume().channel) {
+      kernel_cache_(file_system.get_volume().channel),
+      reclaims_(file_system.get_volume().channel) {
   file_system.get_volume().state.takes_leases = true;
 }
 
@@ -241,7 +243,7 @@ Task<> Server::wait_for_freed_space() {
   auto wait = file_system_.wait_for_unpins(std::move(inodes), kForgetTimeout);
   const std::vector<fs::InodeId> held_inodes = co_await wait;
   for (const fs::InodeId inode : held_inodes) nodes_by_generation[inode.generation]->is_held = true;
-  co_await reclaims_.wait_for_running_reclaims();
+  co_await reclaims_.wait_for_running_reclaims(std::min(kReclaimTimeout, options_.timeout / 4));
   co_return kDone;
 }
 

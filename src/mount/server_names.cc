@@ -247,7 +247,7 @@ Task<> Server::run_removal(Request& request, Task<> removal, NodePointer parent,
   co_await check_access(request, parent, W_OK);
   if (new_parent) co_await check_access(request, new_parent, W_OK);
   if (reclaims_.get_running_count() >= ReclaimTracker::kMaxRunningCount) {
-    co_await reclaims_.wait_for_running_reclaims();
+    co_await reclaims_.wait_for_running_reclaims(kMaxAttemptDuration);
   }
   const pid_t thread_id = request.get_caller().pid;
   const bool is_retry = removal_retry_thread_ids_.erase(thread_id) > 0;

@@ -553,3 +553,17 @@ def test_a_reader_outside_the_pid_namespace_of_the_mount_can_be_killed(single_no
             wait_until_blocked_in_mount(process)
             process.kill()
             assert process.wait(timeout=30) == -signal.SIGKILL
+
+
+def test_closes_on_an_unavailable_node_block_no_call_on_another(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    root = tmp_path / "mount"
+    with mount_file_system(cluster, root, "--timeout", "1000s"), contextlib.ExitStack() as files:
+        (root / "file").touch()
+        directory = make_directory_on_node(root / "directory", 1)
+        for index in range(100):
+            files.enter_context(open(directory / str(index), "wb"))
+        with pause_process(cluster.get_primary(1)["pid"]):
+            files.close()
+            for command in [["rm", root / "file"], ["stat", "--file-system", root]]:
+                subprocess.run(command, check=True, timeout=30)
