@@ -148,6 +148,8 @@ bool has_fatal_signal(pid_t thread_id) {
        {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}) {
     signal_mask &= ~(uint64_t{1} << (number - 1));
   }
+  // A debugger can suppress any other signal.
+  if (parse_mask("TracerPid") != 0) signal_mask &= uint64_t{1} << (SIGKILL - 1);
   return signal_mask != 0;
 }
 

@@ -24,6 +24,7 @@ from mounts import (
     retry_after_timeout,
     start_script,
     wait_until_blocked_in_mount,
+    wait_until_request_is_read,
 )
 from promises.disk import FaultDisk
 
@@ -567,3 +568,27 @@ def test_closes_on_an_unavailable_node_block_no_call_on_another(start_cluster, t
             files.close()
             for command in [["rm", root / "file"], ["stat", "--file-system", root]]:
                 subprocess.run(command, check=True, timeout=30)
+
+
+def test_a_signal_that_a_debugger_suppresses_interrupts_no_append(single_node, tmp_path):
+    script = """
+        import os, signal, sys
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        input("opened\\n")
+        os.write(descriptor, b"record")
+    """
+    ptrace, seize_request, detach_request = ctypes.CDLL(None).ptrace, 0x4206, 17
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root), start_script(script, root / "file") as process:
+        assert process.stdout.readline() == "opened\n"
+        assert ptrace(seize_request, process.pid, None, None) == 0
+        with open(root / "other", "wb") as other, pause_process(single_node.get_primary(0)["pid"]):
+            print(file=process.stdin, flush=True)
+            wait_until_request_is_read(process, other.fileno())
+            os.kill(process.pid, signal.SIGINT)
+            assert_blocked(process)
+        assert os.WIFSTOPPED(os.waitpid(process.pid, 0)[1])
+        assert ptrace(detach_request, process.pid, None, None) == 0
+        assert process.wait(timeout=60) == 0
+        assert (root / "file").read_bytes() == b"record"
