@@ -2,14 +2,18 @@
 
 **Found by** the mount's developer. An independent model-run test of the mount reproduced KB15.
 
-These stay open. The reasons come from the source of Linux 6.12, and no fix was built.
+**Fixed.** `close` returned before its `flock` was released, because `FUSE_RELEASE` is asynchronous and `FUSE_FLUSH` does not say whether a close is the last. A nonblocking
+call that finds a conflict now makes an announcement as in [FS1](FS1.md), which each mount acknowledges after its pending releases, and tries again
+(`test_a_lock_is_free_when_its_close_returns`). A refusal therefore takes up to about 100 ms, and 1 s if a mount with the file open is dead. The leases also
+correct the offset after an append that races no other (`test_appends_in_turn_start_at_the_size`).
+
+The rest stays open. The reasons come from the source of Linux 6.12.
 
 | Bug | Why the mount cannot fix it |
 |---|---|
 | A directory's lock is local to a mount | `fuse_dir_operations` has neither `flock` nor `lock`, so no request is sent. |
-| `close` returns before its `flock` is released | `FUSE_RELEASE` is asynchronous, and `FUSE_FLUSH` does not say whether a close is the last. Releasing at each one would break `dup` and `fork`. |
-| The offset after an append is stale | The reply to a write has only a count, which the kernel adds to its own size. |
-| `..` of a moved directory is stale | The kernel resolves it from its dentries. |
+| The offset after a racing append is stale | `fuse_direct_write_iter` takes it from the kernel's size before any request, and the reply has only a count. |
+| `..` of a moved directory is stale | `follow_dotdot` takes the dentry's parent without a lookup, and no notification moves a dentry. |
 | Mappings on two mounts share no memory, which SQLite's WAL mode needs | A store sends no request. |
 | With `--page-cache`, `O_APPEND` set after `open` is not atomic | The open fixes whether a file bypasses the page cache, and `fcntl` sends no request. |
 | A client that is paused for its timeout loses its locks | Others cannot tell it from a dead one. |

@@ -20,6 +20,7 @@
 #include <chrono>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -141,6 +142,10 @@ class Server {
   // Waits until the other mounts have seen the changes that this one has made to the file. Set
   // `blocks_refresh` if the kernel locks pages or suspends writebacks until the reply.
   Task<> announce_changes(Request& request, NodePointer node, bool blocks_refresh = false);
+  // The kernel does not wait for the request of a last close. This waits until other mounts have
+  // released the locks of the closes that have returned, or for a timeout.
+  Task<> wait_for_other_closes(NodePointer node);
+  Task<> wait_for_own_closes(fs::InodeId inode);
   void poll_all_leases();
   Task<> poll_leases(NodeId node_id, std::vector<fs::InodeId> inodes,
                      std::vector<fs::StoredReference> leases);
@@ -180,6 +185,8 @@ class Server {
   Task<bool> grant_lock(Request& request, LockWait wait, bool waits);
   Task<> undo_unreported_grants(NodePointer node, LockOwner owner, uint64_t holder_id);
   Task<> release_locks(NodePointer node, LockOwner owner);
+  // Releases the flock and OFD locks of an open file, and then its open_inode.
+  Task<> close_locked_file(NodePointer node, std::vector<LockOwner> owners);
   Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
   Task<> begin_page_fill(NodePointer node);
   // Await before the reply to a read that bypasses the page cache.
@@ -213,6 +220,7 @@ class Server {
   fs::KeyedMutex version_mutex_;
   fs::KeyedMutex holder_mutex_;  // By LockHolder::id.
   std::list<LockWait> lock_waits_;
+  std::multiset<uint64_t> closing_generations_;  // One for each running close_locked_file.
   ReclaimTracker reclaims_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
   // The nodes that may have a writable shared mapping.

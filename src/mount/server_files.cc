@@ -98,10 +98,9 @@ void Server::close_handle(uint64_t handle_id) {
   for (const auto& [owner, holder] : node->lock_holders) {
     if (holder.handle_id == handle_id) lock_owners.push_back(owner);
   }
-  for (const LockOwner& owner : lock_owners) {
-    requests_.start_background_task(release_locks(node, owner));
-  }
-  close_in_background(node->get_inode());
+  if (lock_owners.empty()) return close_in_background(node->get_inode());
+  requests_.start_background_task(
+      reclaims_.run_reclaim(close_locked_file(node, std::move(lock_owners))));
 }
 
 Task<> Server::refresh_for_open(NodePointer node, bool keeps_pages) {

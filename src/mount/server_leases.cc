@@ -15,6 +15,8 @@ using fs::kDone;
 // A file is polled more often for this long after an announcement.
 constexpr Duration kFastPollDuration = std::chrono::milliseconds(500);
 constexpr Duration kMinPollDelay = std::chrono::microseconds(500);
+// A dead mount or an unavailable node must not block a nonblocking lock call.
+constexpr Duration kCloseTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -40,6 +42,23 @@ Task<> Server::announce_changes(Request& request, NodePointer node, bool blocks_
   co_return kDone;
 }
 
+Task<> Server::wait_for_other_closes(NodePointer node) {
+  const Clock::time_point deadline = Clock::now() + std::min(kCloseTimeout, options_.timeout / 2);
+  const fs::Announcement announcement = {
+      .should_wait = [deadline](bool) { return Clock::now() < deadline; }};
+  (void)co_await fs::announce_change(file_system_.get_volume(), node->get_inode(), announcement)
+      .capture();
+  co_return kDone;
+}
+
+Task<> Server::wait_for_own_closes(fs::InodeId inode) {
+  const Clock::time_point deadline = Clock::now() + kCloseTimeout;
+  while (closing_generations_.contains(inode.generation) && Clock::now() < deadline) {
+    co_await file_system_.get_volume().channel.sleep_for(kMinPollDelay);
+  }
+  co_return kDone;
+}
+
 Task<> Server::serve_lease(fs::InodeId inode, fs::StoredReference lease) {
   const uint64_t token = lease.reference.token;
   served_lease_tokens_.insert(token);
@@ -60,6 +79,7 @@ Task<> Server::serve_lease(fs::InodeId inode, fs::StoredReference lease) {
       // A truncation keeps the refresh from raising the size.
       if (node->kernel_size.has_truncation_since(truncation_count)) continue;
     }
+    co_await wait_for_own_closes(inode);
     co_await fs::acknowledge_announcement(volume, lease, *count);
     last_time = Clock::now();
   }

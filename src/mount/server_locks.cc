@@ -6,6 +6,7 @@
 
 #include "fs/errors.h"
 #include "fs/lock_ranges.h"
+#include "minitx/fs/parallel.h"
 #include "mount/attributes.h"
 #include "mount/file_updates.h"
 #include "mount/server.h"
@@ -17,8 +18,12 @@ using fs::kDone;
 Task<> Server::get_lock(Request& request, fuse_ino_t node_id, fs::FileLock lock) {
   const NodePointer node = nodes_.get_node(node_id);
   lock.owner = node->get_lock_holder_id({lock.kind, lock.owner});
-  const std::optional<fs::FileLock> conflict =
+  std::optional<fs::FileLock> conflict =
       co_await file_system_.find_conflicting_lock(node->get_inode(), lock);
+  if (conflict) {
+    co_await wait_for_other_closes(node);
+    conflict = co_await file_system_.find_conflicting_lock(node->get_inode(), lock);
+  }
   struct flock values = {};
   values.l_type = F_UNLCK;
   if (conflict) values = make_flock(*conflict);
@@ -68,7 +73,13 @@ Task<bool> Server::grant_lock(Request& request, LockWait wait, bool waits) {
   if (waits) {
     co_await wait_for_lock(request, wait);
   } else {
-    co_await file_system_.set_lock(node->get_inode(), wait.lock);
+    const auto locked = co_await file_system_.set_lock(node->get_inode(), wait.lock).capture();
+    if (locked.error().number == EAGAIN) {
+      co_await wait_for_other_closes(node);
+      co_await file_system_.set_lock(node->get_inode(), wait.lock);
+    } else if (!locked.ok()) {
+      co_return locked.error();
+    }
   }
   if (node->get_lock_holder_id(wait.owner) != wait.lock.owner) {
     co_await unlock_holder(node->get_inode(), wait.lock.kind, wait.lock.owner);
@@ -142,6 +153,17 @@ Task<> Server::release_locks(NodePointer node, LockOwner owner) {
   node->lock_holders.erase(owner);
   co_await wait_for_writebacks(node);
   co_return co_await unlock_holder(node->get_inode(), owner.first, holder_id);
+}
+
+Task<> Server::close_locked_file(NodePointer node, std::vector<LockOwner> owners) {
+  const auto position = closing_generations_.insert(node->get_inode().generation);
+  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+    return release_locks(node, owners[index]);
+  };
+  (void)co_await fs::run_in_parallel(owners.size(), owners.size(), make_task).capture();
+  closing_generations_.erase(position);
+  // This ends the lease, for which another mount's lock call may be waiting.
+  co_return co_await file_system_.close_inode(node->get_inode());
 }
 
 Task<> Server::unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id) {

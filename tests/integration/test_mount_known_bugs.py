@@ -83,17 +83,6 @@ def test_a_lock_of_a_directory_excludes_another_mount(mount_points):
             assert not try_lock(right)
 
 
-def test_a_lock_is_free_when_its_close_returns(mount_points, descriptors):
-    results = []
-    while len(results) < 500 and all(results):
-        with open_descriptor(mount_points[0] / "file") as holder:
-            fcntl.flock(holder, fcntl.LOCK_EX)
-        results.append(try_lock(descriptors[1]))
-        fcntl.flock(descriptors[1], fcntl.LOCK_UN)
-    with expect_known_bug("KB15", is_race=True):
-        assert all(results)
-
-
 def test_the_offset_after_a_racing_append_is_the_size(single_node, tmp_path):
     def append(descriptor):
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)

@@ -6,6 +6,9 @@ import errno
 import fcntl
 import mmap
 import os
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from local_cluster import wait_until
@@ -181,3 +184,22 @@ def test_a_write_needs_no_node_but_that_of_its_file(start_cluster, tmp_path):
                 for data in [b"1", b"2", b"3"]:
                     os.pwrite(other.fileno(), data, 0)
                     assert memory[:] == data
+
+
+def test_a_lock_is_free_when_its_close_returns(single_node, tmp_path):
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(single_node, left) as process, mount_file_system(single_node, right):
+        (right / "file").write_bytes(b"old")
+        with open_descriptor(left / "file", os.O_RDWR) as holder:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            sender, receiver = socket.socketpair()
+            socket.send_fds(sender, [b"x"], [holder])
+        with sender, open_descriptor(right / "file") as other, ThreadPoolExecutor(1) as executor:
+            with pause_process(process.pid):
+                # This last close sends no flush request, so it returns.
+                receiver.close()
+                start_time = time.monotonic()
+                locked = executor.submit(fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                wait([locked], timeout=0.2)
+            # The call waits 1 s for the other mount.
+            assert locked.exception() is None or time.monotonic() - start_time >= 1
