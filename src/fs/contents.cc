@@ -56,10 +56,11 @@ void update_data_version(Transaction& transaction, InodeId id) {
                            static_cast<int64_t>(transaction.get_version_delta()));
 }
 
-void finish_write(Transaction& transaction, BlockMap& map, InodeId id, uint64_t end_offset) {
+void finish_write(Transaction& transaction, BlockMap& map, InodeId id, uint64_t end_offset,
+                  bool keeps_modification_time = false) {
   map.write_block_count();
   transaction.maximize(MINITX_INODE_FIELD(id, size).get_address(), end_offset);
-  update_write_time(transaction, id);
+  (keeps_modification_time ? update_change_time : update_write_time)(transaction, id);
 }
 
 // Returns whether the file reaches `size` in this transaction.
@@ -144,7 +145,7 @@ Task<Bytes> read_contents(Transaction& transaction, InodeId id, uint64_t offset,
 }
 
 Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, ByteView data,
-                      ByteView mask) {
+                      ByteView mask, bool keeps_modification_time) {
   if (auto error = check_range(offset, data.size())) co_return *error;
   const Inode inode = co_await load_regular_file(transaction, id);
   BlockMap map(transaction, id, inode);
@@ -181,7 +182,7 @@ Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, Byt
     co_await transaction.commit();
     co_return kDone;
   }
-  finish_write(transaction, map, id, offset);
+  finish_write(transaction, map, id, offset, keeps_modification_time);
   update_data_version(transaction, id);
   co_await commit_data_change(transaction, id);
   co_return kDone;

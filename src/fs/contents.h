@@ -21,7 +21,7 @@ Task<std::string> read_link_target(Transaction& transaction, InodeId id);
 Task<Bytes> read_contents(Transaction& transaction, InodeId id, uint64_t offset, size_t length);
 // `mask` is empty, or has the length of `data` and selects the bits to write.
 Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, ByteView data,
-                      ByteView mask = {});
+                      ByteView mask = {}, bool keeps_modification_time = false);
 // Returns the offset of `data`.
 Task<uint64_t> append_contents(Transaction& transaction, InodeId id, ByteView data);
 Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uint64_t length,

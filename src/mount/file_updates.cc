@@ -54,7 +54,7 @@ Task<uint64_t> stage_masked_write(fs::Transaction& transaction, const Writeback&
   const size_t begin = std::min(mask.find_first_not_of('\0'), end);
   co_await fs::write_contents(transaction, id, offset + begin,
                               writeback.data.substr(begin, end - begin),
-                              mask.substr(begin, end - begin));
+                              mask.substr(begin, end - begin), writeback.keeps_modification_time);
   co_return begin < end ? transaction.get_version_delta() : 0;
 }
 

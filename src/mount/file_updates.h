@@ -23,6 +23,7 @@ struct Writeback {
   ByteView data;
   ByteView mask;
   std::optional<fs::StoredReference> page_lease;  // See Node::page_lease.
+  bool keeps_modification_time = false;
 };
 
 // Stores the bytes of `data` whose byte in `mask` is 0xff, except those beyond the end of the file.

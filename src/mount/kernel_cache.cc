@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxPageCopyBytes = size_t{256} << 20;
 constexpr size_t kRetainedPageCopyBytes = size_t{224} << 20;
+constexpr size_t kMaxRetrievalBytes = size_t{128} << 10;
 // A FUSE_NOTIFY_STORE that takes longer waits for a page, and has already set the size.
 constexpr Duration kRaiseTimeout = std::chrono::seconds(1);
 
@@ -100,6 +101,46 @@ fs::Task<> KernelCache::limit_page_copies() {
 fs::Task<> KernelCache::revalidate_pages(NodePointer node, uint64_t data_version) {
   if (node->page_data_version != data_version) co_await invalidate_pages(node);
   node->page_data_version = data_version;
+  co_return fs::kDone;
+}
+
+void KernelCache::stop() {
+  session_ = nullptr;
+  while (!retrievals_.empty()) finish_retrieval(*retrievals_.begin(), {});
+}
+
+fs::Task<Bytes> KernelCache::retrieve_pages(fuse_ino_t node_id, uint64_t offset) {
+  struct Awaiter : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> awaiting) { retrieval.waiter = awaiting; }
+    Retrieval& retrieval;
+  };
+  if (session_ == nullptr) co_return fs::make_errno(ENOTCONN, "the mount is stopping");
+  Retrieval retrieval;
+  const int result =
+      fuse_lowlevel_notify_retrieve(session_, node_id, kMaxRetrievalBytes, offset, &retrieval);
+  if (result != 0) co_return fs::make_errno(-result, "cannot retrieve pages: offset={}", offset);
+  retrievals_.insert(&retrieval);
+  co_await Awaiter{{}, retrieval};
+  co_return std::move(retrieval.data);
+}
+
+void KernelCache::finish_retrieval(void* cookie, ByteView data) {
+  auto* retrieval = static_cast<Retrieval*>(cookie);
+  if (retrievals_.erase(retrieval) == 0) return;
+  retrieval->data = data;
+  retrieval->waiter.resume();
+}
+
+fs::Task<> KernelCache::record_time_change(NodePointer node) {
+  const std::vector<uint64_t> offsets =
+      node->page_copies.list_offsets(node->page_copies.get_sequence());
+  uint64_t end_offset = 0;
+  for (const uint64_t offset : offsets) {
+    if (offset < end_offset) continue;
+    const Bytes data = co_await retrieve_pages(node->id, offset);
+    node->page_copies.record_time_change(offset, data);
+    end_offset = offset + data.size();
+  }
   co_return fs::kDone;
 }
 

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fuse_lowlevel.h>
 
+#include <coroutine>
 #include <functional>
 #include <vector>
 
@@ -24,7 +26,7 @@ class KernelCache {
     return notifiers_.add_thread();
   }
   // Makes further invalidations fail. Requests must be served until !is_busy().
-  void stop() { session_ = nullptr; }
+  void stop();
   bool is_busy() const { return job_count_ > 0; }
 
   // Call when a request starts that adds pages of the node to the page cache.
@@ -42,6 +44,11 @@ class KernelCache {
   fs::Task<> limit_page_copies();
   // Calls invalidate_pages unless the pages have `data_version`, which was just read.
   fs::Task<> revalidate_pages(NodePointer node, uint64_t data_version);
+  // Passes the kernel's bytes of the copied pages to PageCopies::record_time_change. Unlike a
+  // writeback by invalidate_pages, this leaves the pages in their file.
+  fs::Task<> record_time_change(NodePointer node);
+  // Call with the reply to a FUSE_NOTIFY_RETRIEVE.
+  void finish_retrieval(void* cookie, ByteView data);
   // Also makes the kernel discard the attributes from the requests that are in flight.
   void invalidate_attributes(Node& node);
   // Drops the dentries. Waits for the locks of their directories, so no request may await it.
@@ -62,6 +69,13 @@ class KernelCache {
   fs::Task<> run_on_other_thread(std::function<void()> notify);
 
  private:
+  struct Retrieval {
+    std::coroutine_handle<> waiter;
+    Bytes data;
+  };
+
+  // The result ends at the first page that the kernel does not have.
+  fs::Task<Bytes> retrieve_pages(fuse_ino_t node_id, uint64_t offset);
   fs::Task<> drop_oldest_pages(NodePointer node, double share);
   fs::Task<> wait_while(std::function<bool()> condition, fs::Deadline deadline);
   fs::Task<> notify_inode(NodePointer node, std::function<void()> notify);
@@ -69,6 +83,7 @@ class KernelCache {
   fs::Channel& channel_;
   fuse_session* session_ = nullptr;  // Null before attach and after stop.
   absl::flat_hash_map<fuse_ino_t, NodePointer> cached_nodes_;
+  absl::flat_hash_set<Retrieval*> retrievals_;
   uint32_t job_count_ = 0;
   bool is_limiting_page_copies_ = false;
   NotifierPool notifiers_;

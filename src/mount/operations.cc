@@ -97,6 +97,13 @@ void add_inode_operations(fuse_lowlevel_ops& operations) {
                         off_t offset, fuse_file_info* file) {
     dispatch(request, &Server::write, *file, {data, length}, offset);
   };
+  operations.retrieve_reply = [](fuse_req_t request, void* cookie, fuse_ino_t, off_t,
+                                 fuse_bufvec* data) {
+    Server& server = *static_cast<Server*>(fuse_req_userdata(request));
+    fuse_reply_none(request);
+    server.get_kernel_cache().finish_retrieval(
+        cookie, {static_cast<const char*>(data->buf[0].mem), data->buf[0].size});
+  };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t node, int mode, off_t offset,
                             off_t length, fuse_file_info*) {
     dispatch(request, &Server::allocate, node, mode, offset, length);

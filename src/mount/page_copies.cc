@@ -45,6 +45,27 @@ Bytes PageCopies::record_writeback(uint64_t offset, ByteView data) {
   return mask;
 }
 
+void PageCopies::record_time_change(uint64_t offset, ByteView data) {
+  for (size_t position = 0; position < data.size(); position += kPageBytes) {
+    const auto entry = pages_.find(offset + position);
+    if (entry == pages_.end()) continue;
+    entry->second.time_change_hash = std::hash<ByteView>()(data.substr(position, kPageBytes));
+  }
+}
+
+bool PageCopies::take_time_change(uint64_t offset, ByteView data, ByteView mask) {
+  bool precedes_change = true;
+  for (size_t position = 0; position < data.size(); position += kPageBytes) {
+    if (mask.substr(position, kPageBytes).find('\xff') == ByteView::npos) continue;
+    const auto entry = pages_.find(offset + position);
+    const std::optional<size_t> hash =
+        entry != pages_.end() ? std::exchange(entry->second.time_change_hash, {}) : std::nullopt;
+    if (!hash || *hash != std::hash<ByteView>()(data.substr(position, kPageBytes)))
+      precedes_change = false;
+  }
+  return precedes_change;
+}
+
 void PageCopies::confirm_writeback(uint64_t offset, size_t length) {
   for (size_t position = 0; position < length; position += kPageBytes) {
     const auto entry = pages_.find(offset + position);

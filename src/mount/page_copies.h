@@ -6,6 +6,7 @@
 
 #include <array>
 #include <bitset>
+#include <optional>
 #include <vector>
 
 #include "minitx/fs/types.h"
@@ -27,6 +28,11 @@ class PageCopies {
   // Returns a mask with 0xff for each byte of `data` that has to be stored. Without a call of
   // confirm_writeback, the next mask has those bytes too.
   Bytes record_writeback(uint64_t offset, ByteView data);
+  // The kernel's pages had `data` when the modification time was set.
+  void record_time_change(uint64_t offset, ByteView data);
+  // Returns whether all stores of a writeback precede the last such call. `mask` is its result of
+  // record_writeback.
+  bool take_time_change(uint64_t offset, ByteView data, ByteView mask);
   void confirm_writeback(uint64_t offset, size_t length);
   // Returns the sequence up to which `share` of the pages were filled. Precondition: there is a
   // page, and 0 <= share < 1.
@@ -43,6 +49,8 @@ class PageCopies {
     size_t known_length = kPageBytes;
     std::array<char, kPageBytes> bytes = {};
     std::bitset<kPageBytes> is_unconfirmed;
+    // Only compared, since Linux 6.12 also retrieves pages that are not filled yet.
+    std::optional<size_t> time_change_hash;
   };
 
   // By offset.

@@ -200,6 +200,10 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
     if (changes.size && set_id_bits != 0)
       changes.permissions = node->attributes.mode & ~set_id_bits;
   }
+  if (changes.modification_time && !changes.size) {
+    co_await kernel_cache_.record_time_change(node);
+    co_await wait_for_writebacks(node);
+  }
   const fs::Result<> changed =
       co_await run_update(request, file_system_.set_attributes(node->get_inode(), changes), node)
           .capture();

@@ -28,6 +28,7 @@
 #include "fs/names.h"
 #include "minitx/fs/file_system.h"
 #include "mount/deadlocks.h"
+#include "mount/file_updates.h"
 #include "mount/kernel_cache.h"
 #include "mount/mount.h"
 #include "mount/node_table.h"
@@ -199,7 +200,7 @@ class Server {
                      fuse_file_info file);
   // Outlasts an outage: the kernel does not send the pages again, and reports the error of a
   // timeout to whichever process asks first.
-  Task<uint64_t> store_writeback(NodePointer node, uint64_t offset, Bytes data, Bytes mask);
+  Task<uint64_t> store_writeback(const Writeback& writeback);
   // Waits for those that have arrived, also if they are abandoned.
   Task<> wait_for_writebacks(NodePointer node);
   // Precondition: the caller holds the node's key of version_mutex_.

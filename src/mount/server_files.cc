@@ -243,9 +243,8 @@ Task<> Server::finish_write(Request& request, NodePointer node, uint64_t end_off
   co_return kDone;
 }
 
-Task<uint64_t> Server::store_writeback(NodePointer node, uint64_t offset, Bytes data, Bytes mask) {
-  const fs::InodeId inode = node->get_inode();
-  const Writeback writeback = {inode, offset, data, mask, node->page_lease};
+Task<uint64_t> Server::store_writeback(const Writeback& writeback) {
+  const fs::InodeId inode = writeback.inode;
   while (true) {
     const fs::Result<uint64_t> stored =
         co_await write_masked_bytes(file_system_.get_volume(), writeback).capture();
@@ -256,8 +255,9 @@ Task<uint64_t> Server::store_writeback(NodePointer node, uint64_t offset, Bytes 
   // It may have committed, and a repetition could then overwrite a later write of another mount.
   while (!is_stopping_) {
     const fs::Result<Bytes> current =
-        co_await file_system_.read(inode, offset, data.size()).capture();
-    if (current.ok() && are_masked_bytes_equal(*current, data, mask)) co_return 0;
+        co_await file_system_.read(inode, writeback.offset, writeback.data.size()).capture();
+    if (current.ok() && are_masked_bytes_equal(*current, writeback.data, writeback.mask))
+      co_return 0;
     if (current.error().number != ETIMEDOUT && current.error().number != EINPROGRESS) break;
   }
   uncertain_generations_.insert(inode.generation);
@@ -266,7 +266,13 @@ Task<uint64_t> Server::store_writeback(NodePointer node, uint64_t offset, Bytes 
 
 Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t offset) {
   const size_t length = data.size();
-  Bytes mask = node->page_copies.record_writeback(offset, data);
+  const Bytes mask = node->page_copies.record_writeback(offset, data);
+  const Writeback writeback = {node->get_inode(),
+                               static_cast<uint64_t>(offset),
+                               data,
+                               mask,
+                               node->page_lease,
+                               node->page_copies.take_time_change(offset, data, mask)};
   request.require_update();
   ++node->unfinished_writeback_count;
   // After a timeout the kernel may forget the node, and a later fsync must still find it.
@@ -289,7 +295,7 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
     --node->unfinished_writeback_count;
     requests_.start_background_task(drop_lookups(node, 1));
   };
-  auto update = store_writeback(node, offset, std::move(data), std::move(mask));
+  auto update = store_writeback(writeback);
   const auto version_delta = co_await run_update(request, std::move(update), node).capture();
   if (!version_delta.ok()) {
     // Any process may have taken the error of the timeout.

@@ -29,8 +29,6 @@ from mounts import (
 )
 
 pytestmark = requires_fuse
-# A periodic refresh can hide a bug in one round, but not in all.
-ROUND_COUNT = 20
 
 
 @pytest.fixture
@@ -43,13 +41,6 @@ def mount_points(single_node, tmp_path):
     with mount_twice(single_node, tmp_path) as (left, right):
         (left / "file").write_bytes(b"old")
         yield left, right
-
-
-@pytest.fixture
-def descriptors(mount_points):
-    with open_descriptor(mount_points[0] / "file", os.O_RDWR) as left:
-        with open_descriptor(mount_points[1] / "file", os.O_RDWR) as right:
-            yield left, right
 
 
 @pytest.fixture
@@ -147,19 +138,6 @@ def test_a_split_write_of_an_untraced_caller_is_atomic(untraced_mount_points):
     sizes = observe_sizes_during_appends(*paths, 1000, 10)
     with expect_known_bug("MNT5", is_race=True):
         assert {size % 10000 for size in sizes} == {3}
-
-
-def test_a_writeback_keeps_a_time_that_was_set_after_the_store(descriptors):
-    left, right = descriptors
-    times = set()
-    with mmap.mmap(left, 0) as memory:
-        for index in range(ROUND_COUNT):
-            memory[0] = index
-            os.utime(left, ns=(5, 5))
-            memory.flush()
-            times.add(os.fstat(right).st_mtime_ns)
-    with expect_known_bug("API9"):
-        assert times == {5}
 
 
 def test_an_untraced_read_into_a_mapping_survives_another_mmap(single_node, untraced_mount_points):

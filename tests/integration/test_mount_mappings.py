@@ -134,3 +134,17 @@ def test_a_lock_of_another_file_refreshes_a_writable_mapping(mapped_file, tmp_pa
             memory[:5] = b"local"
             memory.flush()
             assert os.pread(other, 5, 0) == b"local" or has_timed_out
+
+
+def test_a_writeback_keeps_a_time_that_was_set_after_the_store(mapped_file):
+    memory, local, other = mapped_file
+    for value in range(1, 10):
+        memory[0] = memory[-1] = value
+        os.utime(local, ns=(5, 5))
+        memory.flush()
+        assert os.fstat(other).st_mtime_ns == 5
+        assert os.pread(other, 1, FILE_BYTES - 1) == bytes([value])
+        os.utime(local, ns=(5, 5))
+        memory[1] = value
+        memory.flush()
+        assert os.fstat(other).st_mtime_ns > 5
