@@ -11,9 +11,11 @@ until its parent closed the file.
 to the next `close`, after releasing its locks, and once to `fsync` or `msync` on each descriptor. Watching the holder's process id was
 rejected, since that misses a close by a live process and other PID namespaces.
 
-**What remains.** A writeback that fails before the file's first lock still goes to the kernel, so that `syncfs` reports it. If no call
-takes that error before the holder's close, the lock lasts until the last close of its open file.
+A writeback that fails before the file's first lock still goes to the kernel, so that `syncfs` reports it. At the next lock call, the mount takes that error over by reading
+one byte through the caller's descriptor in `/proc`: `fuse_direct_io` clears the flag that `fuse_flush` tests.
+
+**What remains.** No notification clears it. So for a caller in another PID namespace, and before Linux 6.6, the lock can still last until the last close of its open file.
 
 **Cost.** `syncfs` and `sync_file_range` do not report a failed writeback of a locked file.
 
-**Test.** `test_a_close_releases_its_locks_after_a_failed_writeback`.
+**Tests.** `test_a_close_releases_its_locks_after_an_earlier_writeback_error`, `test_a_close_releases_its_locks_after_a_failed_writeback`.

@@ -1,5 +1,6 @@
 #include "mount/node_table.h"
 
+#include "fs/errors.h"
 #include "mount/attributes.h"
 
 namespace minitx::mount {
@@ -16,6 +17,12 @@ void Node::update_attributes(const fs::Attributes& current) {
     ++kernel_size.reduction_count;
   }
   attributes = current;
+}
+
+void Node::fail_next_flush(int writeback_error_number) {
+  writeback_error = fs::make_errno(writeback_error_number,
+                                   "a writeback has failed: inode_number={}", get_inode().number);
+  fails_next_flush = true;
 }
 
 NodeTable::NodeTable(fs::InodeId root) {

@@ -92,6 +92,7 @@ struct Node {
   bool may_have_pages() const { return page_fill_count != invalidated_fill_count; }
   // Stores attributes that were just read.
   void update_attributes(const fs::Attributes& current);
+  void fail_next_flush(int writeback_error_number);
   // Returns 0 if `owner` has no lock.
   uint64_t get_lock_holder_id(const LockOwner& owner) const {
     return lock_holders.contains(owner) ? lock_holders.at(owner).id : 0;
@@ -144,6 +145,8 @@ struct Node {
   uint64_t reported_writeback_error_count = 0;
   fs::Error writeback_error;
   bool fails_next_flush = false;
+  // The kernel may have the error of a writeback, and would end the next close without a flush.
+  bool has_kernel_writeback_error = false;
 };
 
 // A task holds one, since the kernel may forget the node of an abandoned request.

@@ -182,6 +182,8 @@ class Server {
   // For an owner that may have locks. If `lock` is an unlock, this also applies it.
   Task<> prepare_lock_change(NodePointer node, fs::FileLock lock);
   Task<> wait_for_lock(Request& request, LockWait wait);
+  // Moves the error of Node::has_kernel_writeback_error from the kernel to the mount.
+  Task<> take_writeback_error(const Request& request, NodePointer node);
   // Sends the reply. Returns false instead if the owner has closed the file meanwhile.
   Task<bool> grant_lock(Request& request, LockWait wait, bool waits);
   Task<> undo_unreported_grants(NodePointer node, LockOwner owner, uint64_t holder_id);

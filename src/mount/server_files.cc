@@ -70,7 +70,11 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
   end_open_retry(request.get_caller().pid);
   // Through the page cache, the kernel would split an append at a page boundary.
   const bool appends = (file.flags & O_APPEND) != 0 && (file.flags & O_ACCMODE) != O_RDONLY;
-  const bool bypasses_page_cache = node->is_regular_file() && (appends || !uses_page_cache());
+  // See take_writeback_error. If the mount were killed, nobody would answer the flush of its exit.
+  const bool is_own_call = is_own_thread(request.get_caller().pid);
+  file.noflush = is_own_call ? 1 : 0;
+  const bool bypasses_page_cache =
+      node->is_regular_file() && (appends || is_own_call || !uses_page_cache());
   file.direct_io = bypasses_page_cache ? 1 : 0;
   file.fh = ++last_handle_id_;
   if (node->open_count++ == 0) {
@@ -279,11 +283,12 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
   ++node->lookup_count;
   request.set_error_handler([node, length](Request& failed_request, int error_number) {
     // After an error, the kernel would end the next close without the flush that releases locks.
-    if (node->lock_holders.empty()) return;
+    if (node->lock_holders.empty()) {
+      node->has_kernel_writeback_error = true;
+      return;
+    }
     ++node->writeback_error_count;
-    node->writeback_error = fs::make_errno(error_number, "a writeback has failed: inode_number={}",
-                                           node->get_inode().number);
-    node->fails_next_flush = true;
+    node->fail_next_flush(error_number);
     failed_request.send_reply(fuse_reply_write, length);
   });
   {

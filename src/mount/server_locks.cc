@@ -1,6 +1,8 @@
 // The requests of Server about file locks. The library keeps the locks of all mounts.
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -10,6 +12,7 @@
 #include "mount/attributes.h"
 #include "mount/file_updates.h"
 #include "mount/server.h"
+#include "runtime/file_descriptor.h"
 
 namespace minitx::mount {
 
@@ -68,8 +71,32 @@ Task<> Server::prepare_lock_change(NodePointer node, fs::FileLock lock) {
   co_return kDone;
 }
 
+Task<> Server::take_writeback_error(const Request& request, NodePointer node) {
+  if (!node->has_kernel_writeback_error) co_return kDone;
+  std::optional<int> error_number;
+  // A read that bypasses the page cache returns and clears that error, but leaves it for fsync.
+  const std::function<void()> read_byte = [&error_number, thread_id = request.get_caller().pid,
+                                           file = get_file_id(*node)] {
+    const std::optional<std::string> path = find_descriptor_path(thread_id, file);
+    if (!path) return;
+    const FileDescriptor descriptor(::open(path->c_str(), O_PATH | O_CLOEXEC));
+    // The caller may have replaced its descriptor meanwhile.
+    const std::string own_path = fmt::format("/proc/self/fd/{}", descriptor.get());
+    if (!is_same_file(own_path, file)) return;
+    const FileDescriptor reader(::open(own_path.c_str(), O_RDONLY | O_CLOEXEC));
+    char byte = 0;
+    if (reader.is_open()) error_number = pread(reader.get(), &byte, 1, 0) < 0 ? errno : 0;
+  };
+  co_await kernel_cache_.run_on_other_thread(read_byte);
+  if (!error_number) co_return kDone;
+  node->has_kernel_writeback_error = false;
+  if (*error_number != 0) node->fail_next_flush(*error_number);
+  co_return kDone;
+}
+
 Task<bool> Server::grant_lock(Request& request, LockWait wait, bool waits) {
   const NodePointer& node = wait.node;
+  co_await take_writeback_error(request, node);
   if (waits) {
     co_await wait_for_lock(request, wait);
   } else {

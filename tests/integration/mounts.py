@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import itertools
 import mmap
 import os
@@ -283,3 +284,19 @@ def read_into_dropped_mapping(cluster, root, read, drop):
                 "the start or end of the invalidation",
             )
         assert process.wait(timeout=60) == 0
+
+
+@contextlib.contextmanager
+def close_after_writeback_error(path):
+    """Locks and closes a file after a failed writeback. The file system must have under 4 MiB."""
+    with open(path, "w+b") as file:
+        file.truncate(4 << 20)
+        with mmap.mmap(file.fileno(), 0) as memory:
+            memory[:] = b"m" * len(memory)
+            # A new mapping writes the pages back, and reports no error.
+            with mmap.mmap(file.fileno(), 0):
+                fcntl.lockf(file, fcntl.LOCK_EX)
+                for call in [lambda: os.close(os.dup(file.fileno())), lambda: os.fsync(file)]:
+                    with pytest.raises(OSError, match="No space left"):
+                        call()
+                yield

@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import mmap
 import os
 import select
 import subprocess
@@ -13,6 +12,7 @@ from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     MAP_AGAIN,
+    close_after_writeback_error,
     mount_file_system,
     mount_in_pid_namespace,
     mount_twice,
@@ -148,19 +148,12 @@ def test_an_untraced_read_into_a_mapping_survives_another_mmap(single_node, untr
         assert (right / "file").read_bytes() == b"new"
 
 
-def test_a_close_releases_its_locks_after_an_earlier_writeback_error(start_cluster, tmp_path):
+def test_an_untraced_close_releases_its_locks_after_a_writeback_error(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
-    with mount_twice(cluster, tmp_path) as (left, right):
-        with open(left / "file", "w+b") as file, open(right / "file", "r+b") as other:
-            file.truncate(4 << 20)
-            with mmap.mmap(file.fileno(), 0) as memory:
-                memory[:] = b"m" * len(memory)
-                # A new mapping writes the pages back, and reports no error.
-                with mmap.mmap(file.fileno(), 0):
-                    fcntl.lockf(file, fcntl.LOCK_EX)
-                    with pytest.raises(OSError):
-                        os.close(os.dup(file.fileno()))
-                    is_released = try_lock(other, fcntl.lockf)
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_in_pid_namespace(cluster, left), mount_file_system(cluster, right):
+        with close_after_writeback_error(left / "file"), open(right / "file", "r+b") as other:
+            is_released = try_lock(other, fcntl.lockf)
     with expect_known_bug("LIM2"):
         assert is_released
 

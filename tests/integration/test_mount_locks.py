@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from local_cluster import kill_process, wait_until
 from mounts import (
+    close_after_writeback_error,
     make_directory_on_node,
     mount_file_system,
     mount_twice,
@@ -448,3 +449,10 @@ def test_a_lock_call_that_times_out_changes_no_lock(start_cluster, tmp_path, ear
             wait_until(lambda: can_lock(other, fcntl.LOCK_SH, 0), "the earlier mode of byte 0")
             assert can_lock(other, fcntl.LOCK_EX, 0) == (earlier_mode == fcntl.LOCK_UN)
             assert not can_lock(other, fcntl.LOCK_SH, 5)
+
+
+def test_a_close_releases_its_locks_after_an_earlier_writeback_error(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    with mount_twice(cluster, tmp_path) as (left, right):
+        with close_after_writeback_error(left / "file"), open(right / "file", "r+b") as other:
+            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
