@@ -208,6 +208,7 @@ class Server {
   // Precondition: the caller holds the node's key of version_mutex_.
   Task<> drain_writebacks(NodePointer node);
   Task<> write_back(Request& request, NodePointer node, Bytes data, off_t offset);
+  Task<> drop_pages_before_refresh(NodePointer node);
   // Await before the reply to a write or an allocation.
   Task<> finish_write(Request& request, NodePointer node, uint64_t end_offset);
 

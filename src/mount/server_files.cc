@@ -390,6 +390,12 @@ Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint6
   co_return kDone;
 }
 
+Task<> Server::drop_pages_before_refresh(NodePointer node) {
+  const fs::KeyedMutex::Guard guard = co_await refresh_mutex_.acquire(node->id);
+  (void)co_await kernel_cache_.invalidate_pages(node).capture();
+  co_return kDone;
+}
+
 Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t offset) {
   const std::shared_ptr<Handle> handle = handles_.at(file.fh);
   const NodePointer& node = handle->node;
@@ -399,6 +405,11 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
   if (uses_pages(file)) {
     kernel_cache_.record_page_fill(node);
     if (node->read_write_handle_count > 0) node->page_copies.record_write(offset, data);
+    // The kernel has already copied the bytes into its pages.
+    request.set_error_handler([this, node](Request& failed_request, int error_number) {
+      failed_request.send_reply(fuse_reply_err, error_number);
+      requests_.start_background_task(drop_pages_before_refresh(node));
+    });
   }
   co_await store_write(request, node, std::move(data), offset, file);
   if (request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {

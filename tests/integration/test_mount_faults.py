@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import mmap
 import os
 import resource
 import select
@@ -209,6 +210,25 @@ def test_fsync_waits_for_the_early_update_of_another_client(single_node, undo_up
         with pytest.raises(minitx.RollbackError):
             session.wait_until_durable()
         session.acknowledge_rollback(session.get_rollback_notice().failure_epoch)
+
+
+@pytest.mark.parametrize("options", [[], ["--page-cache"]], ids=["default", "page-cache"])
+@pytest.mark.parametrize("length", [3, 4096])
+def test_cached_pages_drop_a_write_that_timed_out_and_was_undone(
+    single_node, undo_updates, tmp_path, options, length
+):
+    root, old_data = tmp_path / "mount", b"-" * 8192
+    with mount_file_system(single_node, root):
+        (root / "file").write_bytes(old_data)
+    with mount_file_system(single_node, root, "--timeout", "3s", *options):
+        with open(root / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            assert memory[:] == old_data
+            with undo_updates():
+                assert_io_error(os.pwrite, file.fileno(), b"w" * length, 0)
+            # A later update waits for the outcome. This one changes neither data nor their time.
+            retry_after_timeout(os.fchmod, file.fileno(), 0o644)
+            assert retry_after_timeout(os.pread, file.fileno(), len(old_data), 0) == old_data
+            assert memory[:] == old_data
 
 
 def test_a_writeback_outlasts_its_timeout(single_node, undo_updates, tmp_path):
