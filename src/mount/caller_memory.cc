@@ -81,9 +81,9 @@ std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall
       size_limit.rlim_cur < offset) {
     return std::nullopt;
   }
-  const size_t byte_count = std::min(count_bytes(buffers), size_limit.rlim_cur - offset);
+  const size_t byte_count = count_bytes(buffers);
   if (byte_count > max_bytes) return std::string();
-  std::string bytes(byte_count, '\0');
+  std::string bytes(std::min(byte_count, size_limit.rlim_cur - offset), '\0');
   if (!read_memory(thread_id, {bytes.data(), bytes.size()}, buffers)) return std::nullopt;
   return bytes;
 }

@@ -11,7 +11,7 @@
 namespace minitx::mount {
 
 // Returns the bytes that the kernel writes for a call that starts at `offset`. The result is empty
-// if they exceed `max_bytes`. Returns std::nullopt on an error.
+// if its buffers exceed `max_bytes`. Returns std::nullopt on an error.
 std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call,
                                                uint64_t offset, size_t max_bytes);
 // For a read call of `file`: stores `data`, which is at `offset`, if its buffer is in a shared
