@@ -339,6 +339,8 @@ LogAnchor Log::make_anchor(Lsn checkpoint_lsn, Lsn synced_lsn) const {
 void Log::advance_anchor(const LogAnchor& anchor, uint64_t checkpoint_position) {
   checkpoint_position_ = checkpoint_position;
   first_segment_sequence_ = anchor.first_segment_sequence;
+  // The writes during a repair have not checked them.
+  check_files();
   update_confirmed_lsn();
   release_obsolete_segments();
 }

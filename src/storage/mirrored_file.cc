@@ -101,7 +101,11 @@ StatusOr<MirroredValue> read_value_to_overwrite(Disk& disk, const std::string& n
 }
 
 MirroredFile::MirroredFile(StorageContext& context, std::string name, const MirroredValue& current)
-    : name_(std::move(name)), generation_(current.generation), transfer_(context), queue_(context) {
+    : disk_(context.disk),
+      name_(std::move(name)),
+      generation_(current.generation),
+      transfer_(context),
+      queue_(context) {
   if (generation_ == 0) return;
   // After a process crash, a copy can be readable without being durable.
   for (size_t index = 0; index < copies_.size(); ++index) {
@@ -120,6 +124,11 @@ MirroredFile::MirroredFile(StorageContext& context, std::string name, const Mirr
     push_encode(generation_, current.payload);
     push_writes();
   }
+}
+
+bool MirroredFile::is_copy_removed(size_t index) const {
+  return copies_[index] &&
+         (copies_[index]->is_removed() || !disk_.has_file(get_copy_name(name_, index)));
 }
 
 void MirroredFile::store(Bytes payload) {

@@ -43,9 +43,7 @@ class MirroredFile {
   void wait_until_durable(Task task) { queue_.push_task(std::move(task)); }
 
  private:
-  bool is_copy_removed(size_t index) const {
-    return copies_[index] && copies_[index]->is_removed();
-  }
+  bool is_copy_removed(size_t index) const;
   void push_encode(uint64_t generation, Bytes payload);
   // Sizes `buffer_` for a copy, and returns the address of its payload.
   char* begin_copy(size_t payload_bytes);
@@ -54,6 +52,7 @@ class MirroredFile {
   void push_writes();
   void push_write(size_t copy_index);
 
+  Disk& disk_;
   const std::string name_;
   uint64_t generation_;
   std::array<bool, 2> is_created_ = {};

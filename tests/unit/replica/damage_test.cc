@@ -208,6 +208,42 @@ TEST_F(DamageTest, SoleReplicaRewritesEachRemovedFileBeforeItAcknowledgesAnUpdat
   }
 }
 
+TEST_F(DamageTest, SoleReplicaRewritesMovedFilesBeforeItAcknowledgesAnUpdate) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  for (const auto& [name, content] : machine.disk.take_snapshot()) {
+    ASSERT_TRUE(machine.mount->rename_file(name, "moved-" + name).ok());
+  }
+  increment_counter();
+  machine.kill();
+  expect_intact_directory(machine);
+}
+
+TEST_F(DamageTest, SoleReplicaNoticesARemovalDuringARepair) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  Timer timer(client_process_);
+  for (Duration delay = 0ms; delay < 10ms; delay += 500us) {
+    for (const char* prefix : {"metadata", "extents"}) {
+      world_.run_for(3s);
+      ASSERT_TRUE(machine.mount->remove_file("extents").ok());
+      const Lsn old_lsn = machine.get_status().last_lsn;
+      timer.start_after(delay, [&] {
+        if (machine.get_status().persisted_lsn > old_lsn) return;
+        for (const auto& [name, content] : machine.disk.take_snapshot()) {
+          ASSERT_TRUE(!name.starts_with(prefix) || machine.mount->remove_file(name).ok());
+        }
+      });
+      increment_counter();
+      timer.cancel();
+      machine.kill();
+      expect_intact_directory(machine);
+      ASSERT_FALSE(HasFailure()) << prefix << " delay_us=" << delay / 1us;
+      start_machine(machine);
+    }
+  }
+}
+
 TEST_F(DamageTest, IdleReplicaRewritesEachRemovedFile) {
   start_cluster(1);
   write_bulk_data();
