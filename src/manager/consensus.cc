@@ -40,6 +40,7 @@ void Consensus::inherit_promises(const Consensus& predecessor) {
   status_.promised_term = predecessor.status_.promised_term;
   status_.is_voter = predecessor.status_.is_voter;
   status_.has_merged_state = predecessor.status_.has_merged_state;
+  has_only_state_ = status_.has_merged_state && predecessor.get_manager_count() == 1;
   status_.is_stopping = predecessor.status_.is_stopping;
 }
 
@@ -146,6 +147,7 @@ void Consensus::run_election() {
   if (const PeerStatus* leader = find_leader()) {
     status_.role = ConsensusRole::kFollower;
     status_.round = leader->round;
+    has_only_state_ = false;
     if (status_.accepted_position >= leader->accepted_position) {
       status_.has_merged_state = leader->has_merged_state;
     }
@@ -195,7 +197,8 @@ void Consensus::count_votes() {
                std::ranges::count_if(votes, &PeerStatus::is_voter));
   status_.role = ConsensusRole::kLeader;
   const size_t merged_count = std::ranges::count_if(votes, &PeerStatus::has_merged_state);
-  status_.has_merged_state = merged_count >= get_majority_count(get_manager_count());
+  status_.has_merged_state = std::exchange(has_only_state_, false) ||
+                             merged_count >= get_majority_count(get_manager_count());
   record_term_start();
   confirmed_round_ = 0;
   for (size_t index = 0; index < get_manager_count(); ++index) {

@@ -93,6 +93,8 @@ class Consensus final : private ManagerPeers::Observer {
   PeerStatus status_;
   // The term of the last snapshot that this process has accepted or sent.
   std::optional<Term> joined_term_;
+  // This was the only manager, and no term has begun since the others were added.
+  bool has_only_state_ = false;
   // The processes that this manager had heard when it last became a candidate, by index.
   std::vector<Incarnation> candidacy_incarnations_;
   // How long this manager has been in contact with a majority.

@@ -151,3 +151,12 @@ def test_move_in_a_stopped_cluster_avoids_the_former_addresses(tmp_path):
         cwd=tmp_path, capture_output=True, text=True, timeout=120,
     )
     assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_restart_waits_for_no_added_manager_that_has_never_run(cluster):
+    cluster.run("add-managers", "--no-start")
+    cluster.start("--manager", 1)
+    wait_until(lambda: [each["subject"][:9] for each in cluster.get_status()["problems"]]
+               == ["manager 2"], "the second manager")
+    cluster.stop("--node", 0, "--kill")
+    cluster.start("--node", 0, "--timeout", "30s")

@@ -24,13 +24,15 @@ class ManagerWitnessTest : public TestCluster {
     increment_counter();
     world_.run_for(5s);
   }
-  void expect_waiting_node() {
+  void expect_waiting_node(std::string_view reason_prefix = "the data directory is old") {
     world_.run_for(10s);
     const auto leader = std::ranges::find_if(machines_, [](const TestMachine& machine) {
       return machine.manager && machine.manager->is_leader();
     });
     ASSERT_NE(leader, machines_.end());
-    EXPECT_TRUE(leader->manager->get_cluster_status().nodes[0].needs_operator);
+    const NodeStatus node = leader->manager->get_cluster_status().nodes[0];
+    EXPECT_TRUE(node.needs_operator);
+    EXPECT_TRUE(node.wait_reason.starts_with(reason_prefix)) << node.wait_reason;
     EXPECT_FALSE(get_replica(0).get_status().is_serving);
   }
 };
@@ -65,7 +67,7 @@ TEST_F(ManagerWitnessTest, LateManagerStopsANodeOnAnOldDisk) {
   for (TestMachine& machine : machines_) machine.kill();
   for (const size_t index : {0, 1}) machines_[index].disk.restore_snapshot(old_disks[index]);
   for (const size_t index : {0, 1, 2}) start_machine(machines_[index]);
-  expect_waiting_node();
+  expect_waiting_node("the restart waits for manager");
   start_machine(machines_[3]);
   expect_waiting_node();
 }
@@ -82,7 +84,7 @@ TEST_F(ManagerWitnessTest, RestartOfAllManagersWaitsForTheLastOne) {
   start_with_three_managers();
   for (TestMachine& machine : machines_) machine.kill();
   for (const size_t index : {0, 1, 2}) start_machine(machines_[index]);
-  expect_waiting_node();
+  expect_waiting_node("the restart waits for manager");
   start_machine(machines_[3]);
   EXPECT_EQ(read_counter(), 1);
 }
