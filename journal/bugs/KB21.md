@@ -1,14 +1,19 @@
-# KB21: a failback stops a node if the manager fails
-
-**Status.** Open. No fix has been attempted yet.
+# KB21: a failback stopped a node if the manager could not store the ballot
 
 **Found by** the promise check, and reproduced by an independent model-run test of replication and the managers.
 
-**Symptom.** The only manager crashes just after it starts a failback. Three healthy replicas then commit nothing.
+**Symptom.** The only manager started a failback, and then crashed or could not sync. Three healthy replicas committed nothing.
 
-**Cause.** `NodeSupervisor::schedule_failback` sends `HandOver` before the next ballot is stored.
+**Cause.** `HandOver` was sent before the next ballot was stored.
 
-**Possible fix, untested.** Store the ballot first. That only narrows the window: the managers can still fail before the
-failure entry.
+**Fix.** Every hand-over goes through `NodeSupervisor::request_hand_over`. It polls a quorum, stores the ballot and only then sends
+`HandOver`. It announces the ballot once the primary has resigned, so that the followers first get the whole log.
 
-**Test.** Expected to fail: `ElectionKnownBugsTest.NodeServesIfTheManagerCrashesAtAFailback`.
+From `HandOver` on, this is an election. If all managers fail before its failure entry, one sync of the replicas and one of
+the managers later, the node waits for a manager as in any election: the old primary is fenced, and no primary may serve
+without an entry. Only giving up automatic failbacks would close that interval.
+
+**Cost.** One more round trip before a hand-over, during which the primary serves. A stopping manager finishes the hand-over first.
+
+**Test.** `ElectionLivenessTest.PrimaryServesWhileTheBallotOfAFailbackIsNotStored`,
+`ElectionLivenessTest.StoppingManagerFinishesAFailbackWhoseBallotIsBeingStored`.

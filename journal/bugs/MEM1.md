@@ -1,4 +1,4 @@
-# MEM1: a replica that missed the first start counts as a lost disk
+# MEM1: a replica that missed the first start counted as a lost disk
 
 **Found by** the simulator.
 
@@ -7,8 +7,9 @@
 
 **Cause.** Since the fix of [W23 and REC6](W23-REC6.md), a blank copy of a node that has served is not intact.
 
-**Fix.** Open. The node's first failure entry should wait until every replica has a record.
+**Fix.** A node's first failure entry waits until every formatted replica has synced a record. `status` names the replica.
 
-**Cost.** None yet.
+**Cost.** A replica, disk or link that fails during a node's first election delays the first start until it is repaired or replaced. That
+election already needed all replicas.
 
-**Test.** `QuorumRuleTest.NodeFirstServesWhenNoCopyIsBlank`, an expected failure.
+**Test.** `QuorumRuleTest.NodeFirstServesWhenNoCopyIsBlank`.

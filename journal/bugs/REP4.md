@@ -1,16 +1,14 @@
-# REP4: elections alternate between the replicas of a minority
-
-**Status.** Open. No fix has been attempted yet.
+# REP4: elections alternated between the replicas of a minority
 
 **Found by** an independent model-run test of replication and the managers.
 
-**Symptom.** Two of five replicas are cut from the other three, and the manager reaches all. It promotes those two in
-turn, and nothing commits.
+**Symptom.** Two of five replicas were cut from the other three, and the manager reached all. It promoted those two in turn, and nothing committed.
 
-**Cause.** `choose_primary` avoids only the last suspect. Each failed primary gives its start record to the other, which
-then has the highest LSN.
+**Cause.** `choose_primary` avoided only the last suspect. Each failed primary gave its start record to the other, which then had the highest LSN.
 
-**Possible fix, untested.** Remember every candidate that failed since the last failure entry, and rank by that after
-`has_best_log`.
+**Fix.** The manager counts how often it has promoted or suspected each replica since the last failure entry. Among the replicas with the
+best log of some quorum, it prefers the lowest count.
 
-**Test.** Expected to fail: `ElectionKnownBugsTest.ConnectedMajorityOfFiveReplicasGetsAPrimary`.
+**Cost.** None.
+
+**Test.** `ElectionLivenessTest.ConnectedMajorityOfFiveReplicasGetsAPrimary`.

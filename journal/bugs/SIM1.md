@@ -1,13 +1,15 @@
-# SIM1: a replica that stops with the leading manager exits before its successor serves (open)
+# SIM1: a stopping primary exited before its successor served
 
 **Found by** the simulator, in 1 of 30,000 seeds.
 
-**How it showed.** Seed 9126899 ends with `stop_without_successor`. The next leader's elections had started, and no wrong answer was reported.
+**Symptom.** Seed 9126899 ended with `stop_without_successor`. [The unreleased commit](../unreleased-work.md) recorded the same symptom.
 
-**Cause.** Not examined. [The unreleased commit](../unreleased-work.md) recorded the same symptom.
+**Cause.** The leader sent `HandOver` while one of its writes hung in an outage of the store. The write failed, so it stopped leading before it had stored a
+ballot. The replica, which no longer served, saw no reason to wait for the next leader.
 
-**Fix.** None was tried.
+**Fix.** As for [KB21](KB21.md), the primary serves until the ballot is stored. It waits for the next leader before and after
+it has resigned.
 
-**Cost.** None yet.
+**Cost.** A graceful stop of a primary takes 10 ms longer, one report interval.
 
-**Test.** `ReplicaThatStopsWithTheLeadingManagerAwaitsItsSuccessor`, which tolerates only that failure.
+**Test.** `ElectionLivenessTest.StoppingPrimaryServesUntilTheNextBallotIsStored`, and that seed in `SimulationTest`.

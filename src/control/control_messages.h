@@ -43,7 +43,11 @@ struct Report {
   uint64_t term_id = 0;
   // The log's terms that have a failure entry, and are forced or have a reused ballot.
   std::vector<PrimaryTerm> terms;
-  MINITX_FIELDS(status, awaits_failure_entry, end_lsn, consistent_lsn, term_id, terms)
+  // The replica's primary needs a successor. Its followers repeat that, because it may not reach
+  // the manager.
+  bool requests_hand_over = false;
+  MINITX_FIELDS(status, awaits_failure_entry, end_lsn, consistent_lsn, term_id, terms,
+                requests_hand_over)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
@@ -73,7 +77,8 @@ struct Promote {
   MINITX_FIELDS(ballot, last_lsn)
 };
 
-// Asks the primary of `ballot` to replicate its whole log and resign.
+// Asks the primary of `ballot` to replicate its whole log and resign. The next ballot is stored,
+// and CurrentBallot announces it afterwards.
 struct HandOver {
   static constexpr MessageType kType = 132;
   Ballot ballot = 0;

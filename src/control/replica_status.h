@@ -58,6 +58,8 @@ struct ReplicaStatus {
   bool declines_promotion = false;
   // The replica keeps its role until it receives ExitPermission.
   bool is_stopping = false;
+  // Only in the manager's view: an election has started, and this primary is yet to resign.
+  bool is_handing_over = false;
   Lsn last_lsn = 0;
   // Synced on this replica's disk.
   Lsn synced_lsn = 0;
@@ -76,9 +78,9 @@ struct ReplicaStatus {
   std::vector<HistogramStatistic> histograms;
   ContentionReport contention;
   MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact, is_blank,
-                is_catching_up, is_disk_full, declines_promotion, is_stopping, last_lsn, synced_lsn,
-                persisted_lsn, checkpoint_lsn, copied_bytes, copy_total_bytes, problem, lock_count,
-                statistics, histograms, contention)
+                is_catching_up, is_disk_full, declines_promotion, is_stopping, is_handing_over,
+                last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes, copy_total_bytes,
+                problem, lock_count, statistics, histograms, contention)
 };
 
 // Returns whether the replica counts toward a quorum.

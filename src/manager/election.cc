@@ -60,13 +60,15 @@ void discount_blank_copy(ReplicaStatus& replica) {
 }
 
 size_t choose_primary(std::span<const ReplicaStatus> replicas, QuorumKind quorum,
-                      std::optional<size_t> suspect_index) {
+                      std::optional<size_t> suspect_index,
+                      std::span<const uint32_t> failure_counts) {
   const auto get_rank = [&](size_t index) {
     const ReplicaStatus& replica = replicas[index];
     const Lsn log_rank = is_rule_enabled(SafetyRule::kBestLogElection) ? replica.last_lsn : 0;
+    const int64_t failure_count = failure_counts.empty() ? 0 : failure_counts[index];
     return std::tuple(has_usable_copy(replica), has_best_log(replicas, quorum, replica),
-                      !replica.is_stopping, !replica.declines_promotion, index != suspect_index,
-                      log_rank);
+                      !replica.is_stopping, !replica.declines_promotion, -failure_count,
+                      index != suspect_index, log_rank);
   };
   size_t best_index = 0;
   for (size_t index = 1; index < replicas.size(); ++index) {

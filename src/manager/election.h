@@ -26,9 +26,11 @@ QuorumKind find_quorum(std::span<const ReplicaStatus> replicas, bool is_forced);
 void discount_blank_copy(ReplicaStatus& replica);
 
 // Returns the index of the replica to promote. Its log is the best of some quorum (S13). Among
-// such replicas it avoids those that stop or decline, and `suspect_index`, then prefers the better
-// log, then the lower index. Precondition: `quorum` is the result of find_quorum, and not kNone.
+// such replicas it avoids those that stop or decline, those with a higher element of
+// `failure_counts`, and `suspect_index`, then prefers the better log, then the lower index.
+// Precondition: `quorum` is the result of find_quorum, and not kNone.
 size_t choose_primary(std::span<const ReplicaStatus> replicas, QuorumKind quorum,
-                      std::optional<size_t> suspect_index);
+                      std::optional<size_t> suspect_index,
+                      std::span<const uint32_t> failure_counts = {});
 
 }  // namespace minitx

@@ -50,6 +50,7 @@ uint64_t get_catch_up_position(const NodeStatus& node) {
 
 bool needs_manager(const NodeStatus& node) {
   return std::ranges::any_of(node.replicas, awaits_permission) ||
+         std::ranges::any_of(node.replicas, &ReplicaStatus::is_handing_over) ||
          (std::ranges::none_of(node.replicas, &ReplicaStatus::is_serving) &&
           (!node.needs_operator || std::ranges::any_of(node.replicas, is_unresponsive)));
 }

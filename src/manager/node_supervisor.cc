@@ -17,6 +17,10 @@ namespace {
 // Repeated elections slow down by up to this factor, so that they cannot use up the ballots.
 constexpr int kMaxElectionTimeoutFactor = 16;
 constexpr int kMaxFailbackDelayFactor = 128;
+// A failback has succeeded once the preferred replica serves this many failback delays after it.
+constexpr int kStableTermFactor = 12;
+// A replica that reaches the manager reports more often than this.
+constexpr Duration kMaxReportAge = 1500ms;
 // The absent replicas and managers of a forced recovery may know higher ballots.
 constexpr Ballot kForcedBallotSkip = 4096;
 // For disks that seem current. Only a lost or reverted disk can hide an earlier forced recovery,
@@ -136,8 +140,10 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   // Only the answer to a Poll has statistics, and other reports may follow it before the poll ends.
   if (report.status.statistics.empty()) move_statistics(old_status, replica.report.status);
   replica.is_unresponsive = false;
+  replica.report_time = scheduler_.get_time();
+  if (index == 0) update_failback_count(report.status);
   detect_lag(replica.report.status);
-  replica.channel->send(CurrentBallot{get_stored_ballot(), is_ballot_confirmed_});
+  replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_});
   detector_.raise_persisted_lsn(node_id_, report.status.persisted_lsn);
   record_presence();
   if (old_status.is_serving && !report.status.is_serving) {
@@ -196,8 +202,50 @@ void NodeSupervisor::announce_ballot() {
   }
 }
 
+bool NodeSupervisor::is_hand_over_requested() const {
+  const std::optional<size_t> index = find_primary();
+  if (index && scheduler_.get_time() - replicas_[*index].report_time < kMaxReportAge) {
+    return replicas_[*index].report.requests_hand_over;
+  }
+  return !host_.is_adopting_state() && std::ranges::any_of(replicas_, [&](const ReplicaView& view) {
+    return view.report.requests_hand_over && view.report.status.has_primary &&
+           view.report.status.ballot == get_stored_ballot();
+  });
+}
+
+void NodeSupervisor::request_hand_over() {
+  const Ballot ballot = keeper_.get_state().ballots[node_id_].ballot;
+  if (ballot != announced_ballot_ || ballot == open_ballot_) return;
+  // A replica stays attached for seconds after its link has broken.
+  if (!quorum_poll_timer_.is_pending()) {
+    quorum_poll_time_ = scheduler_.get_time();
+    quorum_poll_timer_.start_after(options_.poll_timeout, [this] { advance(); });
+    return request_reports();
+  }
+  const auto has_answered = [this](const ReplicaView& replica) {
+    return replica.report_time > quorum_poll_time_;
+  };
+  if (find_quorum(select_statuses(has_answered), false) == QuorumKind::kNone) return;
+  start_election();
+  hand_over_ballot_ = open_ballot_;
+}
+
 void NodeSupervisor::handle_stored_ballot() {
   if (announced_ballot_ == get_stored_ballot()) return;
+  if (hand_over_ballot_ == get_stored_ballot() && suspect_index_) {
+    // The new ballot would end the primary's connections before its followers have the whole log.
+    const ReplicaView& primary = replicas_[*suspect_index_];
+    if (primary.channel != nullptr && !has_lost_primary()) {
+      if (resignation_timer_.is_pending()) return;
+      primary.channel->send(HandOver{announced_ballot_});
+      return resignation_timer_.start_after(options_.poll_timeout, [this] {
+        hand_over_ballot_ = 0;
+        handle_stored_ballot();
+      });
+    }
+    if (primary.report.status.role != ReplicaRole::kPrimary) suspect_index_.reset();
+  }
+  resignation_timer_.cancel();
   announce_ballot();
   advance();
 }
@@ -205,6 +253,7 @@ void NodeSupervisor::handle_stored_ballot() {
 void NodeSupervisor::advance() {
   const Ballot ballot = keeper_.get_state().ballots[node_id_].ballot;
   if (ballot != get_stored_ballot()) return;
+  if (ballot != announced_ballot_) return handle_stored_ballot();
   // A majority of voters has all that concerns this node, so it need not wait for other nodes.
   if (host_.is_adopting_state() && find_attached_quorum() != QuorumKind::kVoters) return;
   if (find_first_start_witness()) return;
@@ -224,6 +273,7 @@ void NodeSupervisor::advance() {
     return;
   }
   append_failure_entry();
+  if (is_hand_over_requested() && !host_.is_stopping()) return request_hand_over();
   schedule_failback();
 }
 
@@ -302,11 +352,26 @@ void NodeSupervisor::mark_unresponsive(size_t index) {
   record_presence();
 }
 
+std::optional<size_t> NodeSupervisor::find_blank_replica() const {
+  const auto has_data = [](const ReplicaView& replica) { return replica.report.end_lsn != 0; };
+  if (get_entry_ballot() != 0 || std::ranges::any_of(replicas_, has_data) ||
+      keeper_.get_state().failure_log.get_accepted_ballot(node_id_) != 0) {
+    return std::nullopt;
+  }
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    const ReplicaStatus& status = replicas_[index].report.status;
+    if (status.synced_lsn == 0 && (status.is_intact || status.role == ReplicaRole::kDown)) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
 void NodeSupervisor::append_failure_entry() {
   const std::optional<size_t> index = find_primary();
   if (!index || get_entry_ballot() >= get_stored_ballot()) return;
   const Report& report = replicas_[*index].report;
-  if (!report.awaits_failure_entry) return;
+  if (!report.awaits_failure_entry || find_blank_replica()) return;
   const std::string& address = get_config().replicas[*index].address;
   spdlog::info("new primary: node_id={} ballot={} address={} end_lsn={:#x}", node_id_,
                get_stored_ballot(), address, report.end_lsn);
@@ -314,6 +379,7 @@ void NodeSupervisor::append_failure_entry() {
       {node_id_, get_stored_ballot(), report.end_lsn, address, /*digest=*/0, report.term_id});
   forced_recovery_.reset();
   attempt_count_ = 0;
+  std::ranges::fill(failure_counts_, 0);
 }
 
 void NodeSupervisor::start_election() {
@@ -322,6 +388,7 @@ void NodeSupervisor::start_election() {
   grace_start_time_.reset();
   election_timer_.cancel();
   failback_timer_.cancel();
+  is_failback_due_ = false;
   open_ballot_ = ++keeper_.modify_state().ballots[node_id_].ballot;
   spdlog::info("election starts: node_id={} ballot={}", node_id_, open_ballot_);
   detector_.store_persisted_lsn(node_id_);
@@ -382,10 +449,12 @@ void NodeSupervisor::finish_election() {
     return election_timer_.start_at(grace_deadline, [this] { advance(); });
   }
 
-  const size_t index = choose_primary(statuses, quorum, suspect_index_);
+  const size_t index = choose_primary(statuses, quorum, suspect_index_, failure_counts_);
   if (is_forced() && !prepare_forced_promotion(index)) return;
   replicas_[index].channel->send(Promote{std::exchange(open_ballot_, 0), statuses[index].last_lsn});
   promoted_index_ = index;
+  ++failure_counts_[index];
+  if (suspect_index_) ++failure_counts_[*suspect_index_];
   const Duration timeout = double_duration(options_.election_timeout, attempt_count_++,
                                            options_.election_timeout * kMaxElectionTimeoutFactor);
   election_timer_.start_after(timeout, [this] {
@@ -467,19 +536,36 @@ bool NodeSupervisor::can_fail_back() const {
          is_following(replicas_[0].report.status) && !is_any_unready;
 }
 
+// A replica that works only as a follower wins each failback, and soon loses the role again.
+void NodeSupervisor::update_failback_count(const ReplicaStatus& preferred_replica) {
+  const bool is_term_stable =
+      preferred_replica.is_serving &&
+      scheduler_.get_time() - failback_time_ >= kStableTermFactor * options_.failback_delay;
+  const bool has_restarted_after_term =
+      preferred_replica.role == ReplicaRole::kRecovering && failback_ballot_ < get_stored_ballot();
+  if (is_term_stable || has_restarted_after_term) failback_count_ = 0;
+}
+
 void NodeSupervisor::schedule_failback() {
-  if (!can_fail_back()) return failback_timer_.cancel();
+  if (!can_fail_back()) {
+    is_failback_due_ = false;
+    return failback_timer_.cancel();
+  }
+  if (is_failback_due_) {
+    request_hand_over();
+    if (hand_over_ballot_ <= announced_ballot_) return;
+    ++failback_count_;
+    failback_ballot_ = hand_over_ballot_;
+    failback_time_ = scheduler_.get_time();
+    return;
+  }
   if (failback_timer_.is_pending()) return;
-  // failback_ballot_ is above the stored ballot if a report has crossed the HandOver.
-  if (failback_ballot_ < get_stored_ballot()) failback_count_ = 0;
   // The second attempt waits for the preferred replica, and further ones back off.
   const Duration delay = double_duration(options_.failback_delay, std::max(failback_count_, 1U) - 1,
                                          options_.failback_delay * kMaxFailbackDelayFactor);
   failback_timer_.start_after(delay, [this] {
-    if (!can_fail_back()) return;
-    ++failback_count_;
-    failback_ballot_ = get_stored_ballot() + 1;
-    replicas_[*find_primary()].channel->send(HandOver{get_stored_ballot()});
+    is_failback_due_ = true;
+    advance();
   });
 }
 
@@ -582,6 +668,9 @@ NodeStatus NodeSupervisor::get_status() const {
     status.replicas[index].pid = replicas_[index].report.status.pid;
     status.replicas[index].problem = "connected to the manager, but not answering";
   }
+  if (hand_over_ballot_ > announced_ballot_ && suspect_index_) {
+    status.replicas[*suspect_index_].is_handing_over = true;
+  }
   const std::optional<size_t> primary_index = find_primary();
   const bool is_serving = primary_index && status.replicas[*primary_index].is_serving;
   const size_t follower_count =
@@ -602,6 +691,11 @@ NodeStatus NodeSupervisor::get_status() const {
     }
   } else if (primary_index && status.replicas[*primary_index].has_primary && !has_lost_primary()) {
     status.wait_reason = "a new primary is waiting for a majority to have its log";
+    if (const std::optional<size_t> index = find_blank_replica()) {
+      status.wait_reason =
+          fmt::format("the first start waits until replica {} has synced the primary's log",
+                      get_config().replicas[*index].address);
+    }
   } else if (find_quorum(status.replicas, is_forced()) == QuorumKind::kNone) {
     status.wait_reason = "no quorum: " + describe_missing_replicas(status.replicas);
     status.needs_operator = true;

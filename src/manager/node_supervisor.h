@@ -43,7 +43,10 @@ class NodeSupervisor {
   void mark_unresponsive(size_t index);
   // Asks every attached replica that is not stopping for a Report.
   void request_reports();
-  // Sends a newly stored ballot to the replicas.
+  // Polls the replicas, or starts an election if a quorum has answered that poll. The primary
+  // serves until the ballot is stored. Repeat the call while the primary needs a successor.
+  void request_hand_over();
+  // Sends a newly stored ballot to the replicas, in a hand-over once the primary has resigned.
   void handle_stored_ballot();
   // Takes the next step, if there is one.
   void advance();
@@ -61,6 +64,7 @@ class NodeSupervisor {
     MessageChannel* channel = nullptr;
     Report report;
     bool is_unresponsive = false;
+    TimePoint report_time;
   };
 
   // An operator's permission, until the next failure entry. It covers no log that ends before
@@ -105,6 +109,11 @@ class NodeSupervisor {
   bool needs_witnesses() const;
 
   void record_presence();
+  // Returns a replica that delays the node's first failure entry, after which its blank copy would
+  // count as a lost disk.
+  std::optional<size_t> find_blank_replica() const;
+  bool is_hand_over_requested() const;
+
   void detect_lag(ReplicaStatus& status);
   void confirm_state();
   void confirm_ballot();
@@ -126,6 +135,7 @@ class NodeSupervisor {
   bool consult_peers();
   void reset_consultation();
   void schedule_failback();
+  void update_failback_count(const ReplicaStatus& preferred_replica);
   bool can_fail_back() const;
 
   const NodeId node_id_;
@@ -163,11 +173,20 @@ class NodeSupervisor {
   std::optional<size_t> promoted_index_;
   // Elections since the last failure entry.
   uint32_t attempt_count_ = 0;
+  // By replica index: how often those elections have promoted or suspected it.
+  std::vector<uint32_t> failure_counts_ = std::vector<uint32_t>(replicas_.size());
+  // The ballot of the last election that request_hand_over started.
+  Ballot hand_over_ballot_ = 0;
+  TimePoint quorum_poll_time_;
   // The ballot of the election that the last failback caused, and how many came in a row.
   Ballot failback_ballot_ = 0;
   uint32_t failback_count_ = 0;
+  TimePoint failback_time_;
+  bool is_failback_due_ = false;
   Timer election_timer_;
   Timer failback_timer_;
+  Timer quorum_poll_timer_{scheduler_};
+  Timer resignation_timer_{scheduler_};
 };
 
 }  // namespace minitx

@@ -151,7 +151,7 @@ void ReplicaDirectory::answer_stopping_replica(Session& session) {
     session.channel.send(CatchUpProgress{get_catch_up_position(node)});
     supervisor.request_reports();
   }
-  if (action == StopAction::kHandOver) session.channel.send(HandOver{node.ballot});
+  if (action == StopAction::kHandOver) supervisor.request_hand_over();
   if (action == StopAction::kExit) session.channel.send(ExitPermission{});
 }
 

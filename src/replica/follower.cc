@@ -183,6 +183,10 @@ bool Follower::handle_message(const Append& append) {
   silence_detector_.set_extra_timeout(std::clamp(append.extra_timeout, {}, kMaxExtraTimeout));
   session_.round_trip_time = append.round_trip_time;
   session_.read_round = append.read_round;
+  if (session_.is_hand_over_requested != append.requests_hand_over) {
+    session_.is_hand_over_requested = append.requests_hand_over;
+    observer_.handle_follower_change();
+  }
   // The fragments of a large batch are all sent before any of them is acknowledged.
   if (std::exchange(session_.received_count, append.received_count) != append.received_count ||
       append.kind == AppendKind::kFragment) {

@@ -47,6 +47,7 @@ class Follower {
   // Returns whether it follows no primary, and all its leases have expired.
   bool is_fenced() const { return !channel_.is_open() && !lease_timer_.is_pending(); }
   bool is_catching_up() const;
+  bool is_hand_over_requested() const { return session_.is_hand_over_requested; }
   // Returns whether the latest primary was refused, because it lacks a persisted record of this
   // copy.
   bool has_refused_old_primary() const { return has_refused_old_primary_; }
@@ -68,7 +69,8 @@ class Follower {
     Lsn primary_lsn = 0;  // The end of its log at Lead.
     Lsn rejoin_lsn = 0;
     bool is_marking_intact = false;
-    bool is_reported_silent = false;  // By the connection.
+    bool is_reported_silent = false;
+    bool is_hand_over_requested = false;  // By the connection.
     Bytes fragments;
     // Of the latest Append whose lease is granted.
     TimePoint send_time = TimePoint::min();

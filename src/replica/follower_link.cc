@@ -302,7 +302,8 @@ void FollowerLink::send_append(AppendKind kind, ByteView data) {
                 .read_round = context_.read_round,
                 .round_trip_time = round_trip_time_.get_value(),
                 .persisted_lsn = context_.copy.get_persisted_lsn(),
-                .retained_lsn = context_.observer.get_retained_lsn()};
+                .retained_lsn = context_.observer.get_retained_lsn(),
+                .requests_hand_over = context_.requests_hand_over};
   session_.skipped_heartbeat_count = 0;
   session_.sent_persisted_lsn = append.persisted_lsn;
   session_.sent_retained_lsn = append.retained_lsn;

@@ -48,6 +48,7 @@ class FollowerLink {
     std::string primary_address;
     uint64_t read_round = 0;
     uint64_t sent_append_count = 0;
+    bool requests_hand_over = false;
   };
 
   // Connects, and reconnects after each failure. `context` must outlive the link.

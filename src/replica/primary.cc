@@ -221,11 +221,13 @@ void Primary::send_heartbeats() {
     has_successor = has_successor || (is_healthy && progress.is_voter && has_better_disk);
     link->send_heartbeat();
   }
-  if (has_successor && healthy_count >= get_majority_count(links_.size() + 1)) {
-    observer_.handle_disk_failure();
-  } else if (copy_.has_lost_chunk()) {
-    resign_after_chunk_loss();
+  has_successor = has_successor && healthy_count >= get_majority_count(links_.size() + 1);
+  context_.requests_hand_over = has_successor || observer_.is_failure_entry_unreachable();
+  if (std::exchange(requests_hand_over_, has_successor) != has_successor) {
+    observer_.handle_hand_over_request();
   }
+  if (!copy_.has_lost_chunk()) return;
+  has_successor ? observer_.handle_disk_failure() : resign_after_chunk_loss();
 }
 
 // This log may be the only current one, so a successor must get it first. The replica then stays a

@@ -21,7 +21,11 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
     // See Participant.
     virtual bool is_awaiting_replication() const = 0;
     virtual void handle_log_progress() = 0;
-    // The disk is unhealthy, and the followers can go on without it.
+    // Returns whether the primary cannot serve, because no manager can send its failure entry.
+    virtual bool is_failure_entry_unreachable() const = 0;
+    // requests_hand_over has changed.
+    virtual void handle_hand_over_request() = 0;
+    // The checkpoint has lost a chunk, and a majority has the log.
     virtual void handle_disk_failure() = 0;
     // The hand-over is complete, or a follower knows a higher ballot. `ballot` is the highest
     // known.
@@ -45,6 +49,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   void send_resignation();
 
   bool is_handing_over() const { return is_handing_over_; }
+  // Returns whether the disk is full or stalled, and the followers can go on without it.
+  bool requests_hand_over() const { return requests_hand_over_; }
   // Returns the number of connected followers.
   size_t get_connected_count() const;
   // Returns whether the connected followers alone are a majority of the replicas.
@@ -113,6 +119,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   std::deque<CommitGroup> commit_groups_;
   ByteWindow unpersisted_bytes_;
   SmoothedDuration sync_latency_;
+  bool requests_hand_over_ = false;
   bool is_handing_over_ = false;
   // Since a chunk was lost, or since a follower last received the log afterwards.
   uint32_t unusable_heartbeat_count_ = 0;

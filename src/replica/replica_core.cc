@@ -77,7 +77,8 @@ bool ReplicaCore::may_get_exit_permission() const {
                : follower_.has_primary();
   const size_t required_manager_count =
       config_.etcd_endpoints.empty() ? get_majority_count(manager_.get_addresses().size()) : 1;
-  return is_node_working && manager_.get_reachable_count() >= required_manager_count;
+  return (is_node_working || awaits_successor_) &&
+         manager_.get_reachable_count() >= required_manager_count;
 }
 
 void ReplicaCore::request_exit_permission() {
@@ -341,6 +342,7 @@ void ReplicaCore::step_down() {
   participant_.reset();
   while (!backup_sources_.empty()) close_tool(backup_sources_.begin()->first);
   copy_.flush_log();
+  awaits_successor_ = is_stopping_;
   primary_->send_resignation();
   primary_.reset();
   eviction_timer_.start_after(options_.eviction_delay, [this] { update_image_location(); });

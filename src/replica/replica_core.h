@@ -76,7 +76,11 @@ class ReplicaCore final : private LocalCopy::Observer,
     return participant_ && participant_->is_awaiting_replication();
   }
   void handle_log_progress() override;
-  void handle_disk_failure() override { start_hand_over("its disk is full or stalled"); }
+  bool is_failure_entry_unreachable() const override {
+    return !participant_ && primary_->is_established() && !manager_.is_registered();
+  }
+  void handle_hand_over_request() override { manager_.schedule_report(); }
+  void handle_disk_failure() override { start_hand_over("its checkpoint is damaged"); }
   void handle_term_end(Ballot ballot) override;
 
   // The exchange with the manager, in replica_core_control.cc.
@@ -130,6 +134,8 @@ class ReplicaCore final : private LocalCopy::Observer,
   // A stopping replica keeps its role until it is exiting.
   bool is_stopping_ = false;
   bool is_exiting_ = false;
+  // The replica has ended a term as the primary during its stop.
+  bool awaits_successor_ = false;
   bool has_stop_timed_out_ = false;
   TimePoint stop_deadline_;
   uint64_t catch_up_position_ = 0;

@@ -70,7 +70,9 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
 
 bool ReplicaCore::handle_message(const HandOver& hand_over) {
   if (primary_ && hand_over.ballot == ballot_) {
-    start_hand_over(is_stopping_ ? "it is stopping" : "the preferred replica is back");
+    start_hand_over(is_stopping_                     ? "it is stopping"
+                    : primary_->requests_hand_over() ? "its disk is full or stalled"
+                                                     : "the preferred replica is back");
   }
   return true;
 }
@@ -260,6 +262,8 @@ Report ReplicaCore::create_report() {
   }
   report.awaits_failure_entry =
       primary_ && !participant_ && !primary_->is_handing_over() && primary_->is_established();
+  report.requests_hand_over =
+      primary_ ? primary_->requests_hand_over() : follower_.is_hand_over_requested();
   return report;
 }
 

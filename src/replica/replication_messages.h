@@ -81,10 +81,11 @@ struct Append {
   Lsn persisted_lsn = 0;
   // Some follower needs the log after this LSN, also from the next primary.
   Lsn retained_lsn = 0;
+  bool requests_hand_over = false;  // See Report.
   ByteView data;
   MINITX_COMPACT_FIELDS(kind, awaits_receipt, send_time, lease_duration, extra_timeout,
                         received_count, read_round, round_trip_time, persisted_lsn, retained_lsn,
-                        data)
+                        requests_hand_over, data)
 };
 
 struct AppendReply {

@@ -163,9 +163,10 @@ TEST_F(FailoverTest, PrimaryThatCannotReadItsLogHandsOver) {
   get_replica(0).disk.stall_for(20s);
   for (const size_t index : {1, 2}) get_replica(index).process->resume();
   world_.run_for(2s);
-  EXPECT_EQ(get_replica(0).get_status().role, ReplicaRole::kFollower);
+  EXPECT_EQ(get_replica(0).get_status().role, ReplicaRole::kPrimary);
   start_machine(get_manager());
   EXPECT_LT(increment_counter(), 5s);
+  EXPECT_EQ(get_replica(0).get_status().role, ReplicaRole::kFollower);
 }
 
 TEST_F(FailoverTest, PrimaryWithFailedSyncStops) {

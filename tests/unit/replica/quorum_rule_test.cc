@@ -1,7 +1,6 @@
 // Replacements, lost disks and formatted directories that would leave a node without a quorum.
 #include <fmt/core.h>
 
-#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -187,12 +186,13 @@ TEST_F(QuorumRuleTest, NodeFirstServesWhenNoCopyIsBlank) {
   world_.schedule_task(5s, [&] {
     serves_with_blank_copy =
         get_replica(0).get_status().is_serving && get_replica(1).get_status().is_blank;
+    EXPECT_NE(get_node_status().wait_reason.find("node0-1:1"), std::string::npos);
     world_.get_network().heal_partitions();
   });
   start_cluster(3);
   world_.run_for(5s);
   increment_counter();
-  EXPECT_KNOWN_BUG("MEM1", EXPECT_FALSE(serves_with_blank_copy));
+  EXPECT_FALSE(serves_with_blank_copy);
 }
 
 TEST_F(QuorumRuleTest, FormattedNodeWaitsForTheNodeThatKnowsThatItHasServed) {

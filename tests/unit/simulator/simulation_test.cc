@@ -36,13 +36,10 @@ TEST(SimulationTest, FormerlyFailingSeedPasses) {
   for (const SeedFailure& failure : result.failures) ADD_FAILURE() << failure.message;
 }
 
-// SIM1 is a race that this seed's schedule reaches, so only other failures fail the test.
 TEST(SimulationTest, ReplicaThatStopsWithTheLeadingManagerAwaitsItsSuccessor) {
   const SearchResult result = search_seeds({.first_seed = 9126899, .seed_count = 1});
   EXPECT_EQ(result.run_count, 1);
-  for (const SeedFailure& failure : result.failures) {
-    EXPECT_TRUE(failure.message.starts_with("stop_without_successor")) << failure.message;
-  }
+  for (const SeedFailure& failure : result.failures) ADD_FAILURE() << failure.message;
 }
 
 TEST(SimulationTest, SeedReproducesRun) {

@@ -1,0 +1,153 @@
+// A node keeps committing while a connected majority of its replicas can serve.
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class ElectionLivenessTest : public TestCluster {
+ protected:
+  void partition_machines(const TestMachine& first, const TestMachine& second) {
+    world_.get_network().partition_hosts(first.address, second.address);
+  }
+
+  // Returns when the failback delay begins.
+  void restart_first_replica() {
+    get_replica(0).kill();
+    increment_counter();
+    start_machine(get_replica(0));
+    wait_until_healthy();
+    ASSERT_TRUE(get_replica(1).get_status().is_serving);
+  }
+
+  // Returns whether an update commits once elections and failbacks have had kTimeout to finish.
+  bool commits_after_timeout() {
+    world_.run_for(kTimeout);
+    return execute(Minitransaction().add(0, 0, 1)).committed;
+  }
+};
+
+TEST_F(ElectionLivenessTest, PrimaryWithAStalledDiskServesWithoutAManager) {
+  start_cluster(3);
+  get_manager().kill();
+  increment_counter();
+  get_replica(0).disk.stall_for(2 * replica_options_.disk_stall_timeout);
+  increment_counter();
+  EXPECT_TRUE(commits_after_timeout());
+}
+
+TEST_F(ElectionLivenessTest, PrimaryWithAStalledDiskAndNoManagerLinkIsReplaced) {
+  start_cluster(3);
+  partition_machines(get_manager(), get_replica(0));
+  get_replica(0).disk.stall_for(2 * kTimeout);
+  increment_counter();
+  world_.run_for(manager_options_.replica_timeout);
+  EXPECT_TRUE(get_replica(1).get_status().is_serving);
+}
+
+TEST_F(ElectionLivenessTest, PrimaryServesWhileTheBallotOfAFailbackIsNotStored) {
+  start_cluster(3);
+  restart_first_replica();
+  get_manager().disk.stall_for(3 * kTimeout);
+  EXPECT_TRUE(commits_after_timeout());
+  get_manager().kill();
+  EXPECT_TRUE(commits_after_timeout());
+}
+
+TEST_F(ElectionLivenessTest, StoppingPrimaryServesUntilTheNextBallotIsStored) {
+  start_cluster(3);
+  get_manager().disk.stall_for(2s);
+  const auto has_successor = std::make_shared<std::optional<bool>>();
+  get_replica(0).replica->stop(
+      [this, has_successor] { *has_successor = get_replica(1).get_status().is_serving; });
+  world_.run_for(1s);
+  EXPECT_TRUE(get_replica(0).get_status().is_serving);
+  get_manager().kill();
+  start_machine(get_manager());
+  wait_until([&] { return has_successor->has_value(); });
+  EXPECT_EQ(*has_successor, true);
+}
+
+TEST_F(ElectionLivenessTest, StoppingManagerFinishesAFailbackWhoseBallotIsBeingStored) {
+  start_cluster(3);
+  restart_first_replica();
+  world_.run_for(manager_options_.failback_delay - 1s);
+  get_manager().disk.stall_for(3s);
+  world_.run_for(2s);
+  stop_gracefully(get_manager());
+  EXPECT_TRUE(get_replica(0).get_status().is_serving);
+}
+
+TEST_F(ElectionLivenessTest, LinksThatBreakJustBeforeAFailbackPreventIt) {
+  start_cluster(5);
+  restart_first_replica();
+  world_.run_for(manager_options_.failback_delay - 100ms);
+  for (const size_t index : {2, 3, 4}) partition_machines(get_manager(), get_replica(index));
+  EXPECT_TRUE(commits_after_timeout());
+  world_.get_network().heal_partitions();
+  wait_until([&] { return get_replica(0).get_status().is_serving; });
+}
+
+TEST_F(ElectionLivenessTest, ManagerWithoutAQuorumStartsNoFailback) {
+  start_cluster(5);
+  get_replica(0).kill();
+  increment_counter();
+  ASSERT_TRUE(get_replica(1).get_status().is_serving);
+  for (const size_t index : {2, 3, 4}) partition_machines(get_manager(), get_replica(index));
+  ASSERT_TRUE(commits_after_timeout());
+  start_machine(get_replica(0));
+  EXPECT_TRUE(commits_after_timeout());
+}
+
+TEST_F(ElectionLivenessTest, NewPrimaryThatLosesItsManagerLinkIsReplaced) {
+  start_cluster(3);
+  get_replica(0).kill();
+  wait_until([&] { return get_replica(1).get_status().role == ReplicaRole::kPrimary; });
+  ASSERT_FALSE(get_replica(1).get_status().is_serving);
+  partition_machines(get_manager(), get_replica(1));
+  start_machine(get_replica(0));
+  wait_until([&] { return is_voter(get_node_status().replicas[0]); });
+  EXPECT_TRUE(commits_after_timeout());
+}
+
+TEST_F(ElectionLivenessTest, NewPrimaryThatMissesItsStoredFailureEntryIsReplaced) {
+  start_cluster(3);
+  get_replica(0).kill();
+  wait_until([&] { return get_replica(1).get_status().role == ReplicaRole::kPrimary; });
+  world_.get_network().block_link(get_manager().address, get_replica(1).address);
+  wait_until([&] { return get_failure_epoch() == 2; });
+  start_machine(get_replica(0));
+  EXPECT_TRUE(commits_after_timeout());
+}
+
+TEST_F(ElectionLivenessTest, ConnectedMajorityOfFiveReplicasGetsAPrimary) {
+  start_cluster(5);
+  increment_counter();
+  for (const size_t minority_index : {0, 1}) {
+    for (const size_t majority_index : {2, 3, 4}) {
+      partition_machines(get_replica(minority_index), get_replica(majority_index));
+    }
+  }
+  EXPECT_TRUE(commits_after_timeout());
+}
+
+TEST_F(ElectionLivenessTest, FailbacksToAReplicaThatFailsAsPrimaryBackOff) {
+  start_cluster(3);
+  Duration failback_delay{};
+  for (int round = 0; round < 4; ++round) {
+    // Replica 0 reaches its peers only as a follower, as if its host dropped large packets.
+    for (const size_t index : {1, 2}) partition_machines(get_replica(0), get_replica(index));
+    increment_counter();
+    ASSERT_FALSE(get_replica(0).get_status().is_serving);
+    world_.get_network().heal_partitions();
+    const WorldTime start_time = world_.get_time();
+    wait_until([&] { return get_replica(0).get_status().is_serving; });
+    failback_delay = world_.get_time() - start_time;
+  }
+  EXPECT_GE(failback_delay, 2 * manager_options_.failback_delay);
+  restart_first_replica();
+  world_.run_for(manager_options_.failback_delay + 1s);
+  EXPECT_TRUE(get_replica(0).get_status().is_serving);
+}
+
+}  // namespace
+}  // namespace minitx
