@@ -71,6 +71,8 @@ struct ReplicaStatus {
   uint64_t copy_total_bytes = 0;
   // Why the replica is not healthy; otherwise empty.
   std::string problem;
+  // Only of the primary. The manager may have no report of some of these followers.
+  uint32_t connected_follower_count = 0;
   uint64_t lock_count = 0;
   // The fields of ParticipantStatistics on a serving primary, and the replication counters. Empty
   // in the reports that the manager did not ask for.
@@ -80,7 +82,7 @@ struct ReplicaStatus {
   MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact, is_blank,
                 is_catching_up, is_disk_full, declines_promotion, is_stopping, is_handing_over,
                 last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes, copy_total_bytes,
-                problem, lock_count, statistics, histograms, contention)
+                problem, connected_follower_count, lock_count, statistics, histograms, contention)
 };
 
 // Returns whether the replica counts toward a quorum.

@@ -15,15 +15,28 @@ bool is_unresponsive(const ReplicaStatus& replica) {
   return replica.role == ReplicaRole::kDown && replica.pid != 0;
 }
 
+// A replica that misses a poll, or whose copy delays its reports, still runs.
+size_t count_staying_replicas(const NodeStatus& node) {
+  size_t attached_count = 0;
+  size_t connected_count = 0;
+  for (const ReplicaStatus& replica : node.replicas) {
+    attached_count +=
+        replica.role != ReplicaRole::kDown || replica.is_stopping || is_unresponsive(replica);
+    if (replica.is_serving && replica.ballot == node.ballot) {
+      connected_count = replica.connected_follower_count + 1;
+    }
+  }
+  return std::max(attached_count, connected_count) -
+         std::ranges::count_if(node.replicas, &ReplicaStatus::is_stopping);
+}
+
 }  // namespace
 
 StopAction choose_stop_action(const NodeStatus& node, size_t replica_index, Lsn stop_lsn) {
-  size_t staying_count = 0;
   size_t ready_count = 0;
   bool has_successor = false;
   for (const ReplicaStatus& replica : node.replicas) {
     if (replica.role == ReplicaRole::kDown || replica.is_stopping) continue;
-    ++staying_count;
     if (!is_current(replica) || !replica.has_primary || replica.ballot != node.ballot ||
         replica.synced_lsn < stop_lsn) {
       continue;
@@ -32,7 +45,9 @@ StopAction choose_stop_action(const NodeStatus& node, size_t replica_index, Lsn 
     has_successor |= replica.is_serving;
   }
   const size_t majority_count = get_majority_count(node.replicas.size());
-  if (staying_count < majority_count || node.needs_operator) return StopAction::kExit;
+  if (count_staying_replicas(node) < majority_count || node.needs_operator) {
+    return StopAction::kExit;
+  }
   if (ready_count < majority_count) return StopAction::kWait;
   if (has_successor) return StopAction::kExit;
   return node.replicas[replica_index].is_serving ? StopAction::kHandOver : StopAction::kWait;

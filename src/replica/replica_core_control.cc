@@ -242,6 +242,7 @@ Report ReplicaCore::create_report() {
   status.copied_bytes = follower_.get_copied_bytes();
   status.copy_total_bytes = follower_.get_copy_total_bytes();
   status.problem = describe_problem();
+  status.connected_follower_count = primary_ ? primary_->get_connected_count() : 0;
   // An inconsistent copy stands for election as an empty one, and so never wins.
   if (copy_.is_loaded() && copy_.is_consistent()) {
     status.last_lsn = copy_.get_log().get_last_lsn();

@@ -30,6 +30,24 @@ TEST_F(CurrentReplicaTest, StopWaitsForACopyingVoter) {
   EXPECT_LT(increment_counter(), 1s);
 }
 
+TEST_F(CurrentReplicaTest, StopWaitsForACopyingVoterThatMissesAPoll) {
+  start_with_copying_voter();
+  get_replica(2).process->pause();
+  world_.schedule_task(1s, [&] { get_replica(2).process->resume(); });
+  ASSERT_TRUE(execute_request(GetClusterStatus{}).ok());
+  stop_gracefully(get_replica(1));
+  EXPECT_LT(increment_counter(), 1s);
+}
+
+TEST_F(CurrentReplicaTest, StopWaitsForACopyingVoterThatOnlyThePrimaryReaches) {
+  start_with_copying_voter();
+  world_.get_network().partition_hosts(get_manager().address, get_replica(2).address);
+  wait_until([&] { return get_node_status().replicas[2].role == ReplicaRole::kDown; });
+  world_.schedule_task(1s, [&] { world_.get_network().heal_partitions(); });
+  stop_gracefully(get_replica(1));
+  EXPECT_LT(increment_counter(), 1s);
+}
+
 TEST_F(CurrentReplicaTest, CopyingVoterPermitsNoReplacementAndMakesNoMajority) {
   start_with_copying_voter();
   EXPECT_EQ(execute_request(ReplaceReplica{0, get_replica(1).address, {"spare:1"}}).code(),
