@@ -9,12 +9,12 @@ updated (CORE1).
 **Cause.** A primary could ask another only over the direct connection.
 
 **Fix.** After 4 s of silence, a peer tries the node's followers, and then replicas of other nodes, which relay its
-connection. The messages are unchanged, so no safety rule is involved. The relay ends after 60 s, and the peer
-then tries the direct link first. A failover would also restore the link, but could break another.
+connection. The messages are unchanged, so no safety rule is involved. In a cluster without a third replica, the leading
+manager relays. The first version ended each relay after 60 s ([HIST5](HIST5.md)). A failover would also restore the link, but could break another.
 
 **Cost.** None without a fault. A relayed connection has one more hop.
 
 **What remains.** The peer leaves a silent connection only after its liveness timeouts, 6 s or more in all, not within milliseconds.
-A cluster of two nodes with one replica each has no third replica to relay.
+Shorter timeouts were not tried: every primary would open relays to a node that is only slow or failing over.
 
-**Test.** `PeerRelayTest`.
+**Test.** `PeerRelayTest`. Expected to fail: `TransactionKnownBugTest.BrokenLinkKeepsNoLockForASecond`.

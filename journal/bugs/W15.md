@@ -13,7 +13,6 @@ its own purpose, `kRelayedClient`, which always has a client's rights.
 
 A failover on a client's report was rejected: one client with a broken link could depose every primary.
 
-**Cost.** None without a fault. A relayed connection has one more hop, and pauses for about 1 s each minute, when the
-client tries the direct link. A node with one replica has no relay.
+**Cost.** None without a fault. A relayed connection has one more hop. A node with one replica has no relay.
 
 **Test.** `ClientRelayTest`.

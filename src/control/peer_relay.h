@@ -5,13 +5,12 @@
 #include <map>
 
 #include "control/message_channel.h"
-#include "env/scheduler.h"
 
 namespace minitx {
 
 class PeerRelay {
  public:
-  PeerRelay(Scheduler& scheduler, Network& network) : scheduler_(scheduler), network_(network) {}
+  explicit PeerRelay(Network& network) : network_(network) {}
 
   // Sends `hello` to `server_address`, and then passes on every message in both directions. That
   // server sees this process's credential, so it must restrict a client by hello.purpose.
@@ -26,12 +25,10 @@ class PeerRelay {
     Route(PeerRelay& relay, RouteId route_id);
     MessageChannel peer;
     MessageChannel server;
-    Timer timer;
   };
 
   void close_route(RouteId route_id) { routes_.erase(route_id); }
 
-  Scheduler& scheduler_;
   Network& network_;
   RouteId next_route_id_ = 0;
   std::map<RouteId, Route> routes_;

@@ -118,6 +118,10 @@ class Manager::Implementation final : public StateKeeper::Observer,
     if (hello.purpose == ConnectionPurpose::kRelayedControl) {
       return relay_replica(std::move(connection), hello);
     }
+    if (const FailureEntry* entry = get_stored_state().failure_log.find_latest_entry(hello.node_id);
+        hello.purpose == ConnectionPurpose::kPeer && leader_ && entry != nullptr) {
+      return relay_.accept_connection(std::move(connection), hello, entry->primary_address);
+    }
     if (hello.purpose != ConnectionPurpose::kAdministration) send_addresses(*connection);
     if (leader_) return leader_->accept_connection(std::move(connection), hello);
     send_refusal(*connection, make_error(StatusCode::kUnavailable,
@@ -204,7 +208,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
   std::unique_ptr<Leader> leader_;
   std::optional<ReplacementDetector> replacement_detector_;
   HelloAcceptor acceptor_;
-  PeerRelay relay_{scheduler_, network_};
+  PeerRelay relay_{network_};
   Timer fatal_error_timer_;
   Task on_stopped_;
   uint64_t catch_up_position_ = 0;

@@ -52,6 +52,7 @@ Participant::Participant(NodeId node_id, const ClusterConfig& config, const Fail
   writer_.record_persisted_lsn(node_id, log.get_persisted_lsn());
   writer_.log_known_watermarks();
   update_membership({.nodes = config.nodes});
+  links_.set_managers(list_manager_addresses(config.managers));
   handle_image_progress();
 }
 

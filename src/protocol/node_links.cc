@@ -173,6 +173,7 @@ std::string NodeLink::choose_relay_address(const FailureEntry& entry) const {
       if (replica.address != entry.primary_address) addresses.push_back(replica.address);
     }
   }
+  if (addresses.empty()) addresses = links_.manager_addresses_;
   return addresses.empty() ? entry.primary_address
                            : addresses[failure_count_ / 2 % addresses.size()];
 }
@@ -245,6 +246,7 @@ void NodeLink::handle_close(const Status& reason) {
   token_ = 0;
   accepts_queries_ = false;
   channel_.reset();
+  direct_probe_.reset();
   links_.opening_queue_.finish_opening(node_id_);
   // A killed primary can accept connections for a while after it has closed this one.
   if (!was_ready) suspicion_timer_.cancel();
@@ -383,6 +385,13 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
     return;
   }
   was_relayed_ = ballot == entry->ballot && address_ != entry->primary_address;
+  if (was_relayed_) {
+    direct_probe_ = std::make_unique<DirectLinkProbe>(
+        links_.hello_.cluster_id, entry->primary_address, links_.scheduler_, links_.network_,
+        [this] {
+          handle_close({StatusCode::kUnavailable, "the direct link works again"});
+        });
+  }
   welcome_ballot_ = ballot;
   term_id_ = welcome.term_id;
   token_ = welcome.token;

@@ -10,6 +10,7 @@
 
 #include "base/smoothed_duration.h"
 #include "protocol/channel.h"
+#include "protocol/direct_link_probe.h"
 #include "protocol/link_opening_queue.h"
 #include "protocol/standby_connection.h"
 
@@ -147,7 +148,8 @@ class NodeLink final : private ConnectionHandler {
   Timer reply_probe_timer_;
   // Since the last Welcome, these have answered as servers that this process cannot use.
   absl::btree_set<std::string> foreign_addresses_;
-  std::unique_ptr<StandbyConnection> standby_;  // Null until it is first needed.
+  std::unique_ptr<DirectLinkProbe> direct_probe_;  // Null unless a relayed connection is ready.
+  std::unique_ptr<StandbyConnection> standby_;     // Null until it is first needed.
 };
 
 class NodeLinks {
@@ -169,6 +171,10 @@ class NodeLinks {
   }
 
   const std::vector<NodeConfig>& get_nodes() const { return membership_.nodes; }
+  // The leader among these relays a peer's connection if the cluster has no third replica.
+  void set_managers(std::vector<std::string> addresses) {
+    manager_addresses_ = std::move(addresses);
+  }
   // Its version is 0 until the first set_membership.
   const Membership& get_membership() const { return membership_; }
   void set_membership(Membership membership);
@@ -180,6 +186,7 @@ class NodeLinks {
 
   const Hello hello_;
   Membership membership_;
+  std::vector<std::string> manager_addresses_;
   const DurabilityTable& durability_;
   Scheduler& scheduler_;
   Network& network_;

@@ -153,7 +153,7 @@ class ReplicaCore final : private LocalCopy::Observer,
     return BallotReply{follower_.is_voter() && !primary_ ? ballot_ : 0,
                        follower_.get_incarnation()};
   }};
-  PeerRelay peer_relay_{scheduler_, network_};
+  PeerRelay peer_relay_{network_};
   uint64_t next_tool_id_ = 0;
   std::map<uint64_t, MessageChannel> tools_;
   // By tool id. Empty unless the replica is the primary.

@@ -16,13 +16,24 @@ class ClientRelayTest : public TestCluster {
 
 TEST_F(ClientRelayTest, ClientCommitsThroughAFollowerWithoutAFailover) {
   EXPECT_EQ(read_counter(), 1);
-  // Longer than two routes last.
+  // Covers two probes of the direct link.
   for (int count = 0; count < 150; ++count) {
-    EXPECT_LT(increment_counter(), 2s);
+    EXPECT_LT(increment_counter(), 10ms);
     world_.run_for(1s);
   }
   EXPECT_EQ(read_counter(), 151);
   EXPECT_EQ(get_failure_epoch(), 1);
+}
+
+TEST_F(ClientRelayTest, ClientReturnsToTheRepairedLink) {
+  increment_counter();
+  world_.get_network().heal_partitions();
+  world_.run_for(61s);
+  for (const size_t index : {1, 2}) {
+    world_.get_network().partition_hosts(client_process_.get_host_name(),
+                                         get_replica(index).address);
+  }
+  EXPECT_LT(increment_counter(), 10ms);
 }
 
 TEST_F(ClientRelayTest, UpdateThatWasSentOnTheBrokenLinkCommitsOnce) {

@@ -4,10 +4,11 @@
 namespace minitx {
 namespace {
 
-// The parameter is the replica count.
-class PeerRelayTest : public TestCluster, public testing::WithParamInterface<size_t> {
+// The parameter is the replica count and the node count.
+class PeerRelayTest : public TestCluster,
+                      public testing::WithParamInterface<std::pair<size_t, size_t>> {
  protected:
-  PeerRelayTest() { start_cluster(GetParam(), 3); }
+  PeerRelayTest() { start_cluster(GetParam().first, GetParam().second); }
 
   // Breaks the link, and ends the client between the votes and the decision of an update.
   void leave_attempt_in_doubt() {
@@ -21,6 +22,14 @@ class PeerRelayTest : public TestCluster, public testing::WithParamInterface<siz
     wait_until([&] { return count_locks() == 2; });
     coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
     session_id_ = coordinator_->create_session({});
+  }
+  void create_dependent_early_result() {
+    for (size_t index = 0; index < GetParam().first; ++index)
+      get_replica(index, 1).disk.stall_for(10ms);
+    for (const NodeId node_id : {1, 0}) {
+      ASSERT_FALSE(
+          execute(Minitransaction().write(node_id, 0, "a"), {Acknowledgment::kEarly}).durable);
+    }
   }
   uint64_t count_locks() {
     return get_replica(0, 0).get_status().lock_count + get_replica(0, 1).get_status().lock_count;
@@ -40,16 +49,23 @@ TEST_P(PeerRelayTest, BrokenLinkKeepsNoLockOfADeadClient) {
 
 TEST_P(PeerRelayTest, BrokenLinkBlocksNoUpdateOfAnEarlyResult) {
   world_.get_network().partition_hosts(get_replica(0, 0).address, get_replica(0, 1).address);
-  for (size_t index = 0; index < GetParam(); ++index) get_replica(index, 1).disk.stall_for(10ms);
-  for (const NodeId node_id : {1, 0}) {
-    ASSERT_FALSE(
-        execute(Minitransaction().write(node_id, 0, "a"), {Acknowledgment::kEarly}).durable);
-  }
+  create_dependent_early_result();
   world_.run_for(1s);
   EXPECT_TRUE(execute(Minitransaction().write(0, 0, "b"), {.timeout = 20s}).committed);
 }
 
-INSTANTIATE_TEST_SUITE_P(ReplicaCounts, PeerRelayTest, testing::Values(1, 3));
+TEST_P(PeerRelayTest, LastingBrokenLinkCausesOnlyOneOutage) {
+  leave_attempt_in_doubt();
+  world_.run_for(10s);
+  for (int count = 0; count < 300; ++count) {
+    create_dependent_early_result();
+    world_.run_for(500ms);
+    ASSERT_TRUE(execute(Minitransaction().write(0, 0, "b"), {.timeout = 50ms}).committed);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ClusterSizes, PeerRelayTest,
+                         testing::Values(std::pair(1, 2), std::pair(1, 3), std::pair(3, 3)));
 
 }  // namespace
 }  // namespace minitx
