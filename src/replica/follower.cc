@@ -37,7 +37,7 @@ Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCop
       observer_(observer),
       channel_(
           [this](ByteView message) {
-            return dispatch_message<Append, Lead, BeginCopy, BeginLog, Resign>(
+            return dispatch_message<Append, Lead, BeginCopy, BeginLog, Resign, DiscardOldData>(
                 message, [this](const auto& decoded) { return handle_message(decoded); });
           },
           [this] { disconnect(); }, [this](bool is_silent) { handle_peer_silence(is_silent); }),
@@ -169,6 +169,19 @@ bool Follower::handle_message(const BeginLog& begin) {
   complete_catch_up();
   schedule_acknowledgment(Duration::zero());
   return true;
+}
+
+bool Follower::lacks_space_for_copy() const {
+  return (copy_.has_incomplete_import() || copy_.is_import_staged()) &&
+         (session_.was_intact || copy_.is_damaged()) &&
+         copy_.get_storage().get_write_status().code() == StatusCode::kResourceExhausted;
+}
+
+bool Follower::handle_message(const DiscardOldData&) {
+  if (!lacks_space_for_copy()) return true;
+  is_voter_ = false;
+  copy_.erase();
+  return false;
 }
 
 bool Follower::handle_message(const Resign&) {
@@ -313,7 +326,8 @@ void Follower::send_acknowledgment() {
                              .written_piece_count = session_.written_piece_count,
                              .is_disk_healthy = copy_.is_disk_healthy(),
                              .latest_sync_latency = copy_.get_latest_sync_latency(),
-                             .is_log_full = copy_.is_log_full()};
+                             .is_log_full = copy_.is_log_full(),
+                             .lacks_space_for_copy = lacks_space_for_copy()};
   if (session_.phase == Phase::kStreaming) {
     acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
     acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();

@@ -88,6 +88,8 @@ class Follower {
   bool handle_message(const Lead& lead);
   bool handle_message(const BeginCopy& begin);
   bool handle_message(const BeginLog& begin);
+  bool handle_message(const DiscardOldData& permission);
+  bool lacks_space_for_copy() const;
   bool handle_message(const Append& append);
   bool handle_message(const Resign& resign);
   bool handle_batch(ByteView batch, bool awaits_receipt);

@@ -146,6 +146,18 @@ void FollowerLink::begin_copy() {
   read_next();
 }
 
+void FollowerLink::update_discard_check(bool lacks_space) {
+  std::unique_ptr<DiscardCheck>& check = session_.discard_check;
+  if (!lacks_space || !context_.observer.has_majority_without(*this, 0)) return check.reset();
+  if (!check)
+    check = std::make_unique<DiscardCheck>(context_.options, context_.scheduler, context_.copy);
+  if (check->is_checkpoint_verified() &&
+      context_.observer.has_majority_without(*this, check->get_lsn())) {
+    channel_.send(DiscardOldData{});
+    check.reset();
+  }
+}
+
 void FollowerLink::begin_log(Lsn last_lsn) {
   Log& log = context_.copy.get_log();
   session_.rejoin_lsn = log.get_sealed_lsn();
@@ -168,6 +180,7 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   progress_.is_disk_healthy = acknowledgment.is_disk_healthy;
   session_.is_log_full = acknowledgment.is_log_full && !acknowledgment.is_voter;
   update_reader_retention();
+  update_discard_check(acknowledgment.lacks_space_for_copy);
   if (session_.phase < Phase::kReading) {
     session_.window.release_bytes(acknowledgment.written_piece_count);
     read_next();

@@ -7,6 +7,7 @@
 
 #include "base/byte_window.h"
 #include "control/message_channel.h"
+#include "replica/discard_check.h"
 #include "replica/local_copy.h"
 #include "replica/replication_messages.h"
 
@@ -32,6 +33,8 @@ class FollowerLink {
     virtual Lsn get_retained_lsn() const = 0;
     virtual bool is_receipt_awaited() const = 0;
     virtual bool has_lost_majority() const = 0;  // See Lead.
+    // Returns whether a majority of healthy voters, without `follower`, has synced `lsn`.
+    virtual bool has_majority_without(const FollowerLink& follower, Lsn lsn) const = 0;
     virtual void handle_follower_progress() = 0;
     // Must not destroy the link.
     virtual void handle_higher_ballot(Ballot ballot) = 0;
@@ -102,6 +105,7 @@ class FollowerLink {
     ByteWindow window;
     std::unique_ptr<CheckpointExport> checkpoint;
     std::unique_ptr<LogReader> reader;
+    std::unique_ptr<DiscardCheck> discard_check;  // Set while the follower lacks space for a copy.
     // From the start of a copy until the follower has reached the end of the log.
     bool follows_copy = false;
     bool is_log_full = false;  // On the follower.
@@ -119,6 +123,7 @@ class FollowerLink {
   bool handle_message(const AppendReply& acknowledgment);
   bool handle_message(const Depose& depose);
   void begin_copy();
+  void update_discard_check(bool lacks_space);
   void begin_log(Lsn last_lsn);
   bool is_window_full() const;
   void update_reader_retention();

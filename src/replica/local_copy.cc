@@ -93,6 +93,7 @@ void LocalCopy::erase() {
                disk_.get_directory());
   begin_operation();
   persisted_lsn_ = stored_persisted_lsn_ = 0;
+  damage_ = {};
   if (!foreign_file_prefix_.empty()) {
     const Status status = rename_foreign_files(disk_, std::exchange(foreign_file_prefix_, {}));
     if (!status.ok()) return observer_.handle_fatal_error(status);

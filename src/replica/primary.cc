@@ -191,6 +191,16 @@ bool Primary::has_follower_majority() const {
   return get_connected_count() >= get_majority_count(links_.size() + 1);
 }
 
+bool Primary::has_majority_without(const FollowerLink& follower, Lsn lsn) const {
+  const size_t voter_count = std::ranges::count_if(links_, [&](const auto& link) {
+    const FollowerProgress& progress = link->get_progress();
+    return link.get() != &follower && progress.is_voter && progress.is_disk_healthy &&
+           progress.synced_lsn >= lsn;
+  });
+  return is_established() && copy_.is_disk_healthy() && copy_.get_log().get_synced_lsn() >= lsn &&
+         voter_count + 1 >= get_majority_count(links_.size() + 1);
+}
+
 Status Primary::get_write_status() const {
   MINITX_RETURN_IF_ERROR(copy_.get_storage().get_write_status());
   if (unpersisted_bytes_.get_byte_count() <= options_.max_unpersisted_bytes) return {};

@@ -87,6 +87,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
     return is_handing_over_ || observer_.is_awaiting_replication();
   }
   bool has_lost_majority() const override;
+  bool has_majority_without(const FollowerLink& follower, Lsn lsn) const override;
   void handle_follower_progress() override { update_positions(); }
   void handle_higher_ballot(Ballot ballot) override;
 

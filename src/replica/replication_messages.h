@@ -102,9 +102,11 @@ struct AppendReply {
   bool is_disk_healthy = false;
   Duration latest_sync_latency{};
   bool is_log_full = false;  // See LocalCopy.
+  // The disk is full, and holds both the old data and a part of the copy.
+  bool lacks_space_for_copy = false;
   MINITX_COMPACT_FIELDS(append_send_time, hold_time, read_round, received_lsn, synced_lsn,
                         written_piece_count, is_voter, is_disk_healthy, latest_sync_latency,
-                        is_log_full)
+                        is_log_full, lacks_space_for_copy)
 };
 
 // The primary has stopped serving for good, so its leases are void.
@@ -118,6 +120,13 @@ struct Depose {
   static constexpr MessageType kType = 71;
   Ballot ballot = 0;
   MINITX_FIELDS(ballot)
+};
+
+// The other replicas are a current majority, so the follower may erase its data to get space for
+// the copy.
+struct DiscardOldData {
+  static constexpr MessageType kType = 72;
+  MINITX_FIELDS()
 };
 
 }  // namespace minitx

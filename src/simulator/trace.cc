@@ -93,8 +93,8 @@ std::string format_message(ByteView data) {
       DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport, Registration, Report,
       CurrentBallot, Promote, TruncateLog, HandOver, Poll, PollReply, DataLossReport, DataLossClaim,
       GetReplicaState, ReplicaState, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign,
-      Depose, BallotRequest, BallotReply, LeaderNotice, MembershipUnchanged, PeerStatus,
-      StateUpdate>(data);
+      DiscardOldData, Depose, BallotRequest, BallotReply, LeaderNotice, MembershipUnchanged,
+      PeerStatus, StateUpdate>(data);
 }
 
 }  // namespace
