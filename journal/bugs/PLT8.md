@@ -1,13 +1,14 @@
-# PLT8: the rollback alert misses a rollback that a failover follows (open)
+# PLT8: the rollback alert missed a rollback that a failover followed
 
 **Found by** an independent model-run test of the package, etcd and monitoring.
 
 **How it showed.** Prometheus stored only zeros after a real rollback.
 
-**Cause.** `rollbacks_total` and `last_rollback_epoch` live only in the serving primary's memory, so a failback or a second crash resets both.
+**Cause.** `rollbacks_total` and `last_rollback_epoch` lived only in the serving primary's memory, so a failback or a second crash reset both.
+Their `address` label also gave each primary a new series, which had no increase.
 
-**Fix.** Not tried yet. The epoch belongs in the node's replicated state, and its metric should have only the `node` label.
+**Fix.** The epoch is part of the node's replicated state, and its metric has only the `node` label.
 
-**Cost.** None.
+**Cost.** One log record per rollback, and 4 bytes per checkpoint.
 
 **Test.** `test_rollback_on_the_crashed_node_alone_is_counted`, with two crashes.

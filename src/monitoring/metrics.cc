@@ -39,7 +39,6 @@ constexpr auto kDefinitions = std::to_array<MetricDefinition>({
     {"resolution_latency", "resolution_duration_seconds",
      "Time from the first query to the decision of an in-doubt attempt"},
     {"rollback_count", "rollbacks_total", "Failures that undid or lost commits on this node"},
-    {"last_rollback_epoch", "last_rollback_epoch", "Failure epoch at the latest rollback"},
     {"undone_count", "undone_commits_total", "Commits that rollbacks undid on this node"},
     {"max_rollback_depth", "rollback_depth_max", "Most commits that one rollback undid"},
     {"lock_count", "locks", "Locks held"},
@@ -127,6 +126,14 @@ void add_node_metrics(NodeId node_id, const NodeStatus& node, MetricSet& metrics
   metrics.add_value("node_size_bytes", "Size of the address space", node_labels,
                     node.config.size_bytes);
   const ReplicaStatus* primary = find_primary(node);
+  if (primary != nullptr) {
+    // With an address label, a failover would start a new series, whose delta is zero.
+    for (const Statistic& statistic : primary->statistics) {
+      if (statistic.name != "last_rollback_epoch") continue;
+      metrics.add_value(statistic.name, "Failure epoch at the latest rollback", node_labels,
+                        statistic.value);
+    }
+  }
   for (size_t index = 0; index < node.replicas.size(); ++index) {
     const ReplicaStatus& replica = node.replicas[index];
     const Labels labels = {node_labels[0], {"address", node.config.replicas[index].address}};

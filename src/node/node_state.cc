@@ -11,8 +11,8 @@
 namespace minitx {
 namespace {
 
-// Of the snapshot. Version 2 lacks the terms at its end, and version 1 also encodes the open votes
-// differently.
+// Of the snapshot. Version 2 lacks the terms and the rollback epoch at its end, and version 1 also
+// encodes the open votes differently.
 constexpr uint16_t kStateFormatVersion = 3;
 
 // Has the encoding of `*value`.
@@ -106,6 +106,10 @@ void NodeState::update_tables(Lsn /*lsn*/, const ResizeRecord& record) {
 
 void NodeState::update_tables(Lsn /*lsn*/, const RetirementRecord& record) {
   speculative_commits_.retire_commit(record.retired_lsn);
+}
+
+void NodeState::update_tables(Lsn /*lsn*/, const RollbackRecord& record) {
+  last_rollback_epoch_ = record.epoch;
 }
 
 void NodeState::remove_lost_commit(Lsn commit_lsn,
@@ -241,7 +245,7 @@ Status NodeState::apply_record(Lsn lsn, ByteView payload) {
              replay_as(UndoRecord{}) || replay_as(FailuresRecord{}) ||
              replay_as(ClientArrivalRecord{}) || replay_as(ClientConfirmationRecord{}) ||
              replay_as(ClientExpiryRecord{}) || replay_as(ResizeRecord{}) ||
-             replay_as(RetirementRecord{})) {
+             replay_as(RetirementRecord{}) || replay_as(RollbackRecord{})) {
     return {};
   }
   return make_error(StatusCode::kCorruption,
@@ -263,7 +267,7 @@ Bytes NodeState::serialize_snapshot() const {
   for (const SpeculativeCommits::Commit* commit : speculative_commits_.get_commits()) {
     snapshot.speculative_commits.push_back({commit});
   }
-  return encode(kStateFormatVersion, snapshot, terms_);
+  return encode(kStateFormatVersion, snapshot, terms_, last_rollback_epoch_);
 }
 
 Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
@@ -277,7 +281,9 @@ Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
   Status malformed = make_error(StatusCode::kCorruption, "malformed node state: snapshot_bytes={}",
                                 encoded_snapshot.size());
   Snapshot snapshot;
-  if (!decoder.read(snapshot) || (version == kStateFormatVersion && !decoder.read(terms_)) ||
+  if (!decoder.read(snapshot) ||
+      (version == kStateFormatVersion &&
+       !(decoder.read(terms_) && decoder.read(last_rollback_epoch_))) ||
       !decoder.get_remainder().empty() || snapshot.image_bytes > kMaxNodeBytes ||
       snapshot.persisted_lsns.size() > kMaxNodeCount ||
       !is_valid_record(FailuresRecord{snapshot.failures}) ||

@@ -44,6 +44,7 @@ class NodeState {
   void update_tables(Lsn lsn, const ClientExpiryRecord& record);
   void update_tables(Lsn lsn, const ResizeRecord& record);
   void update_tables(Lsn lsn, const RetirementRecord& record);
+  void update_tables(Lsn lsn, const RollbackRecord& record);
   // The table update of an UndoRecord; see SpeculativeCommits::remove_lost_commit.
   void remove_lost_commit(Lsn commit_lsn, absl::FunctionRef<void(const UndoItem&)> revert_item);
   // Returns whether `lsn` exceeds the known LSN. The primary may call this before it logs the LSN.
@@ -54,6 +55,7 @@ class NodeState {
   const FailureLog& get_failure_log() const { return durability_.get_failure_log(); }
   // The terms of the log, in ballot order. Omits those of releases up to 0.3.0.
   const std::vector<PrimaryTerm>& get_terms() const { return terms_; }
+  FailureEpoch get_last_rollback_epoch() const { return last_rollback_epoch_; }
   // Returns the highest record of `node_id` known to be persisted that does not start a ballot.
   Lsn get_known_persisted_lsn(NodeId node_id) const;
   // Returns the highest vote of `node_id` in a kept commit that is durable, or 0. That vote is
@@ -92,6 +94,7 @@ class NodeState {
   size_t open_vote_bytes_ = 0;
   SpeculativeCommits speculative_commits_;
   OutcomeTable outcomes_;
+  FailureEpoch last_rollback_epoch_ = 0;
   std::vector<PrimaryTerm> terms_;
   // Reused for their capacity.
   VoteCommitRecord replayed_commit_;

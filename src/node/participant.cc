@@ -178,6 +178,7 @@ ParticipantStatistics Participant::get_statistics() const {
   statistics.speculative_commit_count = state.get_speculative_commits().get_commit_count();
   statistics.kept_outcome_count = state.get_outcomes().count_outcomes();
   statistics.client_count = state.get_outcomes().get_client_count();
+  statistics.last_rollback_epoch = state.get_last_rollback_epoch();
   statistics.connection_count = connections_.size();
   return statistics;
 }
@@ -327,7 +328,8 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
     case RollbackReport::kType:
       if (!std::exchange(context_.statistics.has_reported_rollback, true)) {
         ++context_.statistics.rollback_count;
-        context_.statistics.last_rollback_epoch = context_.state.get_failure_log().get_epoch();
+        context_.apply_record(RollbackRecord{context_.state.get_failure_log().get_epoch()},
+                              Urgency::kImmediate);
       }
       return true;
     case Disconnect::kType:

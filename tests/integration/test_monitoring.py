@@ -14,7 +14,6 @@ import urllib.request
 import minitx
 import pytest
 from counter_load import CounterLoad
-from known_bugs import expect_known_bug
 from local_cluster import MINITX, kill_process, run_in_background, wait_until
 from loopback_hosts import reserve_hosts
 
@@ -149,13 +148,16 @@ def test_rollback_on_the_crashed_node_alone_is_counted(cluster, exporter_address
     with minitx.connect(cluster.cluster_file) as client:
         wait_until(lambda: crash_with_notice(client), "a rollback notice")
         wait_until(lambda: get_metric("rollbacks_total") == 1, "the counter")
-    assert get_metric("last_rollback_epoch") == cluster.get_status()["failure_epoch"]
+    rollback_epoch = cluster.get_status()["failure_epoch"]
+    assert get_metric("last_rollback_epoch") == rollback_epoch
     if crashes_again:
+        with minitx.connect(cluster.cluster_file) as client:
+            client.create_session().execute(minitx.Minitransaction().write(0, 0, b"durable"))
         kill_process(cluster.get_primary(0)["pid"])
         cluster.start()
         cluster.wait_until_healthy()
         failure_epoch = cluster.get_status()["failure_epoch"]
         wait_until(lambda: f"\nminitx_failure_epoch {failure_epoch}\n" in fetch_url(
             f"http://{exporter_address}/metrics")[1], "the next poll")
-        with expect_known_bug("PLT8"):
-            assert get_metric("last_rollback_epoch") > 0
+        sample = f'\nminitx_last_rollback_epoch{{node="0"}} {rollback_epoch}\n'
+        wait_until(lambda: sample in fetch_url(f"http://{exporter_address}/metrics")[1], sample)

@@ -96,6 +96,9 @@ void StateWriter::undo_lost_commits() {
   uint64_t depth = 0;
   for (auto commit = commits.rbegin(); commit != commits.rend(); ++commit) {
     if (!state.get_durability().is_lost((*commit)->remote_points)) continue;
+    if (depth == 0) {
+      context_.apply_record(RollbackRecord{state.get_failure_log().get_epoch()}, Urgency::kLazy);
+    }
     UndoRecord record{.commit_lsn = (*commit)->lsn};
     state.remove_lost_commit(record.commit_lsn, [&](const UndoItem& item) {
       record.writes.push_back(revert_modification(item, state.get_image()));
@@ -106,7 +109,6 @@ void StateWriter::undo_lost_commits() {
   ParticipantStatistics& statistics = context_.statistics;
   statistics.undone_count += depth;
   statistics.rollback_count += depth > 0;
-  if (depth > 0) statistics.last_rollback_epoch = state.get_failure_log().get_epoch();
   statistics.max_rollback_depth = std::max(statistics.max_rollback_depth, depth);
 }
 

@@ -32,6 +32,7 @@ enum class RecordType : uint8_t {
   kPacked = 13 | kCompactRecordFlag,
   kVoteCommit = 14 | kCompactRecordFlag,
   kTerm = 15,
+  kRollback = 16,
 };
 
 struct ImageWrite {
@@ -111,6 +112,13 @@ struct RetirementRecord {
   static constexpr RecordType kType = RecordType::kRetirement;
   Lsn retired_lsn = 0;  // Of the commit record.
   MINITX_FIELDS(retired_lsn)
+};
+
+// A failure has undone or lost commits of this node.
+struct RollbackRecord {
+  static constexpr RecordType kType = RecordType::kRollback;
+  FailureEpoch epoch = 0;
+  MINITX_FIELDS(epoch)
 };
 
 struct FailuresRecord {
