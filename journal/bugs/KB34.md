@@ -9,7 +9,8 @@
 **Fix.** Above the limit, each new batch applies twice its size. A restarted follower whose log exceeds the bound gets no more of it until its checkpoint is complete,
 unless that checkpoint needs further records to be persisted.
 
-A failure entry, a promotion and a poll of the manager still apply the whole queue, because they need the current state.
+After that first fix, a failure entry, a promotion and each heartbeat or poll of the manager still applied the whole queue. The queue now keeps its own
+failure log and terms. A poll's answer and a new primary's first request wait until the sliced queue has reached them, while heartbeats continue.
 
 **Cost.** Such a follower rejoins one checkpoint later; not measured.
 

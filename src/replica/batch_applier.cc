@@ -31,7 +31,6 @@ void BatchApplier::add_batch(ByteView batch) {
   if (!status.ok()) return on_failure_(std::move(status));
   // The queue then shrinks as fast as batches arrive, and no step is much longer than its batch.
   if (queued_bytes_ > kMaxQueuedBytes) apply_records(TimePoint::max(), 2 * batch.size());
-  schedule_slice();
 }
 
 Status BatchApplier::add_record(Lsn lsn, ByteView payload) {
@@ -39,11 +38,25 @@ Status BatchApplier::add_record(Lsn lsn, ByteView payload) {
   if (is_idle() && populator.is_finished()) return state_.apply_record(lsn, payload);
   records_.push_back({lsn, Bytes(payload), std::move(populator)});
   queued_bytes_ += sizeof(Record) + payload.size();
-  if (RecordType type{};
-      Decoder(payload).read(type) && (type == RecordType::kFailures || type == RecordType::kTerm)) {
-    apply_all_records();
-  }
+  preview_record(payload);
+  schedule_slice();
   return {};
+}
+
+void BatchApplier::preview_record(ByteView payload) {
+  if (FailuresRecord record; decode_record(payload, record)) {
+    if (!failure_log_) failure_log_ = state_.get_failure_log();
+    std::ignore = failure_log_->merge_entries(record.failures.start_epoch, record.failures.entries);
+  }
+  if (TermRecord record; decode_record(payload, record)) {
+    if (!terms_) terms_ = state_.get_terms();
+    terms_->push_back(record.term);
+  }
+}
+
+void BatchApplier::run_when_applied(Task task) {
+  if (is_idle()) return task();
+  tasks_.emplace_back(records_.back().lsn, std::move(task));
 }
 
 void BatchApplier::apply_records(TimePoint end_time, size_t max_bytes) {
@@ -62,13 +75,21 @@ void BatchApplier::apply_records(TimePoint end_time, size_t max_bytes) {
       on_failure_(std::move(status));
     }
   }
-  if (is_idle()) queued_bytes_ = 0;
+  if (!is_idle()) return;
+  queued_bytes_ = 0;
+  failure_log_.reset();
+  terms_.reset();
 }
 
 void BatchApplier::schedule_slice() {
   if (is_idle() || slice_timer_.is_pending()) return;
   slice_timer_.start_after(kNextPassDelay, [this] {
     apply_records(scheduler_.read_clock() + kPassBudget);
+    while (!tasks_.empty() && (is_idle() || tasks_.front().first < records_.front().lsn)) {
+      Task task = std::move(tasks_.front().second);
+      tasks_.pop_front();
+      task();
+    }
     schedule_slice();
   });
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "node/node_state.h"
 #include "node/state/page_populator.h"
@@ -10,7 +11,6 @@ namespace minitx {
 
 // A follower acknowledges what its log has, so the state may lag. While the page faults of a
 // scattered update take their time here, the follower keeps appending and syncing later batches.
-// The state's failure log never lags.
 class BatchApplier {
  public:
   // `on_failure` gets the error of a malformed record. Nothing is applied afterwards.
@@ -19,6 +19,17 @@ class BatchApplier {
 
   // Precondition: `batch` is verified, and continues the previous one.
   void add_batch(ByteView batch);
+  Status add_record(Lsn lsn, ByteView payload);
+  // These include the queued records.
+  const FailureLog& get_failure_log() const {
+    return failure_log_ ? *failure_log_ : state_.get_failure_log();
+  }
+  const std::vector<PrimaryTerm>& get_terms() const {
+    return terms_ ? *terms_ : state_.get_terms();
+  }
+  // Runs `task` once the state has the records added so far: at once if is_idle(). The task must
+  // not destroy the applier.
+  void run_when_applied(Task task);
   // Returns whether the state has every record.
   bool is_idle() const { return records_.empty(); }
   void apply_all_records() { apply_records(TimePoint::max()); }
@@ -30,7 +41,8 @@ class BatchApplier {
     PagePopulator populator;
   };
 
-  Status add_record(Lsn lsn, ByteView payload);
+  // Updates failure_log_ or terms_. A malformed record fails later, when it is applied.
+  void preview_record(ByteView payload);
   void apply_records(TimePoint end_time, size_t max_bytes = SIZE_MAX);
   void schedule_slice();
 
@@ -39,6 +51,11 @@ class BatchApplier {
   absl::AnyInvocable<void(Status)> on_failure_;
   std::deque<Record> records_;
   size_t queued_bytes_ = 0;  // Since records_ was last empty.
+  // Set only while a queued record extends those of the state.
+  std::optional<FailureLog> failure_log_;
+  std::optional<std::vector<PrimaryTerm>> terms_;
+  // Each task waits for the record with its LSN.
+  std::deque<std::pair<Lsn, Task>> tasks_;
   Timer slice_timer_{scheduler_};
 };
 

@@ -92,8 +92,11 @@ class LocalCopy final : private StorageHandler {
   Log& get_log() { return storage_.get_log(); }
   // Applies the rest of the log first.
   NodeState& get_state();
-  const FailureLog& get_failure_log() const { return state_->get_failure_log(); }
-  const std::vector<PrimaryTerm>& get_terms() const { return state_->get_terms(); }
+  // Lacks the records that the applier has queued.
+  const NodeState& get_applied_state() const { return *state_; }
+  BatchApplier& get_applier() { return *applier_; }
+  const FailureLog& get_failure_log() const { return applier_->get_failure_log(); }
+  const std::vector<PrimaryTerm>& get_terms() const { return applier_->get_terms(); }
   // Appends and applies a batch from the primary. Fails without effect if it is malformed or does
   // not continue the log.
   Status append_batch(ByteView batch);

@@ -31,7 +31,7 @@ Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& 
       ballot_, is_rule_enabled(SafetyRule::kTermIds) ? scheduler.generate_random() | 1 : 1,
       observer.may_discard_record(copy.get_log().get_last_lsn())};
   const Bytes payload = encode(TermRecord::kType, TermRecord{term});
-  const Status status = copy_.get_state().apply_record(last_lsn_, payload);
+  const Status status = copy_.get_applier().add_record(last_lsn_, payload);
   MINITX_CHECK(status.ok(), "{}", status.message());
   copy_.get_log().append_record(last_lsn_, payload.size(),
                                 [&](char* output) { payload.copy(output, payload.size()); });

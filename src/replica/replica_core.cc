@@ -315,6 +315,9 @@ void ReplicaCore::start_serving() {
   merge_logged_failures();
   const FailureEntry* entry = failure_log_.find_latest_entry(node_id_);
   if (entry == nullptr || entry->ballot != ballot_) return;
+  if (!copy_.get_applier().is_idle()) {
+    return copy_.get_applier().run_when_applied([this] { start_serving(); });
+  }
   spdlog::info("the primary serves: node_id={} ballot={} failure_epoch={}", node_id_, ballot_,
                failure_log_.get_epoch());
   participant_ = std::make_unique<Participant>(node_id_, config_, failure_log_, copy_.get_state(),

@@ -102,6 +102,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void merge_logged_failures();
   // Must precede every Report.
   void send_new_failure_entries(MessageChannel& channel);
+  void send_poll_reply(const Poll& poll);
   void store_membership();
   // Returns false if `addresses` is invalid or outdated.
   bool change_managers(const std::vector<std::string>& addresses);
@@ -127,6 +128,8 @@ class ReplicaCore final : private LocalCopy::Observer,
   FailureLog failure_log_;
   // The manager has, or will ask for, this many leading entries of failure_log_.
   FailureEpoch manager_epoch_ = 0;
+  // Identifies the connection to the manager.
+  uint64_t registration_count_ = 0;
   // Primaries with a lower ballot are refused.
   Ballot ballot_ = 0;
   // ballot_ is at least what the manager had issued when this process started (S14).

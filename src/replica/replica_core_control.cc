@@ -28,6 +28,7 @@ KnownLsn get_known_lsn(const NodeState& state, NodeId node_id) {
 }  // namespace
 
 void ReplicaCore::send_registration(MessageChannel& channel, std::optional<size_t> target_index) {
+  ++registration_count_;
   merge_logged_failures();
   Hello hello =
       create_hello(target_index ? ConnectionPurpose::kRelayedControl : ConnectionPurpose::kControl);
@@ -172,9 +173,10 @@ bool ReplicaCore::may_discard_record(Lsn lsn) const {
 }
 
 // Uses failure_log_, because the replicated state gets new entries only from a serving primary.
+// The next CurrentBallot covers the records that are still queued.
 void ReplicaCore::report_data_losses() {
   if (!copy_.is_loaded()) return;
-  const NodeState& state = copy_.get_state();
+  const NodeState& state = copy_.get_applied_state();
   DataLossReport report;
   for (NodeId node_id = 0; node_id < state.get_durability().get_persisted_lsns().size();
        ++node_id) {
@@ -192,14 +194,24 @@ bool ReplicaCore::handle_message(const Poll& poll) {
   Report report = create_report();
   if (poll.requests_statistics) add_statistics(report.status);
   manager_.get_channel().send(report);
+  if (poll.node_ids.empty() || !copy_.is_loaded()) {
+    send_poll_reply(poll);
+    return true;
+  }
+  copy_.get_applier().run_when_applied([this, poll, count = registration_count_] {
+    if (count == registration_count_) send_poll_reply(poll);
+  });
+  return true;
+}
+
+void ReplicaCore::send_poll_reply(const Poll& poll) {
   PollReply reply{poll.poll_id};
   for (const NodeId node_id : poll.node_ids) {
     if (!copy_.is_loaded()) break;
-    const KnownLsn known = get_known_lsn(copy_.get_state(), node_id);
+    const KnownLsn known = get_known_lsn(copy_.get_applied_state(), node_id);
     if (known.persisted_lsn != 0 || known.durable_vote_lsn != 0) reply.known_lsns.push_back(known);
   }
   manager_.get_channel().send(reply);
-  return true;
 }
 
 bool ReplicaCore::handle_message(const GetReplicaState& request) {

@@ -2,7 +2,6 @@
 #include "node/state/records.h"
 #include "replica/batch_applier.h"
 #include "storage/log_batch.h"
-#include "unit/known_bugs.h"
 #include "unit/node/vector_image.h"
 #include "unit/replica/test_cluster.h"
 
@@ -38,8 +37,19 @@ TEST_F(FollowerBacklogTest, FullQueueIsAppliedInSmallSteps) {
   }
   EXPECT_FALSE(applier.is_idle());
   EXPECT_GT(image.read(0, 1)[0], 0);
-  applier.add_batch(make_batch(make_lsn(1, 81), FailuresRecord{}));
-  EXPECT_KNOWN_BUG("KB34", EXPECT_FALSE(applier.is_idle()));
+  applier.add_batch(
+      make_batch(make_lsn(1, 81), FailuresRecord{{0, {{.node_id = 1, .ballot = 1}}}}));
+  applier.add_batch(make_batch(make_lsn(2, 0), TermRecord{{2, 1}}));
+  EXPECT_FALSE(applier.is_idle());
+  EXPECT_EQ(applier.get_failure_log().get_epoch(), 1);
+  EXPECT_EQ(applier.get_terms().size(), 1);
+  std::optional<char> final_index;
+  applier.run_when_applied([&] { final_index = image.read(0, 1)[0]; });
+  EXPECT_FALSE(applier.is_idle());
+  wait_until([&] { return final_index.has_value(); });
+  EXPECT_EQ(final_index, 79);
+  EXPECT_EQ(state.get_failure_log().get_epoch(), 1);
+  EXPECT_EQ(applier.get_terms().size(), 1);
 }
 
 TEST_F(FollowerBacklogTest, CrashingFollowerKeepsItsLogWithinTheLimit) {
