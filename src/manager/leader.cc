@@ -241,7 +241,13 @@ Status Leader::handle_request(ChannelId id, const MembershipRequest& request) {
   if (!is_repeated) {
     MINITX_RETURN_IF_ERROR(check_manager_addresses(membership));
     if constexpr (std::is_same_v<MembershipRequest, ReplaceReplica>) {
-      MINITX_RETURN_IF_ERROR(check_remaining_replicas(request));
+      if (const Status status = check_remaining_replicas(request); !status.ok()) {
+        // The replicas may be absent only because they have moved to a new leader.
+        keeper_.run_when_stored([this, id, status] {
+          send_reply(id, Refusal{status.code(), status.message()});
+        });
+        return {};
+      }
     }
     ++membership.version;
     ClusterState& state = keeper_.modify_state();

@@ -42,6 +42,12 @@ TEST(SimulationTest, ReplicaThatStopsWithTheLeadingManagerAwaitsItsSuccessor) {
   for (const SeedFailure& failure : result.failures) ADD_FAILURE() << failure.message;
 }
 
+TEST(SimulationTest, DeposedManagerRefusesNoReplacement) {
+  const SearchResult result = search_seeds({.first_seed = 3566, .seed_count = 1});
+  EXPECT_EQ(result.run_count, 1);
+  for (const SeedFailure& failure : result.failures) ADD_FAILURE() << failure.message;
+}
+
 TEST(SimulationTest, SeedReproducesRun) {
   std::vector<uint64_t> digests;
   for (uint64_t seed = 0; seed < 60; ++seed) digests.push_back(run_simulation(seed).digest);
