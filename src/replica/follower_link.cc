@@ -41,7 +41,9 @@ FollowerLink::FollowerLink(Context& context, std::string address)
 
 void FollowerLink::connect() {
   channel_.connect(context_.network, address_);
-  channel_.send(context_.hello);
+  Hello hello = context_.hello;
+  hello.sender_id = compute_primary_id(static_cast<Ballot>(hello.sender_id), address_);
+  channel_.send(hello);
   channel_.send(Lead{context_.primary_address, context_.copy.get_log().get_ballot_ends(),
                      context_.copy.get_terms(), context_.observer.has_lost_majority()});
 }

@@ -210,11 +210,13 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
 }
 
 void ReplicaCore::accept_primary(std::unique_ptr<Connection> connection, const Hello& hello) {
-  if (hello.sender_id < ballot_) return send_message(*connection, Depose{ballot_});
+  const auto ballot = static_cast<Ballot>(hello.sender_id);
+  if (hello.sender_id != compute_primary_id(ballot, address_)) return;
+  if (ballot < ballot_) return send_message(*connection, Depose{ballot_});
   const bool is_ballot_known =
       has_current_ballot_ || !is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum);
-  if (hello.sender_id > kMaxBallot || !is_ballot_known || is_exiting_) return;
-  raise_ballot(static_cast<Ballot>(hello.sender_id));
+  if (ballot > kMaxBallot || !is_ballot_known || is_exiting_) return;
+  raise_ballot(ballot);
   if (primary_) return;
   // This ends an import whose connection is dead, so that a later attempt finds the copy idle.
   follower_.disconnect();

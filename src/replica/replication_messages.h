@@ -1,4 +1,4 @@
-// Messages of ConnectionPurpose::kReplication. The primary connects, with its ballot as the Hello's
+// Messages of ConnectionPurpose::kReplication. The primary connects, with compute_primary_id as
 // sender_id. docs/replication.md describes the exchange:
 //
 //   primary                          follower
@@ -18,6 +18,12 @@
 #include "protocol/primary_term.h"
 
 namespace minitx {
+
+// Has the ballot in its low 32 bits. Two addresses may lead to one process, which must not count
+// as two followers.
+inline uint64_t compute_primary_id(Ballot ballot, const std::string& follower_address) {
+  return XXH3_64bits(follower_address.data(), follower_address.size()) << 32 | ballot;
+}
 
 struct Lead {
   static constexpr MessageType kType = 64;

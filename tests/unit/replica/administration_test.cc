@@ -1,6 +1,7 @@
 // Restarts of the manager, and changes of the membership.
 #include <gmock/gmock.h>
 
+#include "replica/replication_messages.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -151,7 +152,7 @@ TEST_F(AdministrationTest, LastBallotServesAndIsNeverFollowed) {
   channel.connect(client_process_, get_replica(0).address);
   channel.send(Hello{.cluster_id = config_.cluster_id,
                      .purpose = ConnectionPurpose::kReplication,
-                     .sender_id = kMaxBallot - 1});
+                     .sender_id = compute_primary_id(kMaxBallot - 1, get_replica(0).address)});
   wait_until([&] { return get_node_status().ballot == kMaxBallot; });
   increment_counter();
   get_replica(0).kill();

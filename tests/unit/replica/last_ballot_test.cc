@@ -1,3 +1,4 @@
+#include "replica/replication_messages.h"
 #include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
@@ -12,7 +13,7 @@ TEST_F(LastBallotTest, NodeElectsAPrimaryAfterItsLastBallot) {
   last_primary.connect(client_process_, get_replica(0).address);
   last_primary.send(Hello{.cluster_id = config_.cluster_id,
                           .purpose = ConnectionPurpose::kReplication,
-                          .sender_id = kMaxBallot});
+                          .sender_id = compute_primary_id(kMaxBallot, get_replica(0).address)});
   wait_until([&] { return get_node_status().ballot == kMaxBallot; });
   last_primary.close();
   world_.run_for(kTimeout);
