@@ -64,6 +64,7 @@ class FollowerLink {
   // Returns whether the follower has answered one of the last two heartbeats.
   bool is_responsive() const { return session_.silent_heartbeat_count < 2; }
   bool is_connected() const { return session_.received_count > 0 && is_responsive(); }
+  bool is_copying() const { return session_.follows_copy && session_.phase != Phase::kStreaming; }
   bool is_sending_log() const { return session_.phase >= Phase::kReading; }
   // Returns whether the follower has waited for the primary's disk for disk_stall_timeout.
   bool is_read_stalled() const;

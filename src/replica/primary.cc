@@ -11,6 +11,12 @@
 #include "control/quorum.h"
 
 namespace minitx {
+namespace {
+
+// A hand-over restarts each copy, so a stall must then last this many more disk_stall_timeouts.
+constexpr int kCopyStallFactor = 10;
+
+}  // namespace
 
 Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& options,
                  Scheduler& scheduler, Network& network, LocalCopy& copy, Observer& observer)
@@ -232,6 +238,13 @@ void Primary::send_heartbeats() {
     link->send_heartbeat();
   }
   has_successor = has_successor && healthy_count >= get_majority_count(links_.size() + 1);
+  stalled_heartbeat_count_ = has_successor ? stalled_heartbeat_count_ + 1 : 0;
+  if (std::ranges::any_of(links_, &FollowerLink::is_copying) && !copy_.has_lost_chunk() &&
+      copy_.get_storage().get_write_status().code() != StatusCode::kResourceExhausted &&
+      stalled_heartbeat_count_ * options_.heartbeat_interval <
+          kCopyStallFactor * options_.disk_stall_timeout) {
+    has_successor = false;
+  }
   context_.requests_hand_over = has_successor || observer_.is_failure_entry_unreachable();
   if (std::exchange(requests_hand_over_, has_successor) != has_successor) {
     observer_.handle_hand_over_request();

@@ -120,6 +120,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   std::deque<CommitGroup> commit_groups_;
   ByteWindow unpersisted_bytes_;
   SmoothedDuration sync_latency_;
+  // Since a successor has had a better disk.
+  uint32_t stalled_heartbeat_count_ = 0;
   bool requests_hand_over_ = false;
   bool is_handing_over_ = false;
   // Since a chunk was lost, or since a follower last received the log afterwards.

@@ -44,6 +44,21 @@ TEST_F(ElectionLivenessTest, PrimaryWithAStalledDiskAndNoManagerLinkIsReplaced) 
   EXPECT_TRUE(get_replica(1).get_status().is_serving);
 }
 
+TEST_F(ElectionLivenessTest, OnlyALongStallOfThePrimaryRestartsACopy) {
+  replica_options_.catch_up_bytes_per_second = 16 << 10;
+  start_cluster(3);
+  get_replica(2).kill();
+  write_bulk_data();
+  start_machine(get_replica(2));
+  wait_until([&] { return get_replica(2).get_status().copied_bytes > 0; });
+  get_replica(0).disk.stall_for(2s);
+  increment_counter();
+  EXPECT_EQ(get_node_status().ballot, 1);
+  get_replica(0).disk.stall_for(kTimeout);
+  execute(Minitransaction().add(0, 0, 1), {.timeout = 10s});
+  EXPECT_EQ(get_replica(1).get_status().role, ReplicaRole::kPrimary);
+}
+
 TEST_F(ElectionLivenessTest, PrimaryServesWhileTheBallotOfAFailbackIsNotStored) {
   start_cluster(3);
   restart_first_replica();
