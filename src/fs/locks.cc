@@ -179,7 +179,8 @@ Task<> poll_once(Volume& volume, InodeId inode, FileLock lock) {
   // Otherwise two owners that both convert a shared lock would wait for each other.
   if (locked.error().number == EAGAIN && lock.kind == LockKind::kWholeFile) {
     lock.mode = LockMode::kUnlocked;
-    co_await apply_request(volume, inode, lock);
+    const Result<> unlocked = co_await apply_request(volume, inode, lock).capture();
+    if (!unlocked.ok()) co_return unlocked.error();
   }
   co_return locked.error();
 }
@@ -243,7 +244,9 @@ Task<std::optional<FileLock>> find_lock_conflict(Volume& volume, InodeId inode, 
   const auto stage = [&](Transaction& transaction) {
     return read_conflict(transaction, inode, token, lock);
   };
-  co_return co_await run_transaction(volume, stage);
+  const auto conflict = co_await run_transaction(volume, stage).capture();
+  if (!conflict.ok()) co_return conflict.error();
+  co_return *conflict;
 }
 
 }  // namespace minitx::fs

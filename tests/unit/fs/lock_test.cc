@@ -44,6 +44,15 @@ TEST_F(LockTest, ReportsTheConflictingLock) {
   EXPECT_EQ(std::get<LockMode>(get_conflict(first_, 1)), kUnlocked);
 }
 
+TEST_F(LockTest, TheTaskOfAFailedQueryBlocksNoOtherCall) {
+  run_task(fs_->unlink(root_, "lock"));
+  std::array queries = {first_->find_conflicting_lock(file_, kExclusiveLock),
+                        first_->find_conflicting_lock(file_, kExclusiveLock)};
+  for (auto& query : queries) query.start();
+  cluster_.run_until_idle();
+  EXPECT_TRUE(queries[1].is_finished());
+}
+
 TEST_F(LockTest, CallsTakeEffectInOrder) {
   std::vector<int> errors;
   for (uint64_t owner = 0; owner < 20; ++owner) {
