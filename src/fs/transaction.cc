@@ -99,7 +99,11 @@ Task<ByteView> Transaction::load(Address object, size_t length) {
 }
 
 bool Transaction::is_valid_address(Table table, Address address, size_t count) {
-  return volume_.geometry[table].contains(address, count) && volume_.channel.contains(address);
+  if (!volume_.geometry[table].contains(address, count)) return false;
+  if (volume_.channel.contains(address)) return true;
+  if (get_node_id(address) < kMaxNodeCount && get_offset(address) >= kGroupBytes)
+    unknown_address_ = address;
+  return false;
 }
 
 void Transaction::expect(Field field, ByteView expected) {
@@ -291,6 +295,11 @@ Task<> Transaction::confirm_error(Error error) {
   if (error.number == EINPROGRESS && volume_.state.is_registered()) request_repair(volume_);
   const bool is_derived =
       error.number != ERESTART && error.number != ETIMEDOUT && error.number != EINPROGRESS;
+  if (is_derived && unknown_address_ != 0) {
+    // The cluster may have grown. A read outside the known nodes makes the client find out.
+    (void)co_await volume_.channel.read(unknown_address_, 1, deadline_).capture();
+    if (volume_.channel.contains(unknown_address_)) co_return make_restart();
+  }
   if (!is_derived || confirmed_guard_count_ == guards_.size()) co_return error;
   keep_only_compares();
   if (is_fence_missing()) co_await append_fence_compare();

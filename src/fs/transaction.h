@@ -163,6 +163,7 @@ class Transaction {
   bool is_lock_change_ = false;
   Minitransaction items_;
   std::optional<NodeId> substitute_node_id_;  // For a node that is nearly full.
+  Address unknown_address_ = 0;               // One that is_valid_address found in no node.
   size_t read_count_ = 0;
   uint64_t min_block_count_ = 0;
   size_t confirmed_guard_count_ = 0;

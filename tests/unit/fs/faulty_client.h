@@ -15,7 +15,7 @@ class FaultyClient : public Client {
   explicit FaultyClient(MemoryCluster& cluster) : cluster_(cluster) {}
 
   std::unique_ptr<Session> create_session(SessionOptions options) override;
-  uint32_t get_node_count() override { return cluster_.get_node_count(); }
+  uint32_t get_node_count() override { return cluster_.get_node_count() - unknown_node_count; }
   StatusOr<uint64_t> get_node_size(NodeId node_id) override {
     return cluster_.get_node_size(node_id);
   }
@@ -32,6 +32,8 @@ class FaultyClient : public Client {
   void kill_after(uint64_t count) { remaining_count_ = count; }
   bool is_killed() const { return remaining_count_ == 0; }
 
+  // The last nodes, which this client has not heard of.
+  uint32_t unknown_node_count = 0;
   // Is called for each minitransaction that is sent.
   std::function<void(const Minitransaction&, const ExecuteOptions&)> on_execute;
 

@@ -38,6 +38,8 @@ class MemoryCluster::MemorySession : public Session {
       TransactionResult result;
       if (get_rollback_notice()) {
         result.status = {StatusCode::kRollback, "injected"};
+      } else if (is_probe_of_unknown_address(transaction)) {
+        result.status = {StatusCode::kInvalidArgument, "unknown address"};
       } else if (cluster_.draw(cluster_.abort_probability) ||
                  std::ranges::any_of(transaction.get_items(), [&](const auto& item) {
                    return cluster_.stopped_node_ids.contains(item.node_id);
@@ -83,6 +85,15 @@ class MemoryCluster::MemorySession : public Session {
   TransactionResult get_outcome(TransactionId, Duration) override { std::abort(); }
 
  private:
+  // execute_now aborts on any other item outside the nodes.
+  bool is_probe_of_unknown_address(const Minitransaction& transaction) const {
+    const auto& items = transaction.get_items();
+    return items.size() == 1 && items[0].kind == ItemKind::kRead && items[0].length == 1 &&
+           !is_data_map_read(items[0]) &&
+           (items[0].node_id >= cluster_.nodes_.size() ||
+            items[0].offset >= cluster_.nodes_[items[0].node_id].size);
+  }
+
   void schedule_event(std::function<void()> event) {
     cluster_.events_.emplace_back([event = std::move(event), token = std::weak_ptr(token_)] {
       if (!token.expired()) event();
