@@ -5,6 +5,7 @@
 namespace minitx::fs {
 
 FileLock decode_lock(const Reference& reference) {
+  if (reference.kind == StateKind::kLockWait) return {};
   return {.kind = reference.kind == StateKind::kRangeLock ? LockKind::kRange : LockKind::kWholeFile,
           .mode = reference.is_exclusive != 0 ? LockMode::kExclusive : LockMode::kShared,
           .first_offset = reference.first_offset,

@@ -24,19 +24,6 @@ void free_state_record(Transaction& transaction, Address address) {
   transaction.release(Table::kStates, address);
 }
 
-// Returns the inode of a reference. Its generation changes while it is being freed.
-Task<Inode> load_referenced_inode(Transaction& transaction, const StoredReference& stored) {
-  const Address address = stored.reference.inode;
-  if (!transaction.is_valid_address(Table::kInodes, address)) {
-    co_return make_invalid_reference_error(stored.address);
-  }
-  const ByteView bytes = co_await transaction.load(address, sizeof(Inode));
-  const auto inode = parse_bytes<Inode>(bytes);
-  transaction.expect_identity({address, offsetof(Inode, generation)}, view_bytes(inode.generation));
-  if (inode.generation == 0) co_return make_invalid_reference_error(stored.address);
-  co_return inode;
-}
-
 // Returns false if the hold remains, because the inode has more blocks to free.
 Task<bool> remove_hold(Transaction& transaction, const StoredReference& hold, InodeId id,
                        const Inode& inode) {
@@ -128,6 +115,18 @@ Task<Reference> load_reference(Transaction& transaction, Address address) {
   const ByteView bytes = co_await transaction.load(address, kStateBytes);
   transaction.expect({address}, bytes);
   co_return parse_bytes<Reference>(bytes);
+}
+
+Task<Inode> load_referenced_inode(Transaction& transaction, const StoredReference& stored) {
+  const Address address = stored.reference.inode;
+  if (!transaction.is_valid_address(Table::kInodes, address)) {
+    co_return make_invalid_reference_error(stored.address);
+  }
+  const ByteView bytes = co_await transaction.load(address, sizeof(Inode));
+  const auto inode = parse_bytes<Inode>(bytes);
+  transaction.expect_identity({address, offsetof(Inode, generation)}, view_bytes(inode.generation));
+  if (inode.generation == 0) co_return make_invalid_reference_error(stored.address);
+  co_return inode;
 }
 
 Task<Inode> load_referable_inode(Transaction& transaction, InodeId id) {

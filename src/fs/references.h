@@ -15,6 +15,8 @@ Token make_token(Volume& volume);
 
 // Returns and expects the record. Fails with EIO if `address` is not that of a state record.
 Task<Reference> load_reference(Transaction& transaction, Address address);
+// Returns the inode of a reference. Its generation changes while it is being freed.
+Task<Inode> load_referenced_inode(Transaction& transaction, const StoredReference& stored);
 
 // Like load_inode, and expects that the inode can take another reference.
 Task<Inode> load_referable_inode(Transaction& transaction, InodeId id);

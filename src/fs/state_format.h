@@ -25,7 +25,15 @@ struct ClientId {
   bool operator==(const ClientId&) const = default;
 };
 
-enum class StateKind : uint16_t { kFree, kClient, kHold, kRangeLock, kWholeFileLock, kLease };
+enum class StateKind : uint16_t {
+  kFree,
+  kClient,
+  kHold,
+  kRangeLock,
+  kWholeFileLock,
+  kLease,
+  kLockWait
+};
 
 // A superset of some node ids, modulo kBitCount.
 struct FencedNodes {
@@ -57,7 +65,8 @@ struct ClientRecord {
   FencedNodes fenced_nodes;
 };
 
-// A hold, which only keeps its inode from being freed, or one locked range.
+// A hold, which only keeps its inode from being freed, or one locked range. For kLockWait, which
+// counts as a lock without a range, see lock_waits.h.
 struct Reference {
   // A hold without a client marks an inode whose removal any client may finish.
   ClientId client;
@@ -74,7 +83,8 @@ struct Reference {
   uint32_t lock_version = 0;  // See OwnerLocks::version.
 
   bool is_lock() const {
-    return kind == StateKind::kRangeLock || kind == StateKind::kWholeFileLock;
+    return kind == StateKind::kRangeLock || kind == StateKind::kWholeFileLock ||
+           kind == StateKind::kLockWait;
   }
   bool has_same_owner(const Reference& other) const {
     return client == other.client && token == other.token;

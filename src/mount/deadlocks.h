@@ -1,10 +1,11 @@
-// Detects deadlocks among the POSIX locks of one mount.
+// Detects deadlocks among the POSIX locks of one mount. fs/lock_waits.h covers several.
 #pragma once
 
 #include <list>
 
 #include "fs/client_state.h"
 #include "mount/node_table.h"
+#include "mount/requests.h"
 
 namespace minitx::mount {
 
@@ -13,6 +14,13 @@ struct LockWait {
   NodePointer node;
   LockOwner owner;
   fs::FileLock lock;
+};
+
+// Shared by a waiting call and the task that searches for a deadlock across mounts.
+struct DeadlockSearch {
+  const Request* request = nullptr;  // Null once the wait has ended.
+  bool may_have_records = false;
+  bool has_deadlock = false;
 };
 
 // Returns whether `wait` depends, through `waits`, on a lock of its own owner.

@@ -181,6 +181,8 @@ class Server {
 
   // For an owner that may have locks. If `lock` is an unlock, this also applies it.
   Task<> prepare_lock_change(NodePointer node, fs::FileLock lock);
+  std::vector<fs::OwnerKey> list_held_locks(const LockOwner& owner) const;
+  Task<> search_for_deadlock(LockWait wait, std::shared_ptr<DeadlockSearch> search);
   Task<> wait_for_lock(Request& request, LockWait wait);
   // Moves the error of Node::has_kernel_writeback_error from the kernel to the mount.
   Task<> take_writeback_error(const Request& request, NodePointer node);

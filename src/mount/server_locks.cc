@@ -1,5 +1,4 @@
 // The requests of Server about file locks. The library keeps the locks of all mounts.
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -8,6 +7,7 @@
 
 #include "fs/errors.h"
 #include "fs/lock_ranges.h"
+#include "fs/lock_waits.h"
 #include "minitx/fs/parallel.h"
 #include "mount/attributes.h"
 #include "mount/file_updates.h"
@@ -15,8 +15,21 @@
 #include "runtime/file_descriptor.h"
 
 namespace minitx::mount {
+namespace {
 
 using fs::kDone;
+
+constexpr Duration kDeadlockSearchInterval = std::chrono::milliseconds(200);
+constexpr Duration kWaitPollDelay = std::chrono::milliseconds(2);
+// An unavailable node of another locked file must not block the end of a wait.
+constexpr Duration kWaitRemovalTimeout = std::chrono::seconds(1);
+
+// Linux detects no deadlock of flock or OFD locks, and a request does not mark the latter.
+bool is_posix_lock_wait(const SystemCall& call) {
+  return call.number == SYS_fcntl && call.arguments[1] == F_SETLKW;
+}
+
+}  // namespace
 
 Task<> Server::get_lock(Request& request, fuse_ino_t node_id, fs::FileLock lock) {
   const NodePointer node = nodes_.get_node(node_id);
@@ -34,25 +47,74 @@ Task<> Server::get_lock(Request& request, fuse_ino_t node_id, fs::FileLock lock)
   co_return kDone;
 }
 
+std::vector<fs::OwnerKey> Server::list_held_locks(const LockOwner& owner) const {
+  std::vector<fs::OwnerKey> keys;
+  for (const auto& [key, locks] : file_system_.get_volume().state.locks) {
+    const NodePointer node = nodes_.find_node(0, locks.inode);
+    if (node && !locks.ranges.empty() && node->get_lock_holder_id(owner) == std::get<2>(key)) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+Task<> Server::search_for_deadlock(LockWait wait, std::shared_ptr<DeadlockSearch> search) {
+  fs::Volume& volume = file_system_.get_volume();
+  const auto store_wait = [&] {
+    return fs::store_lock_wait(volume, list_held_locks(wait.owner), wait.node->get_inode(),
+                               wait.lock);
+  };
+  for (auto next_time = Clock::now() + kDeadlockSearchInterval; search->request != nullptr;) {
+    if (Clock::now() >= next_time && !search->has_deadlock && !search->request->is_abandoned()) {
+      if (is_posix_lock_wait(read_system_call(search->request->get_caller().pid))) {
+        search->may_have_records = true;
+        const fs::Result<bool> is_stored = co_await store_wait().capture();
+        search->has_deadlock = is_stored.ok() && !*is_stored;
+      }
+      next_time = Clock::now() + kDeadlockSearchInterval;
+    }
+    co_await volume.channel.sleep_for(kWaitPollDelay);
+  }
+  wait.lock.mode = fs::LockMode::kUnlocked;
+  while (search->may_have_records) {
+    const fs::Result<bool> removed = co_await store_wait().capture();
+    search->may_have_records = !is_stopping_ && (removed.error().number == ETIMEDOUT ||
+                                                 removed.error().number == EINPROGRESS);
+  }
+  co_return kDone;
+}
+
 Task<> Server::wait_for_lock(Request& request, LockWait wait) {
   fs::Volume& volume = file_system_.get_volume();
   if (has_deadlock(volume.state, lock_waits_, wait)) {
-    // Linux detects no deadlock of flock or OFD locks, and a request does not mark the latter.
     const SystemCall call = co_await wait_for_system_call(volume, request);
-    if (call.number == SYS_fcntl && call.arguments[1] == F_SETLKW) {
+    if (is_posix_lock_wait(call)) {
       co_return fs::make_errno(EDEADLK, "deadlock at inode_number={}",
                                wait.node->get_inode().number);
     }
   }
   const auto position = lock_waits_.insert(lock_waits_.end(), wait);
-  const absl::Cleanup end_wait = [this, position] { lock_waits_.erase(position); };
+  const auto search = std::make_shared<DeadlockSearch>(DeadlockSearch{&request});
+  if (wait.lock.kind == fs::LockKind::kRange && !list_held_locks(wait.owner).empty()) {
+    requests_.start_background_task(search_for_deadlock(wait, search));
+  }
   const std::function<bool()> is_cancelled = [&] {
     request.record_progress();
-    return request.is_interrupted() || is_stopping_;
+    return request.is_interrupted() || is_stopping_ || search->has_deadlock;
   };
   const fs::Result<> locked =
       co_await file_system_.wait_for_lock(wait.node->get_inode(), wait.lock, is_cancelled)
           .capture();
+  lock_waits_.erase(position);
+  search->request = nullptr;
+  const Clock::time_point deadline =
+      Clock::now() + std::min(kWaitRemovalTimeout, options_.timeout / 2);
+  while (search->may_have_records && Clock::now() < deadline) {
+    co_await volume.channel.sleep_for(kWaitPollDelay);
+  }
+  if (locked.error().number == EINTR && search->has_deadlock) {
+    co_return fs::make_errno(EDEADLK, "deadlock at inode_number={}", wait.node->get_inode().number);
+  }
   if (locked.error().number == EINTR && is_stopping_) {
     co_return fs::make_errno(ENOTCONN, "the mount is stopping");
   }

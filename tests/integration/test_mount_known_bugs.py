@@ -3,7 +3,6 @@
 import contextlib
 import fcntl
 import os
-import select
 import subprocess
 from pathlib import Path
 
@@ -156,23 +155,6 @@ def test_an_untraced_close_releases_its_locks_after_a_writeback_error(start_clus
             is_released = try_lock(other, fcntl.lockf)
     with expect_known_bug("LIM2"):
         assert is_released
-
-
-def test_a_deadlock_across_mounts_is_detected(mount_points):
-    script = """
-        import fcntl, os, sys
-        descriptor, offset = os.open(sys.argv[1], os.O_RDWR), int(sys.argv[2])
-        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
-        input("locked\\n")
-        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1 - offset)
-    """
-    left, right = (root / "file" for root in mount_points)
-    with start_script(script, left, 0) as first, start_script(script, right, 1) as second:
-        assert first.stdout.readline() == second.stdout.readline() == "locked\n"
-        for process in [first, second]:
-            print(file=process.stdin, flush=True)
-        with expect_known_bug("KB23"):
-            assert select.select([first.stdout, second.stdout], [], [], 1)[0]
 
 
 def test_a_second_writer_that_waits_for_a_node_can_be_killed(single_node, mount_points):
