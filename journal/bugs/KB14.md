@@ -11,9 +11,9 @@ the differing bytes under a mask, and never extends the file. The kernel may zer
 look like a store over another mount's append. So a page is filled only up to the largest size that the kernel can have.
 
 A store of the value that the page already shows cannot be detected. It counts as preceding another mount's write of that byte.
-A lock refreshes the pages, so this does not affect stores under one.
+That was a bug, [FS1](FS1.md), unless the two are concurrent.
 
-**Cost.** Memory for the copies. Every 100 ms, if they exceed 256 MiB, the mount writes back and drops the oldest pages, so a larger
+**Cost.** Memory for the copies. Every 100 ms, if they exceed [a limit](FS9.md), the mount writes back and drops the oldest pages, so a larger
 working set is read again. Not measured.
 
 **Tests.** `test_mount_mappings.py`.

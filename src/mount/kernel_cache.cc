@@ -1,18 +1,22 @@
 #include "mount/kernel_cache.h"
 
 #include <linux/fuse.h>
+#include <malloc.h>
 #include <sys/uio.h>
 
 #include <array>
 #include <coroutine>
 
 #include "fs/errors.h"
+#include "mount/memory_limit.h"
 
 namespace minitx::mount {
 namespace {
 
-constexpr size_t kMaxPageCopyBytes = size_t{256} << 20;
-constexpr size_t kRetainedPageCopyBytes = size_t{224} << 20;
+// The copies may take the larger of these bytes and this fraction of the memory.
+constexpr size_t kMinPageCopyLimitBytes = size_t{256} << 20;
+constexpr size_t kMemoryFractionDivisor = 16;
+constexpr double kRetainedShare = 0.875;
 constexpr size_t kMaxRetrievalBytes = size_t{128} << 10;
 // A FUSE_NOTIFY_STORE that takes longer waits for a page, and has already set the size.
 constexpr Duration kRaiseTimeout = std::chrono::seconds(1);
@@ -90,9 +94,18 @@ fs::Task<> KernelCache::limit_page_copies() {
   std::erase_if(nodes, [](const auto& node) { return node->page_copies.get_byte_count() == 0; });
   size_t byte_count = 0;
   for (const NodePointer& node : nodes) byte_count += node->page_copies.get_byte_count();
-  if (byte_count <= kMaxPageCopyBytes) co_return fs::kDone;
+  peak_page_copy_bytes_ = std::max(peak_page_copy_bytes_, byte_count);
+  if (peak_page_copy_bytes_ > 2 * std::max(byte_count, kMinPageCopyLimitBytes)) {
+    malloc_trim(0);
+    peak_page_copy_bytes_ = byte_count;
+  }
+  if (byte_count <= kMinPageCopyLimitBytes) co_return fs::kDone;
+  const size_t limit =
+      std::max(kMinPageCopyLimitBytes, read_memory_limit_bytes() / kMemoryFractionDivisor);
+  if (byte_count <= limit) co_return fs::kDone;
   is_limiting_page_copies_ = true;
-  const double share = 1 - kRetainedPageCopyBytes / static_cast<double>(byte_count);
+  const double share =
+      1 - kRetainedShare * static_cast<double>(limit) / static_cast<double>(byte_count);
   for (const NodePointer& node : nodes) (void)co_await drop_oldest_pages(node, share).capture();
   is_limiting_page_copies_ = false;
   co_return fs::kDone;

@@ -40,7 +40,7 @@ class KernelCache {
   // before the reply to a read, write, truncation or fsync, during which the kernel holds locks
   // that this needs. The kernel discards the attributes from the requests that are in flight.
   fs::Task<> invalidate_pages(NodePointer node);
-  // Drops the oldest copied pages if all exceed 256 MiB. The kernel does not report its evictions.
+  // Drops the oldest copied pages above their limit. The kernel does not report its evictions.
   fs::Task<> limit_page_copies();
   // Calls invalidate_pages unless the pages have `data_version`, which was just read.
   fs::Task<> revalidate_pages(NodePointer node, uint64_t data_version);
@@ -86,6 +86,7 @@ class KernelCache {
   absl::flat_hash_set<Retrieval*> retrievals_;
   uint32_t job_count_ = 0;
   bool is_limiting_page_copies_ = false;
+  size_t peak_page_copy_bytes_ = 0;  // Since their free memory was last returned to the kernel.
   NotifierPool notifiers_;
 };
 

@@ -5,12 +5,14 @@ import ctypes
 import fcntl
 import mmap
 import os
+import resource
 import time
 
 import pytest
 from local_cluster import wait_until
 from mounts import (
     make_directory_on_node,
+    mount_file_system,
     mount_twice,
     open_descriptor,
     pause_process,
@@ -98,7 +100,10 @@ def is_page_resident(memory, offset):
 
 
 def test_the_limit_on_writable_pages_drops_only_the_oldest(start_cluster, tmp_path):
-    with mount_twice(start_cluster(node_count=1, replica_count=1), tmp_path) as (left, _):
+    left = tmp_path / "left"
+    with mount_file_system(start_cluster(node_count=1, replica_count=1), left) as process:
+        # A sixteenth of this is 256 MiB.
+        resource.prlimit(process.pid, resource.RLIMIT_DATA, (4 << 30, 4 << 30))
         with open(left / "file", "w+b") as file:
             file.truncate(260 << 20)
             with mmap.mmap(file.fileno(), 0) as memory:
@@ -107,6 +112,18 @@ def test_the_limit_on_writable_pages_drops_only_the_oldest(start_cluster, tmp_pa
                 # An invalidation of the whole file would reach the later pages meanwhile.
                 time.sleep(0.5)
                 assert is_page_resident(memory, 200 << 20)
+
+
+@pytest.mark.skipif(os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE < 6 << 30, reason="needs 6 GiB")
+def test_a_large_writable_mapping_stays_cached(start_cluster, tmp_path):
+    with mount_twice(start_cluster(node_count=1, replica_count=1), tmp_path) as (left, _):
+        with open(left / "file", "w+b") as file:
+            file.truncate(320 << 20)
+            with mmap.mmap(file.fileno(), 0) as memory:
+                assert not any(memory[::mmap.PAGESIZE])
+                # The mount applies its limit every 100 ms.
+                time.sleep(0.5)
+                assert is_page_resident(memory, 0)
 
 
 def test_a_writeback_does_not_drop_the_pages_of_its_mount(start_cluster, tmp_path):
