@@ -17,6 +17,7 @@
 #include "config/text.h"
 #include "config/units.h"
 #include "server/address_space.h"
+#include "server/directory_ownership.h"
 #include "server/heap_trimmer.h"
 #include "server/local_addresses.h"
 
@@ -167,6 +168,7 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
       creates_cluster ? plan_restored_cluster(catalog, options.replica_count, path.parent_path())
                       : load_cluster_config(path));
   MINITX_ASSIGN_OR_RETURN(auto replicas, select_local_processes(config, options.filter));
+  MINITX_RETURN_IF_ERROR(check_directory_ownership(config, replicas));
   MINITX_RETURN_IF_ERROR(check_restore_target(catalog, config, replicas));
   MINITX_RETURN_IF_ERROR(check_local_address_space(config, replicas));
   std::erase_if(replicas, [](const ClusterProcess& process) { return process.is_manager(); });

@@ -50,7 +50,7 @@ Status create_loopback_cluster(const std::string& cluster_file, PlacementOptions
                         process.data_directory, cluster_file);
     }
   }
-  MINITX_RETURN_IF_ERROR(format_replicas(config.cluster_id, processes).status());
+  MINITX_RETURN_IF_ERROR(format_replicas(config, processes).status());
   return save_cluster_config(config, cluster_file);
 }
 
@@ -77,7 +77,7 @@ Status run_format(const LifecycleOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
   MINITX_RETURN_IF_ERROR(check_local_address_space(config, processes));
   MINITX_ASSIGN_OR_RETURN(const size_t count, options.is_node_lost
-                                                  ? format_replicas(config.cluster_id, processes)
+                                                  ? format_replicas(config, processes)
                                                   : format_new_replicas(config, processes));
   fmt::print("formatted {}\n", format_count(count, "replica"));
   return {};

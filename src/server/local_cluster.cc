@@ -9,6 +9,7 @@
 #include "administration/health.h"
 #include "config/units.h"
 #include "control/quorum.h"
+#include "server/directory_ownership.h"
 #include "server/launcher.h"
 #include "server/process_filter.h"
 #include "server/process_lock.h"
@@ -212,12 +213,13 @@ StatusOr<size_t> format_new_replicas(const ClusterConfig& config,
                       "run `minitx restore` on this host, then `minitx up` without --format",
                       process.get_name(), config.restored_node_count);
   }
-  return format_replicas(config.cluster_id, new_replicas);
+  return format_replicas(config, new_replicas);
 }
 
 StatusOr<size_t> start_local_processes(const std::string& cluster_file, const ClusterConfig& config,
                                        std::span<const ClusterProcess> processes,
                                        Duration timeout) {
+  MINITX_RETURN_IF_ERROR(check_directory_ownership(config, processes));
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
   ProcessLauncher launcher(cluster_file, config, processes);
   StartMonitor monitor(*client);

@@ -14,6 +14,7 @@
 #include "replica/replica.h"
 #include "runtime/linux_disk.h"
 #include "runtime/signal_watcher.h"
+#include "server/directory_ownership.h"
 #include "server/heap_trimmer.h"
 #include "server/process_lock.h"
 
@@ -158,15 +159,18 @@ StatusOr<size_t> format_batch(ClusterId cluster_id, std::span<const ClusterProce
 }  // namespace
 
 Status run_server(const ClusterConfig& config, const ClusterProcess& process) {
+  MINITX_RETURN_IF_ERROR(check_directory_ownership(config, {&process, 1}));
   return Server(config, process).run();
 }
 
-StatusOr<size_t> format_replicas(ClusterId cluster_id, std::span<const ClusterProcess> processes) {
+StatusOr<size_t> format_replicas(const ClusterConfig& config,
+                                 std::span<const ClusterProcess> processes) {
+  MINITX_RETURN_IF_ERROR(check_directory_ownership(config, processes));
   size_t formatted_count = 0;
   while (!processes.empty()) {
     const size_t batch_size = std::min(processes.size(), kFormatBatchSize);
     MINITX_ASSIGN_OR_RETURN(const size_t count,
-                            format_batch(cluster_id, processes.first(batch_size)));
+                            format_batch(config.cluster_id, processes.first(batch_size)));
     formatted_count += count;
     processes = processes.subspan(batch_size);
   }

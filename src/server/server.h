@@ -15,6 +15,7 @@ Status run_server(const ClusterConfig& config, const ClusterProcess& process);
 
 // Prepares the data directories of the replicas among `processes` for their nodes' first start.
 // Skips those that already hold a replica, and returns the number of the others.
-StatusOr<size_t> format_replicas(ClusterId cluster_id, std::span<const ClusterProcess> processes);
+StatusOr<size_t> format_replicas(const ClusterConfig& config,
+                                 std::span<const ClusterProcess> processes);
 
 }  // namespace minitx

@@ -145,10 +145,12 @@ def test_owner_of_the_cluster_file_cannot_make_root_write_elsewhere(cluster, tmp
     assert '"node-0-0"' in text
     cluster.cluster_file.write_text(text.replace('"node-0-0"', f'"{target}"'))
     os.chown(cluster.cluster_file, USER_ID, USER_ID)
-    cluster.run("format", check=False)
+    old_paths = set(tmp_path.iterdir())
+    for arguments in [["format"], ["up"], ["up", "--format"], ["node", "--node", 0]]:
+        assert f"user_id={USER_ID}" in cluster.run(*arguments, check=False).stderr
     assert target.stat().st_mode & 0o777 == 0o755
-    with expect_known_bug("HOST12"):
-        assert not list(target.iterdir())
+    assert not list(target.iterdir())
+    assert set(tmp_path.iterdir()) == old_paths
 
 
 @pytest.mark.parametrize("name", ["node-0-0.lock", "node-0-0"])

@@ -1,0 +1,16 @@
+// Keeps the owner of cluster.toml from directing the writes of root.
+#pragma once
+
+#include <span>
+
+#include "config/cluster_process.h"
+#include "minitx/status.h"
+
+namespace minitx {
+
+// If root uses the file of another user, fails unless that user owns the directory in which each of
+// `processes` gets its data directory, lock file and log.
+Status check_directory_ownership(const ClusterConfig& config,
+                                 std::span<const ClusterProcess> processes);
+
+}  // namespace minitx
