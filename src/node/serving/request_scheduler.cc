@@ -11,7 +11,8 @@ namespace {
 constexpr int kMinShareDivisor = 4;
 constexpr size_t kMinBulkBytes = size_t{16} << 10;
 // These limit the unpersisted large updates: the second for kSharingDuration after each small
-// request. The first is below ReplicaOptions::max_unpersisted_bytes, where every update waits.
+// or early request. The first is below ReplicaOptions::max_unpersisted_bytes, where every update
+// waits.
 constexpr size_t kMaxBulkBytes = size_t{32} << 20;
 constexpr size_t kMaxSharedBulkBytes = size_t{4} << 20;
 constexpr Duration kSharingDuration = 10s;
@@ -39,7 +40,9 @@ bool is_late(const Request& request, TimePoint now) {
 }  // namespace
 
 void RequestScheduler::submit_request(Request& request) {
-  if (!is_bulk(request)) sharing_end_time_ = request.arrival_time + kSharingDuration;
+  if (!is_bulk(request) || !request.prepare.await_persistence) {
+    sharing_end_time_ = request.arrival_time + kSharingDuration;
+  }
   const FairQueue& queue = select_queue(request);
   if (bypasses_queue(request) || (queue.is_empty() && !is_blocked(queue) && has_budget())) {
     run_request(request);
@@ -161,6 +164,7 @@ Duration RequestScheduler::run_request(Request& request) {
   }
   if (bulk_bytes > 0 && context_.log.get_last_lsn() > previous_lsn) {
     bulk_window_.add_bytes(context_.log.get_last_lsn(), bulk_bytes);
+    if (bulk_window_.get_byte_count() > kMaxSharedBulkBytes) context_.speculation.record_backlog();
   }
   // The process may have been paused meanwhile, which is not the client's debt.
   const Duration cost = std::min(context_.scheduler.read_clock() - start_time, 100 * kPassBudget);

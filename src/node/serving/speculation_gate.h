@@ -29,8 +29,10 @@ class SpeculationGate {
   }
   void end_large_update() {
     --large_update_count_;
-    last_large_lsn_ = log_.get_last_lsn();
+    record_backlog();
   }
+  // The present records are too large for any later one to be persisted soon.
+  void record_backlog() { last_large_lsn_ = log_.get_last_lsn(); }
   // Returns whether a record from before the large updates is unpersisted.
   bool is_draining() const { return log_.get_persisted_lsn() < last_early_lsn_; }
 

@@ -44,5 +44,37 @@ TEST(LargeUpdateTest, RequestWithManyItemsRunsAfterEarlyResultsArePersisted) {
   }
 }
 
+class WriteBurstTest : public testing::Test {
+ protected:
+  // Returns whether the update commits, and its result may be given early.
+  bool allows_early_result(size_t byte_count, bool awaits_persistence = false) {
+    auto attempt =
+        client_.create_attempt(Minitransaction().write(0, offset_, Bytes(byte_count, 'a')));
+    offset_ += byte_count;
+    attempt.prepare.await_persistence = awaits_persistence;
+    return client_.deliver_prepare(attempt, 0) == Verdict::kCommitted &&
+           get_oldest_origin_time(client_.get_reply(attempt, 0).vector) >=
+               client_.get_time() - kSpeculationLimit;
+  }
+
+  ScriptedCluster cluster_{1, 16 << 20};
+  ScriptedClient client_{cluster_, 1};
+  uint64_t offset_ = 0;
+};
+
+TEST_F(WriteBurstTest, EarlyResultsCoverFewUnpersistedBytes) {
+  int early_count = 0;
+  for (int count = 0; count < 12; ++count) early_count += allows_early_result(1 << 20);
+  EXPECT_GT(early_count, 0);
+  EXPECT_LE(early_count, 4);
+}
+
+TEST_F(WriteBurstTest, NoEarlyResultFollowsABacklogOfDurableWrites) {
+  for (int count = 0; count < 12; ++count) allows_early_result(1 << 20, true);
+  EXPECT_FALSE(allows_early_result(8));
+  cluster_.persist_log(0);
+  EXPECT_TRUE(allows_early_result(8));
+}
+
 }  // namespace
 }  // namespace minitx
