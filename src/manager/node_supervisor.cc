@@ -130,7 +130,7 @@ void NodeSupervisor::detach_replica(size_t index) {
   replicas_[index] = {};
   if (promoted_index_ == index) promoted_index_.reset();
   detector_.store_persisted_lsn(node_id_);
-  record_presence();
+  detector_.record_presence(node_id_, has_reporting_quorum());
   advance();
 }
 
@@ -145,7 +145,7 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   detect_lag(replica.report.status);
   replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_});
   detector_.raise_persisted_lsn(node_id_, report.status.persisted_lsn);
-  record_presence();
+  detector_.record_presence(node_id_, has_reporting_quorum());
   if (old_status.is_serving && !report.status.is_serving) {
     finished_ballot_ = old_status.ballot;
     reset_consultation();
@@ -155,6 +155,12 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   }
   if (has_reporting_quorum()) confirm_state();
   if (!is_ballot_confirmed_ && find_attached_quorum() != QuorumKind::kNone) confirm_ballot();
+  if (report.status.is_serving &&
+      report.status.ballot == keeper_.get_state().ballots[node_id_].ballot) {
+    // A log shrinks only with the memory of its process. The election then checks every copy.
+    if (report.status.last_lsn < primary_persisted_lsn_) start_election();
+    primary_persisted_lsn_ = std::max(primary_persisted_lsn_, report.status.persisted_lsn);
+  }
   advance();
 }
 
@@ -289,13 +295,15 @@ bool NodeSupervisor::is_forced() const {
   return replicas_[best_index].report.end_lsn >= forced_recovery_->end_lsn;
 }
 
-std::optional<NodeId> NodeSupervisor::find_first_start_witness() const {
+std::optional<std::string> NodeSupervisor::find_first_start_witness() const {
   const bool is_first_start =
       get_entry_ballot() == 0 && std::ranges::all_of(replicas_, [](const ReplicaView& replica) {
         return replica.report.status.last_lsn == 0;
       });
-  return is_first_start && may_be_old_ && !is_forced() ? host_.find_unconfirmed_node()
-                                                       : std::nullopt;
+  if (!is_first_start || !may_be_old_ || is_forced()) return std::nullopt;
+  const std::optional<NodeId> witness_id = host_.find_unconfirmed_node();
+  return witness_id ? fmt::format("the replicas of node {}", *witness_id)
+                    : detector_.find_unmerged_witness();
 }
 
 // A peer's answer can arrive after the promotion, and even after the failure entry.
@@ -342,14 +350,11 @@ bool NodeSupervisor::has_reporting_quorum() const {
   return has_quorum_among([](const ReplicaView&) { return true; });
 }
 
-void NodeSupervisor::record_presence() {
-  const auto is_responsive = [](const ReplicaView& replica) { return !replica.is_unresponsive; };
-  detector_.record_presence(node_id_, has_quorum_among(is_responsive));
-}
-
-void NodeSupervisor::mark_unresponsive(size_t index) {
-  replicas_[index].is_unresponsive = true;
-  record_presence();
+void NodeSupervisor::record_answer(size_t index, uint64_t poll_id) {
+  replicas_[index].answered_poll_id = std::max(replicas_[index].answered_poll_id, poll_id);
+  if (has_quorum_among([&](const ReplicaView& view) { return view.answered_poll_id >= poll_id; })) {
+    detector_.record_answer(node_id_, poll_id);
+  }
 }
 
 std::optional<size_t> NodeSupervisor::find_blank_replica() const {
@@ -704,11 +709,10 @@ NodeStatus NodeSupervisor::get_status() const {
     status.needs_operator = true;
   } else if (host_.is_adopting_state()) {
     status.wait_reason = "the manager is collecting the replicas' state";
-  } else if (const std::optional<NodeId> witness_id = find_first_start_witness()) {
-    status.wait_reason = fmt::format(
-        "the first start waits for the replicas of node {}, which may know that this node has "
-        "served before",
-        *witness_id);
+  } else if (const std::optional<std::string> first_witness = find_first_start_witness()) {
+    status.wait_reason =
+        fmt::format("the first start waits for {}, which may know that this node has served before",
+                    *first_witness);
     status.needs_operator = true;
   } else if (status.ballot == kMaxBallot && open_ballot_ == 0 && has_lost_primary()) {
     status.wait_reason = fmt::format(

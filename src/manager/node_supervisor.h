@@ -40,7 +40,8 @@ class NodeSupervisor {
   void detach_replica(size_t index);
   void handle_report(size_t index, const Report& report);
   // The replica counts as down in get_status until its next report.
-  void mark_unresponsive(size_t index);
+  void mark_unresponsive(size_t index) { replicas_[index].is_unresponsive = true; }
+  void record_answer(size_t index, uint64_t poll_id);
   // Asks every attached replica that is not stopping for a Report.
   void request_reports();
   // Polls the replicas, or starts an election if a quorum has answered that poll. The primary
@@ -65,6 +66,7 @@ class NodeSupervisor {
     Report report;
     bool is_unresponsive = false;
     TimePoint report_time;
+    uint64_t answered_poll_id = 0;
   };
 
   // An operator's permission, until the next failure entry. It covers no log that ends before
@@ -102,13 +104,12 @@ class NodeSupervisor {
   std::optional<std::string> find_missing_updates() const;
   std::string describe_missing_replicas(std::span<const ReplicaStatus> statuses) const;
 
-  // Returns a node that may know that this one, whose copies are blank, has served before.
-  std::optional<NodeId> find_first_start_witness() const;
+  // Describes a server that may know that this node, whose copies are blank, has served before.
+  std::optional<std::string> find_first_start_witness() const;
 
   // Returns whether only other nodes can tell that the fenced replicas have every persisted record.
   bool needs_witnesses() const;
 
-  void record_presence();
   // Returns a replica that delays the node's first failure entry, after which its blank copy would
   // count as a lost disk.
   std::optional<size_t> find_blank_replica() const;
@@ -160,6 +161,8 @@ class NodeSupervisor {
   // The primary of this ballot has reported its persisted LSN after it stopped serving. This is not
   // stored, because a reverted store would present it as proof.
   Ballot finished_ballot_ = 0;
+  // The highest that a serving primary has reported itself.
+  Lsn primary_persisted_lsn_ = 0;
   std::optional<ForcedRecovery> forced_recovery_;
 
   // The ballot that this manager issued and has given to no replica yet, or 0.

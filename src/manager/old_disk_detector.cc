@@ -12,6 +12,10 @@ namespace {
 
 constexpr Duration kPresenceCheckInterval = 10ms;
 
+std::string describe_replicas(size_t node_id) {
+  return fmt::format("the replicas of node {}", node_id);
+}
+
 }  // namespace
 
 OldDiskDetector::OldDiskDetector(const ManagerOptions& options, Scheduler& scheduler,
@@ -22,8 +26,8 @@ OldDiskDetector::OldDiskDetector(const ManagerOptions& options, Scheduler& sched
       consultation_timer_(scheduler),
       store_timer_(scheduler) {}
 
-void OldDiskDetector::add_node(NodeId node_id) {
-  nodes_.emplace_back();
+void OldDiskDetector::add_node(NodeId node_id, bool is_inherited) {
+  nodes_.push_back({.is_inherited = is_inherited});
   if (!is_rule_enabled(SafetyRule::kStoredPersistedLsn)) return;
   raise_persisted_lsn(node_id, keeper_.get_stored_state().ballots[node_id].persisted_lsn);
 }
@@ -90,62 +94,79 @@ std::optional<std::string> OldDiskDetector::find_missing_updates(NodeId node_id,
       end_lsn, persisted_lsn);
 }
 
-void OldDiskDetector::record_presence(NodeId node_id, bool is_present) {
-  if (std::exchange(nodes_[node_id].is_present, is_present) && !is_present) ++departure_count_;
+void OldDiskDetector::record_answer(NodeId node_id, uint64_t poll_id) {
+  nodes_[node_id].answered_poll_id = std::max(nodes_[node_id].answered_poll_id, poll_id);
+}
+
+bool OldDiskDetector::awaits_answer(NodeId node_id, const Consultation& consultation,
+                                    NodeId witness_id) const {
+  const NodeEvidence& witness = nodes_[witness_id];
+  return witness_id != node_id && witness.answered_poll_id < consultation.first_poll_id &&
+         (witness.is_inherited || get_failure_log().find_latest_entry(witness_id) != nullptr);
 }
 
 std::optional<std::string> OldDiskDetector::find_absent_witness(NodeId node_id) const {
-  for (NodeId witness_id = 0; witness_id < nodes_.size(); ++witness_id) {
-    if (witness_id != node_id && !nodes_[witness_id].is_present &&
-        get_failure_log().find_latest_entry(witness_id) != nullptr) {
-      return fmt::format("the replicas of node {}", witness_id);
-    }
+  const auto found = consultations_.find(node_id);
+  if (found == consultations_.end() || !found->second.awaits_witnesses ||
+      std::ranges::binary_search(open_poll_ids_, found->second.first_poll_id)) {
+    return std::nullopt;
   }
+  for (NodeId witness_id = 0; witness_id < nodes_.size(); ++witness_id) {
+    if (awaits_answer(node_id, found->second, witness_id)) return describe_replicas(witness_id);
+  }
+  return find_unmerged_witness();
+}
+
+std::optional<std::string> OldDiskDetector::find_unmerged_witness() const {
+  if (nodes_.size() < file_node_count_) return describe_replicas(nodes_.size());
   if (const std::string* address = consensus_ ? consensus_->find_unmerged_manager() : nullptr) {
     return "manager " + *address;
   }
   return std::nullopt;
 }
 
+std::vector<NodeId> OldDiskDetector::list_consulted_nodes() const {
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(consultations_.size());
+  for (const auto& [node_id, consultation] : consultations_) node_ids.push_back(node_id);
+  return node_ids;
+}
+
 void OldDiskDetector::consult_peers(NodeId node_id, bool awaits_witnesses, Task on_done) {
   nodes_[node_id].consulted_ballot = get_failure_log().find_latest_entry(node_id)->ballot;
-  consultations_[node_id] = {.id = ++nodes_[node_id].consultation_id,
-                             .awaits_witnesses = awaits_witnesses,
-                             .on_done = std::move(on_done)};
-  schedule_consultations();
+  if (is_rule_enabled(SafetyRule::kPeerConsultation)) {
+    consultations_[node_id] = {request_poll(node_id), awaits_witnesses, std::move(on_done)};
+  } else {
+    consultations_[node_id] = {.on_done = std::move(on_done)};
+    consultation_timer_.defer([this] { advance_consultations(); });
+  }
 }
 
-void OldDiskDetector::schedule_consultations() {
-  consultation_timer_.defer([this] { start_due_consultations(); });
+uint64_t OldDiskDetector::request_poll(NodeId node_id) {
+  return open_poll_ids_.emplace_back(poll_replicas_(node_id, [this] {
+    open_poll_ids_.pop_front();
+    consultation_timer_.defer([this] { advance_consultations(); });
+  }));
 }
 
-void OldDiskDetector::start_due_consultations() {
-  for (auto& [node_id, consultation] : std::exchange(consultations_, {})) {
-    if (consultation.has_polled && find_absent_witness(node_id)) {
-      consultations_.try_emplace(node_id, std::move(consultation));
-    } else if (!is_rule_enabled(SafetyRule::kPeerConsultation)) {
-      consultation.on_done();
-    } else {
-      poll_peers(node_id, std::move(consultation));
+void OldDiskDetector::advance_consultations() {
+  for (const NodeId node_id : list_consulted_nodes()) {
+    const Consultation& consultation = consultations_.at(node_id);
+    if (std::ranges::binary_search(open_poll_ids_, consultation.first_poll_id)) continue;
+    if (!find_absent_witness(node_id)) {
+      consultations_.extract(node_id).mapped().on_done();
+      continue;
+    }
+    // A witness may have connected after the last poll.
+    for (NodeId witness_id = 0; witness_id < nodes_.size() && open_poll_ids_.empty();
+         ++witness_id) {
+      if (nodes_[witness_id].is_present && awaits_answer(node_id, consultation, witness_id)) {
+        request_poll(node_id);
+      }
     }
   }
-  if (consultations_.empty()) return;
-  consultation_timer_.start_after(kPresenceCheckInterval, [this] { start_due_consultations(); });
-}
-
-// A node that disconnects or times out during the poll has not answered.
-void OldDiskDetector::poll_peers(NodeId node_id, Consultation consultation) {
-  consultation.has_polled = true;
-  const bool is_complete = !find_absent_witness(node_id);
-  poll_replicas_(node_id, [this, node_id, is_complete, count = departure_count_,
-                           polled = std::move(consultation)]() mutable {
-    if (polled.id != nodes_[node_id].consultation_id) return;
-    if (!polled.awaits_witnesses || (is_complete && count == departure_count_)) {
-      return polled.on_done();
-    }
-    consultations_[node_id] = std::move(polled);
-    schedule_consultations();
-  });
+  if (consultations_.empty() || consultation_timer_.is_pending()) return;
+  consultation_timer_.start_after(kPresenceCheckInterval, [this] { advance_consultations(); });
 }
 
 bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {

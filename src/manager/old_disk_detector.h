@@ -2,6 +2,7 @@
 // that it or any replica has seen. A log that ends below that LSN lacks durable updates.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -16,18 +17,23 @@ namespace minitx {
 // Precondition of all methods but verify_claim: `node_id` was passed to add_node.
 class OldDiskDetector {
  public:
-  // Asks the attached replicas for the node's persisted LSN, passes their answers to
-  // raise_persisted_lsn, and then runs the task.
-  using PollFunction = absl::AnyInvocable<void(NodeId, Task)>;
+  // Asks the attached replicas for the persisted LSNs of the node and of list_consulted_nodes, and
+  // runs the task after their answers or a timeout. Returns the id of that poll; ids increase.
+  using PollFunction = absl::AnyInvocable<uint64_t(NodeId, Task)>;
 
   // The references must outlive the detector.
   OldDiskDetector(const ManagerOptions& options, Scheduler& scheduler, StateKeeper& keeper,
                   PollFunction poll_replicas);
 
   // `consensus` is null with etcd, and otherwise must outlive the detector.
-  void set_consensus(const Consensus* consensus) { consensus_ = consensus; }
+  void set_witnesses(const Consensus* consensus, size_t file_node_count) {
+    consensus_ = consensus;
+    file_node_count_ = file_node_count;
+  }
   // Precondition: `node_id` is the number of earlier calls, and is in the stored membership.
-  void add_node(NodeId node_id);
+  // `is_inherited`: this leader did not add the node, so it may have served without a failure
+  // entry.
+  void add_node(NodeId node_id, bool is_inherited);
 
   // `lsn` comes from a server. It reaches the state store within persisted_lsn_store_interval.
   void raise_persisted_lsn(NodeId node_id, Lsn lsn);
@@ -44,13 +50,18 @@ class OldDiskDetector {
   // Returns why a log whose last data record is `end_lsn` must not serve.
   std::optional<std::string> find_missing_updates(NodeId node_id, Lsn end_lsn) const;
 
-  // Call when the node's answering replicas change. `is_present`: they have its replicated records.
-  void record_presence(NodeId node_id, bool is_present);
-  // Describes an absent node or manager that may know more of `node_id`. A node counts whenever it
-  // left, since it may be running without a manager.
+  // Call when the node's attached replicas change. `is_present`: they have its replicated records.
+  void record_presence(NodeId node_id, bool is_present) { nodes_[node_id].is_present = is_present; }
+  // Replicas with the node's replicated records have answered that poll or a later one.
+  void record_answer(NodeId node_id, uint64_t poll_id);
+  // Describes a node or manager that the node's running consultation still needs, once its first
+  // poll has ended. A node counts whenever it left, since it may be running without a manager.
   std::optional<std::string> find_absent_witness(NodeId node_id) const;
+  // Describes a node or manager that may know more than the leader's state.
+  std::optional<std::string> find_unmerged_witness() const;
+  std::vector<NodeId> list_consulted_nodes() const;
   // Polls the other nodes, and then runs `on_done`. With `awaits_witnesses`, it waits without a
-  // timeout for a poll that all of them answer. May drop the task of an earlier call for the node.
+  // timeout until each has answered. Drops the task of an earlier call for the node.
   // Precondition: the node has a failure entry.
   void consult_peers(NodeId node_id, bool awaits_witnesses, Task on_done);
 
@@ -66,30 +77,29 @@ class OldDiskDetector {
     Lsn claimed_lsn = 0;
     // The ballot of the latest failure entry at the last consult_peers.
     Ballot consulted_ballot = 0;
-    uint64_t consultation_id = 0;
+    uint64_t answered_poll_id = 0;
+    bool is_inherited = false;
     bool is_present = false;
   };
   struct Consultation {
-    uint64_t id = 0;
+    uint64_t first_poll_id = 0;
     bool awaits_witnesses = false;
-    // The first poll is not delayed, since a present replica may already expose the disks.
-    bool has_polled = false;
     Task on_done;
   };
 
   const FailureLog& get_failure_log() const { return keeper_.get_state().failure_log; }
-  void schedule_consultations();
-  void start_due_consultations();
-  void poll_peers(NodeId node_id, Consultation consultation);
+  bool awaits_answer(NodeId node_id, const Consultation& consultation, NodeId witness_id) const;
+  uint64_t request_poll(NodeId node_id);
+  void advance_consultations();
 
   const ManagerOptions& options_;
   StateKeeper& keeper_;
   const Consensus* consensus_ = nullptr;
   PollFunction poll_replicas_;
   std::vector<NodeEvidence> nodes_;
-  // How often a present node has become absent.
-  uint64_t departure_count_ = 0;
-  // Those that wait for an absent witness.
+  size_t file_node_count_ = 0;
+  // The ids of the requested polls that have not ended, in ascending order.
+  std::deque<uint64_t> open_poll_ids_;
   std::map<NodeId, Consultation> consultations_;
   Timer consultation_timer_;
   // Pending while a persisted LSN is not stored.

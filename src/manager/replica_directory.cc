@@ -33,7 +33,7 @@ ReplicaDirectory::ReplicaDirectory(const ManagerOptions& options, Scheduler& sch
       inherited_node_count_(keeper.get_state().membership.nodes.size()),
       detector_(options, scheduler, keeper,
                 [this](NodeId node_id, Task on_done) {
-                  poll_persisted_lsn(node_id, std::move(on_done));
+                  return poll_persisted_lsn(node_id, std::move(on_done));
                 }),
       adoption_timer_(scheduler),
       min_adoption_timer_(scheduler),
@@ -78,7 +78,7 @@ std::vector<NodeStatus> ReplicaDirectory::get_node_statuses() const {
 void ReplicaDirectory::add_supervisors() {
   const std::vector<NodeConfig>& nodes = keeper_.get_stored_state().membership.nodes;
   for (NodeId node_id = supervisors_.size(); node_id < nodes.size(); ++node_id) {
-    detector_.add_node(node_id);
+    detector_.add_node(node_id, node_id < inherited_node_count_);
     supervisors_.emplace_back(node_id, options_, scheduler_, keeper_, detector_,
                               static_cast<Host&>(*this), node_id < inherited_node_count_);
     replica_count_ += nodes[node_id].replicas.size();
@@ -311,9 +311,10 @@ void ReplicaDirectory::handle_stored_change(const StateChange& change,
   for (NodeSupervisor& supervisor : supervisors_) supervisor.handle_stored_ballot();
 }
 
-void ReplicaDirectory::poll_persisted_lsn(NodeId node_id, Task on_done) {
+uint64_t ReplicaDirectory::poll_persisted_lsn(NodeId node_id, Task on_done) {
   next_poll_.node_ids.push_back(node_id);
   schedule_poll(std::move(on_done));
+  return poll_id_ + 1;
 }
 
 void ReplicaDirectory::poll_replicas(Task on_done) {
@@ -329,6 +330,10 @@ void ReplicaDirectory::schedule_poll(Task on_done) {
 void ReplicaDirectory::start_poll() {
   poll_tasks_ = std::exchange(next_poll_tasks_, {});
   next_poll_.poll_id = ++poll_id_;
+  for (const NodeId node_id : detector_.list_consulted_nodes()) {
+    if (std::ranges::count(next_poll_.node_ids, node_id) == 0)
+      next_poll_.node_ids.push_back(node_id);
+  }
   const Bytes message = encode(Poll::kType, std::exchange(next_poll_, {}));
   for (const auto& [key, id] : attached_sessions_) {
     sessions_.at(id).channel.send_encoded(message);
@@ -354,6 +359,10 @@ bool ReplicaDirectory::handle_message(SessionId /*id*/, const DataLossReport& re
 
 bool ReplicaDirectory::handle_message(SessionId id, const PollReply& reply) {
   if (!raise_persisted_lsns(reply.known_lsns)) return false;
+  if (const Session& session = sessions_.at(id);
+      session.replica_index && reply.poll_id <= poll_id_) {
+    supervisors_[session.hello.node_id].record_answer(*session.replica_index, reply.poll_id);
+  }
   if (reply.poll_id == poll_id_) remove_from_poll(id);
   return true;
 }

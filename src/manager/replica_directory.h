@@ -79,7 +79,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void add_supervisors();
   void advance_supervisors();
 
-  void poll_persisted_lsn(NodeId node_id, Task on_done);
+  uint64_t poll_persisted_lsn(NodeId node_id, Task on_done);
   void schedule_poll(Task on_done);
   void start_poll();
   void remove_from_poll(SessionId id);

@@ -97,10 +97,7 @@ def test_added_and_enlarged_nodes_recover(start_cluster, replica_count, damage_k
     damage_managers()
 
     start_managers(cluster)
-    if first_node_id == 0:
-        cluster.start("--node", 0)
-    else:
-        start_without_peer(cluster, 1)
+    start_without_peer(cluster, first_node_id)
     cluster.start()
     cluster.wait_until_healthy()
     assert len(cluster.get_status()["nodes"]) == 2
@@ -166,7 +163,7 @@ def test_commands_after_a_loss_keep_an_absent_added_node(start_cluster, damage_k
     cluster.stop()
     damage_managers()
     start_managers(cluster)
-    cluster.start("--node", 0)
+    start_without_peer(cluster)
 
     cluster.run("config", "--update")
     cluster.run("enlarge", "--node", 0, "--size", "128MiB")

@@ -89,5 +89,23 @@ TEST_F(ManagerWitnessTest, RestartOfAllManagersWaitsForTheLastOne) {
   EXPECT_EQ(read_counter(), 1);
 }
 
+TEST_F(ManagerWitnessTest, RepeatedFirstStartWaitsForTheLastManager) {
+  start_with_three_managers();
+  for (TestMachine& machine : machines_) machine.kill();
+  const SimulatedDisk::Snapshot witness_disk = machines_[3].disk.take_snapshot();
+  // The other disks return to their state before the node's first start.
+  for (TestMachine& machine : machines_) machine.disk.restore_snapshot();
+  format_directory(get_replica(0), config_.cluster_id);
+  coordinator_.reset();
+  for (const size_t index : {0, 2, 3}) start_machine(machines_[index]);
+  world_.run_for(5s);
+  for (TestMachine& machine : machines_) machine.kill();
+  machines_[3].disk.restore_snapshot(witness_disk);
+  for (const size_t index : {0, 1, 2}) start_machine(machines_[index]);
+  expect_waiting_node("the first start waits for manager");
+  start_machine(machines_[3]);
+  expect_waiting_node("no quorum");
+}
+
 }  // namespace
 }  // namespace minitx

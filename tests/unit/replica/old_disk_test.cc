@@ -182,6 +182,35 @@ TEST_P(OldDiskTest, RestartWaitsForAPeerThatHasLostOnlyItsManagerLink) {
   expect_wait_reason("the data directory is old");
 }
 
+TEST_P(OldDiskTest, AnswerAfterThePollTimeoutEndsTheWait) {
+  manager_options_.poll_timeout = 1us;
+  get_manager().kill();
+  kill_node(0);
+  start_machine(get_manager());
+  start_node(0);
+  wait_until([&] { return get_replica(0).get_status().is_serving; });
+}
+
+TEST_P(OldDiskTest, EmptiedManagerWaitsForAPeerOfWhichItHasNoRecord) {
+  update_without_manager();
+  kill_node(1);
+  get_manager().disk.restore_snapshot();
+  config_.nodes.push_back({kNodeBytes, {{"added:1"}}});
+  swap_disks(take_snapshots());
+  start_machine(get_manager());
+  start_node(1);
+  expect_wait_reason("waits for the replicas of node 2");
+}
+
+TEST_P(OldDiskTest, RestartWaitsForAPeerThatOnlyTheClusterFileLists) {
+  get_manager().kill();
+  config_.nodes.push_back({kNodeBytes, {{"added:1"}}});
+  start_machine(get_manager());
+  kill_node(0);
+  start_node(0);
+  expect_wait_reason("waits for the replicas of node 2");
+}
+
 TEST_P(OldDiskTest, RestartWaitsForAPausedPeer) {
   for (size_t index = 0; index < GetParam(); ++index) get_replica(index, 1).process->pause();
   kill_node(0);

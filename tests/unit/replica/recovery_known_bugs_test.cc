@@ -145,7 +145,8 @@ TEST_F(RecoveryKnownBugsTest, RunningPrimaryBelowItsReportedPersistedLsnIsFenced
   const Lsn reported_lsn = get_node_status().replicas[0].persisted_lsn;
   world_.run_for(10s);
   ASSERT_LT(get_replica(0).get_status().last_lsn, reported_lsn);
-  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_FALSE(get_replica(0).get_status().is_serving));
+  EXPECT_FALSE(get_replica(0).get_status().is_serving);
+  EXPECT_TRUE(get_node_status().needs_operator);
 }
 
 TEST_F(RecoveryKnownBugsTest, PrimaryWithALeaseAndAStoppedClockServesNoOldBytes) {
