@@ -78,7 +78,8 @@ def test_only_the_owner_of_the_cluster_file_gets_access(cluster, setting):
     assert cluster.run("read", 0, 0, 6, "--raw").stdout == "secret"
 
     cluster.stop()
-    os.chown(cluster.cluster_file, OTHER_USER_ID, -1)
+    for path in [cluster.directory, cluster.cluster_file]:
+        os.chown(path, OTHER_USER_ID, -1)
     cluster.start()
     assert write_as_other_user(cluster.cluster_file) == "secret\n"
 
