@@ -181,7 +181,10 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   prepare_.reservation_step = step;
   const TransactionPlan& own_plan =
       transaction.deferred_plan ? *transaction.deferred_plan : transaction.plan;
-  prepare_.has_read_only_retry = is_queued_step(step) && !own_plan.is_update();
+  prepare_.has_read_only_retry =
+      is_queued_step(step) &&
+      (!own_plan.is_update() ||
+       is_only_compared(own_plan.get_transaction(), transaction.reservation.queue));
   prepare_.reservation_queue = transaction.reservation.queue;
   prepare_.timeout_us = get_remaining_microseconds(transaction);
   prepare_.participants = transaction.participants;
@@ -318,6 +321,10 @@ void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
     case Verdict::kReserved:
       abort_attempt(transaction, *index);
       return handle_reserved_range(transaction, node_id, reply);
+    case Verdict::kWaiting:
+      // The node lacks a quorum, and the attempt blocks a request on another node.
+      if (transaction.stage == Stage::kVoting) start_resolution(transaction);
+      return;
     case Verdict::kUnknown:
       transaction.share_states[*index].has_expired = true;
       return conclude_if_decided(transaction);

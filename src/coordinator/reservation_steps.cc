@@ -46,13 +46,29 @@ bool repeat_request(Transaction& transaction) {
   return true;
 }
 
+const Item* find_compare(const Minitransaction& items, const NodeAddress& address) {
+  for (const Item& item : items.get_items()) {
+    if (item.kind == ItemKind::kCompare && item.node_id == address.node_id &&
+        item.offset <= address.offset && address.offset < item.offset + item.length) {
+      return &item;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 bool is_compared(const Minitransaction& items, const NodeAddress& address) {
-  return std::ranges::any_of(items.get_items(), [&](const Item& item) {
-    return item.kind == ItemKind::kCompare && item.node_id == address.node_id &&
-           item.offset <= address.offset && address.offset < item.offset + item.length;
-  });
+  return find_compare(items, address) != nullptr;
+}
+
+bool is_only_compared(const Minitransaction& items, const NodeAddress& address) {
+  const Item* compare = find_compare(items, address);
+  return compare != nullptr && std::ranges::none_of(items.get_items(), [&](const Item& item) {
+           return is_modification(item.kind) && item.node_id == address.node_id &&
+                  item.offset < compare->offset + compare->length &&
+                  compare->offset < item.offset + item.length;
+         });
 }
 
 NodeAddress choose_queue(const Transaction& transaction, const NodeAddress& address) {

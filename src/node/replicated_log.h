@@ -58,6 +58,8 @@ class ReplicatedLog {
   virtual bool is_read_confirmed(ReadTicket ticket) = 0;
   // Returns whether the present voters with these incarnations and the primary are a majority.
   virtual bool forms_majority_with(std::span<const uint64_t> incarnations) const = 0;
+  // Returns whether the primary and its connected followers are a majority.
+  virtual bool has_quorum() const = 0;
   // kUnavailable: too many bytes are unpersisted, so updates should wait. kResourceExhausted: the
   // disk is full, so updates should fail with this status.
   virtual Status get_write_status() const = 0;

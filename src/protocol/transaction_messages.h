@@ -137,7 +137,7 @@ struct Prepare {
   std::vector<Substitution> substitutions;
   // For a read with one participant: the followers whose ballot the client checks by itself (S13).
   std::vector<uint64_t> checked_incarnations;
-  // For a queued step: the minitransaction that requests the reservation changes nothing.
+  // For a queued step: the minitransaction does not change the compared range of the queue.
   bool has_read_only_retry = false;
   MINITX_COMPACT_FIELDS(sequence, start_time, timeout_us, await_persistence, confirmation,
                         participants, items, is_update, arrival_timeout_us, vector, substitutions,

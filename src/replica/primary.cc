@@ -193,6 +193,10 @@ bool Primary::has_lost_majority() const {
   return is_established() && get_connected_count() + 1 < get_majority_count(links_.size() + 1);
 }
 
+bool Primary::has_quorum() const {
+  return get_connected_count() + 1 >= get_majority_count(links_.size() + 1);
+}
+
 bool Primary::has_follower_majority() const {
   return get_connected_count() >= get_majority_count(links_.size() + 1);
 }

@@ -72,6 +72,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Duration get_sync_latency() const override { return sync_latency_.get_value(); }
   ReadTicket register_read() override;
   bool is_read_confirmed(ReadTicket ticket) override;
+  bool has_quorum() const override;
   bool forms_majority_with(std::span<const uint64_t> incarnations) const override;
   Status get_write_status() const override;
 

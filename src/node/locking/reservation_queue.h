@@ -18,7 +18,7 @@ class ReservationQueue {
     Priority priority;
     uint64_t offset = 0;
     bool reserves_offset = false;
-    bool is_read_only = false;  // Its retry changes nothing.
+    bool is_read_only = false;  // Its retry does not change the range.
     TimePoint arrival_time;
     Duration timeout;      // From `arrival_time`.
     Duration use_delay{};  // For the ReservationTable.

@@ -219,13 +219,21 @@ void Executor::register_large_update(Request& request) {
     for (const PrepareItem& item : request.prepare.items) {
       if (item.kind == ItemKind::kRead) byte_count += item.length;
     }
-  } else if (byte_count > kMaxSmallUpdateBytes &&
-             context_.log.get_write_status().code() == StatusCode::kResourceExhausted) {
-    // A node with a full disk persists nothing, and still answers reads.
-    return;
   }
   request.is_large_update = byte_count > kMaxSmallUpdateBytes;
   if (request.is_large_update) context_.speculation.begin_large_update();
+}
+
+// A read needs no working disk, and waits only while that can keep the bound of P4.
+bool Executor::awaits_early_results(const Request& request) {
+  if (!request.is_large_update || !context_.speculation.is_draining()) return false;
+  if (request.prepare.is_update) return true;
+  const TimePoint deadline = request.arrival_time + 2 * kSpeculationLimit;
+  if (context_.scheduler.get_time() >= deadline) return false;
+  if (!drain_timer_.is_pending()) {
+    drain_timer_.start_at(deadline, [this] { handle_resource_progress(); });
+  }
+  return true;
 }
 
 // Returns false if `request` waits, or is aborted because the disk is full.
@@ -237,7 +245,7 @@ bool Executor::acquire_resources(Request& request) {
   }
   register_large_update(request);
   if (!load_items(request.prepare, context_.state.get_image()) || !status.ok() ||
-      (request.is_large_update && context_.speculation.is_draining())) {
+      awaits_early_results(request)) {
     enter_stage(request, Request::Stage::kAwaitingResource);
     resource_waiters_.insert(request.priority);
   } else if (!output_gate_.admit_request(request)) {
@@ -326,17 +334,23 @@ void Executor::cancel_reservation(const Request& request) {
 
 // Each further reservation of a silent client would block its range until it expires too. A client
 // that is alive repeats the requests, which keep their start times and so their positions.
+// Since it may have nothing else to send, the first expiry aborts only one request, as a probe.
 void Executor::handle_reservation_expiry(ClientId client_id, TimePoint grant_time) {
   std::vector<Request*> waiters;
+  InboundConnection* connection = nullptr;
   const RequestTable::Index& index = requests_.get_index();
   for (auto entry = index.lower_bound({client_id, 0});
        entry != index.end() && entry->first.client_id == client_id; ++entry) {
     Request& request = *entry->second;
     if (request.stage != Request::Stage::kAwaitingReservation) continue;
-    const InboundConnection* connection =
-        find_connection(replies_.get_connections(), request.token);
+    connection = find_connection(replies_.get_connections(), request.token);
     if (connection == nullptr || connection->last_message_time > grant_time) return;
     waiters.push_back(&request);
+  }
+  if (waiters.empty()) return;
+  if (connection->last_message_time > connection->reservation_probe_time) {
+    connection->reservation_probe_time = context_.scheduler.get_time();
+    return reply_abort(*waiters.back());
   }
   for (Request* request : waiters) reply_abort(*request);
 }

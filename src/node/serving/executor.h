@@ -89,6 +89,7 @@ class Executor {
   void handle_reservation_expiry(ClientId client_id, TimePoint grant_time);
   bool check_preconditions(Request& request);
   void register_large_update(Request& request);
+  bool awaits_early_results(const Request& request);
   bool acquire_resources(Request& request);
   Status check_retention(const Request& request);
   VoteEvent await_locks(Request& request, LockOwner& blocker);
@@ -120,6 +121,7 @@ class Executor {
   QueuePolicy queue_policy_;
   DependencyGate dependency_gate_;
   absl::btree_set<Priority> resource_waiters_;
+  Timer drain_timer_{context_.scheduler};
   // The requests whose points or resources have arrived, with the stage in which they waited.
   std::deque<std::pair<AttemptId, Request::Stage>> resumed_requests_;
   // Views of the image and of data_map_, from read_items to commit_request.

@@ -76,7 +76,8 @@ class InboundConnection final : private ConnectionHandler {
   Lsn reported_lsn = 0;
   // The memory of its replies in the ReplyQueue.
   size_t held_reply_bytes = 0;
-  TimePoint last_message_time;  // Part of a large message counts too.
+  TimePoint last_message_time;                          // Part of a large message counts too.
+  TimePoint reservation_probe_time = TimePoint::min();  // See Executor::handle_reservation_expiry.
   // The highest start time that the client has sent or been told.
   Duration known_start_time{};
 

@@ -365,6 +365,12 @@ bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
     const bool has_voted = request->stage == Request::Stage::kVoted;
     if (has_voted && (query.mode != QueryMode::kRevoke || request->is_sealed)) {
       answer_for_vote(connection.get_token(), *request, query.mode);
+      // The vote cannot leave this node, and only the client can release the other nodes' locks.
+      if (query.mode == QueryMode::kPoll && query.waiter_priority != kNoWaiterPriority &&
+          request->vote_lsn > context_.log.get_replicated_lsn() && !context_.log.has_quorum()) {
+        replies_.send_reply(request->token,
+                            replies_.create_reply(query.attempt_id, Verdict::kWaiting));
+      }
       return true;
     }
     if (!has_voted && may_keep_waiting(*request, query)) {

@@ -44,6 +44,18 @@ TEST(LargeUpdateTest, RequestWithManyItemsRunsAfterEarlyResultsArePersisted) {
   }
 }
 
+TEST(LargeUpdateTest, ReadWithManyItemsRunsAlthoughNothingIsPersisted) {
+  ScriptedCluster cluster(1, 36 << 20);
+  ScriptedClient client(cluster, 1);
+  ASSERT_EQ(client.execute_transaction(Minitransaction().add(0, 0, 1)), Verdict::kCommitted);
+  Minitransaction transaction;
+  for (uint64_t index = 1; index <= 9000; ++index) transaction.read(0, 4096 * index, 8);
+  auto read = client.create_attempt(transaction);
+  client.deliver_prepare(read, 0);
+  cluster.run_for(250ms);
+  EXPECT_EQ(client.get_verdict(read, 0), Verdict::kCommitted);
+}
+
 class WriteBurstTest : public testing::Test {
  protected:
   // Returns whether the update commits, and its result may be given early.

@@ -39,6 +39,19 @@ class BlockedAttemptTest : public TestCluster {
   std::deque<Client> clients_;
 };
 
+TEST_F(BlockedAttemptTest, PrimaryWithoutAQuorumKeepsNoLockOfAnotherNode) {
+  start_cluster(3, 2);
+  Client& client = connect_client();
+  for (const size_t index : {1, 2}) get_replica(index).kill();
+  client.start_update(Minitransaction().add(0, 0, 1).write(1, 0, "a"));
+  expect_short_waits_on_node1();
+  for (const size_t index : {1, 2}) start_machine(get_replica(index));
+  wait_until([&] { return read_counter() == 1; });
+  world_.run_for(5s);
+  EXPECT_EQ(read_counter(), 1);
+  EXPECT_EQ(read_counter(1), 'a');
+}
+
 TEST_F(BlockedAttemptTest, WaitForBytesInDoubtKeepsNoLockOfAnotherNode) {
   start_cluster(1, 3);
   Client& dead_client = connect_client();

@@ -84,5 +84,36 @@ TEST_F(CompareLoopTest, ValidatingClientsDoNotStopUpdates) {
   for (int count = 0; count < 200; ++count) ASSERT_LT(increment_counter(), 4 * kValidationInterval);
 }
 
+TEST_F(CompareLoopTest, ValidatingUpdatesOfOtherBytesDoNotStopUpdates) {
+  constexpr Duration kValidationInterval = 15ms;
+  const auto validate_and_add = [](const Bytes& word) { return validate_word(word).add(0, 64, 1); };
+  for (int count = 0; count < 32; ++count)
+    run_loop(add_client(8), validate_and_add, kValidationInterval);
+  for (int count = 0; count < 200; ++count) ASSERT_LT(increment_counter(), 4 * kValidationInterval);
+}
+
+TEST_F(CompareLoopTest, UnusedReservationsAbortFewRequestsOfALiveClient) {
+  Client& client = add_client(8);
+  std::deque<Timer> timers;
+  std::map<SessionId, uint64_t> known_words;
+  uint64_t call_count = 0;
+  std::function<void(SessionId, Timer&)> execute_once = [&](SessionId session_id, Timer& timer) {
+    client.coordinator.execute(
+        session_id, increment_word(encode(known_words[session_id])), {},
+        [&, session_id](const TransactionResult& result) {
+          ++call_count;
+          attempt_count_ += result.attempt_count;
+          if (!result.failed_compares.empty())
+            known_words[session_id] = *decode<uint64_t>(result.failed_compares[0].actual);
+          timer.start_after(30ms, [&, session_id] { execute_once(session_id, timer); });
+        });
+  };
+  for (int count = 0; count < 128; ++count) {
+    execute_once(client.coordinator.create_session({}), timers.emplace_back(client.process));
+  }
+  world_.run_for(5s);
+  EXPECT_LT(attempt_count_, 3 * call_count);
+}
+
 }  // namespace
 }  // namespace minitx
