@@ -16,4 +16,5 @@ without an entry. Only giving up automatic failbacks would close that interval.
 **Cost.** One more round trip before a hand-over, during which the primary serves. A stopping manager finishes the hand-over first.
 
 **Test.** `ElectionLivenessTest.PrimaryServesWhileTheBallotOfAFailbackIsNotStored`,
-`ElectionLivenessTest.StoppingManagerFinishesAFailbackWhoseBallotIsBeingStored`.
+`ElectionLivenessTest.StoppingManagerFinishesAFailbackWhoseBallotIsBeingStored`. Expected to fail, for that interval:
+`ElectionLivenessTest.NodeServesIfTheManagerCrashesAtAFailback`.

@@ -1,4 +1,5 @@
 // A node keeps committing while a connected majority of its replicas can serve.
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -162,6 +163,14 @@ TEST_F(ElectionLivenessTest, FailbacksToAReplicaThatFailsAsPrimaryBackOff) {
   restart_first_replica();
   world_.run_for(manager_options_.failback_delay + 1s);
   EXPECT_TRUE(get_replica(0).get_status().is_serving);
+}
+
+TEST_F(ElectionLivenessTest, NodeServesIfTheManagerCrashesAtAFailback) {
+  start_cluster(3);
+  restart_first_replica();
+  wait_until([&] { return !get_replica(1).get_status().is_serving; });
+  get_manager().kill();
+  EXPECT_KNOWN_BUG("KB21", EXPECT_TRUE(commits_after_timeout()));
 }
 
 }  // namespace
