@@ -14,7 +14,11 @@ manager relays. The first version ended each relay after 60 s ([HIST5](HIST5.md)
 
 **Cost.** None without a fault. A relayed connection has one more hop.
 
-**What remains.** The peer leaves a silent connection only after its liveness timeouts, 6 s or more in all, not within milliseconds.
-Shorter timeouts were not tried: every primary would open relays to a node that is only slow or failing over.
+**Second fix.** The liveness timeouts took 6 s or more, and shorter ones would replace the connections to a node that is only slow. So after 250 ms
+of silence a peer tests one relay beside its connection, and moves only if that relay answers first. That costs one connection per waiting peer
+when a primary stalls.
 
-**Test.** `PeerRelayTest`. Expected to fail: `TransactionKnownBugTest.BrokenLinkKeepsNoLockForASecond`.
+**What remains.** The locks stay for up to half a second, about as long as in a failover: silence can be told from delay only by a timeout. An update that
+waits for a dependency waits 1 s longer. If the first relay fails too, the liveness timeouts apply.
+
+**Test.** `PeerRelayTest`.

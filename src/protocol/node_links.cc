@@ -17,6 +17,10 @@ constexpr Duration kInitialLivenessTimeout = 1s;
 constexpr Duration kMaxLivenessTimeout = 4s;
 constexpr uint32_t kNewPrimaryAttemptCount = 5;
 constexpr size_t kRelayCandidateCount = 4;
+// A peer tests a relay after this much silence, by which time a failed primary has been reported.
+constexpr Duration kRelayProbeDelay = 250ms;
+// A link that passes only small messages interrupts a relayed connection this often.
+constexpr Duration kDirectProbeInterval = 60s;
 // A primary is probed after at least this much silence, and suspected after as much again.
 constexpr Duration kMinSuspicionDelay = 30ms;
 constexpr Duration kReplyProbeInterval = 250ms;
@@ -46,7 +50,8 @@ NodeLink::NodeLink(NodeLinks& links, NodeId node_id)
       timer_(links.scheduler_),
       response_time_(kInitialResponseTime),
       suspicion_timer_(links.scheduler_),
-      reply_probe_timer_(links.scheduler_) {}
+      reply_probe_timer_(links.scheduler_),
+      route_timer_(links.scheduler_) {}
 
 // Any message ends a suspicion, but only a sent message reveals a silent connection or proxy.
 void NodeLink::schedule_reply_probe() {
@@ -83,6 +88,10 @@ void NodeLink::open_standby_connection() {
 void NodeLink::probe_primary() {
   if (probe_time_) return;
   probe_time_ = links_.scheduler_.get_time();
+  if (links_.hello_.purpose == ConnectionPurpose::kPeer && !was_relayed_) {
+    route_timer_.start_after(get_silence_limit(kRelayProbeDelay),
+                             [this] { probe_relayed_route(); });
+  }
   if (is_ready()) {
     request_time_ = *probe_time_;
     send(Watch{});
@@ -178,22 +187,54 @@ std::string NodeLink::choose_relay_address(const FailureEntry& entry) const {
                            : addresses[failure_count_ / 2 % addresses.size()];
 }
 
-void NodeLink::open_connection() {
+Hello NodeLink::create_hello() const {
+  Hello hello = links_.hello_;
+  hello.node_id = node_id_;
+  hello.failure_log = links_.durability_.get_failure_log().create_summary();
+  return hello;
+}
+
+void NodeLink::probe_direct_route(const std::string& address) {
+  route_timer_.start_after(kDirectProbeInterval, [this, address] {
+    // With this membership version, the answer has no Membership.
+    const Hello hello{.cluster_id = links_.hello_.cluster_id,
+                      .purpose = ConnectionPurpose::kSubscriber,
+                      .sender_id = UINT64_MAX};
+    route_probe_ = std::make_unique<RouteProbe>(
+        links_.network_, address, hello, ManagerAddresses::kType, [this] {
+          handle_close({StatusCode::kUnavailable, "the direct link works again"});
+        });
+    probe_direct_route(address);
+  });
+}
+
+// A primary that is only slow answers on the direct connection first, which then stays.
+void NodeLink::probe_relayed_route() {
+  const FailureEntry* entry = links_.durability_.get_failure_log().find_latest_entry(node_id_);
+  if (!probe_time_ || entry == nullptr || node_id_ >= links_.get_nodes().size()) return;
+  const std::string address = choose_relay_address(*entry);
+  route_probe_ = std::make_unique<RouteProbe>(
+      links_.network_, address, create_hello(), Welcome::kType, [this, address] {
+        if (get_silence() < kRelayProbeDelay) return;
+        if (channel_) handle_close({StatusCode::kUnavailable, "only a relay reaches the primary"});
+        open_connection(address);
+      });
+}
+
+void NodeLink::open_connection(std::string address) {
   const FailureLog& failure_log = links_.durability_.get_failure_log();
-  address_ = choose_address();
+  address_ = std::move(address);
   was_refused_ = false;
   channel_.emplace(standby_ ? standby_->connect(links_.network_, address_, *this)
                             : links_.network_.connect(address_, *this),
                    links_.durability_, links_.scheduler_);
   channel_->report_membership_version(links_.membership_);
-  Hello hello = links_.hello_;
-  hello.node_id = node_id_;
+  Hello hello = create_hello();
   if (const FailureEntry* entry = failure_log.find_latest_entry(node_id_);
       hello.purpose == ConnectionPurpose::kClient && needs_relay() && entry != nullptr &&
       address_ != entry->primary_address) {
     hello.purpose = ConnectionPurpose::kRelayedClient;
   }
-  hello.failure_log = failure_log.create_summary();
   send_message(channel_->get_connection(), hello);
   request_time_ = links_.scheduler_.get_time();
   start_liveness_timer();
@@ -246,7 +287,10 @@ void NodeLink::handle_close(const Status& reason) {
   token_ = 0;
   accepts_queries_ = false;
   channel_.reset();
-  direct_probe_.reset();
+  if (was_relayed_) {
+    route_timer_.cancel();
+    route_probe_.reset();
+  }
   links_.opening_queue_.finish_opening(node_id_);
   // A killed primary can accept connections for a while after it has closed this one.
   if (!was_ready) suspicion_timer_.cancel();
@@ -385,13 +429,8 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
     return;
   }
   was_relayed_ = ballot == entry->ballot && address_ != entry->primary_address;
-  if (was_relayed_) {
-    direct_probe_ = std::make_unique<DirectLinkProbe>(
-        links_.hello_.cluster_id, entry->primary_address, links_.scheduler_, links_.network_,
-        [this] {
-          handle_close({StatusCode::kUnavailable, "the direct link works again"});
-        });
-  }
+  route_probe_.reset();
+  if (was_relayed_) probe_direct_route(entry->primary_address);
   welcome_ballot_ = ballot;
   term_id_ = welcome.term_id;
   token_ = welcome.token;

@@ -10,8 +10,8 @@
 
 #include "base/smoothed_duration.h"
 #include "protocol/channel.h"
-#include "protocol/direct_link_probe.h"
 #include "protocol/link_opening_queue.h"
+#include "protocol/route_probe.h"
 #include "protocol/standby_connection.h"
 
 namespace minitx {
@@ -107,7 +107,11 @@ class NodeLink final : private ConnectionHandler {
   bool run_queued_opening();
   bool is_needed() const;
   void ensure_connection();
-  void open_connection();
+  void open_connection() { open_connection(choose_address()); }
+  void open_connection(std::string address);
+  Hello create_hello() const;
+  void probe_direct_route(const std::string& address);
+  void probe_relayed_route();
   void start_accepting_queries();
   std::string choose_address() const;
   bool needs_relay() const;
@@ -148,8 +152,10 @@ class NodeLink final : private ConnectionHandler {
   Timer reply_probe_timer_;
   // Since the last Welcome, these have answered as servers that this process cannot use.
   absl::btree_set<std::string> foreign_addresses_;
-  std::unique_ptr<DirectLinkProbe> direct_probe_;  // Null unless a relayed connection is ready.
-  std::unique_ptr<StandbyConnection> standby_;     // Null until it is first needed.
+  // Of the direct link while a relayed connection is ready; otherwise of a relay.
+  std::unique_ptr<RouteProbe> route_probe_;
+  Timer route_timer_;
+  std::unique_ptr<StandbyConnection> standby_;  // Null until it is first needed.
 };
 
 class NodeLinks {

@@ -67,6 +67,13 @@ TEST_F(BackupTest, FailsIfAForcedRecoveryAbortsAnUpdateThatACopyHasCommitted) {
   // Node 1 votes, and learns no outcome.
   SimulatedNetwork& network = world_.get_network();
   network.partition_hosts(first.address, second.address);
+  // The manager does not relay between the nodes either.
+  network.set_message_editor([this](const MessageEvent& event) {
+    const std::optional<Hello> hello = decode_message<Hello>(event.data);
+    const bool is_relayed = hello && hello->purpose == ConnectionPurpose::kPeer &&
+                            event.destination_host == get_manager().address;
+    return std::vector{Bytes(is_relayed ? event.data.substr(0, 1) : event.data)};
+  });
   const Lsn initial_lsn = second.get_status().last_lsn;
   bool is_committed = false;
   coordinator_->execute(session_id_, update, {},

@@ -39,7 +39,7 @@ class PeerRelayTest : public TestCluster,
 TEST_P(PeerRelayTest, BrokenLinkKeepsNoLockOfADeadClient) {
   leave_attempt_in_doubt();
   const FailureEpoch epoch = get_failure_epoch();
-  world_.run_for(10s);
+  world_.run_for(500ms);
   ASSERT_EQ(count_locks(), 0);
   for (const NodeId node_id : {0, 1}) EXPECT_EQ(read_counter(node_id), 3);
   world_.run_for(100s);

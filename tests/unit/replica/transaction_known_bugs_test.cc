@@ -40,18 +40,6 @@ class TransactionKnownBugTest : public TestCluster {
   std::deque<Client> clients_;
 };
 
-TEST_F(TransactionKnownBugTest, BrokenLinkKeepsNoLockForASecond) {
-  start_cluster(1, 2);
-  Client& client = connect_client(2);
-  world_.get_network().partition_hosts(get_replica(0, 0).address, get_replica(0, 1).address);
-  client.start_transaction(Minitransaction().add(0, 0, 1).add(1, 0, 1));
-  wait_until([&] { return get_replica(0).get_status().lock_count == 1; });
-  client.process.lose_power();
-  world_.run_for(1s);
-  const uint64_t lock_count = get_replica(0).get_status().lock_count;
-  EXPECT_KNOWN_BUG("KB9", EXPECT_EQ(lock_count, 0));
-}
-
 TEST_F(TransactionKnownBugTest, OutcomeIsKnownAfterALongDisconnection) {
   config_.settings.client_expiry = 5s;
   start_cluster(1);
