@@ -57,7 +57,13 @@ def test_inspect_names_a_damaged_manifest_copy_of_a_backup(backup_directory):
 def test_sole_replica_without_its_directory_serves_only_reads(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)
     cluster.run("write", 0, 0, "kept")
-    shutil.rmtree(cluster.directory / "node-0-0")
+
+    def remove_directory():
+        """The replica may rewrite a file before the directory is gone."""
+        shutil.rmtree(cluster.directory / "node-0-0", ignore_errors=True)
+        return not (cluster.directory / "node-0-0").exists()
+
+    wait_until(remove_directory, "the removal of the data directory")
     assert cluster.run("write", 0, 4096, "lost", "--timeout", "1s", check=False).returncode != 0
     wait_until(
         lambda: "has been removed" in cluster.get_replicas(0)[0]["problem"], "the problem's report"
