@@ -10,8 +10,7 @@
 
 **Cost.** A durable update of a node with one replica waits for two syncs in place of one. Replicated nodes are unchanged.
 In the simulated `SlowDiskTest`, a contended durable loop over sole replicas with 40 ms syncs makes 0.36 commits per sync; it made over 0.85.
-Two syncs explain only 0.425, and the test keeps both bounds as expected failures. Three changes did not close the gap: no frame for lazy records, a longer
-delay for them, and a wait for only one copy of the metadata (0.36 to 0.37). Two replicas with 80 ms syncs also reach only 0.5, so the rest probably
-comes from the protocol's limits on the age of dependencies, and not from further syncs.
+Three changes did not raise that: no frame for lazy records, a longer delay for them, and a wait for only one copy of the metadata (0.36 to 0.37).
+The fix of [ADM3](ADM3.md) moved the second sync to another file, where it delays no frame, and reaches 0.48. The bound of 0.85 stays an expected failure.
 
 **Test.** `DamageTest.SoleReplicaReportsDamageToItsLastDurableUpdate`.

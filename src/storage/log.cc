@@ -123,11 +123,15 @@ void Log::flush() {
 }
 
 void Log::confirm_synced_records() {
-  if (written_frame_.get_size() > 0 || is_damaged() || lsn_before_last_frame_ == get_synced_lsn()) {
+  if (confirmation_writer_.is_writing() || is_damaged() || synced_end_.sequence == 0 ||
+      confirmation_file_lsn_ == get_synced_lsn()) {
     return;
   }
-  is_write_requested_ = true;
-  start_next_write();
+  confirmation_writer_.store_end(synced_end_, [this, lsn = get_synced_lsn()] {
+    confirmation_file_lsn_ = lsn;
+    update_confirmed_lsn();
+    on_synced_();
+  });
 }
 
 void Log::truncate_suffix(Lsn last_lsn, Task on_done) {
@@ -224,6 +228,7 @@ void Log::finish_write() {
   const uint64_t frame_bytes = written_frame_.get_size();
   offset_ += frame_bytes;
   position_ += frame_bytes;
+  synced_end_ = {log_id_, segment_.sequence, offset_};
   context_.statistics.log_written_bytes += frame_bytes;
   ++context_.statistics.log_sync_count;
   remember_written_batches();
@@ -240,8 +245,6 @@ void Log::finish_write() {
   } else if (!is_damaged() && context_.disk.poll_directory_change()) {
     check_files();
   }
-  lsn_before_last_frame_ = frame_.synced_lsn;
-  update_confirmed_lsn();
   store_newest_segment();
   start_next_write();
   on_synced_();
@@ -266,7 +269,7 @@ void Log::store_newest_segment() {
 
 void Log::update_confirmed_lsn() {
   if (is_damaged()) return;
-  confirmed_lsn_ = lsn_before_last_frame_;
+  confirmed_lsn_ = confirmation_file_lsn_;
   const std::deque<LogSegment>& segments = index_.get_segments();
   for (auto segment = segments.rbegin();
        segment != segments.rend() && segment->sequence > stored_sequence_; ++segment) {
@@ -300,7 +303,9 @@ void Log::schedule_idle_frame() {
       schedule_idle_frame();
     } else if (written_frame_.get_size() == 0) {
       shrink_frame_buffers();
-      confirm_synced_records();
+      if (is_damaged() || frame_.batch_bytes == 0) return;
+      is_write_requested_ = true;
+      start_next_write();
     }
   });
 }

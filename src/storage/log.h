@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/disk_queue.h"
+#include "storage/log_confirmation.h"
 #include "storage/log_scan.h"
 #include "storage/segment_pool.h"
 
@@ -43,10 +44,10 @@ class Log {
   // The last record of the last batch.
   Lsn get_sealed_lsn() const { return sealed_lsn_; }
   Lsn get_synced_lsn() const { return index_.get_end_lsn(); }
-  // A later frame and the NewestSegment show that the records up to this LSN were synced, so that
-  // their loss cannot pass as a torn tail. It does not advance while is_damaged().
+  // The confirmation file and the NewestSegment show that the records up to this LSN were synced,
+  // so that their loss cannot pass as a torn tail. It does not advance while is_damaged().
   Lsn get_confirmed_lsn() const { return confirmed_lsn_; }
-  // Makes get_confirmed_lsn() reach get_synced_lsn(), with an empty frame if no other follows.
+  // Makes get_confirmed_lsn() reach get_synced_lsn(), unless a confirmation is in flight.
   void confirm_synced_records();
   bool is_storing_newest_segment() const { return is_storing_sequence_; }
   // The records after this LSN can be read. At most the LSN of the checkpoint, unless is_damaged().
@@ -64,6 +65,8 @@ class Log {
   // The remaining methods are for the other parts of the storage engine.
 
   uint64_t get_unsynced_bytes() const { return open_frame_.get_size() + written_frame_.get_size(); }
+  // The end of the last frame that this object has synced, or an empty value.
+  const NewestSegment& get_synced_end() const { return synced_end_; }
   // Grows by the size of each write.
   uint64_t get_position() const { return position_; }
   uint64_t get_checkpoint_position() const { return checkpoint_position_; }
@@ -140,8 +143,9 @@ class Log {
   Lsn last_lsn_;
   Lsn sealed_lsn_;
   Lsn confirmed_lsn_ = 0;
-  // FrameHeader::synced_lsn of the last synced frame.
-  Lsn lsn_before_last_frame_ = 0;
+  // The last record that the confirmation file covers.
+  Lsn confirmation_file_lsn_ = 0;
+  NewestSegment synced_end_;
   // Of the durable NewestSegment.
   uint64_t stored_sequence_ = 0;
   bool is_storing_sequence_ = false;
@@ -177,6 +181,7 @@ class Log {
   Timer idle_timer_;
   DiskQueue queue_;
   DiskQueue sequence_queue_{context_};
+  LogConfirmationWriter confirmation_writer_{context_};
 };
 
 // Returns the last LSN that two logs of one node share, given their Log::get_ballot_ends(), or 0.

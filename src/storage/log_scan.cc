@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "storage/log_confirmation.h"
 #include "storage/log_file_reader.h"
 #include "storage/storage_context.h"
 
@@ -18,7 +19,7 @@ class LogScanner {
              uint64_t span_bytes, uint64_t max_cache_bytes)
       : disk_(disk),
         anchor_(anchor),
-        newest_sequence_(newest_segment.log_id == anchor.log_id ? newest_segment.sequence : 0),
+        newest_segment_(newest_segment.log_id == anchor.log_id ? newest_segment : NewestSegment{}),
         may_have_legacy_names_(newest_segment.sequence == 0),
         scan_{.index = LogIndex(anchor.checkpoint_lsn, span_bytes),
               .ballot_ends = anchor.ballot_ends,
@@ -26,6 +27,11 @@ class LogScanner {
         reader_(kReadSpanCount * span_bytes) {}
 
   StatusOr<LogScan> scan_directory() {
+    MINITX_ASSIGN_OR_RETURN(const NewestSegment confirmed, read_log_confirmation(disk_));
+    if (confirmed.log_id == anchor_.log_id &&
+        confirmed.get_fields() > newest_segment_.get_fields()) {
+      newest_segment_ = confirmed;
+    }
     MINITX_ASSIGN_OR_RETURN(scan_.file_names, list_segment_files(disk_));
     MINITX_ASSIGN_OR_RETURN(const auto file_names, disk_.list_files());
     for (const std::string& name : file_names) {
@@ -46,11 +52,17 @@ class LogScanner {
     if (scan_.index.get_end_lsn() < anchor_.synced_lsn) return report_hole(anchor_.synced_lsn);
     const uint64_t next_sequence =
         anchor_.first_segment_sequence + scan_.index.get_segments().size();
-    if (next_sequence <= newest_sequence_) {
+    if (next_sequence <= newest_segment_.sequence) {
       return make_damage_error(
           disk_, scan_.torn_file_name.empty() ? invalid_file_name_ : scan_.torn_file_name, 0,
           fmt::format("a log segment is missing or starts with an invalid frame: sequence={}",
                       next_sequence));
+    }
+    if (!live_segments_.empty() && live_segments_.back().sequence == newest_segment_.sequence &&
+        end_offset_ < newest_segment_.synced_bytes) {
+      return make_damage_error(disk_, end_file_name_, end_offset_,
+                               fmt::format("invalid log frame, but the segment has synced_bytes={}",
+                                           newest_segment_.synced_bytes));
     }
     return std::move(scan_);
   }
@@ -61,7 +73,7 @@ class LogScanner {
     AlignedBuffer block;
     if (const Status status = file->read_blocking(0, block.reset(kDiskBlockBytes)); !status.ok()) {
       // Otherwise, the sequences show whether the segment is needed.
-      if (newest_sequence_ == 0) return convert_read_error(status);
+      if (newest_segment_.sequence == 0) return convert_read_error(status);
       block.clear();
     }
     const std::optional<FrameHeader> header =
@@ -167,7 +179,7 @@ class LogScanner {
 
   Disk& disk_;
   const LogAnchor& anchor_;
-  const uint64_t newest_sequence_;
+  NewestSegment newest_segment_;
   const bool may_have_legacy_names_;
   LogScan scan_;
   std::vector<LogSegment> live_segments_;

@@ -42,7 +42,9 @@ struct LogAnchor {
 struct NewestSegment {
   uint64_t log_id = 0;
   uint64_t sequence = 0;
-  MINITX_FIELDS(log_id, sequence)
+  // The frames of the segment before this offset were synced.
+  uint64_t synced_bytes = 0;
+  MINITX_FIELDS(log_id, sequence, synced_bytes)
 };
 
 struct LogScan {
@@ -62,8 +64,9 @@ struct LogScan {
 
 StatusOr<std::vector<std::string>> list_segment_files(Disk& disk);
 
-// Verifies every frame. An invalid frame ends the log, unless a later frame or an argument shows
-// that it was synced: then the scan fails with kCorruption, naming file and offset.
+// Verifies every frame. An invalid frame ends the log, unless a later frame, an argument or the
+// confirmation file shows that it was synced: then the scan fails with kCorruption, naming file and
+// offset.
 StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, const NewestSegment& newest_segment,
                            uint64_t span_bytes, uint64_t max_cache_bytes = 0);
 

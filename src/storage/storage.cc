@@ -207,7 +207,7 @@ void Storage::create_log(LogScan scan) {
 }
 
 void Storage::store_newest_segment(const NewestSegment& segment, DiskCallback callback) {
-  if (newest_segment_.get_fields() != segment.get_fields()) {
+  if (newest_segment_.log_id != segment.log_id || newest_segment_.sequence != segment.sequence) {
     if (newest_segment_.log_id != segment.log_id) stored_persisted_lsn_ = 0;
     newest_segment_ = segment;
     store_metadata();
@@ -382,7 +382,11 @@ void Storage::schedule_file_check() {
     const Lsn lsn = std::min(persisted_lsn_, log_->get_synced_lsn());
     const bool has_new_lsn = lsn > stored_persisted_lsn_ &&
                              newest_segment_.log_id == store_->get_manifest().anchor.log_id;
-    if (has_new_lsn) stored_persisted_lsn_ = lsn;
+    if (has_new_lsn) {
+      stored_persisted_lsn_ = lsn;
+      const NewestSegment& end = log_->get_synced_end();
+      if (end.sequence == newest_segment_.sequence) newest_segment_ = end;
+    }
     if (has_new_lsn || metadata_file_->has_removed_copy()) store_metadata();
     if (!store_->has_removed_manifest_copy()) return;
     writer_->request_checkpoint();

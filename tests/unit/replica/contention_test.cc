@@ -119,13 +119,9 @@ TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
              (sync_latency / 1.0s);
     };
     EXPECT_GT(measure_commits_per_sync(2), 0.85);
-    // A node's only replica also syncs the following frame.
+    // A node's only replica also syncs a confirmation.
     const double commits_per_sync = measure_commits_per_sync(1);
-    if (sync_latency == 8ms) {
-      EXPECT_GT(commits_per_sync, 0.425);
-    } else {
-      EXPECT_KNOWN_BUG("KB13", EXPECT_GT(commits_per_sync, 0.425));
-    }
+    EXPECT_GT(commits_per_sync, 0.425);
     EXPECT_KNOWN_BUG("KB13", EXPECT_GT(commits_per_sync, 0.85));
   }
 }

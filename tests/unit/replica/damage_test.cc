@@ -47,6 +47,17 @@ class DamageTest : public TestCluster {
         {[](ByteView) { return Status(); }, [](Lsn, ByteView) { return Status(); }});
   }
 
+  // Removes the block that holds `value`, and all later ones of its file.
+  static void truncate_log_before(TestMachine& machine, ByteView value) {
+    for (const auto& [name, content] : machine.disk.take_snapshot()) {
+      Bytes bytes(content.get_size(), '\0');
+      content.read(0, bytes);
+      const size_t offset = bytes.find(value);
+      if (offset == Bytes::npos) continue;
+      machine.disk.find_file(name)->truncate(offset - offset % kDiskBlockBytes);
+    }
+  }
+
   void expect_intact_directory(const TestMachine& machine) {
     EXPECT_EQ(inspect_files(machine.disk.take_snapshot()).status().message(), "");
   }
@@ -172,6 +183,39 @@ TEST_F(DamageTest, SoleReplicaReportsDamageToItsLastDurableUpdate) {
   start_machine(machine);
   world_.run_for(1s);
   EXPECT_THAT(machine.fatal_error.message(), testing::HasSubstr("invalid log frame"));
+}
+
+TEST_F(DamageTest, SoleReplicaReportsTheTruncationOfItsLastDurableUpdate) {
+  start_cluster(1);
+  const Bytes value = "the last durable value";
+  ASSERT_TRUE(execute(Minitransaction().write(0, 0, value)).committed);
+  TestMachine& machine = get_replica(0);
+  machine.lose_power();
+  truncate_log_before(machine, value);
+  EXPECT_EQ(inspect_files(machine.disk.take_snapshot()).status().code(), StatusCode::kCorruption);
+  start_machine(machine);
+  world_.run_for(1s);
+  EXPECT_THAT(machine.fatal_error.message(), testing::HasSubstr("invalid log frame"));
+}
+
+TEST_F(DamageTest, InspectionReportsATruncationBelowTheStoredPersistedLsn) {
+  start_cluster(3);
+  const Bytes value = "the last durable value";
+  ASSERT_TRUE(execute(Minitransaction().write(0, 0, value)).committed);
+  world_.run_for(6s);
+  TestMachine& machine = get_replica(1);
+  machine.lose_power();
+  truncate_log_before(machine, value);
+  EXPECT_EQ(inspect_files(machine.disk.take_snapshot()).status().code(), StatusCode::kCorruption);
+}
+
+TEST_F(DamageTest, SoleReplicaStartsWithADamagedConfirmation) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  machine.lose_power();
+  machine.disk.find_file("log.confirmation")->flip_bit(30, 0);
+  start_machine(machine);
+  EXPECT_EQ(read_counter(), 1);
 }
 
 TEST_F(DamageTest, SoleReplicaRewritesRemovedFilesBeforeItAcknowledgesAnUpdate) {

@@ -1,0 +1,30 @@
+// Records the synced end of a log in another file, so that the loss of its last frames cannot pass
+// as a torn tail. One copy suffices, because the log does not need it.
+#pragma once
+
+#include "storage/aligned_buffer.h"
+#include "storage/disk_queue.h"
+#include "storage/log_scan.h"
+
+namespace minitx {
+
+inline constexpr const char* kConfirmationName = "log.confirmation";
+
+// Returns an empty value if the file is missing or damaged.
+StatusOr<NewestSegment> read_log_confirmation(Disk& disk);
+
+class LogConfirmationWriter {
+ public:
+  explicit LogConfirmationWriter(StorageContext& context) : queue_(context) {}
+
+  bool is_writing() const { return block_.get_size() > 0; }
+  // Precondition: !is_writing().
+  void store_end(const NewestSegment& end, Task on_durable);
+
+ private:
+  AlignedBuffer block_;
+  std::unique_ptr<File> file_;
+  DiskQueue queue_;
+};
+
+}  // namespace minitx
