@@ -108,3 +108,9 @@ so the old primary won again. Each hand-over also closed the peers' connection j
 
 With the default of 20 ms, that needs a preferred replica that is much farther from the manager than the others, and then it never ends. Waiting longer in every failback would lengthen the gap when
 that replica has just frozen. So only a failback that directly follows another waits, for up to 500 ms. With that change alone, the seed passes.
+
+## A manager's move that nobody could approve
+
+At commit 94bdcf9, seed 31008645 emptied the disks of both standbys, and moved the third manager while it still led. The two empty managers elected no leader and approved
+nothing, as documented: they cannot know that no other state exists, so that move needs `--accept-data-loss`. The simulated operator passed the option only if no manager led before the move.
+It now also does so if, after a revert, no other manager's disk holds a state. It still tries without the option for 10 s first.

@@ -71,12 +71,17 @@ void FaultInjector::move_manager() {
       std::ranges::none_of(cluster_.get_managers(),
                            [](const auto& manager) { return manager->get_leader() != nullptr; }) &&
       (is_manager_state_old_ || std::ranges::none_of(replicas_, has_ballot));
+  // `host` can still lead when the disks of all other managers have just been emptied.
+  const bool are_others_empty = std::ranges::none_of(
+      cluster_.get_managers(),
+      [&](const auto& manager) { return manager.get() != &host && manager->has_stored_state(); });
   crash_hosts({&host}, draw_crash_kind());
   ++host.port;
   state_.config.managers[index].address = host.get_address();
   // The other managers adopt the list of a started manager, which would hide a missing approval.
   host.is_held = true;
-  administrator_.announce_managers(index, may_lack_state);
+  administrator_.announce_managers(index,
+                                   may_lack_state || (is_manager_state_old_ && are_others_empty));
   host.is_held = false;
   if (host.active_fault_count == 0) host.start();
 }

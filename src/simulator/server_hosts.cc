@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/file_state_store.h"
+#include "manager/state_copy.h"
 
 namespace minitx::simulator {
 
@@ -53,6 +54,21 @@ void ReplicaHost::start_program() {
 }
 
 void ReplicaHost::destroy_program() { replica_.reset(); }
+
+bool ManagerHost::has_stored_state() {
+  // A separate world leaves the schedule of the seed unchanged.
+  SimulatedWorld world(1);
+  SimulatedDisk disk(world, "/copy");
+  disk.restore_snapshot(get_disk().take_snapshot());
+  SimulatedProcess process(world, "copy");
+  const std::unique_ptr<Disk> mount = disk.mount(process);
+  const std::unique_ptr<StateStore> store = create_file_state_store(process, *mount);
+  StateCopy copy(process, *store, [] {});
+  bool is_loaded = false;
+  copy.load_state([&](const Status&) { is_loaded = true; });
+  world.run_until([&] { return is_loaded; }, 10s);
+  return copy.get_position().version != 0;
+}
 
 void ManagerHost::start_program() {
   store_ = state_.scenario.uses_shared_store

@@ -70,6 +70,8 @@ class ManagerHost final : public ServerHost {
   const Manager* get_leader() const {
     return manager_ && manager_->is_leader() ? manager_.get() : nullptr;
   }
+  // Returns whether its disk holds a version of the replicated state.
+  bool has_stored_state();
 
   SimulatedDisk::Snapshot old_disk;
   // Its cluster.toml lacks every membership change.
