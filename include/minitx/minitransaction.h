@@ -103,7 +103,7 @@ struct TransactionResult {
   // the lowest bit of the first byte of the item's range.
   std::vector<Bytes> reads;
   std::vector<std::vector<uint64_t>> allocations;
-  // If not committed: the failures on one of the participants.
+  // If not committed: the failures on at least one participant, all from one point in time.
   std::vector<FailedCompare> failed_compares;
   std::vector<uint32_t> failed_allocations;  // Indexes among the allocate items.
 };

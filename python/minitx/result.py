@@ -33,7 +33,7 @@ class Result(NamedTuple):
     # If committed: the bytes of each read item, and the bit indexes of each allocate item.
     reads: list[bytes]
     allocations: list[list[int]]
-    # If not committed: the failures on one of the participants.
+    # If not committed: the failures on at least one participant, all from one point in time.
     failed_compares: list[FailedCompare]
     failed_allocations: list[int]
 

@@ -10,7 +10,8 @@ namespace minitx::fs {
 // `number` is an errno value with its POSIX meaning. Three describe the cluster:
 //   ETIMEDOUT    A node stayed unreachable, or a conflict persisted. The update did not commit.
 //   EINPROGRESS  The outcome timeout expired, and the update may still commit.
-//   EIO          The cluster refused the request, or the metadata is damaged.
+//   EIO          The cluster refused the request, the metadata is damaged, the client has lost its
+//                locks, or, from sync, a rollback undid early acknowledgments.
 struct Error {
   int number = 0;
   std::string message;
