@@ -60,11 +60,28 @@ Buffers slice_buffers(const Buffers& buffers, size_t position, size_t length) {
   return slice;
 }
 
-bool overlaps_range(const Buffers& buffers, AddressRange range) {
-  return std::ranges::any_of(buffers, [range](const iovec& buffer) {
-    const auto address = std::bit_cast<uint64_t>(buffer.iov_base);
+bool overlaps_ranges(const iovec& buffer, const std::vector<AddressRange>& ranges) {
+  const auto address = std::bit_cast<uint64_t>(buffer.iov_base);
+  return std::ranges::any_of(ranges, [&](const AddressRange& range) {
     return address < range.end && range.begin < address + buffer.iov_len;
   });
+}
+
+// This copy pins pages too. Bytes that can be read afterwards are in the file's current pages.
+bool store_until_readable(pid_t thread_id, iovec buffer, std::string_view data) {
+  for (int index = 0; index < kMaxCopyAttemptCount && !data.empty(); ++index) {
+    std::string stored(data);
+    const iovec local = {stored.data(), stored.size()};
+    // The kernel reports an invalid buffer.
+    if (process_vm_writev(thread_id, &local, 1, &buffer, 1, 0) != std::ssize(data) ||
+        !read_memory(thread_id, local, {buffer})) {
+      return true;
+    }
+    const size_t stored_count = std::ranges::mismatch(data, stored).in1 - data.begin();
+    data.remove_prefix(stored_count);
+    buffer = {static_cast<char*>(buffer.iov_base) + stored_count, data.size()};
+  }
+  return data.empty();
 }
 
 bool is_descriptor_of(pid_t thread_id, uint64_t descriptor, FileId file) {
@@ -91,8 +108,9 @@ std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall
 bool copy_to_mapped_buffer(pid_t thread_id, const SystemCall& call, FileId file, uint64_t offset,
                            std::string_view data) {
   Buffers buffers = list_buffers(thread_id, call);
-  const auto has_buffer = [&](AddressRange range) { return overlaps_range(buffers, range); };
-  if (std::ranges::none_of(list_shared_mappings(thread_id, file.device_number), has_buffer) ||
+  const std::vector<AddressRange> mappings = list_shared_mappings(thread_id, file.device_number);
+  const auto is_mapped = [&](const iovec& buffer) { return overlaps_ranges(buffer, mappings); };
+  if (std::ranges::none_of(buffers, is_mapped) ||
       !is_descriptor_of(thread_id, call.arguments[0], file)) {
     return true;
   }
@@ -104,21 +122,14 @@ bool copy_to_mapped_buffer(pid_t thread_id, const SystemCall& call, FileId file,
                  : read_descriptor_offset(thread_id, static_cast<int>(call.arguments[0]));
   buffers = slice_buffers(buffers, offset - call_offset, data.size());
   if (count_bytes(buffers) != data.size()) return false;
-  for (int index = 0; index < kMaxCopyAttemptCount && !data.empty(); ++index) {
-    std::string stored(data);
-    const iovec local = {stored.data(), stored.size()};
-    // The kernel reports an invalid buffer.
-    if (process_vm_writev(thread_id, &local, 1, buffers.data(), buffers.size(), 0) !=
-            std::ssize(data) ||
-        !read_memory(thread_id, local, buffers)) {
-      return true;
-    }
-    // This copy pins pages too. Bytes that can be read afterwards are in the file's current pages.
-    const size_t stored_count = std::ranges::mismatch(data, stored).in1 - data.begin();
-    data.remove_prefix(stored_count);
-    buffers = slice_buffers(buffers, stored_count, data.size());
+  // The buffers may overlap, so each is verified before the next.
+  for (const iovec& buffer : buffers) {
+    if (is_mapped(buffer) &&
+        !store_until_readable(thread_id, buffer, data.substr(0, buffer.iov_len)))
+      return false;
+    data.remove_prefix(buffer.iov_len);
   }
-  return data.empty();
+  return true;
 }
 
 uint64_t read_submitted_flags(pid_t thread_id, const SystemCall& call, FileId file) {

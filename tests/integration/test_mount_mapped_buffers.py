@@ -50,3 +50,13 @@ def test_a_store_follows_the_write_that_a_read_has_shown(single_node, tmp_path):
                     memory.flush()
                     assert written.result() == 3
                     assert os.pread(other, 3, 0) == b"old"
+
+
+def test_a_read_into_a_mapping_may_repeat_a_buffer(single_node, tmp_path):
+    with mount_twice(single_node, tmp_path) as (left, _):
+        (left / "source").write_bytes(b"abcd")
+        (left / "file").write_bytes(b"-")
+        with open(left / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            with open_descriptor(left / "source") as source:
+                assert os.readv(source, [memory, bytearray(1)] * 2) == 4
+            assert memory[:] == b"c"
