@@ -8,6 +8,7 @@
 #include "fs/contents.h"
 #include "fs/errors.h"
 #include "fs/leases.h"
+#include "fs/liveness.h"
 #include "fs/volume.h"
 #include "minitx/fs/parallel.h"
 #include "mount/attributes.h"
@@ -114,6 +115,12 @@ Task<uint64_t> Server::read_page_version(NodePointer node, bool omits_fence) {
 Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precedes_reply,
                                                   bool omits_fence) {
   const Clock::time_point start_time = Clock::now();
+  if (fs::Volume& volume = file_system_.get_volume();
+      !omits_fence && volume.state.has_granted_lock()) {
+    // This may need another node, for which no other refresh must wait.
+    co_await fs::load_fence(volume, node->get_inode().get_node_id(),
+                            volume.channel.make_deadline());
+  }
   const fs::KeyedMutex::Guard guard = co_await refresh_mutex_.acquire(node->id);
   if (Clock::now() - start_time >= options_.timeout) {
     co_return fs::make_errno(ETIMEDOUT, "earlier reads of inode_number={} took the whole timeout",
@@ -268,7 +275,8 @@ Task<> Server::get_usage(Request& request) {
 
 Task<> Server::revalidate_file(NodePointer node) {
   if (node->open_count == 0 || is_stopping_) co_return kDone;
-  (void)co_await refresh_kernel_cache(node, /*precedes_reply=*/false).capture();
+  (void)co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true)
+      .capture();
   co_return kDone;
 }
 

@@ -58,6 +58,14 @@ def expiring_mount(single_node, tmp_path):
                     os.close(local)
 
 
+def load_bytes(memory, offset, length):
+    """Returns None where a load would give SIGBUS."""
+    address = ctypes.addressof(ctypes.c_char.from_buffer(memory, offset))
+    with open_descriptor("/proc/self/mem") as process_memory, contextlib.suppress(OSError):
+        return os.pread(process_memory, length, address)
+    return None
+
+
 def write_bytes(descriptor):
     os.pwrite(descriptor, b"new", 0)
 
@@ -97,13 +105,11 @@ def test_every_kind_of_read_sees_an_append_at_once(descriptors):
 def test_a_mapping_sees_an_appended_page_at_once(descriptors):
     local, other = descriptors
     os.ftruncate(local, ROUND_COUNT * mmap.PAGESIZE)
-    with mmap.mmap(local, 0) as memory, open_descriptor("/proc/self/mem") as process_memory:
-        address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+    with mmap.mmap(local, 0) as memory:
         os.ftruncate(local, 0)
         for offset in range(0, len(memory), mmap.PAGESIZE):
             os.pwrite(other, b"x", offset)
-            # This gives EIO where a load would give SIGBUS.
-            assert os.pread(process_memory, 1, address + offset) == b"x"
+            assert load_bytes(memory, offset, 1) == b"x"
 
 
 def test_appends_in_turn_start_at_the_size(descriptors):
@@ -203,3 +209,29 @@ def test_a_lock_is_free_when_its_close_returns(single_node, tmp_path):
                 wait([locked], timeout=0.2)
             # The call waits 1 s for the other mount.
             assert locked.exception() is None or time.monotonic() - start_time >= 1
+
+
+def test_a_mount_that_has_lost_its_locks_drops_stale_pages(expiring_mount):
+    process, local, other = expiring_mount
+    fcntl.flock(local, fcntl.LOCK_EX)
+    with mmap.mmap(local, 0) as memory:
+        assert load_bytes(memory, 0, 3) == b"old"
+        with pause_process(process.pid):
+            fcntl.flock(other, fcntl.LOCK_EX)
+            os.pwrite(other, b"new", 0)
+        wait_until(lambda: load_bytes(memory, 0, 3) != b"old", "the drop of the page")
+
+
+def test_a_reader_that_waits_for_a_fence_does_not_block_writes(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    options = ["--timeout", "1000s", "--client-timeout", "1000s"]
+    with mount_twice(cluster, tmp_path, *options) as (left, right), contextlib.ExitStack() as stack:
+        directory = make_directory_on_node(left / "directory", 1)
+        paths = [directory / "lock", left / "file", right / "file"]
+        lock, local, other = (stack.enter_context(open(path, "a+b")).fileno() for path in paths)
+        executor = stack.enter_context(ThreadPoolExecutor(2))
+        pid = cluster.get_primary(1)["pid"]
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with pause_process(pid):
+            wait([executor.submit(os.fstat, local)], timeout=0.2)
+            assert executor.submit(os.write, other, b"new").result(timeout=30) == 3
