@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "fs/bulk_read.h"
+#include "fs/holds.h"
 #include "fs/liveness.h"
 #include "fs/references.h"
 #include "fs/sweeper.h"
@@ -15,15 +16,29 @@ constexpr Duration kMinPollDelay = std::chrono::microseconds(500);
 constexpr Duration kMaxPollDelay = std::chrono::milliseconds(50);
 // A running mount usually acknowledges within this time.
 constexpr Duration kLivenessCheckDelay = std::chrono::milliseconds(200);
+constexpr Duration kMinLeaseTimeout = std::chrono::seconds(2);
+// A watcher counts reads and not time, so an outage of the node counts as one read.
+constexpr int kReadsPerTimeout = 10;
 
 bool has_reached(uint32_t count, uint32_t target_count) {
   return static_cast<int32_t>(count - target_count) >= 0;
 }
 
 // `current` is the record at the address of `lease`.
+bool is_same_lease(const StoredReference& lease, const Lease& current) {
+  return current.kind == StateKind::kLease && current.token == lease.reference.token;
+}
+
 bool is_only_lease(const StoredReference& lease, const Lease& current) {
-  return current.token == lease.reference.token && current.next_lease == 0 &&
-         current.previous_lease == 0;
+  return is_same_lease(lease, current) && current.next_lease == 0 && current.previous_lease == 0;
+}
+
+// Returns whether the holder has done nothing since `lease` was read.
+bool is_unchanged_lease(const StoredReference& lease, const Lease& current) {
+  const auto earlier = std::bit_cast<Lease>(lease.reference);
+  return is_same_lease(lease, current) &&
+         current.acknowledged_count == earlier.acknowledged_count &&
+         current.progress_count == earlier.progress_count;
 }
 
 Task<Address> get_lease_address(Volume& volume, InodeId id, LockIndex index) {
@@ -55,7 +70,7 @@ Task<std::optional<LeaseList>> raise_announcement_count(Transaction& transaction
   LeaseList leases = inode.leases;
   const uint32_t count = ++leases.announcement_count;
   transaction.write(MINITX_INODE_FIELD(id, leases), view_bytes(leases));
-  if (own && current.token == own->reference.token) {
+  if (own && is_same_lease(*own, current)) {
     if (current.acknowledged_count + 1 == count) current.acknowledged_count = count;
     if (blocks_refresh) current.blocked_count = count;
     transaction.write({own->address}, view_bytes(current));
@@ -71,37 +86,82 @@ Task<> release_if_abandoned(Volume& volume, StoredReference lease) {
   co_return kDone;
 }
 
-// Returns the next lease after the one at `index`, or std::nullopt if that one has ended.
-Task<std::optional<LockIndex>> wait_for_lease(Volume& volume, InodeId id, LockIndex index,
-                                              uint32_t count, const Announcement& announcement,
-                                              Deadline& deadline) {
-  const Address address = co_await get_lease_address(volume, id, index);
+Task<> revoke_lease(Transaction& transaction, InodeId id, StoredReference lease) {
+  transaction.omit_fence();
+  transaction.require_durable_result();
+  const Reference current = co_await load_reference(transaction, lease.address);
+  if (is_unchanged_lease(lease, std::bit_cast<Lease>(current))) {
+    co_await unlink_lease(transaction, id, current);
+    const Reference hold = {.client = current.client,
+                            .kind = StateKind::kHold,
+                            .token = current.token,
+                            .inode = current.inode};
+    transaction.write({lease.address}, view_bytes(hold));
+  }
+  co_await transaction.commit();
+  co_return kDone;
+}
+
+Task<> revoke_if_unresponsive(Volume& volume, InodeId id, StoredReference lease) {
   Channel& channel = volume.durable_channel;
-  Duration total_delay = Duration::zero();
-  for (std::optional<uint64_t> progress_count;;) {
+  const Duration timeout =
+      std::chrono::milliseconds(std::bit_cast<Lease>(lease.reference).timeout_ms);
+  for (int index = 0; index < kReadsPerTimeout; ++index) {
+    co_await channel.sleep_for(timeout / kReadsPerTimeout);
+    const Bytes bytes = co_await channel.read(lease.address, kStateBytes, channel.make_deadline());
+    if (!is_unchanged_lease(lease, parse_bytes<Lease>(bytes))) co_return kDone;
+  }
+  const auto stage = [&](Transaction& transaction) { return revoke_lease(transaction, id, lease); };
+  co_return co_await run_transaction(volume, stage);
+}
+
+// Returns at least the leases from `index` on that have not ended meanwhile.
+Task<std::vector<StoredReference>> list_leases(Volume& volume, InodeId id, LockIndex index) {
+  Channel& channel = volume.durable_channel;
+  const Deadline deadline = channel.make_deadline();
+  std::vector<StoredReference> leases;
+  // New leases enter at the front, so a walk from any lease reaches all earlier ones.
+  while (index != 0) {
+    const Address address = co_await get_lease_address(volume, id, index);
     const Bytes bytes = co_await channel.read(address, kStateBytes, deadline);
     const auto lease = parse_bytes<Lease>(bytes);
-    if (lease.kind != StateKind::kLease || lease.inode != get_inode_address(id)) {
-      co_return std::nullopt;
+    if (lease.kind == StateKind::kLease && lease.inode == get_inode_address(id)) {
+      leases.push_back({address, parse_bytes<Reference>(bytes)});
+      index = lease.next_lease;
+    } else {
+      const Bytes inode_bytes =
+          co_await channel.read(get_inode_address(id), sizeof(Inode), deadline);
+      const auto inode = parse_bytes<Inode>(inode_bytes);
+      leases.clear();
+      index = inode.matches(id) ? inode.get_first_lease() : 0;
     }
-    if (lease.client == volume.state.id || has_reached(lease.acknowledged_count, count) ||
-        (announcement.blocks_refresh && has_reached(lease.blocked_count, count))) {
-      co_return lease.next_lease;
-    }
-    const bool has_progress = progress_count && *progress_count != lease.progress_count;
-    progress_count = lease.progress_count;
-    if (has_progress) deadline = channel.make_deadline();
-    if (announcement.should_wait && !announcement.should_wait(has_progress)) {
-      co_return make_errno(EINTR, "wait for a lease was cancelled: inode_number={}", id.number);
-    }
-    if (total_delay >= kLivenessCheckDelay) {
-      const StoredReference stored = {address, parse_bytes<Reference>(bytes)};
-      volume.state.tasks.start(lease.token, release_if_abandoned(volume, stored));
-    }
-    const Duration delay = std::clamp(total_delay / 8, kMinPollDelay, kMaxPollDelay);
-    total_delay += delay;
-    co_await channel.sleep_for(delay);
   }
+  co_return leases;
+}
+
+// Reads `leases` again, and erases those that have ended. Returns whether one reports progress.
+Task<bool> reread_leases(Volume& volume, std::vector<StoredReference>& leases, Deadline deadline) {
+  std::vector<Range> ranges;
+  ranges.reserve(leases.size());
+  for (const StoredReference& lease : leases) ranges.push_back({lease.address, kStateBytes});
+  if (std::chrono::steady_clock::now() >= deadline) {
+    co_return make_errno(ETIMEDOUT,
+                         "lease_count={} mounts have not acknowledged a change: timeout_ms={}",
+                         leases.size(), volume.options.timeout / std::chrono::milliseconds(1));
+  }
+  const std::vector<Bytes> contents =
+      co_await read_ranges_sequentially(volume.durable_channel, ranges);
+  std::vector<StoredReference> kept;
+  bool has_progress = false;
+  for (size_t index = 0; index < leases.size(); ++index) {
+    const auto current = parse_bytes<Lease>(contents[index]);
+    if (!is_same_lease(leases[index], current)) continue;
+    if (current.progress_count != std::bit_cast<Lease>(leases[index].reference).progress_count)
+      has_progress = true;
+    kept.push_back({leases[index].address, std::bit_cast<Reference>(current)});
+  }
+  leases = std::move(kept);
+  co_return has_progress;
 }
 
 Task<> update_own_lease(Volume& volume, StoredReference lease,
@@ -125,12 +185,16 @@ bool make_lease(Transaction& transaction, Inode& inode, StoredReference& hold) {
     return false;
   }
   const LeaseList leases = {inode.get_first_lease(), inode.leases.announcement_count};
-  reference = std::bit_cast<Reference>(Lease{.client = reference.client,
-                                             .acknowledged_count = leases.announcement_count,
-                                             .token = reference.token,
-                                             .inode = reference.inode,
-                                             .blocked_count = leases.announcement_count,
-                                             .next_lease = leases.first_lease});
+  const Duration timeout =
+      std::max(kMinLeaseTimeout, transaction.get_volume().options.client_timeout);
+  reference = std::bit_cast<Reference>(
+      Lease{.client = reference.client,
+            .acknowledged_count = leases.announcement_count,
+            .token = reference.token,
+            .inode = reference.inode,
+            .blocked_count = leases.announcement_count,
+            .timeout_ms = static_cast<uint32_t>(timeout / std::chrono::milliseconds(1)),
+            .next_lease = leases.first_lease});
   transaction.create(hold.address, view_bytes(reference));
   inode.leases = {get_lock_index(hold.address), leases.announcement_count};
   inode.has_leases = 1;
@@ -185,9 +249,10 @@ std::optional<StoredReference> find_own_lease(const Volume& volume, InodeId id) 
 
 Task<bool> is_lease_stored(Transaction& transaction, StoredReference lease) {
   const ByteView bytes = co_await transaction.load(lease.address, kStateBytes);
-  const uint64_t token = parse_bytes<Lease>(bytes).token;
-  transaction.expect_identity({lease.address, offsetof(Lease, token)}, view_bytes(token));
-  co_return token == lease.reference.token;
+  const auto current = parse_bytes<Lease>(bytes);
+  transaction.expect_identity({lease.address, offsetof(Lease, kind)}, view_bytes(current.kind));
+  transaction.expect_identity({lease.address, offsetof(Lease, token)}, view_bytes(current.token));
+  co_return is_same_lease(lease, current);
 }
 
 Task<> commit_data_change(Transaction& transaction, InodeId id) {
@@ -221,25 +286,37 @@ Task<> announce_change(Volume& volume, InodeId id, const Announcement& announcem
   };
   const auto raised = co_await run_transaction(volume, stage).capture();
   if (!raised.ok() && raised.error().number != ESTALE) co_return raised.error();
-  const LeaseList leases = raised.ok() ? raised->value_or(LeaseList()) : LeaseList();
-  // New leases enter at the front, so a walk from any lease reaches all earlier ones.
+  const LeaseList list = raised.ok() ? raised->value_or(LeaseList()) : LeaseList();
+  const auto is_settled = [&](const StoredReference& stored) {
+    const auto lease = std::bit_cast<Lease>(stored.reference);
+    return lease.client == volume.state.id ||
+           has_reached(lease.acknowledged_count, list.announcement_count) ||
+           (announcement.blocks_refresh &&
+            has_reached(lease.blocked_count, list.announcement_count));
+  };
+  std::vector<StoredReference> leases = co_await list_leases(volume, id, list.first_lease);
   Deadline deadline = volume.channel.make_deadline();
-  for (LockIndex index = leases.first_lease; index != 0;) {
-    const std::optional<LockIndex> next = co_await wait_for_lease(
-        volume, id, index, leases.announcement_count, announcement, deadline);
-    if (next) {
-      index = *next;
-      continue;
+  bool has_progress = false;
+  for (Duration total_delay = Duration::zero();;) {
+    std::erase_if(leases, is_settled);
+    if (leases.empty()) co_return kDone;
+    if (announcement.should_wait && !announcement.should_wait(has_progress)) {
+      co_return make_errno(EINTR, "wait for a lease was cancelled: inode_number={}", id.number);
     }
-    const Bytes bytes =
-        co_await volume.durable_channel.read(get_inode_address(id), sizeof(Inode), deadline);
-    const auto inode = parse_bytes<Inode>(bytes);
-    index = inode.matches(id) ? inode.get_first_lease() : 0;
+    for (size_t index = 0; total_delay >= kLivenessCheckDelay && index < leases.size(); ++index) {
+      const uint64_t token = leases[index].reference.token;
+      volume.state.tasks.start(token, release_if_abandoned(volume, leases[index]));
+      volume.state.tasks.start(token ^ 1, revoke_if_unresponsive(volume, id, leases[index]));
+    }
+    const Duration delay = std::clamp(total_delay / 8, kMinPollDelay, kMaxPollDelay);
+    total_delay += delay;
+    co_await volume.durable_channel.sleep_for(delay);
+    has_progress = co_await reread_leases(volume, leases, deadline);
+    if (has_progress) deadline = volume.channel.make_deadline();
   }
-  co_return kDone;
 }
 
-Task<std::vector<std::optional<uint32_t>>> read_pending_announcements(
+Task<std::vector<PendingAnnouncement>> read_pending_announcements(
     Volume& volume, std::vector<StoredReference> leases) {
   std::vector<Range> ranges;
   for (const StoredReference& lease : leases) {
@@ -247,15 +324,23 @@ Task<std::vector<std::optional<uint32_t>>> read_pending_announcements(
     ranges.push_back({lease.reference.inode + offsetof(Inode, leases), sizeof(LeaseList)});
   }
   const std::vector<Bytes> contents = co_await read_ranges(volume.durable_channel, ranges);
-  std::vector<std::optional<uint32_t>> counts(leases.size());
+  std::vector<PendingAnnouncement> announcements(leases.size());
   for (size_t index = 0; index < leases.size(); ++index) {
     const auto current = parse_bytes<Lease>(contents[2 * index]);
     const uint32_t count = parse_bytes<LeaseList>(contents[2 * index + 1]).announcement_count;
-    if (current.token == leases[index].reference.token && current.acknowledged_count != count) {
-      counts[index] = count;
-    }
+    if (current.token != leases[index].reference.token) continue;
+    const bool is_revoked = current.kind != StateKind::kLease;
+    announcements[index] = {is_revoked || current.acknowledged_count != count, is_revoked, count};
   }
-  co_return counts;
+  co_return announcements;
+}
+
+Task<> renew_lease(Volume& volume, InodeId id, StoredReference lease) {
+  if (!volume.state.inode_uses.contains(id.generation)) co_return kDone;
+  for (Hold& hold : volume.state.inode_uses.at(id.generation).holds) {
+    if (hold.token.get_value() == lease.reference.token) --hold.epoch;
+  }
+  co_return co_await update_holds(volume, id.generation);
 }
 
 Task<> acknowledge_announcement(Volume& volume, StoredReference lease,

@@ -4,8 +4,8 @@
 // Each hold of a mount on a regular file is a lease. A client whose change finds another client's
 // lease announces the change after the commit, by raising a count in the inode. It then waits until
 // each earlier lease has acknowledged that count or is gone. A mount polls the counts of its
-// leases, and reads the file's attributes after it has taken one. A dead mount's leases end with
-// its expiry.
+// leases, and reads the file's attributes after it has taken one. A lease ends with its client's
+// expiry, or is revoked if it alone stays unacknowledged for that timeout.
 #pragma once
 
 #include <functional>
@@ -42,10 +42,18 @@ struct Announcement {
 // Fails with ETIMEDOUT if a lease shows no progress for FileSystemOptions::timeout.
 Task<> announce_change(Volume& volume, InodeId id, const Announcement& announcement);
 
-// Returns, for each of this client's `leases`, the count that it has to acknowledge.
-Task<std::vector<std::optional<uint32_t>>> read_pending_announcements(
+struct PendingAnnouncement {
+  bool needs_refresh = false;
+  // After the refresh, the lease needs renew_lease, and not an acknowledgment of `count`.
+  bool is_revoked = false;
+  uint32_t count = 0;
+};
+// Returns one element for each of this client's `leases`.
+Task<std::vector<PendingAnnouncement>> read_pending_announcements(
     Volume& volume, std::vector<StoredReference> leases);
 Task<> acknowledge_announcement(Volume& volume, StoredReference lease, uint32_t announcement_count);
+// Replaces a revoked lease. Changes before the new one have no announcement.
+Task<> renew_lease(Volume& volume, InodeId id, StoredReference lease);
 // Restarts the timeouts of the clients that wait for `lease`.
 Task<> report_refresh_progress(Volume& volume, StoredReference lease);
 

@@ -102,7 +102,8 @@ struct Lease {
   uint64_t token = 0;
   Address inode = 0;
   uint32_t blocked_count = 0;
-  uint32_t padding = 0;
+  // A waiter turns the lease into a plain hold after this long without a change.
+  uint32_t timeout_ms = 0;
   uint64_t progress_count = 0;  // Grows while a long refresh advances.
   // The leases of an inode form a list that starts at Inode::leases, newest first.
   LockIndex next_lease = 0;

@@ -67,9 +67,8 @@ Task<> Server::serve_lease(fs::InodeId inode, fs::StoredReference lease) {
   const std::vector<fs::StoredReference> leases(1, lease);
   Clock::time_point last_time = Clock::now();
   while (!is_stopping_ && Clock::now() - last_time < kFastPollDuration) {
-    const auto counts = co_await fs::read_pending_announcements(volume, leases);
-    const std::optional<uint32_t> count = counts[0];
-    if (!count) {
+    const auto announcements = co_await fs::read_pending_announcements(volume, leases);
+    if (!announcements[0].needs_refresh) {
       co_await volume.channel.sleep_for(std::max(kMinPollDelay, (Clock::now() - last_time) / 8));
       continue;
     }
@@ -79,8 +78,13 @@ Task<> Server::serve_lease(fs::InodeId inode, fs::StoredReference lease) {
       // A truncation keeps the refresh from raising the size.
       if (node->kernel_size.has_truncation_since(truncation_count)) continue;
     }
+    if (announcements[0].is_revoked) {
+      co_await fs::renew_lease(volume, inode, lease);
+      if (const NodePointer node = nodes_.find_node(0, inode)) co_await revalidate_file(node);
+      break;
+    }
     co_await wait_for_own_closes(inode);
-    co_await fs::acknowledge_announcement(volume, lease, *count);
+    co_await fs::acknowledge_announcement(volume, lease, announcements[0].count);
     last_time = Clock::now();
   }
   co_return kDone;
@@ -91,9 +95,9 @@ Task<> Server::poll_leases(NodeId node_id, std::vector<fs::InodeId> inodes,
   polled_node_ids_.insert(node_id);
   const absl::Cleanup end_poll = [this, node_id] { polled_node_ids_.erase(node_id); };
   fs::Volume& volume = file_system_.get_volume();
-  const auto counts = co_await fs::read_pending_announcements(volume, leases).capture();
-  for (size_t index = 0; counts.ok() && index < leases.size(); ++index) {
-    if (!(*counts)[index]) continue;
+  const auto announcements = co_await fs::read_pending_announcements(volume, leases).capture();
+  for (size_t index = 0; announcements.ok() && index < leases.size(); ++index) {
+    if (!(*announcements)[index].needs_refresh) continue;
     const NodePointer node = nodes_.find_node(0, inodes[index]);
     const bool has_progress = node && std::exchange(node->has_new_writeback, false);
     if (!served_lease_tokens_.contains(leases[index].reference.token)) {

@@ -17,9 +17,11 @@ class LeaseTest : public ProcessFixture {
   bool acknowledge_change(Process& holder) {
     Volume& volume = holder->get_volume();
     const StoredReference lease = find_own_lease(volume, file_).value_or(StoredReference());
-    const std::optional<uint32_t> count =
+    const PendingAnnouncement pending =
         holder->wait(read_pending_announcements(volume, {lease}))->front();
-    return count && holder->wait(acknowledge_announcement(volume, lease, *count)).ok();
+    if (pending.is_revoked) return holder->wait(renew_lease(volume, file_, lease)).ok();
+    return pending.needs_refresh &&
+           holder->wait(acknowledge_announcement(volume, lease, pending.count)).ok();
   }
 
   void start_change(Task<> change) {
@@ -83,6 +85,48 @@ TEST_F(LeaseTest, TheLeaseOfADeadClientEndsWithItsExpiry) {
   EXPECT_FALSE(finishes_within(kClientTimeout - kSecond));
   EXPECT_TRUE(finishes_within(2 * kSecond));
   expect_no_references(2);
+}
+
+TEST_F(LeaseTest, UnacknowledgedLeasesAreRevokedTogetherWithoutTheNodeOfTheirClients) {
+  const InodeId first_file = run_task(fs_->create(root_, "first", {.node_id = 1})).inode;
+  for (int index = 0; index < 3; ++index) {
+    const Process& holder = start_process();
+    holder->get_volume().state.takes_leases = true;
+    for (const InodeId file : {first_file, file_}) run_task(holder->open_inode(file));
+  }
+  cluster_.stopped_node_ids = {1};
+  start_change(fs_->write(file_, 0, "new"));
+  EXPECT_FALSE(finishes_within(kClientTimeout - kSecond));
+  EXPECT_TRUE(finishes_within(2 * kSecond));
+  cluster_.stopped_node_ids.clear();
+  expect_consistent();
+}
+
+TEST_F(LeaseTest, ARevokedLeaseKeepsItsFileOpenAndCanBeRenewed) {
+  Process& holder = start_lease_holder();
+  run_task(fs_->unlink(root_, "file"));
+  start_change(fs_->write(file_, 0, "one"));
+  ASSERT_TRUE(finishes_within(kRecoveryTime));
+  EXPECT_TRUE(acknowledge_change(holder));
+  start_change(fs_->write(file_, 0, "two"));
+  EXPECT_FALSE(finishes_within(kSecond));
+  EXPECT_TRUE(acknowledge_change(holder));
+  EXPECT_TRUE(finishes_within(kSecond));
+  run_task(holder->close_inode(file_));
+  expect_no_references(1);
+}
+
+TEST_F(LeaseTest, ALeaseWithProgressIsNotRevoked) {
+  Process& holder = start_lease_holder();
+  Volume& volume = holder->get_volume();
+  const StoredReference lease = find_own_lease(volume, file_).value_or(StoredReference());
+  start_change(fs_->write(file_, 0, "new"));
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_FALSE(finishes_within(kClientTimeout / 2));
+    EXPECT_TRUE(holder->wait(report_refresh_progress(volume, lease)).ok());
+  }
+  EXPECT_TRUE(acknowledge_change(holder));
+  EXPECT_TRUE(finishes_within(kSecond));
 }
 
 TEST_F(LeaseTest, TheDeviceOfARegularFileIsNoLease) {
