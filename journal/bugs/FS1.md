@@ -21,10 +21,9 @@ A `read` by a caller that the mount may trace also refreshes writable pages, bec
 | Wait in the writeback | Two mounts with dirty pages would wait for each other. The next `fsync`, `close` or unlock waits instead. |
 | Signal through the mount's client record | A write would need the node of that record. |
 
-The kernel suspends writebacks during a truncation, and locks a page during a write with `--page-cache`. Of two such calls that
-run at once on two mounts, the earlier one therefore does not wait for the other mount.
+The kernel suspends writebacks during a truncation. Of two truncations that run at once on two mounts, the earlier one therefore does not wait for the other mount.
 
-**Cost.** An update of a file that another mount has open takes two more durable updates and a poll: up to about 100 ms if the file was idle. If that mount is dead, it waits for its
+**Cost.** An update of a file that another mount has open takes two more durable updates and a poll: up to 200 ms if the file was idle. If that mount is dead, it waits for its
 `--client-timeout`. A mount polls each node on which it has open files ten times a second, and an `open` takes one more read.
 [mount-coherence.md](../mount-coherence.md#cost-of-the-fixes-in-040) has measurements.
 

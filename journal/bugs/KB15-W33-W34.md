@@ -4,7 +4,7 @@
 
 **Fixed.** `close` returned before its `flock` was released, because `FUSE_RELEASE` is asynchronous and `FUSE_FLUSH` does not say whether a close is the last. A nonblocking
 call that finds a conflict now makes an announcement as in [FS1](FS1.md), which each mount acknowledges after its pending releases, and tries again
-(`test_a_lock_is_free_when_its_close_returns`). A refusal therefore takes up to about 100 ms, and 1 s if a mount with the file open is dead. The leases also
+(`test_a_lock_is_free_when_its_close_returns`). A refusal therefore takes up to 200 ms, and 1 s if a mount with the file open is dead. The leases also
 correct the offset after an append that races no other (`test_appends_in_turn_start_at_the_size`).
 
 The rest stays open. The reasons come from the source of Linux 6.12.

@@ -3,6 +3,7 @@
 #include <linux/fuse.h>
 #include <malloc.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <array>
 #include <coroutine>
@@ -18,6 +19,11 @@ constexpr size_t kMinPageCopyLimitBytes = size_t{256} << 20;
 constexpr size_t kMemoryFractionDivisor = 16;
 constexpr double kRetainedShare = 0.875;
 constexpr size_t kMaxRetrievalBytes = size_t{128} << 10;
+constexpr Duration kMinPollDelay = std::chrono::microseconds(100);
+constexpr Duration kMaxPollDelay = std::chrono::milliseconds(10);
+// A page with a copy is filled, unless the kernel has evicted it. A notification that waits this
+// long shows that.
+constexpr Duration kPageLockTimeout = std::chrono::milliseconds(250);
 // A FUSE_NOTIFY_STORE that takes longer waits for a page, and has already set the size.
 constexpr Duration kRaiseTimeout = std::chrono::seconds(1);
 
@@ -54,9 +60,50 @@ std::vector<NodePointer> KernelCache::list_cached_nodes() const {
   return nodes;
 }
 
+fs::Task<std::optional<uint64_t>> KernelCache::run_unless_page_is_locked(
+    NodePointer node, fs::Task<> task, std::optional<uint64_t> ignored_offset) {
+  const auto result = std::make_shared<std::optional<fs::Error>>();
+  fs::start_task(std::move(task), [result](const fs::Result<>& value) { *result = value.error(); });
+  const auto start_time = std::chrono::steady_clock::now();
+  while (!result->has_value()) {
+    co_await channel_.sleep_for(std::clamp<Duration>(
+        (std::chrono::steady_clock::now() - start_time) / 8, kMinPollDelay, kMaxPollDelay));
+    const std::shared_ptr<WaitingWrite> write = node->waiting_write.lock();
+    if (!write || result->has_value()) continue;
+    const Duration delay =
+        std::chrono::steady_clock::now() - std::max(start_time, write->start_time);
+    if (write->page_offset != ignored_offset &&
+        (!node->page_copies.contains_page(write->page_offset) || delay >= kPageLockTimeout)) {
+      co_return write->page_offset;
+    }
+  }
+  if (const fs::Error error = result->value_or(fs::Error()); error.number != 0) co_return error;
+  co_return std::nullopt;
+}
+
 fs::Task<> KernelCache::invalidate_pages(NodePointer node) {
   if (!node->may_have_pages()) co_return fs::kDone;
   co_await wait_for_delivery(node);
+  std::optional<uint64_t> locked_offset =
+      co_await run_unless_page_is_locked(node, drop_all_pages(node));
+  // Such a page is not filled, and so not stale.
+  while (locked_offset) {
+    const uint64_t offset = *locked_offset;
+    locked_offset =
+        co_await run_unless_page_is_locked(node, drop_other_pages(node, offset), offset);
+  }
+  co_return fs::kDone;
+}
+
+fs::Task<> KernelCache::drop_other_pages(NodePointer node, uint64_t kept_offset) {
+  const std::function<void()> notify = [session = session_, id = node->id, kept_offset] {
+    if (kept_offset > 0) fuse_lowlevel_notify_inval_inode(session, id, 0, kept_offset);
+    fuse_lowlevel_notify_inval_inode(session, id, kept_offset + getpagesize(), 0);
+  };
+  co_return co_await notify_inode(node, notify);
+}
+
+fs::Task<> KernelCache::drop_all_pages(NodePointer node) {
   const uint64_t fill_count = node->page_fill_count;
   const uint64_t copy_sequence = node->page_copies.get_sequence();
   // Fails only if the kernel has forgotten the node, and with it the pages.
@@ -184,7 +231,8 @@ fs::Task<> KernelCache::raise_size(NodePointer node, uint64_t size, uint64_t tru
     send_size_notification(fuse_session_fd(session), id, size);
   };
   kernel_size.is_being_raised = true;
-  const fs::Result<> notified = co_await notify_inode(node, notify).capture();
+  const auto notified =
+      co_await run_unless_page_is_locked(node, notify_inode(node, notify)).capture();
   kernel_size.is_being_raised = false;
   if (!notified.ok()) co_return notified.error();
   if (!kernel_size.has_truncation_since(truncation_count)) {

@@ -65,6 +65,11 @@ class KernelCache {
   fs::Task<> start_delivery(NodePointer node, pid_t thread_id);
   fs::Task<> wait_for_delivery(NodePointer node);
 
+  // Awaits `task`, and returns std::nullopt. If a WaitingWrite has locked a page, this returns its
+  // offset earlier, and `task` goes on: two mounts with such writes would wait for each other.
+  fs::Task<std::optional<uint64_t>> run_unless_page_is_locked(
+      NodePointer node, fs::Task<> task, std::optional<uint64_t> ignored_offset = std::nullopt);
+
   // For a call that can block until the mount has served other requests.
   fs::Task<> run_on_other_thread(std::function<void()> notify);
 
@@ -76,6 +81,8 @@ class KernelCache {
 
   // The result ends at the first page that the kernel does not have.
   fs::Task<Bytes> retrieve_pages(fuse_ino_t node_id, uint64_t offset);
+  fs::Task<> drop_all_pages(NodePointer node);
+  fs::Task<> drop_other_pages(NodePointer node, uint64_t kept_offset);
   fs::Task<> drop_oldest_pages(NodePointer node, double share);
   fs::Task<> wait_while(std::function<bool()> condition, fs::Deadline deadline);
   fs::Task<> notify_inode(NodePointer node, std::function<void()> notify);

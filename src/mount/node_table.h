@@ -85,6 +85,13 @@ struct WriteContinuation {
   bool is_stored = false;  // The first request has stored the whole call.
 };
 
+// The last page of a write through the page cache that waits for other mounts. Unless that page is
+// filled, the kernel keeps it locked until the reply.
+struct WaitingWrite {
+  uint64_t page_offset = 0;
+  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
+};
+
 // Its inode is pinned: the kernel may open it after this mount removes its last name.
 struct Node {
   fs::InodeId get_inode() const { return attributes.inode; }
@@ -112,6 +119,7 @@ struct Node {
   KernelSize kernel_size;
   AttributeDelivery delivery;
   WriteContinuation continuation;
+  std::weak_ptr<WaitingWrite> waiting_write;
   uint32_t running_notification_count = 0;
   uint64_t lookup_count = 0;
   uint64_t open_count = 0;

@@ -19,6 +19,7 @@ class PageCopies {
   static constexpr size_t kPageBytes = 4096;
 
   size_t get_byte_count() const { return pages_.size() * kPageBytes; }
+  bool contains_page(uint64_t offset) const { return pages_.contains(offset); }
   uint64_t get_sequence() const { return sequence_; }
 
   // The kernel fills the pages of a read with `data`, and then with zeros up to `length`.

@@ -141,7 +141,7 @@ class Server {
   Task<> revalidate_writable_pages(NodePointer excluded_node);
 
   // Waits until the other mounts have seen the changes that this one has made to the file. Set
-  // `blocks_refresh` if the kernel locks pages or suspends writebacks until the reply.
+  // `blocks_refresh` if the kernel suspends writebacks until the reply.
   Task<> announce_changes(Request& request, NodePointer node, bool blocks_refresh = false);
   // The kernel does not wait for the request of a last close. This waits until other mounts have
   // released the locks of the closes that have returned, or for a timeout.

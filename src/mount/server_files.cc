@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <utility>
@@ -74,7 +75,8 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
   const bool is_own_call = is_own_thread(request.get_caller().pid);
   file.noflush = is_own_call ? 1 : 0;
   const bool bypasses_page_cache =
-      node->is_regular_file() && (appends || is_own_call || !uses_page_cache());
+      node->is_regular_file() &&
+      (appends || is_own_call || (file.flags & O_ACCMODE) == O_WRONLY || !uses_page_cache());
   file.direct_io = bypasses_page_cache ? 1 : 0;
   file.fh = ++last_handle_id_;
   if (node->open_count++ == 0) {
@@ -416,7 +418,13 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
     node->attributes.mode &= ~get_set_id_bits(node->attributes.mode);
     kernel_cache_.invalidate_attributes(*node);
   }
-  co_await announce_changes(request, node, /*blocks_refresh=*/uses_pages(file));
+  std::shared_ptr<WaitingWrite> waiting_write;
+  if (const uint64_t partial_bytes = (offset + length) % getpagesize();
+      uses_pages(file) && partial_bytes != 0 && !request.is_abandoned()) {
+    waiting_write = std::make_shared<WaitingWrite>(WaitingWrite{offset + length - partial_bytes});
+    node->waiting_write = waiting_write;
+  }
+  co_await announce_changes(request, node);
   co_await finish_write(request, node, offset + length);
   request.send_reply(fuse_reply_write, length);
   co_return kDone;

@@ -20,6 +20,7 @@ from mounts import (
     pause_process,
     read_asynchronously,
     read_with_sendfile,
+    repeat_in_background,
     requires_fuse,
     start_script,
     write_asynchronously,
@@ -235,3 +236,13 @@ def test_a_reader_that_waits_for_a_fence_does_not_block_writes(start_cluster, tm
         with pause_process(pid):
             wait([executor.submit(os.fstat, local)], timeout=0.2)
             assert executor.submit(os.write, other, b"new").result(timeout=30) == 3
+
+
+def test_a_write_waits_for_a_mount_that_writes_too(descriptors):
+    local, other = descriptors
+    os.ftruncate(local, 10000)
+    with mmap.mmap(local, 0) as memory, repeat_in_background(lambda _: os.pwrite(local, b"x", 0)):
+        memory.madvise(mmap.MADV_RANDOM)
+        for value in range(200):
+            os.pwrite(other, bytes([value]), 9000)
+            assert memory[9000] == value
