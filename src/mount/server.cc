@@ -151,16 +151,20 @@ void Server::reply_attributes(Request& request, Node& node,
   request.send_reply(fuse_reply_attr, &values, to_seconds(options_.cache_timeout));
 }
 
-Task<> Server::lower_kernel_size(const Request& request, NodePointer node) {
+Task<> Server::lower_kernel_size(NodePointer node, std::vector<pid_t> thread_ids,
+                                 Duration timeout) {
   KernelSize& kernel_size = node->kernel_size;
   if (kernel_size.confirmed_reduction_count == kernel_size.reduction_count) co_return kDone;
   std::optional<bool> is_lowered = false;
-  const std::function<void()> fetch_size = [&is_lowered, thread_id = request.get_caller().pid,
-                                            file = get_file_id(*node)] {
-    const std::optional<std::string> path = find_descriptor_path(thread_id, file);
-    is_lowered = path ? fetch_kernel_size(*path) : std::nullopt;
+  const std::function<void()> fetch_size = [&is_lowered, &thread_ids, file = get_file_id(*node)] {
+    is_lowered.reset();
+    for (size_t index = 0; !is_lowered.has_value() && index < thread_ids.size(); ++index) {
+      const std::optional<std::string> path = find_descriptor_path(thread_ids[index], file);
+      if (path) is_lowered = fetch_kernel_size(*path);
+    }
   };
-  while (is_lowered == false && !request.is_abandoned()) {
+  const Clock::time_point start_time = Clock::now();
+  while (is_lowered == false && Clock::now() - start_time < timeout) {
     const uint64_t reduction_count = kernel_size.reduction_count;
     // The end of a write would extend the kernel's size again.
     const bool is_final = !node->delivery.has_unprocessed_write_reply();
@@ -178,11 +182,11 @@ Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_han
       !node->delivery.awaits_getattr(thread_id) && !is_own_thread(thread_id)) {
     node->delivery.record_request(thread_id);
     const fs::Attributes attributes = co_await refresh_kernel_cache(node, /*precedes_reply=*/true);
-    if (has_handle) co_await lower_kernel_size(request, node);
+    if (has_handle) co_await lower_kernel_size(node, std::vector(1, thread_id), options_.timeout);
     reply_attributes(request, *node, attributes);
   } else {
     co_await refresh_attributes(node);
-    if (has_handle) co_await lower_kernel_size(request, node);
+    if (has_handle) co_await lower_kernel_size(node, std::vector(1, thread_id), options_.timeout);
     node->delivery.record_getattr_reply(thread_id);
     reply_attributes(request, *node, node->attributes);
   }

@@ -91,6 +91,7 @@ class Server {
 
   struct Handle {
     NodePointer node;
+    pid_t opener_thread_id = 0;
     bool is_read_write = false;
     uint64_t reported_writeback_error_count = 0;
     // For a directory: the last page of entries, and the cursor at which it starts.
@@ -125,9 +126,10 @@ class Server {
   // pages. `precedes_reply` says that the kernel gets the result next.
   Task<fs::Attributes> refresh_kernel_cache(NodePointer node, bool precedes_reply,
                                             bool omits_fence = false);
-  // For a caller that goes on with the kernel's size even if the kernel discards the reply. No
-  // notification lowers a size, so the mount calls stat on the file until the kernel has it.
-  Task<> lower_kernel_size(const Request& request, NodePointer node);
+  // No notification lowers a size, and the kernel can discard a reply. So the mount calls stat on a
+  // descriptor of one of the threads, until the kernel has the size.
+  Task<> lower_kernel_size(NodePointer node, std::vector<pid_t> thread_ids, Duration timeout);
+  Task<> lower_size_through_openers(NodePointer node);
   FileId get_file_id(const Node& node) const { return {device_number_, node.get_inode().number}; }
   void reply_attributes(Request& request, Node& node, const fs::Attributes& attributes) const;
   Task<> drop_lookups(NodePointer node, uint64_t lookup_count);

@@ -87,6 +87,7 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
   if (is_read_write) ++node->read_write_handle_count;
   handles_[file.fh] = std::make_shared<Handle>(
       Handle{.node = node,
+             .opener_thread_id = request.get_caller().pid,
              .is_read_write = is_read_write,
              .reported_writeback_error_count = node->reported_writeback_error_count});
 }

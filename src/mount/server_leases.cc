@@ -15,6 +15,7 @@ using fs::kDone;
 // A file is polled more often for this long after an announcement.
 constexpr Duration kFastPollDuration = std::chrono::milliseconds(500);
 constexpr Duration kMinPollDelay = std::chrono::microseconds(500);
+constexpr Duration kLoweringTimeout = std::chrono::seconds(1);
 // A dead mount or an unavailable node must not block a nonblocking lock call.
 constexpr Duration kCloseTimeout = std::chrono::seconds(1);
 
@@ -59,6 +60,18 @@ Task<> Server::wait_for_own_closes(fs::InodeId inode) {
   co_return kDone;
 }
 
+Task<> Server::lower_size_through_openers(NodePointer node) {
+  if (node->kernel_size.confirmed_reduction_count == node->kernel_size.reduction_count)
+    co_return kDone;
+  std::set<pid_t> thread_ids;
+  for (const auto& entry : handles_) {
+    if (entry.second->node == node) thread_ids.insert(entry.second->opener_thread_id);
+  }
+  auto lowering = lower_kernel_size(node, {thread_ids.begin(), thread_ids.end()}, kLoweringTimeout);
+  co_await kernel_cache_.run_unless_page_is_locked(node, std::move(lowering));
+  co_return kDone;
+}
+
 Task<> Server::serve_lease(fs::InodeId inode, fs::StoredReference lease) {
   const uint64_t token = lease.reference.token;
   served_lease_tokens_.insert(token);
@@ -77,6 +90,7 @@ Task<> Server::serve_lease(fs::InodeId inode, fs::StoredReference lease) {
       co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
       // A truncation keeps the refresh from raising the size.
       if (node->kernel_size.has_truncation_since(truncation_count)) continue;
+      co_await lower_size_through_openers(node);
     }
     if (announcements[0].is_revoked) {
       co_await fs::renew_lease(volume, inode, lease);

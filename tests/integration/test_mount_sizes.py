@@ -90,6 +90,15 @@ def test_lseek_sees_each_truncation_without_a_lock(file_paths):
                 assert os.lseek(descriptor, 0, os.SEEK_END) == size
 
 
+def test_an_append_starts_at_the_size_after_a_truncation(file_paths):
+    left, right = file_paths
+    with open_descriptor(left, os.O_WRONLY | os.O_APPEND) as descriptor:
+        os.truncate(right, 2)
+        # Like sendfile, this call uses the kernel's size without a request for it.
+        os.write(descriptor, b"x")
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == 3
+
+
 def test_an_idle_descriptor_gets_the_size_after_an_append(file_paths):
     left, right = file_paths
     with open_descriptor(left) as reader, open(right, "ab", buffering=0) as appender:
