@@ -18,7 +18,7 @@ A `read` by a caller that the mount may trace also refreshes writable pages, bec
 |---|---|
 | Fail each `msync` of a page that another mount has changed | Programs that share a page but no byte would get that error all the time. |
 | Revoke the pages before the write | Page faults would have to wait for a writer that may be dead, and the new size is not known yet. |
-| Wait in the writeback | Two mounts with dirty pages would wait for each other. The next `fsync`, `close` or unlock waits instead. |
+| Wait in every writeback | Two mounts with dirty pages would wait for each other. The next `fsync`, `close` or unlock waits instead; for `munmap` see [LEASE1](LEASE1.md). |
 | Signal through the mount's client record | A write would need the node of that record. |
 
 The kernel suspends writebacks during a truncation. Of two truncations that run at once on two mounts, the earlier one therefore does not wait for the other mount.

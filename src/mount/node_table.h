@@ -142,6 +142,7 @@ struct Node {
   uint64_t writeback_version_sum = 0;
   uint64_t running_writeback_count = 0;
   uint64_t unfinished_writeback_count = 0;  // Includes those that wait to start.
+  bool is_announcing_writebacks = false;
   bool has_new_writeback = false;  // One has finished since Server::poll_leases last looked.
   // A writable shared mapping needs a handle with O_RDWR, and the first one drops all earlier
   // pages. So pages are copied only while there is such a handle.

@@ -145,6 +145,12 @@ class Server {
   // Waits until the other mounts have seen the changes that this one has made to the file. Set
   // `blocks_refresh` if the kernel suspends writebacks until the reply.
   Task<> announce_changes(Request& request, NodePointer node, bool blocks_refresh = false);
+  // munmap waits for its writebacks, and sends no other request. So the last one waits for the
+  // other mounts, but only for a short time, and not during an invalidation, which may be waiting
+  // for it.
+  Task<> announce_writebacks(NodePointer node);
+  Task<> announce_until_settled(Request& request, NodePointer node);
+  bool has_unannounced_changes(const Node& node) const;
   // The kernel does not wait for the request of a last close. This waits until other mounts have
   // released the locks of the closes that have returned, or for a timeout.
   Task<> wait_for_other_closes(NodePointer node);

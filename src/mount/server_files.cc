@@ -298,23 +298,26 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
     const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
     ++node->running_writeback_count;
   }
-  const absl::Cleanup end_writeback = [this, &node] {
-    --node->running_writeback_count;
-    --node->unfinished_writeback_count;
+  const absl::Cleanup end_lookup = [this, &node] {
     requests_.start_background_task(drop_lookups(node, 1));
   };
   auto update = store_writeback(writeback);
   const auto version_delta = co_await run_update(request, std::move(update), node).capture();
+  --node->running_writeback_count;
+  --node->unfinished_writeback_count;
   if (!version_delta.ok()) {
     // Any process may have taken the error of the timeout.
     if (request.is_abandoned()) uncertain_generations_.insert(node->get_inode().generation);
     co_return version_delta.error();
   }
-  if (request.send_reply(fuse_reply_write, length)) {
+  if (!request.is_abandoned()) {
     node->writeback_version_sum += *version_delta;
     node->has_new_writeback = true;
     node->page_copies.confirm_writeback(offset, length);
   }
+  request.suspend_timeout();
+  co_await announce_writebacks(node);
+  request.send_reply(fuse_reply_write, length);
   co_return kDone;
 }
 

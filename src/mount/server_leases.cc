@@ -16,18 +16,25 @@ using fs::kDone;
 constexpr Duration kFastPollDuration = std::chrono::milliseconds(500);
 constexpr Duration kMinPollDelay = std::chrono::microseconds(500);
 constexpr Duration kLoweringTimeout = std::chrono::seconds(1);
+// The kernel runs only a few writebacks at a time, for all files.
+constexpr Duration kWritebackWaitTimeout = std::chrono::seconds(1);
 // A dead mount or an unavailable node must not block a nonblocking lock call.
 constexpr Duration kCloseTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
+bool Server::has_unannounced_changes(const Node& node) const {
+  const auto& uses = file_system_.get_volume().state.inode_uses;
+  const auto use = uses.find(node.get_inode().generation);
+  return use != uses.end() && use->second.change_count != use->second.announced_change_count;
+}
+
 Task<> Server::announce_changes(Request& request, NodePointer node, bool blocks_refresh) {
   fs::Volume& volume = file_system_.get_volume();
   auto& uses = volume.state.inode_uses;
   const fs::InodeId inode = node->get_inode();
-  if (!uses.contains(inode.generation)) co_return kDone;
+  if (!has_unannounced_changes(*node)) co_return kDone;
   const uint64_t change_count = uses.at(inode.generation).change_count;
-  if (change_count == uses.at(inode.generation).announced_change_count) co_return kDone;
   const fs::Announcement announcement = {blocks_refresh, [&](bool has_progress) {
                                            if (has_progress) request.record_progress();
                                            return !request.is_abandoned() && !is_stopping_;
@@ -40,6 +47,31 @@ Task<> Server::announce_changes(Request& request, NodePointer node, bool blocks_
   if (request.is_abandoned()) co_return kDone;
   uint64_t& announced_count = uses.at(inode.generation).announced_change_count;
   announced_count = std::max(announced_count, change_count);
+  co_return kDone;
+}
+
+Task<> Server::announce_until_settled(Request& request, NodePointer node) {
+  node->is_announcing_writebacks = true;
+  ++node->lookup_count;
+  for (bool is_announced = true; is_announced && has_unannounced_changes(*node);) {
+    const fs::Result<> announced = co_await announce_changes(request, node).capture();
+    is_announced = announced.ok();
+  }
+  node->is_announcing_writebacks = false;
+  co_return co_await drop_lookups(node, 1);
+}
+
+Task<> Server::announce_writebacks(NodePointer node) {
+  if (node->unfinished_writeback_count > 0 || !has_unannounced_changes(*node)) co_return kDone;
+  if (!node->is_announcing_writebacks) {
+    requests_.start_request(
+        nullptr, [&](Request& request) { return announce_until_settled(request, node); });
+  }
+  const Clock::time_point deadline = Clock::now() + kWritebackWaitTimeout;
+  while (node->is_announcing_writebacks && node->running_notification_count == 0 &&
+         node->unfinished_writeback_count == 0 && Clock::now() < deadline) {
+    co_await file_system_.get_volume().channel.sleep_for(kMinPollDelay);
+  }
   co_return kDone;
 }
 

@@ -300,3 +300,17 @@ def close_after_writeback_error(path):
                     with pytest.raises(OSError, match="No space left"):
                         call()
                 yield
+
+
+def map_without_descriptor(path, length):
+    """Returns a function that stores bytes in a shared mapping, and then only calls munmap."""
+    library = ctypes.CDLL(None)
+    library.mmap.restype = ctypes.POINTER(ctypes.c_char)
+    with open_descriptor(path, os.O_RDWR) as descriptor:
+        address = library.mmap(None, length, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, None)
+
+    def store_and_unmap(data):
+        ctypes.memmove(address, data, length)
+        assert library.munmap(address, length) == 0
+
+    return store_and_unmap

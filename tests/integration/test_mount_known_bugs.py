@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import mmap
 import os
 import subprocess
 from pathlib import Path
@@ -12,6 +13,7 @@ from local_cluster import wait_until
 from mounts import (
     MAP_AGAIN,
     close_after_writeback_error,
+    map_without_descriptor,
     mount_file_system,
     mount_in_pid_namespace,
     mount_twice,
@@ -124,6 +126,20 @@ def test_lseek_of_an_untraced_caller_sees_a_truncation(untraced_mount_points):
                     sizes.append(os.lseek(local, 0, os.SEEK_END))
     with expect_known_bug("MNT1", is_race=True):
         assert sizes == list(range(200, 0, -1))
+
+
+def test_a_store_follows_the_munmap_of_another_mount(single_node, tmp_path):
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(single_node, left) as process, mount_file_system(single_node, right):
+        (right / "file").write_bytes(b"old")
+        with open(left / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            memory[:] = b"old"
+            with pause_process(process.pid):
+                map_without_descriptor(right / "file", 3)(b"new")
+                memory[:] = b"old"
+            memory.flush()
+        with expect_known_bug("LEASE1"):
+            assert (right / "file").read_bytes() == b"old"
 
 
 def test_a_write_above_the_transfer_limit_is_atomic(mount_points):

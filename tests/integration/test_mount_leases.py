@@ -14,6 +14,7 @@ import pytest
 from local_cluster import wait_until
 from mounts import (
     make_directory_on_node,
+    map_without_descriptor,
     mount_file_system,
     mount_twice,
     open_descriptor,
@@ -246,3 +247,12 @@ def test_a_write_waits_for_a_mount_that_writes_too(descriptors):
         for value in range(200):
             os.pwrite(other, bytes([value]), 9000)
             assert memory[9000] == value
+
+
+def test_a_mapping_sees_the_stores_before_a_munmap(descriptors, tmp_path):
+    with mmap.mmap(descriptors[0], 0) as memory:
+        for value in range(ROUND_COUNT):
+            start_time = time.monotonic()
+            map_without_descriptor(tmp_path / "right/file", 1)(bytes([value]))
+            # A writeback waits 1 s for the other mount.
+            assert memory[0] == value or time.monotonic() - start_time >= 1
