@@ -151,10 +151,10 @@ class Server {
   Task<> announce_writebacks(NodePointer node);
   Task<> announce_until_settled(Request& request, NodePointer node);
   bool has_unannounced_changes(const Node& node) const;
-  // The kernel does not wait for the request of a last close. This waits until other mounts have
+  // The kernel does not wait for the request of a last close. This waits until all mounts have
   // released the locks of the closes that have returned, or for a timeout.
-  Task<> wait_for_other_closes(NodePointer node);
-  Task<> wait_for_own_closes(fs::InodeId inode);
+  Task<> wait_for_closes(NodePointer node);
+  Task<> wait_for_own_closes(fs::InodeId inode, Clock::time_point deadline);
   void poll_all_leases();
   Task<> poll_leases(NodeId node_id, std::vector<fs::InodeId> inodes,
                      std::vector<fs::StoredReference> leases);

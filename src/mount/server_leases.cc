@@ -75,17 +75,16 @@ Task<> Server::announce_writebacks(NodePointer node) {
   co_return kDone;
 }
 
-Task<> Server::wait_for_other_closes(NodePointer node) {
+Task<> Server::wait_for_closes(NodePointer node) {
   const Clock::time_point deadline = Clock::now() + std::min(kCloseTimeout, options_.timeout / 2);
   const fs::Announcement announcement = {
       .should_wait = [deadline](bool) { return Clock::now() < deadline; }};
   (void)co_await fs::announce_change(file_system_.get_volume(), node->get_inode(), announcement)
       .capture();
-  co_return kDone;
+  co_return co_await wait_for_own_closes(node->get_inode(), deadline);
 }
 
-Task<> Server::wait_for_own_closes(fs::InodeId inode) {
-  const Clock::time_point deadline = Clock::now() + kCloseTimeout;
+Task<> Server::wait_for_own_closes(fs::InodeId inode, Clock::time_point deadline) {
   while (closing_generations_.contains(inode.generation) && Clock::now() < deadline) {
     co_await file_system_.get_volume().channel.sleep_for(kMinPollDelay);
   }
@@ -129,7 +128,7 @@ Task<> Server::serve_lease(fs::InodeId inode, fs::StoredReference lease) {
       if (const NodePointer node = nodes_.find_node(0, inode)) co_await revalidate_file(node);
       break;
     }
-    co_await wait_for_own_closes(inode);
+    co_await wait_for_own_closes(inode, Clock::now() + kCloseTimeout);
     co_await fs::acknowledge_announcement(volume, lease, announcements[0].count);
     last_time = Clock::now();
   }

@@ -37,7 +37,7 @@ Task<> Server::get_lock(Request& request, fuse_ino_t node_id, fs::FileLock lock)
   std::optional<fs::FileLock> conflict =
       co_await file_system_.find_conflicting_lock(node->get_inode(), lock);
   if (conflict) {
-    co_await wait_for_other_closes(node);
+    co_await wait_for_closes(node);
     conflict = co_await file_system_.find_conflicting_lock(node->get_inode(), lock);
   }
   struct flock values = {};
@@ -164,7 +164,7 @@ Task<bool> Server::grant_lock(Request& request, LockWait wait, bool waits) {
   } else {
     const auto locked = co_await file_system_.set_lock(node->get_inode(), wait.lock).capture();
     if (locked.error().number == EAGAIN) {
-      co_await wait_for_other_closes(node);
+      co_await wait_for_closes(node);
       co_await file_system_.set_lock(node->get_inode(), wait.lock);
     } else if (!locked.ok()) {
       co_return locked.error();

@@ -256,3 +256,27 @@ def test_a_mapping_sees_the_stores_before_a_munmap(descriptors, tmp_path):
             map_without_descriptor(tmp_path / "right/file", 1)(bytes([value]))
             # A writeback waits 1 s for the other mount.
             assert memory[0] == value or time.monotonic() - start_time >= 1
+
+
+def test_a_lock_is_free_on_its_own_mount_when_its_close_returns(single_node, tmp_path):
+    script = """
+        import mmap, os, sys
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        print("mapped")
+        while True:
+            memory[0] ^= 1
+            memory.flush()
+    """
+    with mount_twice(single_node, tmp_path) as (left, _):
+        (left / "file").write_bytes(b"old")
+        with start_script(script, left / "file") as writer, open_descriptor(left / "file") as other:
+            assert writer.stdout.readline() == "mapped\n"
+            for _ in range(200):
+                with open_descriptor(left / "file") as holder:
+                    fcntl.flock(holder, fcntl.LOCK_EX)
+                start_time = time.monotonic()
+                try:
+                    fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    assert time.monotonic() - start_time >= 1
+                fcntl.flock(other, fcntl.LOCK_UN)
