@@ -20,7 +20,7 @@ struct CallerWrite {
   std::optional<bool> is_append;
 };
 
-Task<> stage_caller_write(fs::Transaction& transaction, CallerWrite& write) {
+Task<uint64_t> stage_caller_write(fs::Transaction& transaction, CallerWrite& write) {
   const fs::Inode inode = co_await fs::load_regular_file(transaction, write.inode);
   if (write.request.get_caller().uid != 0) {
     const fs::Field field = MINITX_INODE_FIELD(write.inode, permissions);
@@ -33,11 +33,11 @@ Task<> stage_caller_write(fs::Transaction& transaction, CallerWrite& write) {
     write.is_append = co_await write.detect_append();
   }
   if (write.is_append == false) {
-    co_return co_await fs::write_contents(transaction, write.inode, write.offset, write.data);
+    co_await fs::write_contents(transaction, write.inode, write.offset, write.data);
+    co_return write.offset;
   }
   transaction.expect(MINITX_INODE_FIELD(write.inode, size), fs::view_bytes(inode.size));
-  co_await fs::append_contents(transaction, write.inode, write.data);
-  co_return fs::kDone;
+  co_return co_await fs::append_contents(transaction, write.inode, write.data);
 }
 
 Task<uint64_t> stage_masked_write(fs::Transaction& transaction, const Writeback& writeback,
@@ -69,9 +69,9 @@ Task<SystemCall> wait_for_system_call(fs::Volume& volume, const Request& request
   co_return fs::make_errno(EINTR, "the write is abandoned: thread_id={}", request.get_caller().pid);
 }
 
-Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
-                        uint64_t offset, Bytes data,
-                        const std::function<Task<bool>()>& detect_append) {
+Task<uint64_t> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
+                                uint64_t offset, Bytes data,
+                                const std::function<Task<bool>()>& detect_append) {
   CallerWrite write = {request, inode, offset, data, detect_append};
   const auto stage = [&write](fs::Transaction& transaction) {
     return stage_caller_write(transaction, write);

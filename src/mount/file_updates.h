@@ -12,10 +12,10 @@ fs::Task<SystemCall> wait_for_system_call(fs::Volume& volume, const Request& req
 
 // Writes `data` at `offset`, or appends it if the caller's system call appends. `offset` is then
 // the size that the kernel last saw. Calls `detect_append` only if that makes a difference.
-// Clears the set-id bits unless the caller is root.
-fs::Task<> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
-                            uint64_t offset, Bytes data,
-                            const std::function<fs::Task<bool>()>& detect_append);
+// Clears the set-id bits unless the caller is root. Returns the offset of the stored bytes.
+fs::Task<uint64_t> write_for_caller(fs::Volume& volume, const Request& request, fs::InodeId inode,
+                                    uint64_t offset, Bytes data,
+                                    const std::function<fs::Task<bool>()>& detect_append);
 
 struct Writeback {
   fs::InodeId inode;

@@ -208,8 +208,9 @@ class Server {
   // `open_flags` lack the call's RWF_APPEND or RWF_NOAPPEND. `call` is empty if it is not read yet.
   Task<bool> is_appending_call(const Request& request, NodePointer node, int open_flags,
                                std::optional<SystemCall> call);
-  Task<> store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
-                     fuse_file_info file);
+  // Returns the offset of the stored bytes.
+  Task<uint64_t> store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
+                             fuse_file_info file);
   // Outlasts an outage: the kernel does not send the pages again, and reports the error of a
   // timeout to whichever process asks first.
   Task<uint64_t> store_writeback(const Writeback& writeback);

@@ -338,8 +338,8 @@ Task<bool> Server::is_appending_call(const Request& request, NodePointer node, i
   co_return (call_flags & RWF_APPEND) != 0 || (open_flags & O_APPEND) != 0;
 }
 
-Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
-                           fuse_file_info file) {
+Task<uint64_t> Server::store_write(Request& request, NodePointer node, Bytes data, uint64_t offset,
+                                   fuse_file_info file) {
   const pid_t thread_id = request.get_caller().pid;
   const WriteContinuation expected = std::exchange(node->continuation, {});
   const bool may_continue = expected.thread_id == thread_id && expected.offset == offset;
@@ -383,17 +383,18 @@ Task<> Server::store_write(Request& request, NodePointer node, Bytes data, uint6
   };
   bool is_stored = is_continued && expected.is_stored;
   if (gathered && gathered->size() > data.size() && gathered->starts_with(data)) {
-    const fs::Result<> stored = co_await store_bytes(*std::move(gathered)).capture();
+    const auto stored = co_await store_bytes(*std::move(gathered)).capture();
     is_stored = stored.ok();
+    if (is_stored) offset = *stored;
     // A call that does not fit writes a part.
     if (!is_stored && stored.error().number != ENOSPC && stored.error().number != EFBIG) {
       co_return stored.error();
     }
   }
-  if (!is_stored) co_await store_bytes(std::move(data));
+  if (!is_stored) offset = co_await store_bytes(std::move(data));
   continuation.is_stored = is_stored;
   if (!request.is_abandoned()) node->continuation = continuation;
-  co_return kDone;
+  co_return offset;
 }
 
 Task<> Server::drop_pages_before_refresh(NodePointer node) {
@@ -417,7 +418,7 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
       requests_.start_background_task(drop_pages_before_refresh(node));
     });
   }
-  co_await store_write(request, node, std::move(data), offset, file);
+  const uint64_t stored_offset = co_await store_write(request, node, std::move(data), offset, file);
   if (request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {
     node->attributes.mode &= ~get_set_id_bits(node->attributes.mode);
     kernel_cache_.invalidate_attributes(*node);
@@ -429,6 +430,10 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
     node->waiting_write = waiting_write;
   }
   co_await announce_changes(request, node);
+  // The kernel updates its size and its pages for `offset`.
+  if (std::cmp_not_equal(stored_offset, offset)) {
+    co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
+  }
   co_await finish_write(request, node, offset + length);
   request.send_reply(fuse_reply_write, length);
   co_return kDone;

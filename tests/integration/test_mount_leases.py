@@ -68,6 +68,13 @@ def load_bytes(memory, offset, length):
     return None
 
 
+def read_kernel_size(descriptor):
+    """Returns the size at which sendfile, mappings and asynchronous reads end."""
+    values, empty_path_flag, no_sync_flag = ctypes.create_string_buffer(256), 0x1000, 0x4000
+    assert ctypes.CDLL(None).statx(descriptor, b"", empty_path_flag | no_sync_flag, 0, values) == 0
+    return ctypes.c_uint64.from_buffer(values, 40).value
+
+
 def write_bytes(descriptor):
     os.pwrite(descriptor, b"new", 0)
 
@@ -280,3 +287,12 @@ def test_a_lock_is_free_on_its_own_mount_when_its_close_returns(single_node, tmp
                 except BlockingIOError:
                     assert time.monotonic() - start_time >= 1
                 fcntl.flock(other, fcntl.LOCK_UN)
+
+
+def test_a_mount_sees_its_own_append_that_raced_another(descriptors):
+    for descriptor in descriptors:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    with ThreadPoolExecutor(2) as executor:
+        for size in range(5, 805, 2):
+            assert list(executor.map(os.write, descriptors, [b"x", b"x"])) == [1, 1]
+            assert [read_kernel_size(descriptor) for descriptor in descriptors] == [size, size]
