@@ -10,11 +10,11 @@
 
 - Logs match only before the first ballot in which their terms differ.
 - Two entries with one ballot and different ids are a data loss for every process that holds both. The node stops until a recovery is forced.
-- Ballots do not order diverged histories. If two logs have different terms in one ballot, or each has a forced term that the other lacks, an election keeps the history of a majority of the replicas. Without one it waits until the operator has emptied directories. A primary that has lost its majority overwrites no diverged log.
+- Ballots do not order diverged histories. If two logs have different terms in one ballot, or one has a forced term that did not know of the other's last term, an election keeps the history of a majority of the replicas. Without one it waits until the operator has emptied directories. Until then no primary overwrites such a log.
 - A recovery from disks that seem current skips 1,024 ballots, and any other 4,096. A later recovery can miss an earlier one only after the loss of a disk, so it usually gets the higher ballot, and the node need not stop at all.
 
-**Failed attempt.** Without a majority, the first version excluded only the two diverged replicas. A lagging third one then won, and lost the updates of both histories.
+**Failed attempt.** Without a majority, the first version excluded only the two diverged replicas. A lagging third one then won, and lost the updates of both histories. [Further gaps](TERM2-TERM4-TERM5-TERM6-TERM7.md) followed.
 
-**Cost.** 13 bytes per ballot in each checkpoint and each new replication connection, and 8 per failure entry. Not measured otherwise.
+**Cost.** 17 bytes per ballot in each checkpoint and each new replication connection, and 8 per failure entry. Not measured otherwise.
 
 **Tests.** `DivergedHistoryTest`, `TwoRecoveriesFromOneBallotGetDifferentBallots`, `IdleClientDetectsALossInAReusedBallot`.

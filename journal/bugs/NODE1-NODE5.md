@@ -6,7 +6,9 @@
 
 **Cause.** The rollback assumes that a lost point was never persisted. Here it was, and each process that had seen that kept the dependents, while the others undid them. If only the client had seen it, all nodes undid an update that it had reported as durable.
 
-**Fix.** If any process may have seen a missing record persisted, the acceptance says so, and no node undoes or aborts anything for the points that this recovery loses. That applies if a witness objects, if the operator passes `--old-disks` or `--lost`, and if a witness is absent while fewer than half of the copies are usable. A notice then lists only the reads of the forced node and the updates of that node alone. An early update of that node and others may be incomplete, so it is neither undone nor durable: the session's next `wait_until_durable` fails with a data-loss error.
+**Fix.** If any process may have seen a missing record persisted, the acceptance says so, and no node undoes or aborts anything for the points that this recovery loses. That applies if a witness objects, or if the operator passes `--old-disks` or `--lost`. A notice then lists only the reads of the forced node and the updates of that node alone. An early update of that node and others may be incomplete, so it is neither undone nor durable: the session's next `execute` and `wait_until_durable` fail with a data-loss error.
+
+**Failed attempt (TERM3).** The first version also undid nothing if a witness was merely absent and fewer than half of the copies were usable, and told only `wait_until_durable`. An independent model-run test then saw an early rename lose a synced file, although the last disk had every persisted record.
 
 **Rejected.** Undoing only above the highest LSN that the servers have witnessed misses what a client or a crashed node has seen. Never undoing after any forced recovery would leave the early updates in flight incomplete, even if the remaining disk has every persisted record.
 
@@ -14,4 +16,4 @@
 
 **Cost.** Where the rule applies, updates of the forced node and others that were in flight stay incomplete, like the durable ones that it lacks. Each early result keeps its participants' ids. Not measured.
 
-**Tests.** `ForcedDependencyTest`, `SyncReportsAnUpdateThatAForcedRecoveryLeftIncomplete`, `FailureLogTest.AcceptanceKeepsOnlyTheDependentsOfItsOwnLoss`.
+**Tests.** `ForcedDependencyTest`, `SyncReportsAnUpdateThatAForcedRecoveryLeftIncomplete`, `FailureLogTest.AcceptanceKeepsOnlyTheDependentsOfItsOwnLoss`. `UpdateStaysIfNoServerKnowsThatTheLastDiskLags` is the expected failure for the remainder.

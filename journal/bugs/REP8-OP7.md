@@ -9,10 +9,10 @@ two disks were lost. After `force-recovery`, the update was visible.
 declares lost.
 
 **Fix.** Once the loss acceptance is stored, the manager has the best replica truncate its last data records if an entry has lost them,
-and ranks the logs again. An entry does not count if it has lost a record known to be persisted, because it then came from an old disk, or if
+and ranks the logs again. An entry does not count if it has lost a record that [may have been persisted](TERM1.md), or if
 it belongs to a [diverged history](FORCE3.md). The command is refused if the checkpoint depends on the lost records.
 
-**What no fix can decide.** If every server's copy of that failure entry is lost too, the survivor's log equals that of a primary whose
+**What no fix can decide.** If every server's copy of that failure entry is lost or absent too, the survivor's log equals that of a primary whose
 update was acknowledged as durable. The update then still commits.
 
 **Cost.** One reload of the copy per truncation; not measured.

@@ -34,6 +34,7 @@ enum class SafetyRule : uint8_t {
   kAcceptedRevocations,         // S15
   kKeptDependents,              // S15
   kLostRecordTruncation,        // S15
+  kVotesOfIntactMajority,       // S15
   kTermIds,                     // S16
   kFailureLogMerge,             // Copies of the failure log merge although their orders differ.
   kStoredMembership,            // Replicas keep the membership on disk.

@@ -41,7 +41,7 @@ struct Report {
   Lsn consistent_lsn = 0;
   // PrimaryTerm::id of the last record.
   uint64_t term_id = 0;
-  // The log's terms that have a failure entry, and are forced or have a reused ballot.
+  // Of the log's terms that have served: the last, the forced ones, and those with a reused ballot.
   std::vector<PrimaryTerm> terms;
   // The replica's primary needs a successor. Its followers repeat that, because it may not reach
   // the manager.
@@ -56,7 +56,9 @@ struct CurrentBallot {
   Ballot ballot = 0;
   // No primary has had a higher ballot, even if the manager started from an old state.
   bool is_confirmed = false;
-  MINITX_FIELDS(ballot, is_confirmed)
+  // The logs of a majority have diverged from the receiver's, which may therefore be replaced.
+  bool is_outvoted = false;
+  MINITX_FIELDS(ballot, is_confirmed, is_outvoted)
 };
 
 // Removes the records after `surviving_lsn` from a fenced replica whose log still ends at

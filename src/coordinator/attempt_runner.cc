@@ -10,6 +10,8 @@
 namespace minitx {
 namespace {
 
+// Per node. Later attempts are unlikely to have reached a node that has not answered this many.
+constexpr size_t kMaxRepeatedAbortCount = 4096;
 using Stage = Transaction::Stage;
 
 constexpr Duration kSilenceCheckInterval = 5ms;
@@ -61,8 +63,9 @@ bool is_lost_only_by_acceptance(const DependencyVector& vector, const FailureLog
   bool is_lost = false;
   for (const Point& point : vector) {
     if (!failure_log.is_lost(point.node_id, point.lsn)) continue;
-    if (failure_log.get_accepted_ballot(point.node_id, AcceptanceScope::kRevocations) <=
-        get_lsn_ballot(point.lsn)) {
+    if (failure_log.requires_undo(point.node_id, point.lsn) &&
+        failure_log.get_accepted_ballot(point.node_id, AcceptanceScope::kRevocations) <=
+            get_lsn_ballot(point.lsn)) {
       return false;
     }
     is_lost = true;
@@ -294,6 +297,10 @@ void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
   Transaction& transaction = *found->second;
   const std::optional<size_t> index = find_participant(transaction.participants, node_id);
   if (!index) return;
+  if (NodeTraffic& traffic = get_traffic(node_id);
+      transaction.sequence >= traffic.abort_end_sequence) {
+    traffic.aborted_sequences.clear();
+  }
   if (transaction.stage == Stage::kVoting) {
     links_.get_link(node_id).record_response_time(
         std::min(scheduler_.get_time() - transaction.send_time, kMaxResponseTimeSample));
@@ -565,6 +572,12 @@ void AttemptRunner::close_attempt(Transaction& transaction, const Decision* deci
     if (index == skipped_index) continue;
     if (is_announced && link.is_ready()) link.send(*decision);
     if (!transaction.plan.is_update()) continue;
+    if (is_resolving && is_announced && !decision->is_commit &&
+        transaction.participants.size() > 1 &&
+        traffic.aborted_sequences.size() < kMaxRepeatedAbortCount) {
+      traffic.aborted_sequences.push_back(transaction.sequence);
+      traffic.abort_end_sequence = next_sequence_;
+    }
     traffic.unconfirmed_bytes += outcome_bytes + share.read_bytes;
     traffic.unconfirmed_end_sequence =
         std::max(traffic.unconfirmed_end_sequence, transaction.sequence + 1);
@@ -687,6 +700,12 @@ void AttemptRunner::handle_new_connection(NodeId node_id) {
 }
 
 void AttemptRunner::handle_link_up(NodeId node_id) {
+  // A vote that stays open can commit after a forced recovery has lost the revocation.
+  NodeTraffic& traffic = get_traffic(node_id);
+  for (const uint64_t sequence : traffic.aborted_sequences) {
+    links_.get_link(node_id).send(Decision{.attempt_id = {client_id_, sequence}});
+  }
+  traffic.abort_end_sequence = next_sequence_;
   confirm_if_due(node_id);
   for (const auto& [id, transaction] : gate_.take_link_waiters(node_id)) {
     start_attempt(*transaction);

@@ -59,6 +59,10 @@ class AttemptRunner final : private BallotChecker::Observer {
     // outcomes' size, and the sequence after the highest.
     uint64_t unconfirmed_bytes = 0;
     uint64_t unconfirmed_end_sequence = 0;
+    // Revoked attempts whose abort may not have arrived, oldest first. A reply to a prepare from
+    // `abort_end_sequence` on proves that they have.
+    std::vector<uint64_t> aborted_sequences;
+    uint64_t abort_end_sequence = 0;
     std::unique_ptr<BallotChecker> ballot_checker;  // Null until it is first needed.
   };
 

@@ -83,21 +83,25 @@ void SessionState::handle_persisted_point() {
 void SessionState::remove_accepted_points(EarlyResult& result) {
   const FailureLog& failure_log = context_.durability.get_failure_log();
   DependencyVector remaining_points;
-  std::optional<NodeId> lost_participant_id;
+  const Point* participant_point = nullptr;
   for (const Point& point : result.vector) {
     if (failure_log.requires_undo(point.node_id, point.lsn)) return;
     if (!failure_log.is_lost(point.node_id, point.lsn)) {
       remaining_points.push_back(point);
     } else if (std::ranges::count(result.participant_ids, point.node_id) != 0) {
-      lost_participant_id = point.node_id;
+      participant_point = &point;
     }
   }
-  if (lost_participant_id) {
-    if (!result.is_committed_update || result.participant_ids.size() == 1) return;
+  if (participant_point != nullptr) {
+    if ((!result.is_committed_update || result.participant_ids.size() == 1) &&
+        !failure_log.is_ambiguous(participant_point->node_id, participant_point->lsn)) {
+      return;
+    }
     partial_loss_ = make_error(StatusCode::kDataLoss,
-                               "data loss: after a forced recovery, an update may be missing on "
-                               "one node and applied on others: transaction_id={} node_id={}",
-                               result.transaction_id, *lost_participant_id);
+                               "data loss: after a forced recovery, one node may lack an early "
+                               "result that no other node undoes: transaction_id={} node_id={}",
+                               result.transaction_id, participant_point->node_id);
+    next_execution_error_ = partial_loss_;
   }
   result.vector = std::move(remaining_points);
 }
@@ -200,7 +204,8 @@ Status SessionState::check_rollback() const {
                     notice_->failure_epoch, notice_->transaction_ids.size());
 }
 
-Status SessionState::check_new_work() const {
+Status SessionState::check_new_work() {
+  if (!notice_ && !next_execution_error_.ok()) return std::exchange(next_execution_error_, {});
   if (notice_ || unpublished_ids_.empty()) return check_rollback();
   return {StatusCode::kAborted, kPostponedNoticeMessage};
 }

@@ -64,8 +64,8 @@ class SessionState {
     return notice_ ? *notice_ : acknowledged_notice_;
   }
   // Fails with kRollback while a notice is unacknowledged, and with kAborted while one is
-  // postponed.
-  Status check_new_work() const;
+  // postponed. Fails once with kDataLoss after an early result was neither undone nor kept.
+  Status check_new_work();
   Status acknowledge_rollback(FailureEpoch failure_epoch);
 
   void add_unknown_outcome(TransactionId transaction_id);
@@ -121,6 +121,7 @@ class SessionState {
   RollbackNotice acknowledged_notice_;
   // For the next wait_until_durable, if only some participants have kept an early result.
   Status partial_loss_;
+  Status next_execution_error_;  // The same, for check_new_work.
 
   absl::btree_map<TransactionId, std::optional<TransactionResult>> late_outcomes_;
   std::list<Waiter<ResultCallback>> outcome_waiters_;

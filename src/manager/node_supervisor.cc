@@ -84,8 +84,7 @@ template <typename Predicate>
 std::vector<ReplicaStatus> NodeSupervisor::select_statuses(Predicate predicate) const {
   std::vector<ReplicaStatus> statuses;
   statuses.reserve(replicas_.size());
-  absl::InlinedVector<const Report*, kMaxReplicaCount> reports;
-  for (const ReplicaView& replica : replicas_) reports.push_back(&replica.report);
+  const std::vector<const Report*> reports = list_reports();
   for (const ReplicaView& replica : replicas_) {
     ReplicaStatus& status =
         statuses.emplace_back(predicate(replica) ? replica.report.status : ReplicaStatus{});
@@ -143,7 +142,8 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   replica.report_time = scheduler_.get_time();
   if (index == 0) update_failback_count(report.status);
   detect_lag(replica.report.status);
-  replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_});
+  replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_,
+                                      is_outvoted(replica.report, list_reports())});
   detector_.raise_persisted_lsn(node_id_, report.status.persisted_lsn);
   detector_.record_presence(node_id_, has_reporting_quorum());
   if (old_status.is_serving && !report.status.is_serving) {
@@ -204,7 +204,8 @@ void NodeSupervisor::announce_ballot() {
   announced_ballot_ = get_stored_ballot();
   for (ReplicaView& replica : replicas_) {
     if (replica.channel == nullptr) continue;
-    replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_});
+    replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_,
+                                        is_outvoted(replica.report, list_reports())});
   }
 }
 
@@ -479,10 +480,10 @@ bool NodeSupervisor::prepare_forced_promotion(size_t index) {
   if (best.end_lsn < forced_recovery_->end_lsn) return false;
   const FailureLog& failure_log = keeper_.get_state().failure_log;
   if (failure_log.get_accepted_ballot(node_id_) < open_ballot_) {
-    forced_recovery_->witnessed_lsn = detector_.get_persisted_lsn(node_id_);
+    forced_recovery_->persisted_lsns = list_persisted_lsns(best);
   }
   const Lsn surviving_lsn =
-      find_surviving_lsn(failure_log, node_id_, best, forced_recovery_->witnessed_lsn);
+      find_surviving_lsn(failure_log, node_id_, best, forced_recovery_->persisted_lsns);
   if (!check_truncation(index, surviving_lsn).ok()) {
     forced_recovery_.reset();
     return false;
@@ -494,6 +495,18 @@ bool NodeSupervisor::prepare_forced_promotion(size_t index) {
       std::min(forced_recovery_->end_lsn, get_lsn_index(surviving_lsn) == 0 ? 0 : surviving_lsn);
   replicas_[index].channel->send(TruncateLog{open_ballot_, best.status.last_lsn, surviving_lsn});
   return false;
+}
+
+std::vector<const Report*> NodeSupervisor::list_reports() const {
+  std::vector<const Report*> reports;
+  reports.reserve(replicas_.size());
+  for (const ReplicaView& replica : replicas_) reports.push_back(&replica.report);
+  return reports;
+}
+
+std::vector<Lsn> NodeSupervisor::list_persisted_lsns(const Report& best) const {
+  return {detector_.get_persisted_lsn(node_id_), detector_.get_claimed_lsn(node_id_),
+          find_majority_lsn(best, list_reports())};
 }
 
 Status NodeSupervisor::check_truncation(size_t index, Lsn surviving_lsn) const {
@@ -513,8 +526,7 @@ AcceptanceScope NodeSupervisor::choose_acceptance_scope() const {
     return AcceptanceScope::kDependencies;
   }
   if (has_blocking_copies(get_fenced_statuses())) return AcceptanceScope::kWitnesses;
-  return detector_.find_absent_witness(node_id_) ? AcceptanceScope::kDependencies
-                                                 : AcceptanceScope::kRevocations;
+  return AcceptanceScope::kRevocations;
 }
 
 bool NodeSupervisor::accept_loss(AcceptanceScope scope) {
@@ -524,7 +536,8 @@ bool NodeSupervisor::accept_loss(AcceptanceScope scope) {
         "a data loss is accepted: node_id={} ballot={} aborts_open_votes={} keeps_dependents={}",
         node_id_, ballot, scope >= AcceptanceScope::kRevocations,
         scope >= AcceptanceScope::kDependencies);
-    keeper_.modify_state().failure_log.append_entry(make_loss_acceptance(node_id_, ballot, scope));
+    keeper_.modify_state().failure_log.append_entry(
+        make_loss_acceptance(node_id_, ballot, scope, get_entry_ballot() + 1));
     keeper_.run_when_stored([this] { advance(); });
   }
   return keeper_.get_stored_state().failure_log.get_accepted_ballot(node_id_, scope) >= ballot;
@@ -645,12 +658,12 @@ Status NodeSupervisor::force_recovery(const ForceRecovery& request) {
   }
   const size_t best_index = choose_primary(status.replicas, quorum, std::nullopt);
   const Report& best = replicas_[best_index].report;
-  const Lsn witnessed_lsn = detector_.get_persisted_lsn(node_id_);
+  const std::vector<Lsn> persisted_lsns = list_persisted_lsns(best);
   MINITX_RETURN_IF_ERROR(check_truncation(
       best_index,
-      find_surviving_lsn(keeper_.get_state().failure_log, node_id_, best, witnessed_lsn)));
+      find_surviving_lsn(keeper_.get_state().failure_log, node_id_, best, persisted_lsns)));
   spdlog::warn("recovery is forced: node_id={}", node_id_);
-  forced_recovery_ = {best.end_lsn, request, witnessed_lsn};
+  forced_recovery_ = {best.end_lsn, request, persisted_lsns};
   const Ballot skip =
       !request.has_old_disks && !request.is_node_lost && has_blocking_copies(status.replicas)
           ? kIntactBallotSkip

@@ -74,8 +74,8 @@ class NodeSupervisor {
   struct ForcedRecovery {
     Lsn end_lsn = 0;
     ForceRecovery request;
-    // The detector's persisted LSN before the acceptance, which lets it forget a lost one.
-    Lsn witnessed_lsn = 0;
+    // list_persisted_lsns before the acceptance, which lets the detector forget lost ones.
+    std::vector<Lsn> persisted_lsns;
   };
 
   enum class ConsultationState : uint8_t { kNotStarted, kRunning, kFinished };
@@ -129,6 +129,9 @@ class NodeSupervisor {
   // Appends an acceptance for the stored ballot, unless there is one. Returns whether it is stored.
   bool accept_loss(AcceptanceScope scope);
   Status check_lost_node() const;
+  std::vector<const Report*> list_reports() const;
+  // Returns the records that there is evidence to have been persisted.
+  std::vector<Lsn> list_persisted_lsns(const Report& best) const;
   // Fails if the replica at `index` cannot drop its data records after `surviving_lsn`.
   Status check_truncation(size_t index, Lsn surviving_lsn) const;
   // Starts to ask the other nodes for this node's persisted LSN, unless that has begun. Returns

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "manager/membership_changes.h"
+#include "protocol/restore_marker.h"
 
 namespace minitx {
 namespace {
@@ -33,6 +34,22 @@ Membership append_proven_nodes(const ClusterState& state,
   return membership;
 }
 
+// Another marker alone proves nothing: a manager that has lost its state appends a second one.
+Status check_same_restore(std::span<const FailureEntry> new_entries,
+                          const FailureLog& failure_log) {
+  if (!is_repeated_restore(new_entries, failure_log.get_entries_after(0))) return {};
+  FailureLog merged_log = failure_log;
+  for (const FailureEntry& entry : new_entries) {
+    merged_log.append_entry(entry);
+    if (!merged_log.is_ballot_reused(entry.node_id, entry.ballot)) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the data directory has served after another restore of the backup; empty "
+                      "it, or repeat the restore on every host: node_id={} reused_ballot={}",
+                      entry.node_id, entry.ballot);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status adopt_failure_entries(const FailureEntries& message, StateKeeper& keeper) {
@@ -40,6 +57,7 @@ Status adopt_failure_entries(const FailureEntries& message, StateKeeper& keeper)
       const std::vector<FailureEntry> entries,
       keeper.get_state().failure_log.find_missing_entries(message.start_epoch, message.entries));
   if (entries.empty()) return {};
+  MINITX_RETURN_IF_ERROR(check_same_restore(entries, keeper.get_state().failure_log));
   spdlog::warn("the manager adopts failure entries from a replica: entry_count={}", entries.size());
   ClusterState& state = keeper.modify_state();
   for (const FailureEntry& entry : entries) state.failure_log.append_entry(entry);

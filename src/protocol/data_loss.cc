@@ -2,11 +2,13 @@
 
 namespace minitx {
 
-FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot, AcceptanceScope scope) {
+FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot, AcceptanceScope scope,
+                                  Ballot first_unknown_ballot) {
   return {.node_id = kMarkerNodeId,
           .ballot = ballot,
           .end_lsn = node_id,
-          .primary_address = std::string(kAcceptanceLabels[static_cast<size_t>(scope)])};
+          .primary_address = std::string(kAcceptanceLabels[static_cast<size_t>(scope)]),
+          .term_id = first_unknown_ballot};
 }
 
 bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn) {

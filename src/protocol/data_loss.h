@@ -18,9 +18,11 @@ struct DataLossClaim {
 };
 
 // Returns the marker entry by which an operator accepts the loss of any records that `node_id`
-// wrote before `ballot`. Its end_lsn holds the node id.
+// wrote before `ballot`. Its end_lsn holds the node id. Its term_id holds `first_unknown_ballot`,
+// from which on the manager knows no entry of the node, or 0.
 FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot,
-                                  AcceptanceScope scope = AcceptanceScope::kRevocations);
+                                  AcceptanceScope scope = AcceptanceScope::kRevocations,
+                                  Ballot first_unknown_ballot = 0);
 
 // Returns whether an operator has accepted the loss of records of the ballot of `lsn`.
 bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn);

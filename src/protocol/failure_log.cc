@@ -62,11 +62,34 @@ bool FailureLog::is_lost(NodeId node_id, Lsn lsn) const {
   return find_losing_ballot(node_id, lsn) != 0;
 }
 
+bool FailureLog::is_ambiguous(NodeId node_id, Lsn lsn) const {
+  const Ballot ballot = get_lsn_ballot(lsn);
+  // The recovery that led to `ballot` has ended any earlier reuse.
+  Ballot recovery_ballot = 0;
+  for (const Acceptance& acceptance : get_acceptances(node_id)) {
+    if (acceptance.ballot <= ballot) {
+      recovery_ballot = std::max(recovery_ballot, acceptance.ballot);
+    } else if (acceptance.first_unknown_ballot != 0 && acceptance.first_unknown_ballot <= ballot) {
+      return true;
+    }
+  }
+  const auto reuse = reused_ballots_.lower_bound({node_id, recovery_ballot});
+  return reuse != reused_ballots_.end() && *reuse <= std::pair(node_id, ballot);
+}
+
+Ballot FailureLog::get_reused_ballot(NodeId node_id) const {
+  const auto next = reused_ballots_.upper_bound({node_id, ~Ballot{0}});
+  return next != reused_ballots_.begin() && std::prev(next)->first == node_id
+             ? std::prev(next)->second
+             : 0;
+}
+
 bool FailureLog::requires_undo(NodeId node_id, Lsn lsn) const {
   const Ballot losing_ballot = find_losing_ballot(node_id, lsn);
-  return losing_ballot != 0 &&
+  return losing_ballot != 0 && !is_ambiguous(node_id, lsn) &&
          std::ranges::none_of(get_acceptances(node_id), [&](const Acceptance& acceptance) {
-           return acceptance.scope == AcceptanceScope::kDependencies &&
+           return is_rule_enabled(SafetyRule::kKeptDependents) &&
+                  acceptance.scope == AcceptanceScope::kDependencies &&
                   acceptance.ballot > get_lsn_ballot(lsn) && acceptance.ballot <= losing_ballot;
          });
 }
@@ -116,13 +139,12 @@ void FailureLog::append_entry(FailureEntry entry) {
     };
     if ((position != indexes.begin() && has_other_term(position[-1])) ||
         (position != indexes.end() && has_other_term(*position))) {
-      reused_ballots_.resize(entry_indexes_.size());
-      reused_ballots_[entry.node_id] = std::max(reused_ballots_[entry.node_id], entry.ballot);
+      reused_ballots_.emplace(entry.node_id, entry.ballot);
     }
     indexes.insert(position, get_epoch());
   } else if (entry.ballot != 0 && entry.end_lsn < kMaxNodeCount) {
     if (entry.end_lsn >= acceptances_.size()) acceptances_.resize(entry.end_lsn + 1);
-    Acceptance acceptance{entry.ballot};
+    Acceptance acceptance{.ballot = entry.ballot, .first_unknown_ballot = entry.term_id};
     if (const auto* label = std::ranges::find(kAcceptanceLabels, entry.primary_address);
         label != kAcceptanceLabels.end()) {
       acceptance.scope = static_cast<AcceptanceScope>(label - kAcceptanceLabels.begin());

@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -34,7 +35,7 @@ struct FailureEntry {
   std::string primary_address;
   // FailureLog::get_digest after this entry, in the copy that sent it.
   uint64_t digest = 0;
-  // PrimaryTerm::id of the primary. 0 in a marker, and in an entry of a release up to 0.3.0.
+  // PrimaryTerm::id of the primary, or 0 in an entry of a release up to 0.3.0.
   uint64_t term_id = 0;
   MINITX_FIELDS(node_id, ballot, end_lsn, primary_address, digest, term_id)
 
@@ -102,14 +103,19 @@ class FailureLog {
   }
   // Returns whether any entry of a later ballot ends before `lsn`.
   bool is_lost(NodeId node_id, Lsn lsn) const;
-  // Like is_lost, but ignores the entries from an acceptance with kDependencies on.
+  // Returns whether `lsn` may belong to one of two histories that did not know of each other. The
+  // entries then do not tell whether the node keeps it.
+  bool is_ambiguous(NodeId node_id, Lsn lsn) const;
+  // Like is_lost, but false if is_ambiguous, and ignores the entries from an acceptance with
+  // kDependencies on.
   bool requires_undo(NodeId node_id, Lsn lsn) const;
   // Returns the highest ballot of the loss acceptances of `node_id` that include `scope`, or 0.
   Ballot get_accepted_ballot(NodeId node_id,
                              AcceptanceScope scope = AcceptanceScope::kWitnesses) const;
   // Returns the highest ballot of `node_id` that has entries of two terms, or 0.
-  Ballot get_reused_ballot(NodeId node_id) const {
-    return node_id < reused_ballots_.size() ? reused_ballots_[node_id] : 0;
+  Ballot get_reused_ballot(NodeId node_id) const;
+  bool is_ballot_reused(NodeId node_id, Ballot ballot) const {
+    return reused_ballots_.contains({node_id, ballot});
   }
 
   // Sets the entry's digest and appends it. Only the manager creates entries.
@@ -127,6 +133,7 @@ class FailureLog {
   struct Acceptance {
     Ballot ballot = 0;
     AcceptanceScope scope = AcceptanceScope::kRevocations;
+    uint64_t first_unknown_ballot = 0;  // See make_loss_acceptance.
   };
 
   std::span<const Acceptance> get_acceptances(NodeId node_id) const;
@@ -138,7 +145,7 @@ class FailureLog {
   // For each node, the indexes of its entries, in ballot order.
   std::vector<std::vector<uint32_t>> entry_indexes_;
   std::vector<std::vector<Acceptance>> acceptances_;  // By node id.
-  std::vector<Ballot> reused_ballots_;                // By node id.
+  std::set<std::pair<NodeId, Ballot>> reused_ballots_;
 };
 
 }  // namespace minitx

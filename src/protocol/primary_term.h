@@ -15,8 +15,10 @@ struct PrimaryTerm {
   uint64_t id = 0;
   // The term is the first in its log after a loss acceptance.
   bool is_forced = false;
+  // Of the node's latest failure entry that the primary knew at its promotion.
+  Ballot known_ballot = 0;
   bool operator==(const PrimaryTerm&) const = default;
-  MINITX_FIELDS(ballot, id, is_forced)
+  MINITX_FIELDS(ballot, id, is_forced, known_ballot)
 };
 
 // Returns the lowest ballot that has different terms in two lists in ballot order, or 0.
@@ -35,14 +37,15 @@ inline Ballot find_diverged_ballot(std::span<const PrimaryTerm> left_terms,
 // tell which is newer.
 inline bool have_diverged(std::span<const PrimaryTerm> left_terms,
                           std::span<const PrimaryTerm> right_terms) {
-  const auto has_own_recovery = [](std::span<const PrimaryTerm> terms,
-                                   std::span<const PrimaryTerm> other_terms) {
-    return std::ranges::any_of(terms, [&](const PrimaryTerm& term) {
-      return term.is_forced && std::ranges::count(other_terms, term) == 0;
+  const auto has_missed_term = [](std::span<const PrimaryTerm> terms,
+                                  std::span<const PrimaryTerm> other_terms) {
+    return !other_terms.empty() && std::ranges::any_of(terms, [&](const PrimaryTerm& term) {
+      return term.is_forced && term.known_ballot < other_terms.back().ballot &&
+             std::ranges::count(other_terms, term) == 0;
     });
   };
   return find_diverged_ballot(left_terms, right_terms) != 0 ||
-         (has_own_recovery(left_terms, right_terms) && has_own_recovery(right_terms, left_terms));
+         has_missed_term(left_terms, right_terms) || has_missed_term(right_terms, left_terms);
 }
 
 }  // namespace minitx

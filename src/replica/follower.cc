@@ -95,7 +95,8 @@ bool Follower::handle_message(const Lead& lead) {
   }
   const std::span<const PrimaryTerm> terms =
       copy_.is_loaded() ? std::span(copy_.get_terms()) : std::span<const PrimaryTerm>();
-  if (lead.has_lost_majority && have_diverged(terms, lead.terms)) return false;
+  has_refused_old_primary_ = !observer_.may_follow_history(lead.terms);
+  if (has_refused_old_primary_) return false;
   const Ballot diverged_ballot = find_diverged_ballot(terms, lead.terms);
   std::vector<Lsn> primary_ends = lead.ballot_ends;
   // Records of this term came from this primary, although a delayed Lead may not list them.

@@ -20,6 +20,8 @@ class Follower {
     virtual bool is_member(const std::string& address) const = 0;
     // Returns whether an operator has given up the record at `lsn`.
     virtual bool may_discard_record(Lsn lsn) const = 0;
+    // Returns whether a log with `terms` may replace this one.
+    virtual bool may_follow_history(std::span<const PrimaryTerm> terms) = 0;
     // The result of is_voter, has_primary or is_fenced may have changed.
     virtual void handle_follower_change() = 0;
   };

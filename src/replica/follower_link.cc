@@ -45,7 +45,7 @@ void FollowerLink::connect() {
   hello.sender_id = compute_primary_id(static_cast<Ballot>(hello.sender_id), address_);
   channel_.send(hello);
   channel_.send(Lead{context_.primary_address, context_.copy.get_log().get_ballot_ends(),
-                     context_.copy.get_terms(), context_.observer.has_lost_majority()});
+                     context_.copy.get_terms()});
 }
 
 void FollowerLink::reconnect() {

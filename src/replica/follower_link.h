@@ -32,7 +32,6 @@ class FollowerLink {
     virtual ~Observer() = default;
     virtual Lsn get_retained_lsn() const = 0;
     virtual bool is_receipt_awaited() const = 0;
-    virtual bool has_lost_majority() const = 0;  // See Lead.
     // Returns whether a majority of healthy voters, without `follower`, has synced `lsn`.
     virtual bool has_majority_without(const FollowerLink& follower, Lsn lsn) const = 0;
     virtual void handle_follower_progress() = 0;

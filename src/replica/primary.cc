@@ -7,7 +7,6 @@
 #include <limits>
 
 #include "base/errors.h"
-#include "base/safety_rules.h"
 #include "control/quorum.h"
 
 namespace minitx {
@@ -33,10 +32,7 @@ Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& 
       read_round_timer_(scheduler),
       heartbeat_timer_(scheduler),
       term_end_timer_(scheduler) {
-  const PrimaryTerm term{
-      ballot_, is_rule_enabled(SafetyRule::kTermIds) ? scheduler.generate_random() | 1 : 1,
-      observer.may_discard_record(copy.get_log().get_last_lsn())};
-  const Bytes payload = encode(TermRecord::kType, TermRecord{term});
+  const Bytes payload = encode(TermRecord::kType, TermRecord{observer.create_term()});
   const Status status = copy_.get_applier().add_record(last_lsn_, payload);
   MINITX_CHECK(status.ok(), "{}", status.message());
   copy_.get_log().append_record(last_lsn_, payload.size(),
@@ -187,10 +183,6 @@ bool Primary::forms_majority_with(std::span<const uint64_t> incarnations) const 
 
 size_t Primary::get_connected_count() const {
   return std::ranges::count_if(links_, &FollowerLink::is_connected);
-}
-
-bool Primary::has_lost_majority() const {
-  return is_established() && get_connected_count() + 1 < get_majority_count(links_.size() + 1);
 }
 
 bool Primary::has_quorum() const {

@@ -30,8 +30,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
     // The hand-over is complete, or a follower knows a higher ballot. `ballot` is the highest
     // known.
     virtual void handle_term_end(Ballot ballot) = 0;
-    // As in Follower::Observer.
-    virtual bool may_discard_record(Lsn lsn) const = 0;
+    virtual PrimaryTerm create_term() = 0;
   };
 
   // Appends the record that starts the ballot in `hello.sender_id`. The references must outlive the
@@ -87,7 +86,6 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   bool is_receipt_awaited() const override {
     return is_handing_over_ || observer_.is_awaiting_replication();
   }
-  bool has_lost_majority() const override;
   bool has_majority_without(const FollowerLink& follower, Lsn lsn) const override;
   void handle_follower_progress() override { update_positions(); }
   void handle_higher_ballot(Ballot ballot) override;

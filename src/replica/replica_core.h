@@ -71,6 +71,8 @@ class ReplicaCore final : private LocalCopy::Observer,
   void handle_fatal_error(Status error) override;
   bool is_member(const std::string& address) const override;
   bool may_discard_record(Lsn lsn) const override;
+  bool may_follow_history(std::span<const PrimaryTerm> terms) override;
+  PrimaryTerm create_term() override;
   void handle_follower_change() override;
   bool is_awaiting_replication() const override {
     return participant_ && participant_->is_awaiting_replication();
@@ -106,6 +108,8 @@ class ReplicaCore final : private LocalCopy::Observer,
   void store_membership();
   // Returns false if `addresses` is invalid or outdated.
   bool change_managers(const std::vector<std::string>& addresses);
+  // See Report::terms.
+  std::vector<PrimaryTerm> list_identifying_terms();
   Report create_report();
   void report_data_losses();
   std::string describe_problem();
@@ -134,6 +138,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   Ballot ballot_ = 0;
   // ballot_ is at least what the manager had issued when this process started (S14).
   bool has_current_ballot_ = false;
+  bool is_outvoted_ = false;  // See CurrentBallot.
   // A stopping replica keeps its role until it is exiting.
   bool is_stopping_ = false;
   bool is_exiting_ = false;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
 #include "control/former_managers.h"
 #include "protocol/data_loss.h"
 #include "protocol/node_links.h"
@@ -64,6 +65,7 @@ bool ReplicaCore::handle_manager_message(ByteView message) {
 bool ReplicaCore::handle_message(const CurrentBallot& current) {
   if (current.ballot > kMaxBallot) return false;
   raise_ballot(current.ballot);
+  is_outvoted_ = current.is_outvoted;
   has_current_ballot_ = has_current_ballot_ || current.is_confirmed;
   report_data_losses();
   return true;
@@ -228,6 +230,34 @@ bool ReplicaCore::handle_message(const Refusal& refusal) {
   return false;
 }
 
+PrimaryTerm ReplicaCore::create_term() {
+  const FailureEntry* entry = failure_log_.find_latest_entry(node_id_);
+  return {ballot_, is_rule_enabled(SafetyRule::kTermIds) ? scheduler_.generate_random() | 1 : 1,
+          may_discard_record(copy_.get_log().get_last_lsn()), entry != nullptr ? entry->ballot : 0};
+}
+
+std::vector<PrimaryTerm> ReplicaCore::list_identifying_terms() {
+  std::vector<PrimaryTerm> terms;
+  if (!copy_.is_loaded() || !copy_.is_consistent()) return terms;
+  const Ballot end_ballot = get_lsn_ballot(find_end_lsn(copy_.get_log()));
+  for (auto term = copy_.get_terms().rbegin(); term != copy_.get_terms().rend(); ++term) {
+    const bool has_served =
+        term->ballot <= end_ballot || std::ranges::count(failure_log_.get_entries_after(0),
+                                                         term->id, &FailureEntry::term_id) != 0;
+    if (has_served && (terms.empty() || term->is_forced ||
+                       failure_log_.is_ballot_reused(node_id_, term->ballot))) {
+      terms.push_back(*term);
+    }
+  }
+  std::ranges::reverse(terms);
+  return terms;
+}
+
+// The primary of an abandoned history may still be running, with a higher ballot.
+bool ReplicaCore::may_follow_history(std::span<const PrimaryTerm> terms) {
+  return is_outvoted_ || !have_diverged(list_identifying_terms(), terms);
+}
+
 Report ReplicaCore::create_report() {
   Report report;
   ReplicaStatus& status = report.status;
@@ -263,15 +293,8 @@ Report ReplicaCore::create_report() {
     status.checkpoint_lsn = copy_.get_storage().get_checkpoint_lsn();
     report.end_lsn = find_end_lsn(copy_.get_log());
     report.consistent_lsn = copy_.get_storage().get_consistent_lsn();
-    for (const PrimaryTerm& term : copy_.get_terms()) {
-      report.term_id = term.id;
-      if (!term.is_forced && term.ballot != failure_log_.get_reused_ballot(node_id_)) continue;
-      if (term.ballot <= get_lsn_ballot(report.end_lsn) ||
-          std::ranges::count(failure_log_.get_entries_after(0), term.id, &FailureEntry::term_id) !=
-              0) {
-        report.terms.push_back(term);
-      }
-    }
+    if (!copy_.get_terms().empty()) report.term_id = copy_.get_terms().back().id;
+    report.terms = list_identifying_terms();
   }
   report.awaits_failure_entry =
       primary_ && !participant_ && !primary_->is_handing_over() && primary_->is_established();

@@ -31,10 +31,7 @@ struct Lead {
   // Log::get_ballot_ends() of the primary.
   std::vector<Lsn> ballot_ends;
   std::vector<PrimaryTerm> terms;
-  // A majority has had the primary's log, but is not connected now. A forced recovery may have
-  // abandoned that log.
-  bool has_lost_majority = false;
-  MINITX_FIELDS(primary_address, ballot_ends, terms, has_lost_majority)
+  MINITX_FIELDS(primary_address, ballot_ends, terms)
 };
 
 // The follower's log is a prefix of the primary's, and ends at `last_lsn`.

@@ -49,6 +49,34 @@ def test_replica_of_another_backup_is_refused(
     assert cluster.run("exec", "read 0 0 3", "read 1 0 3", "--raw").stdout == 2 * first_name
 
 
+def test_follower_from_before_a_repeated_restore_stops_no_node(start_cluster, allocate_cluster):
+    source, cluster = start_cluster(node_count=2, replica_count=1), allocate_cluster()
+    backup_directory, old_directory = source.directory / "backup", source.directory / "old"
+    follower_directory = cluster.directory / "node-0-1"
+    source.run("backup", "--output", backup_directory)
+    restore_arguments = ("restore", "--from", backup_directory, "--dir", cluster.directory)
+    run_minitx(*restore_arguments, "--replicas", 3)
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.run("write", 0, 0, "old")
+    cluster.stop()
+    follower_directory.rename(old_directory)
+    for directory in [*cluster.directory.glob("node-?-?"), *cluster.directory.glob("manager-?")]:
+        shutil.rmtree(directory)
+    run_minitx(*restore_arguments)
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.run("exec", "write 0 0 new", "write 1 0 new")
+
+    cluster.stop("--kill", "--node", 0, "--replica", 1)
+    shutil.rmtree(follower_directory)
+    old_directory.rename(follower_directory)
+    cluster.run("up", "--timeout", "1s", check=False)
+    log_file = cluster.directory / "node-0-1.log"
+    wait_until(lambda: "after another restore" in log_file.read_text(), "the refusal", 30)
+    assert cluster.run("exec", "read 0 0 3", "read 1 0 3", "--raw").stdout == "newnew"
+
+
 OLD_CLIENT_SCRIPT = """
 import sys, minitx
 session = minitx.connect(sys.argv[1], timeout=60).create_session()

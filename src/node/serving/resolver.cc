@@ -40,7 +40,11 @@ TimePoint get_arrival_deadline(const Request& vote) {
 // `decision` has an answer of each of `participants`, for which has_accepted_loss holds.
 bool may_commit_after_loss(const ParticipantList& participants, const Decision& decision,
                            const FailureLog& failure_log) {
-  return std::ranges::count(decision.votes, Lsn{0}, &VoteSummary::lsn) == 0 &&
+  if (std::ranges::count(decision.votes, Lsn{0}, &VoteSummary::lsn) != 0 ||
+      !is_rule_enabled(SafetyRule::kVotesOfIntactMajority)) {
+    return false;
+  }
+  return !is_rule_enabled(SafetyRule::kAcceptedRevocations) ||
          std::ranges::none_of(participants, [&](const ParticipantToken& participant) {
            return failure_log.get_accepted_ballot(participant.node_id,
                                                   AcceptanceScope::kRevocations) >

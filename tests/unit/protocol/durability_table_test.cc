@@ -71,6 +71,15 @@ TEST(FailureLogTest, AcceptanceKeepsOnlyTheDependentsOfItsOwnLoss) {
   for (const Lsn lsn : {make_lsn(1, 101), make_lsn(5, 8)}) EXPECT_TRUE(log.requires_undo(0, lsn));
 }
 
+TEST(FailureLogTest, RecoveryThatMissedABallotUndoesNoneOfItsDependents) {
+  FailureLog log;
+  log.append_entry({0, 2, make_lsn(1, 20)});
+  log.append_entry(make_loss_acceptance(0, 9, AcceptanceScope::kWitnesses, 2));
+  log.append_entry({0, 9, make_lsn(1, 20)});
+  EXPECT_TRUE(log.requires_undo(0, make_lsn(1, 21)));
+  EXPECT_FALSE(log.requires_undo(0, make_lsn(2, 1)));
+}
+
 TEST(FailureLogTest, MergeAcceptsOverlapAndRejectsGaps) {
   const DurabilityTable table = make_table();
   const auto entries = table.get_failure_log().get_entries_after(0);

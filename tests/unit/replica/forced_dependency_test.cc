@@ -1,6 +1,7 @@
 // What the other nodes and the sessions do with the dependents of records that a forced node lacks.
 #include <gmock/gmock.h>
 
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -130,6 +131,48 @@ TEST_F(ForcedDependencyTest, UpdateStaysIfOnlyItsClientHasSeenItDurable) {
   EXPECT_EQ(read_counter(1), 1);
 }
 
+TEST_F(ForcedDependencyTest, UpdateStaysIfNoServerKnowsThatTheLastDiskLags) {
+  start_three_nodes(3);
+  SimulatedNetwork& network = world_.get_network();
+  get_replica(2).kill();
+  get_manager().kill();
+  network.partition_hosts(get_replica(0).address, get_replica(0, 1).address);
+  execute_early({Minitransaction().add(0, 0, 1), Minitransaction().add(1, 0, 1)});
+  ASSERT_EQ(wait_until_durable(), StatusCode::kOk);
+  for (const size_t index : {0, 1}) {
+    get_replica(index).lose_power();
+    get_replica(index).disk.restore_snapshot();
+  }
+  network.get_options().reset_after_partition_probability = 1;
+  network.heal_partitions();
+  start_machine(get_manager());
+  for (const size_t index : {0, 1, 2}) start_machine(get_replica(index));
+  force_recovery();
+  const uint64_t counter = read_counter(1);
+  EXPECT_KNOWN_BUG("NODE1", EXPECT_EQ(counter, 1));
+}
+
+TEST_F(ForcedDependencyTest, ClientLearnsOfTheAcceptanceAfterItsManagerLostPower) {
+  start_three_nodes();
+  get_manager().kill();
+  increment_counter();
+  revert_node0();
+  start_machine(get_manager());
+  world_.run_for(10s);
+  const auto get_result_code = [&] {
+    return execute(Minitransaction().read(0, 0, 8)).status.code();
+  };
+  ASSERT_EQ(get_result_code(), StatusCode::kDataLoss);
+  get_manager().lose_power();
+  for (const NodeId node_id : {0, 2}) get_replica(0, node_id).lose_power();
+  start_machine(get_manager());
+  start_machine(get_replica(0));
+  force_recovery();
+  get_result_code();
+  world_.run_for(1s);
+  EXPECT_EQ(get_result_code(), StatusCode::kOk);
+}
+
 TEST_F(ForcedDependencyTest, NoticeAfterAForcedRecoveryListsNoSurvivingUpdate) {
   start_three_nodes();
   const std::vector<TransactionId> ids =
@@ -145,6 +188,7 @@ TEST_F(ForcedDependencyTest, IncompleteUpdateIsReportedNeitherUndoneNorDurable) 
   start_three_nodes();
   execute_early({Minitransaction().add(0, 0, 1).add(1, 0, 1)});
   revert_node0_without_the_client();
+  EXPECT_EQ(execute(Minitransaction().add(1, 0, 1)).status.code(), StatusCode::kDataLoss);
   EXPECT_EQ(wait_until_durable(), StatusCode::kDataLoss);
   ASSERT_EQ(wait_until_durable(), StatusCode::kOk);
   EXPECT_EQ(read_counter(1), 1);
@@ -152,6 +196,7 @@ TEST_F(ForcedDependencyTest, IncompleteUpdateIsReportedNeitherUndoneNorDurable) 
 
 TEST_F(ForcedDependencyTest, LastDiskWithEveryPersistedRecordCausesAnOrdinaryRollback) {
   start_three_nodes(3);
+  for (const size_t index : {0, 1, 2}) get_replica(index, 2).kill();
   const std::vector<TransactionId> ids =
       execute_early({Minitransaction().add(0, 0, 1).add(1, 0, 1)});
   world_.run_for(5ms);

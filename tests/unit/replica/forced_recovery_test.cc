@@ -117,6 +117,25 @@ TEST_P(LostRevocationTest, AbortedUpdateDoesNotCommit) {
 
 INSTANTIATE_TEST_SUITE_P(, LostRevocationTest, testing::Bool());
 
+TEST_F(ForcedRecoveryTest, ReconnectedClientClosesTheVotesOfARevokedAttempt) {
+  start_cluster(1, 2);
+  ASSERT_TRUE(execute(Minitransaction().add(0, 8, 1).add(1, 8, 1)).committed);
+  get_manager().kill();
+  SimulatedNetwork& network = world_.get_network();
+  network.partition_hosts(get_replica(0).address, get_replica(0, 1).address);
+  network.block_link(get_replica(0, 1).address, client_process_.get_host_name());
+  world_.schedule_task(100ms, [&] {
+    network.block_link(client_process_.get_host_name(), get_replica(0, 1).address);
+  });
+  ASSERT_EQ(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1), {.timeout = 1s}).status.code(),
+            StatusCode::kAborted);
+  get_replica(0).kill();
+  network.get_options().reset_after_partition_probability = 1;
+  network.heal_partitions();
+  ASSERT_TRUE(execute(Minitransaction().add(1, 8, 1)).committed);
+  EXPECT_EQ(get_replica(0, 1).get_status().lock_count, 0);
+}
+
 TEST_F(ForcedRecoveryTest, TwoRecoveriesFromOneBallotGetDifferentBallots) {
   start_cluster(3);
   increment_counter();
@@ -245,7 +264,6 @@ TEST_F(ForcedRecoveryTest, EntryOfAnOldDiskTruncatesNoDurableUpdate) {
   const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
   get_manager().kill();
   increment_counter();
-  world_.run_for(10s);
   replace_client();
   const SimulatedDisk::Snapshot current_disk = swap_disk(old_disk);
   start_machine(get_manager());
@@ -253,6 +271,87 @@ TEST_F(ForcedRecoveryTest, EntryOfAnOldDiskTruncatesNoDurableUpdate) {
   swap_disk(current_disk);
   force_recovery();
   EXPECT_EQ(read_counter(), 2);
+}
+
+TEST_F(ForcedRecoveryTest, ReplicaOfAnInterruptedRecoveryCompletesAMajority) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(1s);
+  kill_replicas();
+  world_.get_network().partition_hosts(get_replica(0).address, get_replica(1).address);
+  for (const size_t index : {0, 1}) start_machine(get_replica(index));
+  force_recovery();
+  wait_for_promotion(0);
+  world_.run_for(100ms);
+  get_replica(0).kill();
+  world_.get_network().heal_partitions();
+  start_machine(get_replica(2));
+  increment_counter();
+  get_replica(2).kill();
+  start_machine(get_replica(0));
+  increment_counter();
+}
+
+TEST_F(ForcedRecoveryTest, PausedPrimaryOfAnAbandonedRecoveryOverwritesNothing) {
+  start_cluster(3);
+  increment_counter();
+  kill_replicas();
+  const std::array old_disks = {get_manager().disk.take_snapshot(),
+                                get_replica(1).disk.take_snapshot()};
+  get_replica(1).disk.restore_snapshot();
+  for (const size_t index : {1, 2}) start_machine(get_replica(index));
+  force_recovery();
+  increment_counter();
+  get_replica(2).process->pause();
+  coordinator_.reset();
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) {
+    machine->lose_power();
+    machine->disk.restore_snapshot(old_disks[machine->node_id.has_value()]);
+    start_machine(*machine);
+  }
+  start_machine(get_replica(0));
+  force_recovery();
+  replace_client();
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 100)).committed);
+  // It reaches replica 0 while it still counts replica 1 as connected.
+  for (const TestMachine* machine : {&get_manager(), &get_replica(1)}) {
+    world_.get_network().partition_hosts(get_replica(2).address, machine->address);
+  }
+  world_.get_network().partition_hosts(get_replica(0).address, get_manager().address);
+  const Ballot ballot = get_node_status().ballot;
+  get_replica(2).process->resume();
+  world_.run_for(1s);
+  EXPECT_EQ(get_lsn_ballot(get_replica(0).get_status().last_lsn), ballot);
+  world_.get_network().heal_partitions();
+  world_.run_for(10s);
+  if (get_node_status().needs_operator) force_recovery();
+  EXPECT_EQ(read_counter(), 101);
+}
+
+TEST_F(ForcedRecoveryTest, RevertedRecoveryDoesNotWinAgainstAMajority) {
+  start_cluster(3);
+  increment_counter();
+  kill_replicas();
+  std::vector<SimulatedDisk::Snapshot> snapshots;
+  for (TestMachine& machine : machines_) snapshots.push_back(machine.disk.take_snapshot());
+  for (const size_t index : {1, 2}) start_machine(get_replica(index));
+  force_recovery();
+  increment_counter();
+  const SimulatedDisk::Snapshot abandoned_disk = get_replica(2).disk.take_snapshot();
+  coordinator_.reset();
+  for (size_t index = 0; index < machines_.size(); ++index) {
+    machines_[index].kill();
+    machines_[index].disk.restore_snapshot(snapshots[index]);
+    start_machine(machines_[index]);
+  }
+  wait_until_healthy();
+  replace_client();
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 100)).committed);
+  kill_replicas();
+  get_replica(2).disk.restore_snapshot(abandoned_disk);
+  for (const size_t index : {0, 1, 2}) start_machine(get_replica(index));
+  force_recovery();
+  EXPECT_EQ(read_counter(), 101);
 }
 
 // Replica 1 is down with one history, while the others and the manager continue a second that does
@@ -335,6 +434,22 @@ TEST_P(DivergedHistoryTest, OperatorChoosesIfNoHistoryHasAMajority) {
 
 INSTANTIATE_TEST_SUITE_P(, DivergedHistoryTest,
                          testing::Combine(testing::Bool(), testing::Values(1, 3)));
+
+using LaterAbandonedBallotTest = DivergedHistoryTest;
+
+TEST_P(LaterAbandonedBallotTest, NoticeListsNoSurvivingUpdate) {
+  for (const size_t index : {0, 2}) get_replica(index).disk.stall_for(90ms);
+  ASSERT_FALSE(execute(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly}).durable);
+  start_machine(get_replica(1));
+  force_recovery();
+  wait_until_healthy();
+  EXPECT_FALSE(coordinator_->get_rollback_notice(session_id_).has_value());
+  replace_client();
+  EXPECT_EQ(read_counter(), 102);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LaterAbandonedBallotTest,
+                         testing::Combine(testing::Bool(), testing::Values(3)));
 
 // The parameter is the number of ballots of the abandoned history.
 class AbandonedHistoryTest : public ForcedRecoveryTest, public testing::WithParamInterface<int> {};
