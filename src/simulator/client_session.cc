@@ -113,8 +113,12 @@ void ClientSession::handle_result(Operation& operation, TransactionResult result
   // A hand-over or a lasting fault can outlast a short client_expiry.
   const bool may_have_expired = result.status.code() == StatusCode::kOutcomeUnknown &&
                                 state_.scenario.settings.client_expiry < 1s;
+  // A session reports an incomplete early update once, at its next operation.
+  const bool may_report_loss =
+      state_.history.loss_end_event != 0 &&
+      result.status.message().starts_with("data loss: after a forced recovery");
   if (must_succeed && !result.status.ok() && result.status.code() != StatusCode::kRollback &&
-      !may_have_expired) {
+      !may_have_expired && !may_report_loss) {
     state_.report_violation(make_violation(
         "no_progress", describe_operation(operation) + ": " + result.status.message()));
   }
@@ -158,7 +162,8 @@ void ClientSession::record_result(Operation& operation, TransactionResult result
   if (code == StatusCode::kOk) {
     state_.report_violation(check_result_shape(state_.layout, operation));
     if (state_.violation.ok()) record_acknowledgment(operation);
-  } else if (code != StatusCode::kAborted && code != StatusCode::kRollback) {
+  } else if (code != StatusCode::kAborted && code != StatusCode::kRollback &&
+             !(code == StatusCode::kDataLoss && state_.history.loss_end_event != 0)) {
     state_.report_violation(
         make_violation("unexpected_error",
                        describe_operation(operation) + ": " + operation.result->status.message()));
@@ -212,7 +217,9 @@ void ClientSession::handle_notice(const RollbackNotice& notice) {
       state_.report_violation(
           make_violation("notice_without_acknowledgment", describe_operation(operation)));
     } else if (now > operation.result_time + kOverdueLimit && !operation.is_overdue &&
-               host_.get_last_resume_time() < operation.result_time) {
+               host_.get_last_resume_time() < operation.result_time &&
+               // An accepted loss can include a record that was persisted in time.
+               operation.submit_event > state_.history.loss_end_event) {
       state_.report_violation(
           make_violation("overdue_not_reported", describe_operation(operation)));
     }
