@@ -106,6 +106,7 @@ void LocalCopy::begin_import(Lsn primary_lsn) {
   begin_operation();
   is_importing_ = true;
   is_replacing_damage_ = is_damaged();
+  persisted_lsn_before_import_ = persisted_lsn_;
   storage_.begin_import(
       [this](const Status& status) {
         if (status.ok()) return finish_operation(status);
@@ -118,6 +119,8 @@ void LocalCopy::begin_import(Lsn primary_lsn) {
 
 void LocalCopy::abort_import() {
   begin_operation();
+  // The log of damaged data was not truncated, so it may end with records that the primary lacks.
+  persisted_lsn_ = persisted_lsn_before_import_;
   storage_.open([this](const Status& status) {
     finish_operation(status.ok() && !is_log_valid_ ? damage_ : status);
   });

@@ -143,6 +143,7 @@ class LocalCopy final : private StorageHandler {
   std::string foreign_file_prefix_;
   Ballot ballot_ = 0;
   Lsn persisted_lsn_ = 0;
+  Lsn persisted_lsn_before_import_ = 0;
   Lsn stored_persisted_lsn_ = 0;
 
   // The oldest flush that is not yet synced.
