@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "client/client_session.h"
+#include "client/cluster_file_reader.h"
 #include "config/cluster_file.h"
 #include "proxy/proxy_network.h"
 
@@ -32,9 +33,9 @@ StatusOr<std::shared_ptr<SharedClient>> SharedClient::connect(const std::string&
     client->close();
     return status;
   }
+  const auto reader = std::make_shared<ClusterFileReader>(resolve_cluster_file(cluster_file));
   const LoopDriver::Lock lock = client->driver_->lock();
-  client->coordinator_->set_cluster_file_loader(
-      [path = resolve_cluster_file(cluster_file)] { return load_cluster_config(path); });
+  client->coordinator_->set_cluster_file_loader([reader] { return reader->poll_config(); });
   return client;
 }
 

@@ -9,7 +9,7 @@ import sys
 
 import minitx
 import pytest
-from local_cluster import REPOSITORY, kill_process, run_minitx
+from local_cluster import MINITX, REPOSITORY, kill_process, run_minitx, run_program
 from mounts import mount_file_system, requires_fuse
 
 MIB = 1 << 20
@@ -150,3 +150,24 @@ def test_new_client_learns_added_space_without_a_manager(start_cluster, tmp_path
     for arguments in [("load", 0, 12 * MIB, "-"), ("fs", "format")]:
         result = run_minitx(*arguments, "--cluster", old_file, input="new", check=False)
         assert result.returncode == 1 and "--overwrite" in result.stderr, result.stderr
+
+
+# A read of the FIFO blocks like one on a hung file system.
+BLOCKED_FILE_SCRIPT = """
+import os, subprocess, sys, minitx
+program, cluster_file, copy = sys.argv[1:]
+session = minitx.connect(copy, timeout=60).create_session()
+os.remove(copy)
+os.mkfifo(copy)
+subprocess.run([program, "down", "--kill", "--cluster", cluster_file], check=True)
+writer = os.open(copy, os.O_WRONLY)
+subprocess.run([program, "up", "--cluster", cluster_file], check=True)
+session.execute(minitx.Minitransaction().read(0, 0, 8), timeout=60)
+"""
+
+
+def test_client_works_while_a_read_of_the_cluster_file_blocks(start_cluster):
+    cluster = start_cluster(1, 1)
+    copy = shutil.copy(cluster.cluster_file, cluster.directory / "copy.toml")
+    run_program(sys.executable, "-c", BLOCKED_FILE_SCRIPT, MINITX, cluster.cluster_file, copy,
+                PYTHONPATH=REPOSITORY / "python")
