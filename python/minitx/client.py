@@ -34,12 +34,26 @@ _ACKNOWLEDGMENTS = ("durable", "early")
 _live_clients: weakref.WeakSet[Client] = weakref.WeakSet()
 
 
-@atexit.register
-def _close_clients() -> None:
-    """Stops the callbacks before the interpreter shuts down."""
-    gc.collect()  # Otherwise the finalizers of cyclic garbage would find their clients closed.
-    for client in list(_live_clients):
-        client.close()
+class _ExitHandler:
+    """Stops the callbacks before the interpreter shuts down.
+
+    atexit releases its handlers once all have run, so even the older ones find the clients open.
+    """
+
+    _has_run = False
+
+    def __call__(self) -> None:
+        self._has_run = True
+
+    def __del__(self) -> None:
+        if not self._has_run:
+            return
+        gc.collect()  # Otherwise the finalizers of cyclic garbage would find their clients closed.
+        for client in list(_live_clients):
+            client.close()
+
+
+atexit.register(_ExitHandler())
 
 
 def connect(cluster_file: str | os.PathLike[str], timeout: float = DEFAULT_TIMEOUT) -> Client:

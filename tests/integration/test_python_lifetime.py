@@ -84,3 +84,21 @@ def test_call_is_freed_after_a_signal_in_its_first_wait(start_cluster):
     output = run_program(sys.executable, "-c", INTERRUPT_SCRIPT, cluster.cluster_file,
                          cluster.get_primary(0)["pid"], PYTHONPATH=REPOSITORY / "python")
     assert output == "1\n"
+
+
+EARLY_EXIT_HANDLER_SCRIPT = """
+import atexit, sys
+atexit.register(lambda: session.execute(minitx.Minitransaction().write(0, 0, b"x"), timeout=60))
+import minitx
+client = minitx.connect(sys.argv[1], timeout=60)
+session = client.create_session(on_rollback=print)
+client.close = lambda close=client.close: (close(), print("closed", sys.is_finalizing()))
+"""
+
+
+def test_exit_handler_from_before_the_import_uses_the_client(start_cluster):
+    cluster = start_cluster(1, 1)
+    output = run_program(sys.executable, "-c", EARLY_EXIT_HANDLER_SCRIPT, cluster.cluster_file,
+                         PYTHONPATH=REPOSITORY / "python")
+    assert cluster.run("read", 0, 0, 1, "--raw").stdout == "x"
+    assert output == "closed False\n"
