@@ -57,7 +57,7 @@ class OverwriteGuard {
     offset = std::max(offset, checked_end_);
     if (offset >= end) return {};
     checked_end_ = end;
-    MINITX_RETURN_IF_ERROR(file_system_->check_no_overlap(options_.node_id, offset, end));
+    MINITX_RETURN_IF_ERROR(check_file_system(offset, end));
     MINITX_ASSIGN_OR_RETURN(const Bytes data_map,
                             execute_read(make_data_map_read(options_.node_id, end)));
     for (const DataRange& range : list_data_ranges(data_map, offset, end)) {
@@ -89,7 +89,7 @@ class OverwriteGuard {
     if (end > fs::kGroupBytes && *client_.get_node_size(0) >= 2 * fs::kGroupBytes) {
       transaction.compare(0, fs::kGroupTableAddress, group_table_);
     }
-    return file_system_->check_no_overlap(options_.node_id, offset, end);
+    return check_file_system(offset, end);
   }
 
   void update_group_table(const Bytes& bytes) {
@@ -106,7 +106,24 @@ class OverwriteGuard {
     input.copy(&loaded_group_table_[start - fs::kGroupTableAddress], end - start, start - offset);
   }
 
+  // If the input is a whole image with a superblock, the node's file system may be that of an
+  // interrupted load. Any other one conflicts in a nonzero byte. Precondition: check_range gets the
+  // whole input next.
+  Status accept_input_file_system(uint64_t offset, uint64_t length,
+                                  absl::FunctionRef<StatusOr<Bytes>(const DataRange&)> get_input) {
+    const DataRange magic{fs::kSuperblockAddress, fs::kMagic.size()};
+    if (options_.node_id != 0 || offset > magic.offset || offset + length < node_bytes_) return {};
+    MINITX_ASSIGN_OR_RETURN(const Bytes input, get_input(magic));
+    if (std::ranges::equal(input, fs::kMagic)) has_input_file_system_ = true;
+    return {};
+  }
+
  private:
+  Status check_file_system(uint64_t offset, uint64_t end) {
+    if (has_input_file_system_) return {};
+    return file_system_->check_no_overlap(options_.node_id, offset, end);
+  }
+
   StatusOr<Bytes> execute_read(const Minitransaction& transaction) {
     TransactionResult result = session_->execute(transaction, {.timeout = options_.timeout});
     MINITX_RETURN_IF_ERROR(result.status);
@@ -122,6 +139,7 @@ class OverwriteGuard {
   Bytes loaded_group_table_ = group_table_;
   const uint64_t node_bytes_;
   uint64_t checked_end_ = 0;
+  bool has_input_file_system_ = false;
 };
 
 class Loader {
@@ -309,6 +327,7 @@ Status run_load(const LoadOptions& options) {
     }
     return bytes;
   };
+  MINITX_RETURN_IF_ERROR(guard.accept_input_file_system(offset, length, get_input));
   MINITX_RETURN_IF_ERROR(guard.check_range(offset, length, get_input));
   return Loader(options, *client, offset, &guard).load_file(input);
 }

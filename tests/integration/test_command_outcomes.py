@@ -143,3 +143,17 @@ def test_load_accepts_the_file_system_in_its_own_input(start_cluster, tmp_path):
     (tmp_path / "image").write_bytes(image)
     target.run("load", 0, 0, tmp_path / "image")
     assert target.run("read", 0, 0, "16MiB", "--raw", text=False).stdout == image
+
+
+@pytest.mark.parametrize("loaded_mib", [6, 12])
+def test_interrupted_load_of_a_file_system_is_repeated(start_cluster, tmp_path, loaded_mib):
+    source, target = [start_cluster(1, 1, "16MiB") for _ in range(2)]
+    source.run("fs", "format")
+    source.run("write", 0, "15MiB", "data")
+    image = source.run("read", 0, 0, "16MiB", "--raw", text=False).stdout
+    for data in [image[:loaded_mib << 20], image]:
+        (tmp_path / "image").write_bytes(data)
+        target.run("load", 0, 0, tmp_path / "image")
+    assert target.run("read", 0, 0, "16MiB", "--raw", text=False).stdout == image
+    target.run("write", 0, "14MiB", "other")
+    assert "--overwrite" in target.run("load", 0, 0, tmp_path / "image", check=False).stderr
