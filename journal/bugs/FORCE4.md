@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [HOST7](HOST7.md) distrusts that id, which the kernel also reports for every unmapped user.
 
-**Fix.** None was tried. The fix of HOST7 stays, because that bug admitted every local user.
+**Fix.** The error now names the cause and the remedies. The refusal stays: `sock_diag` gives the same answer for a process of the cluster and for one of any unmapped user, and the second must be refused.
 
-**Cost.** None yet.
+**Cost.** None.
 
 **Test.** `test_servers_of_the_overflow_user_in_a_user_namespace_serve`, an expected failure.

@@ -21,6 +21,14 @@ void LoopbackConnection::start_stream() {
   if (!user_id) {
     return fail({StatusCode::kUnavailable, "sock_diag reports no open socket of the server"});
   }
+  if (may_be_unmapped(*user_id)) {
+    return fail(
+        make_error(StatusCode::kPermissionDenied,
+                   "the server's user is unknown, because this user namespace shows every "
+                   "unmapped user as server_uid={}; map the server's user to another id, or "
+                   "give the cluster credentials",
+                   *user_id));
+  }
   if (!is_trusted_user(*user_id, owner_id_)) {
     return fail(make_error(StatusCode::kPermissionDenied,
                            "the server's user is not root, this process's user or the owner of "

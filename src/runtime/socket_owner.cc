@@ -27,7 +27,8 @@ Endpoint get_endpoint(const SocketAddress& address) {
   return {ipv6.sin6_addr.s6_addr32, ipv6.sin6_port};
 }
 
-// A user namespace shows every user that it does not map as the overflow user.
+}  // namespace
+
 bool may_be_unmapped(uid_t user_id) {
   constexpr uid_t kOverflowUserId = 65534;
   if (user_id != kOverflowUserId) return false;
@@ -36,8 +37,6 @@ bool may_be_unmapped(uid_t user_id) {
   std::ifstream("/proc/self/uid_map") >> ignored >> ignored >> mapped_count;
   return mapped_count != UINT32_MAX;
 }
-
-}  // namespace
 
 bool is_trusted_user(uid_t user_id, uid_t owner_id) {
   return (user_id == 0 || user_id == owner_id || user_id == geteuid()) && !may_be_unmapped(user_id);

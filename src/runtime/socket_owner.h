@@ -10,6 +10,8 @@
 
 namespace minitx {
 
+// A user namespace shows every user that it does not map as the overflow user.
+bool may_be_unmapped(uid_t user_id);
 // Returns true for root, for this process's user and for `owner_id`: the owner of a file that
 // already decides whom this process trusts.
 bool is_trusted_user(uid_t user_id, uid_t owner_id);

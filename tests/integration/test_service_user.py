@@ -82,6 +82,7 @@ def test_servers_of_the_overflow_user_in_a_user_namespace_serve(allocate_cluster
     result = subprocess.run([*command, "--dir", cluster.directory], capture_output=True, text=True,
                             timeout=60)
     assert "started node 0" in (cluster.directory / "node-0-0.log").read_text()
+    assert "every unmapped user as server_uid=65534" in result.stdout + result.stderr
     with expect_known_bug("FORCE4"):
         assert result.returncode == 0, result.stderr
 
