@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [PX10](KB12-PX10.md) changes the mode, which open descriptors ignore.
 
-**Fix.** A server replaces a lock file that has a read lock, since no minitx process takes one. An old descriptor of the data directory itself still blocks the server until its process ends. No fix was tried for that.
+**Fix.** A server replaces a lock file that has a read lock, since no minitx process takes one. An old descriptor of the data directory itself still blocks the server until its process ends. That lock is the same as the one of `inspect` or of a running 0.3.0 server, which must exclude it. Locking a new file inside the directory was rejected without a test: it would not exclude that server, and the removal of the file would admit a second writer.
 
 **Cost.** None.
 

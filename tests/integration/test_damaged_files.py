@@ -8,6 +8,7 @@ import shutil
 
 import pytest
 
+from known_bugs import expect_known_bug
 from local_cluster import MINITX, run_minitx, run_program, wait_until
 
 NODE_BYTES = 8 << 20
@@ -54,16 +55,19 @@ def test_inspect_names_a_damaged_manifest_copy_of_a_backup(backup_directory):
     assert note.startswith("node 0: manifest.1 is invalid")
 
 
-def test_sole_replica_without_its_directory_serves_only_reads(start_cluster):
-    cluster = start_cluster(node_count=1, replica_count=1)
-    cluster.run("write", 0, 0, "kept")
-
+def remove_data_directory(cluster):
     def remove_directory():
         """The replica may rewrite a file before the directory is gone."""
         shutil.rmtree(cluster.directory / "node-0-0", ignore_errors=True)
         return not (cluster.directory / "node-0-0").exists()
 
     wait_until(remove_directory, "the removal of the data directory")
+
+
+def test_sole_replica_without_its_directory_serves_only_reads(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("write", 0, 0, "kept")
+    remove_data_directory(cluster)
     assert cluster.run("write", 0, 4096, "lost", "--timeout", "1s", check=False).returncode != 0
     wait_until(
         lambda: "has been removed" in cluster.get_replicas(0)[0]["problem"], "the problem's report"
@@ -71,6 +75,18 @@ def test_sole_replica_without_its_directory_serves_only_reads(start_cluster):
     assert not cluster.get_status()["healthy"]
     assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
     cluster.stop("--kill")
+
+
+def test_bytes_of_a_pending_update_are_readable_without_the_directory(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("write", 0, 0, "kept")
+    remove_data_directory(cluster)
+    assert cluster.run("write", 0, 0, "lost", "--timeout", "1s", check=False).returncode != 0
+    result = cluster.run("read", 0, 0, 4, "--raw", "--timeout", "2s", check=False)
+    cluster.stop("--kill")
+    # A replica that has already noticed the removal aborts the write.
+    with expect_known_bug("ADM9", is_race=True):
+        assert result.stdout == "kept"
 
 
 def test_several_processes_can_verify_a_backup(backup_directory):
