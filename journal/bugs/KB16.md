@@ -13,8 +13,14 @@ None; the bug stays open. A fresh node and a node on which an application has wr
 first must be accepted. Likewise, an application that moves one bit of the benchmark's bitmap leaves the same bytes as
 an allocation and a free by a killed benchmark.
 
-The data map does not decide it: its unit is 2 MiB, and an earlier benchmark's own zeros set its bits too. A fix needs a
-record of who owns each range, or `--overwrite` for every run.
+No record of writes can decide it either. Memory starts as zeros, so an application can own zeros that it never wrote,
+such as the empty slots of a table. Take two clusters in which an application has written the same 8 bytes just outside
+the benchmark's ranges. In the first it owns only those, and the run must succeed
+(`test_benchmarks_overwrite_each_other_and_leave_adjacent_data`). In the second they end a table that covers the ranges,
+and the run must be refused. Every request and every stored byte is the same.
+
+The data map would not even find the zeros that were written: its unit is 2 MiB, and an earlier benchmark's own zeros
+set its bits too. A fix needs applications to declare their ranges, or `--overwrite` for every run.
 
 ## Cost
 

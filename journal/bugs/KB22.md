@@ -13,4 +13,5 @@ to those of a cluster that never had the node, whose backup must succeed.
 
 **Cost.** None.
 
-**Test.** `test_status_reports_a_node_that_a_reverted_manager_lacks`.
+**Test.** `test_status_reports_a_node_that_a_reverted_manager_lacks`. `LostManagerStateTest.BackupWaitsForAStoppedAddedNode` is
+expected to fail.

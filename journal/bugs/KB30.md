@@ -16,4 +16,6 @@ A marker concerns no node. Each leader appends at most 64, because the client's 
 
 **What remains.** An outcome stays unknown once its client has been disconnected for `client_expiry`. A dead client and a disconnected
 one look the same to the node, and keeping every dead client's outcomes would fill its bound on retained bytes for good.
-A session also remembers only its last 65,536 unknown outcomes; no fix of that was attempted.
+A session also remembers only its last 65,536 unknown outcomes, for the same reason: an application that will ask later and one that
+never asks make the same calls until then, and the second must not exhaust its memory. Neither limit gives a wrong outcome.
+`TransactionKnownBugTest.OutcomeIsKnownAfterALongDisconnection` is expected to fail.

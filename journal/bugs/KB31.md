@@ -9,7 +9,7 @@
 **Fix.** Replicas record the replaced address in their stored membership. An only manager asks absent replicas for it,
 350 ms after it starts to lead and then every 5 s, and exits with 2. One case remains: if the old host reaches no
 replica that knows, its disks and messages equal those of a run in which nothing was replaced and the other hosts are
-down. A manager that has lost its directory and starts with a file from before `add-managers` likewise leads until
+down, in which the node must serve. A manager that has lost its directory and starts with a file from before `add-managers` likewise leads until
 another manager connects to it.
 Running replicas that have heard of several managers ignore it (`QuorumRuleTest.ReplicasIgnoreAnEmptiedManagerThatLeadsAlone`).
 `replace` also refuses a sole replica that is paused (`QuorumRuleTest.PausedSoleReplicaIsNotReplaced`), or that answers the
@@ -18,3 +18,4 @@ command although the managers do not hear it. One that nobody reaches looks stop
 **Cost.** One connection attempt per absent replica every 5 s.
 
 **Test.** `test_replaced_only_manager_exits_when_it_restarts`.
+`LostManagerStateTest.IsolatedOldHostOfTheManagerAndASoleReplicaDoesNotServe` is expected to fail.

@@ -10,10 +10,15 @@ and the node kept serving old bytes. A membership change could be lost in the sa
 **Fix.** Before a snapshot of another term, a manager stores what it lacks under a local key, and reports that until the
 leader has stored it. Merging every displaced membership would be unsafe, since a replacement that was never committed
 could take effect when the node has no quorum for it. The leader therefore marks a change with a second write before it
-answers, and only marked changes are merged. If every manager and replica that stored a change loses it, nothing
-distinguishes the cluster from one without the change; that part of W20 cannot be fixed.
+answers, and only marked changes are merged.
+
+One part of W20 cannot be fixed. In one run, the managers store a change while the replicas are stopped, and then lose
+it. In another, nobody requested it. Every disk and every later message is the same, but only the first run needs the
+change. Waiting for a replica before the answer would only add one disk to those that must be lost, and would refuse the
+move of a one-node cluster's only replica, which must be stopped for it.
 
 **Cost.** One more write to a majority of managers per membership change. Not measured.
 
 **Test.** `ManagerWitnessTest.LateManagerStopsANodeOnAnOldDisk`,
-`ConsensusTest.LateManagerRestoresAChangeThatTheLeaderLacks`.
+`ConsensusTest.LateManagerRestoresAChangeThatTheLeaderLacks`. `LostManagerStateTest.ChangeThatNoReplicaStoredSurvives` is
+expected to fail.
