@@ -5,6 +5,14 @@
 #include "base/errors.h"
 
 namespace minitx {
+namespace {
+
+Status open_existing_file(Disk& disk, const std::string& name, std::unique_ptr<File>& file) {
+  MINITX_ASSIGN_OR_RETURN(file, disk.open_file(name, OpenMode::kExisting));
+  return {};
+}
+
+}  // namespace
 
 DiskCallback make_sync_callback(DiskCallback callback) {
   return [callback = std::move(callback)](const Status& status) mutable {
@@ -28,22 +36,23 @@ void DiskQueue::push_task(Task task) {
 }
 
 void DiskQueue::push_create(const std::string& name, std::unique_ptr<File>& file) {
-  push([this, name](DiskCallback callback) {
-    context_.disk.create_file(name, [callback = std::move(callback)](const Status& status) mutable {
+  push([this, name, &file](DiskCallback callback) {
+    context_.disk.create_file(name, [this, self = std::weak_ptr(self_), name, &file,
+                                     callback = std::move(callback)](Status status) mutable {
+      if (self.expired()) return;
+      if (status.ok()) status = open_existing_file(context_.disk, name, file);
       if (status.code() != StatusCode::kNotFound) return callback(status);
       // Memory may hold the only copy of the data, so this must not end the process.
-      callback(make_error(StatusCode::kResourceExhausted, "the data directory has been removed: {}",
+      callback(make_error(StatusCode::kResourceExhausted,
+                          "the new file or the data directory has been removed: {}",
                           status.message()));
     });
   });
-  push_open(name, file);
 }
 
 void DiskQueue::push_open(const std::string& name, std::unique_ptr<File>& file) {
   push([this, name, &file](DiskCallback callback) {
-    auto result = context_.disk.open_file(name, OpenMode::kExisting);
-    if (result.ok()) file = std::move(*result);
-    callback(result.status());
+    callback(open_existing_file(context_.disk, name, file));
   });
 }
 
