@@ -17,7 +17,8 @@ builder.
 Two parts stay open. The library still answers a read of the data map, because `load` and the file system request it
 through the public interface; closing that needs a separate request. A polled client still resolves names on threads:
 `getaddrinfo` blocks, so on the polling thread it would break the timeout of `connect` and make a failover wait for the
-name server. That needs an asynchronous resolver library.
+name server. That needs an asynchronous resolver library. For the same reason it reads `cluster.toml` on a thread while
+no server answers ([APP5](APP5.md)).
 
 ## Cost
 
