@@ -1,24 +1,25 @@
-# KB7: a node serves old bytes from old disks
-
-**Status.** Open. No fix has been attempted yet.
+# KB7: a node serves old bytes from old disks (partly open)
 
 **Found by** a review of the documented limits against the promises.
 
-**Symptom.** Every replica of a node returns to a state before a durable update, and the node serves. (a) No witness is
-left. (c) Only a client has seen the update, and other clients read old bytes. (d) Reverted managers reuse a ballot, and
-a client that was idle meanwhile gets no error. (e) The replicas' memory is reverted too. Case (b), a late witness, has
-its own entry.
+**How it showed.** Every replica of a node returns to a state before a durable update, and the node serves. (a) No witness is
+left. (c) Only a client has seen the update, and other clients read old bytes. (e) The replicas' memory is reverted too.
+[KB7b](KB7b-REC7.md) has case (b), and [FORCE3](FORCE3.md) case (d).
 
-**Cause.** (a) The surviving state equals that of a run without the update. (c) A client could forge its claim, so a
-claim stops nothing. (d) Records are identified by LSN alone, so a ballot that is used twice is not detected. (e) Only
-elections compare a log with the known persisted LSN.
+**Cause.** (a) See below. (c) A client could forge its claim, so a claim stopped nothing. (e) Only elections compared a log with the
+known persisted LSN.
 
-**Possible fix, untested.** (a) None is known. (c) Stop the node on a persisted LSN that a server has authenticated. (d)
-Store a random term id with each ballot, and stop the node on a mismatch. (e) Fence a primary that reports an LSN below
-the known persisted one; that misses a primary that has passed it again.
+**Fix.** (c) A primary authenticates each persisted LSN that it reports to a client, and the manager stops the node on a claim with that proof.
+(e) The manager starts an election if a serving primary's log ends below a persisted LSN that the primary has reported.
 
-**Test.** Expected to fail: `RecoveryKnownBugsTest.OldDiskWithoutAWitnessServesNoOldBytes`,
-`RecoveryKnownBugsTest.OldDiskThatAClientHasDetectedServesNoOtherClient`,
-`RecoveryKnownBugsTest.IdleClientDetectsALossInAReusedBallot`,
-`RecoveryKnownBugsTest.RunningPrimaryBelowItsReportedPersistedLsnIsFenced`. The simulator cannot revert a process, so
-the test of (e) raises the LSNs in one report to the manager instead.
+**What remains.** (a) In one run an update becomes durable, every process that saw it ends, and the disks are reverted. In another there is
+no update and no revert. All surviving bytes are equal, and the second run must serve. The same holds in (c) until the client reaches
+the manager: a node that waited for every client that may exist would never restart. If the managers were reverted too and reused the
+ballot, the client's proof names no term, so it stops nothing; adding the term id to it is untried. In (e) the reverted replicas are in a valid earlier state,
+and may serve without a manager; under load the log regains its length before the next report.
+
+**Cost.** One HMAC per advance of the persisted LSN, and up to 10 bytes in a client's first reply after it.
+
+**Test.** `OldDiskTest.ProofOfAClientStopsTheNodeUntilRecoveryIsForced`, `ClaimWithoutAValidProofStopsNothing`,
+`RecoveryKnownBugsTest.RunningPrimaryBelowItsReportedPersistedLsnIsFenced`. The simulator cannot revert a process, so the last one
+raises the LSNs in a report instead. `OldDiskWithoutAWitnessServesNoOldBytes` is an expected failure.

@@ -118,6 +118,8 @@ struct ClusterConfig {
   Settings settings;
   // The user who owns the file. Without credentials, that user's processes are trusted.
   uint32_t owner_id = 0;
+  // In a server with credentials, the cluster token. It is not in the file.
+  std::string server_secret;
 };
 
 }  // namespace minitx

@@ -107,7 +107,13 @@ void Coordinator::handle_server_answer(bool is_manager) {
 
 void Coordinator::claim_data_losses() {
   for (const auto& [node_id, lsn] : durability_.get_data_losses()) {
-    subscription_.send_claim({node_id, lsn});
+    DataLossClaim claim{node_id, lsn};
+    if (node_id < get_nodes().size()) {
+      const DataLossClaim& proven = links_.get_link(node_id).get_proven_lsn();
+      if (is_data_loss(durability_.get_failure_log(), node_id, proven.persisted_lsn))
+        claim = proven;
+    }
+    subscription_.send_claim(claim);
   }
 }
 

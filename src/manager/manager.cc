@@ -168,8 +168,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
       replacement_detector_.emplace(config_.cluster_id, address_, options_, scheduler_, network_,
                                     keeper_, leader_->get_replicas());
     }
-    leader_->get_replicas().get_old_disk_detector().set_witnesses(get_consensus(),
-                                                                  config_.nodes.size());
+    leader_->get_replicas().get_old_disk_detector().set_witnesses(get_consensus(), config_);
     if (on_stopped_) leader_->get_replicas().prepare_stop();
     watchers_.announce_leadership();
   }

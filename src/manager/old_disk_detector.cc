@@ -171,6 +171,13 @@ void OldDiskDetector::advance_consultations() {
 
 bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {
   if (claim.node_id >= nodes_.size()) return false;
+  if (!has_confirmed_loss(claim.node_id) &&
+      is_data_loss(get_failure_log(), claim.node_id, claim.persisted_lsn) && prover_ &&
+      claim.persistence_proof == prover_->compute_proof(claim.node_id, claim.persisted_lsn)) {
+    raise_persisted_lsn(claim.node_id, claim.persisted_lsn);
+    // The node's supervisor acts on the reports that this requests.
+    poll_replicas_(claim.node_id, [] {});
+  }
   if (get_lsn_ballot(claim.persisted_lsn) <= get_lsn_ballot(get_claimed_lsn(claim.node_id)) ||
       !is_data_loss(get_failure_log(), claim.node_id, claim.persisted_lsn)) {
     return true;

@@ -11,6 +11,7 @@
 #include "manager/consensus.h"
 #include "manager/state_keeper.h"
 #include "protocol/data_loss.h"
+#include "protocol/persistence_proof.h"
 
 namespace minitx {
 
@@ -26,9 +27,10 @@ class OldDiskDetector {
                   PollFunction poll_replicas);
 
   // `consensus` is null with etcd, and otherwise must outlive the detector.
-  void set_witnesses(const Consensus* consensus, size_t file_node_count) {
+  void set_witnesses(const Consensus* consensus, const ClusterConfig& config) {
     consensus_ = consensus;
-    file_node_count_ = file_node_count;
+    file_node_count_ = config.nodes.size();
+    prover_.emplace(config);
   }
   // Precondition: `node_id` is the number of earlier calls, and is in the stored membership.
   // `is_inherited`: this leader did not add the node, so it may have served without a failure
@@ -98,6 +100,7 @@ class OldDiskDetector {
   PollFunction poll_replicas_;
   std::vector<NodeEvidence> nodes_;
   size_t file_node_count_ = 0;
+  std::optional<PersistenceProver> prover_;
   // The ids of the requested polls that have not ended, in ascending order.
   std::deque<uint64_t> open_poll_ids_;
   std::map<NodeId, Consultation> consultations_;

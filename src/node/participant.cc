@@ -33,7 +33,7 @@ bool has_client_credential(InboundConnection& connection) {
 Participant::Participant(NodeId node_id, const ClusterConfig& config, const FailureLog& failure_log,
                          NodeState& state, ReplicatedLog& log, Scheduler& scheduler,
                          Network& network)
-    : context_{node_id, config.settings, state, log, scheduler, {}},
+    : context_{node_id, config.settings, state, log, scheduler, {}, PersistenceProver(config)},
       links_({.cluster_id = config.cluster_id,
               .purpose = ConnectionPurpose::kPeer,
               .sender_id = node_id},
@@ -119,10 +119,10 @@ void Participant::accept_connection(std::unique_ptr<Connection> connection, cons
 }
 
 void Participant::send_welcome(InboundConnection& connection) {
-  connection.reported_lsn = context_.get_persisted_lsn();
+  const uint64_t proof = replies_.update_reported_lsn(connection);
   connection.get_channel().send(Welcome{connection.get_token(),
                                         context_.state.get_failure_log().create_summary(),
-                                        connection.reported_lsn, term_id_});
+                                        connection.reported_lsn, term_id_, proof});
 }
 
 Status Participant::merge_failure_entries(const FailureEntries& message) {

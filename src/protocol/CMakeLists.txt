@@ -1,1 +1,2 @@
-minitx_add_module(protocol DEPENDS minitx_env TEST_DEPENDS minitx_simulated_env)
+find_package(OpenSSL 3 REQUIRED)
+minitx_add_module(protocol DEPENDS minitx_env OpenSSL::Crypto TEST_DEPENDS minitx_simulated_env)

@@ -9,12 +9,13 @@
 namespace minitx {
 
 // Subscriber to manager: the client has seen `persisted_lsn`, and a failure entry has lost it. Not
-// answered. The manager asks the replicas, and stops the node only if one of them confirms a loss.
+// answered. The manager stops the node if the proof is valid, or if a replica confirms a loss.
 struct DataLossClaim {
   static constexpr MessageType kType = 15;
   NodeId node_id = 0;
   Lsn persisted_lsn = 0;
-  MINITX_FIELDS(node_id, persisted_lsn)
+  uint64_t persistence_proof = 0;
+  MINITX_FIELDS(node_id, persisted_lsn, persistence_proof)
 };
 
 // Returns the marker entry by which an operator accepts the loss of any records that `node_id`

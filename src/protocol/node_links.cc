@@ -352,6 +352,12 @@ Status NodeLink::receive_message(ByteView input, Message& message, Handler handl
                       Message::kType, input.size());
   }
   if constexpr (requires { message.persisted_lsn; }) {
+    if constexpr (requires { message.persistence_proof; }) {
+      if (message.persistence_proof != 0 && !is_data_loss(links_.durability_.get_failure_log(),
+                                                          node_id_, proven_lsn_.persisted_lsn)) {
+        proven_lsn_ = {node_id_, message.persisted_lsn, message.persistence_proof};
+      }
+    }
     links_.observer_.handle_persisted_lsn(node_id_, message.persisted_lsn);
   }
   handler();

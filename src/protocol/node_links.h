@@ -10,6 +10,7 @@
 
 #include "base/smoothed_duration.h"
 #include "protocol/channel.h"
+#include "protocol/data_loss.h"
 #include "protocol/link_opening_queue.h"
 #include "protocol/route_probe.h"
 #include "protocol/standby_connection.h"
@@ -51,6 +52,8 @@ class NodeLink final : private ConnectionHandler {
   bool is_ready() const { return token_ != 0; }
   // Precondition: is_ready().
   Token get_token() const { return token_; }
+  // The latest persisted LSN with a proof. One that is a data loss stays until that is accepted.
+  const DataLossClaim& get_proven_lsn() const { return proven_lsn_; }
   // A Query needs no token of this connection, so after a failover it directly follows the Hello.
   bool accepts_queries() const { return accepts_queries_; }
   // Precondition: is_ready(), or accepts_queries() for a Query.
@@ -148,6 +151,7 @@ class NodeLink final : private ConnectionHandler {
   TimePoint request_time_;
   SmoothedDuration response_time_;
   Lsn watched_lsn_ = 0;
+  DataLossClaim proven_lsn_;
   Timer suspicion_timer_;  // Pending from expect_reply until a message or a failure entry.
   Timer reply_probe_timer_;
   // Since the last Welcome, these have answered as servers that this process cannot use.

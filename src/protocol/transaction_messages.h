@@ -88,7 +88,8 @@ struct Welcome {
   // Random, and constant while the primary serves. Two values for one ballot show that the node and
   // the managers were reverted together, and have used the ballot again (S14).
   uint64_t term_id = 0;
-  MINITX_COMPACT_FIELDS(token, failure_log, persisted_lsn, term_id)
+  uint64_t persistence_proof = 0;  // For persisted_lsn; see PersistenceProver.
+  MINITX_COMPACT_FIELDS(token, failure_log, persisted_lsn, term_id, persistence_proof)
 };
 
 struct NodeAddress {
@@ -194,8 +195,11 @@ struct Reply {
   // To a client whose start times are behind: the highest that the node has seen. Otherwise 0.
   Duration latest_start_time{};
   FailureEpoch failure_epoch = 0;  // Of the sender, for kUnknown to a resolver.
-  MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, vector, votes, data, failed_positions,
-                        refusal_code, reservation_queues, latest_start_time, failure_epoch)
+  // 0 for a peer, and if the connection has had this persisted_lsn before.
+  uint64_t persistence_proof = 0;
+  MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, persistence_proof, vector, votes, data,
+                        failed_positions, refusal_code, reservation_queues, latest_start_time,
+                        failure_epoch)
 };
 
 // Client or resolver to participant. Not answered.
@@ -232,7 +236,8 @@ struct Watch {
 struct Watermark {
   static constexpr MessageType kType = 23;
   Lsn persisted_lsn = 0;
-  MINITX_COMPACT_FIELDS(persisted_lsn)
+  uint64_t persistence_proof = 0;
+  MINITX_COMPACT_FIELDS(persisted_lsn, persistence_proof)
 };
 
 // Participant to client: the attempt's locks block another request.

@@ -12,6 +12,7 @@
 #include "manager/manager.h"
 #include "proxy/proxy_network.h"
 #include "replica/replica.h"
+#include "runtime/credentials.h"
 #include "runtime/linux_disk.h"
 #include "runtime/signal_watcher.h"
 #include "server/directory_ownership.h"
@@ -62,6 +63,12 @@ class Server {
                                              OpenMode::kCreateIfMissing, DirectoryOwner::kParent));
     MINITX_ASSIGN_OR_RETURN(network_,
                             create_process_network(*loop_, config_, Credential::kCluster));
+    if (!config_.credentials_directory.empty()) {
+      MINITX_ASSIGN_OR_RETURN(
+          const Credentials credentials,
+          load_credentials(config_.credentials_directory, Credential::kCluster));
+      config_.server_secret = credentials.cluster_token;
+    }
     MINITX_RETURN_IF_ERROR(process_.is_manager() ? start_manager() : start_replica());
     spdlog::info("started {}: pid={} cluster_id={:016x} data_directory={}", process_.get_name(),
                  getpid(), config_.cluster_id, process_.data_directory);
@@ -114,7 +121,7 @@ class Server {
     loop_->stop();
   }
 
-  const ClusterConfig& config_;
+  ClusterConfig config_;
   const ClusterProcess& process_;
   bool is_stopping_ = false;
   Status exit_status_;

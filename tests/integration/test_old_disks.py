@@ -218,12 +218,12 @@ def test_forced_recovery_overrides_manager_peer_and_client(cluster):
     cluster.wait_until_healthy()
 
 
-def test_client_that_has_seen_more_gets_an_error_and_stops_nothing(cluster):
+def test_client_that_has_seen_more_gets_an_error_and_stops_the_node(cluster):
     with connect_without_manager(cluster) as client:
         session = client.create_session()
         increment_counters(session, 0)
         replace_with_old_copy(cluster)
-        cluster.start()
+        start_processes(cluster)
         for transaction in (
             minitx.Minitransaction().read(0, 0, 8),
             minitx.Minitransaction().compare(0, 0, bytes(8)),
@@ -233,12 +233,7 @@ def test_client_that_has_seen_more_gets_an_error_and_stops_nothing(cluster):
                 client.create_session().execute(transaction, timeout=30)
         assert read_counter(session, 1) == 1
 
-        wait_until(
-            lambda: any("data loss" in each["cause"] for each in cluster.get_status()["problems"]),
-            "the claim in `status`",
-        )
-        assert cluster.get_status()["nodes"][0]["available"]
-        assert read_counter_as_new_client(cluster, 0) == 1
+        expect_waiting_node(cluster, "durable updates are lost")
 
         force_recovery(cluster)
         cluster.wait_until_healthy()
@@ -258,7 +253,7 @@ def test_running_command_reports_the_loss(cluster):
         process.stdin.flush()
         wait_until(lambda: cluster.run("read", 0, 68, 4, "--raw").stdout == "two ", "two chunks")
         replace_with_old_copy(cluster)
-        cluster.start()
+        start_processes(cluster)
         _, errors = process.communicate(b"more", timeout=60)
     assert process.returncode == 1 and b"data loss" in errors
 
@@ -330,7 +325,7 @@ def test_client_that_has_only_failed_a_compare_gets_an_error(cluster):
         session = client.create_session()
         assert not session.execute(minitx.Minitransaction().compare(0, 0, bytes(8))).committed
         replace_with_old_copy(cluster)
-        cluster.start()
+        start_processes(cluster)
         with pytest.raises(minitx.DataLossError):
             read_counter(session, 0)
 

@@ -7,6 +7,7 @@
 #include "node/replicated_log.h"
 #include "node/serving/speculation_gate.h"
 #include "node/state/record_packer.h"
+#include "protocol/persistence_proof.h"
 
 namespace minitx {
 
@@ -44,6 +45,7 @@ struct PrimaryContext {
   ReplicatedLog& log;
   Scheduler& scheduler;
   ParticipantStatistics statistics;
+  PersistenceProver prover;
   RecordPacker packer{};
   SpeculationGate speculation{log};
 };

@@ -105,7 +105,8 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
     held_reply.reply = create_reply(held_reply.attempt_id, Verdict::kCommitted);
   Reply& reply = *held_reply.reply;
   context_.get_durability().prune_vector(reply.vector);
-  reply.persisted_lsn = connection->reported_lsn = context_.get_persisted_lsn();
+  reply.persistence_proof = update_reported_lsn(*connection);
+  reply.persisted_lsn = connection->reported_lsn;
   // A client knows its own id, which is random and so the longest field.
   if (connection->is_client() && reply.attempt_id.client_id == connection->get_client_id()) {
     reply.attempt_id.client_id = 0;
@@ -146,9 +147,16 @@ void ReplyQueue::add_watch(Token token, Lsn lsn) {
   }
 }
 
+uint64_t ReplyQueue::update_reported_lsn(InboundConnection& connection) {
+  const Lsn lsn = context_.get_persisted_lsn();
+  const bool is_new = std::exchange(connection.reported_lsn, lsn) != lsn;
+  return is_new && connection.is_client() ? context_.prover.compute_proof(context_.node_id, lsn)
+                                          : 0;
+}
+
 void ReplyQueue::send_watermark(InboundConnection& connection) {
-  connection.reported_lsn = context_.get_persisted_lsn();
-  connection.get_channel().send(Watermark{connection.reported_lsn});
+  const uint64_t proof = update_reported_lsn(connection);
+  connection.get_channel().send(Watermark{connection.reported_lsn, proof});
 }
 
 void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {

@@ -52,6 +52,8 @@ class ReplyQueue {
   // Sends a Watermark once `lsn` is persisted.
   void add_watch(Token token, Lsn lsn);
   void handle_log_progress();
+  // Sets `reported_lsn` for a message that follows, and returns its persistence_proof.
+  uint64_t update_reported_lsn(InboundConnection& connection);
   // Later replies tell the start time of this prepare to the clients whose clocks are behind.
   void record_start_time(InboundConnection& connection, Duration start_time);
 

@@ -3,6 +3,7 @@
 
 #include "control/control_messages.h"
 #include "protocol/data_loss.h"
+#include "protocol/persistence_proof.h"
 #include "storage/mirrored_file.h"
 #include "unit/replica/test_cluster.h"
 
@@ -288,9 +289,22 @@ TEST_P(OldDiskTest, LateDecisionOfAClientIsOnlyAClaim) {
   EXPECT_NE(get_node_status().claimed_lost_lsn, 0);
 }
 
-TEST_P(OldDiskTest, ClaimOfAClientAloneStopsNothing) {
+TEST_P(OldDiskTest, ProofOfAClientStopsTheNodeUntilRecoveryIsForced) {
   get_manager().kill();
   increment_counter();
+  swap_disks(old_disks_);
+  start_machine(get_manager());
+  expect_wait_reason("durable updates are lost");
+  EXPECT_EQ(read_counter(1), 1);
+  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_P(OldDiskTest, ClaimWithoutAValidProofStopsNothing) {
+  get_manager().kill();
+  increment_counter();
+  config_.server_secret = "rotated";
   swap_disks(old_disks_);
   start_machine(get_manager());
   wait_until_healthy();
@@ -320,7 +334,10 @@ TEST_P(OldDiskTest, FalseClaimDoesNotDelayTheNextElection) {
   MessageChannel channel([](ByteView) { return true; }, [] {});
   channel.connect(client_process_, get_manager().address);
   channel.send(Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kSubscriber});
-  for (const Ballot ballot : {1, 2, 9}) channel.send(DataLossClaim{0, make_lsn(ballot, 1 << 20)});
+  const uint64_t proof = PersistenceProver(config_).compute_proof(0, make_lsn(1, 1));
+  for (const Ballot ballot : {1, 2, 9}) {
+    channel.send(DataLossClaim{0, make_lsn(ballot, 1 << 20), proof});
+  }
   world_.run_for(1s);
   EXPECT_EQ(get_node_status().claimed_lost_lsn, make_lsn(1, 1 << 20));
   kill_node(0);

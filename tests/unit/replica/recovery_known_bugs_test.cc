@@ -98,7 +98,7 @@ TEST_F(RecoveryKnownBugsTest, OldDiskThatAClientHasDetectedServesNoOtherClient) 
   world_.run_for(10s);
   ASSERT_NE(get_node_status().claimed_lost_lsn, 0);
   const TransactionResult result = execute_on_second_client(counter_read_);
-  EXPECT_KNOWN_BUG("KB7(c)", EXPECT_FALSE(has_initial_counter(result)));
+  EXPECT_FALSE(has_initial_counter(result));
 }
 
 TEST_F(RecoveryKnownBugsTest, IdleClientDetectsALossInAReusedBallot) {
