@@ -10,6 +10,8 @@
 | TERM6 | One disk of a reverted recovery won a restart against two current ones. | Logs counted as diverged only if both had a forced term of their own. | A forced term records the last ballot that it knew. A log with a later term and without the forced one has diverged. |
 | TERM7 | When such a disk returned under load, other nodes undid durable updates. | Its failure entry declared every record of the serving ballot lost. | The acceptance records which ballots it did not know. Their records, and those of a reused ballot, cause no undo, notice or retry; sessions get a data-loss error or an unknown outcome. |
 
+**Failed attempt.** The first version also left out a forced term that never served but preceded one that did. The simulator found a follower that therefore refused an identical log (`SharedTermThatNeverServedIsNoDivergence`).
+
 **Cost.** A node with one replica of each history and no third waits for the operator. Not measured.
 
 **Tests.** In that order: `ReplicaOfAnInterruptedRecoveryCompletesAMajority`, `test_follower_from_before_a_repeated_restore_stops_no_node`, `PausedPrimaryOfAnAbandonedRecoveryOverwritesNothing`, `RevertedRecoveryDoesNotWinAgainstAMajority`, `LaterAbandonedBallotTest`.

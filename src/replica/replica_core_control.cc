@@ -231,9 +231,11 @@ bool ReplicaCore::handle_message(const Refusal& refusal) {
 }
 
 PrimaryTerm ReplicaCore::create_term() {
+  const Lsn last_lsn = copy_.get_log().get_last_lsn();
   const FailureEntry* entry = failure_log_.find_latest_entry(node_id_);
   return {ballot_, is_rule_enabled(SafetyRule::kTermIds) ? scheduler_.generate_random() | 1 : 1,
-          may_discard_record(copy_.get_log().get_last_lsn()), entry != nullptr ? entry->ballot : 0};
+          may_discard_record(last_lsn),
+          std::max(entry != nullptr ? entry->ballot : 0, get_lsn_ballot(last_lsn))};
 }
 
 std::vector<PrimaryTerm> ReplicaCore::list_identifying_terms() {
@@ -241,9 +243,10 @@ std::vector<PrimaryTerm> ReplicaCore::list_identifying_terms() {
   if (!copy_.is_loaded() || !copy_.is_consistent()) return terms;
   const Ballot end_ballot = get_lsn_ballot(find_end_lsn(copy_.get_log()));
   for (auto term = copy_.get_terms().rbegin(); term != copy_.get_terms().rend(); ++term) {
-    const bool has_served =
-        term->ballot <= end_ballot || std::ranges::count(failure_log_.get_entries_after(0),
-                                                         term->id, &FailureEntry::term_id) != 0;
+    // Every earlier term is part of the history of one that has served.
+    const bool has_served = !terms.empty() || term->ballot <= end_ballot ||
+                            std::ranges::count(failure_log_.get_entries_after(0), term->id,
+                                               &FailureEntry::term_id) != 0;
     if (has_served && (terms.empty() || term->is_forced ||
                        failure_log_.is_ballot_reused(node_id_, term->ballot))) {
       terms.push_back(*term);

@@ -292,6 +292,25 @@ TEST_F(ForcedRecoveryTest, ReplicaOfAnInterruptedRecoveryCompletesAMajority) {
   increment_counter();
 }
 
+TEST_F(ForcedRecoveryTest, SharedTermThatNeverServedIsNoDivergence) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(1s);
+  const auto restart_two_replicas = [&] {
+    kill_replicas();
+    for (const size_t index : {0, 1}) start_machine(get_replica(index));
+  };
+  restart_two_replicas();
+  force_recovery();
+  wait_until([&] { return get_lsn_ballot(get_replica(0).get_status().synced_lsn) > 1; });
+  restart_two_replicas();
+  wait_until(
+      [&] { return get_manager().manager->get_failure_log().find_latest_entry(0)->ballot > 1; });
+  restart_two_replicas();
+  force_recovery();
+  increment_counter();
+}
+
 TEST_F(ForcedRecoveryTest, PausedPrimaryOfAnAbandonedRecoveryOverwritesNothing) {
   start_cluster(3);
   increment_counter();
