@@ -332,8 +332,8 @@ void Follower::send_acknowledgment() {
   if (session_.phase == Phase::kStreaming) {
     acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
     acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();
-    // A disconnection drops the records of an incomplete import.
-    acknowledgment.is_voter = is_voter_ && !copy_.has_incomplete_import();
+    // A restart drops the records of a staged import, also those that are synced.
+    acknowledgment.is_voter = is_voter_ && !copy_.is_import_staged();
   }
   session_.acknowledged_synced_lsn = acknowledgment.synced_lsn;
   ++acknowledgment_count_;

@@ -1,4 +1,5 @@
 // A voter with a lost chunk imports a copy beside its old log, to which it can still return.
+#include "storage/directory_inspection.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -42,6 +43,27 @@ class StagedImportTest : public TestCluster {
     world_.get_network().heal_partitions();
   }
 };
+
+TEST_F(StagedImportTest, RecordsArePersistedOnlyOnceARestartFindsThem) {
+  start_loaded_cluster(3);
+  TestMachine& follower = get_replica(2);
+  const Lsn old_lsn = follower.get_status().synced_lsn;
+  get_replica(1).kill();
+  isolate_machine(follower);
+  start_writes(8);
+  lose_chunk(follower);
+  follower.disk.get_options().sync_latency = {10ms, 10ms};
+  reconnect_machine(follower);
+
+  wait_until([&] { return get_replica(0).get_status().persisted_lsn > old_lsn; });
+  const Lsn persisted_lsn = get_replica(0).get_status().persisted_lsn;
+  follower.lose_power();
+  const StatusOr<DirectoryReport> report = inspect_directory(
+      *follower.disk.mount(client_process_),
+      {[](ByteView) { return Status(); }, [](Lsn, ByteView) { return Status(); }});
+  ASSERT_EQ(report.status().message(), "");
+  EXPECT_GE(report->last_lsn, persisted_lsn);
+}
 
 TEST_F(StagedImportTest, AbortedImportDoesNotMarkADivergedTailAsPersisted) {
   start_loaded_cluster(5);
