@@ -1,5 +1,5 @@
 // The safety rules of the protocol; docs/protocol.md explains each. The simulator disables one at
-// a time to prove that its checkers detect the consequence. Nothing else disables a rule.
+// a time to prove that its checkers detect the consequence. Otherwise only tests disable one.
 #pragma once
 
 #include <cstdint>
@@ -40,6 +40,11 @@ enum class SafetyRule : uint8_t {
   kStoredMembership,            // Replicas keep the membership on disk.
   kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.
   kRestoredAborts,              // A restore aborts the votes that were aborted after the cut.
+  // A unit test disables each of these; see SAFETY_RULE_TEST_F.
+  kIntactMajority,     // An election without voters needs a majority of intact copies.
+  kReplacementQuorum,  // The replicas that a replacement leaves hold a quorum.
+  kStoredPromises,     // A manager's vote counts only once it is synced.
+  kKeptDamagedCopy,    // Damaged data stays until its replacement is durable.
 };
 
 inline SafetyRule disabled_safety_rule = SafetyRule::kNone;

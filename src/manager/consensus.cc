@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/safety_rules.h"
 #include "control/quorum.h"
 #include "manager/leader_election.h"
 #include "protocol/backoff.h"
@@ -102,7 +103,8 @@ void Consensus::update_own_status() {
   status_.is_settled = contact_time_ >= options_.settle_time;
   status_.heard_mask = peers_.get_heard_mask();
   copy_.raise_promised_term(status_.promised_term);
-  status_.is_promise_stored = copy_.get_stored_promise() >= status_.promised_term;
+  status_.is_promise_stored = copy_.get_stored_promise() >= status_.promised_term ||
+                              !is_rule_enabled(SafetyRule::kStoredPromises);
   status_.has_disk_fault = copy_.has_disk_fault();
   status_.has_evidence = get_encoded_size(copy_.get_evidence()) > get_encoded_size(StoreEvidence{});
   status_.accepted_position = copy_.get_position();

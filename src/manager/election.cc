@@ -49,7 +49,8 @@ QuorumKind find_quorum(std::span<const ReplicaStatus> replicas, bool is_forced) 
   });
   if (is_forced && has_record && present_count >= majority_count) return QuorumKind::kForced;
   if (present_count == replicas.size() && std::ranges::any_of(replicas, has_usable_copy) &&
-      (copy_count >= majority_count || usable_voter_count >= get_blocking_count(replicas.size()))) {
+      (copy_count >= majority_count || usable_voter_count >= get_blocking_count(replicas.size()) ||
+       !is_rule_enabled(SafetyRule::kIntactMajority))) {
     return QuorumKind::kAllPresent;
   }
   return QuorumKind::kNone;

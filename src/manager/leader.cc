@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
 #include "control/former_managers.h"
 #include "control/quorum.h"
 #include "control/replacement_rule.h"
@@ -134,7 +135,7 @@ Status Leader::check_remaining_replicas(const ReplaceReplica& request) {
     return make_error(StatusCode::kUnavailable,
                       "another change of the node is being stored: node_id={}", node_id);
   }
-  if (request.accepts_data_loss) return {};
+  if (request.accepts_data_loss || !is_rule_enabled(SafetyRule::kReplacementQuorum)) return {};
   const NodeSupervisor& supervisor = replicas_.get_supervisor(node_id);
   return check_replacement(node_id, supervisor.get_status().replicas,
                            *supervisor.find_replica(request.old_address));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
 
 namespace minitx {
 namespace {
@@ -161,7 +162,8 @@ void LocalCopy::finish_operation(Status status) {
     // Without its manifest, no data can be interpreted.
     MirroredValue stored;
     damage_ = {};
-    if (status.code() == StatusCode::kCorruption && foreign_file_prefix_.empty()) {
+    if (status.code() == StatusCode::kCorruption && foreign_file_prefix_.empty() &&
+        is_rule_enabled(SafetyRule::kKeptDamagedCopy)) {
       if (const StatusOr<Manifest> manifest = read_manifest(disk_, stored); manifest.ok()) {
         damage_ = status;
         stored_persisted_lsn_ =

@@ -9,6 +9,7 @@
 #include "manager/file_state_store.h"
 #include "manager/manager.h"
 #include "simulated_env/disk.h"
+#include "unit/safety_rules.h"
 
 namespace minitx {
 namespace {
@@ -250,7 +251,7 @@ TEST_F(ConsensusTest, AddedManagersJoinTheRunningOneAndNeverLeadWithoutIt) {
   EXPECT_FALSE(wait_for_leader({0}));
 }
 
-TEST_F(ConsensusTest, VoteCountsOnlyOnceItIsStored) {
+SAFETY_RULE_TEST_F(ConsensusTest, VoteCountsOnlyOnceItIsStored, SafetyRule::kStoredPromises) {
   start_all();
   // Manager 1 wins the next election, and the vote of manager 2 is lost with its power.
   machines_[2].disk.set_stalled(true);

@@ -3,6 +3,7 @@
 
 #include "storage/directory_inspection.h"
 #include "unit/replica/test_cluster.h"
+#include "unit/safety_rules.h"
 
 namespace minitx {
 namespace {
@@ -141,7 +142,8 @@ TEST_F(DamageTest, ForcedRecoveryAfterAnInterruptedCopyHasTheOldData) {
   EXPECT_EQ(decode<uint64_t>(image.read(0, sizeof(uint64_t))), 1);
 }
 
-TEST_F(DamageTest, DamagedDirectoryIsKeptUntilItsReplacementIsComplete) {
+SAFETY_RULE_TEST_F(DamageTest, DamagedDirectoryIsKeptUntilItsReplacementIsComplete,
+                   SafetyRule::kKeptDamagedCopy) {
   start_loaded_cluster(3);
   for (const char* prefix : {"extents", "log-"}) {
     increment_counter();
