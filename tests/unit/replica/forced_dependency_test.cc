@@ -152,6 +152,34 @@ TEST_F(ForcedDependencyTest, UpdateStaysIfNoServerKnowsThatTheLastDiskLags) {
   EXPECT_KNOWN_BUG("NODE1", EXPECT_EQ(counter, 1));
 }
 
+TEST_F(ForcedDependencyTest, NodesAgreeIfOnlyAnAbsentNodeKnowsThatTheLastDiskLags) {
+  start_three_nodes(3);
+  const auto kill_node = [&](NodeId node_id) {
+    for (const size_t index : {0, 1, 2}) get_replica(index, node_id).kill();
+  };
+  const auto start_node = [&](NodeId node_id) {
+    for (const size_t index : {0, 1, 2}) start_machine(get_replica(index, node_id));
+  };
+  get_replica(2).kill();
+  get_manager().kill();
+  execute_early({Minitransaction().add(0, 0, 1).add(1, 0, 1).add(2, 0, 1)});
+  world_.run_for(20ms);
+  kill_node(2);
+  world_.run_for(1s);
+  for (const NodeId node_id : {0, 1}) kill_node(node_id);
+  for (const size_t index : {0, 1}) get_replica(index).disk.restore_snapshot();
+  coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
+  session_id_ = coordinator_->create_session({});
+  start_machine(get_manager());
+  for (const NodeId node_id : {0, 2}) start_node(node_id);
+  force_recovery();
+  start_node(1);
+  wait_until_healthy();
+  ASSERT_EQ(read_counter(1), 1);
+  const uint64_t counter = read_counter(2);
+  EXPECT_KNOWN_BUG("LOCK1", EXPECT_EQ(counter, 1));
+}
+
 TEST_F(ForcedDependencyTest, ClientLearnsOfTheAcceptanceAfterItsManagerLostPower) {
   start_three_nodes();
   get_manager().kill();
