@@ -92,6 +92,17 @@ struct WaitingWrite {
   std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
 };
 
+// A page that is filled during a write of its bytes can lack them, or end at the earlier size.
+struct WrittenRange {
+  void record_fill(uint64_t offset, size_t length) {
+    if (offset < end_offset && begin_offset < offset + length) has_fill = true;
+  }
+
+  uint64_t begin_offset = 0;
+  uint64_t end_offset = 0;
+  bool has_fill = false;
+};
+
 // Its inode is pinned: the kernel may open it after this mount removes its last name.
 struct Node {
   fs::InodeId get_inode() const { return attributes.inode; }
@@ -119,6 +130,7 @@ struct Node {
   KernelSize kernel_size;
   AttributeDelivery delivery;
   WriteContinuation continuation;
+  WrittenRange last_write;
   std::weak_ptr<WaitingWrite> waiting_write;
   uint32_t running_notification_count = 0;
   uint64_t lookup_count = 0;

@@ -217,11 +217,13 @@ Task<> Server::reconcile_read_with_mappings(Request& request, NodePointer node, 
 Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t offset) {
   const NodePointer node = handles_.at(file.fh)->node;
   if (uses_pages(file)) {
+    node->last_write.record_fill(offset, length);
     co_await begin_page_fill(node);
   } else {
     request.allow_interruption();
   }
   Bytes data = co_await file_system_.read(node->get_inode(), offset, length);
+  if (uses_pages(file)) node->last_write.record_fill(offset, length);
   if (uses_pages(file) && node->read_write_handle_count > 0 && !request.is_abandoned()) {
     // The kernel may zero the bytes beyond its size, which would look like a store of a mapping.
     const uint64_t end_offset = std::max<uint64_t>(node->kernel_size.max_size, offset);
@@ -418,6 +420,7 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
       requests_.start_background_task(drop_pages_before_refresh(node));
     });
   }
+  node->last_write = {static_cast<uint64_t>(offset), offset + length};
   const uint64_t stored_offset = co_await store_write(request, node, std::move(data), offset, file);
   if (request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {
     node->attributes.mode &= ~get_set_id_bits(node->attributes.mode);
@@ -430,8 +433,10 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
     node->waiting_write = waiting_write;
   }
   co_await announce_changes(request, node);
-  // The kernel updates its size and its pages for `offset`.
-  if (std::cmp_not_equal(stored_offset, offset)) {
+  // Later fills include the new bytes.
+  node->kernel_size.max_size = std::max(node->kernel_size.max_size, offset + length);
+  // The kernel updates its size and its pages only for `offset`.
+  if (std::cmp_not_equal(stored_offset, offset) || node->last_write.has_fill) {
     co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
   }
   co_await finish_write(request, node, offset + length);

@@ -99,6 +99,18 @@ def test_an_append_starts_at_the_size_after_a_truncation(file_paths):
         assert os.lseek(descriptor, 0, os.SEEK_CUR) == 3
 
 
+def test_a_mapping_has_its_own_mounts_append_beside_other_users(file_paths):
+    left, right = file_paths
+    with repeat_statements(left, "map", "map", "lock", "lock"), repeat_statements(right, "fstat"):
+        with open_descriptor(left, os.O_RDWR) as descriptor:
+            os.ftruncate(descriptor, mmap.PAGESIZE)
+            with mmap.mmap(descriptor, 0) as memory:
+                os.ftruncate(descriptor, 1)
+                for offset in range(1, 3 * ROUND_COUNT):
+                    os.pwrite(descriptor, b"x", offset)
+                    assert memory[offset] == ord("x")
+
+
 def test_an_idle_descriptor_gets_the_size_after_an_append(file_paths):
     left, right = file_paths
     with open_descriptor(left) as reader, open(right, "ab", buffering=0) as appender:
