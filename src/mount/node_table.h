@@ -133,6 +133,8 @@ struct Node {
   WrittenRange last_write;
   std::weak_ptr<WaitingWrite> waiting_write;
   uint32_t running_notification_count = 0;
+  // When a writeback last ended during one. An invalidation writes one dirty page at a time.
+  std::chrono::steady_clock::time_point invalidation_progress_time;
   uint64_t lookup_count = 0;
   uint64_t open_count = 0;
   // It has no name, but a working directory or an O_PATH descriptor seems to refer to it.

@@ -29,6 +29,12 @@ bool RequestTable::is_caller_killed(const Request& request) {
          std::chrono::steady_clock::now() - request.progress_time_ >= kInterruptionDelay;
 }
 
+void RequestTable::record_progress(fuse_ino_t node_id) {
+  for (Request& request : requests_) {
+    if (request.file_node_id_ == node_id) request.record_progress();
+  }
+}
+
 void RequestTable::abandon_requests(Duration timeout) {
   const auto now = std::chrono::steady_clock::now();
   for (Request& request : requests_) {

@@ -41,6 +41,8 @@ class Request {
   void require_update() { is_update_required_ = true; }
   // From now on, the request is abandoned only if its caller is killed.
   void suspend_timeout() { is_timeout_suspended_ = true; }
+  // See RequestTable::record_progress.
+  void set_file(fuse_ino_t node_id) { file_node_id_ = node_id; }
   // Restarts the timeout.
   void record_progress() { progress_time_ = std::chrono::steady_clock::now(); }
 
@@ -67,6 +69,7 @@ class Request {
   fuse_ctx caller_;
   std::function<void(Request&, int)> error_handler_;
   NodeIds updated_node_ids_;
+  fuse_ino_t file_node_id_ = 0;
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
   // RequestTable::abandoned_count_ before it was abandoned.
   uint64_t abandoned_index_ = 0;
@@ -92,6 +95,8 @@ class RequestTable {
   }
   bool is_empty() const { return requests_.empty(); }
 
+  // Restarts the timeouts of the requests that may be waiting for an invalidation of the file.
+  void record_progress(fuse_ino_t node_id);
   // Call periodically.
   void abandon_requests(Duration timeout);
 

@@ -122,7 +122,7 @@ Task<fs::Attributes> Server::refresh_kernel_cache(NodePointer node, bool precede
                             volume.channel.make_deadline());
   }
   const fs::KeyedMutex::Guard guard = co_await refresh_mutex_.acquire(node->id);
-  if (Clock::now() - start_time >= options_.timeout) {
+  if (Clock::now() - std::max(start_time, node->invalidation_progress_time) >= options_.timeout) {
     co_return fs::make_errno(ETIMEDOUT, "earlier reads of inode_number={} took the whole timeout",
                              node->get_inode().number);
   }
@@ -177,6 +177,7 @@ Task<> Server::lower_kernel_size(NodePointer node, std::vector<pid_t> thread_ids
 Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_handle) {
   request.allow_interruption();
   const NodePointer node = nodes_.get_node(node_id);
+  request.set_file(node->id);
   const pid_t thread_id = request.get_caller().pid;
   if (node->is_regular_file() && node->open_count > 0 &&
       !node->delivery.awaits_getattr(thread_id) && !is_own_thread(thread_id)) {
@@ -196,6 +197,7 @@ Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_han
 Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes,
                               bool has_handle) {
   const NodePointer node = nodes_.get_node(node_id);
+  request.set_file(node->id);
   node->delivery.record_request(request.get_caller().pid);
   if (changes.size && !has_handle) co_await check_access(request, node, W_OK);
   if (request.get_caller().uid != 0 &&

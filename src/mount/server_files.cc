@@ -123,6 +123,7 @@ Task<> Server::refresh_for_open(NodePointer node, bool keeps_pages) {
 Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   request.allow_interruption();
   const NodePointer node = nodes_.get_node(node_id);
+  request.set_file(node->id);
   node->delivery.record_request(request.get_caller().pid);
   co_await check_access(request, node, get_open_mask(file.flags));
   if (node->is_regular_file()) {
@@ -216,6 +217,7 @@ Task<> Server::reconcile_read_with_mappings(Request& request, NodePointer node, 
 
 Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t offset) {
   const NodePointer node = handles_.at(file.fh)->node;
+  request.set_file(node->id);
   if (uses_pages(file)) {
     node->last_write.record_fill(offset, length);
     co_await begin_page_fill(node);
@@ -315,6 +317,10 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
   if (!request.is_abandoned()) {
     node->writeback_version_sum += *version_delta;
     node->has_new_writeback = true;
+    if (node->running_notification_count > 0) {
+      node->invalidation_progress_time = Clock::now();
+      requests_.record_progress(node->id);
+    }
     node->page_copies.confirm_writeback(offset, length);
   }
   request.suspend_timeout();
@@ -420,6 +426,7 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
       requests_.start_background_task(drop_pages_before_refresh(node));
     });
   }
+  request.set_file(node->id);
   node->last_write = {static_cast<uint64_t>(offset), offset + length};
   const uint64_t stored_offset = co_await store_write(request, node, std::move(data), offset, file);
   if (request.get_caller().uid != 0 && get_set_id_bits(node->attributes.mode) != 0) {

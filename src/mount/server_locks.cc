@@ -207,6 +207,7 @@ Task<> Server::undo_unreported_grants(NodePointer node, LockOwner owner, uint64_
 
 Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock, bool waits) {
   const NodePointer node = handles_.at(handle_id)->node;
+  request.set_file(node->id);
   const LockOwner owner = {lock.kind, lock.owner};
   node->delivery.record_request(request.get_caller().pid);
   lock.owner = node->get_lock_holder_id(owner);

@@ -296,3 +296,28 @@ def test_a_mount_sees_its_own_append_that_raced_another(descriptors):
         for size in range(5, 805, 2):
             assert list(executor.map(os.write, descriptors, [b"x", b"x"])) == [1, 1]
             assert [read_kernel_size(descriptor) for descriptor in descriptors] == [size, size]
+
+
+def test_a_stat_outlasts_a_long_refresh(single_node, tmp_path):
+    left, right = tmp_path / "left", tmp_path / "right"
+    pid = single_node.get_primary(0)["pid"]
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mount_file_system(single_node, left, "--timeout", "4s"))
+        stack.enter_context(mount_file_system(single_node, right))
+        other = stack.enter_context(open(right / "file", "w+b")).fileno()
+        os.ftruncate(other, 8 << 20)
+        local = stack.enter_context(open_descriptor(left / "file", os.O_RDWR))
+        memory = stack.enter_context(mmap.mmap(local, 0))
+        memory[:] = b"m" * len(memory)
+        executor = stack.enter_context(ThreadPoolExecutor(2))
+        written = executor.submit(os.pwrite, other, b"x", 0)
+        wait_until(lambda: os.fstat(other).st_blocks > 8, "the first writeback")
+        status = executor.submit(os.fstat, local)
+        for _ in range(5):
+            block_count = os.fstat(other).st_blocks
+            wait_until(
+                lambda: os.fstat(other).st_blocks > block_count or written.done(), "a writeback"
+            )
+            with pause_process(pid):
+                wait([written], timeout=1)
+        assert (written.result(), status.result().st_size) == (1, len(memory))
