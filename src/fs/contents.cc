@@ -258,7 +258,7 @@ Task<bool> change_attributes(Transaction& transaction, InodeId id,
     }
     update_change_time(transaction, id);
   }
-  if (changes.size) {
+  if (changes.size && is_complete) {
     co_await commit_data_change(transaction, id);
   } else {
     co_await transaction.commit();
@@ -275,7 +275,11 @@ Task<bool> punch_hole(Transaction& transaction, InodeId id, BlockRange range) {
   map.write_block_count();
   update_write_time(transaction, id);
   update_data_version(transaction, id);
-  co_await commit_data_change(transaction, id);
+  if (stop_index) {
+    co_await transaction.commit();
+  } else {
+    co_await commit_data_change(transaction, id);
+  }
   co_return !stop_index;
 }
 

@@ -129,6 +129,18 @@ TEST_F(LeaseTest, ALeaseWithProgressIsNotRevoked) {
   EXPECT_TRUE(finishes_within(kSecond));
 }
 
+TEST_F(LeaseTest, ALargeTruncationWaitsOnlyAfterItsLastStep) {
+  for (uint64_t index = 0; index < 5; ++index) {
+    run_task(fs_->allocate_bytes(file_, index * kMaxTransferBytes, kMaxTransferBytes));
+  }
+  Process& holder = start_lease_holder();
+  start_change(fs_->truncate(file_, 0));
+  EXPECT_FALSE(finishes_within(kSecond));
+  EXPECT_EQ(holder->wait(holder->get_attributes(file_))->size, 0);
+  EXPECT_TRUE(acknowledge_change(holder));
+  EXPECT_TRUE(finishes_within(kSecond));
+}
+
 TEST_F(LeaseTest, TheDeviceOfARegularFileIsNoLease) {
   const InodeId file = run_task(fs_->create(root_, "other", {.device = UINT64_MAX})).inode;
   const Process& holder = start_lease_holder();
