@@ -15,6 +15,7 @@ ROUND_COUNT = 100
 LOOP_SCRIPT = """
     import fcntl, mmap, os, sys
     descriptor = os.open(sys.argv[1], os.O_RDWR)
+    sink = os.open(os.devnull, os.O_WRONLY)
     statement = compile(sys.argv[2], "statement", "exec")
     print("opened")
     while True:
@@ -23,6 +24,7 @@ LOOP_SCRIPT = """
 STATEMENTS = {
     "write": "os.pwrite(descriptor, b'h', 0)",
     "map": "mmap.mmap(descriptor, 1)[0]",
+    "sendfile": "os.sendfile(sink, descriptor, 0, 1)",
     "fstat": "os.fstat(descriptor)",
     "lock": "[fcntl.lockf(descriptor, mode, 1, 1) for mode in (fcntl.LOCK_SH, fcntl.LOCK_UN)]",
 }
@@ -101,7 +103,7 @@ def test_an_append_starts_at_the_size_after_a_truncation(file_paths):
 
 def test_a_mapping_has_its_own_mounts_append_beside_other_users(file_paths):
     left, right = file_paths
-    with repeat_statements(left, "map", "map", "lock", "lock"), repeat_statements(right, "fstat"):
+    with repeat_statements(left, "sendfile", "lock"), repeat_statements(right, "lock"):
         with open_descriptor(left, os.O_RDWR) as descriptor:
             os.ftruncate(descriptor, mmap.PAGESIZE)
             with mmap.mmap(descriptor, 0) as memory:
