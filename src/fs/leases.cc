@@ -16,6 +16,7 @@ constexpr Duration kMinPollDelay = std::chrono::microseconds(500);
 constexpr Duration kMaxPollDelay = std::chrono::milliseconds(50);
 // A running mount usually acknowledges within this time.
 constexpr Duration kLivenessCheckDelay = std::chrono::milliseconds(200);
+constexpr Duration kDeadlockDelay = std::chrono::milliseconds(500);
 constexpr Duration kMinLeaseTimeout = std::chrono::seconds(2);
 // A watcher counts reads and not time, so an outage of the node counts as one read.
 constexpr int kReadsPerTimeout = 10;
@@ -287,17 +288,18 @@ Task<> announce_change(Volume& volume, InodeId id, const Announcement& announcem
   const auto raised = co_await run_transaction(volume, stage).capture();
   if (!raised.ok() && raised.error().number != ESTALE) co_return raised.error();
   const LeaseList list = raised.ok() ? raised->value_or(LeaseList()) : LeaseList();
+  Duration total_delay = Duration::zero();
   const auto is_settled = [&](const StoredReference& stored) {
     const auto lease = std::bit_cast<Lease>(stored.reference);
     return lease.client == volume.state.id ||
            has_reached(lease.acknowledged_count, list.announcement_count) ||
-           (announcement.blocks_refresh &&
+           (announcement.blocks_refresh && total_delay >= kDeadlockDelay &&
             has_reached(lease.blocked_count, list.announcement_count));
   };
   std::vector<StoredReference> leases = co_await list_leases(volume, id, list.first_lease);
   Deadline deadline = volume.channel.make_deadline();
   bool has_progress = false;
-  for (Duration total_delay = Duration::zero();;) {
+  while (true) {
     std::erase_if(leases, is_settled);
     if (leases.empty()) co_return kDone;
     if (announcement.should_wait && !announcement.should_wait(has_progress)) {

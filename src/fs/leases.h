@@ -34,7 +34,7 @@ Task<> commit_data_change(Transaction& transaction, InodeId id);
 
 struct Announcement {
   // This client may be unable to refresh the file before the wait ends. So that two such clients do
-  // not wait for each other, the earlier one does not wait for the later one.
+  // not wait for each other, the earlier one waits only 500 ms for the later one.
   bool blocks_refresh = false;
   // Precedes each further poll, and returns false to end the wait with EINTR. May be empty.
   std::function<bool(bool has_progress)> should_wait;

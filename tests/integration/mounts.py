@@ -15,6 +15,7 @@ import subprocess
 import sys
 import textwrap
 import threading
+import time
 import types
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -314,3 +315,25 @@ def map_without_descriptor(path, length):
         assert library.munmap(address, length) == 0
 
     return store_and_unmap
+
+
+def count_stores_lost_after_truncations(local, other, round_count, dirty_page_count):
+    """Two mounts remove a byte and restore the size at once. A mapping then stores it again."""
+    size, lost_count = dirty_page_count * mmap.PAGESIZE + 2, 0
+    os.pwrite(local, b"x", size - 1)
+    with mmap.mmap(local, 0) as memory, mmap.mmap(other, 0) as other_memory:
+        for index in range(round_count):
+            assert memory[-1:] == b"x"
+            for offset in range(0, size - 2, mmap.PAGESIZE):
+                memory[offset] = other_memory[1] = index + 1
+            start_time = time.monotonic()
+            with ThreadPoolExecutor(2) as executor:
+                list(executor.map(os.ftruncate, [other, local], [size - 1, size]))
+            # Without dirty pages, only a stalled mount makes a truncation stop waiting.
+            is_stalled = dirty_page_count == 0 and time.monotonic() - start_time >= 0.5
+            if os.pread(other, 1, size - 1) and not is_stalled:
+                memory[-1:] = b"x"
+                memory.flush()
+                lost_count += os.pread(other, 1, size - 1) != b"x"
+            os.pwrite(local, b"x", size - 1)
+    return lost_count

@@ -13,6 +13,7 @@ from local_cluster import wait_until
 from mounts import (
     MAP_AGAIN,
     close_after_writeback_error,
+    count_stores_lost_after_truncations,
     map_without_descriptor,
     mount_file_system,
     mount_in_pid_namespace,
@@ -140,6 +141,14 @@ def test_a_store_follows_the_munmap_of_another_mount(single_node, tmp_path):
             memory.flush()
         with expect_known_bug("LEASE1"):
             assert (right / "file").read_bytes() == b"old"
+
+
+def test_a_store_follows_concurrent_truncations_with_dirty_pages(mount_points):
+    left, right = (root / "file" for root in mount_points)
+    with open_descriptor(left, os.O_RDWR) as local, open_descriptor(right, os.O_RDWR) as other:
+        lost_count = count_stores_lost_after_truncations(local, other, 5, dirty_page_count=100)
+    with expect_known_bug("LEASE2", is_race=True):
+        assert lost_count == 0
 
 
 def test_a_write_above_the_transfer_limit_is_atomic(mount_points):

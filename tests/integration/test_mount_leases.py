@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from local_cluster import wait_until
 from mounts import (
+    count_stores_lost_after_truncations,
     make_directory_on_node,
     map_without_descriptor,
     mount_file_system,
@@ -321,3 +322,7 @@ def test_a_stat_outlasts_a_long_refresh(single_node, tmp_path):
             with pause_process(pid):
                 wait([written], timeout=1)
         assert (written.result(), status.result().st_size) == (1, len(memory))
+
+
+def test_a_store_follows_concurrent_truncations(descriptors):
+    assert count_stores_lost_after_truncations(*descriptors, 100, dirty_page_count=0) == 0
