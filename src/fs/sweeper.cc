@@ -23,6 +23,7 @@ constexpr size_t kGroupsPerSlice = 16;
 // A step ends once it has read this many bitmaps, state records and inodes.
 constexpr size_t kMaxStepReadCount = 2048;
 constexpr Duration kPollDelay = std::chrono::milliseconds(1);
+constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
 constexpr int kMaxShutdownPollCount = 2000;
 
 // One visit of all groups.
@@ -201,7 +202,21 @@ std::vector<uint64_t> list_held_generations(const ClientState& state) {
 
 Task<> repair_once(Volume& volume) {
   co_await send_heartbeat(volume);
-  const std::vector<uint64_t> generations = list_held_generations(volume.state);
+  std::vector<uint64_t> generations = list_held_generations(volume.state);
+  // Those on nodes that answer come first, also because the first one gets the client's record.
+  absl::flat_hash_map<NodeId, bool> is_available;
+  absl::flat_hash_set<uint64_t> available_generations;
+  for (const uint64_t generation : generations) {
+    if (!volume.state.inode_uses.contains(generation)) continue;
+    const NodeId node_id = volume.state.inode_uses.at(generation).inode.get_node_id();
+    if (!is_available.contains(node_id)) {
+      const bool has_answered = co_await volume.durable_channel.probe_node(node_id, kProbeTimeout);
+      is_available[node_id] = has_answered;
+    }
+    if (is_available[node_id]) available_generations.insert(generation);
+  }
+  std::partition(generations.begin(), generations.end(),
+                 [&](uint64_t generation) { return available_generations.contains(generation); });
   Error error;
   // An unavailable node or a full table must not keep the other inodes from being repaired.
   absl::flat_hash_set<NodeId> failed_node_ids;

@@ -326,3 +326,26 @@ def test_a_stat_outlasts_a_long_refresh(single_node, tmp_path):
 
 def test_a_store_follows_concurrent_truncations(descriptors):
     assert count_stores_lost_after_truncations(*descriptors, 100, dirty_page_count=0) == 0
+
+
+def test_an_expired_mount_renews_its_leases_while_another_node_is_down(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    left, right = tmp_path / "left", tmp_path / "right"
+    options = ["--client-timeout", "2s", "--timeout", "1000s"]
+    pid = cluster.get_primary(1)["pid"]
+    with contextlib.ExitStack() as stack:
+        process = stack.enter_context(mount_file_system(cluster, left, *options))
+        stack.enter_context(mount_file_system(cluster, right))
+        directory = make_directory_on_node(left / "directory", 1)
+        paths = [left / "file", right / "file", *(directory / str(index) for index in range(30))]
+        local, other, *_ = (stack.enter_context(open(path, "a+b")).fileno() for path in paths)
+        fcntl.flock(local, fcntl.LOCK_EX)
+        with pause_process(process.pid):
+            fcntl.flock(other, fcntl.LOCK_EX)
+            stack.enter_context(pause_process(pid))
+
+        def sees_next_append():
+            os.write(other, b"x")
+            return read_kernel_size(local) == read_kernel_size(other)
+
+        wait_until(lambda: all(sees_next_append() for _ in range(ROUND_COUNT)), "a new lease")

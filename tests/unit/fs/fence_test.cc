@@ -32,7 +32,7 @@ class DelayedWriteTest : public ProcessFixture {
     EXPECT_FALSE(cluster_.execute_now(delayed_write_).committed);
   }
 
-  Process& holder_ = start_process({.timeout = std::chrono::seconds(2)});
+  Process& holder_ = start_process({.timeout = std::chrono::seconds(5)});
   const InodeId lock_file_ = create_file(root_, "lock");
   Minitransaction delayed_write_;
 };
