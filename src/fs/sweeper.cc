@@ -262,12 +262,18 @@ Task<> release_everything(Volume& volume) {
     const FileLock unlock = {.kind = std::get<LockKind>(key), .owner = std::get<2>(key)};
     (void)co_await change_lock(volume, locks.inode, unlock).capture();
   }
+  // This abandons all holds at once, in case the time ends before each is released.
+  const uint64_t unregistration_key = (state.id.nonce | kMinNonce) ^ 2;
+  state.tasks.start(unregistration_key, unregister_client(volume));
   for (auto& entry : state.inode_uses) entry.second.pin_count = entry.second.open_count = 0;
   const std::vector<uint64_t> generations = list_held_generations(state);
   for (const uint64_t generation : generations) {
     (void)co_await update_holds(volume, generation).capture();
   }
   co_await volume.channel.wait_for_background_tasks();
+  while (state.tasks.is_running(unregistration_key))
+    co_await volume.durable_channel.sleep_for(kPollDelay);
+  // A repair may have registered the client again.
   co_return co_await unregister_client(volume);
 }
 

@@ -141,6 +141,23 @@ TEST_F(LeaseTest, ALargeTruncationWaitsOnlyAfterItsLastStep) {
   EXPECT_TRUE(finishes_within(kSecond));
 }
 
+TEST_F(LeaseTest, AnUnfinishedShutdownLeavesNoLeaseThatNeedsAnExpiry) {
+  Process& holder = start_lease_holder();
+  std::vector<InodeId> files(20);
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index] = create_file(root_, std::to_string(index));
+    run_task(holder->open_inode(files[index]));
+  }
+  cluster_.run_until_idle();
+  holder.client.kill_after(10);
+  holder.file_system.reset();
+  for (const InodeId file : files) {
+    start_change(fs_->write(file, 0, "new"));
+    EXPECT_TRUE(finishes_within(kSecond / 2));
+  }
+  cluster_.run_for(kRecoveryTime);
+}
+
 TEST_F(LeaseTest, TheDeviceOfARegularFileIsNoLease) {
   const InodeId file = run_task(fs_->create(root_, "other", {.device = UINT64_MAX})).inode;
   const Process& holder = start_lease_holder();
