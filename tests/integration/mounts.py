@@ -319,12 +319,12 @@ def map_without_descriptor(path, length):
 
 def count_stores_lost_after_truncations(local, other, round_count, dirty_page_count):
     """Two mounts remove a byte and restore the size at once. A mapping then stores it again."""
-    size, lost_count = dirty_page_count * mmap.PAGESIZE + 2, 0
+    size, lost_count = dirty_page_count * mmap.PAGESIZE + 10, 0
     os.pwrite(local, b"x", size - 1)
     with mmap.mmap(local, 0) as memory, mmap.mmap(other, 0) as other_memory:
         for index in range(round_count):
             assert memory[-1:] == b"x"
-            for offset in range(0, size - 2, mmap.PAGESIZE):
+            for offset in range(0, size - 10, mmap.PAGESIZE):
                 memory[offset] = other_memory[1] = index + 1
             start_time = time.monotonic()
             with ThreadPoolExecutor(2) as executor:

@@ -342,6 +342,7 @@ def test_an_expired_mount_renews_its_leases_while_another_node_is_down(start_clu
         fcntl.flock(local, fcntl.LOCK_EX)
         with pause_process(process.pid):
             fcntl.flock(other, fcntl.LOCK_EX)
+            os.write(other, b"x")
             stack.enter_context(pause_process(pid))
 
         def sees_next_append():

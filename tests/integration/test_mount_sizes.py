@@ -24,7 +24,7 @@ LOOP_SCRIPT = """
 STATEMENTS = {
     "write": "os.pwrite(descriptor, b'h', 0)",
     "map": "mmap.mmap(descriptor, 1)[0]",
-    "sendfile": "os.sendfile(sink, descriptor, 0, 1)",
+    "sendfile": "os.sendfile(sink, descriptor, 0, 1 << 20)",
     "fstat": "os.fstat(descriptor)",
     "lock": "[fcntl.lockf(descriptor, mode, 1, 1) for mode in (fcntl.LOCK_SH, fcntl.LOCK_UN)]",
 }
@@ -103,14 +103,18 @@ def test_an_append_starts_at_the_size_after_a_truncation(file_paths):
 
 def test_a_mapping_has_its_own_mounts_append_beside_other_users(file_paths):
     left, right = file_paths
-    with repeat_statements(left, "sendfile", "lock"), repeat_statements(right, "lock"):
+    statements = ["sendfile", "lock"]
+    with repeat_statements(left, *statements), repeat_statements(right, *statements):
         with open_descriptor(left, os.O_RDWR) as descriptor:
-            os.ftruncate(descriptor, mmap.PAGESIZE)
+            os.ftruncate(descriptor, 1 << 20)
             with mmap.mmap(descriptor, 0) as memory:
-                os.ftruncate(descriptor, 1)
-                for offset in range(1, 3 * ROUND_COUNT):
-                    os.pwrite(descriptor, b"x", offset)
+                os.ftruncate(descriptor, 0)
+                for offset in range(0, 2 * ROUND_COUNT * 300, 300):
+                    os.pwrite(descriptor, b"x" * 300, offset)
                     assert memory[offset] == ord("x")
+                    memory[offset] = 0
+                    memory.flush()
+                    os.fstat(descriptor)
 
 
 def test_an_idle_descriptor_gets_the_size_after_an_append(file_paths):
