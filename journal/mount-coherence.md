@@ -115,3 +115,16 @@ average of 7 to 12. The second column has all changes of the mount and the serve
 | 4,096 writes of 4 KiB, and `fsync` | 1.60 (1.51-1.70) | 3.05 (2.67-3.60) |
 
 Each small write now waits for a sync, so a slower disk costs more.
+
+After [leases](bugs/FS1.md) were added, the same method gave these times, at a load average of 64 to 106 and with a disk that other work kept busy.
+0.3.0 waited for no sync, so that load enlarges the difference.
+
+| Workload | 0.3.0 | With leases |
+|---|---|---|
+| `tar x` of 1,267 entries | 6.55 (4.32-6.67) | 13.3 (9.70-13.4) |
+| `ls -lR` | 3.59 (2.89-3.70) | 2.88 (2.20-2.99) |
+| 500 writes of 4 KiB, and `fsync` | 0.15 (0.10-0.17) | 0.70 (0.43-0.84) |
+| The same, while another mount has the file open | 0.13 (0.09-0.16) | 2.64 (1.51-3.24) |
+| One such write after a pause, in 15 samples | 0.001 (0.001-0.005) | 0.080 (0.006-0.167) |
+
+Four SQLite writers on two mounts made 62 transactions in 25 s, against 266 with 0.3.0, in one run each at a load average of 80.

@@ -11,7 +11,7 @@ The rest stays open. The reasons come from the source of Linux 6.12.
 
 | Bug | Why the mount cannot fix it |
 |---|---|
-| A directory's lock is local to a mount | `fuse_dir_operations` has neither `flock` nor `lock`, so no request is sent. |
+| A directory's lock is local to a mount | `fuse_dir_operations` has neither `flock` nor `lock`, so no request is sent. Both kinds of lock succeeded on a paused mount. |
 | The offset after a racing append is stale | `fuse_direct_write_iter` takes it from the kernel's size before any request, and the reply has only a count. |
 | `..` of a moved directory is stale | `follow_dotdot` takes the dentry's parent without a lookup, and no notification moves a dentry. |
 | Mappings on two mounts share no memory, which SQLite's WAL mode needs | A store sends no request. |

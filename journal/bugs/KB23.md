@@ -10,7 +10,7 @@
 record, and the expiry, which compares the record, fences only those nodes. A heartbeat without locks empties the set.
 
 **What remains.** The expiry still waits for the node of the record and for the nodes in the set, which has 120 bits. Fencing a stopped node later was
-rejected: a paused holder's write could commit there when it returns, after another client has the lock. A lock call also waits for the node of its client's record.
+rejected: a paused holder's write could commit there when it returns, after another client has the lock. A lock call can also wait for the node of its client's record.
 
 **Deadlocks.** Two processes that waited for each other did so forever. A mount now follows the waits of its own processes, and gives `EDEADLK` if `/proc` shows
 that the call is `F_SETLKW` (`test_a_deadlock_within_one_mount_is_detected`).

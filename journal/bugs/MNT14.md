@@ -12,6 +12,9 @@ libfuse 3.14 does not send that flag.
 **What remains.** The kernel's own locks of a directory, a name and a file are uninterruptible too. An update of that directory, a lookup of
 the same name, or a second write of one file waits until the first call ends, at its timeout or with its process.
 
+**Failed attempt.** With `FOPEN_PARALLEL_DIRECT_WRITES`, a second overwrite could be killed, but neither an append nor a write beyond the size:
+`fuse_dio_wr_exclusive_lock` takes the exclusive lock for those, and for a mapped file. The mount also relies on that lock to join split writes, so the flag stays off.
+
 **Cost.** None.
 
 **Test.** `test_a_lookup_that_waits_for_a_node_does_not_block_its_directory`.

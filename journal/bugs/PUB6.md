@@ -9,7 +9,9 @@
 **Fix.** For those callers, `FUSE_INTERRUPT` ends a request that is safe to repeat, once it has waited for 5 s.
 
 **What remains.** `FUSE_INTERRUPT` does not name the signal. A process that handles it would repeat an update that may still commit, and append
-twice. So an update waits for `--timeout`.
+twice. So an update waits for `--timeout`. `request_wait_answer` sends nothing when a fatal signal follows.
+
+**Failed attempt.** With `EINTR` for updates too, a Python process that handled a signal in an outage of 6 s stored its append twice.
 
 **Cost.** In an outage of over 5 s, a handled signal can give such a caller `EINTR`.
 
