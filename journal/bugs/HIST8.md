@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [PR9](PR9.md) shared reservations only among minitransactions that change nothing at all.
 
-**Fix.** They are shared among all that do not change the compared range.
+**Fix.** They are shared among all that change no compared range. The first version looked only at the range of the queue, and caused [LOCK2](LOCK2.md).
 
 **Cost.** None known; not measured.
 

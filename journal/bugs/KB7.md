@@ -16,7 +16,8 @@ known persisted LSN.
 no update and no revert. All surviving bytes are equal, and the second run must serve. The same holds in (c) until the client reaches
 the manager: a node that waited for every client that may exist would never restart. If the managers were reverted too and reused the
 ballot, the client's proof names no term, so it stops nothing; adding the term id to it is untried. In (e) the reverted replicas are in a valid earlier state,
-and may serve without a manager; under load the log regains its length before the next report.
+and may serve without a manager. The check also misses a log that regains its length before the next report; that is a limit of
+the check, and nothing better was tried.
 
 **Cost.** One HMAC per advance of the persisted LSN, and up to 10 bytes in a client's first reply after it.
 

@@ -84,10 +84,12 @@ std::string resolve_cluster_file(const std::string& path) {
 
 StatusOr<ClusterConfig> load_cluster_config(const std::string& path) {
   const std::string file = resolve_cluster_file(path);
-  const StatusOr<std::string> text = read_text_file(file);
+  uid_t owner_id = 0;
+  MINITX_ASSIGN_OR_RETURN(std::string bytes, read_file(file, &owner_id));
+  const StatusOr<std::string> text = decode_text(std::move(bytes), file);
   if (!text.ok()) return text.status();
   StatusOr<ClusterConfig> config = parse_cluster_config(*text, file);
-  if (config.ok()) config->owner_id = find_file_owner(file);
+  if (config.ok()) config->owner_id = owner_id;
   return config;
 }
 

@@ -103,10 +103,15 @@ StatusOr<std::string> read_descriptor(int descriptor, std::string_view name) {
   return contents;
 }
 
-StatusOr<std::string> read_file(const std::string& path) {
+StatusOr<std::string> read_file(const std::string& path, uid_t* owner_id) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return make_system_error("open", path);
   const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  if (owner_id != nullptr) {
+    struct stat attributes {};
+    if (fstat(descriptor, &attributes) != 0) return make_system_error("stat", path);
+    *owner_id = attributes.st_uid;
+  }
   return read_descriptor(descriptor, path);
 }
 

@@ -17,7 +17,8 @@ Status make_system_error(std::string_view action, std::string_view subject);
 inline constexpr size_t kMaxReadFileBytes = size_t{256} << 20;
 
 // Also reads pipes and files under /proc. Fails beyond kMaxReadFileBytes.
-StatusOr<std::string> read_file(const std::string& path);
+// Sets `owner_id`, if given, to the owner of the file that was read, whatever `path` names by then.
+StatusOr<std::string> read_file(const std::string& path, uid_t* owner_id = nullptr);
 // `name` is for the error message.
 StatusOr<std::string> read_descriptor(int descriptor, std::string_view name);
 // Like read_file, from the current position. Opening /dev/stdin would restart a regular file at

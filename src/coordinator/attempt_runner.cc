@@ -185,9 +185,7 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   const TransactionPlan& own_plan =
       transaction.deferred_plan ? *transaction.deferred_plan : transaction.plan;
   prepare_.has_read_only_retry =
-      is_queued_step(step) &&
-      (!own_plan.is_update() ||
-       is_only_compared(own_plan.get_transaction(), transaction.reservation.queue));
+      is_queued_step(step) && !modifies_compared_range(own_plan.get_transaction());
   prepare_.reservation_queue = transaction.reservation.queue;
   prepare_.timeout_us = get_remaining_microseconds(transaction);
   prepare_.participants = transaction.participants;

@@ -46,29 +46,30 @@ bool repeat_request(Transaction& transaction) {
   return true;
 }
 
-const Item* find_compare(const Minitransaction& items, const NodeAddress& address) {
-  for (const Item& item : items.get_items()) {
-    if (item.kind == ItemKind::kCompare && item.node_id == address.node_id &&
-        item.offset <= address.offset && address.offset < item.offset + item.length) {
-      return &item;
-    }
-  }
-  return nullptr;
-}
-
 }  // namespace
 
 bool is_compared(const Minitransaction& items, const NodeAddress& address) {
-  return find_compare(items, address) != nullptr;
+  return std::ranges::any_of(items.get_items(), [&](const Item& item) {
+    return item.kind == ItemKind::kCompare && item.node_id == address.node_id &&
+           item.offset <= address.offset && address.offset < item.offset + item.length;
+  });
 }
 
-bool is_only_compared(const Minitransaction& items, const NodeAddress& address) {
-  const Item* compare = find_compare(items, address);
-  return compare != nullptr && std::ranges::none_of(items.get_items(), [&](const Item& item) {
-           return is_modification(item.kind) && item.node_id == address.node_id &&
-                  item.offset < compare->offset + compare->length &&
-                  compare->offset < item.offset + item.length;
-         });
+bool modifies_compared_range(const Minitransaction& items) {
+  std::vector<const Item*> sorted_items;
+  for (const Item& item : items.get_items()) {
+    if (item.kind != ItemKind::kRead) sorted_items.push_back(&item);
+  }
+  std::ranges::sort(sorted_items, {}, [](const Item* item) { return get_item_address(*item); });
+  NodeAddress compared_end;
+  NodeAddress modified_end;
+  for (const Item* item : sorted_items) {
+    const bool is_compare = item->kind == ItemKind::kCompare;
+    if (get_item_address(*item) < (is_compare ? modified_end : compared_end)) return true;
+    NodeAddress& end = is_compare ? compared_end : modified_end;
+    end = std::max(end, NodeAddress{item->node_id, item->offset + item->length});
+  }
+  return false;
 }
 
 NodeAddress choose_queue(const Transaction& transaction, const NodeAddress& address) {

@@ -7,8 +7,7 @@ namespace minitx {
 
 // Returns whether a compare item includes the byte at `address`.
 bool is_compared(const Minitransaction& items, const NodeAddress& address);
-// Like is_compared, if no item modifies the range of the first such compare.
-bool is_only_compared(const Minitransaction& items, const NodeAddress& address);
+bool modifies_compared_range(const Minitransaction& items);
 
 // Returns the queue for a conflict at `address`: ReservationState::recent_queue if that is lower
 // and the transaction compares it too. Transactions with the same ranges thus meet in one queue.

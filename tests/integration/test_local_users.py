@@ -67,6 +67,7 @@ def write_as_other_user(cluster_file):
 @pytest.mark.parametrize("setting", ["use_proxy = false", "always_relay_local_clients = true"])
 def test_only_the_owner_of_the_cluster_file_gets_access(cluster, setting):
     cluster.stop()
+    os.chown(cluster.directory, OTHER_USER_ID, -1)
     cluster.add_settings(setting)
     cluster.start()
     own_copy = cluster.directory / "copy.toml"
@@ -78,8 +79,7 @@ def test_only_the_owner_of_the_cluster_file_gets_access(cluster, setting):
     assert cluster.run("read", 0, 0, 6, "--raw").stdout == "secret"
 
     cluster.stop()
-    for path in [cluster.directory, cluster.cluster_file]:
-        os.chown(path, OTHER_USER_ID, -1)
+    os.chown(cluster.cluster_file, OTHER_USER_ID, -1)
     cluster.start()
     assert write_as_other_user(cluster.cluster_file) == "secret\n"
 

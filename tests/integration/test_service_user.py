@@ -138,6 +138,19 @@ def test_root_mounts_nothing_through_a_link_of_another_user(cluster, tmp_path):
     assert "does not belong to root" in result.stderr
 
 
+def test_cluster_file_that_is_removed_during_its_read_keeps_its_owner(cluster, tmp_path):
+    initialize_cluster(cluster)
+    text = cluster.cluster_file.read_text().replace('"node-0-0"', f'"{tmp_path}/target"')
+    pipe_path = cluster.directory / "pipe.toml"
+    os.mkfifo(pipe_path)
+    os.chown(pipe_path, USER_ID, USER_ID)
+    with subprocess.Popen([MINITX, "format", "--cluster", pipe_path]) as command:
+        with open(pipe_path, "w") as pipe:
+            pipe_path.unlink()
+            pipe.write(text)
+    assert command.returncode == 1 and not (tmp_path / "target").exists()
+
+
 def test_owner_of_the_cluster_file_cannot_make_root_write_elsewhere(cluster, tmp_path):
     initialize_cluster(cluster)
     target = tmp_path / "target"

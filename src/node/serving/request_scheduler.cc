@@ -86,6 +86,7 @@ void RequestScheduler::handle_resumption() {
 
 void RequestScheduler::handle_log_progress() {
   bulk_window_.release_bytes(context_.get_persisted_lsn());
+  update_window_.release_bytes(context_.get_persisted_lsn());
   if (is_runnable(bulk_queue_)) schedule_pass_end();
 }
 
@@ -156,15 +157,18 @@ void RequestScheduler::run_queue(FairQueue& queue) {
 Duration RequestScheduler::run_request(Request& request) {
   const TimePoint start_time = context_.scheduler.get_time();
   const Lsn previous_lsn = context_.log.get_last_lsn();
-  const size_t bulk_bytes = is_bulk(request) ? request.encoded_prepare.size() : 0;
+  const size_t update_bytes = request.prepare.is_update ? request.encoded_prepare.size() : 0;
+  const bool is_bulk_update = is_bulk(request);
   if (executor_.populate_pages(request)) {
     resolver_.handle_vote_event(executor_.run_request(request));
   } else {
     queue_request(request);
   }
-  if (bulk_bytes > 0 && context_.log.get_last_lsn() > previous_lsn) {
-    bulk_window_.add_bytes(context_.log.get_last_lsn(), bulk_bytes);
-    if (bulk_window_.get_byte_count() > kMaxSharedBulkBytes) context_.speculation.record_backlog();
+  if (const Lsn lsn = context_.log.get_last_lsn(); update_bytes > 0 && lsn > previous_lsn) {
+    if (is_bulk_update) bulk_window_.add_bytes(lsn, update_bytes);
+    update_window_.add_bytes(lsn, update_bytes);
+    if (update_window_.get_byte_count() > kMaxSharedBulkBytes)
+      context_.speculation.record_backlog();
   }
   // The process may have been paused meanwhile, which is not the client's debt.
   const Duration cost = std::min(context_.scheduler.read_clock() - start_time, 100 * kPassBudget);

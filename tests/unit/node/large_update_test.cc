@@ -81,6 +81,13 @@ TEST_F(WriteBurstTest, EarlyResultsCoverFewUnpersistedBytes) {
   EXPECT_LE(early_count, 4);
 }
 
+TEST_F(WriteBurstTest, SmallUpdatesCountTowardTheBacklog) {
+  int early_count = 0;
+  for (int count = 0; count < 400; ++count) early_count += allows_early_result(16'000);
+  EXPECT_GT(early_count, 0);
+  EXPECT_LE(early_count, 263);
+}
+
 TEST_F(WriteBurstTest, NoEarlyResultFollowsABacklogOfDurableWrites) {
   for (int count = 0; count < 12; ++count) allows_early_result(1 << 20, true);
   EXPECT_FALSE(allows_early_result(8));

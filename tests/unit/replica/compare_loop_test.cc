@@ -92,6 +92,32 @@ TEST_F(CompareLoopTest, ValidatingUpdatesOfOtherBytesDoNotStopUpdates) {
   for (int count = 0; count < 200; ++count) ASSERT_LT(increment_counter(), 4 * kValidationInterval);
 }
 
+TEST_F(CompareLoopTest, ChangeOfAComparedHeaderStartsNoAbortStorm) {
+  uint64_t failure_count = 0;
+  std::function<void(Client&)> execute_next = [&](Client& client) {
+    const Bytes word = client.known_bytes.substr(8);
+    client.coordinator.execute(client.session_id,
+                               Minitransaction()
+                                   .compare(0, 0, client.known_bytes.substr(0, 8))
+                                   .compare(0, 64, word)
+                                   .write(0, 64, encode(*decode<uint64_t>(word) + 1)),
+                               {}, [&](const TransactionResult& result) {
+                                 ++(result.committed ? commit_count_ : failure_count);
+                                 for (const FailedCompare& failure : result.failed_compares) {
+                                   client.known_bytes.replace(size_t{8} * failure.index, 8,
+                                                              failure.actual);
+                                 }
+                                 client.timer.start_after(0ns, [&] { execute_next(client); });
+                               });
+  };
+  for (int count = 0; count < 32; ++count) execute_next(add_client(16));
+  for (uint64_t round = 1; round <= 10; ++round) {
+    increment_counter();
+    wait_until([&] { return commit_count_ >= 100 * round; });
+  }
+  EXPECT_LT(failure_count, 3 * commit_count_);
+}
+
 TEST_F(CompareLoopTest, UnusedReservationsAbortFewRequestsOfALiveClient) {
   Client& client = add_client(8);
   std::deque<Timer> timers;

@@ -123,6 +123,22 @@ TEST_F(RecoveryKnownBugsTest, IdleClientDetectsALossInAReusedBallot) {
   EXPECT_EQ(result.status.code(), StatusCode::kDataLoss);
 }
 
+TEST_F(RecoveryKnownBugsTest, ClientOfALaterBallotStopsARevertedCluster) {
+  start_cluster(1);
+  const std::array old_disks = {machines_[0].disk.take_snapshot(),
+                                machines_[1].disk.take_snapshot()};
+  increment_counter();
+  get_replica(0).kill();
+  start_machine(get_replica(0));
+  increment_counter();
+  for (const size_t index : {0, 1}) restart_on_snapshot(machines_[index], old_disks[index]);
+  world_.run_for(5s);
+  ASSERT_EQ(execute(counter_read_).status.code(), StatusCode::kDataLoss);
+  world_.run_for(5s);
+  const TransactionResult result = execute_on_second_client(counter_read_);
+  EXPECT_KNOWN_BUG("LOCK6", EXPECT_FALSE(has_initial_counter(result)));
+}
+
 // A simulated process cannot be reverted. The test builds the state after a revert instead: the
 // manager has received one report with a persisted LSN that the running primary does not have.
 TEST_F(RecoveryKnownBugsTest, RunningPrimaryBelowItsReportedPersistedLsnIsFenced) {
