@@ -1,4 +1,4 @@
-# HIST8: updates that only compared a word delayed its writers by 0.5 s
+# HIST8: updates that only compared a word delayed its writers by 0.5 s (partly open)
 
 **Found by** an independent model-run test of recorded histories.
 
@@ -11,3 +11,4 @@
 **Cost.** None known; not measured.
 
 **Test.** `CompareLoopTest.ValidatingUpdatesOfOtherBytesDoNotStopUpdates`.
+Clients that also compare what they write still cause the delay: `ValidatingCompareAndWritesOfOtherBytesDoNotStopUpdates` is an expected failure.

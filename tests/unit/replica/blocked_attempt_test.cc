@@ -1,4 +1,5 @@
 // A live client's update that cannot finish must not keep the locks of a healthy node.
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -62,6 +63,20 @@ TEST_F(BlockedAttemptTest, WaitForBytesInDoubtKeepsNoLockOfAnotherNode) {
   dead_client.process.kill();
   client.start_update(Minitransaction().write(0, 0, "a").write(1, 0, "a"));
   expect_short_waits_on_node1();
+}
+
+TEST_F(BlockedAttemptTest, SlowLargeUpdateOfAContendedWordCommits) {
+  start_cluster(1, 2);
+  Client& client = connect_client();
+  world_.get_network().get_options().large_message_duration = 3s;
+  client.start_update(
+      Minitransaction().write(0, 64, Bytes(kLargeMessageBytes, 'x')).add(0, 0, 1).write(1, 0, "a"));
+  for (const WorldTime end_time = world_.get_time() + 20s; world_.get_time() < end_time;) {
+    execute(Minitransaction().write(1, 0, "b"));
+    world_.run_for(10ms);
+  }
+  const uint64_t counter = read_counter();
+  EXPECT_KNOWN_BUG("HIST11", EXPECT_EQ(counter, 1));
 }
 
 }  // namespace

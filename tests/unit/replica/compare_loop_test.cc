@@ -1,4 +1,5 @@
 // Compare loops of several clients on one range, with the production client.
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -90,6 +91,19 @@ TEST_F(CompareLoopTest, ValidatingUpdatesOfOtherBytesDoNotStopUpdates) {
   for (int count = 0; count < 32; ++count)
     run_loop(add_client(8), validate_and_add, kValidationInterval);
   for (int count = 0; count < 200; ++count) ASSERT_LT(increment_counter(), 4 * kValidationInterval);
+}
+
+TEST_F(CompareLoopTest, ValidatingCompareAndWritesOfOtherBytesDoNotStopUpdates) {
+  constexpr Duration kValidationInterval = 15ms;
+  const auto validate_and_write = [](const Bytes& word) {
+    return validate_word(word).compare(0, 64, Bytes(8, 0)).write(0, 64, Bytes(8, 0));
+  };
+  for (int count = 0; count < 32; ++count)
+    run_loop(add_client(8), validate_and_write, kValidationInterval);
+  Duration max_latency{};
+  for (int count = 0; count < 200; ++count)
+    max_latency = std::max(max_latency, increment_counter());
+  EXPECT_KNOWN_BUG("HIST8", EXPECT_LT(max_latency, 4 * kValidationInterval));
 }
 
 TEST_F(CompareLoopTest, ChangeOfAComparedHeaderStartsNoAbortStorm) {
