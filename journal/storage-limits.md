@@ -64,7 +64,7 @@ more. Removing it revealed a second cause: each start begins a new segment, and 
 | Store the earlier limit, and keep the exemption for a real cut | A new file or format version, to save 0.2 s once. |
 | Truncate at every start | It would add up to 6 ms of discards to each restart, for 200 nodes on one disk too. |
 | A follower withholds its syncs while its own checkpoint lags | Early acknowledgments would stay unpersisted on healthy disks, against P4. |
-| A restarted follower with a full log rejoins only after a checkpoint | A node that needs it for a quorum would be down meanwhile. So a follower that keeps crashing can still exceed the limit, by what its primary writes. |
+| A restarted follower with a full log rejoins only after a checkpoint | A node that needs it for a quorum would be down meanwhile. So a follower that keeps crashing can still exceed the limit, by what its primary writes. Version 0.4.0 accepts that cost ([D10](bugs/D10.md)). |
 
 ## Removal of segments
 

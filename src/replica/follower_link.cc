@@ -180,7 +180,7 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   }
   // Also of a follower that is catching up: it can finish that from the next primary.
   progress_.is_disk_healthy = acknowledgment.is_disk_healthy;
-  session_.is_log_full = acknowledgment.is_log_full && !acknowledgment.is_voter;
+  session_.is_log_full = acknowledgment.is_log_full;
   update_reader_retention();
   update_discard_check(acknowledgment.lacks_space_for_copy);
   if (session_.phase < Phase::kReading) {
@@ -231,10 +231,10 @@ void FollowerLink::update_reader_retention() {
 }
 
 bool FollowerLink::is_window_full() const {
-  // A restarted follower first completes its checkpoint, unless that needs more records to be
-  // persisted.
+  // A follower first completes its checkpoint, unless that needs more records to be persisted.
   if (session_.is_log_full && is_sending_log() &&
-      session_.sent_lsn <= context_.copy.get_persisted_lsn()) {
+      (session_.sent_lsn <= context_.copy.get_persisted_lsn() ||
+       (progress_.is_voter && session_.sent_lsn >= session_.rejoin_lsn))) {
     return true;
   }
   return session_.window.get_byte_count() >= context_.options.follower_window_bytes;
