@@ -25,7 +25,7 @@ from promises.network import Host
 from promises.overload import MIN_GOODPUT_RATIO, WORKLOADS, measure_overload
 from promises.recorder import run_client
 from promises.records import CLOCKS, RecordWriter
-from promises.scenarios import RELEASE_SCENARIOS, SCENARIOS, upgrade_stopped_cluster
+from promises.scenarios import RELEASE_SCENARIOS, SCENARIOS, grow_cluster, upgrade_stopped_cluster
 from promises.schedules import ALL_FAULTS
 from promises.soak import run_soak
 from promises.summary import format_counts, merge_totals, summarize_history
@@ -74,6 +74,7 @@ def run_scenarios(arguments: argparse.Namespace) -> int:
             rate=arguments.rate, use_etcd=arguments.etcd, keep_files=arguments.keep,
             release_directory=release, fault_names=tuple(arguments.only_faults),
             uses_only_release=scenarios[name] is upgrade_stopped_cluster,
+            has_one_manager=scenarios[name] is grow_cluster,
         ), scenarios[name])
         for seed, (name, replica_count) in enumerate(pairs, arguments.seed)
     ]

@@ -68,10 +68,14 @@ class BackupSeries:
         self._take_backup()
 
     def _take_backup_under_faults(self) -> None:
+        start_time = time.monotonic()
         try:
             self._take_backup("--timeout", BACKUP_TIMEOUT)
         except ChildProcessError as error:
-            if not any(text in str(error).partition("output=")[2] for text in EXPECTED_ERRORS):
+            expected_errors = list(EXPECTED_ERRORS)
+            if self._cluster.forced_recovery_time > start_time:
+                expected_errors.append("has lost durable updates after the cut")
+            if not any(text in str(error).partition("output=")[2] for text in expected_errors):
                 raise
             self._totals["failed_backups"] += 1
 

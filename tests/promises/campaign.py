@@ -20,7 +20,7 @@ from promises.cluster import Cluster, ClusterOptions
 from promises.environment import MINITX, get_release_program, wait_until
 from promises.faults import (
     Fault, FaultContext, cut_power, force_promotion, get_last_follower,
-    remove_latent_damage, start_servers, wait_for_successor,
+    start_servers, wait_for_repair, wait_for_successor,
 )
 from promises.history import History, load_history
 from promises.recorder import SESSIONS_PER_CLIENT
@@ -57,6 +57,8 @@ class RunOptions:
     uses_only_release: bool = False
     # How many of the backups that accompany the faults are restored and checked.
     restore_count: int = 1
+    # Otherwise the seed selects the number of managers.
+    has_one_manager: bool = False
 
 
 @dataclass
@@ -78,16 +80,18 @@ class Run:
         self.generator = random.Random(self._options.seed)
         self._writer = RecordWriter(self._options.directory / "faults.jsonl", "monotonic")
         self._backup_series = BackupSeries(cluster, self._options.restore_count, report.totals)
-        self._faults = []
-        for fault in ALL_FAULTS:
-            missing = set(fault.requirements) - cluster.get_capabilities()
-            is_selected = fault.name in self._options.fault_names or not self._options.fault_names
-            if missing & {"replicas", "managers"} or not is_selected:
-                continue
-            if missing:
-                report.skipped_faults.append(fault.name)
-            else:
-                self._faults.append(fault)
+        names = self._options.fault_names
+        self._faults = [
+            fault for fault in ALL_FAULTS
+            if (fault.name in names or not names) and self.check_requirements(fault)
+        ]
+
+    def check_requirements(self, fault: Fault) -> bool:
+        """Returns whether `fault` can run. One that lacks only privileges counts as skipped."""
+        missing = set(fault.requirements) - self.cluster.get_capabilities()
+        if missing and not missing & {"replicas", "managers"}:
+            self.report.skipped_faults.append(fault.name)
+        return not missing
 
     def inject_faults(self, share: float = 1.0) -> None:
         """Continues until the run has had `share` of its faults."""
@@ -139,6 +143,7 @@ class Run:
             self.wait_for_recovery()
         except (TimeoutError, ChildProcessError) as error:
             raise type(error)(f"{error} faults={descriptions}") from error
+        self.cluster.forced_recovery_time = min(self.cluster.forced_recovery_time, time.monotonic())
         self._writer.append_record(
             "episode", faults=descriptions, start_time=start_time,
             crash_time=context.get_crash_time(),
@@ -148,7 +153,7 @@ class Run:
 
     def _prepare_next_episode(self, context: FaultContext) -> None:
         for server in context.damaged_replicas:
-            if remove_latent_damage(server):
+            if wait_for_repair(server):
                 self.report.totals["latent_damages"] += 1
                 self.wait_for_recovery()
         # A client returns to its proxy only after seconds, so most are replaced.
@@ -231,7 +236,7 @@ def choose_cluster_options(options: RunOptions) -> ClusterOptions:
     return ClusterOptions(
         options.replica_count, NODE_SIZE, options.use_etcd,
         use_proxies=not options.uses_only_release,
-        manager_count=1 if release or options.seed % 4 == 3 else 3,
+        manager_count=1 if release or options.has_one_manager or options.seed % 4 == 3 else 3,
         program=program, tool_program=program if options.uses_only_release else MINITX,
         settings={} if release else settings,
     )

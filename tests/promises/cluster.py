@@ -66,6 +66,10 @@ class Cluster:
             raise PermissionError("use_etcd=True requires network namespaces")
         self._use_fault_disks = options.use_fault_disks and can_mount_disks()
         self._network: Network | None = None
+        # Whether wait_until_healthy starts the replicas that `replace` and `add-nodes` have added.
+        self.follows_membership = False
+        # The end of the last episode with a forced recovery; infinite during one.
+        self.forced_recovery_time = 0.0
 
     def __enter__(self) -> "Cluster":
         with contextlib.ExitStack() as resources:
@@ -106,6 +110,12 @@ class Cluster:
 
     def get_replicas(self, node_id: int) -> list[Server]:
         return [server for server in self.replicas if server.node_id == node_id]
+
+    def get_node_count(self) -> int:
+        return len(self.replicas) // self.options.replica_count
+
+    def get_data_root(self) -> Path:
+        return self.directory / ("mounts" if self._use_fault_disks else "disks")
 
     def start_servers(self) -> None:
         for server in self.get_servers():
@@ -181,7 +191,8 @@ class Cluster:
 
     def wait_until_unlocked(self) -> None:
         def is_unlocked() -> bool:
-            return [node["lock_count"] for node in self.get_status()["nodes"]] == [0] * CLUSTER_SIZE
+            lock_counts = [node["lock_count"] for node in self.get_status()["nodes"]]
+            return lock_counts == [0] * self.get_node_count()
 
         wait_until(is_unlocked, "lock_count=0 on every node")
 
@@ -215,18 +226,38 @@ class Cluster:
                 server.check_process()
             status = self.get_status()
             (self.directory / "status.json").write_text(json.dumps(status, indent=1))
+            if self.follows_membership:
+                self._start_new_replicas()
             roles = {
                 replica["pid"]: replica["role"]
                 for node in status["nodes"] if node["available"] for replica in node["replicas"]
             }
             server_roles = [(server, roles.get(server.get_pid())) for server in self.replicas]
             primaries[:] = [server for server, role in server_roles if role == "primary"]
-            return len(primaries) == CLUSTER_SIZE and status["healthy"] and all(
+            return len(primaries) == self.get_node_count() and status["healthy"] and all(
                 role in ("primary", "follower") for _, role in server_roles
             )
 
         wait_until(is_healthy, "a healthy cluster")
         return primaries
+
+    def _start_new_replicas(self) -> None:
+        """A replaced process leaves `replicas`, but is not stopped."""
+        self.run_command("config", "--update", check=False)
+        old_node_count = self.get_node_count()
+        servers = {f"{server.host.address}:{server.port}": server for server in self.replicas}
+        replicas = []
+        for node_id, node in enumerate(tomllib.loads(self.cluster_file.read_text())["nodes"]):
+            for index, config in enumerate(node["replicas"]):
+                server = servers.get(config["address"]) or self._add_replica(config, node_id, index)
+                replicas.append(server)
+                if node_id >= old_node_count:
+                    arguments = ("--node", node_id, "--replica", index)
+                    self.run_command("format", *arguments, host=server.host)
+        self.replicas = replicas
+        for server in replicas:
+            if server not in servers.values():
+                server.start_process()
 
     def _create_hosts(self) -> None:
         host_count = REPLICA_HOST_COUNT + CLIENT_HOST_COUNT + 3
@@ -242,7 +273,6 @@ class Cluster:
         self.control_host = self.hosts[-1]
 
     def _create_cluster_file(self) -> dict[str, Any]:
-        data_root = self.directory / ("mounts" if self._use_fault_disks else "disks")
         options = {
             "--dir": self.directory,
             "--hosts": ",".join(host.address for host in self.hosts[:REPLICA_HOST_COUNT]),
@@ -250,7 +280,7 @@ class Cluster:
             "--nodes": CLUSTER_SIZE,
             "--replicas": self.options.replica_count,
             "--node-size": self.options.node_size,
-            "--data-root": data_root,
+            "--data-root": self.get_data_root(),
         }
         if self.options.use_etcd:
             options["--etcd"] = f"http://{ETCD_GATEWAY_ADDRESS}"
@@ -312,9 +342,12 @@ class Cluster:
             self.managers.append(self._add_minitx_server(manager, "manager", "--manager", index))
         for node_id, node in enumerate(config["nodes"]):
             for index, replica in enumerate(node["replicas"]):
-                arguments = ("node", "--node", node_id, "--replica", index)
-                self.replicas.append(self._add_minitx_server(replica, *arguments))
-                self.replicas[-1].node_id = node_id
+                self.replicas.append(self._add_replica(replica, node_id, index))
+
+    def _add_replica(self, config: dict[str, str], node_id: int, index: int) -> Server:
+        server = self._add_minitx_server(config, "node", "--node", node_id, "--replica", index)
+        server.node_id = node_id
+        return server
 
     def _add_minitx_server(self, config: dict[str, str], *arguments: object) -> Server:
         address, _, port = config["address"].rpartition(":")
@@ -322,7 +355,8 @@ class Cluster:
         command = [self.options.program, *map(str, arguments), "--cluster", str(self.cluster_file)]
         if self.options.descriptor_limit:
             command = ["prlimit", f"--nofile={self.options.descriptor_limit}", *command]
-        mount_point = (self.directory / config["data_directory"]).parent
+        # The directories that `add-nodes` chooses have no suffix.
+        mount_point = self.directory / config["data_directory"].removesuffix("/data")
         server = self._add_server(mount_point.name, host, command)
         server.port = int(port)
         if self._use_fault_disks:

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import os
 import random
 import resource
@@ -513,22 +514,19 @@ def is_directory_intact(server: Server) -> bool:
     return subprocess.run(command, capture_output=True).returncode == 0
 
 
-def remove_latent_damage(server: Server) -> bool:
-    """Erases the disk if it is still damaged, and returns whether it was.
+def wait_for_repair(server: Server) -> bool:
+    """Requires that the replica repairs its disk, and returns whether that was still damaged."""
 
-    The scrubber may need longer than an episode. Damage that stayed would add up with that of
-    later episodes to the loss of a majority, after which a node must wait.
-    """
-    server.send_disk_command("freeze")
-    is_intact = is_directory_intact(server)
-    server.send_disk_command("heal")
-    if not is_intact:
-        server.request_stop()
-        server.wait_for_exit()
-        server.send_disk_command("sync")
-        erase_disk(server)
-        server.start_process()
-    return not is_intact
+    def is_repaired() -> bool:
+        server.send_disk_command("freeze")
+        is_intact = is_directory_intact(server)
+        server.send_disk_command("heal")
+        return is_intact
+
+    if is_repaired():
+        return False
+    wait_until(is_repaired, f"the repair of {server.name}", interval=1.0)
+    return True
 
 
 def empty_disk(context: FaultContext) -> Steps:
@@ -613,8 +611,7 @@ def inform_witness(context: FaultContext, witness: str) -> list[Server]:
 def revert_node_disks(context: FaultContext) -> Steps:
     """Every replica of a node returns with an old copy.
 
-    If `status` names the old disks, the current ones return. If the node serves instead, they do
-    not, and the checks of the history find the lost updates.
+    The node must not serve. Once `status` names the old disks, the current ones return.
     """
     cluster = context.cluster
     replicas = cluster.get_replicas(context.focus_node_id)
@@ -634,17 +631,16 @@ def revert_node_disks(context: FaultContext) -> Steps:
         return nodes[context.focus_node_id] if nodes else {"available": False, "wait_reason": ""}
 
     def is_refused() -> bool:
-        return "the data directory is old" in get_node_status()["wait_reason"]
+        status = get_node_status()
+        if status["available"]:
+            raise TimeoutError(f"old disks serve: replicas={get_names(replicas)} witness={witness}")
+        return "the data directory is old" in status["wait_reason"]
 
-    wait_until(lambda: is_refused() or get_node_status()["available"], "a verdict on old disks")
-    if is_refused():
-        context.coverage["refused_old_nodes"] += 1
-        for server in replicas:
-            stop_for_damage(context, server)
-            install_copy(server, ".current")
-    else:
-        for server in replicas:
-            shutil.rmtree(server.backing_directory.with_suffix(".current"))
+    wait_until(is_refused, "a verdict on old disks")
+    context.coverage["refused_old_nodes"] += 1
+    for server in replicas:
+        stop_for_damage(context, server)
+        install_copy(server, ".current")
     cluster.start_servers()
     yield f"{get_names(replicas)} witness={witness}"
 
@@ -662,7 +658,9 @@ def override_witness_wait(cluster: Cluster, node_id: int) -> None:
         return "the restart waits" in nodes[node_id]["wait_reason"]
 
     wait_until(is_waiting, f"the wait for a witness: node_id={node_id}")
+    cluster.forced_recovery_time = math.inf
     cluster.run_command("force-recovery", "--node", node_id, "--accept-data-loss")
+    wait_until(lambda: is_node_available(cluster, node_id), f"the recovery of node_id={node_id}")
 
 
 def lose_manager_state(context: FaultContext) -> Steps:
@@ -698,7 +696,6 @@ def lose_manager_state(context: FaultContext) -> Steps:
             erase_disk(server)
     start_servers(context, managers + cluster.get_replicas(node_ids[0]))
     override_witness_wait(cluster, node_ids[0])
-    wait_until(lambda: is_node_available(cluster, node_ids[0]), "the first node after the loss")
     for node_id in context.generator.sample(node_ids[1:], CLUSTER_SIZE - 1):
         start_servers(context, cluster.get_replicas(node_id))
     cluster.wait_until_healthy()

@@ -4,6 +4,7 @@ Each scenario gets a healthy cluster and leaves one. The checks of the history f
 """
 
 import contextlib
+import functools
 import os
 import signal
 import subprocess
@@ -20,6 +21,11 @@ from promises.faults import (
     Fault, FaultContext, Steps, cut_power, exhaust_descriptors, is_directory_intact,
     lose_node_power, start_servers, stop_servers,
 )
+from promises.membership_faults import (
+    COMMAND_RUNNERS, CommandRunner, add_managers_in_partition, add_node, force_node_recovery,
+    replace_two_replicas,
+)
+from promises.persistent_faults import PERSISTENT_FAULTS
 from promises.probes import LARGE_WRITER, STALLED_READER
 from promises.recorder import TIMEOUTS_SECONDS
 from promises.records import read_records
@@ -205,6 +211,47 @@ def enlarge_nodes(run: Run) -> None:
     run.inject_faults()
 
 
+def run_episodes(run: Run, faults: list[Fault]) -> None:
+    for fault in filter(run.check_requirements, faults):
+        run.run_episode([fault])
+
+
+def run_command_episodes(
+    run: Run, function: Callable[[FaultContext, CommandRunner], Steps], *requirements: str
+) -> None:
+    """Runs the commands of `function` concurrently, then interrupted, then in a partition."""
+    run.cluster.follows_membership = True
+    run_episodes(run, [
+        Fault(
+            functools.wraps(function)(functools.partial(function, run_commands=runner)),
+            ("network", "disk", *requirements),
+        )
+        for runner in COMMAND_RUNNERS
+    ])
+
+
+def replace_replicas(run: Run) -> None:
+    run_command_episodes(run, replace_two_replicas, "replicas")
+    run.inject_faults()
+
+
+def grow_cluster(run: Run) -> None:
+    """Precondition: RunOptions.has_one_manager."""
+    if not run.cluster.options.use_etcd:
+        run_episodes(run, [Fault(add_managers_in_partition, ("network", "disk"))])
+    run_command_episodes(run, add_node)
+
+
+def force_recoveries(run: Run) -> None:
+    run_command_episodes(run, force_node_recovery)
+    run.inject_faults()
+
+
+def inject_persistent_faults(run: Run) -> None:
+    run_episodes(run, PERSISTENT_FAULTS)
+    run.inject_faults()
+
+
 def upgrade_servers(run: Run, share: float) -> None:
     """Restarts `share` of the servers with the current program, one at a time, in random order."""
     old_program = run.cluster.options.program
@@ -289,7 +336,7 @@ def index_scenarios(*functions: Callable[[Run], None]) -> dict[str, Callable[[Ru
 
 SCENARIOS = index_scenarios(
     fail_proxies, stall_proxy_clients, kill_ring_writers, damage_idle_replicas, move_manager,
-    enlarge_nodes,
+    enlarge_nodes, replace_replicas, grow_cluster, force_recoveries, inject_persistent_faults,
 )
 RELEASE_SCENARIOS = index_scenarios(
     upgrade_cluster, fail_mixed_versions, fail_during_upgrade, upgrade_stopped_cluster
