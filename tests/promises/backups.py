@@ -17,7 +17,7 @@ from promises.clients import start_command
 from promises.cluster import Cluster
 from promises.environment import MINITX
 from promises.history import NodeState, load_node_states
-from promises.network import Host
+from promises.network import create_loopback_hosts
 
 BACKUP_INTERVAL_SECONDS = 0.3
 BACKUP_TIMEOUT = "2s"
@@ -106,10 +106,14 @@ def read_restored_state(backup: Backup) -> list[NodeState]:
             raise ChildProcessError(f"command={command} output={result.stdout}{result.stderr}")
 
     run_command("restore", "--from", backup.directory, "--replicas", 1)
+    # On 127.0.0.1, a concurrent test could take the chosen ports before `up` binds them.
+    (host,) = create_loopback_hosts(1)
+    cluster_file = directory / "cluster.toml"
+    cluster_file.write_text(cluster_file.read_text().replace('"127.0.0.1:', f'"{host.address}:'))
     try:
         run_command("up")
-        arguments = ("snapshot", "--cluster", directory / "cluster.toml", "--output", state_file)
-        if exit_code := start_command(Host("127.0.0.1"), *arguments).wait():
+        arguments = ("snapshot", "--cluster", cluster_file, "--output", state_file)
+        if exit_code := start_command(host, *arguments).wait():
             raise TimeoutError(f"reading a restored cluster failed: exit_code={exit_code}")
     finally:
         run_command("down", "--kill")
