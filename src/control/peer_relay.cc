@@ -14,7 +14,12 @@ PeerRelay::Route::Route(PeerRelay& relay, RouteId route_id)
             peer.send_encoded(message);
             return true;
           },
-          [&relay, route_id] { relay.close_route(route_id); }) {}
+          [&relay, route_id] { relay.close_route(route_id); }) {
+  // Only whole messages are passed on, and the peer would take a slow one for silence.
+  for (MessageChannel* channel : {&peer, &server}) {
+    channel->set_progress_callback([this] { peer.send(SubscriptionProbe{}); });
+  }
+}
 
 void PeerRelay::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
                                   const std::string& server_address) {

@@ -19,8 +19,9 @@ constexpr uint32_t kNewPrimaryAttemptCount = 5;
 constexpr size_t kRelayCandidateCount = 4;
 // A peer tests a relay after this much silence, by which time a failed primary has been reported.
 constexpr Duration kRelayProbeDelay = 250ms;
-// A link that passes only small messages interrupts a relayed connection this often.
-constexpr Duration kDirectProbeInterval = 60s;
+constexpr Duration kRelayProbeInterval = 50ms;
+// The interval doubles, because a link that passes only small messages answers each probe.
+constexpr Duration kMaxDirectProbeInterval = 60s;
 // A primary is probed after at least this much silence, and suspected after as much again.
 constexpr Duration kMinSuspicionDelay = 30ms;
 constexpr Duration kReplyProbeInterval = 250ms;
@@ -51,7 +52,8 @@ NodeLink::NodeLink(NodeLinks& links, NodeId node_id)
       response_time_(kInitialResponseTime),
       suspicion_timer_(links.scheduler_),
       reply_probe_timer_(links.scheduler_),
-      route_timer_(links.scheduler_) {}
+      direct_probe_timer_(links.scheduler_),
+      relay_probe_timer_(links.scheduler_) {}
 
 // Any message ends a suspicion, but only a sent message reveals a silent connection or proxy.
 void NodeLink::schedule_reply_probe() {
@@ -88,9 +90,12 @@ void NodeLink::open_standby_connection() {
 void NodeLink::probe_primary() {
   if (probe_time_) return;
   probe_time_ = links_.scheduler_.get_time();
-  if (links_.hello_.purpose == ConnectionPurpose::kPeer && !was_relayed_) {
-    route_timer_.start_after(get_silence_limit(kRelayProbeDelay),
-                             [this] { probe_relayed_route(); });
+  if (links_.hello_.purpose == ConnectionPurpose::kPeer || was_relayed_) {
+    relay_probe_timer_.start_after(get_silence_limit(kRelayProbeDelay), [this] {
+      if (probe_time_ && direct_probe_timer_.is_pending()) probe_direct_route();
+      relay_probes_.clear();
+      if (links_.hello_.purpose == ConnectionPurpose::kPeer) probe_next_relay();
+    });
   }
   if (is_ready()) {
     request_time_ = *probe_time_;
@@ -161,7 +166,10 @@ std::string NodeLink::choose_address() const {
   // During a failover, the other replicas would only spend a handshake on a refusal.
   const bool is_failing_over = standby_ && standby_->is_awaiting_failover() && !needs_relay();
   if (may_serve_soon || is_failing_over || failure_count_ % 2 == 0) return entry->primary_address;
-  if (needs_relay()) return choose_relay_address(*entry);
+  if (needs_relay()) {
+    const std::vector<std::string> addresses = list_relay_addresses(*entry);
+    if (!addresses.empty()) return addresses[failure_count_ / 2 % addresses.size()];
+  }
   return replicas[failure_count_ / 2 % replicas.size()].address;
 }
 
@@ -169,7 +177,7 @@ std::string NodeLink::choose_address() const {
 bool NodeLink::needs_relay() const { return was_relayed_ || get_silence() >= kMaxLivenessTimeout; }
 
 // Any other replica relays a peer's connection, and the node's followers relay a client's.
-std::string NodeLink::choose_relay_address(const FailureEntry& entry) const {
+std::vector<std::string> NodeLink::list_relay_addresses(const FailureEntry& entry) const {
   const std::vector<NodeConfig>& nodes = links_.get_nodes();
   std::vector<std::string> addresses;
   const bool is_peer = links_.hello_.purpose == ConnectionPurpose::kPeer;
@@ -182,9 +190,7 @@ std::string NodeLink::choose_relay_address(const FailureEntry& entry) const {
       if (replica.address != entry.primary_address) addresses.push_back(replica.address);
     }
   }
-  if (addresses.empty()) addresses = links_.manager_addresses_;
-  return addresses.empty() ? entry.primary_address
-                           : addresses[failure_count_ / 2 % addresses.size()];
+  return addresses.empty() ? links_.manager_addresses_ : addresses;
 }
 
 Hello NodeLink::create_hello() const {
@@ -194,31 +200,48 @@ Hello NodeLink::create_hello() const {
   return hello;
 }
 
-void NodeLink::probe_direct_route(const std::string& address) {
-  route_timer_.start_after(kDirectProbeInterval, [this, address] {
-    // With this membership version, the answer has no Membership.
-    const Hello hello{.cluster_id = links_.hello_.cluster_id,
-                      .purpose = ConnectionPurpose::kSubscriber,
-                      .sender_id = UINT64_MAX};
-    route_probe_ = std::make_unique<RouteProbe>(
-        links_.network_, address, hello, ManagerAddresses::kType, [this] {
-          handle_close({StatusCode::kUnavailable, "the direct link works again"});
-        });
-    probe_direct_route(address);
-  });
+void NodeLink::schedule_direct_probe() {
+  const TimePoint now = links_.scheduler_.get_time();
+  if (now - std::exchange(direct_probe_time_, now) > 2 * kMaxDirectProbeInterval) {
+    direct_probe_count_ = 0;
+  }
+  direct_probe_timer_.start_after(
+      double_duration(kRelayProbeDelay, direct_probe_count_++, kMaxDirectProbeInterval), [this] {
+        probe_direct_route();
+        schedule_direct_probe();
+      });
 }
 
-// A primary that is only slow answers on the direct connection first, which then stays.
-void NodeLink::probe_relayed_route() {
+void NodeLink::probe_direct_route() {
+  const FailureEntry* entry = links_.durability_.get_failure_log().find_latest_entry(node_id_);
+  // With this membership version, the answer has no Membership.
+  const Hello hello{.cluster_id = links_.hello_.cluster_id,
+                    .purpose = ConnectionPurpose::kSubscriber,
+                    .sender_id = UINT64_MAX};
+  direct_probe_ = std::make_unique<RouteProbe>(
+      links_.network_, entry->primary_address, hello, ManagerAddresses::kType, [this] {
+        handle_close({StatusCode::kUnavailable, "the direct link works again"});
+      });
+}
+
+// A primary that is only slow answers on the current connection first, which then stays.
+void NodeLink::probe_next_relay() {
   const FailureEntry* entry = links_.durability_.get_failure_log().find_latest_entry(node_id_);
   if (!probe_time_ || entry == nullptr || node_id_ >= links_.get_nodes().size()) return;
-  const std::string address = choose_relay_address(*entry);
-  route_probe_ = std::make_unique<RouteProbe>(
+  const std::vector<std::string> addresses = list_relay_addresses(*entry);
+  if (relay_probes_.size() >= addresses.size()) return;
+  const std::string& address = addresses[relay_probes_.size()];
+  relay_probes_.push_back(std::make_unique<RouteProbe>(
       links_.network_, address, create_hello(), Welcome::kType, [this, address] {
+        relay_probes_.clear();
         if (get_silence() < kRelayProbeDelay) return;
+        relay_probe_timer_.cancel();
         if (channel_) handle_close({StatusCode::kUnavailable, "only a relay reaches the primary"});
         open_connection(address);
-      });
+      }));
+  // A relay on the host of either primary is behind the same broken link.
+  relay_probe_timer_.start_after(get_silence_limit(kRelayProbeInterval),
+                                 [this] { probe_next_relay(); });
 }
 
 void NodeLink::open_connection(std::string address) {
@@ -258,8 +281,7 @@ void NodeLink::check_liveness() {
                  : double_duration(kInitialLivenessTimeout, failure_count_, kMaxLivenessTimeout);
   if ((probe_time_ || !is_ready()) && links_.scheduler_.get_time() - request_time_ >= timeout) {
     handle_close(make_error(StatusCode::kUnavailable, "no answer: timeout_ms={}", timeout / 1ms));
-    // An unanswered watch counts as silence too, which leads to a relay.
-    if (links_.hello_.purpose == ConnectionPurpose::kPeer && is_needed()) probe_primary();
+    if (is_needed()) probe_primary();
   } else if (is_needed() || !is_ready()) {
     start_liveness_timer();
     if (is_ready()) probe_primary();
@@ -287,10 +309,8 @@ void NodeLink::handle_close(const Status& reason) {
   token_ = 0;
   accepts_queries_ = false;
   channel_.reset();
-  if (was_relayed_) {
-    route_timer_.cancel();
-    route_probe_.reset();
-  }
+  direct_probe_timer_.cancel();
+  direct_probe_.reset();
   links_.opening_queue_.finish_opening(node_id_);
   // A killed primary can accept connections for a while after it has closed this one.
   if (!was_ready) suspicion_timer_.cancel();
@@ -302,6 +322,8 @@ void NodeLink::handle_close(const Status& reason) {
       was_ready ? Duration::zero()
                 : draw_backoff(links_.scheduler_, kInitialBackoff, failure_count_ - 1, kMaxBackoff);
   timer_.start_after(delay, [this] { ensure_connection(); });
+  // An unanswered watch counts as silence too, which leads to a relay.
+  if (!was_ready && is_needed()) probe_primary();
   links_.observer_.handle_link_down(node_id_, was_ready);
 }
 
@@ -400,6 +422,8 @@ Status NodeLink::dispatch_message(ByteView message) {
     default:
       break;
   }
+  // A relay has received part of a large message.
+  if (decode_message<SubscriptionProbe>(message)) return {};
   if (const auto entries = decode_message<FailureEntries>(message)) {
     MINITX_RETURN_IF_ERROR(observer.merge_failure_entries(*entries));
     if (channel_) channel_->record_peer_entries(*entries);
@@ -435,8 +459,8 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
     return;
   }
   was_relayed_ = ballot == entry->ballot && address_ != entry->primary_address;
-  route_probe_.reset();
-  if (was_relayed_) probe_direct_route(entry->primary_address);
+  relay_probes_.clear();
+  if (was_relayed_) schedule_direct_probe();
   welcome_ballot_ = ballot;
   term_id_ = welcome.term_id;
   token_ = welcome.token;

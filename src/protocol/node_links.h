@@ -113,12 +113,13 @@ class NodeLink final : private ConnectionHandler {
   void open_connection() { open_connection(choose_address()); }
   void open_connection(std::string address);
   Hello create_hello() const;
-  void probe_direct_route(const std::string& address);
-  void probe_relayed_route();
+  void schedule_direct_probe();
+  void probe_direct_route();
+  void probe_next_relay();
   void start_accepting_queries();
   std::string choose_address() const;
   bool needs_relay() const;
-  std::string choose_relay_address(const FailureEntry& entry) const;
+  std::vector<std::string> list_relay_addresses(const FailureEntry& entry) const;
   void open_standby_connection();
   void start_liveness_timer();
   void check_liveness();
@@ -156,9 +157,12 @@ class NodeLink final : private ConnectionHandler {
   Timer reply_probe_timer_;
   // Since the last Welcome, these have answered as servers that this process cannot use.
   absl::btree_set<std::string> foreign_addresses_;
-  // Of the direct link while a relayed connection is ready; otherwise of a relay.
-  std::unique_ptr<RouteProbe> route_probe_;
-  Timer route_timer_;
+  std::unique_ptr<RouteProbe> direct_probe_;
+  Timer direct_probe_timer_;  // Pending while a relayed connection is ready.
+  uint32_t direct_probe_count_ = 0;
+  TimePoint direct_probe_time_;
+  std::vector<std::unique_ptr<RouteProbe>> relay_probes_;
+  Timer relay_probe_timer_;
   std::unique_ptr<StandbyConnection> standby_;  // Null until it is first needed.
 };
 

@@ -36,6 +36,23 @@ TEST_F(ClientRelayTest, ClientReturnsToTheRepairedLink) {
   EXPECT_LT(increment_counter(), 10ms);
 }
 
+TEST_F(ClientRelayTest, PausedRelayDoesNotDelayAClientWhoseLinkIsRepaired) {
+  increment_counter();
+  world_.run_for(kTimeout);
+  world_.get_network().heal_partitions();
+  get_replica(1).process->pause();
+  EXPECT_LT(increment_counter(), 500ms);
+}
+
+TEST_F(ClientRelayTest, SlowRequestKeepsItsConnection) {
+  increment_counter();
+  world_.get_network().get_options().large_message_duration = 6s;
+  const TransactionResult result =
+      execute(Minitransaction().write(0, 0, Bytes(kLargeMessageBytes, 'x')), {.timeout = 20s});
+  EXPECT_TRUE(result.committed) << result.status.message();
+  EXPECT_EQ(result.attempt_count, 1);
+}
+
 TEST_F(ClientRelayTest, UpdateThatWasSentOnTheBrokenLinkCommitsOnce) {
   increment_counter();
   EXPECT_EQ(read_counter(), 2);
@@ -73,6 +90,29 @@ TEST_F(ClientRelayTest, RelayDoesNotGiveAClientTheClusterCredential) {
   EXPECT_TRUE(refusal->message.starts_with("no server confirms")) << refusal->message;
   EXPECT_TRUE(get_replica(0).get_status().is_serving);
   EXPECT_EQ(get_failure_epoch(), 1);
+}
+
+using DependencyRelayTest = TestCluster;
+
+TEST_F(DependencyRelayTest, ClientThatOnlyAwaitsADependencyIsRelayed) {
+  start_cluster(3, 2);
+  world_.get_network().partition_hosts(client_process_.get_host_name(), get_replica(0, 1).address);
+  increment_counter(0);
+  SimulatedProcess writer_process(world_, "writer");
+  Coordinator writer(config_, writer_process, writer_process);
+  const SessionId session_id = writer.create_session({});
+  const auto write_early = [&](NodeId node_id) {
+    std::optional<TransactionResult> result;
+    writer.execute(session_id, Minitransaction().write(node_id, 8, "a"), {Acknowledgment::kEarly},
+                   [&](TransactionResult value) { result = std::move(value); });
+    wait_until([&] { return result.has_value(); });
+    return result->committed && !result->durable;
+  };
+  for (const NodeId node_id : {1, 0}) write_early(node_id);
+  world_.run_for(1s);
+  for (size_t index = 0; index < 3; ++index) get_replica(index, 1).disk.stall_for(10ms);
+  for (const NodeId node_id : {1, 0}) ASSERT_TRUE(write_early(node_id));
+  EXPECT_TRUE(execute(Minitransaction().read(0, 8, 1), {.timeout = 20s}).committed);
 }
 
 }  // namespace

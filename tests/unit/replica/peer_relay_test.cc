@@ -64,6 +64,17 @@ TEST_P(PeerRelayTest, LastingBrokenLinkCausesOnlyOneOutage) {
   }
 }
 
+TEST_P(PeerRelayTest, UnreachableRelayIsSkipped) {
+  // As if each node's first follower were on the host of the other node's primary.
+  for (NodeId node_id = 0; node_id < 2 && GetParam().first > 1; ++node_id) {
+    world_.get_network().partition_hosts(get_replica(0, node_id).address,
+                                         get_replica(1, node_id).address);
+  }
+  leave_attempt_in_doubt();
+  world_.run_for(500ms);
+  EXPECT_EQ(count_locks(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(ClusterSizes, PeerRelayTest,
                          testing::Values(std::pair(1, 2), std::pair(1, 3), std::pair(3, 3)));
 
