@@ -10,4 +10,4 @@
 
 **Cost.** One sync of the managers per refusal.
 
-**Test.** `SimulationTest.DeposedManagerRefusesNoReplacement`.
+**Test.** `DeposedManagerTest`. The seed in `SimulationTest.DeposedManagerRefusesNoReplacement` no longer reaches that schedule.

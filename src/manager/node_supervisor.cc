@@ -16,6 +16,8 @@ namespace {
 
 // Repeated elections slow down by up to this factor, so that they cannot use up the ballots.
 constexpr int kMaxElectionTimeoutFactor = 16;
+// After this many elections without a failure entry, each one waits for the previous timeout.
+constexpr uint32_t kMaxImmediateElectionCount = 4;
 constexpr int kMaxFailbackDelayFactor = 128;
 // A failback has succeeded once the preferred replica serves this many failback delays after it.
 constexpr int kStableTermFactor = 12;
@@ -212,7 +214,19 @@ void NodeSupervisor::announce_ballot() {
 bool NodeSupervisor::is_hand_over_requested() const {
   const std::optional<size_t> index = find_primary();
   if (index && scheduler_.get_time() - replicas_[*index].report_time < kMaxReportAge) {
-    return replicas_[*index].report.requests_hand_over;
+    const Report& primary = replicas_[*index].report;
+    if (primary.requests_hand_over) return true;
+    if (!primary.status.declines_promotion || primary.status.is_stopping) return false;
+    // Its disk is bad, and it does not count the followers that it cannot reach as successors.
+    size_t healthy_count = 0;
+    bool has_unreachable_follower = false;
+    for (const ReplicaView& view : replicas_) {
+      if (!is_voter(view.report.status) || view.report.status.declines_promotion) continue;
+      ++healthy_count;
+      has_unreachable_follower |= !view.report.status.has_primary;
+    }
+    return primary.status.is_serving && has_unreachable_follower &&
+           healthy_count >= get_majority_count(replicas_.size());
   }
   return !host_.is_adopting_state() && std::ranges::any_of(replicas_, [&](const ReplicaView& view) {
     return view.report.requests_hand_over && view.report.status.has_primary &&
@@ -265,7 +279,7 @@ void NodeSupervisor::advance() {
   if (host_.is_adopting_state() && find_attached_quorum() != QuorumKind::kVoters) return;
   if (find_first_start_witness()) return;
   if (open_ballot_ != 0 && open_ballot_ == ballot) return finish_election();
-  if (has_primary_with_majority()) {
+  if (has_primary_with_majority() && attempt_count_ <= kMaxImmediateElectionCount) {
     promoted_index_.reset();
     election_timer_.cancel();
   }
@@ -710,9 +724,10 @@ NodeStatus NodeSupervisor::get_status() const {
   } else if (primary_index && status.replicas[*primary_index].has_primary && !has_lost_primary()) {
     status.wait_reason = "a new primary is waiting for a majority to have its log";
     if (const std::optional<size_t> index = find_blank_replica()) {
-      status.wait_reason =
-          fmt::format("the first start waits until replica {} has synced the primary's log",
-                      get_config().replicas[*index].address);
+      status.wait_reason = fmt::format(
+          "the first start waits until replica {} has synced the primary's log; "
+          "repair its disk or its link to the primary, or replace it",
+          get_config().replicas[*index].address);
     }
   } else if (find_quorum(status.replicas, is_forced()) == QuorumKind::kNone) {
     status.wait_reason = "no quorum: " + describe_missing_replicas(status.replicas);

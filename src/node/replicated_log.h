@@ -40,6 +40,8 @@ class ReplicatedLog {
   // A large request is arriving. Its vote and its commit are single steps without heartbeats, for
   // which the followers then allow time.
   virtual void announce_request(size_t /*message_bytes*/) {}
+  // Returns whether an announcement leaves only at the end of this pass. Log progress follows it.
+  virtual bool has_unsent_announcement() const { return false; }
 
   virtual Lsn get_last_lsn() const = 0;
   // In memory on a majority. At least get_persisted_lsn(). With one replica, get_last_lsn().

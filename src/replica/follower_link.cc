@@ -97,7 +97,9 @@ void FollowerLink::announce_request(size_t message_bytes) {
   if (timeout < old_timeout) return;
   extra_timeout_ = timeout;
   extra_timeout_end_time_ = context_.scheduler.get_time() + kAnnouncementLifetime;
-  if (timeout > old_timeout) send_append(AppendKind::kHeartbeat, {});
+  if (timeout == old_timeout) return;
+  announcement_time_ = context_.scheduler.get_time();
+  send_append(AppendKind::kHeartbeat, {});
 }
 
 Duration FollowerLink::get_extra_timeout() const {

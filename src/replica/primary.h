@@ -2,6 +2,7 @@
 // confirmation of reads and the hand-over.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -63,6 +64,9 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   void expedite_records() override;
   void announce_request(size_t message_bytes) override {
     for (const auto& link : links_) link->announce_request(message_bytes);
+  }
+  bool has_unsent_announcement() const override {
+    return std::ranges::any_of(links_, &FollowerLink::has_unsent_announcement);
   }
   Lsn get_last_lsn() const override { return last_lsn_; }
   Lsn get_replicated_lsn() const override { return links_.empty() ? last_lsn_ : replicated_lsn_; }

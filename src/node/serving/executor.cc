@@ -48,6 +48,21 @@ ReplyCondition get_success_condition(const Request& request, PrimaryContext& con
           .timing = get_reply_timing(request, context.statistics)};
 }
 
+size_t count_logged_bytes(const Request& update) {
+  size_t byte_count = update.encoded_prepare.size();
+  for (const PrepareItem& item : update.prepare.items) {
+    if (item.kind == ItemKind::kRead) byte_count += item.length;
+  }
+  return byte_count;
+}
+
+// Returns false if the followers have yet to learn that `request` takes a long step.
+bool announce_update(const Request& request, ReplicatedLog& log) {
+  if (!request.is_large_update || !request.prepare.is_update) return true;
+  log.announce_request(count_logged_bytes(request));
+  return !log.has_unsent_announcement();
+}
+
 }  // namespace
 
 Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies,
@@ -215,10 +230,7 @@ void Executor::register_large_update(Request& request) {
   if (request.is_large_update) return;
   size_t byte_count = get_page_fault_cost(request.prepare);
   if (request.prepare.is_update) {
-    byte_count += request.encoded_prepare.size();
-    for (const PrepareItem& item : request.prepare.items) {
-      if (item.kind == ItemKind::kRead) byte_count += item.length;
-    }
+    byte_count += count_logged_bytes(request);
   }
   request.is_large_update = byte_count > kMaxSmallUpdateBytes;
   if (request.is_large_update) context_.speculation.begin_large_update();
@@ -245,7 +257,7 @@ bool Executor::acquire_resources(Request& request) {
   }
   register_large_update(request);
   if (!load_items(request.prepare, context_.state.get_image()) || !status.ok() ||
-      awaits_early_results(request)) {
+      awaits_early_results(request) || !announce_update(request, context_.log)) {
     enter_stage(request, Request::Stage::kAwaitingResource);
     resource_waiters_.insert(request.priority);
   } else if (!output_gate_.admit_request(request)) {

@@ -1,4 +1,5 @@
 // A node keeps committing while a connected majority of its replicas can serve.
+#include "replica/replication_messages.h"
 #include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
@@ -171,6 +172,67 @@ TEST_F(ElectionLivenessTest, NodeServesIfTheManagerCrashesAtAFailback) {
   wait_until([&] { return !get_replica(1).get_status().is_serving; });
   get_manager().kill();
   EXPECT_KNOWN_BUG("KB21", EXPECT_TRUE(commits_after_timeout()));
+}
+
+TEST_F(ElectionLivenessTest, ElectionsBackOffIfEachPrimaryReachesItsFollowersOnlyBriefly) {
+  start_cluster(3);
+  world_.get_network().set_message_editor([](const MessageEvent& event) {
+    const std::optional<Append> append = decode_message<Append>(event.data);
+    // No record arrives, and a malformed second heartbeat ends each connection.
+    if (append && append->kind == AppendKind::kBatch) return std::vector<Bytes>();
+    const bool is_truncated = append && append->received_count > 1;
+    return std::vector{Bytes(is_truncated ? event.data.substr(0, 1) : event.data)};
+  });
+  get_replica(0).kill();
+  start_machine(get_replica(0));
+  world_.run_for(kTimeout);
+  EXPECT_LT(get_node_status().ballot, 15);
+  EXPECT_GT(get_node_status().ballot, 5);
+}
+
+TEST_F(ElectionLivenessTest, FollowersLearnOfAnUpdateWithLargeReadsBeforeItRuns) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(1s);
+  const auto announced_lsn = std::make_shared<std::optional<Lsn>>();
+  world_.get_network().add_observer([this, announced_lsn](const MessageEvent& event) {
+    const std::optional<Append> append = decode_message<Append>(event.data);
+    if (event.is_delivery && append && append->extra_timeout > 0s && !*announced_lsn) {
+      *announced_lsn = get_replica(0).get_status().last_lsn;
+    }
+  });
+  Minitransaction update = Minitransaction().add(0, 0, 1);
+  for (int count = 0; count < 8; ++count) update.read(0, 0, kNodeBytes);
+  const Lsn previous_lsn = get_replica(0).get_status().last_lsn;
+  ASSERT_TRUE(execute(update).committed);
+  EXPECT_EQ(*announced_lsn, previous_lsn);
+}
+
+TEST_F(ElectionLivenessTest, PrimaryWithAStalledDiskAndOneFollowerIsReplaced) {
+  start_cluster(3);
+  partition_machines(get_replica(0), get_replica(1));
+  world_.run_for(1s);
+  get_replica(0).disk.stall_for(kTimeout);
+  EXPECT_LT(increment_counter(), 2s);
+}
+
+TEST_F(ElectionLivenessTest, HandOverToFollowersWithABrokenLinkStopsNoNode) {
+  start_cluster(3);
+  partition_machines(get_replica(1), get_replica(2));
+  get_replica(0).disk.stall_for(3 * kTimeout);
+  increment_counter();
+  EXPECT_KNOWN_BUG("VOTE6", EXPECT_TRUE(commits_after_timeout()));
+}
+
+TEST_F(ElectionLivenessTest, FirstStartNamesTheRemediesForItsBlankReplica) {
+  std::string wait_reason;
+  world_.get_network().partition_hosts("node0-0:1", "node0-1:1");
+  world_.schedule_task(5s, [&] {
+    wait_reason = get_node_status().wait_reason;
+    world_.get_network().heal_partitions();
+  });
+  start_cluster(3);
+  EXPECT_TRUE(wait_reason.ends_with("or replace it")) << wait_reason;
 }
 
 }  // namespace
