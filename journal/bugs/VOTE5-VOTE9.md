@@ -11,4 +11,4 @@ With a limit of 256 descriptors, followers refused relayed clients while descrip
 
 **Cost.** None yet.
 
-**Test.** None yet.
+**Test.** Expected to fail: `RelayBackpressureTest`. VOTE9 has none yet.
