@@ -1,6 +1,6 @@
 # W14: with a read lease, a stopped clock gives stale reads
 
-**Status.** Open. No fix has been attempted yet.
+**Status.** Open. No fix keeps the lease.
 
 **Found by** a review of the documented limits against the promises.
 
@@ -9,8 +9,13 @@ update. The first resumes and answers a read with old bytes.
 
 **Cause.** The primary measures the lease on its own clock and asks no follower. Leases are off by default.
 
-**Possible fix, untested.** Confirm every read with a majority, as the default does. That removes the benefit of the
-setting.
+**Why it cannot be fixed.** In one run the machine is paused, with all its clocks, just after a renewal. In another it is
+not paused. The primary has the same messages and clock readings when the read arrives, but only the second run may
+answer it without asking a follower, which is all that the setting is for.
+
+**Failed attempt.** Confirming every read with a majority despite the lease passed the test below. It failed
+`ReadConfirmationTest.PrimaryWithoutQuorumAnswersNoReadAfterItsLease`, which needs an answer within the lease, and left
+the setting only its cost. It was withdrawn; leaving `lease_duration` unset has the same effect.
 
 **Test.** Expected to fail: `RecoveryKnownBugsTest.PrimaryWithALeaseAndAStoppedClockServesNoOldBytes`. It covers a
 stopped clock, not a slow one.
