@@ -6,7 +6,7 @@
 
 **Cause.** It accepted every file that had no former address.
 
-**Fix.** It ignores a file that omits a majority of its stored list.
+**Fix.** It ignores a file that omits a majority of its stored list. That was incomplete; see [LATE4](LATE4-ADM8.md).
 
 **Cost.** A manager that was down during forced moves of both others needs an emptied directory.
 

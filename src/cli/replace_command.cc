@@ -230,7 +230,12 @@ class Replacer {
     MINITX_ASSIGN_OR_RETURN(const ReplicaConfig destination,
                             plan_replacement(manager, allocate_address));
     ClusterConfig config = editor_.get_config();
-    config.managers[manager.index] = {destination.address, destination.data_directory};
+    ManagerConfig& entry = config.managers[manager.index];
+    if (config.managers.size() > 1 && config.etcd_endpoints.empty()) {
+      entry.former_addresses.push_back(entry.address);
+    }
+    entry.address = destination.address;
+    entry.data_directory = destination.data_directory;
     MINITX_RETURN_IF_ERROR(editor_.validate_change(config));
     MINITX_RETURN_IF_ERROR(request_approval(config));
     MINITX_RETURN_IF_ERROR(editor_.save_managers(std::move(config.managers)));

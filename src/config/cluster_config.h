@@ -34,6 +34,8 @@ struct NodeConfig {
 struct ManagerConfig {
   std::string address;
   std::string data_directory;
+  // Those from which `replace` has moved one of several managers without etcd.
+  std::vector<std::string> former_addresses;
 };
 
 inline std::vector<std::string> list_manager_addresses(const std::vector<ManagerConfig>& managers) {

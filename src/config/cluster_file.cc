@@ -59,8 +59,7 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
     }
     text += "]\n";
   }
-  text += fmt::format("managers = {}\n\n[settings]\n",
-                      format_processes(convert_managers(config.managers), directory));
+  text += fmt::format("managers = {}\n\n[settings]\n", format_managers(config.managers, directory));
   const std::vector<std::string> settings = format_settings(config.settings);
   const std::vector<std::string> defaults = format_settings({});
   for (size_t index = 0; index < settings.size(); ++index) {

@@ -65,6 +65,12 @@ class ClusterFileEditor {
   std::string apply_changes(const ClusterConfig& old_config, const ClusterConfig& new_config) {
     edit_processes(*root_["managers"].as_array(), convert_managers(old_config.managers),
                    convert_managers(new_config.managers));
+    for (size_t index = 0; index < old_config.managers.size(); ++index) {
+      const std::vector<std::string>& addresses = new_config.managers[index].former_addresses;
+      if (addresses == old_config.managers[index].former_addresses) continue;
+      set_optional_value(*root_["managers"][index].as_table(), "former_addresses",
+                         format_strings(addresses));
+    }
     for (size_t index = old_config.managers.size(); index < new_config.managers.size(); ++index) {
       append_manager(new_config.managers[index]);
     }
@@ -113,13 +119,14 @@ class ClusterFileEditor {
     edits_.emplace(get_offset(region.begin), Edit{get_offset(region.end), std::move(text)});
   }
 
-  void edit_zone(const toml::table& process, const std::string& zone) {
-    if (process.contains("zone")) return replace_value(process, "zone", quote_string(zone));
+  void set_optional_value(const toml::table& process, const std::string& key,
+                          const std::string& text) {
+    if (process.contains(key)) return replace_value(process, key, text);
     const toml::source_region& neighbor = process.at("data_directory").source();
     if (process.is_inline()) {
-      insert_text(get_offset(neighbor.end), ", zone = " + quote_string(zone));
+      insert_text(get_offset(neighbor.end), fmt::format(", {} = {}", key, text));
     } else {
-      insert_text(line_offsets_[neighbor.begin.line - 1], "zone = " + quote_string(zone) + "\n");
+      insert_text(line_offsets_[neighbor.begin.line - 1], fmt::format("{} = {}\n", key, text));
     }
   }
 
@@ -134,7 +141,9 @@ class ClusterFileEditor {
       if (process.data_directory != old_processes[index].data_directory) {
         replace_value(table, "data_directory", quote_path(process.data_directory, directory_));
       }
-      if (process.zone != old_processes[index].zone) edit_zone(table, process.zone);
+      if (process.zone != old_processes[index].zone) {
+        set_optional_value(table, "zone", quote_string(process.zone));
+      }
     }
   }
 

@@ -45,9 +45,15 @@ class ClusterFileParser {
       }
     }
     for (const toml::node& manager : get_array(root, "managers", 1, kMaxManagerCount)) {
-      const ReplicaConfig process =
-          parse_process(get_table(manager, {"address", "data_directory"}));
+      const toml::table& table =
+          get_table(manager, {"address", "data_directory", "former_addresses"});
+      const ReplicaConfig process = parse_process(table);
       config.managers.push_back({process.address, process.data_directory});
+      if (!table.contains("former_addresses")) continue;
+      for (const toml::node& address : get_array(table, "former_addresses", 0, UINT16_MAX)) {
+        config.managers.back().former_addresses.push_back(
+            convert_to_string(address, "an element of former_addresses"));
+      }
     }
     if (const toml::node* settings = root.get("settings")) {
       config.settings = parse_settings(*settings);

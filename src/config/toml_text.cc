@@ -8,6 +8,16 @@
 #include "config/units.h"
 
 namespace minitx {
+namespace {
+
+std::string format_process(const std::string& address, const std::string& data_directory,
+                           const std::string& further_keys,
+                           const std::filesystem::path& directory) {
+  return fmt::format("  {{ address = {}, data_directory = {}{} }},\n", quote_string(address),
+                     quote_path(data_directory, directory), further_keys);
+}
+
+}  // namespace
 
 std::string quote_string(const std::string& text) {
   std::ostringstream output;
@@ -28,12 +38,30 @@ std::string format_processes(const std::vector<ReplicaConfig>& processes,
                              const std::filesystem::path& directory) {
   std::string text = "[\n";
   for (const ReplicaConfig& process : processes) {
-    text +=
-        fmt::format("  {{ address = {}, data_directory = {}{} }},\n", quote_string(process.address),
-                    quote_path(process.data_directory, directory),
-                    process.zone.empty() ? "" : ", zone = " + quote_string(process.zone));
+    text += format_process(process.address, process.data_directory,
+                           process.zone.empty() ? "" : ", zone = " + quote_string(process.zone),
+                           directory);
   }
   return text + "]";
+}
+
+std::string format_managers(const std::vector<ManagerConfig>& managers,
+                            const std::filesystem::path& directory) {
+  std::string text = "[\n";
+  for (const auto& [address, data_directory, former_addresses] : managers) {
+    text += format_process(
+        address, data_directory,
+        former_addresses.empty() ? "" : ", former_addresses = " + format_strings(former_addresses),
+        directory);
+  }
+  return text + "]";
+}
+
+std::string format_strings(const std::vector<std::string>& strings) {
+  std::string text;
+  for (const std::string& string : strings)
+    text += (text.empty() ? "" : ", ") + quote_string(string);
+  return "[" + text + "]";
 }
 
 std::string format_node_table(size_t node_id, const NodeConfig& node,

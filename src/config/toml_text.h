@@ -15,6 +15,10 @@ std::string quote_path(const std::string& path, const std::filesystem::path& dir
 // Returns an array with one inline table per line.
 std::string format_processes(const std::vector<ReplicaConfig>& processes,
                              const std::filesystem::path& directory);
+std::string format_managers(const std::vector<ManagerConfig>& managers,
+                            const std::filesystem::path& directory);
+// Returns an array on one line.
+std::string format_strings(const std::vector<std::string>& strings);
 // Returns a blank line and a [[nodes]] table.
 std::string format_node_table(size_t node_id, const NodeConfig& node,
                               const std::filesystem::path& directory);

@@ -20,6 +20,17 @@ bool is_successor(const ManagerList& next, const ManagerList& current) {
   return is_outdated(current.addresses, next) && !is_outdated(next.addresses, current);
 }
 
+bool is_divergent(const std::vector<ManagerConfig>& managers, const ManagerList& list) {
+  const auto is_listed = [&](const ManagerConfig& manager) {
+    return std::ranges::count(list.addresses, manager.address) != 0;
+  };
+  const auto has_had_address = [](const ManagerConfig& manager, const std::string& address) {
+    return manager.address == address || std::ranges::count(manager.former_addresses, address) != 0;
+  };
+  return list.addresses.size() > 1 && std::ranges::any_of(managers, is_listed) &&
+         !std::ranges::equal(managers, list.addresses, has_had_address);
+}
+
 ManagerList merge_former_addresses(ManagerList next, const ManagerList& current) {
   std::set former_addresses(next.former_addresses.begin(), next.former_addresses.end());
   former_addresses.insert(current.former_addresses.begin(), current.former_addresses.end());

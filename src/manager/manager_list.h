@@ -2,6 +2,7 @@
 // returns to an earlier one.
 #pragma once
 
+#include "config/cluster_config.h"
 #include "control/consensus_messages.h"
 
 namespace minitx {
@@ -10,6 +11,9 @@ namespace minitx {
 // one.
 bool is_outdated(const std::vector<std::string>& addresses, const ManagerList& list);
 bool is_successor(const ManagerList& next, const ManagerList& current);
+// Returns whether the file's `managers` share one with `list`, a list of several, but no recorded
+// replacements lead from `list` to them. Each could then have a leader of its own.
+bool is_divergent(const std::vector<ManagerConfig>& managers, const ManagerList& list);
 
 // Returns `next` with all addresses of `current`, present and former, that it does not use as
 // further former addresses.

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/errors.h"
-#include "control/quorum.h"
 #include "manager/cluster_state.h"
 #include "manager/manager_list.h"
 
@@ -23,7 +22,7 @@ ReplicatedStateStore::ReplicatedStateStore(const ClusterConfig& config, std::str
                                            Network& network, StateStore& local_store,
                                            Observer& observer)
     : cluster_id_(config.cluster_id),
-      file_addresses_(list_manager_addresses(config.managers)),
+      file_managers_(config.managers),
       address_(std::move(address)),
       options_(options),
       scheduler_(scheduler),
@@ -47,19 +46,15 @@ Status ReplicatedStateStore::start_consensus() {
   MINITX_RETURN_IF_ERROR(decode_state(cluster_id_, copy_.get_values()).status());
   ManagerList list = copy_.get_manager_list();
   if (copy_.get_position().version == 0 && list.former_addresses.empty()) list = {};
-  if (copy_.is_override_obsolete(file_addresses_)) list = {};
-  // A majority of the stored list could otherwise elect a leader without the file's managers.
-  const size_t omitted_count =
-      std::ranges::count_if(list.addresses, [&](const std::string& address) {
-        return std::ranges::count(file_addresses_, address) == 0;
-      });
-  const bool omits_majority = std::ranges::count(list.addresses, address_) != 0 &&
-                              omitted_count >= get_majority_count(list.addresses.size());
-  if (omits_majority || is_outdated(file_addresses_, list)) {
-    spdlog::warn("cluster.toml has an outdated list of managers: managers={}",
-                 absl::StrJoin(list.addresses, ","));
+  const std::vector<std::string> file_addresses = list_manager_addresses(file_managers_);
+  if (copy_.is_override_obsolete(file_addresses)) list = {};
+  if (is_divergent(file_managers_, list) || is_outdated(file_addresses, list)) {
+    spdlog::warn(
+        "cluster.toml has an outdated list of managers, or one that `replace` did not "
+        "derive from the stored list: managers={}",
+        absl::StrJoin(list.addresses, ","));
   } else {
-    list = merge_former_addresses({file_addresses_}, list);
+    list = merge_former_addresses({file_addresses}, list);
   }
   MINITX_RETURN_IF_ERROR(check_addresses(list.addresses));
   // handle_write starts the consensus once the list is stored.

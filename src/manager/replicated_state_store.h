@@ -70,7 +70,7 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
   void handle_write();
 
   const ClusterId cluster_id_;
-  const std::vector<std::string> file_addresses_;
+  const std::vector<ManagerConfig> file_managers_;
   const std::string address_;
   const ManagerOptions& options_;
   Scheduler& scheduler_;

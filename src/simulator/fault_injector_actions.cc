@@ -77,7 +77,8 @@ void FaultInjector::move_manager() {
       [&](const auto& manager) { return manager.get() != &host && manager->has_stored_state(); });
   crash_hosts({&host}, draw_crash_kind());
   ++host.port;
-  state_.config.managers[index].address = host.get_address();
+  ManagerConfig& entry = state_.config.managers[index];
+  entry.former_addresses.push_back(std::exchange(entry.address, host.get_address()));
   // The other managers adopt the list of a started manager, which would hide a missing approval.
   host.is_held = true;
   administrator_.announce_managers(index,

@@ -98,7 +98,7 @@ def test_two_lost_hosts_are_replaced_only_with_the_override(allocate_cluster, ho
     for old_host, new_host in zip(hosts[1:3], hosts[3:]):
         cluster.run("replace", "--host", old_host, "--with", new_host, "--accept-data-loss",
                     check=False)
-        assert f"{old_host}:" not in cluster.cluster_file.read_text()
+        assert f'address = "{old_host}:' not in cluster.cluster_file.read_text()
     for node_id in range(2):
         assert not cluster.get_status()["nodes"][node_id]["available"]
         cluster.run("force-recovery", "--node", node_id, "--accept-data-loss")
@@ -160,3 +160,14 @@ def test_restart_waits_for_no_added_manager_that_has_never_run(cluster):
                == ["manager 2"], "the second manager")
     cluster.stop("--node", 0, "--kill")
     cluster.start("--node", 0, "--timeout", "30s")
+
+
+def test_stopped_manager_takes_two_moves_from_the_file(allocate_cluster, hosts):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:3], "--manager-hosts", ",".join(hosts[:3]))
+    cluster.wait_until_healthy()
+    cluster.stop()
+    for index in [1, 2]:
+        cluster.run("replace", "--manager", index, "--with", hosts[index + 2], "--no-start",
+                    "--accept-data-loss")
+    cluster.start()
+    cluster.wait_until_healthy()

@@ -113,6 +113,19 @@ TEST(ClusterFileTest, EditKeepsCommentsAndLayout) {
               testing::StartsWith(add_comments(expected_prefix) + "\r\n[[nodes]]\r\n"));
 }
 
+TEST(ClusterFileTest, EditAndFormatKeepTheFormerAddressesOfAManager) {
+  std::string text = kText;
+  ClusterConfig config = *parse_cluster_config(text, kPath);
+  std::vector<std::string>& expected = config.managers[0].former_addresses;
+  for (const char* address : {"127.0.0.8:1", "127.0.0.9:1"}) {
+    expected.emplace_back(address);
+    text = *edit_cluster_text(text, config, kPath);
+    for (const std::string& result : {text, format_cluster_config(config, kPath)}) {
+      EXPECT_EQ(parse_cluster_config(result, kPath)->managers[0].former_addresses, expected);
+    }
+  }
+}
+
 TEST(ClusterFileTest, EditHandlesEveryFormOfTable) {
   const std::string header = R"(managers = [{data_directory = 'ü€', address = '127.0.0.1:7000'}]
 version = 1

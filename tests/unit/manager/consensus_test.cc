@@ -80,6 +80,16 @@ class ConsensusTest : public testing::Test {
       world_.get_network().partition_hosts(machines_[index].address, other.address);
     }
   }
+  // The started managers reach neither manager 1 nor manager 2.
+  void start_partitioned_managers(std::initializer_list<size_t> indexes) {
+    for (const size_t index : indexes) {
+      for (const size_t other_index : {1, 2}) {
+        world_.get_network().partition_hosts(machines_[index].address,
+                                             machines_[other_index].address);
+      }
+      start_manager(index);
+    }
+  }
   bool wait_for_leader(std::initializer_list<size_t> indexes, Duration timeout = 10s) {
     return world_.run_until(
         [&] {
@@ -119,6 +129,7 @@ class ConsensusTest : public testing::Test {
   // Adds a machine, and returns config_ with it in place of the manager at `index`.
   ClusterConfig plan_move(size_t index) {
     ClusterConfig config = config_;
+    config.managers[index].former_addresses.push_back(config.managers[index].address);
     config.managers[index].address =
         machines_.emplace_back(world_, fmt::format("spare{}:1", machines_.size())).address;
     return config;
@@ -435,10 +446,42 @@ TEST_F(ConsensusTest, FileThatSharesNoMajorityWithTheStoredListIsIgnored) {
   start_all();
   config_ = plan_move(1);
   config_ = plan_move(2);
+  // As in the file of a second add-managers.
+  for (ManagerConfig& manager : config_.managers) manager.former_addresses.clear();
   machines_[0].kill();
   for (const size_t index : {0, 3, 4}) start_manager(index);
   world_.run_for(10s);
   EXPECT_EQ(std::ranges::count_if(machines_, &ManagerMachine::is_leader), 1);
+}
+
+TEST_F(ConsensusTest, FileOfAnOverlappingAdditionIsIgnored) {
+  start_all();
+  config_ = plan_move(2);
+  config_.managers[2].former_addresses.clear();
+  machines_[0].kill();
+  start_partitioned_managers({0, 3});
+  world_.run_for(10s);
+  EXPECT_EQ(std::ranges::count_if(machines_, &ManagerMachine::is_leader), 1);
+}
+
+TEST_F(ConsensusTest, FileOfALargerAdditionIsIgnored) {
+  start_all();
+  for (const char* address : {"fourth:1", "fifth:1"}) {
+    config_.managers.push_back({machines_.emplace_back(world_, address).address});
+  }
+  machines_[0].kill();
+  start_partitioned_managers({0, 3, 4});
+  world_.run_for(10s);
+  EXPECT_EQ(std::ranges::count_if(machines_, &ManagerMachine::is_leader), 1);
+}
+
+TEST_F(ConsensusTest, ManagerFromBeforeTwoMovesJoinsTwoEmptyManagers) {
+  start_all();
+  for (ManagerMachine& machine : machines_) machine.kill();
+  config_ = plan_move(1);
+  config_ = plan_move(2);
+  for (const size_t index : {0, 3, 4}) start_manager(index);
+  EXPECT_TRUE(wait_for_leader({0, 3, 4}));
 }
 
 TEST_F(ConsensusTest, OverrideOfVersion1IsIgnoredIfTheFileHasChanged) {
