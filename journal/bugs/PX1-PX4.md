@@ -10,6 +10,8 @@
 
 That alone failed the new test every time. The listener measured its use by the lowest free descriptor, so each refused client made room for the next one of a burst. It now counts the open descriptors above that one too.
 
+`status` reports a leader that is at its limit. A standby serves no client, and is reported once it leads.
+
 **Cost.** One `poll` per new client, once a server has reached its reserve.
 
-**Test.** `test_idle_clients_leave_the_managers_to_replicas_and_commands`.
+**Test.** `test_idle_clients_leave_the_managers_to_replicas_and_commands`, `test_status_names_the_descriptor_limit_of_a_manager`.

@@ -60,6 +60,10 @@ void find_manager_problems(const ClusterReport& report, std::vector<Problem>& pr
          fmt::format("the leader does not have the file's list: manager_count={}", count),
          "start the added managers with the current cluster.toml"});
   }
+  if (!report.status.capacity_problem.empty()) {
+    problems.push_back({"manager " + report.status.manager_address, report.status.capacity_problem,
+                        "raise the descriptor limit of every manager"});
+  }
   for (const std::string& address : report.status.lagging_managers) {
     if (std::ranges::count(report.managers, address, &ManagerStatus::address) != 0) continue;
     problems.push_back(

@@ -79,8 +79,10 @@ struct ClusterStatus {
   std::vector<std::string> lagging_managers;
   // The length of the leader's list of managers, or 0 with etcd.
   uint32_t manager_count = 0;
+  // Why the leader refuses new clients, or empty.
+  std::string capacity_problem;
   MINITX_FIELDS(failure_epoch, membership_version, manager_address, manager_pid, nodes,
-                lagging_managers, manager_count)
+                lagging_managers, manager_count, capacity_problem)
 };
 
 // Answers each of the requests below, which go to the manager, once its change is stored.

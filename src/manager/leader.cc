@@ -26,11 +26,13 @@ Leader::Tool::Tool(Leader& leader, ChannelId id)
               [&leader, id] { leader.tools_.erase(ChannelId{id}); }) {}
 
 Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
-               Scheduler& scheduler, StateKeeper& keeper, const Consensus* consensus)
+               Scheduler& scheduler, StateKeeper& keeper, const Consensus* consensus,
+               HelloAcceptor& acceptor)
     : address_(std::move(address)),
       pid_(pid),
       keeper_(keeper),
       consensus_(consensus),
+      acceptor_(acceptor),
       replicas_(options, scheduler, keeper),
       subscribers_(scheduler, replicas_.get_old_disk_detector()),
       marker_timer_(scheduler) {
@@ -79,7 +81,8 @@ ClusterStatus Leader::get_cluster_status() const {
           pid_,
           replicas_.get_node_statuses(),
           consensus_ ? consensus_->list_lagging_managers() : std::vector<std::string>(),
-          consensus_ ? static_cast<uint32_t>(consensus_->get_list().addresses.size()) : 0};
+          consensus_ ? static_cast<uint32_t>(consensus_->get_list().addresses.size()) : 0,
+          acceptor_.check_capacity().message()};
 }
 
 template <typename Reply>

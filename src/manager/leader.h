@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "control/hello_acceptor.h"
 #include "manager/consensus.h"
 #include "manager/replica_directory.h"
 #include "manager/subscriber_set.h"
@@ -13,7 +14,7 @@ class Leader {
  public:
   // `consensus` is null with etcd. It and the references must outlive the leader.
   Leader(std::string address, uint32_t pid, const ManagerOptions& options, Scheduler& scheduler,
-         StateKeeper& keeper, const Consensus* consensus);
+         StateKeeper& keeper, const Consensus* consensus, HelloAcceptor& acceptor);
 
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   void handle_stored_change(const StateChange& change);
@@ -54,6 +55,7 @@ class Leader {
   uint32_t pid_;
   StateKeeper& keeper_;
   const Consensus* consensus_;
+  HelloAcceptor& acceptor_;
   ReplicaDirectory replicas_;
   SubscriberSet subscribers_;
   ChannelId next_channel_id_ = 0;

@@ -162,8 +162,8 @@ class Manager::Implementation final : public StateKeeper::Observer,
     if (!check_own_address()) return;
     spdlog::info("the manager leads: address={} failure_epoch={}", address_,
                  get_stored_state().failure_log.get_epoch());
-    leader_ =
-        std::make_unique<Leader>(address_, pid_, options_, scheduler_, keeper_, get_consensus());
+    leader_ = std::make_unique<Leader>(address_, pid_, options_, scheduler_, keeper_,
+                                       get_consensus(), acceptor_);
     if (get_consensus() && get_consensus()->get_list().addresses.size() == 1) {
       replacement_detector_.emplace(config_.cluster_id, address_, options_, scheduler_, network_,
                                     keeper_, leader_->get_replicas());

@@ -4,7 +4,6 @@ import contextlib
 
 import minitx
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import MINITX, kill_process, run_in_background, run_program, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from test_monitoring import fetch_url
@@ -46,8 +45,7 @@ def test_status_names_the_descriptor_limit_of_a_manager(start_cluster):
         for _ in range(DESCRIPTOR_LIMIT):
             clients.enter_context(minitx.connect(cluster.cluster_file))
         problems = cluster.get_status()["problems"]
-    with expect_known_bug("PX4"):
-        assert any("descriptor limit" in problem["next_step"] for problem in problems)
+    assert any("descriptor limit" in problem["next_step"] for problem in problems)
 
 
 def test_exporter_reports_added_managers(allocate_cluster):
