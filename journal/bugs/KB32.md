@@ -23,3 +23,7 @@ a node without replicas, before it stores it. Test: `MalformedMembershipTest`.
 
 That case came from reading. The `reply`, `server_message` and `node_state` fuzzers, with their tolerance for failed checks switched
 off, found none in 15 minutes each on a busy machine. That is too few runs to remove the tolerance, so it stays.
+
+A later run of `reply` without the tolerance found one within minutes: a membership with an invalid address, followed by a refusal,
+aborted the client when it counted the refusing hosts. It now takes such an address for a host of its own
+(`MalformedMembershipTest.InvalidAddressAndARefusalStopNoClient`). Further such inputs are likely.

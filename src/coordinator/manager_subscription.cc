@@ -22,6 +22,12 @@ constexpr Duration kMinInquiryInterval = 4s;
 constexpr Duration kReloadDelay = 500ms;
 constexpr size_t kMinRefusingHostCount = 5;
 
+// A server's membership may have an invalid address.
+std::string get_host_or_address(const std::string& address) {
+  const StatusOr<HostAndPort> parts = split_address(address);
+  return parts.ok() ? parts->host : address;
+}
+
 }  // namespace
 
 ManagerSubscription::ManagerSubscription(const ClusterConfig& config, const Membership& membership,
@@ -147,7 +153,7 @@ void ManagerSubscription::report_failure(const Status& reason) {
   std::set<std::string> hosts;
   for (const NodeConfig& node : membership_.nodes) {
     for (const ReplicaConfig& replica : node.replicas)
-      hosts.insert(get_address_host(replica.address));
+      hosts.insert(get_host_or_address(replica.address));
   }
   const bool is_permanent =
       refusing_hosts_.size() >= std::min(kMinRefusingHostCount, hosts.size() / 2 + 1);
@@ -193,7 +199,7 @@ void ManagerSubscription::reload_cluster_file() {
 }
 
 void ManagerSubscription::handle_inquiry_failure(const std::string& address, const Status& reason) {
-  if (is_foreign_server_refusal(reason)) refusing_hosts_.insert(get_address_host(address));
+  if (is_foreign_server_refusal(reason)) refusing_hosts_.insert(get_host_or_address(address));
   if (load_cluster_file_ && !reload_timer_.is_pending()) {
     reload_timer_.start_after(kReloadDelay, [this] { reload_cluster_file(); });
   }
