@@ -228,7 +228,8 @@ void Log::finish_write() {
   const uint64_t frame_bytes = written_frame_.get_size();
   offset_ += frame_bytes;
   position_ += frame_bytes;
-  synced_end_ = {log_id_, segment_.sequence, offset_};
+  if (frame_.batch_bytes > 0 || offset_ == frame_bytes)
+    synced_end_ = {log_id_, segment_.sequence, offset_};
   context_.statistics.log_written_bytes += frame_bytes;
   ++context_.statistics.log_sync_count;
   remember_written_batches();

@@ -65,7 +65,7 @@ class Log {
   // The remaining methods are for the other parts of the storage engine.
 
   uint64_t get_unsynced_bytes() const { return open_frame_.get_size() + written_frame_.get_size(); }
-  // The end of the last frame that this object has synced, or an empty value.
+  // The end of the last frame that this object has synced and a restart needs, or an empty value.
   const NewestSegment& get_synced_end() const { return synced_end_; }
   // Grows by the size of each write.
   uint64_t get_position() const { return position_; }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "storage/directory_inspection.h"
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -209,6 +210,37 @@ TEST_F(DamageTest, InspectionReportsATruncationBelowTheStoredPersistedLsn) {
   machine.lose_power();
   truncate_log_before(machine, value);
   EXPECT_EQ(inspect_files(machine.disk.take_snapshot()).status().code(), StatusCode::kCorruption);
+}
+
+TEST_F(DamageTest, SoleReplicaStartsWithADamagedEmptyLastFrame) {
+  start_cluster(1);
+  const Bytes value = "the last durable value";
+  ASSERT_TRUE(execute(Minitransaction().write(0, 64, value).add(0, 0, 1)).committed);
+  world_.run_for(6s);
+  TestMachine& machine = get_replica(0);
+  machine.lose_power();
+  for (const auto& [name, content] : machine.disk.take_snapshot()) {
+    Bytes bytes(content.get_size(), '\0');
+    content.read(0, bytes);
+    if (bytes.find(value) == Bytes::npos) continue;
+    machine.disk.find_file(name)->flip_bit(bytes.find_last_not_of('\0'), 0);
+  }
+  start_machine(machine);
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(DamageTest, SoleReplicaWithoutAConfirmationServesReadsOnAFullDisk) {
+  start_loaded_cluster(1);
+  world_.run_for(1s);
+  TestMachine& machine = get_replica(0);
+  ASSERT_TRUE(machine.mount->remove_file("log.confirmation").ok());
+  machine.kill();
+  machine.disk.set_full(true);
+  start_machine(machine);
+  const TransactionResult result = execute(Minitransaction().read(0, 0, 8));
+  EXPECT_KNOWN_BUG("LOG3", EXPECT_TRUE(result.committed));
+  machine.disk.set_full(false);
+  EXPECT_EQ(read_counter(), 1);
 }
 
 TEST_F(DamageTest, SoleReplicaStartsWithADamagedConfirmation) {

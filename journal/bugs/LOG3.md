@@ -1,0 +1,13 @@
+# LOG3: a sole replica that is upgraded on a full disk serves no reads (open)
+
+**Found by** an independent model-run test of the fix of [ADM3](ADM3.md).
+
+**How it showed.** Without one free block at its first start, the node did not serve. Release 0.3.0 serves reads from the same state.
+
+**Cause.** The first record of a ballot is persisted only once `log.confirmation` is written, and an older directory lacks that file.
+
+**Fix.** None was tried. The node serves once a block is free.
+
+**Cost.** None.
+
+**Test.** `DamageTest.SoleReplicaWithoutAConfirmationServesReadsOnAFullDisk` is expected to fail.
