@@ -38,7 +38,10 @@ void SegmentRemover::truncate_file() {
   // On a full disk, the space is needed at once.
   if (file_->get_size() == 0 || context_.blocked_queue_count > 0) {
     file_.reset();
-    queue_.push([this](DiskCallback callback) { callback(context_.disk.remove_file(file_name_)); });
+    queue_.push([this](DiskCallback callback) {
+      const Status status = context_.disk.remove_file(file_name_);
+      callback(status.code() == StatusCode::kNotFound ? Status() : status);
+    });
     return queue_.push_task([this] { start_next_removal(); });
   }
   const uint64_t old_size = round_up_to_block(file_->get_size());
