@@ -12,3 +12,19 @@ A cell lists each run's durable updates per second.
 
 In the three runs below 36,000, the VM waited 8 to 15 s for its host's CPUs. With one replica, the median falls by 18 to 19%, most likely through the second sync of [KB13](bugs/KB13.md).
 Both commits sustained `--rate 10000`. Latency was not recorded. [mount-coherence.md](mount-coherence.md) has the mount's figures.
+
+## Commit 7f627b2
+
+The same method, with 1 GiB nodes. Each cell is the median of three runs, and their range. The mount ran on the cluster with three replicas, and extracted `/usr/include/linux` (792 entries).
+
+| Measurement | 0.3.0 | 7f627b2 |
+|---|---|---|
+| Updates per second, three replicas | 45,806 (45,571 to 47,032) | 42,555 (39,341 to 43,131) |
+| Updates per second, one replica | 65,252 (56,675 to 67,924) | 41,985 (41,198 to 42,093) |
+| p99 in µs at `--rate 10000`, three replicas | 1,967 (1,855 to 2,207) | 2,175 (1,967 to 2,239) |
+| p99 in µs at `--rate 10000`, one replica | 1,343 (1,231 to 1,535) | 2,079 (2,031 to 2,303) |
+| `tar x`, seconds | 3.73 (3.70 to 4.13) | 5.29 (4.72 to 5.41) |
+| `ls -lR`, seconds | 2.63 (2.62 to 3.36) | 2.64 (2.58 to 3.00) |
+| 500 writes of 4 KiB, seconds | 0.22 (0.20 to 0.27) | 0.35 (0.34 to 0.36) |
+
+With one replica, the further loss probably comes from the separate confirmation of [ADM3](bugs/ADM3.md). The 7% with three replicas were not attributed to a fix.

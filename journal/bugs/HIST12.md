@@ -7,9 +7,10 @@
 **Cause.** A primary queues a whole batch for each follower, and the buffer limit closed those connections. Each new primary
 reached its followers for a moment, which ended the election's timeout, so no backoff applied.
 
-**Fix.** After four elections without a failure entry, contact with a majority no longer ends the timeout. The node still stops: that part is open, and has no test yet. The limit should neither count nor close a primary's
+**Fix.** After four elections without a failure entry, contact with a majority no longer ends the timeout. The node still stops: that part is open. The limit should neither count nor close a primary's
 connections to its followers, which have their own window.
 
 **Cost.** None.
 
 **Test.** `ElectionLivenessTest.ElectionsBackOffIfEachPrimaryReachesItsFollowersOnlyBriefly`.
+`test_record_above_the_buffer_limit_is_replicated` is an expected failure.

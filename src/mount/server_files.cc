@@ -434,9 +434,12 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
     kernel_cache_.invalidate_attributes(*node);
   }
   std::shared_ptr<WaitingWrite> waiting_write;
-  if (const uint64_t partial_bytes = (offset + length) % getpagesize();
-      uses_pages(file) && partial_bytes != 0 && !request.is_abandoned()) {
-    waiting_write = std::make_shared<WaitingWrite>(WaitingWrite{offset + length - partial_bytes});
+  const uint64_t end_offset = offset + length;
+  const uint64_t page_offset = (end_offset - 1) / getpagesize() * getpagesize();
+  const bool fills_page =
+      std::cmp_less_equal(offset, page_offset) && end_offset % getpagesize() == 0;
+  if (uses_pages(file) && !fills_page && !request.is_abandoned()) {
+    waiting_write = std::make_shared<WaitingWrite>(WaitingWrite{page_offset});
     node->waiting_write = waiting_write;
   }
   co_await announce_changes(request, node);
