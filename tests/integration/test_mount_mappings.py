@@ -100,8 +100,8 @@ def is_page_resident(memory, offset):
 
 
 def test_the_limit_on_writable_pages_drops_only_the_oldest(start_cluster, tmp_path):
-    left = tmp_path / "left"
-    with mount_file_system(start_cluster(node_count=1, replica_count=1), left) as process:
+    cluster, left = start_cluster(node_count=1, replica_count=1), tmp_path / "left"
+    with mount_file_system(cluster, left) as process:
         # A sixteenth of this is 256 MiB.
         resource.prlimit(process.pid, resource.RLIMIT_DATA, (4 << 30, 4 << 30))
         with open(left / "file", "w+b") as file:
@@ -112,6 +112,7 @@ def test_the_limit_on_writable_pages_drops_only_the_oldest(start_cluster, tmp_pa
                 # An invalidation of the whole file would reach the later pages meanwhile.
                 time.sleep(0.5)
                 assert is_page_resident(memory, 200 << 20)
+    cluster.run("fs", "check")
 
 
 @pytest.mark.skipif(os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE < 6 << 30, reason="needs 6 GiB")
