@@ -4,6 +4,14 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 
 | Bug | What happened |
 |---|---|
+| [ADM1](ADM1.md) | a manager's first restart after the upgrade discarded its stored changes |
+| [ADM3](ADM3.md) | damage at the end of a sole replica's log silently dropped a durable update |
+| [ADM4](ADM4.md) | a running backup failed at its cut after a move of the only manager |
+| [ADM5](ADM5.md) | recurring disk stalls of the primary restarted a follower's copy without end |
+| [ADM6](ADM6.md) | `status` was healthy after a failed move of a manager had taken effect |
+| [ADM7](ADM7.md) | a follower with two names counted twice, and a durable write was lost |
+| [ADM9](ADM9.md) | without its directory, a sole replica cannot return the bytes of a pending update (open) |
+| [ADM10](ADM10.md) | a replica exited if a file was removed while it created it |
 | [API1](API1.md) | of several concurrent `sync` calls, only one reported a rollback |
 | [API2](API2.md) | a `read` into a shared mapping lost pages |
 | [API3](API3.md) | a refused `flock` waiter released the lock that another waiter had just got |
@@ -14,6 +22,19 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [API10](API10.md) | the child of a fork hung in an inherited `FileSystem` |
 | [API11](API11.md) | after an `rmdir` that raced with a rename, a live directory listed as empty |
 | [API12](API12.md) | a write on a healthy node took blocks on an unavailable one |
+| [APP1](APP1.md) | a write under a lock committed after the unlock, over the next holder's synced write |
+| [APP2](APP2.md) | a lock call that gave `EIO` kept the lock |
+| [APP3](APP3.md) | with one node down, a lock call made a whole mount fail on the other nodes |
+| [APP4](APP4.md) | `FileSystem::wait` from two threads crashed a client without a background thread |
+| [APP5](APP5.md) | a client hung while the file system of its `cluster.toml` did |
+| [APP6](APP6.md) | 30,000 concurrent opens of one inode overflowed the stack |
+| [APP7](APP7.md) | a Python exit handler from before `import minitx` found its client closed |
+| [APP8](APP8.md) | after 64 closes of files on a down node, every removal and rename of the mount blocked |
+| [APP9](APP9.md) | under a debugger, an append gave `EINTR` and committed |
+| [APP10](APP10.md) | a failed `find_conflicting_lock` blocked the inode's lock calls |
+| [APP11](APP11.md) | an idle client gave `ESTALE` for a live file on an added node |
+| [CHK1](CHK1.md) | `fsync` succeeded while a writeback was still only in the mount's memory |
+| [CHK2](CHK2.md) | a stopping follower exited during another replica's copy |
 | [CL1](CL1.md) | a call during process exit committed bytes that the application never wrote |
 | [CL2](CL2.md) | `load` without `--overwrite` replaced a concurrent durable write |
 | [CL3](CL3.md) | `write --ack early` lost an update without a notice |
@@ -37,13 +58,15 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [CLOCK1](CLOCK1.md) | the correction of a slow wall clock counts twice in start times (open) |
 | [CORE2](CORE2.md) | a two-node update on a slow link never committed |
 | [CORE3](CORE3.md) | a replica whose data directory was removed kept giving durable acknowledgments |
-| [CORE4](CORE4.md) | failover and failback alternate without backoff |
+| [CORE4](CORE4.md) | failover and failback alternated without backoff |
+| [D10](D10.md) | the log of a follower with slow checkpoints had no bound |
 | [DATA1](DATA1.md) | a `rename` over a directory gave `ENOENT` in a race |
 | [DATA2](DATA2.md) | removed log files went unnoticed if the next frame started a new segment |
-| [FORCE1, FORCE2](FORCE1-FORCE2.md) | a forced recovery takes two old disks for current ones (open) |
-| [FORCE3](FORCE3.md) | two forced recoveries use the same ballot (open) |
+| [ELECT1](ELECT1.md) | a deposed manager refused a valid `replace` |
+| [FORCE1, FORCE2](FORCE1-FORCE2.md) | a forced recovery took two old disks for current ones (FORCE1 is partly open) |
+| [FORCE3, KB7(d), LATE1, ADM2](FORCE3.md) | two primaries served in one ballot, and their records were taken for the same |
 | [FORCE4](FORCE4.md) | a loopback cluster of user 65534 in a user namespace refuses itself (open) |
-| [FORCE5](FORCE5.md) | `force-recovery` refuses a waiting node whose primary runs (open) |
+| [FORCE5](FORCE5.md) | `force-recovery` refused a waiting node whose primary ran |
 | [FS1](FS1.md) | a store through a mapping was lost if the stale page already had its value |
 | [FS2, FS3](FS2-FS3.md) | a lock holder with a mapping got a wrong size after another mount's truncation |
 | [FS4](FS4.md) | an unlock that had timed out released a later lock |
@@ -54,6 +77,21 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [H3, PR10](H3-PR10.md) | a client whose wall clock was ahead never committed on a contended word |
 | [H4, H5](H4-H5.md) | a crash undid early acknowledgments older than 200 ms |
 | [H6](H6.md) | a silent client's reservations blocked a range for seconds |
+| [HIST1](HIST1.md) | a request with many items delayed the sync of earlier acknowledgments |
+| [HIST2](HIST2.md) | a primary without a quorum made a live client keep its locks on healthy nodes |
+| [HIST3](HIST3.md) | a retried request that waited for bytes in doubt locked a healthy node for 2 s at a time |
+| [HIST4](HIST4.md) | a compare loop on a word inside a larger reserved range starved |
+| [HIST5](HIST5.md) | with a lasting broken link, the outage returned every minute |
+| [HIST6](HIST6.md) | a crash undid a read of the gap between two of many writes |
+| [HIST7](HIST7.md) | a request that met a short lock inherited another request's wait for bytes in doubt |
+| [HIST8](HIST8.md) | updates that only compared a word delayed its writers by 0.5 s (partly open) |
+| [HIST9](HIST9.md) | a burst of large early writes was undone after more than 200 ms |
+| [HIST10](HIST10.md) | each unused reservation aborted all queued requests of a live client |
+| [HIST11](HIST11.md) | a large update over a slow link never commits if one of its words is contended (open) |
+| [HIST12](HIST12.md) | a record above `max_buffer_bytes` stopped a node, and its elections used 40 ballots a second |
+| [HIST13](HIST13.md) | on a busy machine, an update that read 30 MiB deposed healthy primaries |
+| [HIST14](HIST14.md) | a follower under repair confirmed records that its restart would drop |
+| [HIST15](HIST15.md) | an interrupted repair of a follower stopped its node with a false report of lost updates |
 | [HOST1](HOST1.md) | raising `primary_timeout` by a rolling restart caused failovers |
 | [HOST2, HOST8](HOST2-HOST8.md) | `commands.lock` made `up` and `down` fail |
 | [HOST3](HOST3.md) | root's backup could give its data to another user |
@@ -64,7 +102,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [HOST9](HOST9.md) | root without `CAP_CHOWN` could not start a cluster in another user's directory |
 | [HOST10](HOST10.md) | `up` ignored an address that a host has through a local route |
 | [HOST11](HOST11.md) | root's `bench fs --journal` and `fs mount` followed another user's links |
-| [HOST12](HOST12.md) | the owner of `cluster.toml` chooses where root's commands write (open) |
+| [HOST12](HOST12.md) | the owner of `cluster.toml` chose where root's commands write |
 | [HOST13](HOST13.md) | a descriptor from before the upgrade still blocks a replica (partly open) |
 | [HOST14](HOST14.md) | 512 slow requests blocked the exporter |
 | [HOST15](HOST15.md) | a long `Range` header crashed the exporter |
@@ -74,8 +112,8 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [KB4](KB4.md) | a request behind a frozen proxy waited for its whole timeout |
 | [KB5, MNT11, MNT8](KB5-MNT11-MNT8.md) | an open file kept its old size for good, and one unavailable node stopped all refreshes |
 | [KB6](KB6.md) | a signal test ended its pytest worker |
-| [KB7](KB7.md) | a node serves old bytes from old disks |
-| [KB7b, REC7](KB7b-REC7.md) | a node serves from old disks although an absent server knows better (open) |
+| [KB7](KB7.md) | a node serves old bytes from old disks (partly open) |
+| [KB7b, REC7](KB7b-REC7.md) | a node served from old disks although an absent server knew better |
 | [KB8, REC9](KB8-REC9.md) | a graceful stop left no witness of the last updates |
 | [KB9, CORE1](KB9-CORE1.md) | with one broken link, a dead client's locks stayed |
 | [KB10](KB10.md) | any local user could use a default loopback cluster, or pose as its stopped servers |
@@ -86,7 +124,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [KB16](KB16.md) | `bench` overwrites foreign data that looks like its own |
 | [KB19](KB19.md) | a backup of release 0.2.1 can omit a durable update |
 | [KB20](KB20.md) | a directory gave `ENOSPC` while `df` showed 90% free |
-| [KB21](KB21.md) | a failback stops a node if the manager fails |
+| [KB21](KB21.md) | a failback stopped a node if the manager could not store the ballot |
 | [KB22](KB22.md) | a reverted manager omitted an added node |
 | [KB23](KB23.md) | a dead client's locks stayed while any node was down |
 | [KB25](KB25.md) | latent damage on one follower turned the crash of the primary into an outage |
@@ -96,6 +134,23 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [KB31](KB31.md) | a replaced only manager led again after a restart |
 | [KB32](KB32.md) | a client's false vote LSN kept an outcome for ever, and malformed server messages aborted a replica |
 | [KB34](KB34.md) | a follower applied its whole backlog in one step, and one that kept crashing exceeded the log bound |
+| [LATE2](LATE2.md) | a restarted follower that had missed scattered updates never caught up |
+| [LATE3](LATE3.md) | a manager that moved in a stopped cluster still got a former address |
+| [LATE4, ADM8](LATE4-ADM8.md) | a restart with the file of an overlapping `add-managers` gave two leaders |
+| [LATE5](LATE5.md) | a repeated `load` refused the file system of its own input |
+| [LEASE1](LEASE1.md) | a synced store was lost after another mount's `mmap`, `close`, store and `munmap` |
+| [LEASE2](LEASE2.md) | with `--page-cache`, a write did not wait for a mount that was writing too |
+| [LEASE3, LEASE4](LEASE3-LEASE4.md) | a reader's lease blocked writes for the length of an outage |
+| [LEASE5, LEASE6](LEASE5-LEASE6.md) | a mount's locks kept it from refreshing its pages |
+| [LEASE7](LEASE7.md) | after another mount's truncation, `sendfile` returned zeros beyond the size |
+| [LEASE8](LEASE8.md) | `readv` into a mapping gave `EIO` if two of its buffers overlapped |
+| [LEASE9](LEASE9.md) | on one mount, a nonblocking `flock` failed after the holder's `close` had returned |
+| [LEASE10](LEASE10.md) | a mount's `sendfile` missed its own append, if that had raced another mount's |
+| [LEASE11](LEASE11.md) | with `--page-cache`, a mount's own append read as zeros in its mapping |
+| [LEASE12](LEASE12.md) | `stat` and `open` of a file with many dirty pages gave `EIO` after another mount's write |
+| [LEASE13](LEASE13.md) | a truncation above 32 MiB stopped midway, and its error said that it had committed |
+| [LEASE14](LEASE14.md) | an expired mount got no new lease while an unrelated node was down |
+| [LEASE15](LEASE15.md) | a mount that stopped with thousands of open files made writers wait for its expiry |
 | [LIB1](LIB1.md) | `load` refused the file system in its own input |
 | [LIB2](LIB2.md) | a restore into a cluster from which the backup descends could not start |
 | [LIB3](LIB3.md) | an emptied manager of a restored cluster ended its running clients |
@@ -103,7 +158,15 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [LIM1](LIM1.md) | `bench` reported a timeout as a wrong answer |
 | [LIM2](LIM2.md) | after a writeback error, the POSIX lock of a dead process stayed |
 | [LIM4](LIM4.md) | a node with over 4 GiB of kept results wrote a checkpoint that it could not read |
-| [MEM1](MEM1.md) | a replica that missed the first start counts as a lost disk |
+| [LOCK1](LOCK1.md) | a forced recovery splits an update of other nodes if its only witness is absent (open) |
+| [LOCK2](LOCK2.md) | one change of a compared header started a lasting abort storm |
+| [LOCK4](LOCK4.md) | root took a `cluster.toml` that was removed during its read for its own |
+| [LOCK5](LOCK5.md) | a burst of early writes below 16 KiB was undone after more than 200 ms |
+| [LOCK6](LOCK6.md) | a client's proof stops no node if the managers were reverted too (open) |
+| [LOG2](LOG2.md) | damage to an empty last frame stopped a sole replica |
+| [LOG3](LOG3.md) | a sole replica that is upgraded on a full disk serves no reads (open) |
+| [LOG4](LOG4.md) | a replica exited if a surplus segment was removed during its truncation |
+| [MEM1](MEM1.md) | a replica that missed the first start counted as a lost disk |
 | [MGR1](MGR1.md) | `replace` on both sides of a partition split a node of two replicas |
 | [MGR2](MGR2.md) | a replaced only manager that was cut off still added nodes |
 | [MGR3](MGR3.md) | a manager that moved back got its former address and exited |
@@ -123,9 +186,11 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [MNT16](MNT16.md) | `rename` ignored the sticky bit in a race |
 | [MNT19](MNT19.md) | the shared locks of several dead mounts expired one after another |
 | [MNT20](MNT20.md) | `fs check` accepted data beyond a file's size |
+| [MNT21](MNT21.md) | with `--page-cache`, reads showed the bytes of a write that had failed |
+| [NODE1, NODE5](NODE1-NODE5.md) | after a forced recovery, healthy nodes and clients disagreed on what was undone |
 | [NODE2](NODE2.md) | idle clients filled the bound on retained bytes |
 | [NODE3](NODE3.md) | after a segment switch, an early result needed three syncs |
-| [NODE4](NODE4.md) | a copy that did not fit beside the old data waited, and `status` said "wait" |
+| [NODE4](NODE4.md) | a copy that did not fit beside the old data never completed |
 | [OP1](OP1.md) | concurrent `replace` commands emptied every replica of a node |
 | [OP2, REP12](OP2-REP12.md) | replacing the primary of two replicas needed a forced recovery |
 | [OP3](OP3.md) | a backup failed when a new replica became the primary |
@@ -134,6 +199,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [OP9](OP9.md) | hosts that restored different backups formed one cluster |
 | [OP12](OP12.md) | a node with a full disk counted as available |
 | [OP13](OP13.md) | a low `--max-rate` failed the backup of an idle cluster |
+| [OP14](OP14.md) | after the loss of one node, bytes of the others could never be read |
 | [OP16](OP16.md) | `replace` in a partition split the cluster |
 | [OP17, OP18](OP17-OP18.md) | a replica that moved back got its former address |
 | [OP19](OP19.md) | with `ip_nonlocal_bind`, `up` started other hosts' processes |
@@ -141,6 +207,11 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [OP21](OP21.md) | two lost disks revived a deposed primary |
 | [OP22](OP22.md) | a backup across a forced recovery held half of a minitransaction |
 | [OP23](OP23.md) | a backup over a slow link kept restarting its copies |
+| [PAGE1, PAGE4](PAGE1-PAGE4.md) | with `--page-cache`, a write up to a page boundary waited for its own page |
+| [PAGE2](PAGE2.md) | a mount loses its lease during its own slow `ftruncate` (open) |
+| [PAGE3](PAGE3.md) | a waiter on a dead mount gives others a false `EDEADLK` (open) |
+| [PAGE5](PAGE5.md) | after a write races another mount's truncation, `sendfile` returns zeros beyond the end (open) |
+| [PAGE6](PAGE6.md) | a periodic signal hides a deadlock across mounts (open) |
 | [PLT1](PLT1.md) | no manager led after an etcd with authentication was restored |
 | [PLT2](PLT2.md) | adding managers on etcd ended all failovers |
 | [PLT3](PLT3.md) | root's commands followed links of the service user |
@@ -148,7 +219,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [PLT5](PLT5.md) | root's `add-nodes` and `restore` left files that the service user could not open |
 | [PLT6](PLT6.md) | the exporter never learned of added managers |
 | [PLT7](PLT7.md) | an application built for 0.2.1 loaded the 0.3.0 library and read wrong attributes |
-| [PLT8](PLT8.md) | the rollback alert misses a rollback that a failover follows (open) |
+| [PLT8](PLT8.md) | the rollback alert missed a rollback that a failover followed |
 | [PLT9](PLT9.md) | a reused IP address made healthy replicas exit across the cluster |
 | [PLT10](PLT10.md) | a slow name server made every process look stopped |
 | [PLT12](PLT12.md) | an edit of `cluster.toml` dropped its access control list |
@@ -182,20 +253,21 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [REP1, OP10, KB11](REP1-OP10-KB11.md) | a copying or lagging follower counted as current |
 | [REP2](REP2.md) | a forced recovery reused a ballot, and later durable updates vanished |
 | [REP3, ST3, CORE5](REP3-ST3-CORE5.md) | one follower's full disk or absence filled the disks of the other replicas |
-| [REP4](REP4.md) | elections alternate between the replicas of a minority |
+| [REP4](REP4.md) | elections alternated between the replicas of a minority |
 | [REP5, OP11, PLT11](REP5-OP11-PLT11.md) | a manager that could not store its state was healthy |
-| [REP6](REP6.md) | without a manager, a disk stall stops a node |
+| [REP6](REP6.md) | without a manager, a disk stall stopped a node |
 | [REP7, ST8](REP7-ST8.md) | a replica with a full disk never exited after SIGTERM |
-| [REP8, OP7](REP8-OP7.md) | a forced recovery applies an update that was reported as aborted |
+| [REP8, OP7](REP8-OP7.md) | a forced recovery applied an update that was reported as aborted |
 | [REP9](REP9.md) | with slow syncs on all replicas, primaries handed over forever |
 | [REP10, W20](REP10-W20.md) | a new leader overwrote what only a late manager knew |
-| [REP11](REP11.md) | a new primary without its manager link is never replaced |
-| [REP13](REP13.md) | one broken link to the leading manager prevents a failover |
-| [REP15](REP15.md) | a failback without a quorum stops a serving node |
+| [REP11](REP11.md) | a new primary without its manager link was never replaced |
+| [REP13](REP13.md) | one broken link to the leading manager prevented a failover |
+| [REP15](REP15.md) | a failback without a quorum stopped a serving node |
 | [REP16](REP16.md) | the managers' consensus lost stored changes |
 | [REP17](REP17.md) | a forced recovery promoted a copy that a catch-up had erased |
 | [REP18, CORE6](REP18-CORE6.md) | a stopping standby took the leader's majority away too early |
-| [SIM1](SIM1.md) | a replica that stops with the leading manager exits before its successor serves (open) |
+| [SIM1](SIM1.md) | a stopping primary exited before its successor served |
+| [SIM2](SIM2.md) | a client kept its data-loss errors after the operator had accepted the loss |
 | [ST1](ST1.md) | one flipped bit made a primary discard its intact image, and replicas erased their copy before they had another |
 | [ST2](ST2.md) | a restart after mostly-zero writes needed memory without a bound |
 | [ST4](ST4.md) | a stalled copy or a slow backup grew the primary's checkpoint file without a bound |
@@ -204,6 +276,10 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [ST7](ST7.md) | a user's file named `log-20270108` in a data directory was overwritten |
 | [ST9](ST9.md) | a follower on disk never freed a chunk that was overwritten with zeros |
 | [ST10](ST10.md) | replicas crashed under the documented `ulimit -v` |
+| [TERM1](TERM1.md) | a forced recovery from a node's current disks truncated their durable updates |
+| [TERM2, TERM4 to TERM7](TERM2-TERM4-TERM5-TERM6-TERM7.md) | an abandoned history still displaced or stopped the current one |
+| [TEST1](TEST1.md) | two concurrent tests chose the same ports |
+| [TEST2](TEST2.md) | `status` was healthy before the first manager knew of the added ones |
 | [TOOL1](TOOL1.md) | `load` overwrote files on an added node |
 | [TOOL2](TOOL2.md) | the first mount after an upgrade from 0.2.1 overwrote other data on an added node |
 | [TOOL3](TOOL3.md) | a second restore kept the cluster id, and an old client read older bytes |
@@ -218,7 +294,18 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [TOOL13](TOOL13.md) | `inspect` ignored a damaged membership file |
 | [UNR1](UNR1.md) | a client refused the bytes of an enlarged node after the managers had lost their state |
 | [UNR2](UNR2.md) | Ctrl-C could leak a Python call |
+| [VOTE1, VOTE2, VOTE3](VOTE1-VOTE2-VOTE3.md) | three delays of the relays |
+| [VOTE4](VOTE4.md) | a client that only awaited a dependency was never relayed |
+| [VOTE5, VOTE9](VOTE5-VOTE9.md) | a relay has no backpressure, and counts its sockets twice (open) |
+| [VOTE6](VOTE6.md) | a broken link and a bad disk of the primary stop a node (partly open) |
+| [VOTE7](VOTE7.md) | `status` gave no remedy for a first start that waits for a bad disk |
 | [W14](W14.md) | with a read lease, a stopped clock gives stale reads |
-| [W15](W15.md) | a primary that only the clients cannot reach is never replaced |
+| [W15](W15.md) | clients that could not reach a healthy primary committed nothing |
+| [W18](W18.md) | ballots can run out, and a copy can repeat (open) |
 | [W23, REC6](W23-REC6.md) | formatted directories counted as intact copies of a node that had served |
 | [W39](W39.md) | a read-only backup could not be inspected or restored |
+| [WIT1](WIT1.md) | one replica with a slow link blocked every restart for ever |
+| [WIT2](WIT2.md) | old disks served if their snapshot was older than a node's first start |
+| [WIT3, WIT5](WIT3-WIT5.md) | a sole replica missed files that were moved, or removed during a repair |
+| [WIT4](WIT4.md) | a restart waited for an added manager that had never run |
+| [WIT6](WIT6.md) | a read of over 8,192 pages failed while the followers' disks were full |
