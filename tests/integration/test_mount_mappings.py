@@ -112,7 +112,8 @@ def test_the_limit_on_writable_pages_drops_only_the_oldest(start_cluster, tmp_pa
                 # An invalidation of the whole file would reach the later pages meanwhile.
                 time.sleep(0.5)
                 assert is_page_resident(memory, 200 << 20)
-    cluster.run("fs", "check")
+    report = cluster.run_json("fs", "check")
+    assert report["consistent"] and report["unlinked_inode_count"] == 0
 
 
 @pytest.mark.skipif(os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE < 6 << 30, reason="needs 6 GiB")
