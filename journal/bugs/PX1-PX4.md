@@ -15,3 +15,5 @@ That alone failed the new test every time. The listener measured its use by the 
 **Cost.** One `poll` per new client, once a server has reached its reserve.
 
 **Test.** `test_idle_clients_leave_the_managers_to_replicas_and_commands`, `test_status_names_the_descriptor_limit_of_a_manager`.
+
+**What remains.** With 1,024 clients at a limit of 1,024, the leader closed the connection of `status` in at least 2 of 6 runs, and was reported as down. Failovers worked. The cause was not found, and no test shows it.

@@ -268,6 +268,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [REP18, CORE6](REP18-CORE6.md) | a stopping standby took the leader's majority away too early |
 | [SIM1](SIM1.md) | a stopping primary exited before its successor served |
 | [SIM2](SIM2.md) | a client kept its data-loss errors after the operator had accepted the loss |
+| [SIM3](SIM3.md) | `replace` is refused in the millisecond after a failback (open) |
 | [ST1](ST1.md) | one flipped bit made a primary discard its intact image, and replicas erased their copy before they had another |
 | [ST2](ST2.md) | a restart after mostly-zero writes needed memory without a bound |
 | [ST4](ST4.md) | a stalled copy or a slow backup grew the primary's checkpoint file without a bound |
