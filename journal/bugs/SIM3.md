@@ -10,4 +10,4 @@
 
 **Cost.** None yet.
 
-**Test.** `SimulationTest.ReplacementDuringAFailbackIsAccepted`, an expected failure that depends on its seed's schedule.
+**Test.** None. `minitx_simulator --seed 52044067` shows it at commit c65ef42, but only in the release build: the sanitizer build passes that seed.

@@ -8,7 +8,6 @@
 
 #include "simulator/rule_names.h"
 #include "simulator/seed_search.h"
-#include "unit/known_bugs.h"
 
 namespace minitx::simulator {
 namespace {
@@ -58,12 +57,6 @@ TEST(SimulationTest, ForcedRecoverySeedsPass) {
     ADD_FAILURE() << "seed=" << failure.seed << " " << failure.message;
   }
   EXPECT_EQ(result.run_count, kQuickSeedCount / 4);
-}
-
-TEST(SimulationTest, ReplacementDuringAFailbackIsAccepted) {
-  const std::string message = run_simulation(52044067).status.message();
-  ASSERT_TRUE(message.empty() || message.starts_with("request_refused")) << message;
-  EXPECT_KNOWN_BUG("SIM3", EXPECT_EQ(message, ""));
 }
 
 TEST(SimulationTest, SeedReproducesRun) {
