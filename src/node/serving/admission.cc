@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMinPeerSilence = 50ms;
 // Each client may use this fraction of max_queued_request_bytes, whatever the others use.
 constexpr size_t kGuaranteedShareDivisor = 4096;
+// The share must fit a small request, since open votes keep their memory while a peer is down.
+constexpr size_t kMinGuaranteedShareBytes = 1024;
 // Every checkpoint copies the retained bytes in one step, which delays all requests.
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20;
 // An update leaves this multiple of its own retained bytes free, so that large results cannot stop
@@ -58,7 +60,8 @@ Status Admission::check_arrival(const Request& request, const MemoryUsage& usage
   // leave 1/(n+1) of it to the others.
   const size_t max_bytes = context_.settings.max_queued_request_bytes;
   if (usage.node_bytes + usage.client_bytes > max_bytes &&
-      usage.client_bytes + request.encoded_prepare.size() > max_bytes / kGuaranteedShareDivisor) {
+      usage.client_bytes + request.encoded_prepare.size() >
+          std::max(max_bytes / kGuaranteedShareDivisor, kMinGuaranteedShareBytes)) {
     return make_error(StatusCode::kUnavailable,
                       "node overloaded: node_id={} queued_bytes={} client_queued_bytes={} "
                       "max_queued_request_bytes={}",

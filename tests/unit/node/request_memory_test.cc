@@ -37,5 +37,19 @@ TEST_F(RequestMemoryTest, ReadsOfVotesCount) {
   expect_refusal(Minitransaction().read(0, 0, kReadBytes).read(1, 0, 1), kReadBytes);
 }
 
+TEST(SmallRequestMemoryTest, OpenVotesOfOtherClientsGetNoSmallUpdateRefused) {
+  constexpr uint64_t kMaxQueuedBytes = 64 << 10;
+  ScriptedCluster cluster(2, kReadBytes, {.max_queued_request_bytes = kMaxQueuedBytes});
+  ScriptedClient voter(cluster, 1);
+  ScriptedClient::Attempt attempt =
+      voter.create_attempt(Minitransaction().read(0, 8, kMaxQueuedBytes).add(1, 0, 1));
+  ASSERT_EQ(voter.deliver_prepare(attempt, 0), Verdict::kYes);
+  ScriptedClient client(cluster, 2);
+  EXPECT_EQ(client.execute_transaction(Minitransaction().write(0, 1 << 20, Bytes(64, 'x'))),
+            Verdict::kCommitted);
+  EXPECT_EQ(client.execute_transaction(Minitransaction().write(0, 1 << 20, Bytes(1024, 'x'))),
+            Verdict::kRefused);
+}
+
 }  // namespace
 }  // namespace minitx

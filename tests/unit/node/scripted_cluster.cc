@@ -43,8 +43,9 @@ class ScriptedCluster::Greeter final : public ConnectionHandler {
   std::unique_ptr<Connection> connection_;
 };
 
-ScriptedCluster::ScriptedCluster(NodeId node_count, uint64_t node_bytes) {
+ScriptedCluster::ScriptedCluster(NodeId node_count, uint64_t node_bytes, const Settings& settings) {
   world_.get_network().get_options().delay = {5us, 5us};
+  config_.settings = settings;
   config_.settings.client_expiry = 1s;
   for (NodeId node_id = 0; node_id < node_count; ++node_id) {
     const std::string address = fmt::format("host{}:1", node_id);

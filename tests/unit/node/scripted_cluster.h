@@ -59,7 +59,8 @@ class ManualLog final : public ReplicatedLog {
 
 class ScriptedCluster {
  public:
-  explicit ScriptedCluster(NodeId node_count, uint64_t node_bytes = kScriptedNodeBytes);
+  explicit ScriptedCluster(NodeId node_count, uint64_t node_bytes = kScriptedNodeBytes,
+                           const Settings& settings = {});
 
   void run_for(Duration duration) { world_.run_for(duration); }
   // Runs long enough for two round trips.
