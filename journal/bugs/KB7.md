@@ -14,8 +14,8 @@ known persisted LSN.
 
 **What remains.** (a) In one run an update becomes durable, every process that saw it ends, and the disks are reverted. In another there is
 no update and no revert. All surviving bytes are equal, and the second run must serve. The same holds in (c) until the client reaches
-the manager: a node that waited for every client that may exist would never restart. If the managers were reverted too and reused the
-ballot, the client's proof names no term, so it stops nothing; adding the term id to it is untried. In (e) the reverted replicas are in a valid earlier state,
+the manager: a node that waited for every client that may exist would never restart.
+In (e) the reverted replicas are in a valid earlier state,
 and may serve without a manager. The check also misses a log that regains its length before the next report; that is a limit of
 the check, and nothing better was tried.
 

@@ -1,4 +1,4 @@
-# LOCK1: a forced recovery splits an update of other nodes if its only witness is absent (open)
+# LOCK1: a forced recovery splits an update of other nodes if its only witness is absent
 
 **Found by** an independent model-run test of the fix of [NODE1](NODE1-NODE5.md). 0.3.0 has it too.
 
@@ -8,6 +8,9 @@
 
 **Failed attempt.** Undoing nothing while a witness is absent fixes this, but splits the early updates in flight whenever the last disk does not lag (TERM3). The running servers have the same state in both cases. The undo stays the default, because only the case without lag can end with consistent data; `--old-disks` selects the other rule.
 
-**Not tried.** Refusing the command until the witness returns or the operator chooses a rule.
+**Fix.** Before it stores an acceptance under which the nodes undo dependents although fewer than half of the disks remain, the manager needs an answer from every other node.
+The command is refused while one is absent, and the election waits if one stops answering. The operator can override that with either rule: `--old-disks` or `--ignore-absent-nodes`.
 
-**Test.** `NodesAgreeIfOnlyAnAbsentNodeKnowsThatTheLastDiskLags`, an expected failure.
+**Cost.** Availability: after the loss of two of three hosts, both must be replaced before the command works without an option. One more poll per such recovery; not measured.
+
+**Test.** `NodesAgreeIfOnlyAnAbsentNodeKnowsThatTheLastDiskLags` and `PausedWitnessTest`.

@@ -1,4 +1,4 @@
-# LOCK6: a client's proof stops no node if the managers were reverted too (open)
+# LOCK6: a client's proof stops no node if the managers were reverted too
 
 **Found by** an independent model-run test of the fixes for contention, witnesses and root's commands.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The client keeps only its latest proof ([KB7](KB7.md)). That belongs to a ballot which the reverted managers have used again, and names no term.
 
-**Fix.** None was tried, for lack of time. The proof could cover the term id, and the client could keep one proof per ballot.
+**Fix.** The proof covers the term id. A client sends it after a data loss, and after an entry with a lower ballot than one it knows.
+If the manager's log lacks that term, it stores the last possible LSN of that ballot as persisted, which no log reaches, and issues a higher ballot.
+The node then waits until an operator accepts the loss.
 
-**Cost.** None yet.
+**Cost.** After a deliberate revert of a whole cluster, a client that kept running stops each node that it has used until `force-recovery`. 8 bytes per claim, and no more in replies.
 
-**Test.** `RecoveryKnownBugsTest.ClientOfALaterBallotStopsARevertedCluster`, an expected failure.
+**Test.** `RevertedClusterTest`, `ClientStopsAClusterThatIsRevertedAcrossSkippedBallots` and `test_client_detects_a_reverted_cluster_that_reuses_a_ballot`.
+`FalseClaimDoesNotDelayTheNextElection` sends a valid proof with another term id.

@@ -1,4 +1,4 @@
-# LOG3: a sole replica that is upgraded on a full disk serves no reads (open)
+# LOG3: a sole replica that is upgraded on a full disk serves no reads
 
 **Found by** an independent model-run test of the fix of [ADM3](ADM3.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The first record of a ballot is persisted only once `log.confirmation` is written, and an older directory lacks that file.
 
-**Fix.** None was tried. The node serves once a block is free.
+**Fix.** While that file's write waits for space, the replica stores the same synced end in its metadata, which it overwrites in place.
 
-**Cost.** None.
+**Cost.** Until then a confirmation syncs two files instead of one. Not measured.
 
-**Test.** `DamageTest.SoleReplicaWithoutAConfirmationServesReadsOnAFullDisk` is expected to fail.
+**Test.** `DamageTest.SoleReplicaWithoutAConfirmationServesReadsOnAFullDisk`.

@@ -385,9 +385,13 @@ StatusOr<std::unique_ptr<AdministrationClient::Exchange>> AdministrationClient::
       }
     }
     if (loop_->read_clock() >= deadline) {
-      return make_error(StatusCode::kUnavailable, "no manager accepted the request; {}: {}",
-                        config_.managers.front().address,
-                        exchanges.front()->get_status().message());
+      // Only the leader's refusal has the reason.
+      std::string message = "no manager accepted the request";
+      for (size_t index = 0; index < exchanges.size(); ++index) {
+        message += fmt::format("; {}: {}", config_.managers[index].address,
+                               exchanges[index]->get_status().message());
+      }
+      return Status(StatusCode::kUnavailable, message);
     }
     if (discovers_managers_ && loop_->read_clock() >= discovery_time &&
         std::ranges::none_of(exchanges, &Exchange::was_refused)) {

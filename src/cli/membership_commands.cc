@@ -25,6 +25,7 @@ struct MembershipOptions {
   bool accepts_data_loss = false;
   bool has_old_disks = false;
   bool is_node_lost = false;
+  bool ignores_absent_nodes = false;
 };
 
 std::vector<Host> list_replica_hosts(const ClusterConfig& config) {
@@ -158,10 +159,11 @@ Status force_recovery(const MembershipOptions& options, MembershipEditor& editor
                       "directory may be an earlier copy",
                       *options.node_id);
   }
-  MINITX_RETURN_IF_ERROR(editor.get_client()
-                             .apply_change(ForceRecovery{*options.node_id, options.has_old_disks,
-                                                         options.is_node_lost})
-                             .status());
+  MINITX_RETURN_IF_ERROR(
+      editor.get_client()
+          .apply_change(ForceRecovery{*options.node_id, options.has_old_disks, options.is_node_lost,
+                                      options.ignores_absent_nodes})
+          .status());
   fmt::print("forced the recovery of node {}\n", *options.node_id);
   return {};
 }
@@ -213,6 +215,8 @@ void register_membership_commands(CLI::App& app) {
   force.add_option("--node", options->node_id, "Node id")->required();
   force.add_flag("--old-disks", options->has_old_disks,
                  "A data directory may be a snapshot or another earlier copy");
+  force.add_flag("--ignore-absent-nodes", options->ignores_absent_nodes,
+                 "Assume that no absent node knows of an update that the remaining disks lack");
   force.add_flag("--lost", options->is_node_lost,
                  "Every copy is lost: restart the node with all bytes zero");
   force.add_flag("--accept-data-loss", options->accepts_data_loss,

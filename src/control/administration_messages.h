@@ -133,7 +133,10 @@ struct ForceRecovery {
   bool has_old_disks = false;
   // The node restarts with all bytes zero. Refused unless every replica runs on a blank directory.
   bool is_node_lost = false;
-  MINITX_FIELDS(node_id, has_old_disks, is_node_lost)
+  // Without this, a recovery from fewer than half of the disks needs the answer of every other
+  // node, unless those disks are known or declared to be old.
+  bool ignores_absent_nodes = false;
+  MINITX_FIELDS(node_id, has_old_disks, is_node_lost, ignores_absent_nodes)
 };
 
 // From a manager: stored state that the leader may lack. The leader stores it

@@ -107,13 +107,12 @@ void Coordinator::handle_server_answer(bool is_manager) {
 
 void Coordinator::claim_data_losses() {
   for (const auto& [node_id, lsn] : durability_.get_data_losses()) {
-    DataLossClaim claim{node_id, lsn};
-    if (node_id < get_nodes().size()) {
-      const DataLossClaim& proven = links_.get_link(node_id).get_proven_lsn();
-      if (is_data_loss(durability_.get_failure_log(), node_id, proven.persisted_lsn))
-        claim = proven;
-    }
-    subscription_.send_claim(claim);
+    subscription_.send_claim({node_id, lsn});
+    reverted_node_ids_.insert(node_id);
+  }
+  for (const NodeId node_id : reverted_node_ids_) {
+    if (node_id >= get_nodes().size()) continue;
+    subscription_.send_claim(links_.get_link(node_id).get_proven_lsn());
   }
 }
 
@@ -125,6 +124,7 @@ void Coordinator::handle_subscription_failure(const Status& reason) {
 void Coordinator::handle_link_up(NodeId node_id) {
   NodeLink& link = links_.get_link(node_id);
   if (link.is_ready() && unreported_node_ids_.erase(node_id) > 0) link.send(RollbackReport{});
+  if (link.is_ready()) reverted_node_ids_.erase(node_id);
   runner_.handle_link_up(node_id);
   handle_outcomes();
 }
@@ -426,6 +426,11 @@ Status Coordinator::merge_failure_entries(const FailureEntries& message) {
                       "the cluster was restored from a backup after this client's "
                       "failure_epoch={}; connect again",
                       get_failure_epoch());
+  }
+  for (const FailureEntry& entry : *entries) {
+    const FailureEntry* latest = durability_.get_failure_log().find_latest_entry(entry.node_id);
+    if (latest != nullptr && entry.ballot < latest->ballot)
+      reverted_node_ids_.insert(entry.node_id);
   }
   durability_.append_failure_entries(*entries);
   for (const SessionId session_id : get_sorted_keys(sessions_)) {

@@ -43,6 +43,12 @@ bool has_blocking_copies(std::span<const ReplicaStatus> statuses) {
          get_blocking_count(statuses.size());
 }
 
+// With kRevocations the log may lack persisted records, and the nodes undo their dependents. A node
+// that has seen such a record persisted cannot, so its evidence must precede the choice of `scope`.
+bool needs_all_nodes(const ForceRecovery& request, AcceptanceScope scope) {
+  return scope == AcceptanceScope::kRevocations && !request.ignores_absent_nodes;
+}
+
 void move_statistics(ReplicaStatus& source, ReplicaStatus& destination) {
   destination.lock_count = source.lock_count;
   destination.statistics = std::move(source.statistics);
@@ -421,18 +427,21 @@ void NodeSupervisor::reset_consultation() {
   ++consultation_id_;
 }
 
-bool NodeSupervisor::needs_witnesses() const {
+WitnessSet NodeSupervisor::get_required_witnesses() const {
+  if (is_forced()) return forced_recovery_->witnesses;
   const size_t voter_count = std::ranges::count_if(
       replicas_, [](const ReplicaView& replica) { return is_voter(replica.report.status); });
-  return !is_forced() && finished_ballot_ != get_entry_ballot() &&
-         voter_count < get_blocking_count(replicas_.size());
+  return finished_ballot_ != get_entry_ballot() &&
+                 voter_count < get_blocking_count(replicas_.size())
+             ? WitnessSet::kNodesAndManagers
+             : WitnessSet::kNone;
 }
 
 bool NodeSupervisor::consult_peers() {
   if (get_entry_ballot() == 0) return true;
   if (consultation_state_ == ConsultationState::kNotStarted) {
     consultation_state_ = ConsultationState::kRunning;
-    detector_.consult_peers(node_id_, needs_witnesses(), [this, id = consultation_id_] {
+    detector_.consult_peers(node_id_, get_required_witnesses(), [this, id = consultation_id_] {
       if (id != consultation_id_) return;
       consultation_state_ = ConsultationState::kFinished;
       advance();
@@ -502,7 +511,14 @@ bool NodeSupervisor::prepare_forced_promotion(size_t index) {
     forced_recovery_.reset();
     return false;
   }
-  if (!accept_loss(choose_acceptance_scope())) return false;
+  const AcceptanceScope scope =
+      choose_acceptance_scope(forced_recovery_->request, get_fenced_statuses());
+  if (needs_all_nodes(forced_recovery_->request, scope) &&
+      std::exchange(forced_recovery_->witnesses, WitnessSet::kNodes) != WitnessSet::kNodes) {
+    reset_consultation();
+    if (!consult_peers()) return false;
+  }
+  if (!accept_loss(scope)) return false;
   if (surviving_lsn == best.end_lsn) return true;
   // The replica's next report leads to a new ranking.
   forced_recovery_->end_lsn =
@@ -534,12 +550,13 @@ Status NodeSupervisor::check_truncation(size_t index, Lsn surviving_lsn) const {
                     surviving_lsn);
 }
 
-AcceptanceScope NodeSupervisor::choose_acceptance_scope() const {
-  const ForceRecovery& request = forced_recovery_->request;
-  if (request.has_old_disks || request.is_node_lost || find_missing_updates()) {
+AcceptanceScope NodeSupervisor::choose_acceptance_scope(
+    const ForceRecovery& request, std::span<const ReplicaStatus> statuses) const {
+  if (request.has_old_disks || request.is_node_lost ||
+      find_missing_updates(statuses, find_quorum(statuses, true))) {
     return AcceptanceScope::kDependencies;
   }
-  if (has_blocking_copies(get_fenced_statuses())) return AcceptanceScope::kWitnesses;
+  if (has_blocking_copies(statuses)) return AcceptanceScope::kWitnesses;
   return AcceptanceScope::kRevocations;
 }
 
@@ -604,7 +621,11 @@ void NodeSupervisor::schedule_failback() {
 std::optional<std::string> NodeSupervisor::find_missing_updates() const {
   if (open_ballot_ == 0) return std::nullopt;
   const std::vector<ReplicaStatus> statuses = get_fenced_statuses();
-  const QuorumKind quorum = find_quorum(statuses, is_forced());
+  return find_missing_updates(statuses, find_quorum(statuses, is_forced()));
+}
+
+std::optional<std::string> NodeSupervisor::find_missing_updates(
+    std::span<const ReplicaStatus> statuses, QuorumKind quorum) const {
   if (quorum == QuorumKind::kNone) return std::nullopt;
   const Report& best = replicas_[choose_primary(statuses, quorum, std::nullopt)].report;
   if (auto reason = detector_.find_missing_updates(node_id_, best.end_lsn)) return reason;
@@ -676,6 +697,15 @@ Status NodeSupervisor::force_recovery(const ForceRecovery& request) {
   MINITX_RETURN_IF_ERROR(check_truncation(
       best_index,
       find_surviving_lsn(keeper_.get_state().failure_log, node_id_, best, persisted_lsns)));
+  if (const std::optional<NodeId> absent_id = detector_.find_absent_node(node_id_);
+      absent_id && needs_all_nodes(request, choose_acceptance_scope(request, status.replicas))) {
+    return make_error(StatusCode::kUnavailable,
+                      "fewer than half of the node's disks remain, and an absent node may know of "
+                      "durable updates that they lack; start or replace that node's replicas; "
+                      "otherwise pass --old-disks if the disks may have lagged, or "
+                      "--ignore-absent-nodes if they did not: node_id={} absent_node_id={}",
+                      node_id_, *absent_id);
+  }
   spdlog::warn("recovery is forced: node_id={}", node_id_);
   forced_recovery_ = {best.end_lsn, request, persisted_lsns};
   const Ballot skip =
@@ -750,8 +780,8 @@ NodeStatus NodeSupervisor::get_status() const {
     status.wait_reason = "the manager is asking the other nodes whether the data directory is old";
     const std::optional<std::string> witness = detector_.find_absent_witness(node_id_);
     // Until the replicas are fenced, their logs have not been compared with the known LSN.
-    if (witness && needs_witnesses() &&
-        find_quorum(get_fenced_statuses(), false) != QuorumKind::kNone) {
+    if (witness && get_required_witnesses() != WitnessSet::kNone &&
+        find_quorum(get_fenced_statuses(), is_forced()) != QuorumKind::kNone) {
       status.wait_reason = fmt::format(
           "the restart waits for {}, which may know of durable updates that this node lacks",
           *witness);

@@ -76,6 +76,7 @@ class NodeSupervisor {
     ForceRecovery request;
     // list_persisted_lsns before the acceptance, which lets the detector forget lost ones.
     std::vector<Lsn> persisted_lsns;
+    WitnessSet witnesses = WitnessSet::kNone;
   };
 
   enum class ConsultationState : uint8_t { kNotStarted, kRunning, kFinished };
@@ -102,13 +103,15 @@ class NodeSupervisor {
   bool is_fenced(const ReplicaView& replica) const;
   // Returns why the best log of a quorum of fenced replicas must not serve (S14).
   std::optional<std::string> find_missing_updates() const;
+  std::optional<std::string> find_missing_updates(std::span<const ReplicaStatus> statuses,
+                                                  QuorumKind quorum) const;
   std::string describe_missing_replicas(std::span<const ReplicaStatus> statuses) const;
 
   // Describes a server that may know that this node, whose copies are blank, has served before.
   std::optional<std::string> find_first_start_witness() const;
 
-  // Returns whether only other nodes can tell that the fenced replicas have every persisted record.
-  bool needs_witnesses() const;
+  // Returns the servers that must tell whether the fenced replicas have every persisted record.
+  WitnessSet get_required_witnesses() const;
 
   // Returns a replica that delays the node's first failure entry, after which its blank copy would
   // count as a lost disk.
@@ -125,7 +128,8 @@ class NodeSupervisor {
   // Returns whether a forced election may promote the replica at `index` now. Otherwise it starts
   // the step that must precede that.
   bool prepare_forced_promotion(size_t index);
-  AcceptanceScope choose_acceptance_scope() const;
+  AcceptanceScope choose_acceptance_scope(const ForceRecovery& request,
+                                          std::span<const ReplicaStatus> statuses) const;
   // Appends an acceptance for the stored ballot, unless there is one. Returns whether it is stored.
   bool accept_loss(AcceptanceScope scope);
   Status check_lost_node() const;

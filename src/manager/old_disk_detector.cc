@@ -80,6 +80,13 @@ std::optional<std::string> OldDiskDetector::find_missing_updates(NodeId node_id,
         "directories: reused_ballot={}",
         get_failure_log().get_reused_ballot(node_id));
   }
+  if (get_lsn_index(persisted_lsn) == kMaxLsnIndex &&
+      !is_loss_accepted(get_failure_log(), node_id, persisted_lsn)) {
+    return fmt::format(
+        "durable updates are lost, because the node has served from a reverted state: "
+        "reverted_ballot={}",
+        get_lsn_ballot(persisted_lsn));
+  }
   if (has_confirmed_loss(node_id)) {
     return fmt::format(
         "durable updates are lost, because the node restarted on an old data directory while the "
@@ -100,21 +107,34 @@ void OldDiskDetector::record_answer(NodeId node_id, uint64_t poll_id) {
 
 bool OldDiskDetector::awaits_answer(NodeId node_id, const Consultation& consultation,
                                     NodeId witness_id) const {
-  const NodeEvidence& witness = nodes_[witness_id];
-  return witness_id != node_id && witness.answered_poll_id < consultation.first_poll_id &&
-         (witness.is_inherited || get_failure_log().find_latest_entry(witness_id) != nullptr);
+  return witness_id != node_id &&
+         nodes_[witness_id].answered_poll_id < consultation.first_poll_id &&
+         may_have_served(witness_id);
+}
+
+bool OldDiskDetector::may_have_served(NodeId node_id) const {
+  return nodes_[node_id].is_inherited || get_failure_log().find_latest_entry(node_id) != nullptr;
+}
+
+std::optional<NodeId> OldDiskDetector::find_absent_node(NodeId node_id) const {
+  for (NodeId other_id = 0; other_id < nodes_.size(); ++other_id) {
+    if (other_id != node_id && !nodes_[other_id].is_present && may_have_served(other_id)) {
+      return other_id;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> OldDiskDetector::find_absent_witness(NodeId node_id) const {
   const auto found = consultations_.find(node_id);
-  if (found == consultations_.end() || !found->second.awaits_witnesses ||
+  if (found == consultations_.end() || found->second.witnesses == WitnessSet::kNone ||
       std::ranges::binary_search(open_poll_ids_, found->second.first_poll_id)) {
     return std::nullopt;
   }
   for (NodeId witness_id = 0; witness_id < nodes_.size(); ++witness_id) {
     if (awaits_answer(node_id, found->second, witness_id)) return describe_replicas(witness_id);
   }
-  return find_unmerged_witness();
+  return found->second.witnesses == WitnessSet::kNodes ? std::nullopt : find_unmerged_witness();
 }
 
 std::optional<std::string> OldDiskDetector::find_unmerged_witness() const {
@@ -132,10 +152,10 @@ std::vector<NodeId> OldDiskDetector::list_consulted_nodes() const {
   return node_ids;
 }
 
-void OldDiskDetector::consult_peers(NodeId node_id, bool awaits_witnesses, Task on_done) {
+void OldDiskDetector::consult_peers(NodeId node_id, WitnessSet witnesses, Task on_done) {
   nodes_[node_id].consulted_ballot = get_failure_log().find_latest_entry(node_id)->ballot;
   if (is_rule_enabled(SafetyRule::kPeerConsultation)) {
-    consultations_[node_id] = {request_poll(node_id), awaits_witnesses, std::move(on_done)};
+    consultations_[node_id] = {request_poll(node_id), witnesses, std::move(on_done)};
   } else {
     consultations_[node_id] = {.on_done = std::move(on_done)};
     consultation_timer_.defer([this] { advance_consultations(); });
@@ -169,14 +189,44 @@ void OldDiskDetector::advance_consultations() {
   consultation_timer_.start_after(kPresenceCheckInterval, [this] { advance_consultations(); });
 }
 
+void OldDiskDetector::record_reverted_ballot(NodeId node_id, Ballot ballot) {
+  // No log has this record, so every election and every later failure entry lacks it.
+  const Lsn lsn = make_lsn(ballot, kMaxLsnIndex);
+  if (nodes_[node_id].persisted_lsn == lsn || is_loss_accepted(get_failure_log(), node_id, lsn)) {
+    return;
+  }
+  raise_persisted_lsn(node_id, lsn);
+  store_persisted_lsn(node_id);
+  // Fences the primary, and makes the acceptance of the next forced recovery cover `ballot`.
+  Ballot& issued_ballot = keeper_.modify_state().ballots[node_id].ballot;
+  issued_ballot = std::clamp(ballot + 1, issued_ballot, kMaxBallot);
+  poll_replicas_(node_id, [] {});
+}
+
+bool OldDiskDetector::has_unknown_term(const DataLossClaim& claim) const {
+  const Ballot ballot = get_lsn_ballot(claim.persisted_lsn);
+  // Otherwise the manager may still adopt the term's entry from a replica.
+  bool is_log_complete = nodes_[claim.node_id].is_present;
+  for (const FailureEntry& entry : get_failure_log().get_entries_after(0)) {
+    if (entry.node_id != claim.node_id) continue;
+    if (entry.ballot == ballot && entry.term_id == claim.term_id) return false;
+    is_log_complete |= entry.ballot >= ballot;
+  }
+  return is_log_complete;
+}
+
 bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {
   if (claim.node_id >= nodes_.size()) return false;
-  if (!has_confirmed_loss(claim.node_id) &&
-      is_data_loss(get_failure_log(), claim.node_id, claim.persisted_lsn) && prover_ &&
-      claim.persistence_proof == prover_->compute_proof(claim.node_id, claim.persisted_lsn)) {
-    raise_persisted_lsn(claim.node_id, claim.persisted_lsn);
-    // The node's supervisor acts on the reports that this requests.
-    poll_replicas_(claim.node_id, [] {});
+  if (!has_confirmed_loss(claim.node_id) && prover_ &&
+      claim.persistence_proof ==
+          prover_->compute_proof(claim.node_id, claim.persisted_lsn, claim.term_id)) {
+    if (is_data_loss(get_failure_log(), claim.node_id, claim.persisted_lsn)) {
+      raise_persisted_lsn(claim.node_id, claim.persisted_lsn);
+      // The node's supervisor acts on the reports that this requests.
+      poll_replicas_(claim.node_id, [] {});
+    } else if (has_unknown_term(claim)) {
+      record_reverted_ballot(claim.node_id, get_lsn_ballot(claim.persisted_lsn));
+    }
   }
   if (get_lsn_ballot(claim.persisted_lsn) <= get_lsn_ballot(get_claimed_lsn(claim.node_id)) ||
       !is_data_loss(get_failure_log(), claim.node_id, claim.persisted_lsn)) {

@@ -15,6 +15,9 @@
 
 namespace minitx {
 
+// The absent servers for which a consultation waits without a timeout.
+enum class WitnessSet : uint8_t { kNone, kNodes, kNodesAndManagers };
+
 // Precondition of all methods but verify_claim: `node_id` was passed to add_node.
 class OldDiskDetector {
  public:
@@ -43,6 +46,9 @@ class OldDiskDetector {
   // counts as a persisted LSN only against the restart that consult_peers checks; if it is already
   // lost, it is a claim.
   void raise_durable_vote_lsn(NodeId node_id, Lsn lsn);
+  // The node's log lacks records of `ballot` whose LSNs it may have used again. Stops the node
+  // until an operator accepts the loss.
+  void record_reverted_ballot(NodeId node_id, Ballot ballot);
   Lsn get_persisted_lsn(NodeId node_id) const { return nodes_[node_id].persisted_lsn; }
   // These skip the delay of persisted_lsn_store_interval.
   void store_persisted_lsn(NodeId node_id);
@@ -61,11 +67,12 @@ class OldDiskDetector {
   std::optional<std::string> find_absent_witness(NodeId node_id) const;
   // Describes a node or manager that may know more than the leader's state.
   std::optional<std::string> find_unmerged_witness() const;
+  // Returns a node other than `node_id` that may have served, and is not present.
+  std::optional<NodeId> find_absent_node(NodeId node_id) const;
   std::vector<NodeId> list_consulted_nodes() const;
-  // Polls the other nodes, and then runs `on_done`. With `awaits_witnesses`, it waits without a
-  // timeout until each has answered. Drops the task of an earlier call for the node.
+  // Polls the other nodes, and then runs `on_done`. Drops the task of an earlier call for the node.
   // Precondition: the node has a failure entry.
-  void consult_peers(NodeId node_id, bool awaits_witnesses, Task on_done);
+  void consult_peers(NodeId node_id, WitnessSet witnesses, Task on_done);
 
   // Polls the replicas, once per node and ballot. Returns false if the node id is invalid.
   bool verify_claim(const DataLossClaim& claim);
@@ -85,11 +92,14 @@ class OldDiskDetector {
   };
   struct Consultation {
     uint64_t first_poll_id = 0;
-    bool awaits_witnesses = false;
+    WitnessSet witnesses = WitnessSet::kNone;
     Task on_done;
   };
 
   const FailureLog& get_failure_log() const { return keeper_.get_state().failure_log; }
+  // Returns whether the node's history lacks the term that `claim` names.
+  bool has_unknown_term(const DataLossClaim& claim) const;
+  bool may_have_served(NodeId node_id) const;
   bool awaits_answer(NodeId node_id, const Consultation& consultation, NodeId witness_id) const;
   uint64_t request_poll(NodeId node_id);
   void advance_consultations();

@@ -8,14 +8,16 @@
 
 namespace minitx {
 
-// Subscriber to manager: the client has seen `persisted_lsn`, and a failure entry has lost it. Not
-// answered. The manager stops the node if the proof is valid, or if a replica confirms a loss.
+// Subscriber to manager: the client has seen `persisted_lsn`, and a failure entry contradicts what
+// it has seen. Not answered. The manager stops the node if a valid proof names a lost record or an
+// unknown term, or if a replica confirms a loss.
 struct DataLossClaim {
   static constexpr MessageType kType = 15;
   NodeId node_id = 0;
   Lsn persisted_lsn = 0;
   uint64_t persistence_proof = 0;
-  MINITX_FIELDS(node_id, persisted_lsn, persistence_proof)
+  uint64_t term_id = 0;  // Of the primary that sent the proof.
+  MINITX_FIELDS(node_id, persisted_lsn, persistence_proof, term_id)
 };
 
 // Returns the marker entry by which an operator accepts the loss of any records that `node_id`

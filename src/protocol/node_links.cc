@@ -375,9 +375,13 @@ Status NodeLink::receive_message(ByteView input, Message& message, Handler handl
   }
   if constexpr (requires { message.persisted_lsn; }) {
     if constexpr (requires { message.persistence_proof; }) {
-      if (message.persistence_proof != 0 && !is_data_loss(links_.durability_.get_failure_log(),
-                                                          node_id_, proven_lsn_.persisted_lsn)) {
-        proven_lsn_ = {node_id_, message.persisted_lsn, message.persistence_proof};
+      const DurabilityTable& durability = links_.durability_;
+      if (message.persistence_proof != 0 && !durability.get_data_losses().contains(node_id_)) {
+        const FailureEntry* entry = durability.get_failure_log().find_latest_entry(node_id_);
+        if (entry != nullptr && entry->ballot == get_lsn_ballot(message.persisted_lsn)) {
+          proven_lsn_ = {node_id_, message.persisted_lsn, message.persistence_proof,
+                         entry->term_id};
+        }
       }
     }
     links_.observer_.handle_persisted_lsn(node_id_, message.persisted_lsn);
@@ -454,7 +458,7 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
   if (is_ballot_reused_) {
     handle_close(make_error(StatusCode::kDataLoss,
                             "data loss: the node and the managers restarted on old data "
-                            "directories; a new client accepts the loss: reused_ballot={}",
+                            "directories; tell the operator, and connect again: reused_ballot={}",
                             welcome_ballot_));
     return;
   }

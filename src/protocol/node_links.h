@@ -52,7 +52,7 @@ class NodeLink final : private ConnectionHandler {
   bool is_ready() const { return token_ != 0; }
   // Precondition: is_ready().
   Token get_token() const { return token_; }
-  // The latest persisted LSN with a proof. One that is a data loss stays until that is accepted.
+  // The latest persisted LSN with a proof. It stays while the node has a data loss.
   const DataLossClaim& get_proven_lsn() const { return proven_lsn_; }
   // A Query needs no token of this connection, so after a failover it directly follows the Hello.
   bool accepts_queries() const { return accepts_queries_; }

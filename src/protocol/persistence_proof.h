@@ -11,12 +11,13 @@ class PersistenceProver {
   explicit PersistenceProver(const ClusterConfig& config)
       : key_(encode(config.cluster_id) + config.server_secret) {}
 
-  // Returns a truncated HMAC. Repeating the last call costs nothing.
-  uint64_t compute_proof(NodeId node_id, Lsn persisted_lsn);
+  // Returns a truncated HMAC. Repeating the last call costs nothing. `term_id` is that of the
+  // failure entry of the ballot of `persisted_lsn`.
+  uint64_t compute_proof(NodeId node_id, Lsn persisted_lsn, uint64_t term_id);
 
  private:
   Bytes key_;
-  std::optional<std::pair<NodeId, Lsn>> last_arguments_;
+  std::optional<std::tuple<NodeId, Lsn, uint64_t>> last_arguments_;
   uint64_t last_proof_ = 0;
 };
 

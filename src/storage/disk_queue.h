@@ -33,6 +33,9 @@ class DiskQueue {
   void push_sync(const std::unique_ptr<File>& file);
   void push_directory_sync();
 
+  // Returns whether the current operation has failed with kResourceExhausted.
+  bool is_blocked() const { return is_blocked_; }
+
  private:
   struct Entry {
     Operation operation;

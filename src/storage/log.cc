@@ -123,14 +123,24 @@ void Log::flush() {
 }
 
 void Log::confirm_synced_records() {
-  if (confirmation_writer_.is_writing() || is_damaged() || synced_end_.sequence == 0 ||
-      confirmation_file_lsn_ == get_synced_lsn()) {
+  if (is_damaged() || synced_end_.sequence == 0 || confirmation_file_lsn_ == get_synced_lsn()) {
     return;
   }
-  confirmation_writer_.store_end(synced_end_, [this, lsn = get_synced_lsn()] {
-    confirmation_file_lsn_ = lsn;
+  const auto on_durable = [this, lsn = get_synced_lsn()] {
+    confirmation_file_lsn_ = std::max(confirmation_file_lsn_, lsn);
     update_confirmed_lsn();
     on_synced_();
+  };
+  if (!confirmation_writer_.is_writing())
+    return confirmation_writer_.store_end(synced_end_, on_durable);
+  // A new confirmation file needs a free block, but the metadata is overwritten in place.
+  if (!confirmation_writer_.is_blocked() || std::exchange(is_confirming_in_metadata_, true)) return;
+  sequence_queue_.push([this, end = synced_end_](DiskCallback callback) {
+    store_sequence_(end, std::move(callback));
+  });
+  sequence_queue_.push_task([this, on_durable] {
+    is_confirming_in_metadata_ = false;
+    on_durable();
   });
 }
 

@@ -143,12 +143,13 @@ class Log {
   Lsn last_lsn_;
   Lsn sealed_lsn_;
   Lsn confirmed_lsn_ = 0;
-  // The last record that the confirmation file covers.
+  // The last record that the confirmation file covers, or the metadata in its place.
   Lsn confirmation_file_lsn_ = 0;
   NewestSegment synced_end_;
   // Of the durable NewestSegment.
   uint64_t stored_sequence_ = 0;
   bool is_storing_sequence_ = false;
+  bool is_confirming_in_metadata_ = false;
   uint64_t position_ = 0;
   uint64_t checkpoint_position_ = 0;
 

@@ -18,6 +18,7 @@ class LogConfirmationWriter {
   explicit LogConfirmationWriter(StorageContext& context) : queue_(context) {}
 
   bool is_writing() const { return block_.get_size() > 0; }
+  bool is_blocked() const { return queue_.is_blocked(); }
   // Precondition: !is_writing().
   void store_end(const NewestSegment& end, Task on_durable);
 

@@ -207,7 +207,8 @@ void Storage::create_log(LogScan scan) {
 }
 
 void Storage::store_newest_segment(const NewestSegment& segment, DiskCallback callback) {
-  if (newest_segment_.log_id != segment.log_id || newest_segment_.sequence != segment.sequence) {
+  if (newest_segment_.log_id != segment.log_id || newest_segment_.sequence != segment.sequence ||
+      newest_segment_.synced_bytes < segment.synced_bytes) {
     if (newest_segment_.log_id != segment.log_id) stored_persisted_lsn_ = 0;
     newest_segment_ = segment;
     store_metadata();

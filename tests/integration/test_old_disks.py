@@ -273,10 +273,12 @@ def test_client_detects_a_reverted_cluster_that_reuses_a_ballot(cluster, is_loss
         increment_counters(session, 0)
         cluster.stop("--kill")
         restore_directories(cluster, "all")
-        cluster.start()
+        start_processes(cluster)
         with pytest.raises(minitx.DataLossError):
             read_counter(session, 0)
-    assert read_counter_as_new_client(cluster, 0) == 1
+        expect_waiting_node(cluster, "durable updates are lost")
+        force_recovery(cluster)
+        assert read_counter_as_new_client(cluster, 0) == 1
 
 
 def is_readable(session):

@@ -150,8 +150,10 @@ void ReplyQueue::add_watch(Token token, Lsn lsn) {
 uint64_t ReplyQueue::update_reported_lsn(InboundConnection& connection) {
   const Lsn lsn = context_.get_persisted_lsn();
   const bool is_new = std::exchange(connection.reported_lsn, lsn) != lsn;
-  return is_new && connection.is_client() ? context_.prover.compute_proof(context_.node_id, lsn)
-                                          : 0;
+  if (!is_new || !connection.is_client()) return 0;
+  const FailureEntry* entry = context_.state.get_failure_log().find_latest_entry(context_.node_id);
+  return entry == nullptr ? 0
+                          : context_.prover.compute_proof(context_.node_id, lsn, entry->term_id);
 }
 
 void ReplyQueue::send_watermark(InboundConnection& connection) {

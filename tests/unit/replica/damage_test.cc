@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "storage/directory_inspection.h"
-#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -238,9 +237,14 @@ TEST_F(DamageTest, SoleReplicaWithoutAConfirmationServesReadsOnAFullDisk) {
   machine.disk.set_full(true);
   start_machine(machine);
   const TransactionResult result = execute(Minitransaction().read(0, 0, 8));
-  EXPECT_KNOWN_BUG("LOG3", EXPECT_TRUE(result.committed));
+  EXPECT_TRUE(result.committed);
   machine.disk.set_full(false);
   EXPECT_EQ(read_counter(), 1);
+  wait_until_healthy();
+  increment_counter();
+  machine.lose_power();
+  start_machine(machine);
+  EXPECT_EQ(read_counter(), 2);
 }
 
 TEST_F(DamageTest, SoleReplicaStartsWithADamagedConfirmation) {

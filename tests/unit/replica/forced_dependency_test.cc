@@ -172,13 +172,39 @@ TEST_F(ForcedDependencyTest, NodesAgreeIfOnlyAnAbsentNodeKnowsThatTheLastDiskLag
   session_id_ = coordinator_->create_session({});
   start_machine(get_manager());
   for (const NodeId node_id : {0, 2}) start_node(node_id);
-  force_recovery();
+  wait_until_operator_is_needed();
+  world_.run_for(5s);
+  EXPECT_THAT(execute_request(ForceRecovery{0}).message(), testing::HasSubstr("absent_node_id=1"));
   start_node(1);
+  world_.run_for(5s);
+  force_recovery();
   wait_until_healthy();
   ASSERT_EQ(read_counter(1), 1);
-  const uint64_t counter = read_counter(2);
-  EXPECT_KNOWN_BUG("LOCK1", EXPECT_EQ(counter, 1));
+  EXPECT_EQ(read_counter(2), 1);
 }
+
+// The parameter is whether the operator overrides the wait.
+class PausedWitnessTest : public ForcedDependencyTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(PausedWitnessTest, RecoveryFromTheLastDiskWaitsForAnAttachedNodeThatDoesNotAnswer) {
+  start_three_nodes(3);
+  for (const size_t index : {0, 1, 2}) get_replica(index).kill();
+  for (const size_t index : {0, 1}) get_replica(index).disk.restore_snapshot();
+  for (const size_t index : {0, 1, 2}) start_machine(get_replica(index));
+  world_.run_for(3s);
+  for (const size_t index : {0, 1, 2}) get_replica(index, 1).process->pause();
+  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+  world_.run_for(10s);
+  EXPECT_THAT(get_node_status().wait_reason, testing::HasSubstr("the replicas of node 1"));
+  if (GetParam()) {
+    force_recovery({.ignores_absent_nodes = true});
+  } else {
+    for (const size_t index : {0, 1, 2}) get_replica(index, 1).process->resume();
+  }
+  increment_counter();
+}
+
+INSTANTIATE_TEST_SUITE_P(, PausedWitnessTest, testing::Bool());
 
 TEST_F(ForcedDependencyTest, ClientLearnsOfTheAcceptanceAfterItsManagerLostPower) {
   start_three_nodes();
@@ -234,7 +260,7 @@ TEST_F(ForcedDependencyTest, LastDiskWithEveryPersistedRecordCausesAnOrdinaryRol
     start_machine(get_replica(index));
   }
   revert_node0();
-  force_recovery();
+  force_recovery({.ignores_absent_nodes = true});
   EXPECT_EQ(acknowledge_notice(), ids);
   EXPECT_EQ(read_counter(1), 0);
 }

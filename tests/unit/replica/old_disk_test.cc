@@ -334,9 +334,15 @@ TEST_P(OldDiskTest, FalseClaimDoesNotDelayTheNextElection) {
   MessageChannel channel([](ByteView) { return true; }, [] {});
   channel.connect(client_process_, get_manager().address);
   channel.send(Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kSubscriber});
-  const uint64_t proof = PersistenceProver(config_).compute_proof(0, make_lsn(1, 1));
+  const uint64_t term_id =
+      std::ranges::find(get_manager().manager->get_failure_log().get_entries_after(0), 0,
+                        &FailureEntry::node_id)
+          ->term_id;
+  const uint64_t proof = PersistenceProver(config_).compute_proof(0, make_lsn(1, 1), term_id);
+  channel.send(DataLossClaim{0, make_lsn(1, 1), proof, term_id});
+  channel.send(DataLossClaim{0, make_lsn(1, 1), proof, term_id + 1});
   for (const Ballot ballot : {1, 2, 9}) {
-    channel.send(DataLossClaim{0, make_lsn(ballot, 1 << 20), proof});
+    channel.send(DataLossClaim{0, make_lsn(ballot, 1 << 20), proof, term_id});
   }
   world_.run_for(1s);
   EXPECT_EQ(get_node_status().claimed_lost_lsn, make_lsn(1, 1 << 20));

@@ -110,6 +110,9 @@ TEST_F(RecoveryKnownBugsTest, IdleClientDetectsALossInAReusedBallot) {
   increment_counter();
   const Ballot ballot = get_node_status().ballot;
 
+  // The client's proof would stop the node before the updates below.
+  SimulatedNetwork& network = world_.get_network();
+  network.partition_hosts(client_process_.get_host_name(), get_manager().address);
   for (const size_t index : {0, 1}) restart_on_snapshot(machines_[index], old_disks[index]);
   // The reused ballot ends above the LSN that the first client has seen.
   for (int count = 0; count < 5; ++count) {
@@ -119,24 +122,70 @@ TEST_F(RecoveryKnownBugsTest, IdleClientDetectsALossInAReusedBallot) {
   get_replica(0).kill();
   start_machine(get_replica(0));
   wait_until_healthy();
+  network.heal_partitions();
   const TransactionResult result = execute(counter_read_);
   EXPECT_EQ(result.status.code(), StatusCode::kDataLoss);
 }
 
-TEST_F(RecoveryKnownBugsTest, ClientOfALaterBallotStopsARevertedCluster) {
+// The parameters are the number of restarts after the snapshot, and whether the client updates the
+// node after the last one.
+class RevertedClusterTest : public RecoveryKnownBugsTest,
+                            public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(RevertedClusterTest, ClientOfALaterBallotStopsARevertedCluster) {
+  const auto [restart_count, has_last_update] = GetParam();
   start_cluster(1);
   const std::array old_disks = {machines_[0].disk.take_snapshot(),
                                 machines_[1].disk.take_snapshot()};
-  increment_counter();
-  get_replica(0).kill();
-  start_machine(get_replica(0));
-  increment_counter();
+  for (int count = 0; count < restart_count; ++count) {
+    increment_counter();
+    get_replica(0).kill();
+    start_machine(get_replica(0));
+    read_counter();
+  }
+  if (has_last_update) increment_counter();
   for (const size_t index : {0, 1}) restart_on_snapshot(machines_[index], old_disks[index]);
   world_.run_for(5s);
   ASSERT_EQ(execute(counter_read_).status.code(), StatusCode::kDataLoss);
   world_.run_for(5s);
-  const TransactionResult result = execute_on_second_client(counter_read_);
-  EXPECT_KNOWN_BUG("LOCK6", EXPECT_FALSE(has_initial_counter(result)));
+  EXPECT_FALSE(execute_on_second_client(counter_read_).committed);
+
+  // The evidence is stored, so the node also waits without that client.
+  SimulatedNetwork& network = world_.get_network();
+  network.partition_hosts(client_process_.get_host_name(), get_manager().address);
+  for (TestMachine& machine : machines_) machine.kill();
+  for (TestMachine& machine : machines_) start_machine(machine);
+  EXPECT_FALSE(execute_on_second_client(counter_read_).committed);
+
+  // The client's proof does not stop the node again.
+  network.heal_partitions();
+  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+  world_.run_for(20s);
+  EXPECT_TRUE(has_initial_counter(execute_on_second_client(counter_read_)));
+}
+
+INSTANTIATE_TEST_SUITE_P(, RevertedClusterTest,
+                         testing::Combine(testing::Values(1, 2), testing::Bool()));
+
+// The client sees no reused ballot and no lost record, only a lower ballot than before.
+TEST_F(RecoveryKnownBugsTest, ClientStopsAClusterThatIsRevertedAcrossSkippedBallots) {
+  start_cluster(3);
+  std::vector<SimulatedDisk::Snapshot> old_disks;
+  for (TestMachine& machine : machines_) old_disks.push_back(machine.disk.take_snapshot());
+  for (const size_t index : {0, 1, 2}) get_replica(index).kill();
+  for (const size_t index : {0, 1}) start_machine(get_replica(index));
+  wait_until_operator_is_needed();
+  ASSERT_EQ(execute_request(ForceRecovery{.has_old_disks = true}).message(), "");
+  increment_counter();
+  for (TestMachine& machine : machines_) machine.kill();
+  for (size_t index = 0; index < machines_.size(); ++index) {
+    restart_on_snapshot(machines_[index], old_disks[index]);
+  }
+  world_.run_for(10s);
+  EXPECT_FALSE(execute_on_second_client(counter_read_).committed);
+  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+  world_.run_for(10s);
+  EXPECT_TRUE(has_initial_counter(execute_on_second_client(counter_read_)));
 }
 
 // A simulated process cannot be reverted. The test builds the state after a revert instead: the
