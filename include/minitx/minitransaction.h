@@ -65,6 +65,8 @@ class Minitransaction {
   std::span<const AllocationReference> get_references(const Item& item) const;
 
  private:
+  friend Minitransaction make_data_map_read(NodeId node_id, uint64_t size_bytes);
+
   Minitransaction& append_item(ItemKind kind, NodeId node_id, uint64_t offset, uint64_t length,
                                uint64_t operand);
 

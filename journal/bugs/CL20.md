@@ -14,8 +14,9 @@ code. The builder was not checked.
 The commands refuse an offset above 1 TiB, and exit with 2 for any input file that they cannot open. Python checks the
 builder.
 
-Two parts stay open. The library still answers a read of the data map, because `load` and the file system request it
-through the public interface; closing that needs a separate request. A polled client still resolves names on threads:
+A read of the data map now also needs an operand that no public method sets, so the library refuses that offset too.
+
+One part stays open. A polled client still resolves names on threads:
 `getaddrinfo` blocks, so on the polling thread it would break the timeout of `connect` and make a failover wait for the
 name server. That needs an asynchronous resolver library. For the same reason it reads `cluster.toml` on a thread while
 no server answers ([APP5](APP5.md)).
@@ -26,5 +27,6 @@ None.
 
 ## Test
 
-`tests/integration/test_invalid_arguments.py`. The open parts have expected failures in
+`tests/integration/test_invalid_arguments.py`. Python can no longer read the data map, so that case of
+`tests/promises/test_stopped_clocks.py` moved to `DataMapTest`. The open part has an expected failure in
 `tests/integration/test_open_client_bugs.py`.

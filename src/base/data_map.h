@@ -13,6 +13,8 @@
 namespace minitx {
 
 inline constexpr uint64_t kDataMapOffset = 0x6d61'7000'0000'0000;
+// An application's reads have operand 0, so for them the offset is out of range.
+inline constexpr uint64_t kDataMapOperand = 1;
 inline constexpr uint64_t kDataMapUnitBytes = uint64_t{2} << 20;
 inline constexpr uint64_t kDataMapBytes = kMaxNodeBytes / kDataMapUnitBytes / 8;
 
@@ -20,13 +22,14 @@ inline constexpr uint64_t kDataMapBytes = kMaxNodeBytes / kDataMapUnitBytes / 8;
 template <typename Item>
 bool is_data_map_read(const Item& item) {
   return item.offset == kDataMapOffset && item.kind == ItemKind::kRead &&
-         item.length <= kDataMapBytes;
+         item.operand == kDataMapOperand && item.length <= kDataMapBytes;
 }
 
 // Reads the map of the node's first `size_bytes`. Precondition: size_bytes > 0.
 inline Minitransaction make_data_map_read(NodeId node_id, uint64_t size_bytes) {
   Minitransaction transaction;
-  transaction.read(node_id, kDataMapOffset, (size_bytes - 1) / kDataMapUnitBytes / 8 + 1);
+  transaction.append_item(ItemKind::kRead, node_id, kDataMapOffset,
+                          (size_bytes - 1) / kDataMapUnitBytes / 8 + 1, kDataMapOperand);
   return transaction;
 }
 

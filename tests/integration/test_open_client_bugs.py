@@ -3,7 +3,6 @@
 import json
 import shutil
 
-import minitx
 import pytest
 from known_bugs import expect_known_bug
 from local_cluster import MINITX, run_minitx, run_program, wait_until
@@ -11,7 +10,6 @@ from loopback_hosts import reserve_hosts, start_on_hosts
 from test_backup_outcomes import (
     RevokingWorkload, load_catalog, read_applied_indexes, remove_vote_outcomes,
 )
-from test_invalid_arguments import DATA_MAP_OFFSET
 
 from promises.network import can_create_namespaces
 
@@ -50,17 +48,6 @@ def test_benchmark_keeps_zeros_that_an_application_wrote(start_cluster):
     contents = cluster.run("read", 0, 0, 4096, "--raw", text=False).stdout
     with expect_known_bug("KB16"):
         assert not any(contents)
-
-
-def test_read_of_the_data_map_is_out_of_range(start_cluster):
-    with minitx.connect(start_cluster(1, 1).cluster_file) as client:
-        transaction = minitx.Minitransaction().read(0, DATA_MAP_OFFSET, 8)
-        try:
-            reads = client.create_session().execute(transaction, timeout=60).reads
-        except minitx.InvalidArgumentError:
-            reads = []
-    with expect_known_bug("CL20"):
-        assert reads == []
 
 
 # The lookup blocks on the FIFO. `minitx read` has no background thread.

@@ -13,7 +13,7 @@ from promises.environment import PYTHON_PATH
 from promises.faults import get_links, wait_for_successor
 from promises.network import can_create_namespaces
 
-# For each line of input, which is a timeout, prints what five kinds of result say of byte 0.
+# For each line of input, which is a timeout, prints what four kinds of result say of byte 0.
 READER = """
 import sys, minitx
 from concurrent.futures import ThreadPoolExecutor
@@ -23,8 +23,6 @@ transactions = [
     minitx.Minitransaction().compare(0, 0, b"?").write(0, 8, b"x"),
     minitx.Minitransaction().allocate(0, 0, 1, 8),
     minitx.Minitransaction().compare(0, 0, b"A"),
-    # kDataMapOffset: this read takes no lock.
-    minitx.Minitransaction().read(0, 0x6D61_7000_0000_0000, 1),
 ]
 def describe_result(transaction):
     try:
@@ -37,9 +35,9 @@ def describe_result(transaction):
         return result.failed_compares[0].actual.hex()
     return result.reads[0].hex() if result.reads else "committed"
 for timeout in map(float, sys.stdin):
-    print(*ThreadPoolExecutor(5).map(describe_result, transactions), flush=True)
+    print(*ThreadPoolExecutor(4).map(describe_result, transactions), flush=True)
 """
-OLD_RESULTS = ["41", "41", "full", "committed", "01"]
+OLD_RESULTS = ["41", "41", "full", "committed"]
 
 
 def read_after_freeze(tmp_path, settings):

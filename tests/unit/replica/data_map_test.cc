@@ -1,0 +1,41 @@
+// A read of the data map takes no lock, but needs the confirmation of any other read.
+#include "base/data_map.h"
+
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class DataMapTest : public TestCluster {
+ protected:
+  // The client reaches only a deposed primary, and both clocks stood still during the failover.
+  TransactionResult read_after_freeze() {
+    start_cluster(3);
+    increment_counter();
+    const Minitransaction map_read = make_data_map_read(0, 1);
+    EXPECT_TRUE(execute(map_read).committed);
+    for (const TestMachine* machine : {&get_manager(), &get_replica(1), &get_replica(2)}) {
+      world_.get_network().partition_hosts(get_replica(0).address, machine->address);
+      world_.get_network().partition_hosts(client_process_.get_host_name(), machine->address);
+    }
+    get_replica(0).process->freeze();
+    client_process_.freeze();
+    wait_until([&] {
+      return get_replica(1).get_status().is_serving || get_replica(2).get_status().is_serving;
+    });
+    get_replica(0).process->resume();
+    client_process_.resume();
+    return execute(map_read, {.timeout = 2s});
+  }
+};
+
+TEST_F(DataMapTest, ResumedPrimaryAnswersNothing) { EXPECT_FALSE(read_after_freeze().status.ok()); }
+
+// Shows that the fault suffices to expose a dependency on the clock.
+TEST_F(DataMapTest, FreezeBreaksTheAssumptionOfAConfiguredLease) {
+  replica_options_.lease_duration = 150ms;
+  EXPECT_TRUE(read_after_freeze().committed);
+}
+
+}  // namespace
+}  // namespace minitx
