@@ -40,11 +40,11 @@ void BackupJob::check_copiers() {
   }
   if (std::ranges::all_of(copiers_, &NodeCopier::is_cut_usable)) {
     if (!has_data_loss()) return handler_.handle_result(make_catalog());
-    return handler_.handle_result(
-        make_error(StatusCode::kUnavailable,
-                   "a node has lost durable updates after the cut, so the copies may disagree: "
-                   "failure_epoch={}; repeat the backup",
-                   marker_epoch_));
+    return handler_.handle_result(make_error(
+        StatusCode::kUnavailable,
+        "a node may have lost durable updates after the cut, so the copies may disagree: "
+        "failure_epoch={}; repeat the backup",
+        marker_epoch_));
   }
   if (cut_count_++ == kMaxCutCount) {
     return handler_.handle_result(make_error(

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kPreconditionTimeout = 5s;
 constexpr Duration kRecoveryTimeout = 30s;
 constexpr Duration kCommandInterval = 100ms;
+// Of a replica in a healthy cluster, behind the majority.
+constexpr Duration kMaxSyncLag = 100ms;
 
 using Snapshots = std::vector<SimulatedDisk::Snapshot>;
 
@@ -52,6 +54,9 @@ void FaultInjector::inject_forced_recovery() {
   wait_until_faults_end();
   if (!state_.world.run_until([&] { return cluster_.is_healthy(); }, kPreconditionTimeout)) return;
   const Scenario& scenario = state_.scenario;
+  if (state_.history.loss_end_event == 0) {
+    state_.history.loss_start_time = state_.world.get_time() - kMaxSyncLag;
+  }
   run_burst({100us, 20ms});
   if (!cluster_.is_healthy()) return;
   switch (scenario.replica_count == 1 ? 0 : random_.draw_index(4)) {

@@ -97,6 +97,8 @@ struct History {
   // If not 0, a forced recovery may have lost the operations on kForcedNodeId that were submitted
   // before this event.
   EventIndex loss_end_event = 0;
+  // Every disk that a forced recovery has used holds the updates that were durable at this time.
+  WorldTime loss_start_time{0};
 
   Operation& get_operation(OperationId id) { return operations[id - 1]; }
   const Operation& get_operation(OperationId id) const { return operations[id - 1]; }

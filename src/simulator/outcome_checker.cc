@@ -224,7 +224,17 @@ StatusOr<std::vector<Outcome>> check_outcomes(const Layout& layout, const Histor
 
 Status check_outcomes_after_loss(const Layout& layout, const History& history) {
   for (const Operation& operation : history.operations) {
-    const bool may_be_lost = operation.submit_event < history.loss_end_event &&
+    if (operation.notice_time && operation.is_durable) {
+      return report_operation("durable_result_rolled_back", operation);
+    }
+    // A forced recovery may abort a multi-node update whose votes it has kept.
+    const bool is_on_every_disk = operation.is_committed() && operation.result->durable &&
+                                  operation.result_time < history.loss_start_time &&
+                                  operation.receipt_node_ids.size() == 1 &&
+                                  std::ranges::all_of(operation.accesses, [](const Access& access) {
+                                    return access.range.node_id == kForcedNodeId;
+                                  });
+    const bool may_be_lost = !is_on_every_disk && operation.submit_event < history.loss_end_event &&
                              (operation.receipt_node_ids.contains(kForcedNodeId) ||
                               std::ranges::any_of(operation.accesses, [](const Access& access) {
                                 return access.range.node_id == kForcedNodeId;

@@ -74,7 +74,7 @@ class BackupSeries:
         except ChildProcessError as error:
             expected_errors = list(EXPECTED_ERRORS)
             if self._cluster.forced_recovery_time > start_time:
-                expected_errors.append("has lost durable updates after the cut")
+                expected_errors.append("may have lost durable updates after the cut")
             if not any(text in str(error).partition("output=")[2] for text in expected_errors):
                 raise
             self._totals["failed_backups"] += 1

@@ -650,7 +650,7 @@ def is_node_available(cluster: Cluster, node_id: int) -> bool:
     return node_id < len(nodes) and bool(nodes[node_id]["available"])
 
 
-def override_witness_wait(cluster: Cluster, node_id: int) -> None:
+def wait_until_witness_is_awaited(cluster: Cluster, node_id: int) -> None:
     def is_waiting() -> bool:
         nodes = cluster.get_status()["nodes"]
         if node_id >= len(nodes) or not nodes[node_id]["needs_operator"]:
@@ -658,12 +658,16 @@ def override_witness_wait(cluster: Cluster, node_id: int) -> None:
         return "the restart waits" in nodes[node_id]["wait_reason"]
 
     wait_until(is_waiting, f"the wait for a witness: node_id={node_id}")
+
+
+def override_witness_wait(cluster: Cluster, node_id: int) -> None:
+    wait_until_witness_is_awaited(cluster, node_id)
     cluster.forced_recovery_time = math.inf
     cluster.run_command("force-recovery", "--node", node_id, "--accept-data-loss")
     wait_until(lambda: is_node_available(cluster, node_id), f"the recovery of node_id={node_id}")
 
 
-def lose_manager_state(context: FaultContext) -> Steps:
+def lose_manager_state(context: FaultContext, overrides_wait: bool = True) -> Steps:
     """The managers' disks, unused with etcd, are emptied or reverted after an enlargement.
 
     The nodes stop one by one, so that each lacks the failure entries of the later ones. The first
@@ -695,13 +699,21 @@ def lose_manager_state(context: FaultContext) -> Steps:
         if is_empty:
             erase_disk(server)
     start_servers(context, managers + cluster.get_replicas(node_ids[0]))
-    override_witness_wait(cluster, node_ids[0])
+    if overrides_wait:
+        override_witness_wait(cluster, node_ids[0])
+    else:
+        wait_until_witness_is_awaited(cluster, node_ids[0])
     for node_id in context.generator.sample(node_ids[1:], CLUSTER_SIZE - 1):
         start_servers(context, cluster.get_replicas(node_id))
     cluster.wait_until_healthy()
     if (actual_bytes := cluster.get_status()["nodes"][node_ids[-1]]["size_bytes"]) != size_bytes:
         raise TimeoutError(f"enlargement lost: size_bytes={actual_bytes} expected={size_bytes}")
     yield f"node_ids={node_ids} is_empty={is_empty}"
+
+
+def lose_manager_state_without_override(context: FaultContext) -> Steps:
+    """No command follows the loss: a forced recovery skips ballots, and overrules the witnesses."""
+    yield from lose_manager_state(context, overrides_wait=False)
 
 
 def lose_leading_manager_host(context: FaultContext) -> Steps:
@@ -805,4 +817,5 @@ FAULTS = [
     Fault(lose_leading_manager_host, ("managers", "network", "disk"), must_be_first=True),
     Fault(lose_manager_disk, ("managers", "disk"), must_be_first=True),
     Fault(kill_behind_paused_proxy),
+    Fault(lose_manager_state_without_override, ("disk",), must_be_first=True),
 ]

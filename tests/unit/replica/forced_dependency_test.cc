@@ -301,6 +301,20 @@ TEST_F(ForcedDependencyTest, OperatorCanReleaseTheLocksThatAwaitALostNode) {
   wait_until([&] { return get_replica(0, 1).get_status().lock_count == 0; });
 }
 
+TEST_F(ForcedDependencyTest, OperatorCanReleaseTheBytesThatDependOnALostNode) {
+  start_three_nodes();
+  execute_early({Minitransaction().add(0, 0, 1).add(1, 0, 1)});
+  get_replica(0).lose_power();
+  session_id_ = coordinator_->create_session({});
+  ASSERT_FALSE(execute(Minitransaction().read(1, 0, 8), {.timeout = 1s}).status.ok());
+  get_replica(0).disk.restore_snapshot();
+  format_directory(get_replica(0), config_.cluster_id);
+  start_machine(get_replica(0));
+  force_recovery({.is_node_lost = true});
+  EXPECT_EQ(read_counter(0), 0);
+  EXPECT_EQ(read_counter(1), 1);
+}
+
 TEST_F(ForcedDependencyTest, NodeWithARecordCannotBeDeclaredLost) {
   start_three_nodes();
   increment_counter();

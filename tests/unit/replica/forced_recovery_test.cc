@@ -37,6 +37,35 @@ class ForcedRecoveryTest : public TestCluster {
     coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
     session_id_ = coordinator_->create_session({});
   }
+
+  // Nodes 0 and 1 vote for an update, whose revocation only replicas 0 and 1 of node 0 persist.
+  // Kills every server, and returns the disk of replica 1 from before the revocation.
+  SimulatedDisk::Snapshot abort_update_and_crash() {
+    start_cluster(3, 2);
+    EXPECT_TRUE(execute(Minitransaction().add(0, 8, 1).add(1, 8, 1)).committed);
+    world_.run_for(10s);
+    get_manager().kill();
+    SimulatedNetwork& network = world_.get_network();
+    for (size_t index = 0; index < 9; ++index) {
+      network.partition_hosts(get_replica(index / 3).address, get_replica(index % 3, 1).address);
+    }
+    network.block_link(get_replica(0, 1).address, client_process_.get_host_name());
+    std::optional<TransactionResult> result;
+    const auto store_result = [&](TransactionResult value) { result = std::move(value); };
+    coordinator_->execute(session_id_, Minitransaction().add(0, 0, 1).add(1, 0, 1), {.timeout = 1s},
+                          store_result);
+    world_.run_for(100ms);
+    network.block_link(client_process_.get_host_name(), get_replica(0, 1).address);
+    get_replica(2).kill();
+    const SimulatedDisk::Snapshot old_disk = get_replica(1).disk.take_snapshot();
+    wait_until([&] { return result.has_value(); });
+    EXPECT_EQ(result->status.code(), StatusCode::kAborted);
+
+    kill_replicas();
+    replace_client();
+    network.heal_partitions();
+    return old_disk;
+  }
 };
 
 TEST_F(ForcedRecoveryTest, IntactMajorityKeepsAnUpdateWhoseVotesAreOpen) {
@@ -78,29 +107,7 @@ TEST_F(ForcedRecoveryTest, RecoveryFromTwoOldDisksAcceptsTheLoss) {
 class LostRevocationTest : public ForcedRecoveryTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(LostRevocationTest, AbortedUpdateDoesNotCommit) {
-  start_cluster(3, 2);
-  ASSERT_TRUE(execute(Minitransaction().add(0, 8, 1).add(1, 8, 1)).committed);
-  world_.run_for(10s);
-  get_manager().kill();
-  SimulatedNetwork& network = world_.get_network();
-  for (size_t index = 0; index < 9; ++index) {
-    network.partition_hosts(get_replica(index / 3).address, get_replica(index % 3, 1).address);
-  }
-  network.block_link(get_replica(0, 1).address, client_process_.get_host_name());
-  std::optional<TransactionResult> result;
-  const auto store_result = [&](TransactionResult value) { result = std::move(value); };
-  coordinator_->execute(session_id_, Minitransaction().add(0, 0, 1).add(1, 0, 1), {.timeout = 1s},
-                        store_result);
-  world_.run_for(100ms);
-  network.block_link(client_process_.get_host_name(), get_replica(0, 1).address);
-  get_replica(2).kill();
-  const SimulatedDisk::Snapshot old_disk = get_replica(1).disk.take_snapshot();
-  wait_until([&] { return result.has_value(); });
-  ASSERT_EQ(result->status.code(), StatusCode::kAborted);
-
-  kill_replicas();
-  replace_client();
-  network.heal_partitions();
+  const SimulatedDisk::Snapshot old_disk = abort_update_and_crash();
   get_replica(1).disk.restore_snapshot(old_disk);
   for (TestMachine& machine : machines_) {
     if (&machine != &get_replica(0)) start_machine(machine);
@@ -116,6 +123,19 @@ TEST_P(LostRevocationTest, AbortedUpdateDoesNotCommit) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, LostRevocationTest, testing::Bool());
+
+TEST_F(ForcedRecoveryTest, ManagerCrashAfterThePromotionCommitsNoAbortedUpdate) {
+  abort_update_and_crash();
+  for (const size_t index : {0, 1}) get_replica(index).disk.restore_snapshot();
+  for (TestMachine& machine : machines_) start_machine(machine);
+  force_recovery();
+  wait_for_promotion(2);
+  get_manager().lose_power();
+  start_machine(get_manager());
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(0), 0);
+  EXPECT_EQ(read_counter(1), 0);
+}
 
 TEST_F(ForcedRecoveryTest, ReconnectedClientClosesTheVotesOfARevokedAttempt) {
   start_cluster(1, 2);
