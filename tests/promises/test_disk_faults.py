@@ -88,6 +88,34 @@ def test_only_replica_never_serves_a_damaged_or_empty_disk(start_cluster, seed):
             server.check_process()
 
 
+def write_early_to_frozen_disks(cluster, session, attempt_count=5):
+    """Returns the durable bytes of node 0, and the early result of a write over them.
+
+    A slow last sync or a failover rightly withholds that result, so the setup then repeats.
+    """
+
+    def gives_early_result():
+        result = session.execute(minitx.Minitransaction().add(0, 8192, 1), ack="early", timeout=60)
+        session.wait_until_durable(timeout=60)
+        return not result.durable
+
+    for _ in range(attempt_count):
+        data = check_service(session)
+        wait_until(gives_early_result, "an early result", interval=0)
+        for server in cluster.get_replicas(0):
+            server.send_disk_command("freeze")
+        try:
+            return data, session.execute(minitx.Minitransaction().write(0, 0, b"lost"), ack="early")
+        except NO_ANSWER as error:
+            for server in cluster.get_replicas(0):
+                server.send_disk_command("heal")
+            if isinstance(error, minitx.OutcomeUnknownError):
+                with contextlib.suppress(minitx.AbortedError):
+                    session.get_outcome(error.transaction_id, timeout=60)
+            cluster.wait_until_healthy()
+    pytest.fail(f"no early result: attempt_count={attempt_count}")
+
+
 @pytest.mark.parametrize("replica_count", [1, 3])
 def test_idle_session_is_told_of_a_stalled_disk_and_of_the_rollback(start_cluster, replica_count):
     cluster = start_cluster(replica_count, use_fault_disks=True)
@@ -96,10 +124,7 @@ def test_idle_session_is_told_of_a_stalled_disk_and_of_the_rollback(start_cluste
         session = client.create_session(
             on_rollback=notices.put, on_durability_overdue=overdue_ids.put
         )
-        data = check_service(session)
-        for server in cluster.get_replicas(0):
-            server.send_disk_command("freeze")
-        result = session.execute(minitx.Minitransaction().write(0, 0, b"lost"), ack="early")
+        data, result = write_early_to_frozen_disks(cluster, session)
         assert overdue_ids.get(timeout=60) == result.transaction_id
         # More than 100 ms after the syncs stopped, the node gives no early acknowledgment.
         with pytest.raises(NO_ANSWER):
