@@ -1,4 +1,4 @@
-# SIM3: `replace` is refused in the millisecond after a failback (open)
+# SIM3: `replace` was refused in the millisecond after a failback
 
 **Found by** the simulator, in 4 of 50,000 seeds.
 
@@ -6,8 +6,9 @@
 
 **Cause.** In the one seed that was traced, the other follower reported a catch-up while it joined the new primary.
 
-**Fix.** None was tried. The manager could answer `unavailable` until the failure entry is stored, so that the command retries.
+**Fix.** If the voters that are missing only have to join the primary and receive the end of its log, the refusal is `unavailable`. The command
+then polls for up to 10 s. Waiting for the failure entry would not do: the third replica can join after it.
 
-**Cost.** None yet.
+**Cost.** If such a voter stays behind, the refusal takes those 10 s.
 
-**Test.** None. `minitx_simulator --seed 52044067` shows it at commit c65ef42, but only in the release build: the sanitizer build passes that seed.
+**Test.** `QuorumRuleTest.ReplacementIsRetriedWhileAVoterJoinsANewPrimary` evaluates the rule after every event of a failback.

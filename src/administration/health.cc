@@ -197,7 +197,8 @@ ClusterHealth assess_health(const ClusterReport& report) {
       const ReplicaRole role = node.replicas[index].role;
       ++health.replica_count;
       health.running_replica_count += role != ReplicaRole::kDown;
-      health.current_replica_count += is_current(node.replicas[index]);
+      health.current_replica_count += is_current(node.replicas[index]) &&
+                                      (node.replicas[index].has_primary || !node.is_available);
       if (hosts[get_address_host(config.address)].is_down()) continue;
       if (auto problem = find_replica_problem(
               {node_id, index, config.address, config.data_directory}, node.replicas[index],

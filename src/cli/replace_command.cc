@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <set>
+#include <thread>
 
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
@@ -17,6 +18,9 @@
 
 namespace minitx::cli {
 namespace {
+
+constexpr Duration kCatchUpTimeout = 10s;
+constexpr Duration kCatchUpPollInterval = 50ms;
 
 struct ReplaceOptions {
   std::string cluster_file;
@@ -250,11 +254,26 @@ class Replacer {
     return other_count == 0;
   }
 
+  // Polls while check_replacement expects to allow the move of one of `replicas` soon.
+  ClusterReport wait_for_voters(const std::vector<ClusterProcess>& replicas) {
+    const auto deadline = std::chrono::steady_clock::now() + kCatchUpTimeout;
+    while (true) {
+      ClusterReport report = editor_.get_client().get_cluster_report();
+      const bool has_joining_voter = std::ranges::any_of(replicas, [&](const auto& replica) {
+        const NodeStatus& node = report.status.nodes.at(*replica.node_id);
+        return check_replacement(*replica.node_id, node.replicas, replica.index).code() ==
+               StatusCode::kUnavailable;
+      });
+      if (!has_joining_voter || std::chrono::steady_clock::now() >= deadline) return report;
+      std::this_thread::sleep_for(kCatchUpPollInterval);
+    }
+  }
+
   Status replace_replicas() {
     MINITX_RETURN_IF_ERROR(editor_.fetch_membership());
-    const ClusterReport report = editor_.get_client().get_cluster_report();
     MINITX_ASSIGN_OR_RETURN(auto replicas, select_processes(editor_.get_config(), options_.filter));
     std::erase_if(replicas, std::mem_fn(&ClusterProcess::is_manager));
+    const ClusterReport report = wait_for_voters(replicas);
     const AddressAllocator allocate_address = editor_.create_allocator();
     std::vector<ReplaceReplica> requests;
     for (const ClusterProcess& replica : replicas) {

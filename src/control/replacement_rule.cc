@@ -6,6 +6,15 @@
 #include "control/quorum.h"
 
 namespace minitx {
+namespace {
+
+// Every voter passes through these states in each election.
+bool is_joining_primary(const ReplicaStatus& replica) {
+  return is_voter(replica) && (replica.is_catching_up || !replica.has_primary) &&
+         !replica.is_disk_full && replica.copy_total_bytes == 0;
+}
+
+}  // namespace
 
 Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas,
                          size_t replica_index) {
@@ -22,16 +31,24 @@ Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas
 
   size_t copy_count = 0;
   size_t current_count = 0;
+  size_t joining_count = 0;
   for (const ReplicaStatus& other : replicas) {
-    if (&other == &replaced || !has_usable_copy(other)) continue;
-    ++copy_count;
-    current_count += is_current(other);
+    if (&other == &replaced) continue;
+    copy_count += has_usable_copy(other);
+    // A follower without a primary may lack any number of the replaced replica's records.
+    const bool may_lag = !other.has_primary && is_running && replicas.size() > 2;
+    if (has_usable_copy(other) && is_current(other) && !may_lag) {
+      ++current_count;
+    } else if (is_joining_primary(other)) {
+      ++joining_count;
+    }
   }
   const size_t majority_count = get_majority_count(replicas.size());
   // Each voter of two replicas has every replicated record.
   const size_t required_count = std::min(majority_count, replicas.size() - 1);
   if (current_count >= required_count || (!is_running && copy_count >= majority_count)) return {};
-  return make_error(StatusCode::kFailedPrecondition,
+  const bool is_temporary = current_count + joining_count >= required_count;
+  return make_error(is_temporary ? StatusCode::kUnavailable : StatusCode::kFailedPrecondition,
                     "node {} needs the data of replica {}: other_intact_count={} "
                     "other_current_count={} required_count={}; first start or repair its other "
                     "replicas, and wait until `minitx status` shows them current",

@@ -143,7 +143,7 @@ void add_node_metrics(NodeId node_id, const NodeStatus& node, MetricSet& metrics
     metrics.add_value("replica_primary", "Whether the replica is the primary", labels,
                       &replica == primary);
     metrics.add_value("replica_recovering", "Whether the replica has yet to catch up", labels,
-                      replica.role == ReplicaRole::kRecovering);
+                      !is_current(replica) || !replica.has_primary);
     if (primary != nullptr) {
       metrics.add_value("replication_lag_records", "The primary's records not synced here", labels,
                         get_replication_lag(*primary, replica));

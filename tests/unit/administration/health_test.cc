@@ -17,6 +17,7 @@ ClusterReport make_healthy_report() {
       node.config.replicas.push_back(
           {fmt::format("host{}:{}", (node_id + index) % 20, node_id + 2)});
       node.replicas.push_back({.role = index == 0 ? ReplicaRole::kPrimary : ReplicaRole::kFollower,
+                               .has_primary = true,
                                .is_intact = true,
                                .last_lsn = 1});
     }
@@ -33,6 +34,12 @@ TEST(HealthTest, HealthyClusterTakesThreeLines) {
             "healthy: 200/200 nodes available, failure epoch 0\n"
             "replicas: 600 current, 0 recovering, 0 down\n"
             "managers: 1/1 running, leader host0:1\n");
+}
+
+TEST(HealthTest, FollowerThatLacksTheServingPrimaryIsNotCurrent) {
+  ClusterReport report = make_healthy_report();
+  report.status.nodes[0].replicas[2].has_primary = false;
+  EXPECT_THAT(format_report(report), HasSubstr("replicas: 599 current, 1 recovering"));
 }
 
 TEST(HealthTest, LaggingManagerThatTheFileLacksIsAProblem) {

@@ -45,6 +45,17 @@ TEST(MetricsTest, ConvertsUnitsAndAccumulatesBuckets) {
   }
 }
 
+TEST(MetricsTest, FollowerThatStoresNothingIsRecovering) {
+  ClusterReport report = make_report(1, 0);
+  ReplicaStatus& follower = report.status.nodes[0].replicas[1];
+  const std::string metric = R"(minitx_replica_recovering{node="0",address="b:1"} )";
+  EXPECT_THAT(format_metrics(report), HasSubstr(metric + "1"));
+  follower.has_primary = true;
+  EXPECT_THAT(format_metrics(report), HasSubstr(metric + "0"));
+  follower.is_disk_full = true;
+  EXPECT_THAT(format_metrics(report), HasSubstr(metric + "1"));
+}
+
 TEST(MetricsTest, ReplicationLagIgnoresEarlierBallots) {
   EXPECT_THAT(format_metrics(make_report(2, 0)),
               HasSubstr(R"(minitx_replication_lag_records{node="0",address="b:1"} 50)"));

@@ -1,6 +1,7 @@
 // Replacements, lost disks and formatted directories that would leave a node without a quorum.
 #include <fmt/core.h>
 
+#include "control/replacement_rule.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -52,6 +53,33 @@ TEST_F(QuorumRuleTest, ReplacementWithoutARemainingMajorityNeedsTheOverride) {
   EXPECT_EQ(execute_request(request).code(), StatusCode::kFailedPrecondition);
   request.accepts_data_loss = true;
   EXPECT_TRUE(execute_request(request).ok());
+}
+
+TEST_F(QuorumRuleTest, ReplacementIsRetriedWhileAVoterJoinsANewPrimary) {
+  start_cluster(3);
+  get_replica(0).kill();
+  increment_counter();
+  start_machine(get_replica(0));
+  wait_until_healthy();
+  bool has_seen_catch_up = false;
+  const WorldTime end_time = world_.get_time() + 2 * manager_options_.failback_delay;
+  wait_until([&] {
+    const std::vector<ReplicaStatus> replicas = get_node_status().replicas;
+    has_seen_catch_up |= replicas[2].is_catching_up;
+    EXPECT_NE(check_replacement(0, replicas, 1).code(), StatusCode::kFailedPrecondition);
+    return world_.get_time() >= end_time;
+  });
+  EXPECT_TRUE(has_seen_catch_up);
+  EXPECT_TRUE(execute_request(make_replacement(1)).ok());
+}
+
+TEST_F(QuorumRuleTest, RunningReplicaIsNotReplacedBesideADisconnectedFollower) {
+  start_cluster(3);
+  world_.get_network().partition_hosts(get_replica(0).address, get_replica(2).address);
+  increment_counter();
+  world_.run_for(1s);
+  for (const size_t index : {0, 1}) EXPECT_FALSE(execute_request(make_replacement(index)).ok());
+  EXPECT_TRUE(execute_request(make_replacement(2)).ok());
 }
 
 TEST_F(QuorumRuleTest, PausedSoleReplicaIsNotReplaced) {
