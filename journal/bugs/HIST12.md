@@ -7,10 +7,10 @@
 **Cause.** A primary queues a whole batch for each follower, and the buffer limit closed those connections. Each new primary
 reached its followers for a moment, which ended the election's timeout, so no backoff applied.
 
-**Fix.** After four elections without a failure entry, contact with a majority no longer ends the timeout. The node still stops: that part is open. The limit should neither count nor close a primary's
-connections to its followers, which have their own window.
+**Fix.** After four elections without a failure entry, contact with a majority no longer ends the timeout. The limit neither counts, delays nor closes
+a connection between a primary and its follower, which has its own window. A proxy's limit still applies, to at most 1 MiB per stream.
 
-**Cost.** None.
+**Cost.** A primary can hold 16 MiB and one batch per follower beyond `max_buffer_bytes`.
 
-**Test.** `ElectionLivenessTest.ElectionsBackOffIfEachPrimaryReachesItsFollowersOnlyBriefly`.
-`test_record_above_the_buffer_limit_is_replicated` is an expected failure.
+**Tests.** `ElectionLivenessTest.ElectionsBackOffIfEachPrimaryReachesItsFollowersOnlyBriefly`,
+`StreamMemoryTest.ExemptStreamNeitherClosesNorDelaysAnother`, `test_record_above_the_buffer_limit_is_replicated`.

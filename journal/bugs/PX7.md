@@ -9,6 +9,11 @@ At the limit the largest connections were closed, and those are the followers.
 
 **Fix.** While accepted connections hold more than that quarter, they are closed first. Their clients reconnect and retry.
 
-**Cost.** None.
+While that quarter is full, a direct connection without a reservation reads 4 KiB at a time and takes no cached buffer, so it holds little when it pauses.
 
-**Test.** `EchoTest.ClosesAClientBeforeALargerOutgoingConnectionAtTheMemoryLimit`.
+**What remains.** A stream through a proxy receives its window of 1 MiB before it can pause. A smaller first window would cost each large message a round trip, and was not tried.
+
+**Cost.** More system calls for small requests while the quarter is full; not measured.
+
+**Tests.** `ClosesAClientBeforeALargerOutgoingConnectionAtTheMemoryLimit` and `BurstOfLargeRequestsClosesNoClient` of `EchoTest`.
+Expected to fail: `StreamMemoryTest.BurstOfLargeRequestsClosesNoStream`.

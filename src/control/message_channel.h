@@ -32,6 +32,8 @@ class MessageChannel final : private ConnectionHandler {
   void set_progress_callback(absl::AnyInvocable<void()> callback) {
     on_progress_ = std::move(callback);
   }
+  // See ConnectionHandler::handle_drain.
+  void set_drain_callback(absl::AnyInvocable<void()> callback) { on_drain_ = std::move(callback); }
 
   void connect(Network& network, const std::string& address) {
     connection_ = network.connect(address, *this);
@@ -66,6 +68,9 @@ class MessageChannel final : private ConnectionHandler {
     close();
     on_close_();
   }
+  void handle_drain() override {
+    if (on_drain_) on_drain_();
+  }
   void handle_partial_message(size_t /*message_bytes*/) override {
     if (on_progress_) on_progress_();
   }
@@ -77,6 +82,7 @@ class MessageChannel final : private ConnectionHandler {
   CloseCallback on_close_;
   SilenceCallback on_silence_;
   absl::AnyInvocable<void()> on_progress_;
+  absl::AnyInvocable<void()> on_drain_;
   std::unique_ptr<Connection> connection_;
 };
 

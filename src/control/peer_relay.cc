@@ -1,20 +1,32 @@
 #include "control/peer_relay.h"
 
 namespace minitx {
+namespace {
+
+void apply_backpressure(MessageChannel& source, MessageChannel& destination) {
+  source.get_connection().set_large_input_paused(
+      !destination.get_connection().check_send_capacity(/*message_bytes=*/0));
+}
+
+}  // namespace
 
 PeerRelay::Route::Route(PeerRelay& relay, RouteId route_id)
     : peer(
           [this](ByteView message) {
             server.send_encoded(message);
+            apply_backpressure(peer, server);
             return true;
           },
           [&relay, route_id] { relay.close_route(route_id); }),
       server(
           [this](ByteView message) {
             peer.send_encoded(message);
+            apply_backpressure(server, peer);
             return true;
           },
           [&relay, route_id] { relay.close_route(route_id); }) {
+  server.set_drain_callback([this] { apply_backpressure(peer, server); });
+  peer.set_drain_callback([this] { apply_backpressure(server, peer); });
   // Only whole messages are passed on, and the peer would take a slow one for silence.
   for (MessageChannel* channel : {&peer, &server}) {
     channel->set_progress_callback([this] { peer.send(SubscriptionProbe{}); });

@@ -56,8 +56,11 @@ class Connection {
   virtual bool check_send_capacity(size_t message_bytes,
                                    size_t max_queued_bytes = kSendBacklogBytes) = 0;
   // While set, an accepted connection may stop reading at the next message of kLargeMessageBytes or
-  // more. Calls no handler.
+  // more, and an outgoing one at any message. Calls no handler.
   virtual void set_large_input_paused(bool /*is_paused*/) {}
+  // For a connection whose protocol has its own window: max_buffer_bytes neither counts, delays nor
+  // closes it.
+  virtual void exempt_from_memory_limit() {}
   // Valid once a message has arrived.
   virtual Credential get_peer_credential() const = 0;
   // For an accepted connection. Returns true if the transport detects from now on that the peer's

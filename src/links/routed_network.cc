@@ -100,6 +100,13 @@ class RoutedNetwork::RoutedConnection final : public Connection,
     was_congested_ |= !has_capacity;
     return has_capacity;
   }
+  void set_large_input_paused(bool is_paused) override {
+    transport_->set_large_input_paused(is_paused);
+  }
+  void exempt_from_memory_limit() override {
+    is_exempt_ = true;
+    transport_->exempt_from_memory_limit();
+  }
   Credential get_peer_credential() const override { return transport_->get_peer_credential(); }
   bool is_monitored_by_peer() const override { return transport_->is_monitored_by_peer(); }
 
@@ -129,6 +136,7 @@ class RoutedNetwork::RoutedConnection final : public Connection,
 
   void connect_directly(ByteView frames) {
     transport_ = network_.direct_network_->connect(address_, *this);
+    if (is_exempt_) transport_->exempt_from_memory_limit();
     for (Decoder decoder(frames); !decoder.get_remainder().empty();) {
       ByteView message;
       MINITX_CHECK(decoder.read(message), "incomplete message: frame_bytes={}", frames.size());
@@ -163,6 +171,7 @@ class RoutedNetwork::RoutedConnection final : public Connection,
 
   std::unique_ptr<Connection> transport_;
   bool was_congested_ = false;
+  bool is_exempt_ = false;  // From the memory limit.
   RoutedNetwork& network_;
   ConnectionHandler* handler_;
   const std::string address_;

@@ -54,6 +54,7 @@ Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCop
 void Follower::accept_connection(std::unique_ptr<Connection> connection, Ballot ballot) {
   disconnect();
   session_.ballot = ballot;
+  connection->exempt_from_memory_limit();
   channel_.adopt(std::move(connection));
   silence_detector_.set_base_timeout(
       channel_.get_connection().monitor_peer()

@@ -41,6 +41,7 @@ FollowerLink::FollowerLink(Context& context, std::string address)
 
 void FollowerLink::connect() {
   channel_.connect(context_.network, address_);
+  channel_.get_connection().exempt_from_memory_limit();
   Hello hello = context_.hello;
   hello.sender_id = compute_primary_id(static_cast<Ballot>(hello.sender_id), address_);
   channel_.send(hello);

@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kMaxVectorsPerWrite = 128;
 constexpr uint32_t kWritesPerRoundTripSample = 256;
+// The size of a read while lacks_input_memory().
+constexpr size_t kLowMemoryReadBytes = 4096;
 // Edge-triggered, which saves the kernel from polling each socket again in the next pass.
 constexpr uint32_t kReadEvents = EPOLLET | EPOLLIN | EPOLLRDHUP;
 constexpr uint32_t kWriteEvents = EPOLLET | EPOLLOUT;
@@ -109,6 +111,7 @@ void TcpConnection::rearm_socket() {
 
 void TcpConnection::read_socket(uint32_t events) {
   std::span<char> buffer = get_set().get_read_buffer();
+  if (lacks_input_memory()) buffer = buffer.first(kLowMemoryReadBytes);
   buffer = buffer.first(std::min(buffer.size(), get_max_read_bytes()));
   if (buffer.empty() || is_input_paused()) return;
   const ssize_t size = recv(descriptor_.get(), buffer.data(), buffer.size(), 0);

@@ -65,6 +65,7 @@ void ByteQueue::remove_prefix(size_t size) {
     size -= removed_size;
     head_->begin_offset += removed_size;
     if (head_->begin_offset == head_->end_offset) {
+      allocated_bytes_ -= head_->capacity;
       pool_.release_chunk(std::exchange(head_, head_->next));
     }
   }
@@ -73,6 +74,7 @@ void ByteQueue::remove_prefix(size_t size) {
 
 void ByteQueue::append_chunk(size_t min_capacity) {
   Chunk* chunk = pool_.allocate_chunk(min_capacity);
+  allocated_bytes_ += chunk->capacity;
   (tail_ == nullptr ? head_ : tail_->next) = chunk;
   tail_ = chunk;
 }

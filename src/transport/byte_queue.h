@@ -69,6 +69,7 @@ class ByteQueue {
   }
 
   size_t get_size() const { return size_; }
+  size_t get_allocated_bytes() const { return allocated_bytes_; }
   bool is_empty() const { return size_ == 0; }
   // Returns the first contiguous bytes. Precondition: !is_empty().
   ByteView get_front() const {
@@ -87,6 +88,7 @@ class ByteQueue {
   Chunk* head_ = nullptr;
   Chunk* tail_ = nullptr;
   size_t size_ = 0;
+  size_t allocated_bytes_ = 0;
 };
 
 }  // namespace minitx

@@ -30,6 +30,7 @@ ConnectionId ConnectionSet::add_connection(FramedConnection& connection) {
 
 void ConnectionSet::remove_connection(ConnectionId connection_id) {
   connections_.erase(connection_id);
+  exempt_queues_.erase(connection_id);
   if (!output_waiter_ids_.empty()) request_flush();
 }
 
@@ -86,6 +87,14 @@ void ConnectionSet::flush_connections() {
   }
 }
 
+size_t ConnectionSet::get_output_bytes() const {
+  size_t output_bytes = chunk_pool_.get_allocated_bytes();
+  for (const auto& [connection_id, queue] : exempt_queues_) {
+    output_bytes -= queue->get_allocated_bytes();
+  }
+  return output_bytes;
+}
+
 bool ConnectionSet::check_output_memory(ConnectionId connection_id) {
   if (has_output_memory()) return true;
   if (std::ranges::find(output_waiter_ids_, connection_id) == output_waiter_ids_.end()) {
@@ -96,7 +105,7 @@ bool ConnectionSet::check_output_memory(ConnectionId connection_id) {
 }
 
 bool ConnectionSet::check_input_memory(ConnectionId connection_id) {
-  if (has_input_memory() && input_waiter_ids_.empty()) return true;
+  if (may_admit_input()) return true;
   input_waiter_ids_.push_back(connection_id);
   watch_for_stalls();
   return false;

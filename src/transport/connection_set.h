@@ -65,7 +65,12 @@ class ConnectionSet {
 
   // Records a change in the memory of partially received frames.
   void update_frame_bytes(size_t old_size, size_t new_size) { frame_bytes_ += new_size - old_size; }
-  size_t get_buffer_bytes() const { return chunk_pool_.get_allocated_bytes() + frame_bytes_; }
+  // See Connection::exempt_from_memory_limit.
+  void exempt_send_queue(ConnectionId connection_id, const ByteQueue& queue) {
+    exempt_queues_.emplace(connection_id, &queue);
+  }
+  // Returns the memory that counts toward max_buffer_bytes.
+  size_t get_buffer_bytes() const { return get_output_bytes() + frame_bytes_; }
   // Backpressure on large messages: output may use half of max_buffer_bytes, and incoming messages
   // a quarter. While connections wait for that memory, those that hold it without progress are
   // closed.
@@ -73,6 +78,7 @@ class ConnectionSet {
   bool check_output_memory(ConnectionId connection_id);
   // After false, the connection gets admit_input.
   bool check_input_memory(ConnectionId connection_id);
+  bool may_admit_input() const { return has_input_memory() && input_waiter_ids_.empty(); }
   // Records a change in the announced lengths of the admitted incoming messages.
   void update_reserved_bytes(size_t old_size, size_t new_size) {
     reserved_bytes_ += new_size - old_size;
@@ -83,7 +89,8 @@ class ConnectionSet {
 
   // Closes connections, largest buffers first, until the total is within max_buffer_bytes.
   void enforce_memory_limit() {
-    if (get_buffer_bytes() > limits_.max_buffer_bytes) [[unlikely]]
+    if (chunk_pool_.get_allocated_bytes() + frame_bytes_ > limits_.max_buffer_bytes &&
+        get_buffer_bytes() > limits_.max_buffer_bytes) [[unlikely]]
       close_largest_connections();
   }
 
@@ -95,9 +102,8 @@ class ConnectionSet {
  private:
   void close_largest_connections();
   void schedule_cache_expiry();
-  bool has_output_memory() const {
-    return chunk_pool_.get_allocated_bytes() <= limits_.max_buffer_bytes / 2;
-  }
+  size_t get_output_bytes() const;
+  bool has_output_memory() const { return get_output_bytes() <= limits_.max_buffer_bytes / 2; }
   bool has_input_memory() const { return reserved_bytes_ <= limits_.max_buffer_bytes / 4; }
   void schedule_resumption();
   void resume_connections();
@@ -119,6 +125,7 @@ class ConnectionSet {
   Timer stall_timer_{scheduler_};
   std::array<std::vector<FramedConnection*>, 2> flush_lists_;  // Indexed by FlushPhase.
   absl::btree_map<ConnectionId, FramedConnection*> connections_;
+  absl::btree_map<ConnectionId, const ByteQueue*> exempt_queues_;
   absl::btree_set<ConnectionId> unidentified_ids_;
   ConnectionId next_connection_id_ = 0;
 };

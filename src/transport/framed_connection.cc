@@ -63,7 +63,7 @@ void FramedConnection::reserve_input_memory() {
   const size_t length = frame_reader_.get_announced_length();
   if (length < kLargeMessageBytes || reserved_input_bytes_ != 0 || is_input_paused_) return;
   awaits_handler_ = is_large_input_paused_;
-  if (awaits_handler_) return;
+  if (awaits_handler_ || is_exempt_) return;
   is_input_paused_ = !set_.check_input_memory(id_);
   if (is_input_paused_) return;
   reserved_input_bytes_ = length;
@@ -72,10 +72,17 @@ void FramedConnection::reserve_input_memory() {
 
 void FramedConnection::set_large_input_paused(bool is_paused) {
   is_large_input_paused_ = is_paused;
+  if (is_paused && !is_accepted_) awaits_handler_ = true;
   if (is_paused || !std::exchange(awaits_handler_, false) || is_closed_) return;
   has_input_progress_ = true;
   reserve_input_memory();
   if (!is_input_paused()) resume_input();
+}
+
+void FramedConnection::exempt_from_memory_limit() {
+  set_.update_frame_bytes(get_frame_bytes(), 0);
+  set_.exempt_send_queue(id_, send_queue_);
+  is_exempt_ = true;
 }
 
 void FramedConnection::release_input_memory() {
@@ -124,7 +131,7 @@ std::optional<TimePoint> FramedConnection::flush_output() {
 
 void FramedConnection::release_buffers() {
   send_queue_.clear();
-  set_.update_frame_bytes(frame_reader_.get_allocated_bytes(), 0);
+  set_.update_frame_bytes(get_frame_bytes(), 0);
   frame_reader_ = {};
   release_input_memory();
 }
@@ -150,10 +157,12 @@ bool FramedConnection::deliver_messages(ByteView input) {
   has_input_progress_ = true;
   while (!input.empty()) {
     const size_t max_length = is_unidentified_ ? kMaxFirstMessageBytes : kMaxMessageBytes;
-    const size_t old_frame_bytes = frame_reader_.get_allocated_bytes();
+    const size_t old_frame_bytes = get_frame_bytes();
     BufferCache& cache = set_.get_chunk_pool().get_buffer_cache();
-    FrameReader::Frame frame = frame_reader_.read_frame(input, max_length, &cache);
-    set_.update_frame_bytes(old_frame_bytes, frame_reader_.get_allocated_bytes());
+    // A cached buffer has the size of the whole message.
+    FrameReader::Frame frame =
+        frame_reader_.read_frame(input, max_length, lacks_input_memory() ? nullptr : &cache);
+    set_.update_frame_bytes(old_frame_bytes, get_frame_bytes());
     if (frame.outcome == FrameReader::Outcome::kIncomplete) {
       reserve_input_memory();
       const size_t length = frame_reader_.get_announced_length();

@@ -21,6 +21,7 @@ class FramedConnection : public Connection {
   size_t get_queued_bytes() const override { return send_queue_.get_size(); }
   bool check_send_capacity(size_t message_bytes, size_t max_queued_bytes) final;
   void set_large_input_paused(bool is_paused) final;
+  void exempt_from_memory_limit() final;
 
   // `pacer` must outlive the connection.
   void set_pacer(OutputPacer* pacer) { pacer_ = pacer; }
@@ -43,8 +44,9 @@ class FramedConnection : public Connection {
   bool is_accepted() const { return is_accepted_; }
   bool is_closed() const { return is_closed_; }
   FlushPhase get_flush_phase() const { return flush_phase_; }
+  // Returns the memory that counts toward max_buffer_bytes.
   size_t get_buffer_bytes() const {
-    return get_queued_bytes() + frame_reader_.get_allocated_bytes();
+    return is_exempt_ ? 0 : get_queued_bytes() + get_frame_bytes();
   }
   // For error messages.
   virtual std::string get_peer_name() const = 0;
@@ -73,6 +75,11 @@ class FramedConnection : public Connection {
   // True while a large incoming message waits for memory or for the handler. The transport must
   // then limit its input.
   bool is_input_paused() const { return is_input_paused_ || awaits_handler_; }
+  // True if the next large message would wait for memory. The part of it that the transport has
+  // read is held meanwhile, without a reservation.
+  bool lacks_input_memory() const {
+    return !set_.may_admit_input() && reserved_input_bytes_ == 0 && is_accepted_ && !is_exempt_;
+  }
   // Call this after the transport has taken output.
   void record_output_progress();
   // Returns false if the connection was closed or destroyed meanwhile.
@@ -81,6 +88,7 @@ class FramedConnection : public Connection {
   void close_connection();
 
  private:
+  size_t get_frame_bytes() const { return is_exempt_ ? 0 : frame_reader_.get_allocated_bytes(); }
   void reserve_input_memory();
   void release_input_memory();
 
@@ -93,9 +101,10 @@ class FramedConnection : public Connection {
   bool is_unidentified_;
   bool is_closed_ = false;
   bool is_flush_scheduled_ = false;
+  bool is_exempt_ = false;        // From the memory limit.
   bool is_input_paused_ = false;  // For memory.
   bool is_large_input_paused_ = false;
-  bool awaits_handler_ = false;  // A large message has begun while is_large_input_paused_.
+  bool awaits_handler_ = false;  // is_large_input_paused_ has stopped the input.
   bool has_input_progress_ = true;
   bool has_output_progress_ = true;
   uint32_t drain_bytes_ = 0;  // If not 0, handle_drain is due once the send queue is shorter.

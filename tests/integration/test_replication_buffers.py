@@ -3,7 +3,6 @@
 import contextlib
 
 import minitx
-from known_bugs import expect_known_bug
 from local_cluster import kill_process
 
 
@@ -20,5 +19,4 @@ def test_record_above_the_buffer_limit_is_replicated(start_cluster):
         client.create_session().execute(large_update, timeout=1)
     cluster.run("up", "--timeout", "1s", check=False)
     result = cluster.run("exec", "add 0 0 1", "--timeout", "10s", check=False)
-    with expect_known_bug("HIST12", is_race=True):
-        assert result.returncode == 0
+    assert result.returncode == 0, result.stderr

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "control/peer_relay.h"
-#include "unit/known_bugs.h"
 
 namespace minitx {
 namespace {
@@ -51,7 +50,8 @@ TEST(RelayBackpressureTest, BacklogPausesTheOtherConnectionUntilItDrains) {
     source->handler->handle_message("small");
     EXPECT_FALSE(source->is_input_paused);
     source->handler->handle_message(Bytes(kSendBacklogBytes, 'x'));
-    EXPECT_KNOWN_BUG("VOTE5", EXPECT_TRUE(source->is_input_paused));
+    EXPECT_TRUE(source->is_input_paused);
+    destination->queue.clear();
     destination->handler->handle_drain();
     EXPECT_FALSE(source->is_input_paused);
   }

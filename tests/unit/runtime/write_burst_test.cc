@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "unit/known_bugs.h"
 #include "unit/runtime/runtime_fixture.h"
 
 namespace minitx {
@@ -26,7 +25,7 @@ TEST_F(EchoTest, BurstOfLargeRequestsClosesNoClient) {
   ASSERT_TRUE(wait_for_messages(1));
   for (const Endpoint& client : clients_) client.send_message(Bytes(1 << 20, 'x'));
   ASSERT_TRUE(wait_for_messages(2));
-  EXPECT_KNOWN_BUG("PX7", EXPECT_EQ(std::ranges::count_if(accepted_, &Endpoint::is_closed), 0));
+  EXPECT_EQ(std::ranges::count_if(accepted_, &Endpoint::is_closed), 0);
 }
 
 }  // namespace
