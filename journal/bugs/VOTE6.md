@@ -1,4 +1,4 @@
-# VOTE6: a broken link and a bad disk of the primary stop a node (partly open)
+# VOTE6: a broken link and a bad disk of the primary stopped a node
 
 **Found by** an independent model-run check of the hand-over.
 
@@ -9,8 +9,12 @@
 
 **Fix.** For (b), the manager starts the hand-over if the primary's disk is bad, a majority is healthy, and part of that majority has lost the primary.
 
-(a) is open, and no fix was tried. The followers must test their links to each other before the hand-over. Electing the old primary again would only repeat it.
+For (a), each follower probes the other replicas while its primary asks for a successor. The manager starts that hand-over only once a follower
+reaches a majority without the primary, and starts no failback meanwhile. Electing the old primary again would only have repeated the hand-over.
 
-**Cost.** None.
+A primary that has also lost its manager link hands over without that test. So does one whose disk goes bad after a failback has begun.
 
-**Test.** `ElectionLivenessTest.PrimaryWithAStalledDiskAndOneFollowerIsReplaced`. Expected to fail: `ElectionLivenessTest.HandOverToFollowersWithABrokenLinkStopsNoNode`.
+**Cost.** A hand-over for a bad disk waits for one connection between the followers; not measured.
+
+**Tests.** `PrimaryWithAStalledDiskAndOneFollowerIsReplaced`, `HandOverToFollowersWithABrokenLinkStopsNoNode` and
+`FailbackOverABrokenLinkFromAStalledDiskStopsNoNode` of `ElectionLivenessTest`.

@@ -46,8 +46,10 @@ struct Report {
   // The replica's primary needs a successor. Its followers repeat that, because it may not reach
   // the manager.
   bool requests_hand_over = false;
+  // Of a follower with requests_hand_over: it forms a majority with the followers that it reaches.
+  bool reaches_follower_majority = false;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, consistent_lsn, term_id, terms,
-                requests_hand_over)
+                requests_hand_over, reaches_follower_majority)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.

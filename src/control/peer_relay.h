@@ -16,7 +16,6 @@ class PeerRelay {
   // server sees this process's credential, so it must restrict a client by hello.purpose.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
                          const std::string& server_address);
-  size_t get_route_count() const { return routes_.size(); }
 
  private:
   using RouteId = uint64_t;

@@ -221,7 +221,10 @@ bool NodeSupervisor::is_hand_over_requested() const {
   const std::optional<size_t> index = find_primary();
   if (index && scheduler_.get_time() - replicas_[*index].report_time < kMaxReportAge) {
     const Report& primary = replicas_[*index].report;
-    if (primary.requests_hand_over) return true;
+    if (primary.requests_hand_over) {
+      return std::ranges::any_of(
+          replicas_, [](const ReplicaView& view) { return view.report.reaches_follower_majority; });
+    }
     if (!primary.status.declines_promotion || primary.status.is_stopping) return false;
     // Its disk is bad, and it does not count the followers that it cannot reach as successors.
     size_t healthy_count = 0;
@@ -582,7 +585,8 @@ bool NodeSupervisor::can_fail_back() const {
            view.report.status.role != ReplicaRole::kPrimary;
   });
   return !host_.is_stopping() && index && replicas_[*index].report.status.is_serving &&
-         is_following(replicas_[0].report.status) && !is_any_unready;
+         !replicas_[*index].report.requests_hand_over && is_following(replicas_[0].report.status) &&
+         !is_any_unready;
 }
 
 // A replica that works only as a follower wins each failback, and soon loses the role again.

@@ -231,7 +231,6 @@ void Primary::send_heartbeats() {
         is_read_stalled ||
         copy_.is_disk_worse_than(progress.synced_lsn, progress.latest_sync_latency);
     has_successor = has_successor || (is_healthy && progress.is_voter && has_better_disk);
-    link->send_heartbeat();
   }
   has_successor = has_successor && healthy_count >= get_majority_count(links_.size() + 1);
   stalled_heartbeat_count_ = has_successor ? stalled_heartbeat_count_ + 1 : 0;
@@ -242,6 +241,7 @@ void Primary::send_heartbeats() {
     has_successor = false;
   }
   context_.requests_hand_over = has_successor || observer_.is_failure_entry_unreachable();
+  for (const auto& link : links_) link->send_heartbeat();
   if (std::exchange(requests_hand_over_, has_successor) != has_successor) {
     observer_.handle_hand_over_request();
   }

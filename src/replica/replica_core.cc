@@ -156,10 +156,10 @@ Hello ReplicaCore::create_hello(ConnectionPurpose purpose) const {
 
 // A peer that knows `entry`, and so the primary, comes here only if it cannot reach that primary.
 bool ReplicaCore::should_relay_peer(const Hello& hello, const FailureEntry& entry) {
-  // The listener does not count the outgoing socket of a route.
-  const bool may_relay_client =
-      hello.purpose == ConnectionPurpose::kRelayedClient && hello.node_id == node_id_ &&
-      acceptor_.check_capacity(static_cast<int>(peer_relay_.get_route_count()) + 1).ok();
+  // The route needs one more socket, to the primary.
+  const bool may_relay_client = hello.purpose == ConnectionPurpose::kRelayedClient &&
+                                hello.node_id == node_id_ &&
+                                acceptor_.check_capacity(/*socket_count=*/1).ok();
   if (hello.purpose != ConnectionPurpose::kPeer && !may_relay_client) return false;
   if (hello.node_id == node_id_ &&
       (participant_ || !follower_.has_primary() || entry.ballot != ballot_)) {
@@ -290,6 +290,12 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
 
 void ReplicaCore::handle_follower_change() {
   manager_.schedule_report();
+  if (follower_.is_hand_over_requested() && find_node() != nullptr) {
+    follower_prober_.start_probes(config_, create_hello(ConnectionPurpose::kAdministration),
+                                  address_);
+  } else {
+    follower_prober_.stop_probes();
+  }
   const bool is_candidate =
       !primary_ && !is_stopping_ && follower_.is_voter() && !follower_.has_primary();
   if (!is_candidate || find_node() == nullptr) return;

@@ -11,6 +11,7 @@
 #include "replica/backup_source.h"
 #include "replica/ballot_responder.h"
 #include "replica/follower.h"
+#include "replica/follower_prober.h"
 #include "replica/manager_link.h"
 #include "replica/membership_file.h"
 #include "replica/preconnected_network.h"
@@ -161,6 +162,8 @@ class ReplicaCore final : private LocalCopy::Observer,
     return BallotReply{follower_.is_voter() && !primary_ ? ballot_ : 0,
                        follower_.get_incarnation()};
   }};
+  FollowerProber follower_prober_{scheduler_, network_, options_.follower_timeout,
+                                  [this] { manager_.schedule_report(); }};
   PeerRelay peer_relay_{network_};
   uint64_t next_tool_id_ = 0;
   std::map<uint64_t, MessageChannel> tools_;

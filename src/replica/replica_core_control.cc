@@ -303,6 +303,7 @@ Report ReplicaCore::create_report() {
       primary_ && !participant_ && !primary_->is_handing_over() && primary_->is_established();
   report.requests_hand_over =
       primary_ ? primary_->requests_hand_over() : follower_.is_hand_over_requested();
+  report.reaches_follower_majority = follower_prober_.has_majority();
   return report;
 }
 

@@ -221,7 +221,19 @@ TEST_F(ElectionLivenessTest, HandOverToFollowersWithABrokenLinkStopsNoNode) {
   partition_machines(get_replica(1), get_replica(2));
   get_replica(0).disk.stall_for(3 * kTimeout);
   increment_counter();
-  EXPECT_KNOWN_BUG("VOTE6", EXPECT_TRUE(commits_after_timeout()));
+  EXPECT_TRUE(commits_after_timeout());
+  world_.get_network().heal_partitions();
+  world_.run_for(2 * replica_options_.follower_timeout);
+  EXPECT_TRUE(get_replica(1).get_status().is_serving);
+}
+
+TEST_F(ElectionLivenessTest, FailbackOverABrokenLinkFromAStalledDiskStopsNoNode) {
+  start_cluster(3);
+  restart_first_replica();
+  partition_machines(get_replica(0), get_replica(2));
+  get_replica(1).disk.stall_for(3 * kTimeout);
+  increment_counter();
+  EXPECT_TRUE(commits_after_timeout());
 }
 
 TEST_F(ElectionLivenessTest, FirstStartNamesTheRemediesForItsBlankReplica) {
