@@ -1,4 +1,4 @@
-# HIST11: a large update over a slow link never commits if one of its words is contended (open)
+# HIST11: a large update over a slow link never committed if one of its words was contended
 
 **Found by** an independent model-run test of recorded histories.
 
@@ -6,8 +6,12 @@
 
 **Cause.** A waiter forces an abort at the arrival timeout, which stops doubling at 2 s.
 
-**Fix.** None was tried. A longer wait would keep the word locked for the whole transfer; sending the large prepares first would not.
+**Fix.** After an abort, the prepares of a minitransaction of 64 KiB or more are deferred: each participant confirms the arrival and takes no lock until the
+client's `RunPrepare`. A deferred prepare has not voted, so resolution treats it like a queued one. A paused client keeps its deferred prepares, so they get a quarter
+of `max_queued_request_bytes`, and further ones run at once.
 
-**Cost.** None yet.
+A longer timeout would keep the word locked for the whole transfer. Sending the small prepares later would break the order of sequence numbers on their connections.
 
-**Test.** `BlockedAttemptTest.SlowLargeUpdateOfAContendedWordCommits`, an expected failure.
+**Cost.** One more round trip for each such retry.
+
+**Tests.** `BlockedAttemptTest.SlowLargeUpdateOfAContendedWordCommits`, `DeferredPrepareTest`.

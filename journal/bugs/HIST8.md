@@ -1,4 +1,4 @@
-# HIST8: updates that only compared a word delayed its writers by 0.5 s (partly open)
+# HIST8: updates that only compared a word delayed its writers by 0.5 s
 
 **Found by** an independent model-run test of recorded histories.
 
@@ -8,7 +8,9 @@
 
 **Fix.** They are shared among all that change no compared range. The first version looked only at the range of the queue, and caused [LOCK2](LOCK2.md).
 
-**Cost.** None known; not measured.
+A minitransaction that changes a compared range shares too, if only one of its compare items has recently failed and it does not change that one. It then reserves
+only that range. Once another of its ranges fails or is reserved, its next reservation is exclusive again.
 
-**Test.** `CompareLoopTest.ValidatingUpdatesOfOtherBytesDoNotStopUpdates`.
-Clients that also compare what they write still cause the delay: `ValidatingCompareAndWritesOfOtherBytesDoNotStopUpdates` is an expected failure.
+**Cost.** At most one more attempt each time that a second range becomes contended; not measured.
+
+**Tests.** `ValidatingUpdatesOfOtherBytesDoNotStopUpdates` and `ValidatingCompareAndWritesOfOtherBytesDoNotStopUpdates` of `CompareLoopTest`.

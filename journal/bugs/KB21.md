@@ -13,6 +13,11 @@ From `HandOver` on, this is an election. If all managers fail before its failure
 the managers later, the node waits for a manager as in any election: the old primary is fenced, and no primary may serve
 without an entry. Only giving up automatic failbacks would close that interval.
 
+**Why the rest cannot be fixed.** The successor has reported the end of the old log, and then the managers fall silent. In one run they had stored the entry and sent it
+to another node or a client, which now takes every later record of the old ballot for lost, so the old primary must not resume. In the other they had not, and later give
+that epoch to another entry, so the successor must not serve with it. The node's replicas have the same messages in both runs. Storing the entry first would not help,
+because it contains the end of the old log, which is known only once the primary has stopped.
+
 **Cost.** One more round trip before a hand-over, during which the primary serves. A stopping manager finishes the hand-over first.
 
 **Test.** `ElectionLivenessTest.PrimaryServesWhileTheBallotOfAFailbackIsNotStored`,

@@ -181,11 +181,16 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
       transaction.ack == Acknowledgment::kDurable && !transaction.deferred_plan &&
       ((prepare_.is_update && step == ReservationStep::kNone) || shares.size() == 1);
   prepare_.arrival_timeout_us = get_arrival_timeout(transaction) / 1us;
+  prepare_.may_defer = should_defer_prepares(transaction);
   prepare_.reservation_step = step;
   const TransactionPlan& own_plan =
       transaction.deferred_plan ? *transaction.deferred_plan : transaction.plan;
   prepare_.has_read_only_retry =
       is_queued_step(step) && !modifies_compared_range(own_plan.get_transaction());
+  prepare_.reserves_only_queue_range =
+      is_queued_step(step) && !prepare_.has_read_only_retry &&
+      transaction.reservation.validated_address == transaction.reservation.queue;
+  prepare_.has_read_only_retry |= prepare_.reserves_only_queue_range;
   prepare_.reservation_queue = transaction.reservation.queue;
   prepare_.timeout_us = get_remaining_microseconds(transaction);
   prepare_.participants = transaction.participants;
@@ -330,6 +335,9 @@ void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
       // The node lacks a quorum, and the attempt blocks a request on another node.
       if (transaction.stage == Stage::kVoting) start_resolution(transaction);
       return;
+    case Verdict::kReceived:
+      transaction.share_states[*index].is_deferred = true;
+      return run_deferred_prepares(transaction);
     case Verdict::kUnknown:
       transaction.share_states[*index].has_expired = true;
       return conclude_if_decided(transaction);
@@ -344,7 +352,25 @@ void AttemptRunner::handle_vote(Transaction& transaction, size_t participant_ind
   if (transaction.stage == Stage::kVoting || reply.verdict != Verdict::kYes) {
     transaction.tally.add_reply(participant_index, reply, durability_);
   }
+  if (transaction.abort_count > 0) run_deferred_prepares(transaction);
   conclude_if_decided(transaction);
+}
+
+// In Stage::kVoting, the link of each participant without a vote is ready.
+void AttemptRunner::run_deferred_prepares(Transaction& transaction) {
+  if (transaction.stage != Stage::kVoting) return;
+  for (size_t index = 0; index < transaction.participants.size(); ++index) {
+    if (!transaction.share_states[index].is_deferred && !transaction.tally.has_vote(index)) return;
+  }
+  for (size_t index = 0; index < transaction.participants.size(); ++index) {
+    if (!std::exchange(transaction.share_states[index].is_deferred, false) ||
+        transaction.tally.has_vote(index)) {
+      continue;
+    }
+    NodeLink& link = links_.get_link(transaction.participants[index].node_id);
+    link.send(RunPrepare{transaction.sequence});
+    link.expect_reply();
+  }
 }
 
 void AttemptRunner::conclude_if_decided(Transaction& transaction) {
@@ -421,6 +447,7 @@ void AttemptRunner::handle_reserved_range(Transaction& transaction, NodeId node_
                             make_malformed_reply_error(transaction, StatusCode::kAborted));
   }
   transaction.reservation.recent_queue = get_reservation_queue(reply);
+  transaction.reservation.validated_address.reset();
   request_reservation(transaction, choose_queue(transaction, {node_id, *offset}));
   retry_transaction(transaction, make_contention_error(transaction));
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "env/network.h"
 #include "protocol/backoff.h"
 
 namespace minitx {
@@ -15,15 +16,25 @@ constexpr Duration kInitialRefusalBackoff = 1ms;
 constexpr Duration kRefusalBackoffStep = 100ms;
 constexpr uint32_t kRefusalDoublingCount = 7;
 
-}  // namespace
-
-Duration get_arrival_timeout(const Transaction& transaction) {
+uint64_t count_sent_bytes(const Transaction& transaction) {
   uint64_t sent_bytes = 0;
   for (const Minitransaction::Item& item : transaction.plan.get_transaction().get_items()) {
     const bool has_data = item.kind == ItemKind::kCompare || item.kind == ItemKind::kWrite;
     sent_bytes += has_data ? item.length : sizeof(uint64_t);
   }
-  const Duration estimate = 1ms + 50us * transaction.plan.get_shares().size() + 10ns * sent_bytes;
+  return sent_bytes;
+}
+
+}  // namespace
+
+bool should_defer_prepares(const Transaction& transaction) {
+  return transaction.abort_count > 0 && transaction.plan.get_shares().size() > 1 &&
+         count_sent_bytes(transaction) >= kLargeMessageBytes;
+}
+
+Duration get_arrival_timeout(const Transaction& transaction) {
+  const Duration estimate =
+      1ms + 50us * transaction.plan.get_shares().size() + 10ns * count_sent_bytes(transaction);
   // Only an abort can mean that the estimate was too low; a refusal or a failover cannot.
   return double_duration(estimate, transaction.abort_count, 2s);
 }

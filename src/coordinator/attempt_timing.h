@@ -12,6 +12,9 @@ inline constexpr Duration kMinParticipantSilence = 20ms;
 // Estimates how long the slowest prepare of an attempt can trail the first. It doubles with each
 // attempt, so that a large minitransaction is not forced to abort forever.
 Duration get_arrival_timeout(const Transaction& transaction);
+// Returns whether the prepares may arrive so far apart that none should take locks before the last
+// has arrived. That costs one more round trip.
+bool should_defer_prepares(const Transaction& transaction);
 
 // Returns the delay after a participant has aborted the current attempt: zero the first time.
 // Repeated aborts mean that too many minitransactions compete for locks, so the delay grows in

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "coordinator/reservation_steps.h"
+#include "protocol/item_validation.h"
 
 namespace minitx {
 namespace {
@@ -35,6 +36,25 @@ CompareRetryTracker::RangeState* CompareRetryTracker::find_range(const Transacti
   return is_recent ? &found->second : nullptr;
 }
 
+std::optional<NodeAddress> CompareRetryTracker::find_validated_address(
+    const Transaction& transaction, TimePoint now) {
+  const auto& items = transaction.plan.get_transaction().get_items();
+  const Item* failed_item = nullptr;
+  for (const Item& item : items) {
+    if (find_range(transaction, item, now) == nullptr) continue;
+    if (std::exchange(failed_item, &item) != nullptr) return std::nullopt;
+  }
+  const auto modifies_failed_range = [&](const Item& item) {
+    return is_modification(item.kind) && item.node_id == failed_item->node_id &&
+           item.offset < failed_item->offset + failed_item->length &&
+           failed_item->offset < item.offset + item.length;
+  };
+  if (failed_item == nullptr || std::ranges::any_of(items, modifies_failed_range)) {
+    return std::nullopt;
+  }
+  return get_item_address(*failed_item);
+}
+
 void CompareRetryTracker::classify_transaction(Transaction& transaction,
                                                uint64_t failed_compare_hash, TimePoint now) {
   if (ranges_.empty()) return;
@@ -43,6 +63,7 @@ void CompareRetryTracker::classify_transaction(Transaction& transaction,
     absl::erase_if(ranges_, [&](auto& entry) { return now - entry.second.time > kRetentionTime; });
   }
   const Minitransaction& items = transaction.plan.get_transaction();
+  transaction.reservation.validated_address = find_validated_address(transaction, now);
   std::optional<NodeAddress> queue;
   for (const Item& item : items.get_items()) {
     RangeState* range = find_range(transaction, item, now);
@@ -76,7 +97,8 @@ bool CompareRetryTracker::take_grant(Transaction& transaction, RangeState& range
   transaction.reservation = {.step = ReservationStep::kUse,
                              .queue = range.grant->queue,
                              .is_retry = true,
-                             .has_current_bytes = expects_actual};
+                             .has_current_bytes = expects_actual,
+                             .validated_address = transaction.reservation.validated_address};
   range.grant.reset();
   return true;
 }

@@ -47,6 +47,7 @@ class CompareRetryTracker {
 
   RangeState* find_range(const Transaction& transaction, const Minitransaction::Item& item,
                          TimePoint now);
+  std::optional<NodeAddress> find_validated_address(const Transaction& transaction, TimePoint now);
   static bool take_grant(Transaction& transaction, RangeState& range, uint64_t expected_hash,
                          TimePoint now);
   void record_failure(const Transaction& transaction, uint64_t& failed_compare_hash, TimePoint now);

@@ -42,6 +42,10 @@ bool repeat_request(Transaction& transaction) {
   const NodeAddress failed_address =
       get_item_address(transaction.plan.get_compare(transaction.result.failed_compares[0].index));
   if (!reservation.recent_queue && failed_address != reservation.queue) return false;
+  if (transaction.result.failed_compares.size() > 1 ||
+      failed_address != reservation.validated_address) {
+    transaction.reservation.validated_address.reset();
+  }
   request_reservation(transaction, choose_queue(transaction, failed_address));
   return true;
 }

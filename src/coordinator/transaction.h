@@ -22,6 +22,8 @@ struct ReservationState {
   bool is_granted = false;
   // From the last failure: where other transactions have queued for the failed range.
   std::optional<NodeAddress> recent_queue;
+  // Its only compare item that has recently failed, if it does not modify that range.
+  std::optional<NodeAddress> validated_address;
 };
 
 struct Transaction {
@@ -39,6 +41,7 @@ struct Transaction {
   struct ShareState {
     bool has_read_data = false;
     bool has_expired = false;  // It answered Verdict::kUnknown.
+    bool is_deferred = false;  // It awaits RunPrepare.
   };
 
   explicit Transaction(Scheduler& scheduler) : deadline_timer(scheduler), stage_timer(scheduler) {}

@@ -316,6 +316,11 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
         replies_.expedite_vote(request->get_id(),
                                find_point_lsn(request->vector, context_.node_id));
       });
+    case RunPrepare::kType:
+      return receive_message(connection, message, RunPrepare{}, [&](const RunPrepare& body) {
+        Request* request = executor_.take_deferred_request({client_id, body.sequence});
+        if (request != nullptr) request_scheduler_.submit_request(*request);
+      });
     case DurableNotice::kType:
       return receive_message(connection, message, DurableNotice{},
                              [&](const DurableNotice& notice) {

@@ -140,10 +140,14 @@ struct Prepare {
   std::vector<uint64_t> checked_incarnations;
   // For a queued step: the minitransaction does not change the compared range of the queue.
   bool has_read_only_retry = false;
+  // For a queued step: it reserves only the compare items that start at `reservation_queue`.
+  bool reserves_only_queue_range = false;
+  // The participant may answer Verdict::kReceived, and then runs the prepare only on RunPrepare.
+  bool may_defer = false;
   MINITX_COMPACT_FIELDS(sequence, start_time, timeout_us, await_persistence, confirmation,
                         participants, items, is_update, arrival_timeout_us, vector, substitutions,
                         reservation_step, reservation_queue, checked_incarnations,
-                        has_read_only_retry)
+                        has_read_only_retry, reserves_only_queue_range, may_defer)
 
   bool has_queued_step() const { return is_queued_step(reservation_step); }
 };
@@ -171,6 +175,7 @@ enum class Verdict : uint8_t {
   kUnknown,
   // Aborted, because an older transaction has reserved the range whose offset `data` encodes.
   kReserved,
+  kReceived,  // See Prepare::may_defer. The prepare holds no lock.
 };
 
 // Participant to client or resolver: the answer to Prepare and Query.
@@ -250,6 +255,13 @@ struct Blocking {
 // Client to participant: cancels Prepare::await_persistence.
 struct ExpediteVote {
   static constexpr MessageType kType = 25;
+  uint64_t sequence = 0;
+  MINITX_COMPACT_FIELDS(sequence)
+};
+
+// Client to participant: every participant has received its prepare. Answered like that prepare.
+struct RunPrepare {
+  static constexpr MessageType kType = 30;
   uint64_t sequence = 0;
   MINITX_COMPACT_FIELDS(sequence)
 };

@@ -90,11 +90,11 @@ std::string format_message(ByteView data) {
   return format_message_of<
       Hello, Refusal, FailureEntries, Membership, ManagerAddresses, SubscriptionProbe, Confirmation,
       Welcome, Prepare, Reply, Decision, Query, Watch, Watermark, Blocking, ExpediteVote,
-      DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport, Registration, Report,
-      CurrentBallot, Promote, TruncateLog, HandOver, Poll, PollReply, DataLossReport, DataLossClaim,
-      GetReplicaState, ReplicaState, Lead, Follow, BeginCopy, BeginLog, Append, AppendReply, Resign,
-      DiscardOldData, Depose, BallotRequest, BallotReply, LeaderNotice, MembershipUnchanged,
-      PeerStatus, StateUpdate>(data);
+      RunPrepare, DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport,
+      Registration, Report, CurrentBallot, Promote, TruncateLog, HandOver, Poll, PollReply,
+      DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, Lead, Follow, BeginCopy,
+      BeginLog, Append, AppendReply, Resign, DiscardOldData, Depose, BallotRequest, BallotReply,
+      LeaderNotice, MembershipUnchanged, PeerStatus, StateUpdate>(data);
 }
 
 }  // namespace

@@ -48,8 +48,8 @@ const MessageFormats& get_formats() {
         SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
     result.merge(
         create_transaction_formats<Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch,
-                                   Watermark, Blocking, ExpediteVote, ProgressRequest, Progress,
-                                   Disconnect, RollbackReport, DurableNotice>());
+                                   Watermark, Blocking, ExpediteVote, RunPrepare, ProgressRequest,
+                                   Progress, Disconnect, RollbackReport, DurableNotice>());
     return result;
   }();
   return formats;

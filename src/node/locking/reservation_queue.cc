@@ -7,6 +7,8 @@ namespace {
 
 // New requests have their normal latency this long after the end of an overload.
 constexpr Duration kMaxRecentWait = 500ms;
+// After this many expiries without a use, the queue assumes that its waiters will not retry.
+constexpr uint32_t kMaxSerialExpiryCount = 8;
 
 }  // namespace
 
@@ -42,7 +44,14 @@ void ReservationQueue::detect_overload(TimePoint now) {
   max_recent_wait_ = std::min(oldest.timeout / 2, kMaxRecentWait);
 }
 
+// Two grants per expiry double the concurrent reservations, so n abandoned ones take log(n)
+// timeouts.
+void ReservationQueue::record_expiry() {
+  if (++expiry_count_ > kMaxSerialExpiryCount) concurrent_grant_count_ += 2;
+}
+
 void ReservationQueue::record_grant(TimePoint now) {
+  if (concurrent_grant_count_ > 0) --concurrent_grant_count_;
   if (const std::optional<TimePoint> previous_time = std::exchange(grant_time_, now)) {
     // One pause, such as a failover of another participant, must not look like an overload.
     const Duration interval = grant_interval_.get_value();

@@ -31,6 +31,11 @@ class ReservationQueue {
   // Precondition: !is_empty().
   const Waiter& choose_waiter(TimePoint now);
   void record_grant(TimePoint now);
+  // These record how a reservation from this queue has ended. A late use follows an expiry.
+  void record_expiry();
+  void record_use() { expiry_count_ = concurrent_grant_count_ = 0; }
+  // Returns whether the next grant need not wait for the earlier reservations from this queue.
+  bool may_grant_concurrently() const { return concurrent_grant_count_ > 0; }
 
  private:
   void detect_overload(TimePoint now);
@@ -38,6 +43,8 @@ class ReservationQueue {
   absl::btree_map<Priority, Waiter> waiters_;
   absl::btree_set<std::pair<TimePoint, Priority>> arrivals_;
   std::optional<TimePoint> grant_time_;
+  uint32_t expiry_count_ = 0;  // Since the last use.
+  uint32_t concurrent_grant_count_ = 0;
   SmoothedDuration grant_interval_{{}, 32};
   TimePoint overload_end_time_ = TimePoint::min();
   // Under overload, an arrival counts as recent for this long.

@@ -39,7 +39,7 @@ std::optional<AttemptId> ReservationTable::pop_granted_request() {
     const uint64_t offset = *ready_queue_offsets_.begin();
     if (const auto found = queues_.find(offset); found != queues_.end()) {
       const ReservationQueue::Waiter waiter = found->second.choose_waiter(scheduler_.get_time());
-      Reservation* blocker = find_blocker(waiter);
+      Reservation* blocker = find_blocker(found->second, waiter);
       if (blocker == nullptr) {
         found->second.record_grant(scheduler_.get_time());
         remove_request(waiter.priority, offset);
@@ -60,14 +60,20 @@ std::optional<AttemptId> ReservationTable::pop_granted_request() {
 }
 
 ReservationTable::Reservation* ReservationTable::find_blocker(
-    const ReservationQueue::Waiter& waiter) const {
+    const ReservationQueue& queue, const ReservationQueue::Waiter& waiter) const {
   const Access access{waiter.offset, 1, AccessMode::kWrite};
   return index_.find_conflict({&access, 1}, [&](const Reservation& reservation) {
     if (waiter.is_read_only && reservation.is_read_only) return false;
     const bool is_predecessor =
         reservation.is_from_local_queue && reservation.queue.offset == waiter.offset;
+    if (is_predecessor && waiter.reserves_offset && queue.may_grant_concurrently()) return false;
     return reservation.is_active && (is_predecessor || reservation.key < get_key(waiter.priority));
   });
+}
+
+ReservationQueue* ReservationTable::find_granting_queue(const Reservation& reservation) {
+  const auto found = queues_.find(reservation.queue.offset);
+  return reservation.is_from_local_queue && found != queues_.end() ? &found->second : nullptr;
 }
 
 ReservationTable::Reservation& ReservationTable::get_reservation(const Priority& priority) {
@@ -93,6 +99,8 @@ void ReservationTable::reserve_ranges(const Priority& priority, const NodeAddres
   const Duration use_delay = std::max(use_delay_.get_value(), reservation.use_delay);
   reservation.timer.start_after(std::min(kMinDuration + kUseDelayFactor * use_delay, kMaxDuration),
                                 [this, &reservation] {
+                                  if (auto* source = find_granting_queue(reservation))
+                                    source->record_expiry();
                                   end_reservation(reservation, kMaxDuration);
                                   on_expiry_(reservation.key.second, reservation.start_time);
                                 });
@@ -104,6 +112,7 @@ void ReservationTable::use_reservation(const Priority& priority) {
   const auto found = reservations_.find(get_key(priority));
   if (found == reservations_.end()) return;
   Reservation& reservation = *found->second;
+  if (auto* queue = find_granting_queue(reservation)) queue->record_use();
   reservation.use_delay = scheduler_.get_time() - reservation.start_time;
   // A client that validates its cache now and then must not lengthen everyone's reservations.
   if (!reservation.is_read_only) use_delay_.add_sample(reservation.use_delay);
@@ -112,6 +121,13 @@ void ReservationTable::use_reservation(const Priority& priority) {
 
 void ReservationTable::cancel_reservation(const Priority& priority) {
   remove_reservation(get_key(priority));
+}
+
+void ReservationTable::complete_reservation(const Priority& priority) {
+  const auto found = reservations_.find(get_key(priority));
+  if (found == reservations_.end()) return;
+  if (auto* queue = find_granting_queue(*found->second)) queue->record_use();
+  cancel_reservation(priority);
 }
 
 void ReservationTable::cancel_client_reservations(ClientId client_id) {

@@ -37,7 +37,8 @@ class ReservationTable {
   // Does nothing if the request is not in the queue of `offset`.
   void remove_request(const Priority& priority, uint64_t offset);
   // Removes a request from its queue, and reserves the byte at its offset if it asks for that.
-  // The queue then waits until that reservation ends, except that read-only requests share it.
+  // The queue then waits until that reservation ends, except that read-only requests share it,
+  // and except after a series of expiries.
   std::optional<AttemptId> pop_granted_request();
 
   // Creates the reservation if necessary, and restarts its timeout. The whole ranges of `accesses`,
@@ -47,6 +48,8 @@ class ReservationTable {
   // Both end the reservation, if any. The first means that its retry has arrived.
   void use_reservation(const Priority& priority);
   void cancel_reservation(const Priority& priority);
+  // Like cancel_reservation, for a request that has committed at its grant.
+  void complete_reservation(const Priority& priority);
   void cancel_client_reservations(ClientId client_id);
 
   // Returns the offset of a range that an older request has reserved and `accesses` modify.
@@ -78,7 +81,10 @@ class ReservationTable {
     return {priority.start_time, priority.attempt_id.client_id};
   }
   Reservation& get_reservation(const Priority& priority);
-  Reservation* find_blocker(const ReservationQueue::Waiter& waiter) const;
+  Reservation* find_blocker(const ReservationQueue& queue,
+                            const ReservationQueue::Waiter& waiter) const;
+  // Returns nullptr unless the queue that granted `reservation` is on this node and has waiters.
+  ReservationQueue* find_granting_queue(const Reservation& reservation);
   void end_reservation(Reservation& reservation, Duration retention_time);
   void remove_reservation(Key key);
   void remove_accesses(Reservation& reservation);

@@ -48,14 +48,6 @@ ReplyCondition get_success_condition(const Request& request, PrimaryContext& con
           .timing = get_reply_timing(request, context.statistics)};
 }
 
-size_t count_logged_bytes(const Request& update) {
-  size_t byte_count = update.encoded_prepare.size();
-  for (const PrepareItem& item : update.prepare.items) {
-    if (item.kind == ItemKind::kRead) byte_count += item.length;
-  }
-  return byte_count;
-}
-
 // Returns false if the followers have yet to learn that `request` takes a long step.
 bool announce_update(const Request& request, ReplicatedLog& log) {
   if (!request.is_large_update || !request.prepare.is_update) return true;
@@ -112,7 +104,7 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
     reply_abort(request);
   } else if (const Status status = admission_.check_arrival(request, usage); !status.ok()) {
     reply_abort(request, status);
-  } else if (apply_reservation_step(request)) {
+  } else if (apply_reservation_step(request) && !defer_request(request)) {
     admitted_request = &request;
   }
   return true;
@@ -137,10 +129,32 @@ bool Executor::apply_reservation_step(Request& request) {
   return false;
 }
 
+// A paused client keeps its deferred requests, so they get only a part of the node's memory.
+bool Executor::defer_request(Request& request) {
+  if (!request.prepare.may_defer) return false;
+  const size_t request_bytes = get_request_bytes(request);
+  if (deferred_bytes_ + request_bytes > context_.settings.max_queued_request_bytes / 4)
+    return false;
+  deferred_bytes_ += request_bytes;
+  enter_stage(request, Request::Stage::kDeferred);
+  replies_.send_reply(request.token, replies_.create_reply(request.get_id(), Verdict::kReceived));
+  return true;
+}
+
+Request* Executor::take_deferred_request(const AttemptId& attempt_id) {
+  Request* request = requests_.find_request(attempt_id);
+  if (request == nullptr || request->stage != Request::Stage::kDeferred) return nullptr;
+  leave_stage(*request);
+  return request;
+}
+
 void Executor::reserve_items(const Request& request, ItemKind kind) {
   AccessList accesses;
   for (const PrepareItem& item : request.prepare.items) {
-    if (item.kind == kind) accesses.push_back(get_item_access(item));
+    if (item.kind == kind && (!request.prepare.reserves_only_queue_range ||
+                              item.offset == request.prepare.reservation_queue.offset)) {
+      accesses.push_back(get_item_access(item));
+    }
   }
   reservations_.reserve_ranges(request.priority, request.prepare.reservation_queue, accesses);
 }
@@ -238,6 +252,7 @@ void Executor::register_large_update(Request& request) {
 
 // A read needs no working disk, and waits only while that can keep the bound of P4.
 bool Executor::awaits_early_results(const Request& request) {
+  if (request.prepare.is_update && context_.speculation.are_updates_paused()) return true;
   if (!request.is_large_update || !context_.speculation.is_draining()) return false;
   if (request.prepare.is_update) return true;
   const TimePoint deadline = request.arrival_time + 2 * kSpeculationLimit;
@@ -409,7 +424,7 @@ void Executor::commit_request(Request& request) {
   }
   if (request.prepare.is_update) writer_.commit_request(request, votes);
   if (request.prepare.reservation_step == ReservationStep::kAcquireAndUse)
-    cancel_reservation(request);
+    reservations_.complete_reservation(request.priority);
   replies_.send_commit(request, std::move(votes), get_success_condition(request, context_),
                        read_parts_);
   finish_request(request);
@@ -440,6 +455,8 @@ void Executor::leave_stage(Request& request) {
     resource_waiters_.erase(request.priority);
   } else if (request.stage == Request::Stage::kAwaitingReservation) {
     reservations_.remove_request(request.priority, request.prepare.reservation_queue.offset);
+  } else if (request.stage == Request::Stage::kDeferred) {
+    deferred_bytes_ -= get_request_bytes(request);
   }
   request.stage = Request::Stage::kRunning;
 }

@@ -44,6 +44,8 @@ class Executor {
   // Returns false if `message` is not a valid Prepare. Otherwise sets `admitted_request`, unless it
   // has rejected the prepare. Pass that to run_request or queue_request before `message` expires.
   bool admit_prepare(InboundConnection& connection, ByteView message, Request*& admitted_request);
+  // Returns the request, to be treated like an admitted one, or nullptr if it is not deferred.
+  Request* take_deferred_request(const AttemptId& attempt_id);
   // Keeps a new request for a later run.
   void queue_request(Request& request) { enter_stage(request, Request::Stage::kQueued); }
   // Ends the wait of a request that is not in a lock queue.
@@ -83,6 +85,7 @@ class Executor {
 
  private:
   bool apply_reservation_step(Request& request);
+  bool defer_request(Request& request);
   void reserve_items(const Request& request, ItemKind kind);
   void add_reservation_queue(uint64_t offset, uint32_t length, Reply& reply) const;
   void cancel_reservation(const Request& request);
@@ -121,6 +124,7 @@ class Executor {
   QueuePolicy queue_policy_;
   DependencyGate dependency_gate_;
   absl::btree_set<Priority> resource_waiters_;
+  size_t deferred_bytes_ = 0;  // Of the requests in Stage::kDeferred.
   Timer drain_timer_{context_.scheduler};
   // The requests whose points or resources have arrived, with the stage in which they waited.
   std::deque<std::pair<AttemptId, Request::Stage>> resumed_requests_;

@@ -80,6 +80,14 @@ void copy_borrowed_message(Request& request) {
   }
 }
 
+size_t count_logged_bytes(const Request& update) {
+  size_t byte_count = update.encoded_prepare.size();
+  for (const PrepareItem& item : update.prepare.items) {
+    if (item.kind == ItemKind::kRead) byte_count += item.length;
+  }
+  return byte_count;
+}
+
 void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request) {
   request.message = open_vote.record;
   VoteRecord record;

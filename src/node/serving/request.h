@@ -13,7 +13,8 @@ namespace minitx {
 struct Request : LockOwner {
   enum class Stage : uint8_t {
     kRunning,
-    kQueued,  // In the RequestScheduler.
+    kQueued,    // In the RequestScheduler.
+    kDeferred,  // Until RunPrepare.
     kAwaitingReservation,
     kAwaitingLocks,
     kAwaitingPoints,    // It would inherit points that are too old or too many.
@@ -51,6 +52,9 @@ struct Request : LockOwner {
 
 // Makes `request` independent of the connection's buffer, if it is not yet.
 void copy_borrowed_message(Request& request);
+
+// Returns about the size of its log record, which includes the results of its read items.
+size_t count_logged_bytes(const Request& update);
 
 // Fills `request` from a vote in the log of `node_id`.
 void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request);

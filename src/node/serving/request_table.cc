@@ -8,9 +8,14 @@ namespace {
 // Of one entry in the LockTable's index of waiters or holders, with its share of the containers.
 constexpr size_t kIndexEntryBytes = 128;
 
-// Returns the most that `request` needs at any stage, so that admission has counted it beforehand.
+size_t get_buffer_bytes(const Request& request) {
+  return request.message.capacity() + request.reads.capacity();
+}
+
+}  // namespace
+
 size_t get_request_bytes(const Request& request) {
-  size_t byte_count = sizeof(request) + request.message.size();
+  size_t byte_count = sizeof(request) + request.encoded_prepare.size();
   for (const PrepareItem& item : request.prepare.items) {
     byte_count +=
         sizeof(item) + sizeof(Access) + (1 + item.length / kBucketBytes) * kIndexEntryBytes;
@@ -20,12 +25,6 @@ size_t get_request_bytes(const Request& request) {
   }
   return byte_count;
 }
-
-size_t get_buffer_bytes(const Request& request) {
-  return request.message.capacity() + request.reads.capacity();
-}
-
-}  // namespace
 
 Request& RequestTable::start_request() {
   if (!scratch_request_) scratch_request_ = pool_.take_object();

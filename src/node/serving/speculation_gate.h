@@ -28,11 +28,21 @@ class SpeculationGate {
     ++large_update_count_;
   }
   void end_large_update() {
-    --large_update_count_;
     record_backlog();
+    --large_update_count_;
   }
   // The present records are too large for any later one to be persisted soon.
-  void record_backlog() { last_large_lsn_ = log_.get_last_lsn(); }
+  void record_backlog() {
+    if (!has_large_update()) backlog_start_lsn_ = log_.get_last_lsn();
+    last_large_lsn_ = log_.get_last_lsn();
+  }
+  // Pauses updates until the records from before the backlog are persisted. Further records could
+  // share a log frame with those, and delay them without a bound.
+  void pause_updates() {
+    resumption_lsn_ = std::max(backlog_start_lsn_, last_early_lsn_);
+    log_.expedite_records();
+  }
+  bool are_updates_paused() const { return log_.get_persisted_lsn() < resumption_lsn_; }
   // Returns whether a record from before the large updates is unpersisted.
   bool is_draining() const { return log_.get_persisted_lsn() < last_early_lsn_; }
 
@@ -45,6 +55,8 @@ class SpeculationGate {
   size_t large_update_count_ = 0;
   Lsn last_early_lsn_ = 0;
   Lsn last_large_lsn_ = 0;
+  Lsn backlog_start_lsn_ = 0;
+  Lsn resumption_lsn_ = 0;
 };
 
 }  // namespace minitx

@@ -88,6 +88,22 @@ TEST_F(WriteBurstTest, SmallUpdatesCountTowardTheBacklog) {
   EXPECT_LE(early_count, 263);
 }
 
+TEST_F(WriteBurstTest, SmallUpdatesWaitUntilTheEarlyResultsArePersisted) {
+  for (int count = 0; count < 300; ++count) allows_early_result(16'000);
+  auto attempt = client_.create_attempt(Minitransaction().add(0, 0, 1));
+  EXPECT_NE(client_.deliver_prepare(attempt, 0), Verdict::kCommitted);
+  cluster_.persist_log(0);
+  EXPECT_EQ(client_.get_reply(attempt, 0).verdict, Verdict::kCommitted);
+}
+
+TEST_F(WriteBurstTest, LoggedReadsCountTowardTheBacklog) {
+  for (int count = 0; count < 3; ++count) {
+    auto attempt = client_.create_attempt(Minitransaction().add(0, 0, 1).read(0, 0, 3 << 19));
+    client_.deliver_prepare(attempt, 0);
+  }
+  EXPECT_FALSE(allows_early_result(8));
+}
+
 TEST_F(WriteBurstTest, NoEarlyResultFollowsABacklogOfDurableWrites) {
   for (int count = 0; count < 12; ++count) allows_early_result(1 << 20, true);
   EXPECT_FALSE(allows_early_result(8));

@@ -37,6 +37,7 @@ TEST_F(RetentionTest, ResultsOfDeadClientsStopOnlyLargeResultsUntilTheyExpire) {
     commit_count +=
         ScriptedClient(cluster_, client_id).execute_transaction(make_large_read_update()) ==
         Verdict::kCommitted;
+    cluster_.persist_log(0);
   }
   ASSERT_LT(commit_count, kExcessiveCount);
   EXPECT_EQ(cluster_.get_statistics(0).kept_outcome_count, commit_count);
@@ -56,7 +57,9 @@ TEST_F(RetentionTest, ConfirmationInAPrepareEndsTheRefusalsOfItsClient) {
   uint64_t commit_count = 0;
   while (client_.execute_transaction(make_large_read_update()) == Verdict::kCommitted) {
     ASSERT_LT(++commit_count, kExcessiveCount / 2);
+    cluster_.persist_log(0);
   }
+  cluster_.persist_log(0);
   EXPECT_EQ(ScriptedClient(cluster_, 2).execute_transaction(make_large_read_update()),
             Verdict::kCommitted);
   auto attempt = client_.create_attempt(make_large_read_update());
@@ -65,15 +68,19 @@ TEST_F(RetentionTest, ConfirmationInAPrepareEndsTheRefusalsOfItsClient) {
 }
 
 TEST_F(RetentionTest, FollowersAllowTimeForTheSnapshotOfLargeResults) {
-  for (int count = 0; count < 8; ++count) client_.execute_transaction(make_large_read_update());
-  const size_t request_bytes = cluster_.get_log(0).get_announced_bytes();
-  cluster_.persist_log(0);
+  size_t request_bytes = 0;
+  for (int count = 0; count < 8; ++count) {
+    client_.execute_transaction(make_large_read_update());
+    if (count == 0) request_bytes = cluster_.get_log(0).get_announced_bytes();
+    cluster_.persist_log(0);
+  }
   EXPECT_GT(cluster_.get_log(0).get_announced_bytes(), request_bytes + kLargeBytes);
 }
 
 TEST_F(RetentionTest, ReadsOfOpenVotesCountTowardTheLimit) {
   for (uint64_t vote_count = 1;; ++vote_count) {
     ASSERT_LT(vote_count, kExcessiveCount);
+    cluster_.persist_log(0);
     auto attempt = client_.create_attempt(make_large_read_update().add(1, 0, 1));
     if (client_.deliver_prepare(attempt, 0) != Verdict::kRefused) continue;
     // max_queued_request_bytes refuses a single client too.

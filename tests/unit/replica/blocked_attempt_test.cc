@@ -1,5 +1,4 @@
 // A live client's update that cannot finish must not keep the locks of a healthy node.
-#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -75,8 +74,7 @@ TEST_F(BlockedAttemptTest, SlowLargeUpdateOfAContendedWordCommits) {
     execute(Minitransaction().write(1, 0, "b"));
     world_.run_for(10ms);
   }
-  const uint64_t counter = read_counter();
-  EXPECT_KNOWN_BUG("HIST11", EXPECT_EQ(counter, 1));
+  EXPECT_EQ(read_counter(), 1);
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 // Compare loops of several clients on one range, with the production client.
-#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -103,7 +102,7 @@ TEST_F(CompareLoopTest, ValidatingCompareAndWritesOfOtherBytesDoNotStopUpdates) 
   Duration max_latency{};
   for (int count = 0; count < 200; ++count)
     max_latency = std::max(max_latency, increment_counter());
-  EXPECT_KNOWN_BUG("HIST8", EXPECT_LT(max_latency, 4 * kValidationInterval));
+  EXPECT_LT(max_latency, 4 * kValidationInterval);
 }
 
 TEST_F(CompareLoopTest, ChangeOfAComparedHeaderStartsNoAbortStorm) {

@@ -120,7 +120,7 @@ TEST_F(TransactionKnownBugTest, AbandonedReservationsOfManyClientsDelayAnUpdateL
     world_.run_for(5ms);
   }
   const Duration latency = increment_counter();
-  EXPECT_KNOWN_BUG("UNR3", EXPECT_LT(latency, 200ms));
+  EXPECT_LT(latency, 200ms);
 }
 
 }  // namespace
