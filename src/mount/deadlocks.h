@@ -19,6 +19,9 @@ struct LockWait {
 // Shared by a waiting call and the task that searches for a deadlock across mounts.
 struct DeadlockSearch {
   const Request* request = nullptr;  // Null once the wait has ended.
+  // The call repeats one that a signal has ended, so the next signal may end it soon.
+  bool is_restart = false;
+  fs::ProbedTokens probed_tokens;
   bool may_have_records = false;
   bool has_deadlock = false;
 };

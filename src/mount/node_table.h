@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "fs/lock_waits.h"
 #include "fs/state_format.h"
 #include "minitx/fs/result.h"
 #include "minitx/fs/types.h"
@@ -43,6 +44,9 @@ struct LockHolder {
   std::vector<fs::FileLock> reported_ranges;
   bool has_unreported_grant = false;
   uint64_t running_request_count = 0;
+  // When a signal last ended a wait, and the state of its search for a deadlock.
+  std::optional<std::chrono::steady_clock::time_point> interruption_time;
+  fs::ProbedTokens probed_tokens;
 };
 
 // Bounds of the kernel's size of a file. The kernel may discard a reply, or process it late.

@@ -21,6 +21,8 @@ using fs::kDone;
 
 constexpr Duration kDeadlockSearchInterval = std::chrono::milliseconds(200);
 constexpr Duration kWaitPollDelay = std::chrono::milliseconds(2);
+// The longest signal handler after which a call continues the search of the interrupted one.
+constexpr Duration kMaxRestartDelay = std::chrono::seconds(1);
 // An unavailable node of another locked file must not block the end of a wait.
 constexpr Duration kWaitRemovalTimeout = std::chrono::seconds(1);
 
@@ -60,24 +62,27 @@ std::vector<fs::OwnerKey> Server::list_held_locks(const LockOwner& owner) const 
 
 Task<> Server::search_for_deadlock(LockWait wait, std::shared_ptr<DeadlockSearch> search) {
   fs::Volume& volume = file_system_.get_volume();
-  const auto store_wait = [&] {
+  const auto store_wait = [&](fs::ProbedTokens& probed_tokens) {
     return fs::store_lock_wait(volume, list_held_locks(wait.owner), wait.node->get_inode(),
-                               wait.lock);
+                               wait.lock, probed_tokens);
   };
-  for (auto next_time = Clock::now() + kDeadlockSearchInterval; search->request != nullptr;) {
+  auto next_time = Clock::now() + (search->is_restart ? Duration::zero() : kDeadlockSearchInterval);
+  while (search->request != nullptr) {
     if (Clock::now() >= next_time && !search->has_deadlock && !search->request->is_abandoned()) {
-      if (is_posix_lock_wait(read_system_call(search->request->get_caller().pid))) {
+      const SystemCall call = read_system_call(search->request->get_caller().pid);
+      if (is_posix_lock_wait(call)) {
         search->may_have_records = true;
-        const fs::Result<bool> is_stored = co_await store_wait().capture();
+        const fs::Result<bool> is_stored = co_await store_wait(search->probed_tokens).capture();
         search->has_deadlock = is_stored.ok() && !*is_stored;
       }
-      next_time = Clock::now() + kDeadlockSearchInterval;
+      if (!call.is_running) next_time = Clock::now() + kDeadlockSearchInterval;
     }
     co_await volume.channel.sleep_for(kWaitPollDelay);
   }
   wait.lock.mode = fs::LockMode::kUnlocked;
+  fs::ProbedTokens no_tokens;
   while (search->may_have_records) {
-    const fs::Result<bool> removed = co_await store_wait().capture();
+    const fs::Result<bool> removed = co_await store_wait(no_tokens).capture();
     search->may_have_records = !is_stopping_ && (removed.error().number == ETIMEDOUT ||
                                                  removed.error().number == EINPROGRESS);
   }
@@ -95,6 +100,11 @@ Task<> Server::wait_for_lock(Request& request, LockWait wait) {
   }
   const auto position = lock_waits_.insert(lock_waits_.end(), wait);
   const auto search = std::make_shared<DeadlockSearch>(DeadlockSearch{&request});
+  if (LockHolder* holder = wait.node->find_lock_holder(wait.owner, wait.lock.owner)) {
+    const auto interruption_time = std::exchange(holder->interruption_time, std::nullopt);
+    search->is_restart = interruption_time && Clock::now() - *interruption_time < kMaxRestartDelay;
+    if (search->is_restart) search->probed_tokens = holder->probed_tokens;
+  }
   if (wait.lock.kind == fs::LockKind::kRange && !list_held_locks(wait.owner).empty()) {
     requests_.start_background_task(search_for_deadlock(wait, search));
   }
@@ -117,6 +127,11 @@ Task<> Server::wait_for_lock(Request& request, LockWait wait) {
   }
   if (locked.error().number == EINTR && is_stopping_) {
     co_return fs::make_errno(ENOTCONN, "the mount is stopping");
+  }
+  LockHolder* holder = wait.node->find_lock_holder(wait.owner, wait.lock.owner);
+  if (locked.error().number == EINTR && holder != nullptr) {
+    holder->interruption_time = Clock::now();
+    holder->probed_tokens = search->probed_tokens;
   }
   if (!locked.ok()) co_return locked.error();
   co_return kDone;

@@ -2,27 +2,43 @@
 
 import contextlib
 import errno
+import fcntl
+import os
 import select
 import signal
 
 import pytest
-from mounts import make_directory_on_node, mount_twice, requires_fuse, start_script
+from mounts import (
+    make_directory_on_node,
+    mount_file_system,
+    mount_twice,
+    open_descriptor,
+    requires_fuse,
+    start_script,
+    wait_until_blocked_in_mount,
+)
 
 pytestmark = requires_fuse
-# Locks one byte, and then waits for another. SIGUSR1 ends the wait.
+# Locks one byte, and then waits for another. SIGUSR1 ends the wait. The input line can have the
+# interval of a timer, in seconds.
 LOCK_SCRIPT = """
     import fcntl, os, signal, sys
     signal.signal(signal.SIGUSR1, signal.default_int_handler)
     held, requested = (os.open(path, os.O_RDWR | os.O_CREAT) for path in sys.argv[1:3])
     fcntl.lockf(held, fcntl.LOCK_EX, 1, int(sys.argv[3]))
     try:
-        input("locked\\n")
+        interval = float(input("locked\\n") or 0)
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.siginterrupt(signal.SIGALRM, False)
+        signal.setitimer(signal.ITIMER_REAL, interval, interval)
         fcntl.lockf(requested, fcntl.LOCK_EX, 1, int(sys.argv[4]))
     except OSError as error:
         sys.exit(error.errno)
     except KeyboardInterrupt:
         print("interrupted")
         signal.pause()
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
 """
 
 
@@ -49,10 +65,13 @@ def start_cycle(mount_points, names):
 @pytest.mark.parametrize(
     "names", [["file", "file"], ["file", "directory/file", "other"]], ids=["one-file", "two-nodes"]
 )
-def test_a_deadlock_across_mounts_is_detected(mount_points, names):
+@pytest.mark.parametrize(
+    "intervals", [[0, 0, 0], [0.05, 0, 0], [0.05, 0.03, 0]], ids=["no-timer", "timer", "timers"]
+)
+def test_a_deadlock_across_mounts_is_detected(mount_points, names, intervals):
     with start_cycle(mount_points, names) as processes:
-        for process in processes:
-            print(file=process.stdin, flush=True)
+        for process, interval in zip(processes, intervals):
+            print(interval, file=process.stdin, flush=True)
         exit_codes = sorted(process.wait(timeout=30) for process in processes)
     assert exit_codes == [0] * (len(names) - 1) + [errno.EDEADLK]
 
@@ -67,3 +86,30 @@ def test_an_interrupted_wait_is_no_part_of_a_deadlock(mount_points):
         assert not select.select([second.stdout], [], [], 1)[0]
         first.kill()
         assert second.wait(timeout=30) == 0
+
+
+def test_a_wait_on_a_dead_mount_is_no_part_of_a_deadlock(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    script = """
+        import contextlib, fcntl, os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDWR)
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
+        print("locked")
+        with contextlib.suppress(OSError):
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0)
+    """
+    left, right = tmp_path / "left", tmp_path / "right"
+    with (
+        mount_file_system(cluster, left),
+        mount_file_system(cluster, right, "--client-timeout", "4s") as mount,
+        open_descriptor(left / "file", os.O_RDWR | os.O_CREAT) as local,
+    ):
+        fcntl.lockf(local, fcntl.LOCK_EX, 1, 0)
+        with start_script(script, right / "file") as waiter:
+            assert waiter.stdout.readline() == "locked\n"
+            wait_until_blocked_in_mount(waiter)
+            # The mount records the wait after 200 ms.
+            assert not select.select([waiter.stdout], [], [], 1)[0]
+            mount.kill()
+            mount.wait()
+        fcntl.lockf(local, fcntl.LOCK_EX, 1, 1)

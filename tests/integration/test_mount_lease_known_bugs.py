@@ -1,10 +1,7 @@
 """Open bugs of leases and lock waits. Each has a row under "Known issues" in README.md."""
 
-import errno
-import fcntl
 import mmap
 import os
-import select
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,8 +18,6 @@ from mounts import (
     read_with_sendfile,
     repeat_in_background,
     requires_fuse,
-    start_script,
-    wait_until_blocked_in_mount,
     wait_until_thread_is_blocked,
 )
 
@@ -98,35 +93,6 @@ def test_a_truncating_mount_keeps_its_lease(single_node, tmp_path):
         assert error_number == 0
 
 
-def test_a_wait_on_a_dead_mount_is_no_part_of_a_deadlock(single_node, tmp_path):
-    script = """
-        import contextlib, fcntl, os, sys
-        descriptor = os.open(sys.argv[1], os.O_RDWR)
-        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
-        print("locked")
-        with contextlib.suppress(OSError):
-            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0)
-    """
-    left, right = tmp_path / "left", tmp_path / "right"
-    with (
-        mount_file_system(single_node, left),
-        mount_file_system(single_node, right, "--client-timeout", "4s") as mount,
-        open_descriptor(left / "file", os.O_RDWR | os.O_CREAT) as local,
-    ):
-        fcntl.lockf(local, fcntl.LOCK_EX, 1, 0)
-        with start_script(script, right / "file") as waiter:
-            assert waiter.stdout.readline() == "locked\n"
-            wait_until_blocked_in_mount(waiter)
-            # The mount records the wait after 200 ms.
-            assert not select.select([waiter.stdout], [], [], 1)[0]
-            mount.kill()
-            mount.wait()
-        error_number = get_error_number(fcntl.lockf, local, fcntl.LOCK_EX, 1, 1)
-    assert error_number in (0, errno.EDEADLK)
-    with expect_known_bug("PAGE3", is_race=True):
-        assert error_number == 0
-
-
 def test_a_racing_append_up_to_a_page_boundary_succeeds(single_node, tmp_path):
     left, right = tmp_path / "left" / "file", tmp_path / "right" / "file"
     with (
@@ -164,28 +130,6 @@ def test_sendfile_ends_at_the_size_after_an_append_races_a_truncation(single_nod
                 excess_bytes += len(read_with_sendfile(reader)) - os.fstat(other).st_size
     with expect_known_bug("PAGE5", is_race=True):
         assert excess_bytes == 0
-
-
-def test_a_deadlock_of_processes_with_timers_is_detected(single_node, tmp_path):
-    script = """
-        import fcntl, os, signal, sys
-        descriptor, offset = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT), int(sys.argv[2])
-        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
-        input("locked\\n")
-        signal.signal(signal.SIGALRM, lambda *_: None)
-        signal.siginterrupt(signal.SIGALRM, False)
-        signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
-        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1 - offset)
-    """
-    with mount_twice(single_node, tmp_path) as roots:
-        left, right = (root / "file" for root in roots)
-        with start_script(script, left, 0) as first, start_script(script, right, 1) as second:
-            assert first.stdout.readline() == second.stdout.readline() == "locked\n"
-            for process in [first, second]:
-                print(file=process.stdin, flush=True)
-            ended_outputs = select.select([first.stdout, second.stdout], [], [], 3)[0]
-    with expect_known_bug("PAGE6", is_race=True):
-        assert ended_outputs
 
 
 def test_a_mapping_sees_a_write_during_a_truncation_of_its_mount(start_cluster, tmp_path):
