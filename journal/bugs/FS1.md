@@ -18,10 +18,10 @@ A `read` by a caller that the mount may trace also refreshes writable pages, bec
 |---|---|
 | Fail each `msync` of a page that another mount has changed | Programs that share a page but no byte would get that error all the time. |
 | Revoke the pages before the write | Page faults would have to wait for a writer that may be dead, and the new size is not known yet. |
-| Wait in every writeback | Two mounts with dirty pages would wait for each other. The next `fsync`, `close` or unlock waits instead; for `munmap` see [LEASE1](LEASE1.md). |
+| Wait in every writeback | Two mounts with dirty pages would wait for each other. [LEASE1](LEASE1.md) later solved that. |
 | Signal through the mount's client record | A write would need the node of that record. |
 
-The kernel suspends writebacks during a truncation. Of two truncations that run at once on two mounts, the earlier one therefore waits only 500 ms for the other mount; see [LEASE2](LEASE2.md).
+The kernel suspends writebacks during a truncation; see [LEASE2](LEASE2.md).
 
 **Cost.** An update of a file that another mount has open takes two more durable updates and a poll: up to 200 ms if the file was idle. If that mount is dead, it waits for its
 `--client-timeout`. A mount polls each node on which it has open files ten times a second, and an `open` takes one more read.

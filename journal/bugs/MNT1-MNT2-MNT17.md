@@ -24,7 +24,9 @@ goes on with the old size. Each write, each applied reply and each notification 
 | A store of the real last byte | It would overwrite a newer store through a mapping. The notification has an unreadable buffer: `fuse_notify_store` sets the size, and then fails to copy. |
 | A new node id for a changed file | Processes of one mount would no longer share its pages. |
 
-**What remains.** `/proc` does not show the descriptors of a caller in another PID namespace. A notification during its `getattr` can still make the kernel keep the size before a truncation.
+`/proc` does not show the descriptors of a caller in another PID namespace, so the mount then uses `open_by_handle_at`.
+
+**What remains.** That needs `CAP_DAC_READ_SEARCH`. Without it, a notification during such a caller's `getattr` can still make the kernel keep the size before a truncation.
 `fuse_do_getattr` takes the version before it queues the request, so the mount cannot know when to hold a notification back.
 
 **Cost.** One more read per lock. The `getattr` requests of one open file run in turn. After another mount's truncation or

@@ -16,7 +16,7 @@ constexpr Duration kMinPollDelay = std::chrono::microseconds(500);
 constexpr Duration kMaxPollDelay = std::chrono::milliseconds(50);
 // A running mount usually acknowledges within this time.
 constexpr Duration kLivenessCheckDelay = std::chrono::milliseconds(200);
-constexpr Duration kDeadlockDelay = std::chrono::milliseconds(500);
+constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
 constexpr Duration kMinLeaseTimeout = std::chrono::seconds(2);
 // A watcher counts reads and not time, so an outage of the node counts as one read.
 constexpr int kReadsPerTimeout = 10;
@@ -51,8 +51,7 @@ Task<Address> get_lease_address(Volume& volume, InodeId id, LockIndex index) {
 }
 
 // Returns the new list, or std::nullopt if no other client has a lease.
-Task<std::optional<LeaseList>> raise_announcement_count(Transaction& transaction, InodeId id,
-                                                        bool blocks_refresh) {
+Task<std::optional<LeaseList>> raise_announcement_count(Transaction& transaction, InodeId id) {
   transaction.omit_fence();
   transaction.require_durable_result();
   const Inode inode = co_await load_inode(transaction, id);
@@ -72,8 +71,9 @@ Task<std::optional<LeaseList>> raise_announcement_count(Transaction& transaction
   const uint32_t count = ++leases.announcement_count;
   transaction.write(MINITX_INODE_FIELD(id, leases), view_bytes(leases));
   if (own && is_same_lease(*own, current)) {
-    if (current.acknowledged_count + 1 == count) current.acknowledged_count = count;
-    if (blocks_refresh) current.blocked_count = count;
+    if (current.acknowledged_count + 1 == count) {
+      current.acknowledged_count = current.partial_count = count;
+    }
     transaction.write({own->address}, view_bytes(current));
   }
   co_await transaction.commit();
@@ -177,6 +177,36 @@ Task<> update_own_lease(Volume& volume, StoredReference lease,
   co_return co_await run_transaction(volume, stage);
 }
 
+// What a wait with Announcement::blocks_acknowledgment has stored in its client's lease.
+struct BlockedLease {
+  std::optional<uint32_t> partial_count;
+  Deadline next_report_time;
+};
+
+// Reports progress, and with `has_cycle` also acknowledges partially.
+Task<> report_blocked_lease(Volume& volume, InodeId id, const Announcement& announcement,
+                            bool has_cycle, BlockedLease& state) {
+  const std::optional<StoredReference> own = find_own_lease(volume, id);
+  if (!own) co_return kDone;
+  const std::vector<StoredReference> leases(1, *own);
+  std::optional<uint32_t> count;
+  if (has_cycle) {
+    const auto pending = co_await read_pending_announcements(volume, leases);
+    if (pending[0].needs_refresh && pending[0].count != state.partial_count) {
+      const bool are_blocked = co_await announcement.block_stale_pages();
+      if (are_blocked) count = state.partial_count = pending[0].count;
+    }
+  }
+  if (!count && std::chrono::steady_clock::now() < state.next_report_time) co_return kDone;
+  state.next_report_time = std::chrono::steady_clock::now() + kProgressInterval;
+  const auto update = [address = leases[0].address, count](Transaction& transaction) {
+    transaction.write({address, offsetof(Lease, is_blocked)}, view_bytes(uint16_t{1}));
+    transaction.add({address, offsetof(Lease, progress_count)}, 1);
+    if (count) transaction.write({address, offsetof(Lease, partial_count)}, view_bytes(*count));
+  };
+  co_return co_await update_own_lease(volume, leases[0], update);
+}
+
 }  // namespace
 
 bool make_lease(Transaction& transaction, Inode& inode, StoredReference& hold) {
@@ -193,7 +223,7 @@ bool make_lease(Transaction& transaction, Inode& inode, StoredReference& hold) {
             .acknowledged_count = leases.announcement_count,
             .token = reference.token,
             .inode = reference.inode,
-            .blocked_count = leases.announcement_count,
+            .partial_count = leases.announcement_count,
             .timeout_ms = static_cast<uint32_t>(timeout / std::chrono::milliseconds(1)),
             .next_lease = leases.first_lease});
   transaction.create(hold.address, view_bytes(reference));
@@ -273,7 +303,7 @@ Task<> commit_data_change(Transaction& transaction, InodeId id) {
     co_return kDone;
   }
   const Announcement announcement;
-  const Result<> announced = co_await announce_change(volume, id, announcement).capture();
+  const Result<bool> announced = co_await announce_change(volume, id, announcement).capture();
   if (announced.ok()) co_return kDone;
   co_return make_errno(EINPROGRESS,
                        "the update of inode_number={} has committed, but a mount that has the file "
@@ -281,27 +311,35 @@ Task<> commit_data_change(Transaction& transaction, InodeId id) {
                        id.number, announced.error().message);
 }
 
-Task<> announce_change(Volume& volume, InodeId id, const Announcement& announcement) {
+Task<bool> announce_change(Volume& volume, InodeId id, const Announcement& announcement) {
   const auto stage = [&](Transaction& transaction) {
-    return raise_announcement_count(transaction, id, announcement.blocks_refresh);
+    return raise_announcement_count(transaction, id);
   };
   const auto raised = co_await run_transaction(volume, stage).capture();
   if (!raised.ok() && raised.error().number != ESTALE) co_return raised.error();
   const LeaseList list = raised.ok() ? raised->value_or(LeaseList()) : LeaseList();
   Duration total_delay = Duration::zero();
+  bool is_blocked = false;
+  bool is_complete = true;
   const auto is_settled = [&](const StoredReference& stored) {
     const auto lease = std::bit_cast<Lease>(stored.reference);
-    return lease.client == volume.state.id ||
-           has_reached(lease.acknowledged_count, list.announcement_count) ||
-           (announcement.blocks_refresh && total_delay >= kDeadlockDelay &&
-            has_reached(lease.blocked_count, list.announcement_count));
+    if (lease.client == volume.state.id ||
+        has_reached(lease.acknowledged_count, list.announcement_count)) {
+      return true;
+    }
+    const bool is_accepted = is_blocked && total_delay >= announcement.partial_delay &&
+                             has_reached(lease.partial_count, list.announcement_count);
+    if (is_accepted) is_complete = false;
+    return is_accepted;
   };
+  BlockedLease own_state;
   std::vector<StoredReference> leases = co_await list_leases(volume, id, list.first_lease);
   Deadline deadline = volume.channel.make_deadline();
   bool has_progress = false;
   while (true) {
+    is_blocked = announcement.blocks_acknowledgment && announcement.blocks_acknowledgment();
     std::erase_if(leases, is_settled);
-    if (leases.empty()) co_return kDone;
+    if (leases.empty()) co_return is_complete;
     if (announcement.should_wait && !announcement.should_wait(has_progress)) {
       co_return make_errno(EINTR, "wait for a lease was cancelled: inode_number={}", id.number);
     }
@@ -309,6 +347,12 @@ Task<> announce_change(Volume& volume, InodeId id, const Announcement& announcem
       const uint64_t token = leases[index].reference.token;
       volume.state.tasks.start(token, release_if_abandoned(volume, leases[index]));
       volume.state.tasks.start(token ^ 1, revoke_if_unresponsive(volume, id, leases[index]));
+    }
+    if (is_blocked) {
+      const bool has_cycle = std::ranges::any_of(leases, [](const StoredReference& stored) {
+        return std::bit_cast<Lease>(stored.reference).is_blocked != 0;
+      });
+      co_await report_blocked_lease(volume, id, announcement, has_cycle, own_state);
     }
     const Duration delay = std::clamp(total_delay / 8, kMinPollDelay, kMaxPollDelay);
     total_delay += delay;
@@ -350,6 +394,9 @@ Task<> acknowledge_announcement(Volume& volume, StoredReference lease,
   return update_own_lease(volume, lease, [=](Transaction& transaction) {
     transaction.write({lease.address, offsetof(Lease, acknowledged_count)},
                       view_bytes(announcement_count));
+    transaction.write({lease.address, offsetof(Lease, partial_count)},
+                      view_bytes(announcement_count));
+    transaction.write({lease.address, offsetof(Lease, is_blocked)}, view_bytes(uint16_t{0}));
   });
 }
 

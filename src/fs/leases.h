@@ -32,15 +32,22 @@ Task<bool> is_lease_stored(Transaction& transaction, StoredReference lease);
 // in InodeUse::change_count, because it must not wait in each kind of request.
 Task<> commit_data_change(Transaction& transaction, InodeId id);
 
+// Each function may be empty.
 struct Announcement {
-  // This client may be unable to refresh the file before the wait ends. So that two such clients do
-  // not wait for each other, the earlier one waits only 500 ms for the later one.
-  bool blocks_refresh = false;
-  // Precedes each further poll, and returns false to end the wait with EINTR. May be empty.
+  // Precedes each further poll, and returns false to end the wait with EINTR.
   std::function<bool(bool has_progress)> should_wait;
+  // Returns whether this client's own acknowledgment has to wait for the end of this wait. The wait
+  // then keeps the client's lease from being revoked. Two such clients would wait for each other,
+  // so they, and only they, accept a partial acknowledgment.
+  std::function<bool()> blocks_acknowledgment;
+  // Precedes a partial acknowledgment. Returns false if it has to be called again.
+  std::function<Task<bool>()> block_stale_pages;
+  // The wait accepts no partial acknowledgment for this long, so that the other client goes first.
+  Duration partial_delay = Duration::zero();
 };
-// Fails with ETIMEDOUT if a lease shows no progress for FileSystemOptions::timeout.
-Task<> announce_change(Volume& volume, InodeId id, const Announcement& announcement);
+// Returns false if it has accepted a partial acknowledgment. Fails with ETIMEDOUT if a lease shows
+// no progress for FileSystemOptions::timeout.
+Task<bool> announce_change(Volume& volume, InodeId id, const Announcement& announcement);
 
 struct PendingAnnouncement {
   bool needs_refresh = false;

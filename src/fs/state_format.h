@@ -95,13 +95,13 @@ struct Reference {
 struct Lease {
   ClientId client;
   StateKind kind = StateKind::kLease;
-  uint16_t reserved = 0;
-  // Values of LeaseList::announcement_count: the last one that the mount has acknowledged, and that
-  // of its own last announcement with Announcement::blocks_refresh.
+  uint16_t is_blocked = 0;  // See Announcement::blocks_acknowledgment.
+  // Values of LeaseList::announcement_count: the last one that the mount has acknowledged, and the
+  // last one for which it has at least blocked its stale pages.
   uint32_t acknowledged_count = 0;
   uint64_t token = 0;
   Address inode = 0;
-  uint32_t blocked_count = 0;
+  uint32_t partial_count = 0;
   // A waiter turns the lease into a plain hold after this long without a change.
   uint32_t timeout_ms = 0;
   uint64_t progress_count = 0;  // Grows while a long refresh advances.

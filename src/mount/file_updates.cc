@@ -92,8 +92,8 @@ Task<uint64_t> write_masked_bytes(fs::Volume& volume, const Writeback& writeback
   const fs::Result<Bytes> stored = co_await fs::run_transaction(volume, read_stage).capture();
   if (stored.ok() && writeback.data.starts_with(*stored)) co_return version_delta;
   co_return fs::make_errno(EIO,
-                           "a store through a mapping may be lost, because its page was stale "
-                           "after the expiry of this mount: inode_number={} offset={}",
+                           "a store through a mapping may be lost, because its page was stale: "
+                           "inode_number={} offset={}",
                            writeback.inode.number, writeback.offset);
 }
 

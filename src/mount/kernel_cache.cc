@@ -27,6 +27,11 @@ constexpr Duration kPageLockTimeout = std::chrono::milliseconds(250);
 // A FUSE_NOTIFY_STORE that takes longer waits for a page, and has already set the size.
 constexpr Duration kRaiseTimeout = std::chrono::seconds(1);
 
+constexpr size_t kMaxPageDropperCount = 64;
+// The waits for one of those threads to end, and to start.
+constexpr Duration kDropperEndTimeout = std::chrono::milliseconds(50);
+constexpr Duration kDropperStartTimeout = std::chrono::seconds(5);
+
 // FUSE_NOTIFY_STORE extends the file to the end of its data before it copies the data, and ignores
 // a length of 0. Any byte could overwrite a store through a mapping, so the buffer is unreadable,
 // and the call ends with EFAULT.
@@ -114,6 +119,52 @@ fs::Task<> KernelCache::drop_all_pages(NodePointer node) {
   node->page_copies.erase_pages(copy_sequence);
   if (node->page_fill_count == fill_count) forget_pages(*node);
   co_return fs::kDone;
+}
+
+fs::Task<> KernelCache::drop_page(NodePointer node, uint64_t offset) {
+  std::atomic<pid_t> thread_id = 0;
+  const uint64_t copy_sequence = node->page_copies.get_sequence();
+  const std::function<void()> notify = [session = session_, id = node->id, offset, &thread_id] {
+    thread_id = gettid();
+    fuse_lowlevel_notify_inval_inode(session, id, offset, PageCopies::kPageBytes);
+  };
+  node->page_dropper_ids[offset] = &thread_id;
+  const fs::Result<> notified = co_await notify_inode(node, notify).capture();
+  node->page_dropper_ids.erase(offset);
+  if (notified.ok()) node->page_copies.erase_page(offset, copy_sequence);
+  co_return fs::kDone;
+}
+
+fs::Task<std::vector<uint64_t>> KernelCache::block_pages(NodePointer node,
+                                                         std::vector<uint64_t> offsets) {
+  const auto& dropper_ids = node->page_dropper_ids;
+  const uint64_t copy_sequence = node->page_copies.get_sequence();
+  // A thread can also wait briefly before it has locked its page, so it needs two samples.
+  absl::flat_hash_map<uint64_t, int> sample_counts;
+  const auto is_blocked = [&](uint64_t offset) {
+    if (!node->page_copies.contains_page(offset, copy_sequence)) return true;
+    if (!dropper_ids.contains(offset)) {
+      if (dropper_ids.size() < kMaxPageDropperCount) {
+        fs::start_task(drop_page(node, offset), [](const fs::Result<>&) {});
+      }
+      return false;
+    }
+    const bool waits = read_system_call(*dropper_ids.at(offset)).number == SYS_writev;
+    sample_counts[offset] = waits ? sample_counts[offset] + 1 : 0;
+    return sample_counts[offset] == 2;
+  };
+  auto progress_time = std::chrono::steady_clock::now();
+  while (true) {
+    const auto now = std::chrono::steady_clock::now();
+    if (std::erase_if(offsets, is_blocked) > 0) {
+      progress_time = now;
+      node->has_refresh_progress = true;
+    }
+    const Duration timeout =
+        dropper_ids.size() < kMaxPageDropperCount ? kDropperStartTimeout : kDropperEndTimeout;
+    if (offsets.empty() || session_ == nullptr || now - progress_time >= timeout) co_return offsets;
+    co_await channel_.sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
 fs::Task<> KernelCache::drop_oldest_pages(NodePointer node, double share) {
@@ -204,6 +255,19 @@ fs::Task<> KernelCache::record_time_change(NodePointer node) {
   co_return fs::kDone;
 }
 
+fs::Task<bool> KernelCache::has_changed_page(NodePointer node, uint64_t first_offset) {
+  const PageCopies& copies = node->page_copies;
+  while (const std::optional<uint64_t> offset = copies.find_next_page(first_offset)) {
+    const Bytes data = co_await retrieve_pages(node->id, *offset);
+    for (size_t position = 0; position + PageCopies::kPageBytes <= data.size();
+         position += PageCopies::kPageBytes) {
+      if (copies.differs_from(*offset + position, ByteView(data).substr(position))) co_return true;
+    }
+    first_offset = *offset + std::max<size_t>(data.size(), 1);
+  }
+  co_return false;
+}
+
 void KernelCache::invalidate_attributes(Node& node) {
   node.kernel_size.max_reply_size = 0;
   // With a negative offset, the call leaves the pages alone and does not block.
@@ -230,13 +294,14 @@ fs::Task<> KernelCache::raise_size(NodePointer node, uint64_t size, uint64_t tru
   const std::function<void()> notify = [session = session_, id = node->id, size] {
     send_size_notification(fuse_session_fd(session), id, size);
   };
+  const uint64_t lasting_size = std::min(size, kernel_size.forced_size);
   kernel_size.is_being_raised = true;
   const auto notified =
       co_await run_unless_page_is_locked(node, notify_inode(node, notify)).capture();
   kernel_size.is_being_raised = false;
   if (!notified.ok()) co_return notified.error();
   if (!kernel_size.has_truncation_since(truncation_count)) {
-    kernel_size.min_size = std::max(kernel_size.min_size, size);
+    kernel_size.min_size = std::max(kernel_size.min_size, lasting_size);
   }
   co_return co_await invalidate_pages(node);
 }
@@ -270,7 +335,7 @@ fs::Task<> KernelCache::wait_while(std::function<bool()> condition, fs::Deadline
 fs::Task<> KernelCache::notify_inode(NodePointer node, std::function<void()> notify) {
   ++node->running_notification_count;
   const fs::Result<> notified = co_await run_on_other_thread(std::move(notify)).capture();
-  --node->running_notification_count;
+  if (--node->running_notification_count == 0) node->notified_writeback_count = 0;
   if (!notified.ok()) co_return notified.error();
   co_return fs::kDone;
 }

@@ -40,6 +40,10 @@ class KernelCache {
   // before the reply to a read, write, truncation or fsync, during which the kernel holds locks
   // that this needs. The kernel discards the attributes from the requests that are in flight.
   fs::Task<> invalidate_pages(NodePointer node);
+  // Makes the pages at `offsets` inaccessible, also while writebacks cannot finish: each is either
+  // dropped, or unmapped and locked by an invalidation that waits for its writeback. That takes one
+  // thread per page. Returns the pages that remain at the limit of those threads.
+  fs::Task<std::vector<uint64_t>> block_pages(NodePointer node, std::vector<uint64_t> offsets);
   // Drops the oldest copied pages above their limit. The kernel does not report its evictions.
   fs::Task<> limit_page_copies();
   // Calls invalidate_pages unless the pages have `data_version`, which was just read.
@@ -47,6 +51,8 @@ class KernelCache {
   // Passes the kernel's bytes of the copied pages to PageCopies::record_time_change. Unlike a
   // writeback by invalidate_pages, this leaves the pages in their file.
   fs::Task<> record_time_change(NodePointer node);
+  // Returns whether a page from `first_offset` on differs from its copy, and so is dirty.
+  fs::Task<bool> has_changed_page(NodePointer node, uint64_t first_offset);
   // Call with the reply to a FUSE_NOTIFY_RETRIEVE.
   void finish_retrieval(void* cookie, ByteView data);
   // Also makes the kernel discard the attributes from the requests that are in flight.
@@ -82,6 +88,7 @@ class KernelCache {
   // The result ends at the first page that the kernel does not have.
   fs::Task<Bytes> retrieve_pages(fuse_ino_t node_id, uint64_t offset);
   fs::Task<> drop_all_pages(NodePointer node);
+  fs::Task<> drop_page(NodePointer node, uint64_t offset);
   fs::Task<> drop_other_pages(NodePointer node, uint64_t kept_offset);
   fs::Task<> drop_oldest_pages(NodePointer node, double share);
   fs::Task<> wait_while(std::function<bool()> condition, fs::Deadline deadline);

@@ -48,6 +48,7 @@ Status serve_until_stopped(Client& client, Server& server, fuse_session& session
     return is_stop_requested && !kernel_cache.is_busy();
   });
   server.stop();
+  server.cancel_writebacks();
   while (!server.get_requests().is_empty()) {
     client.poll(kPeriodicTaskInterval);
     server.get_requests().abandon_requests(timeout);

@@ -6,8 +6,10 @@
 #include <fuse_lowlevel.h>
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -51,22 +53,42 @@ struct LockHolder {
 
 // Bounds of the kernel's size of a file. The kernel may discard a reply, or process it late.
 struct KernelSize {
-  void record_reply(uint64_t size) {
+  void lower_min_size(uint64_t size) {
     min_size = std::min(min_size, size);
+    pending_min_size = std::min(pending_min_size, size);
+  }
+  void record_reply(uint64_t size) {
+    lower_min_size(size);
     max_size = std::max(max_size, size);
     max_reply_size = std::max(max_reply_size, size);
   }
   // Call at the reply to a write or an allocation.
   void record_extension(uint64_t end_offset) {
-    min_size = std::max(min_size, end_offset);
+    pending_min_size = end_offset;
     max_size = std::max(max_size, end_offset);
   }
+  // Call at a reply that the kernel never discards.
+  void record_forced_reply(uint64_t size) {
+    lower_min_size(size);
+    pending_min_size = max_size = forced_size = size;
+  }
+  // Call at a request that the kernel sends under the inode's lock. It has processed the reply to
+  // the previous one.
+  void record_locked_request() {
+    min_size = std::max(min_size, pending_min_size);
+    forced_size = UINT64_MAX;
+  }
   bool has_truncation_since(uint64_t finished_count) const {
-    return running_truncation_count > 0 || finished_truncation_count != finished_count;
+    return running_truncation_count > 0 || is_being_reset ||
+           finished_truncation_count != finished_count;
   }
 
   uint64_t min_size = UINT64_MAX;
+  uint64_t pending_min_size = 0;  // Holds once the kernel has processed the last reply.
   uint64_t max_size = 0;
+  // From a reply that the kernel may not have processed yet. It then sets this size whatever has
+  // raised it since, and discards the dirty pages beyond it.
+  uint64_t forced_size = UINT64_MAX;
   // Among the replies since the last KernelCache::invalidate_attributes.
   uint64_t max_reply_size = 0;
   // The size before a truncation by another client that no getattr reply has reported, or 0.
@@ -77,7 +99,16 @@ struct KernelSize {
   uint64_t confirmed_reduction_count = 0;
   uint64_t running_truncation_count = 0;
   uint64_t finished_truncation_count = 0;
+  // That of a truncation that waits for other mounts.
+  std::optional<uint64_t> waiting_truncation_size;
+  // The writes and allocations that are stored, and whose replies will extend the kernel's size.
+  uint32_t waiting_write_count = 0;
   bool is_being_raised = false;
+  // Server::reset_kernel_size is running, its request has arrived, and `reduction_count` at its
+  // reply.
+  bool awaits_reset = false;
+  bool is_being_reset = false;
+  uint64_t reset_reduction_count = 0;
 };
 
 // The kernel splits a write call after 256 page fragments. This describes its next request.
@@ -94,6 +125,12 @@ struct WriteContinuation {
 struct WaitingWrite {
   uint64_t page_offset = 0;
   std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
+};
+
+// It is stored, and its reply waits for other mounts.
+struct WaitingWriteback {
+  fuse_req_t handle = nullptr;
+  size_t length = 0;
 };
 
 // A page that is filled during a write of its bytes can lack them, or end at the earlier size.
@@ -153,6 +190,10 @@ struct Node {
   uint64_t page_fill_count = 0;
   uint64_t invalidated_fill_count = 0;
   uint64_t page_data_version = 0;
+  // The values of `page_fill_count` before the fills that have no reply yet.
+  std::set<uint64_t> running_fill_ids;
+  // By page offset: the threads of KernelCache::block_pages. 0 until the thread runs.
+  absl::flat_hash_map<uint64_t, const std::atomic<pid_t>*> page_dropper_ids;
   // While it is stored, no page lacks a change that has returned on another client.
   std::optional<fs::StoredReference> page_lease;
   // What this node's writebacks have added to the data version. They make no page stale, so
@@ -161,7 +202,10 @@ struct Node {
   uint64_t running_writeback_count = 0;
   uint64_t unfinished_writeback_count = 0;  // Includes those that wait to start.
   bool is_announcing_writebacks = false;
-  bool has_new_writeback = false;  // One has finished since Server::poll_leases last looked.
+  std::vector<WaitingWriteback> waiting_writebacks;
+  // The writebacks since `running_notification_count` was last 0.
+  uint64_t notified_writeback_count = 0;
+  bool has_refresh_progress = false;  // Since Server::poll_leases last looked.
   // A writable shared mapping needs a handle with O_RDWR, and the first one drops all earlier
   // pages. So pages are copied only while there is such a handle.
   uint64_t read_write_handle_count = 0;

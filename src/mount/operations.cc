@@ -22,6 +22,8 @@ void configure_connection(void* server, fuse_conn_info* connection) {
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV);
   // The thread of each write then waits for the reply, and the writes of a file do not overlap.
   connection->want &= ~FUSE_CAP_ASYNC_DIO;
+  // WritebackQueue has the real limit.
+  connection->max_background = connection->congestion_threshold = UINT16_MAX;
   // This sends a getattr before each cached read, but also drops the pages at each new time.
   if (!static_cast<Server*>(server)->uses_page_cache())
     connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
@@ -93,8 +95,11 @@ void add_inode_operations(fuse_lowlevel_ops& operations) {
                        fuse_file_info* file) {
     dispatch(request, &Server::read, *file, length, offset);
   };
-  operations.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t length,
+  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t length,
                         off_t offset, fuse_file_info* file) {
+    Server& server = *static_cast<Server*>(fuse_req_userdata(request));
+    if (file->writepage != 0)
+      return server.queue_writeback({request, node, {data, length}, offset});
     dispatch(request, &Server::write, *file, {data, length}, offset);
   };
   operations.retrieve_reply = [](fuse_req_t request, void* cookie, fuse_ino_t, off_t,

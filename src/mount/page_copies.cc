@@ -4,6 +4,11 @@
 
 namespace minitx::mount {
 
+std::optional<uint64_t> PageCopies::find_next_page(uint64_t first_offset) const {
+  const auto entry = pages_.lower_bound(first_offset);
+  return entry != pages_.end() ? std::optional(entry->first) : std::nullopt;
+}
+
 void PageCopies::record_fill(uint64_t offset, size_t length, ByteView data) {
   for (size_t position = 0; position < length; position += kPageBytes) {
     Page& page = pages_[offset + position] = {.sequence = ++sequence_};
@@ -73,6 +78,24 @@ void PageCopies::confirm_writeback(uint64_t offset, size_t length) {
   }
 }
 
+bool PageCopies::differs_from(uint64_t offset, ByteView data) const {
+  const auto entry = pages_.find(offset);
+  std::array<char, kPageBytes> bytes = {};
+  data.copy(bytes.data(), kPageBytes);
+  return entry != pages_.end() && entry->second.bytes != bytes;
+}
+
+void PageCopies::mark_stale_page(uint64_t offset) {
+  if (contains_page(offset)) pages_.at(offset).is_stale = true;
+}
+
+bool PageCopies::has_stale_page(uint64_t offset, size_t length) const {
+  for (size_t position = 0; position < length; position += kPageBytes) {
+    if (contains_page(offset + position) && pages_.at(offset + position).is_stale) return true;
+  }
+  return false;
+}
+
 uint64_t PageCopies::find_sequence(double share) const {
   std::vector<uint64_t> sequences;
   sequences.reserve(pages_.size());
@@ -88,13 +111,15 @@ std::vector<uint64_t> PageCopies::list_offsets(uint64_t sequence) const {
   for (const auto& [offset, page] : pages_) {
     if (page.sequence <= sequence) offsets.push_back(offset);
   }
-  std::ranges::sort(offsets);
   return offsets;
 }
 
 void PageCopies::erase_pages(uint64_t sequence) {
-  absl::erase_if(pages_, [&](const auto& entry) { return entry.second.sequence <= sequence; });
-  if (pages_.empty()) pages_.rehash(0);
+  std::erase_if(pages_, [&](const auto& entry) { return entry.second.sequence <= sequence; });
+}
+
+void PageCopies::erase_page(uint64_t offset, uint64_t sequence) {
+  if (contains_page(offset, sequence)) pages_.erase(offset);
 }
 
 }  // namespace minitx::mount

@@ -2,10 +2,9 @@
 // whole pages, and the difference to the copy shows which bytes a mapping has changed.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <array>
 #include <bitset>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -19,7 +18,12 @@ class PageCopies {
   static constexpr size_t kPageBytes = 4096;
 
   size_t get_byte_count() const { return pages_.size() * kPageBytes; }
-  bool contains_page(uint64_t offset) const { return pages_.contains(offset); }
+  // Ignores a page that was filled after get_sequence() had returned `sequence`.
+  bool contains_page(uint64_t offset, uint64_t sequence = UINT64_MAX) const {
+    return pages_.contains(offset) && pages_.at(offset).sequence <= sequence;
+  }
+  // Returns the offset of the first page from `first_offset` on.
+  std::optional<uint64_t> find_next_page(uint64_t first_offset) const;
   uint64_t get_sequence() const { return sequence_; }
 
   // The kernel fills the pages of a read with `data`, and then with zeros up to `length`.
@@ -35,6 +39,11 @@ class PageCopies {
   // record_writeback.
   bool take_time_change(uint64_t offset, ByteView data, ByteView mask);
   void confirm_writeback(uint64_t offset, size_t length);
+  // Returns whether the page at `offset` has a copy that differs from `data` followed by zeros.
+  bool differs_from(uint64_t offset, ByteView data) const;
+  // A change of the page has returned on another mount, and the kernel may still show older bytes.
+  void mark_stale_page(uint64_t offset);
+  bool has_stale_page(uint64_t offset, size_t length) const;
   // Returns the sequence up to which `share` of the pages were filled. Precondition: there is a
   // page, and 0 <= share < 1.
   uint64_t find_sequence(double share) const;
@@ -42,6 +51,7 @@ class PageCopies {
   std::vector<uint64_t> list_offsets(uint64_t sequence) const;
   // Erases the pages that were not filled after get_sequence() had returned `sequence`.
   void erase_pages(uint64_t sequence);
+  void erase_page(uint64_t offset, uint64_t sequence);
 
  private:
   struct Page {
@@ -50,12 +60,13 @@ class PageCopies {
     size_t known_length = kPageBytes;
     std::array<char, kPageBytes> bytes = {};
     std::bitset<kPageBytes> is_unconfirmed;
+    bool is_stale = false;
     // Only compared, since Linux 6.12 also retrieves pages that are not filled yet.
     std::optional<size_t> time_change_hash;
   };
 
   // By offset.
-  absl::node_hash_map<uint64_t, Page> pages_;
+  std::map<uint64_t, Page> pages_;
   uint64_t sequence_ = 0;
 };
 

@@ -52,6 +52,8 @@ class Request {
   bool send_reply(Function function, Arguments... arguments) {
     return handle_ != nullptr && function(std::exchange(handle_, nullptr), arguments...) == 0;
   }
+  // The caller has to send the reply. Returns null if the request has one already.
+  fuse_req_t take_handle() { return std::exchange(handle_, nullptr); }
   bool send_success() { return send_reply(fuse_reply_err, 0); }
   void send_error(int error_number) {
     if (handle_ != nullptr && error_handler_) error_handler_(*this, error_number);

@@ -20,6 +20,7 @@ namespace {
 using fs::kDone;
 
 constexpr Duration kForgetTimeout = std::chrono::seconds(1);
+constexpr Duration kLoweringTimeout = std::chrono::seconds(1);
 constexpr Duration kReclaimTimeout = std::chrono::seconds(5);
 constexpr Duration kMappingRevalidationInterval = std::chrono::milliseconds(500);
 constexpr size_t kMaxRunningRevalidationCount = 16;
@@ -45,6 +46,12 @@ Server::Server(fs::FileSystem& file_system, const MountOptions& options)
       options_(options),
       nodes_(file_system.get_root()),
       kernel_cache_(file_system.get_volume().channel),
+      writebacks_([this](QueuedWriteback writeback) {
+        requests_.start_request(writeback.handle, [&](Request& request) {
+          return write_back(request, nodes_.get_node(writeback.file_node_id),
+                            std::move(writeback.data), writeback.offset);
+        });
+      }),
       reclaims_(file_system.get_volume().channel) {
   file_system.get_volume().state.takes_leases = true;
 }
@@ -156,21 +163,82 @@ Task<> Server::lower_kernel_size(NodePointer node, std::vector<pid_t> thread_ids
   KernelSize& kernel_size = node->kernel_size;
   if (kernel_size.confirmed_reduction_count == kernel_size.reduction_count) co_return kDone;
   std::optional<bool> is_lowered = false;
-  const std::function<void()> fetch_size = [&is_lowered, &thread_ids, file = get_file_id(*node)] {
-    is_lowered.reset();
-    for (size_t index = 0; !is_lowered.has_value() && index < thread_ids.size(); ++index) {
-      const std::optional<std::string> path = find_descriptor_path(thread_ids[index], file);
-      if (path) is_lowered = fetch_kernel_size(*path);
-    }
+  const FileLocation location = get_file_location(*node, std::move(thread_ids));
+  const std::function<void()> fetch_size = [&] {
+    is_lowered = fetch_kernel_size(FileReference(location).get_path());
   };
   const Clock::time_point start_time = Clock::now();
   while (is_lowered == false && Clock::now() - start_time < timeout) {
     const uint64_t reduction_count = kernel_size.reduction_count;
     // The end of a write would extend the kernel's size again.
-    const bool is_final = !node->delivery.has_unprocessed_write_reply();
+    const bool is_final =
+        kernel_size.waiting_write_count == 0 && !node->delivery.has_unprocessed_write_reply();
     co_await kernel_cache_.run_on_other_thread(fetch_size);
     if (is_lowered == true && is_final) kernel_size.confirmed_reduction_count = reduction_count;
   }
+  co_return kDone;
+}
+
+Task<> Server::reset_kernel_size(NodePointer node) {
+  KernelSize& kernel_size = node->kernel_size;
+  const auto is_needed = [&] {
+    if (kernel_size.forced_size < node->attributes.size) return true;
+    // The reply to a truncation that has not been undercut sets the size itself.
+    return kernel_size.confirmed_reduction_count != kernel_size.reduction_count &&
+           node->open_count > 0 &&
+           node->attributes.size < kernel_size.waiting_truncation_size.value_or(UINT64_MAX);
+  };
+  if (!is_needed()) co_return kDone;
+  const fs::KeyedMutex::Guard guard = co_await size_reset_mutex_.acquire(node->id);
+  if (!is_needed()) co_return kDone;
+  std::set<pid_t> thread_ids;
+  for (const auto& entry : handles_) {
+    if (entry.second->node == node) thread_ids.insert(entry.second->opener_thread_id);
+  }
+  const FileLocation location = get_file_location(*node, {thread_ids.begin(), thread_ids.end()});
+  bool is_reset = false;
+  // This chown changes nothing. The kernel sends its request under the inode's lock, and never
+  // discards the size in the reply.
+  const std::function<void()> request_size = [&] {
+    is_reset = chown(FileReference(location).get_path().c_str(), -1, -1) == 0;
+  };
+  kernel_size.awaits_reset = true;
+  (void)co_await kernel_cache_.run_on_other_thread(request_size).capture();
+  kernel_size.awaits_reset = false;
+  if (std::exchange(kernel_size.is_being_reset, false)) ++kernel_size.finished_truncation_count;
+  if (!is_reset) {
+    // There is no reference, or it is on a read-only bind mount.
+    kernel_size.forced_size = UINT64_MAX;
+    co_return co_await lower_kernel_size(node, location.thread_ids, kLoweringTimeout);
+  }
+  kernel_size.confirmed_reduction_count = kernel_size.reset_reduction_count;
+  co_return kDone;
+}
+
+Task<> Server::wait_for_forced_size(NodePointer node, Duration timeout) {
+  const uint64_t size = node->attributes.size;
+  const auto is_pending = [&] {
+    const KernelSize& kernel_size = node->kernel_size;
+    return (kernel_size.is_being_reset ? kernel_size.min_size : kernel_size.forced_size) <
+           std::min(size, node->attributes.size);
+  };
+  if (is_pending()) requests_.start_background_task(reset_kernel_size(node));
+  const Clock::time_point deadline = Clock::now() + timeout;
+  while (is_pending() && Clock::now() < deadline) {
+    co_await file_system_.get_volume().channel.sleep_for(std::chrono::microseconds(200));
+  }
+  co_return kDone;
+}
+
+Task<> Server::reply_to_size_reset(Request& request, NodePointer node) {
+  KernelSize& kernel_size = node->kernel_size;
+  kernel_size.is_being_reset = true;
+  co_await refresh_attributes(node, /*omits_fence=*/true);
+  co_await kernel_cache_.wait_for_raised_size(node);
+  if (request.is_abandoned()) co_return kDone;
+  kernel_size.pending_min_size = kernel_size.max_size = node->attributes.size;
+  kernel_size.reset_reduction_count = kernel_size.reduction_count;
+  reply_attributes(request, *node, node->attributes);
   co_return kDone;
 }
 
@@ -184,7 +252,14 @@ Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_han
     node->delivery.record_request(thread_id);
     const fs::Attributes attributes = co_await refresh_kernel_cache(node, /*precedes_reply=*/true);
     if (has_handle) co_await lower_kernel_size(node, std::vector(1, thread_id), options_.timeout);
+    // A permission check can run under the inode's lock.
+    if (!has_handle)
+      co_await wait_for_forced_size(node, std::min(kLoweringTimeout, options_.timeout / 2));
     reply_attributes(request, *node, attributes);
+  } else if (node->id == FUSE_ROOT_ID && is_own_thread(thread_id)) {
+    // A FileReference must not depend on the root's node.
+    const struct stat values = make_stat(node->attributes);
+    request.send_reply(fuse_reply_attr, &values, 0.0);
   } else {
     co_await refresh_attributes(node);
     if (has_handle) co_await lower_kernel_size(node, std::vector(1, thread_id), options_.timeout);
@@ -198,6 +273,9 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
                               bool has_handle) {
   const NodePointer node = nodes_.get_node(node_id);
   request.set_file(node->id);
+  node->kernel_size.record_locked_request();
+  if (is_own_thread(request.get_caller().pid))
+    co_return co_await reply_to_size_reset(request, node);
   node->delivery.record_request(request.get_caller().pid);
   if (changes.size && !has_handle) co_await check_access(request, node, W_OK);
   if (request.get_caller().uid != 0 &&
@@ -226,7 +304,12 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
     co_return changed.error();
   }
   apply_changes(changes, node->attributes);
-  if (changes.size) co_await announce_changes(request, node, /*blocks_refresh=*/true);
+  if (changes.size) {
+    if (!request.is_abandoned()) node->kernel_size.waiting_truncation_size = changes.size;
+    const auto announced = co_await announce_changes(request, node, Waiter::kTruncation).capture();
+    node->kernel_size.waiting_truncation_size.reset();
+    if (!announced.ok()) co_return announced.error();
+  }
   const uint64_t truncation_count = changes.size ? 1 : 0;
   node->kernel_size.running_truncation_count += truncation_count;
   const absl::Cleanup end_truncation = [&node, truncation_count] {
@@ -235,9 +318,11 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
   };
   co_await refresh_attributes(node);
   if (changes.size) co_await kernel_cache_.wait_for_raised_size(node);
-  // The kernel never discards this reply.
   if (!request.is_abandoned()) {
-    node->kernel_size.min_size = node->kernel_size.max_size = node->attributes.size;
+    node->kernel_size.record_forced_reply(node->attributes.size);
+    if (changes.size && node->attributes.size >= *changes.size) {
+      node->kernel_size.confirmed_reduction_count = node->kernel_size.reduction_count;
+    }
   }
   reply_attributes(request, *node, node->attributes);
   co_return kDone;
@@ -283,6 +368,7 @@ Task<> Server::revalidate_file(NodePointer node) {
   if (node->open_count == 0 || is_stopping_) co_return kDone;
   (void)co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true)
       .capture();
+  if (!node->kernel_size.awaits_reset) requests_.start_background_task(reset_kernel_size(node));
   co_return kDone;
 }
 

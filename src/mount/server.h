@@ -28,12 +28,14 @@
 #include "fs/names.h"
 #include "minitx/fs/file_system.h"
 #include "mount/deadlocks.h"
+#include "mount/file_reference.h"
 #include "mount/file_updates.h"
 #include "mount/kernel_cache.h"
 #include "mount/mount.h"
 #include "mount/node_table.h"
 #include "mount/reclaim_tracker.h"
 #include "mount/requests.h"
+#include "mount/writeback_queue.h"
 
 namespace minitx::mount {
 
@@ -72,6 +74,7 @@ class Server {
   Task<> sync(Request& request, uint64_t handle_id);
   Task<> read(Request& request, fuse_file_info file, size_t length, off_t offset);
   Task<> write(Request& request, fuse_file_info file, Bytes data, off_t offset);
+  void queue_writeback(QueuedWriteback writeback);
   Task<> allocate(Request& request, fuse_ino_t node_id, int mode, off_t offset, off_t length);
 
   Task<> get_lock(Request& request, fuse_ino_t node_id, fs::FileLock lock);
@@ -83,11 +86,17 @@ class Server {
   void run_periodic_tasks();
   // Ends the waits for locks, and makes further invalidations fail.
   void stop();
+  // Call once no further request is read.
+  void cancel_writebacks() { writebacks_.cancel_writebacks(); }
 
  private:
   using Clock = std::chrono::steady_clock;
   // The node of the cluster, and whether the files may have cached pages. No group delays another.
   using FileGroup = std::pair<NodeId, bool>;
+
+  // What waits for an announcement. The kernel has locked the inode for the first two, and has also
+  // suspended its writebacks for the first.
+  enum class Waiter : uint8_t { kTruncation, kWrite, kWriteback, kOther };
 
   struct Handle {
     NodePointer node;
@@ -126,10 +135,20 @@ class Server {
   // pages. `precedes_reply` says that the kernel gets the result next.
   Task<fs::Attributes> refresh_kernel_cache(NodePointer node, bool precedes_reply,
                                             bool omits_fence = false);
-  // No notification lowers a size, and the kernel can discard a reply. So the mount calls stat on a
-  // descriptor of one of the threads, until the kernel has the size.
+  // No notification lowers a size, and the kernel can discard a reply. So the mount calls stat on
+  // the file, until the kernel has the size.
   Task<> lower_kernel_size(NodePointer node, std::vector<pid_t> thread_ids, Duration timeout);
-  Task<> lower_size_through_openers(NodePointer node);
+  // Like lower_kernel_size, but follows the running write, whose end would extend the size again,
+  // and the reply of KernelSize::forced_size. It takes the inode's lock, so no request may await
+  // it.
+  Task<> reset_kernel_size(NodePointer node);
+  // Await before a caller learns a size above KernelSize::forced_size.
+  Task<> wait_for_forced_size(NodePointer node, Duration timeout);
+  // Answers the request that reset_kernel_size causes.
+  Task<> reply_to_size_reset(Request& request, NodePointer node);
+  FileLocation get_file_location(const Node& node, std::vector<pid_t> thread_ids) const {
+    return {get_file_id(node), std::move(thread_ids), options_.mount_point, node.id};
+  }
   FileId get_file_id(const Node& node) const { return {device_number_, node.get_inode().number}; }
   void reply_attributes(Request& request, Node& node, const fs::Attributes& attributes) const;
   Task<> drop_lookups(NodePointer node, uint64_t lookup_count);
@@ -142,13 +161,16 @@ class Server {
   // A lock may protect other files, and a writeback misses a store of the value in a stale page.
   Task<> revalidate_writable_pages(NodePointer excluded_node);
 
-  // Waits until the other mounts have seen the changes that this one has made to the file. Set
-  // `blocks_refresh` if the kernel suspends writebacks until the reply.
-  Task<> announce_changes(Request& request, NodePointer node, bool blocks_refresh = false);
-  // munmap waits for its writebacks, and sends no other request. So the last one waits for the
-  // other mounts, but only for a short time, and not during an invalidation, which may be waiting
-  // for it.
-  Task<> announce_writebacks(NodePointer node);
+  // Waits until the other mounts have seen the changes that this one has made to the file.
+  Task<> announce_changes(Request& request, NodePointer node, Waiter waiter = Waiter::kOther);
+  // Restarts the timeouts of the requests that may be waiting for a refresh of the file.
+  void record_refresh_progress(Node& node);
+  // For a partial acknowledgment. Returns false if stale pages remain, unless `is_last_attempt`.
+  Task<bool> block_stale_pages(NodePointer node, Waiter waiter, bool is_last_attempt);
+  // Returns the copied pages that differ from the file.
+  Task<std::vector<uint64_t>> list_stale_pages(NodePointer node);
+  // munmap waits for its writebacks, and sends no other request. So they wait for the other mounts.
+  Task<> reply_to_writeback(Request& request, NodePointer node, uint64_t offset, size_t length);
   Task<> announce_until_settled(Request& request, NodePointer node);
   bool has_unannounced_changes(const Node& node) const;
   // The kernel does not wait for the request of a last close. This waits until all mounts have
@@ -158,6 +180,7 @@ class Server {
   void poll_all_leases();
   Task<> poll_leases(NodeId node_id, std::vector<fs::InodeId> inodes,
                      std::vector<fs::StoredReference> leases);
+  Task<> refresh_for_lease(NodePointer node);
   // Acknowledges announcements until none has come for a while.
   Task<> serve_lease(fs::InodeId inode, fs::StoredReference lease);
 
@@ -220,8 +243,10 @@ class Server {
   Task<> drain_writebacks(NodePointer node);
   Task<> write_back(Request& request, NodePointer node, Bytes data, off_t offset);
   Task<> drop_pages_before_refresh(NodePointer node);
-  // Await before the reply to a write or an allocation.
-  Task<> finish_write(Request& request, NodePointer node, uint64_t end_offset);
+  // Await between the update of a write or an allocation and its reply. `is_displaced` says that
+  // the bytes are not at the offset of the request.
+  Task<> finish_write(Request& request, NodePointer node, uint64_t end_offset,
+                      bool is_displaced = false);
 
   fs::FileSystem& file_system_;
   const MountOptions& options_;
@@ -229,11 +254,13 @@ class Server {
   RequestTable requests_;
   NodeTable nodes_;
   KernelCache kernel_cache_;
+  WritebackQueue writebacks_;
   // By node id. Keeps an older size from being raised after a newer one was read.
   fs::KeyedMutex refresh_mutex_;
   // By node id. No writeback or page fill starts while read_page_version holds it.
   fs::KeyedMutex version_mutex_;
-  fs::KeyedMutex holder_mutex_;  // By LockHolder::id.
+  fs::KeyedMutex size_reset_mutex_;  // By node id.
+  fs::KeyedMutex holder_mutex_;      // By LockHolder::id.
   std::list<LockWait> lock_waits_;
   std::multiset<uint64_t> closing_generations_;  // One for each running close_locked_file.
   ReclaimTracker reclaims_;

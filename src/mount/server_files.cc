@@ -113,6 +113,7 @@ void Server::close_handle(uint64_t handle_id) {
 Task<> Server::refresh_for_open(NodePointer node, bool keeps_pages) {
   // Changes before the lease had no announcement.
   if (node->open_count == 0) co_await refresh_attributes(node);
+  co_await wait_for_forced_size(node, options_.timeout);
   // The kernel may have discarded the replies to the lookup and the getattr of this open.
   if (keeps_pages || node->attributes.size > node->kernel_size.min_size) {
     co_await refresh_kernel_cache(node, /*precedes_reply=*/false);
@@ -165,7 +166,7 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
   if (uncertain_generations_.contains(node->get_inode().generation)) {
     co_return make_uncertain_writeback_error(node->get_inode());
   }
-  co_await announce_changes(request, node);
+  co_await announce_changes(request, node, Waiter::kWrite);
   // The read waits for the early acknowledgments that library clients got for this inode.
   const auto attributes = co_await file_system_.get_attributes(node->get_inode()).capture();
   if (!attributes.ok() && attributes.error().number != ESTALE) co_return attributes.error();
@@ -218,7 +219,12 @@ Task<> Server::reconcile_read_with_mappings(Request& request, NodePointer node, 
 Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t offset) {
   const NodePointer node = handles_.at(file.fh)->node;
   request.set_file(node->id);
+  const uint64_t fill_id = node->page_fill_count;
+  const absl::Cleanup end_fill = [&] {
+    if (uses_pages(file)) node->running_fill_ids.erase(fill_id);
+  };
   if (uses_pages(file)) {
+    node->running_fill_ids.insert(fill_id);
     node->last_write.record_fill(offset, length);
     co_await begin_page_fill(node);
   } else {
@@ -234,22 +240,37 @@ Task<> Server::read(Request& request, fuse_file_info file, size_t length, off_t 
   }
   if (uses_pages(file) && data.size() < length) {
     // The kernel lowers its size to the end of a short read.
-    node->kernel_size.min_size = std::min(node->kernel_size.min_size, offset + data.size());
+    node->kernel_size.lower_min_size(offset + data.size());
   }
   if (!uses_pages(file)) co_await reconcile_read_with_mappings(request, node, offset, data);
   request.send_reply(fuse_reply_buf, data.data(), data.size());
   co_return kDone;
 }
 
-Task<> Server::finish_write(Request& request, NodePointer node, uint64_t end_offset) {
+Task<> Server::finish_write(Request& request, NodePointer node, uint64_t end_offset,
+                            bool is_displaced) {
+  KernelSize& kernel_size = node->kernel_size;
+  ++kernel_size.waiting_write_count;
+  const absl::Cleanup end_wait = [&kernel_size] { --kernel_size.waiting_write_count; };
+  // The kernel extends its size to `end_offset`, so any smaller size counts as a reduction.
   node->attributes.size = std::max(node->attributes.size, end_offset);
+  co_await announce_changes(request, node, Waiter::kWrite);
+  // Later fills include the new bytes.
+  kernel_size.max_size = std::max(kernel_size.max_size, end_offset);
+  // The kernel updates its size and its pages only for the offset of the request.
+  if (is_displaced || node->last_write.has_fill) {
+    co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
+  }
   co_await kernel_cache_.wait_for_delivery(node);
-  if (!request.is_abandoned()) node->kernel_size.record_extension(end_offset);
+  if (!request.is_abandoned()) kernel_size.record_extension(end_offset);
   node->delivery.record_write_reply(request.get_caller().pid);
-  // The kernel extends its size to `end_offset`, even if the file was truncated during the wait.
   if (node->attributes.size < end_offset) {
     node->delivery.record_change();
-    ++node->kernel_size.reduction_count;
+    kernel_size.outdated_size = std::max(kernel_size.outdated_size, end_offset);
+    ++kernel_size.reduction_count;
+    if (!kernel_size.awaits_reset || kernel_size.is_being_reset) {
+      requests_.start_background_task(reset_kernel_size(node));
+    }
   }
   co_return kDone;
 }
@@ -275,20 +296,31 @@ Task<uint64_t> Server::store_writeback(const Writeback& writeback) {
   co_return make_uncertain_writeback_error(inode);
 }
 
+void Server::queue_writeback(QueuedWriteback writeback) {
+  const NodeId node_id = nodes_.get_node(writeback.file_node_id)->get_inode().get_node_id();
+  writebacks_.add_writeback(node_id, std::move(writeback));
+}
+
 Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t offset) {
   const size_t length = data.size();
   const Bytes mask = node->page_copies.record_writeback(offset, data);
-  const Writeback writeback = {node->get_inode(),
-                               static_cast<uint64_t>(offset),
-                               data,
-                               mask,
-                               node->page_lease,
-                               node->page_copies.take_time_change(offset, data, mask)};
+  const Writeback writeback = {
+      node->get_inode(),
+      static_cast<uint64_t>(offset),
+      data,
+      mask,
+      node->page_copies.has_stale_page(offset, length) ? std::nullopt : node->page_lease,
+      node->page_copies.take_time_change(offset, data, mask)};
   request.require_update();
   ++node->unfinished_writeback_count;
   // After a timeout the kernel may forget the node, and a later fsync must still find it.
   ++node->lookup_count;
-  request.set_error_handler([node, length](Request& failed_request, int error_number) {
+  const auto leave_queue = [this, node, has_left = std::make_shared<bool>(false)] {
+    if (!std::exchange(*has_left, true))
+      writebacks_.finish_writeback(node->get_inode().get_node_id());
+  };
+  request.set_error_handler([node, length, leave_queue](Request& failed_request, int error_number) {
+    leave_queue();
     // After an error, the kernel would end the next close without the flush that releases locks.
     if (node->lock_holders.empty()) {
       node->has_kernel_writeback_error = true;
@@ -316,17 +348,13 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
   }
   if (!request.is_abandoned()) {
     node->writeback_version_sum += *version_delta;
-    node->has_new_writeback = true;
-    if (node->running_notification_count > 0) {
-      node->invalidation_progress_time = Clock::now();
-      requests_.record_progress(node->id);
-    }
+    node->has_refresh_progress = true;
+    if (node->running_notification_count > 0) record_refresh_progress(*node);
     node->page_copies.confirm_writeback(offset, length);
   }
+  leave_queue();
   request.suspend_timeout();
-  co_await announce_writebacks(node);
-  request.send_reply(fuse_reply_write, length);
-  co_return kDone;
+  co_return co_await reply_to_writeback(request, node, offset, length);
 }
 
 Task<bool> Server::is_appending_call(const Request& request, NodePointer node, int open_flags,
@@ -414,7 +442,7 @@ Task<> Server::drop_pages_before_refresh(NodePointer node) {
 Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t offset) {
   const std::shared_ptr<Handle> handle = handles_.at(file.fh);
   const NodePointer& node = handle->node;
-  if (file.writepage != 0) co_return co_await write_back(request, node, std::move(data), offset);
+  node->kernel_size.record_locked_request();
   const size_t length = data.size();
   node->delivery.record_write_request(request.get_caller().pid);
   if (uses_pages(file)) {
@@ -442,14 +470,7 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
     waiting_write = std::make_shared<WaitingWrite>(WaitingWrite{page_offset});
     node->waiting_write = waiting_write;
   }
-  co_await announce_changes(request, node);
-  // Later fills include the new bytes.
-  node->kernel_size.max_size = std::max(node->kernel_size.max_size, offset + length);
-  // The kernel updates its size and its pages only for `offset`.
-  if (std::cmp_not_equal(stored_offset, offset) || node->last_write.has_fill) {
-    co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
-  }
-  co_await finish_write(request, node, offset + length);
+  co_await finish_write(request, node, end_offset, std::cmp_not_equal(stored_offset, offset));
   request.send_reply(fuse_reply_write, length);
   co_return kDone;
 }
@@ -459,6 +480,7 @@ Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t of
   if (mode != 0) co_return fs::make_errno(EOPNOTSUPP, "unsupported fallocate mode={}", mode);
   const NodePointer node = nodes_.get_node(node_id);
   node->delivery.record_write_request(request.get_caller().pid);
+  node->kernel_size.record_locked_request();
   const uint64_t end_offset = offset + length;
   constexpr off_t kStepBytes = fs::kMaxTransferBytes;
   for (; length > 0; offset += kStepBytes, length -= kStepBytes) {
@@ -467,7 +489,6 @@ Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t of
     co_await run_update(request, std::move(update), node);
     request.record_progress();
   }
-  co_await announce_changes(request, node);
   co_await finish_write(request, node, end_offset);
   request.send_success();
   co_return kDone;

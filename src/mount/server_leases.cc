@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "fs/contents.h"
 #include "fs/leases.h"
 #include "mount/server.h"
 
@@ -15,9 +16,12 @@ using fs::kDone;
 // A file is polled more often for this long after an announcement.
 constexpr Duration kFastPollDuration = std::chrono::milliseconds(500);
 constexpr Duration kMinPollDelay = std::chrono::microseconds(500);
-constexpr Duration kLoweringTimeout = std::chrono::seconds(1);
-// The kernel runs only a few writebacks at a time, for all files.
-constexpr Duration kWritebackWaitTimeout = std::chrono::seconds(1);
+// An invalidation writes one page at a time. After this many, only its last writeback waits.
+constexpr uint64_t kMaxNotifiedWritebackCount = 8;
+// A partial acknowledgment leaves the other mount's size too large, so a truncation yields last.
+constexpr Duration kTruncationPartialDelay = std::chrono::milliseconds(500);
+constexpr Duration kPageBlockingTimeout = std::chrono::seconds(2);
+constexpr size_t kMaxComparedBytes = size_t{1} << 20;
 // A dead mount or an unavailable node must not block a nonblocking lock call.
 constexpr Duration kCloseTimeout = std::chrono::seconds(1);
 
@@ -29,48 +33,131 @@ bool Server::has_unannounced_changes(const Node& node) const {
   return use != uses.end() && use->second.change_count != use->second.announced_change_count;
 }
 
-Task<> Server::announce_changes(Request& request, NodePointer node, bool blocks_refresh) {
+Task<> Server::announce_changes(Request& request, NodePointer node, Waiter waiter) {
   fs::Volume& volume = file_system_.get_volume();
   auto& uses = volume.state.inode_uses;
   const fs::InodeId inode = node->get_inode();
   if (!has_unannounced_changes(*node)) co_return kDone;
   const uint64_t change_count = uses.at(inode.generation).change_count;
-  const fs::Announcement announcement = {blocks_refresh, [&](bool has_progress) {
-                                           if (has_progress) request.record_progress();
-                                           return !request.is_abandoned() && !is_stopping_;
-                                         }};
-  const fs::Result<> announced =
+  fs::Announcement announcement;
+  announcement.should_wait = [&](bool has_progress) {
+    if (has_progress) request.record_progress();
+    if (has_progress && announcement.blocks_acknowledgment()) record_refresh_progress(*node);
+    return !request.is_abandoned() && !is_stopping_;
+  };
+  announcement.blocks_acknowledgment = [&] {
+    const bool blocks_writebacks =
+        waiter == Waiter::kTruncation ||
+        (waiter == Waiter::kWriteback && !node->waiting_writebacks.empty());
+    return (blocks_writebacks && node->running_notification_count > 0) ||
+           ((blocks_writebacks || waiter == Waiter::kWrite) && node->kernel_size.awaits_reset);
+  };
+  std::optional<Clock::time_point> blocking_deadline;
+  announcement.block_stale_pages = [&] {
+    if (!blocking_deadline) blocking_deadline = Clock::now() + kPageBlockingTimeout;
+    return block_stale_pages(node, waiter, Clock::now() >= *blocking_deadline);
+  };
+  if (waiter == Waiter::kTruncation) announcement.partial_delay = kTruncationPartialDelay;
+  const fs::Result<bool> announced =
       co_await fs::announce_change(volume, inode, announcement).capture();
   if (!announced.ok() && is_stopping_) co_return fs::make_errno(ENOTCONN, "the mount is stopping");
   if (!announced.ok()) co_return announced.error();
   // Only a request without a reply keeps the inode pinned.
   if (request.is_abandoned()) co_return kDone;
   uint64_t& announced_count = uses.at(inode.generation).announced_change_count;
-  announced_count = std::max(announced_count, change_count);
+  if (*announced) announced_count = std::max(announced_count, change_count);
   co_return kDone;
+}
+
+void Server::record_refresh_progress(Node& node) {
+  node.invalidation_progress_time = Clock::now();
+  requests_.record_progress(node.id);
+}
+
+Task<std::vector<uint64_t>> Server::list_stale_pages(NodePointer node) {
+  fs::Volume& volume = file_system_.get_volume();
+  const uint64_t end_fill_id = node->page_fill_count;
+  while (!node->running_fill_ids.empty() && *node->running_fill_ids.begin() < end_fill_id) {
+    co_await volume.channel.sleep_for(kMinPollDelay);
+  }
+  const PageCopies& copies = node->page_copies;
+  const std::vector<uint64_t> offsets = copies.list_offsets(copies.get_sequence());
+  std::vector<uint64_t> stale_offsets;
+  for (auto offset = offsets.begin(); offset != offsets.end();) {
+    const uint64_t first_offset = *offset;
+    const auto end = std::lower_bound(offset, offsets.end(), first_offset + kMaxComparedBytes);
+    const auto stage = [&](fs::Transaction& transaction) {
+      transaction.omit_fence();
+      return fs::read_contents(transaction, node->get_inode(), first_offset,
+                               end[-1] + PageCopies::kPageBytes - first_offset);
+    };
+    const Bytes data = co_await fs::run_transaction(volume, stage);
+    for (; offset != end; ++offset) {
+      const ByteView rest = ByteView(data).substr(std::min(data.size(), *offset - first_offset));
+      if (copies.differs_from(*offset, rest)) stale_offsets.push_back(*offset);
+    }
+    node->has_refresh_progress = true;
+    record_refresh_progress(*node);
+  }
+  co_return stale_offsets;
+}
+
+Task<bool> Server::block_stale_pages(NodePointer node, Waiter waiter, bool is_last_attempt) {
+  if (waiter == Waiter::kWrite) {
+    co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
+    co_return true;
+  }
+  if (node->read_write_handle_count == 0) {
+    // The pages have no copies, but none is dirty.
+    co_await kernel_cache_.invalidate_pages(node);
+    co_return true;
+  }
+  std::vector<uint64_t> offsets = co_await list_stale_pages(node);
+  offsets = co_await kernel_cache_.block_pages(node, std::move(offsets));
+  // Programs that share many pages but no byte would get an error from each concurrent msync.
+  if (waiter == Waiter::kWriteback) co_return true;
+  if (!is_last_attempt) co_return offsets.empty();
+  for (const uint64_t offset : offsets) node->page_copies.mark_stale_page(offset);
+  co_return true;
 }
 
 Task<> Server::announce_until_settled(Request& request, NodePointer node) {
   node->is_announcing_writebacks = true;
   ++node->lookup_count;
-  for (bool is_announced = true; is_announced && has_unannounced_changes(*node);) {
-    const fs::Result<> announced = co_await announce_changes(request, node).capture();
+  std::vector<WaitingWriteback>& writebacks = node->waiting_writebacks;
+  bool is_announced = true;
+  while (!writebacks.empty() || (is_announced && has_unannounced_changes(*node))) {
+    const ptrdiff_t covered_count = std::ssize(writebacks);
+    const auto announced = co_await announce_changes(request, node, Waiter::kWriteback).capture();
+    // They are stored all the same. The next fsync or close repeats the announcement.
     is_announced = announced.ok();
+    const auto end = is_announced ? writebacks.begin() + covered_count : writebacks.end();
+    for (auto entry = writebacks.begin(); entry != end; ++entry) {
+      fuse_reply_write(entry->handle, entry->length);
+    }
+    writebacks.erase(writebacks.begin(), end);
   }
   node->is_announcing_writebacks = false;
   co_return co_await drop_lookups(node, 1);
 }
 
-Task<> Server::announce_writebacks(NodePointer node) {
-  if (node->unfinished_writeback_count > 0 || !has_unannounced_changes(*node)) co_return kDone;
+Task<> Server::reply_to_writeback(Request& request, NodePointer node, uint64_t offset,
+                                  size_t length) {
+  bool waits = has_unannounced_changes(*node) && !request.is_abandoned();
+  if (waits && node->unfinished_writeback_count == 0 &&
+      (node->running_notification_count > 0 || node->kernel_size.is_being_reset) &&
+      ++node->notified_writeback_count > kMaxNotifiedWritebackCount) {
+    const auto has_next = co_await kernel_cache_.has_changed_page(node, offset + length).capture();
+    waits = has_next.ok() && !*has_next && !request.is_abandoned();
+  }
+  if (waits) {
+    node->waiting_writebacks.push_back({request.take_handle(), length});
+  } else {
+    request.send_reply(fuse_reply_write, length);
+  }
   if (!node->is_announcing_writebacks) {
     requests_.start_request(
-        nullptr, [&](Request& request) { return announce_until_settled(request, node); });
-  }
-  const Clock::time_point deadline = Clock::now() + kWritebackWaitTimeout;
-  while (node->is_announcing_writebacks && node->running_notification_count == 0 &&
-         node->unfinished_writeback_count == 0 && Clock::now() < deadline) {
-    co_await file_system_.get_volume().channel.sleep_for(kMinPollDelay);
+        nullptr, [&](Request& announcer) { return announce_until_settled(announcer, node); });
   }
   co_return kDone;
 }
@@ -91,16 +178,16 @@ Task<> Server::wait_for_own_closes(fs::InodeId inode, Clock::time_point deadline
   co_return kDone;
 }
 
-Task<> Server::lower_size_through_openers(NodePointer node) {
-  if (node->kernel_size.confirmed_reduction_count == node->kernel_size.reduction_count)
-    co_return kDone;
-  std::set<pid_t> thread_ids;
-  for (const auto& entry : handles_) {
-    if (entry.second->node == node) thread_ids.insert(entry.second->opener_thread_id);
+Task<> Server::refresh_for_lease(NodePointer node) {
+  uint64_t size = UINT64_MAX;
+  // A truncation, or a reply that sets the size, keeps a refresh from raising it.
+  while (true) {
+    const fs::Attributes attributes =
+        co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
+    co_await reset_kernel_size(node);
+    size = std::min(size, std::min(attributes.size, node->attributes.size));
+    if (size <= node->kernel_size.min_size) co_return kDone;
   }
-  auto lowering = lower_kernel_size(node, {thread_ids.begin(), thread_ids.end()}, kLoweringTimeout);
-  co_await kernel_cache_.run_unless_page_is_locked(node, std::move(lowering));
-  co_return kDone;
 }
 
 Task<> Server::serve_lease(fs::InodeId inode, fs::StoredReference lease) {
@@ -116,13 +203,7 @@ Task<> Server::serve_lease(fs::InodeId inode, fs::StoredReference lease) {
       co_await volume.channel.sleep_for(std::max(kMinPollDelay, (Clock::now() - last_time) / 8));
       continue;
     }
-    if (const NodePointer node = nodes_.find_node(0, inode)) {
-      const uint64_t truncation_count = node->kernel_size.finished_truncation_count;
-      co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
-      // A truncation keeps the refresh from raising the size.
-      if (node->kernel_size.has_truncation_since(truncation_count)) continue;
-      co_await lower_size_through_openers(node);
-    }
+    if (const NodePointer node = nodes_.find_node(0, inode)) co_await refresh_for_lease(node);
     if (announcements[0].is_revoked) {
       co_await fs::renew_lease(volume, inode, lease);
       if (const NodePointer node = nodes_.find_node(0, inode)) co_await revalidate_file(node);
@@ -144,7 +225,7 @@ Task<> Server::poll_leases(NodeId node_id, std::vector<fs::InodeId> inodes,
   for (size_t index = 0; announcements.ok() && index < leases.size(); ++index) {
     if (!(*announcements)[index].needs_refresh) continue;
     const NodePointer node = nodes_.find_node(0, inodes[index]);
-    const bool has_progress = node && std::exchange(node->has_new_writeback, false);
+    const bool has_progress = node && std::exchange(node->has_refresh_progress, false);
     if (!served_lease_tokens_.contains(leases[index].reference.token)) {
       requests_.start_background_task(serve_lease(inodes[index], leases[index]));
     } else if (has_progress) {

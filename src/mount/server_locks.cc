@@ -152,15 +152,10 @@ Task<> Server::take_writeback_error(const Request& request, NodePointer node) {
   if (!node->has_kernel_writeback_error) co_return kDone;
   std::optional<int> error_number;
   // A read that bypasses the page cache returns and clears that error, but leaves it for fsync.
-  const std::function<void()> read_byte = [&error_number, thread_id = request.get_caller().pid,
-                                           file = get_file_id(*node)] {
-    const std::optional<std::string> path = find_descriptor_path(thread_id, file);
-    if (!path) return;
-    const FileDescriptor descriptor(::open(path->c_str(), O_PATH | O_CLOEXEC));
-    // The caller may have replaced its descriptor meanwhile.
-    const std::string own_path = fmt::format("/proc/self/fd/{}", descriptor.get());
-    if (!is_same_file(own_path, file)) return;
-    const FileDescriptor reader(::open(own_path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileLocation location = get_file_location(*node, {request.get_caller().pid});
+  const std::function<void()> read_byte = [&] {
+    const FileReference file(location);
+    const FileDescriptor reader(::open(file.get_path().c_str(), O_RDONLY | O_CLOEXEC));
     char byte = 0;
     if (reader.is_open()) error_number = pread(reader.get(), &byte, 1, 0) < 0 ? errno : 0;
   };

@@ -174,7 +174,11 @@ Task<std::optional<fs::Attributes>> Server::open_existing_file(Request& request,
   // Only the kernel applies fs.protected_regular, but it repeats an open only once.
   const bool may_be_protected = (parent->attributes.mode & S_ISVTX) != 0 &&
                                 found->user_id != caller.uid && !open_retries_.contains(caller.pid);
-  if (!S_ISREG(found->mode) || access == Access::kUnknown || may_be_protected ||
+  // The kernel would apply the size in this reply however late, also to existing mappings.
+  const NodePointer known_node = nodes_.find_node(parent->id, found->inode);
+  const bool is_open =
+      known_node && known_node->open_count > 0 && !open_retries_.contains(caller.pid);
+  if (!S_ISREG(found->mode) || access == Access::kUnknown || may_be_protected || is_open ||
       ((flags & O_TRUNC) != 0 && get_set_id_bits(found->mode) != 0)) {
     start_open_retry(request);
     co_return fs::make_errno(ESTALE, "another mount has created name=\"{}\"", name);
@@ -239,7 +243,9 @@ Task<> Server::link(Request& request, fuse_ino_t node_id, Name name) {
   auto update = file_system_.link(node->get_inode(), parent->get_inode(), name.name);
   co_await run_update(request, run_in_directory(std::move(update)), parent, node);
   co_await refresh_attributes(node);
-  co_return co_await reply_entry(request, std::move(name), node->attributes, node->link_target);
+  co_await reply_entry(request, std::move(name), node->attributes, node->link_target);
+  if (!request.is_abandoned()) node->kernel_size.forced_size = node->attributes.size;
+  co_return kDone;
 }
 
 Task<> Server::run_removal(Request& request, Task<> removal, NodePointer parent,

@@ -107,8 +107,17 @@ def repeat_in_background(action):
 
 @contextlib.contextmanager
 def pause_process(pid):
+    def is_paused():
+        try:
+            paths = list(Path(f"/proc/{pid}/task").glob("*/stat"))
+            states = {int(path.parent.name): path.read_text().rsplit(") ")[-1][0] for path in paths}
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+        return states.get(pid) == "T" and not {"R", "S"} & set(states.values())
+
     os.kill(pid, signal.SIGSTOP)
     try:
+        wait_until(is_paused, f"the pause of pid={pid}")
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
@@ -144,9 +153,7 @@ def race_with_append(cluster, directory, write, mount=mount_file_system):
         with open(left / "file", "w+b") as local, open(right / "file", "a+b") as other:
             with ThreadPoolExecutor(1) as writer, ThreadPoolExecutor(1) as appender:
                 thread_id = writer.submit(threading.get_native_id).result()
-                state_file = Path(f"/proc/{process.pid}/stat")
                 with pause_process(process.pid):
-                    wait_until(lambda: ") T " in state_file.read_text(), "the pause of the mount")
                     written = writer.submit(write, local.fileno())
                     wait_until_thread_is_blocked(thread_id)
                     appended = appender.submit(os.write, other.fileno(), b"first")
@@ -210,12 +217,17 @@ def read_with_sendfile(descriptor):
 
 
 @contextlib.contextmanager
-def mount_in_pid_namespace(cluster, root):
+def mount_in_pid_namespace(cluster, root, may_open_handles=True):
     """Yields an object with the `pid` of the mount."""
+    capabilities = int(re.search(r"CapEff:\s*(\w+)", Path("/proc/self/status").read_text())[1], 16)
+    if not capabilities & 1 << 2:
+        pytest.skip("no CAP_DAC_READ_SEARCH")
     if subprocess.run(["unshare", "--pid", "--fork", "true"]).returncode != 0:
         pytest.skip("cannot create a PID namespace")
     root.mkdir()
     prefix = ["unshare", "--pid", "--fork", "--kill-child"]
+    if not may_open_handles:
+        prefix[:0] = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"]
     options = ["--cluster", cluster.cluster_file, "--timeout", "1000s"]
     with subprocess.Popen([*prefix, MINITX, "fs", "mount", *options, root]) as process:
         try:
@@ -337,3 +349,30 @@ def count_stores_lost_after_truncations(local, other, round_count, dirty_page_co
                 lost_count += os.pread(other, 1, size - 1) != b"x"
             os.pwrite(local, b"x", size - 1)
     return lost_count
+
+
+def list_stale_sizes_of_untraced_caller(cluster, directory, may_open_handles):
+    """Returns the wrong results of lseek after another mount's truncations, beside other users."""
+    script = """
+        import fcntl, mmap, os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        memory = mmap.mmap(descriptor, 1, prot=mmap.PROT_READ)
+        print("mapped")
+        while memory[:]:
+            fcntl.flock(descriptor, fcntl.LOCK_SH)
+    """
+    left, right = directory / "left/file", directory / "right/file"
+    stale_sizes = []
+    with (
+        mount_in_pid_namespace(cluster, left.parent, may_open_handles),
+        mount_file_system(cluster, right.parent),
+    ):
+        right.write_bytes(b"old")
+        with open_descriptor(left, os.O_RDWR) as local, start_script(script, left) as process:
+            assert process.stdout.readline() == "mapped\n"
+            with repeat_in_background(lambda _: os.pwrite(local, b"x", 0)):
+                with repeat_in_background(lambda _: os.fstat(local)):
+                    for size in range(200, 0, -1):
+                        os.truncate(right, size)
+                        stale_sizes += {os.lseek(local, 0, os.SEEK_END)} - {size}
+    return stale_sizes

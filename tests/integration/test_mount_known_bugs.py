@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import mmap
 import os
 import subprocess
 from pathlib import Path
@@ -13,8 +12,7 @@ from local_cluster import wait_until
 from mounts import (
     MAP_AGAIN,
     close_after_writeback_error,
-    count_stores_lost_after_truncations,
-    map_without_descriptor,
+    list_stale_sizes_of_untraced_caller,
     mount_file_system,
     mount_in_pid_namespace,
     mount_twice,
@@ -23,7 +21,6 @@ from mounts import (
     pause_process,
     race_with_append,
     read_into_dropped_mapping,
-    repeat_in_background,
     requires_fuse,
     start_script,
     wait_until_blocked_in_mount,
@@ -107,48 +104,10 @@ def test_the_parent_of_a_directory_follows_a_move_by_another_mount(mount_points)
             assert os.stat("..", dir_fd=moved).st_ino == (left / "parent").stat().st_ino
 
 
-def test_lseek_of_an_untraced_caller_sees_a_truncation(untraced_mount_points):
-    script = """
-        import fcntl, mmap, os, sys
-        descriptor = os.open(sys.argv[1], os.O_RDONLY)
-        memory = mmap.mmap(descriptor, 1, prot=mmap.PROT_READ)
-        print("mapped")
-        while memory[:]:
-            fcntl.flock(descriptor, fcntl.LOCK_SH)
-    """
-    left, right = (root / "file" for root in untraced_mount_points)
-    sizes = []
-    with open_descriptor(left, os.O_RDWR) as local, start_script(script, left) as process:
-        assert process.stdout.readline() == "mapped\n"
-        with repeat_in_background(lambda _: os.pwrite(local, b"x", 0)):
-            with repeat_in_background(lambda _: os.fstat(local)):
-                for size in range(200, 0, -1):
-                    os.truncate(right, size)
-                    sizes.append(os.lseek(local, 0, os.SEEK_END))
+def test_lseek_of_an_untraced_caller_sees_a_truncation(single_node, tmp_path):
+    stale_sizes = list_stale_sizes_of_untraced_caller(single_node, tmp_path, may_open_handles=False)
     with expect_known_bug("MNT1", is_race=True):
-        assert sizes == list(range(200, 0, -1))
-
-
-def test_a_store_follows_the_munmap_of_another_mount(single_node, tmp_path):
-    left, right = tmp_path / "left", tmp_path / "right"
-    with mount_file_system(single_node, left) as process, mount_file_system(single_node, right):
-        (right / "file").write_bytes(b"old")
-        with open(left / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-            memory[:] = b"old"
-            with pause_process(process.pid):
-                map_without_descriptor(right / "file", 3)(b"new")
-                memory[:] = b"old"
-            memory.flush()
-        with expect_known_bug("LEASE1"):
-            assert (right / "file").read_bytes() == b"old"
-
-
-def test_a_store_follows_concurrent_truncations_with_dirty_pages(mount_points):
-    left, right = (root / "file" for root in mount_points)
-    with open_descriptor(left, os.O_RDWR) as local, open_descriptor(right, os.O_RDWR) as other:
-        lost_count = count_stores_lost_after_truncations(local, other, 5, dirty_page_count=100)
-    with expect_known_bug("LEASE2", is_race=True):
-        assert lost_count == 0
+        assert stale_sizes == []
 
 
 def test_a_write_above_the_transfer_limit_is_atomic(mount_points):
@@ -175,7 +134,10 @@ def test_an_untraced_read_into_a_mapping_survives_another_mmap(single_node, untr
 def test_an_untraced_close_releases_its_locks_after_a_writeback_error(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
     left, right = tmp_path / "left", tmp_path / "right"
-    with mount_in_pid_namespace(cluster, left), mount_file_system(cluster, right):
+    with (
+        mount_in_pid_namespace(cluster, left, may_open_handles=False),
+        mount_file_system(cluster, right),
+    ):
         with close_after_writeback_error(left / "file"), open(right / "file", "r+b") as other:
             is_released = try_lock(other, fcntl.lockf)
     with expect_known_bug("LIM2"):

@@ -350,3 +350,28 @@ def test_an_expired_mount_renews_its_leases_while_another_node_is_down(start_clu
             return read_kernel_size(local) == read_kernel_size(other)
 
         wait_until(lambda: all(sees_next_append() for _ in range(ROUND_COUNT)), "a new lease")
+
+
+def test_a_late_reply_to_utime_undoes_no_extension(single_node, tmp_path):
+    script = """
+        import os, sys
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+        os.nice(10 if sys.argv[1] else 0)
+        print("started")
+        while True:
+            if sys.argv[1]:
+                os.utime(sys.argv[1])
+    """
+    with (
+        mount_twice(single_node, tmp_path) as (left, right),
+        open_descriptor(right / "file", os.O_RDWR | os.O_CREAT) as other,
+        open_descriptor(left / "file") as local,
+        contextlib.ExitStack() as stack,
+    ):
+        # The busy processes delay the one that calls utime.
+        for path in ["", "", "", left / "file"]:
+            assert stack.enter_context(start_script(script, path)).stdout.readline() == "started\n"
+        for size in range(1, 100):
+            assert read_kernel_size(local) == size - 1
+            os.ftruncate(other, size)
+            assert read_kernel_size(local) == size

@@ -18,6 +18,7 @@ from mounts import (
     close_after_writeback_error,
     make_directory_on_node,
     mount_file_system,
+    mount_in_pid_namespace,
     mount_twice,
     open_descriptor,
     pause_process,
@@ -454,5 +455,13 @@ def test_a_lock_call_that_times_out_changes_no_lock(start_cluster, tmp_path, ear
 def test_a_close_releases_its_locks_after_an_earlier_writeback_error(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
     with mount_twice(cluster, tmp_path) as (left, right):
+        with close_after_writeback_error(left / "file"), open(right / "file", "r+b") as other:
+            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_a_close_outside_the_pid_namespace_releases_its_locks(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_in_pid_namespace(cluster, left), mount_file_system(cluster, right):
         with close_after_writeback_error(left / "file"), open(right / "file", "r+b") as other:
             fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)

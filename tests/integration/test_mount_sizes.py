@@ -7,7 +7,14 @@ import os
 
 import pytest
 from local_cluster import wait_until
-from mounts import mount_twice, open_descriptor, read_with_sendfile, requires_fuse, start_script
+from mounts import (
+    list_stale_sizes_of_untraced_caller,
+    mount_twice,
+    open_descriptor,
+    read_with_sendfile,
+    requires_fuse,
+    start_script,
+)
 
 pytestmark = requires_fuse
 ROUND_COUNT = 100
@@ -90,6 +97,11 @@ def test_lseek_sees_each_truncation_without_a_lock(file_paths):
             for size in range(ROUND_COUNT, 0, -1):
                 os.ftruncate(other, size)
                 assert os.lseek(descriptor, 0, os.SEEK_END) == size
+
+
+def test_lseek_outside_the_pid_namespace_sees_each_truncation(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    assert list_stale_sizes_of_untraced_caller(cluster, tmp_path, may_open_handles=True) == []
 
 
 def test_an_append_starts_at_the_size_after_a_truncation(file_paths):

@@ -1,0 +1,49 @@
+// Limits the writebacks that run at once. The kernel's own limit is one FIFO queue for all files,
+// in which a large msync or an unavailable node would also delay other files and their closes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <fuse_lowlevel.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "minitx/fs/types.h"
+
+namespace minitx::mount {
+
+struct QueuedWriteback {
+  fuse_req_t handle = nullptr;
+  fuse_ino_t file_node_id = 0;
+  Bytes data;
+  off_t offset = 0;
+};
+
+// Each node of the cluster has its own limit, and its files take turns.
+class WritebackQueue {
+ public:
+  explicit WritebackQueue(std::function<void(QueuedWriteback)> start_writeback)
+      : start_writeback_(std::move(start_writeback)) {}
+
+  void add_writeback(NodeId node_id, QueuedWriteback writeback);
+  // Call once for each started writeback.
+  void finish_writeback(NodeId node_id);
+  // Replies with ENOTCONN to those that have not started.
+  void cancel_writebacks();
+
+ private:
+  struct NodeQueue {
+    uint32_t running_count = 0;
+    bool is_starting = false;
+    std::deque<fuse_ino_t> file_node_ids;  // The keys of `writebacks`, in the order of their turns.
+    absl::flat_hash_map<fuse_ino_t, std::deque<QueuedWriteback>> writebacks;
+  };
+
+  void start_writebacks(NodeQueue& queue);
+
+  std::function<void(QueuedWriteback)> start_writeback_;
+  std::map<NodeId, NodeQueue> queues_;
+};
+
+}  // namespace minitx::mount
