@@ -1,1 +1,1 @@
-minitx_add_module(node DEPENDS minitx_protocol TEST_DEPENDS minitx_coordinator minitx_simulated_env)
+minitx_add_module(node DEPENDS minitx_control TEST_DEPENDS minitx_coordinator minitx_simulated_env)

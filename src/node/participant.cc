@@ -45,6 +45,8 @@ Participant::Participant(NodeId node_id, const ClusterConfig& config, const Fail
       resolver_(context_, links_, connections_, replies_, writer_, executor_),
       request_scheduler_(context_, connections_, executor_, resolver_),
       collector_(context_, links_),
+      entry_fetcher_(config.cluster_id, node_id, state.get_failure_log(), links_, scheduler,
+                     network, *this),
       last_token_(make_lsn(log.get_ballot(), 0)) {
   const Status status = merge_failure_entries(copy_entries_after(
       failure_log, failure_log.find_common_epoch(state.get_failure_log().create_summary())));
@@ -245,6 +247,7 @@ Status Participant::postpone_message(Token token, ByteView message,
   if (!postponement_timer_.is_pending()) {
     postponement_timer_.start_after(PostponedMessages::kTimeout,
                                     [this] { refuse_postponed_connections(); });
+    entry_fetcher_.start_requests();
   }
   // The manager may be unreachable, but the node that an entry names has it too.
   for (const FailureEntry& entry : entries->entries) {
@@ -257,6 +260,7 @@ Status Participant::postpone_message(Token token, ByteView message,
 
 void Participant::replay_postponed_messages() {
   postponement_timer_.cancel();
+  entry_fetcher_.stop_requests();
   for (const Token token : postponed_.get_tokens()) {
     for (const Bytes& message : postponed_.take_messages(token)) {
       InboundConnection* connection = find_connection(connections_, token);
@@ -266,6 +270,7 @@ void Participant::replay_postponed_messages() {
 }
 
 void Participant::refuse_postponed_connections() {
+  entry_fetcher_.stop_requests();
   const Status reason =
       make_error(StatusCode::kUnavailable,
                  "no server confirms the client's failure entries: node_id={} failure_epoch={}",

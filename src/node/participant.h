@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "node/serving/executor.h"
+#include "node/serving/failure_entry_fetcher.h"
 #include "node/serving/outcome_collector.h"
 #include "node/serving/postponed_messages.h"
 #include "node/serving/request_scheduler.h"
@@ -81,6 +82,7 @@ class Participant final : private InboundObserver, private LinkObserver {
   RequestScheduler request_scheduler_;
   OutcomeCollector collector_;
   PostponedMessages postponed_;
+  FailureEntryFetcher entry_fetcher_;
   Timer replay_timer_{context_.scheduler};
   Timer postponement_timer_{context_.scheduler};
   // False until the ranges that recovery may commit or undo are loaded. Connections wait for their

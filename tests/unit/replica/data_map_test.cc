@@ -13,7 +13,7 @@ class DataMapTest : public TestCluster {
     start_cluster(3);
     increment_counter();
     const Minitransaction map_read = make_data_map_read(0, 1);
-    EXPECT_TRUE(execute(map_read).committed);
+    EXPECT_EQ(execute(map_read).reads, std::vector<Bytes>{"\1"});
     for (const TestMachine* machine : {&get_manager(), &get_replica(1), &get_replica(2)}) {
       world_.get_network().partition_hosts(get_replica(0).address, machine->address);
       world_.get_network().partition_hosts(client_process_.get_host_name(), machine->address);
@@ -34,7 +34,7 @@ TEST_F(DataMapTest, ResumedPrimaryAnswersNothing) { EXPECT_FALSE(read_after_free
 // Shows that the fault suffices to expose a dependency on the clock.
 TEST_F(DataMapTest, FreezeBreaksTheAssumptionOfAConfiguredLease) {
   replica_options_.lease_duration = 150ms;
-  EXPECT_TRUE(read_after_freeze().committed);
+  EXPECT_EQ(read_after_freeze().reads, std::vector<Bytes>{"\1"});
 }
 
 }  // namespace

@@ -33,6 +33,35 @@ TEST_F(LostMarkerTest, ClientIsServedAgain) {
   EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1), {.timeout = 20s}).committed);
 }
 
+class MissedMarkerTest : public TestCluster {
+ protected:
+  void expect_service_without_a_manager_link(size_t replica_count, NodeId node_count) {
+    world_.get_network().assign_client_credential(client_process_.get_host_name());
+    start_cluster(replica_count, node_count);
+    increment_counter();
+    world_.run_for(3s);
+    world_.get_network().partition_hosts(get_replica(0).address, get_manager().address);
+    const FailureEpoch old_epoch = get_failure_epoch();
+    SimulatedProcess tool_process(world_, "tool");
+    MessageChannel tool([](ByteView) { return true; }, [] {});
+    tool.connect(tool_process, get_manager().address);
+    tool.send(
+        Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+    tool.send(AppendMarker{});
+    wait_until([&] { return coordinator_->get_failure_epoch() > old_epoch; });
+    EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1), {.timeout = 900ms}).committed);
+    EXPECT_EQ(get_failure_epoch(), old_epoch + 1);
+  }
+};
+
+TEST_F(MissedMarkerTest, PrimaryGetsItFromAFollower) {
+  expect_service_without_a_manager_link(3, 1);
+}
+
+TEST_F(MissedMarkerTest, SoleReplicaGetsItFromAnotherNode) {
+  expect_service_without_a_manager_link(1, 2);
+}
+
 TEST_F(LostMarkerTest, FalseEpochAddsABoundedNumberOfMarkers) {
   start_cluster(1);
   MessageChannel channel([](ByteView) { return true; }, [] {});
