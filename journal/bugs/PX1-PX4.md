@@ -16,4 +16,4 @@ That alone failed the new test every time. The listener measured its use by the 
 
 **Test.** `test_idle_clients_leave_the_managers_to_replicas_and_commands`, `test_status_names_the_descriptor_limit_of_a_manager`.
 
-**What remains.** With 1,024 clients at a limit of 1,024, the leader closed the connection of `status` in at least 2 of 6 runs, and was reported as down. Failovers worked. The cause was not found, and no test shows it.
+**A second cause.** With 1,024 clients at a limit of 1,024, the leader still closed the connection of `status` in some runs. A full server had 16 slots for handshakes but accepted 32 connections per pass, so the retries of refused clients displaced handshakes before their first byte was read. New connections now stay in the kernel's backlog until the oldest handshake has had 100 ms. A flood of silent connections thus limits a full server to 160 accepts per second. Test: `FullServerReadsTheFirstMessageOfEachConnectionOfABurst`.

@@ -22,6 +22,11 @@ constexpr size_t kSpareDescriptorCount = 4;
 // A server that is full lets this many connections send their first message before it closes the
 // oldest.
 constexpr size_t kMinUnidentifiedCount = 16;
+// Further connections wait in the kernel's backlog until the oldest has had this long. Otherwise
+// the retries of refused clients would displace every handshake, also those of replicas and
+// commands.
+constexpr Duration kMinHandshakeDuration = 100ms;
+constexpr Duration kHandshakePollInterval = 1ms;
 constexpr Duration kAcceptRetryDelay = 50ms;
 
 int get_first_reserved_descriptor() {
@@ -63,14 +68,34 @@ TcpListener::~TcpListener() { set_.get_loop().unwatch_descriptor(descriptor_.get
 
 void TcpListener::handle_events(uint32_t /*events*/) {
   const std::weak_ptr<bool> lifetime = lifetime_token_;
+  const TimePoint now = set_.get_loop().get_time();
   for (int count = 0; count < kMaxAcceptsPerPass; ++count) {
+    if (would_interrupt_handshake(now)) return pause_accepting(kHandshakePollInterval);
     if (!accept_connection() || lifetime.expired()) return;
   }
 }
 
+bool TcpListener::would_interrupt_handshake(TimePoint now) const {
+  return set_.get_unidentified_count() >= kMinUnidentifiedCount &&
+         now < set_.get_oldest_accept_time() + kMinHandshakeDuration &&
+         !is_usable_descriptor(open_lowest_descriptor().get());
+}
+
+bool TcpListener::is_usable_descriptor(int descriptor) const {
+  const bool may_use_reserve = is_server_ && set_.get_unidentified_count() < kMinUnidentifiedCount;
+  return descriptor >= 0 &&
+         (descriptor < first_reserved_descriptor_ ||
+          (may_use_reserve &&
+           descriptor < std::midpoint(first_reserved_descriptor_, getdtablesize())));
+}
+
+FileDescriptor TcpListener::open_lowest_descriptor() const {
+  return FileDescriptor(fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0));
+}
+
 Status TcpListener::check_capacity(int extra_count) {
   refill_spare_descriptors();
-  const FileDescriptor lowest_free(fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0));
+  const FileDescriptor lowest_free = open_lowest_descriptor();
   int identified_count = lowest_free.get() - static_cast<int>(set_.get_unidentified_count());
   // Each refused connection leaves a free descriptor below those that were accepted with it.
   if (highest_descriptor_ >= first_reserved_descriptor_) {
@@ -106,7 +131,7 @@ bool TcpListener::accept_connection() {
   }
   if (!descriptor.is_open()) {
     if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) {
-      pause_accepting();
+      pause_accepting(kAcceptRetryDelay);
     }
     refill_spare_descriptors();
     return false;
@@ -117,19 +142,15 @@ bool TcpListener::accept_connection() {
   return true;
 }
 
-void TcpListener::pause_accepting() {
+void TcpListener::pause_accepting(Duration delay) {
   set_.get_loop().change_events(descriptor_.get(), 0);
-  resume_timer_.start_after(kAcceptRetryDelay,
+  resume_timer_.start_after(delay,
                             [this] { set_.get_loop().change_events(descriptor_.get(), EPOLLIN); });
 }
 
 FileDescriptor TcpListener::move_below_reserve(FileDescriptor descriptor) {
   // The kernel returns the lowest free descriptor, so its value measures how many are in use.
-  if (descriptor.get() < first_reserved_descriptor_) return descriptor;
-  if (is_server_ && set_.get_unidentified_count() < kMinUnidentifiedCount &&
-      descriptor.get() < std::midpoint(first_reserved_descriptor_, getdtablesize())) {
-    return descriptor;
-  }
+  if (is_usable_descriptor(descriptor.get())) return descriptor;
   if (!set_.close_oldest_unidentified()) return {};
   return FileDescriptor(fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0));
 }

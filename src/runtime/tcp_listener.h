@@ -26,7 +26,12 @@ class TcpListener final : public Listener, private EventLoop::Watcher {
   void handle_events(uint32_t events) override;
   // Returns false if no further connection can be accepted now.
   bool accept_connection();
-  void pause_accepting();
+  // Returns whether an accept would close a connection that is too recent at `now`.
+  bool would_interrupt_handshake(TimePoint now) const;
+  // Returns whether an accepted socket may have `descriptor` without closing another.
+  bool is_usable_descriptor(int descriptor) const;
+  FileDescriptor open_lowest_descriptor() const;
+  void pause_accepting(Duration delay);
   void refill_spare_descriptors();
   // Returns a descriptor for the same socket, below the reserved ones if possible, or a closed one.
   FileDescriptor move_below_reserve(FileDescriptor descriptor);

@@ -41,12 +41,12 @@ FramedConnection* ConnectionSet::find_connection(ConnectionId connection_id) con
 
 void ConnectionSet::add_unidentified(ConnectionId connection_id) {
   if (unidentified_ids_.size() >= kMaxUnidentifiedCount) close_oldest_unidentified();
-  unidentified_ids_.insert(connection_id);
+  unidentified_ids_.emplace(connection_id, get_scheduler().read_clock());
 }
 
 bool ConnectionSet::close_oldest_unidentified() {
   if (unidentified_ids_.empty()) return false;
-  find_connection(*unidentified_ids_.begin())
+  find_connection(unidentified_ids_.begin()->first)
       ->fail(make_error(StatusCode::kResourceExhausted,
                         "too many connections without a first message: connection_count={}",
                         unidentified_ids_.size()));

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <array>
 #include <deque>
@@ -56,6 +55,8 @@ class ConnectionSet {
   void add_unidentified(ConnectionId connection_id);
   void remove_unidentified(ConnectionId connection_id) { unidentified_ids_.erase(connection_id); }
   size_t get_unidentified_count() const { return unidentified_ids_.size(); }
+  // Precondition: get_unidentified_count() > 0.
+  TimePoint get_oldest_accept_time() const { return unidentified_ids_.begin()->second; }
   // Returns false if there is none.
   bool close_oldest_unidentified();
 
@@ -126,7 +127,7 @@ class ConnectionSet {
   std::array<std::vector<FramedConnection*>, 2> flush_lists_;  // Indexed by FlushPhase.
   absl::btree_map<ConnectionId, FramedConnection*> connections_;
   absl::btree_map<ConnectionId, const ByteQueue*> exempt_queues_;
-  absl::btree_set<ConnectionId> unidentified_ids_;
+  absl::btree_map<ConnectionId, TimePoint> unidentified_ids_;  // With the time of the accept.
   ConnectionId next_connection_id_ = 0;
 };
 

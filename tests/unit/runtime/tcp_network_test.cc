@@ -178,14 +178,37 @@ TEST_F(EchoTest, StopsReadingFromAPeerThatDoesNotReadItsReplies) {
   }));
 }
 
-TEST_F(EchoTest, AConnectionFloodLeavesDescriptorsForFilesAndNewClients) {
-  rlimit original_limit{};
-  getrlimit(RLIMIT_NOFILE, &original_limit);
-  const rlimit small_limit{256, original_limit.rlim_max};
-  setrlimit(RLIMIT_NOFILE, &small_limit);
-  start_server({});
-  setrlimit(RLIMIT_NOFILE, &original_limit);
+class DescriptorLimitTest : public EchoTest {
+ protected:
+  DescriptorLimitTest() {
+    rlimit original_limit{};
+    getrlimit(RLIMIT_NOFILE, &original_limit);
+    const rlimit small_limit{256, original_limit.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &small_limit);
+    start_server({});
+    setrlimit(RLIMIT_NOFILE, &original_limit);
+  }
+};
 
+TEST_F(DescriptorLimitTest, FullServerReadsTheFirstMessageOfEachConnectionOfABurst) {
+  size_t message_count = 0;
+  on_server_message_ = [&](Endpoint& endpoint, ByteView) {
+    ++message_count;
+    endpoint.connection.reset();
+  };
+  std::vector<FileDescriptor> sockets(64);
+  for (FileDescriptor& socket : sockets) {
+    socket = connect_raw_socket(address_);
+    send_raw_bytes(socket, encode(Bytes("hello")));
+  }
+  std::vector<FileDescriptor> fillers;
+  while (fillers.emplace_back(dup(sockets[0].get())).get() < 191) {
+  }
+  ASSERT_TRUE(wait_until([&] { return accepted_.size() == sockets.size(); }));
+  EXPECT_TRUE(wait_until([&] { return message_count == sockets.size(); })) << message_count;
+}
+
+TEST_F(DescriptorLimitTest, AConnectionFloodLeavesDescriptorsForFilesAndNewClients) {
   std::vector<FileDescriptor> silent_sockets(120);
   for (FileDescriptor& silent_socket : silent_sockets) silent_socket = connect_raw_socket(address_);
   ASSERT_TRUE(wait_until([&] { return accepted_.size() == silent_sockets.size(); }));
