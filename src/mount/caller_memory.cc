@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <linux/aio_abi.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -90,17 +89,15 @@ bool is_descriptor_of(pid_t thread_id, uint64_t descriptor, FileId file) {
 
 }  // namespace
 
-std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call,
+std::optional<std::string> read_gathered_bytes(pid_t thread_id, const SystemCall& call, FileId file,
                                                uint64_t offset, size_t max_bytes) {
+  if (!is_descriptor_of(thread_id, call.arguments[0], file)) return std::nullopt;
   const Buffers buffers = list_buffers(thread_id, call);
-  rlimit size_limit = {};
-  if (buffers.empty() || prlimit(thread_id, RLIMIT_FSIZE, nullptr, &size_limit) != 0 ||
-      size_limit.rlim_cur < offset) {
-    return std::nullopt;
-  }
+  const std::optional<uint64_t> size_limit = read_file_size_limit(thread_id);
+  if (buffers.empty() || !size_limit || *size_limit < offset) return std::nullopt;
   const size_t byte_count = count_bytes(buffers);
   if (byte_count > max_bytes) return std::string();
-  std::string bytes(std::min(byte_count, size_limit.rlim_cur - offset), '\0');
+  std::string bytes(std::min(byte_count, *size_limit - offset), '\0');
   if (!read_memory(thread_id, {bytes.data(), bytes.size()}, buffers)) return std::nullopt;
   return bytes;
 }
@@ -132,7 +129,10 @@ bool copy_to_mapped_buffer(pid_t thread_id, const SystemCall& call, FileId file,
   return true;
 }
 
-uint64_t read_submitted_flags(pid_t thread_id, const SystemCall& call, FileId file) {
+uint64_t read_write_flags(pid_t thread_id, const SystemCall& call, FileId file) {
+  if (call.number == SYS_pwritev2) {
+    return is_descriptor_of(thread_id, call.arguments[0], file) ? call.arguments.back() : 0;
+  }
   std::optional<uint64_t> flags;
   for (const uint64_t address :
        read_array<uint64_t>(thread_id, call.arguments[2], call.arguments[1])) {

@@ -216,6 +216,10 @@ struct Node {
   uint64_t reported_writeback_error_count = 0;
   fs::Error writeback_error;
   bool fails_next_flush = false;
+  // Includes those that the kernel reports. It gives each to the first close or read of any
+  // process.
+  uint64_t failed_writeback_count = 0;
+  int last_writeback_error_number = 0;
   // The kernel may have the error of a writeback, and would end the next close without a flush.
   bool has_kernel_writeback_error = false;
 };

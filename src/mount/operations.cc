@@ -133,8 +133,8 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     dispatch(request, &Server::set_lock, file->fh,
              make_whole_file_lock(operation, file->lock_owner), (operation & LOCK_NB) == 0);
   };
-  operations.flush = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    dispatch(request, &Server::flush, node, file->lock_owner);
+  operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+    dispatch(request, &Server::flush, file->fh, file->lock_owner);
   };
 }
 

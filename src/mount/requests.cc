@@ -36,9 +36,15 @@ void RequestTable::record_progress(fuse_ino_t node_id) {
 }
 
 void RequestTable::abandon_requests(Duration timeout) {
+  constexpr Duration kHandlerDelay = std::chrono::milliseconds(500);
   const auto now = std::chrono::steady_clock::now();
   for (Request& request : requests_) {
     if (request.handle_ == nullptr || !std::exchange(request.has_waited_, true)) continue;
+    if (request.delay_handler_ &&
+        now - request.progress_time_ >= std::min(kHandlerDelay, timeout / 4)) {
+      std::exchange(request.delay_handler_, {})();
+      continue;
+    }
     if (now - request.progress_time_ >= timeout && !request.is_timeout_suspended_) {
       spdlog::error("a system call timed out: thread_id={} timeout_ms={}", request.caller_.pid,
                     timeout / std::chrono::milliseconds(1));

@@ -63,6 +63,8 @@ class Request {
   void set_error_handler(std::function<void(Request&, int)> handler) {
     error_handler_ = std::move(handler);
   }
+  // `handler` is called once if the request has no reply after 500 ms.
+  void set_delay_handler(std::function<void()> handler) { delay_handler_ = std::move(handler); }
 
  private:
   friend class RequestTable;
@@ -70,6 +72,7 @@ class Request {
   fuse_req_t handle_;
   fuse_ctx caller_;
   std::function<void(Request&, int)> error_handler_;
+  std::function<void()> delay_handler_;
   NodeIds updated_node_ids_;
   fuse_ino_t file_node_id_ = 0;
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();

@@ -80,7 +80,7 @@ class Server {
   Task<> get_lock(Request& request, fuse_ino_t node_id, fs::FileLock lock);
   Task<> set_lock(Request& request, uint64_t handle_id, fs::FileLock lock, bool waits);
   // Each close of a descriptor sends this.
-  Task<> flush(Request& request, fuse_ino_t node_id, uint64_t owner_id);
+  Task<> flush(Request& request, uint64_t handle_id, uint64_t owner_id);
 
   // Call about every 100 ms.
   void run_periodic_tasks();
@@ -103,6 +103,10 @@ class Server {
     pid_t opener_thread_id = 0;
     bool is_read_write = false;
     uint64_t reported_writeback_error_count = 0;
+    // Node::failed_writeback_count at the open or the last fsync that has reported them, and by
+    // lock owner at the last such close or unlock.
+    uint64_t known_failure_count = 0;
+    absl::flat_hash_map<uint64_t, uint64_t> reported_failure_counts;
     // For a directory: the last page of entries, and the cursor at which it starts.
     std::vector<fs::DirectoryEntry> entries;
     uint64_t first_cursor = 0;
@@ -189,6 +193,9 @@ class Server {
   fuse_entry_param make_entry(Node& node) const;
   Task<> reply_entry(Request& request, Name name, fs::Attributes attributes,
                      std::string link_target);
+  // The kernel drops the dentry of a failed lookup, which getcwd needs. So the lookup of a cached
+  // directory does not wait for that directory's node. `*request` is null once it has a reply.
+  Task<> reply_from_parent(std::shared_ptr<Request*> request, fs::InodeId directory, Name name);
   Task<fs::Attributes> create_inode(Request& request, NodePointer parent, std::string name,
                                     fs::CreateOptions options, std::string link_target);
   // For a create without O_EXCL. Returns std::nullopt if the name is gone again.
@@ -215,6 +222,8 @@ class Server {
   std::vector<fs::OwnerKey> list_held_locks(const LockOwner& owner) const;
   Task<> search_for_deadlock(LockWait wait, std::shared_ptr<DeadlockSearch> search);
   Task<> wait_for_lock(Request& request, LockWait wait);
+  // Fails once per owner after a writeback has failed that may have had stores through `handle`.
+  static Task<> report_failed_writebacks(Handle& handle, uint64_t owner_id);
   // Moves the error of Node::has_kernel_writeback_error from the kernel to the mount.
   Task<> take_writeback_error(const Request& request, NodePointer node);
   // Sends the reply. Returns false instead if the owner has closed the file meanwhile.

@@ -89,7 +89,8 @@ void Server::open_handle(const Request& request, const NodePointer& node, fuse_f
       Handle{.node = node,
              .opener_thread_id = request.get_caller().pid,
              .is_read_write = is_read_write,
-             .reported_writeback_error_count = node->reported_writeback_error_count});
+             .reported_writeback_error_count = node->reported_writeback_error_count,
+             .known_failure_count = node->failed_writeback_count});
 }
 
 void Server::close_handle(uint64_t handle_id) {
@@ -160,6 +161,7 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
     handle->reported_writeback_error_count = node->writeback_error_count;
     node->reported_writeback_error_count = node->writeback_error_count;
     node->fails_next_flush = false;
+    handle->known_failure_count = node->failed_writeback_count;
     co_return node->writeback_error;
   }
   co_await wait_for_writebacks(node);
@@ -321,6 +323,8 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
   };
   request.set_error_handler([node, length, leave_queue](Request& failed_request, int error_number) {
     leave_queue();
+    ++node->failed_writeback_count;
+    node->last_writeback_error_number = error_number;
     // After an error, the kernel would end the next close without the flush that releases locks.
     if (node->lock_holders.empty()) {
       node->has_kernel_writeback_error = true;
@@ -360,11 +364,12 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
 Task<bool> Server::is_appending_call(const Request& request, NodePointer node, int open_flags,
                                      std::optional<SystemCall> call) {
   if (!call) call = co_await wait_for_system_call(file_system_.get_volume(), request);
-  uint64_t call_flags = call->number == SYS_pwritev2 ? call->arguments.back() : 0;
-  if (call->number == SYS_io_submit) {
+  uint64_t call_flags = 0;
+  if (call->number == SYS_io_submit ||
+      (call->number == SYS_pwritev2 && call->arguments.back() != 0)) {
     const std::function<void()> read_flags = [&, thread_id = request.get_caller().pid,
                                               file = get_file_id(*node)] {
-      call_flags = read_submitted_flags(thread_id, *call, file);
+      call_flags = read_write_flags(thread_id, *call, file);
     };
     co_await kernel_cache_.run_on_other_thread(read_flags);
     // The caller may have ended, or reused its memory.
@@ -396,8 +401,8 @@ Task<uint64_t> Server::store_write(Request& request, NodePointer node, Bytes dat
   } else if (!uses_pages(file) && data.size() >= kMinSplitWriteBytes) {
     call = co_await wait_for_system_call(file_system_.get_volume(), request);
     if (call->may_write_more(data.size()) && !may_continue) {
-      const std::function<void()> gather = [&] {
-        gathered = read_gathered_bytes(thread_id, *call, offset, fs::kMaxTransferBytes);
+      const std::function<void()> gather = [&, file_id = get_file_id(*node)] {
+        gathered = read_gathered_bytes(thread_id, *call, file_id, offset, fs::kMaxTransferBytes);
       };
       co_await kernel_cache_.run_on_other_thread(gather);
     }

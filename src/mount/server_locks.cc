@@ -148,6 +148,17 @@ Task<> Server::prepare_lock_change(NodePointer node, fs::FileLock lock) {
   co_return kDone;
 }
 
+Task<> Server::report_failed_writebacks(Handle& handle, uint64_t owner_id) {
+  const Node& node = *handle.node;
+  const uint64_t count = node.failed_writeback_count;
+  if (!handle.is_read_write || handle.known_failure_count == count ||
+      std::exchange(handle.reported_failure_counts[owner_id], count) == count) {
+    co_return kDone;
+  }
+  co_return fs::make_errno(node.last_writeback_error_number,
+                           "a writeback has failed: inode_number={}", node.get_inode().number);
+}
+
 Task<> Server::take_writeback_error(const Request& request, NodePointer node) {
   if (!node->has_kernel_writeback_error) co_return kDone;
   std::optional<int> error_number;
@@ -216,7 +227,8 @@ Task<> Server::undo_unreported_grants(NodePointer node, LockOwner owner, uint64_
 }
 
 Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock, bool waits) {
-  const NodePointer node = handles_.at(handle_id)->node;
+  const std::shared_ptr<Handle> handle = handles_.at(handle_id);
+  const NodePointer& node = handle->node;
   request.set_file(node->id);
   const LockOwner owner = {lock.kind, lock.owner};
   node->delivery.record_request(request.get_caller().pid);
@@ -227,6 +239,7 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
       holder->reported_ranges = fs::apply_lock(holder->reported_ranges, lock);
     }
     co_await announce_changes(request, node);
+    co_await report_failed_writebacks(*handle, owner.second);
     request.send_success();
     co_return kDone;
   }
@@ -272,11 +285,14 @@ Task<> Server::unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t hold
   co_return co_await file_system_.set_lock(inode, unlock);
 }
 
-Task<> Server::flush(Request& request, fuse_ino_t node_id, uint64_t owner_id) {
-  const NodePointer node = nodes_.get_node(node_id);
+Task<> Server::flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
+  const std::shared_ptr<Handle> handle = handles_.at(handle_id);
+  const NodePointer& node = handle->node;
   const LockOwner owner = {fs::LockKind::kRange, owner_id};
   if (node->lock_holders.contains(owner)) co_await release_locks(node, owner);
-  if (std::exchange(node->fails_next_flush, false)) co_return node->writeback_error;
+  const bool fails = std::exchange(node->fails_next_flush, false);
+  co_await report_failed_writebacks(*handle, owner_id);
+  if (fails) co_return node->writeback_error;
   co_await announce_changes(request, node);
   request.send_success();
   co_return kDone;

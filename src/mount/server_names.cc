@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/durations.h"
+#include "fs/directory.h"
 #include "fs/errors.h"
 #include "fs/holds.h"
 #include "mount/attributes.h"
@@ -65,6 +66,12 @@ Task<fs::Attributes> start_creation(fs::FileSystem& file_system, fs::InodeId dir
   return file_system.make_symlink(directory, std::move(name), std::move(link_target), options);
 }
 
+Task<bool> is_entry_stored(fs::Transaction& transaction, fs::Name name, fs::InodeId inode) {
+  const fs::Probe probe = co_await fs::find_entry(transaction, name.directory, name.name);
+  co_await transaction.commit();
+  co_return probe.target == inode;
+}
+
 // Two clients that race wait for the same syncs, so without a random delay one can lose each time.
 Task<> delay_next_attempt(fs::Volume& volume, Duration attempt_duration) {
   return volume.channel.sleep_for(std::min(attempt_duration, kMaxAttemptDuration) *
@@ -106,6 +113,23 @@ Task<> Server::reply_entry(Request& request, Name name, fs::Attributes attribute
   co_return kDone;
 }
 
+Task<> Server::reply_from_parent(std::shared_ptr<Request*> request, fs::InodeId directory,
+                                 Name name) {
+  const NodePointer node = nodes_.find_node(name);
+  if (*request == nullptr || !node || !S_ISDIR(node->attributes.mode)) co_return kDone;
+  const auto stage = [&](fs::Transaction& transaction) {
+    return is_entry_stored(transaction, {directory, name.name}, node->get_inode());
+  };
+  const auto is_stored = co_await fs::run_transaction(file_system_.get_volume(), stage).capture();
+  if (!is_stored.ok() || !*is_stored || *request == nullptr || nodes_.find_node(name) != node) {
+    co_return kDone;
+  }
+  fuse_entry_param entry = make_entry(*node);
+  entry.attr_timeout = 0;
+  if (std::exchange(*request, nullptr)->send_reply(fuse_reply_entry, &entry)) ++node->lookup_count;
+  co_return kDone;
+}
+
 Task<> Server::look_up(Request& request, Name name) {
   request.allow_interruption();
   const fs::InodeId directory = nodes_.get_node(name.parent_id)->get_inode();
@@ -114,7 +138,12 @@ Task<> Server::look_up(Request& request, Name name) {
   // Repeats if another mount frees the inode between the two operations.
   while (true) {
     const Clock::time_point start_time = Clock::now();
+    const auto waiting_request = std::make_shared<Request*>(&request);
+    request.set_delay_handler([this, waiting_request, directory, name] {
+      requests_.start_background_task(reply_from_parent(waiting_request, directory, name));
+    });
     const auto found = co_await file_system_.lookup(directory, name.name).capture();
+    if (std::exchange(*waiting_request, nullptr) == nullptr) co_return kDone;
     if (found.error().number == ENOENT && !request.is_abandoned()) nodes_.remove_name(name);
     // ENOENT is right only if it is the directory that does not exist.
     if (found.error().number == ESTALE) {

@@ -70,7 +70,10 @@ SystemCall read_system_call(pid_t thread_id) {
   std::istringstream fields(text);
   fields >> call.number >> std::hex;
   for (uint64_t& argument : call.arguments) fields >> argument;
-  return call;
+  // A worker of io_uring has the registers of its creator's last call, but no stack pointer.
+  uint64_t stack_pointer = 0;
+  fields >> stack_pointer;
+  return stack_pointer != 0 ? call : SystemCall();
 }
 
 bool SystemCall::is_read() const {
@@ -105,6 +108,16 @@ std::optional<std::string> find_descriptor_path(pid_t thread_id, FileId file) {
 uint64_t read_descriptor_offset(pid_t thread_id, int descriptor) {
   const std::string text = "\n" + read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
   return std::strtoull(find_field(text, "pos").c_str(), nullptr, 10);
+}
+
+std::optional<uint64_t> read_file_size_limit(pid_t thread_id) {
+  constexpr std::string_view kName = "Max file size";
+  const std::string text = read_thread_file(thread_id, "limits");
+  const size_t position = text.find(kName);
+  if (position == std::string::npos) return std::nullopt;
+  std::string value;
+  std::istringstream(text.substr(position + kName.size())) >> value;
+  return value == "unlimited" ? UINT64_MAX : std::strtoull(value.c_str(), nullptr, 10);
 }
 
 std::vector<AddressRange> list_shared_mappings(pid_t thread_id, dev_t device_number) {

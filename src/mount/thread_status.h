@@ -54,6 +54,8 @@ bool is_same_file(const std::string& path, FileId file);
 // needs no lookup in the mount, and so no lock of a directory.
 std::optional<std::string> find_descriptor_path(pid_t thread_id, FileId file);
 uint64_t read_descriptor_offset(pid_t thread_id, int descriptor);
+// Returns the soft RLIMIT_FSIZE. For another user's thread, prlimit would need CAP_SYS_RESOURCE.
+std::optional<uint64_t> read_file_size_limit(pid_t thread_id);
 // Returns the thread's writable shared mappings of files on a device. Can wait for a page fault.
 std::vector<AddressRange> list_shared_mappings(pid_t thread_id, dev_t device_number);
 // Returns whether the thread belongs to the mount's own process.

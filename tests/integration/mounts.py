@@ -109,11 +109,10 @@ def repeat_in_background(action):
 def pause_process(pid):
     def is_paused():
         try:
-            paths = list(Path(f"/proc/{pid}/task").glob("*/stat"))
-            states = {int(path.parent.name): path.read_text().rsplit(") ")[-1][0] for path in paths}
+            paths = Path(f"/proc/{pid}/task").glob("*/stat")
+            return not any(path.read_text().rsplit(") ")[-1][0] in "RS" for path in paths)
         except (FileNotFoundError, ProcessLookupError):
             return False
-        return states.get(pid) == "T" and not {"R", "S"} & set(states.values())
 
     os.kill(pid, signal.SIGSTOP)
     try:
@@ -216,12 +215,16 @@ def read_with_sendfile(descriptor):
         return os.pread(copy.fileno(), 1 << 20, 0)
 
 
-@contextlib.contextmanager
-def mount_in_pid_namespace(cluster, root, may_open_handles=True):
-    """Yields an object with the `pid` of the mount."""
+def skip_without_file_handles():
     capabilities = int(re.search(r"CapEff:\s*(\w+)", Path("/proc/self/status").read_text())[1], 16)
     if not capabilities & 1 << 2:
         pytest.skip("no CAP_DAC_READ_SEARCH")
+
+
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster, root, may_open_handles=True):
+    """Yields an object with the `pid` of the mount."""
+    skip_without_file_handles()
     if subprocess.run(["unshare", "--pid", "--fork", "true"]).returncode != 0:
         pytest.skip("cannot create a PID namespace")
     root.mkdir()
@@ -239,18 +242,19 @@ def mount_in_pid_namespace(cluster, root, may_open_handles=True):
             subprocess.run(["fusermount3", "-q", "-u", "-z", root])
 
 
-def observe_sizes_during_appends(path, other_path, buffer_count, buffer_bytes):
+def observe_sizes_during_appends(path, other_path, buffer_count, buffer_bytes, user_id=os.getuid()):
     """Returns the sizes that `other_path` shows while a process with a file size limit appends."""
     script = """
         import os, resource, sys
         resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+        os.setuid(int(sys.argv[4]))
         buffers = [bytes(int(sys.argv[3]))] * int(sys.argv[2])
         for _ in range(3):
             os.writev(descriptor, buffers) if len(buffers) > 1 else os.write(descriptor, *buffers)
     """
     sizes = set()
-    with start_script(script, path, buffer_count, buffer_bytes) as writer:
+    with start_script(script, path, buffer_count, buffer_bytes, user_id) as writer:
         while writer.poll() is None:
             sizes.add(other_path.stat().st_size)
         assert writer.returncode == 0

@@ -2,7 +2,10 @@
 
 import errno
 import os
+import resource
+import signal
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from mounts import (
@@ -128,3 +131,33 @@ def test_a_write_that_races_an_append_follows_its_flags(
 
     cluster = start_cluster(node_count=1, replica_count=1)
     assert race_with_append(cluster, tmp_path, write)[1] == expected
+
+
+def test_a_core_file_gets_no_bytes_of_the_interrupted_write(file_paths):
+    core_pattern = Path("/proc/sys/kernel/core_pattern").read_text()
+    if core_pattern != "core\n" or resource.getrlimit(resource.RLIMIT_CORE)[1] != -1:
+        pytest.skip("needs core_pattern=core, and no hard limit of the core size")
+    script = """
+        import mmap, os, resource, sys
+        os.chdir(sys.argv[1])
+        resource.setrlimit(resource.RLIMIT_CORE, (-1, -1))
+        memory = mmap.mmap(-1, 2 * mmap.PAGESIZE, mmap.MAP_PRIVATE)
+        memory[0] = 0
+        for offset in range(mmap.PAGESIZE, len(memory)):
+            memory[offset] = ord("S")
+        os.write(1, bytes(1 << 20))
+    """
+    with start_script(script, file_paths[0].parent) as process:
+        assert process.stdout.read(1) == "\0"
+        process.send_signal(signal.SIGABRT)
+        assert process.wait(timeout=300) == -signal.SIGABRT
+    (core_file,) = file_paths[1].parent.glob("core*")
+    assert core_file.read_bytes().count(b"S" * resource.getpagesize()) == 1
+
+
+def test_a_split_write_of_another_user_is_atomic(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    with mount_twice(cluster, tmp_path, "--allow-other") as (left, right):
+        (left / "file").touch()
+        sizes = observe_sizes_during_appends(left / "file", right / "file", 1000, 10, user_id=1000)
+    assert {size % 10000 for size in sizes} == {0}

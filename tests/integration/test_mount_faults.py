@@ -612,3 +612,18 @@ def test_a_signal_that_a_debugger_suppresses_interrupts_no_append(single_node, t
         assert ptrace(detach_request, process.pid, None, None) == 0
         assert process.wait(timeout=60) == 0
         assert (root / "file").read_bytes() == b"record"
+
+
+def test_a_working_directory_keeps_its_path_after_a_timeout(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    directory = tmp_path / "mount" / "directory"
+    with mount_file_system(cluster, directory.parent):
+        make_directory_on_node(directory, 1)
+    with mount_file_system(cluster, directory.parent, "--timeout", "8s"):
+        descriptor = retry_after_timeout(os.open, directory, os.O_PATH)
+        with pause_process(cluster.get_primary(1)["pid"]):
+            assert_io_error(os.stat, directory)
+        # Like getcwd, this shows whether the kernel has dropped the dentry.
+        path = os.readlink(f"/proc/self/fd/{descriptor}")
+        os.close(descriptor)
+    assert path == str(directory)

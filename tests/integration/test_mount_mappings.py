@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import resource
+import subprocess
 import time
 
 import pytest
@@ -167,3 +168,20 @@ def test_a_writeback_keeps_a_time_that_was_set_after_the_store(mapped_file):
         memory[1] = value
         memory.flush()
         assert os.fstat(other).st_mtime_ns > 5
+
+
+@pytest.mark.parametrize("has_lock", [False, True])
+def test_a_failed_writeback_is_reported_although_a_child_closes_the_file(
+    start_cluster, tmp_path, has_lock
+):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    with mount_file_system(cluster, tmp_path / "mount"):
+        file = open(tmp_path / "mount/file", "w+b", buffering=0)
+        file.truncate(4 << 20)
+        with mmap.mmap(file.fileno(), 0) as memory:
+            fcntl.flock(file, fcntl.LOCK_EX if has_lock else fcntl.LOCK_UN)
+            memory[:] = b"m" * len(memory)
+            subprocess.run(["true"], check=True)
+            for call in [lambda: fcntl.flock(file, fcntl.LOCK_UN)] * has_lock + [file.close]:
+                with pytest.raises(OSError, match="No space left"):
+                    call()

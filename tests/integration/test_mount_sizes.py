@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import mmap
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import wait_until
@@ -13,6 +14,7 @@ from mounts import (
     open_descriptor,
     read_with_sendfile,
     requires_fuse,
+    skip_without_file_handles,
     start_script,
 )
 
@@ -111,6 +113,17 @@ def test_an_append_starts_at_the_size_after_a_truncation(file_paths):
         # Like sendfile, this call uses the kernel's size without a request for it.
         os.write(descriptor, b"x")
         assert os.lseek(descriptor, 0, os.SEEK_CUR) == 3
+
+
+def test_an_append_starts_at_the_size_after_its_opener_has_exited(file_paths):
+    skip_without_file_handles()
+    left, right = file_paths
+    with ThreadPoolExecutor(1) as executor:
+        file = executor.submit(open, left, "ab", buffering=0).result()
+    with file:
+        os.truncate(right, 2)
+        file.write(b"x")
+        assert file.tell() == 3
 
 
 def test_a_mapping_has_its_own_mounts_append_beside_other_users(file_paths):
