@@ -65,6 +65,8 @@ class ReplicatedLog {
   // kUnavailable: too many bytes are unpersisted, so updates should wait. kResourceExhausted: the
   // disk is full, so updates should fail with this status.
   virtual Status get_write_status() const = 0;
+  // Returns whether the voters with healthy disks are a majority without the primary.
+  virtual bool has_healthy_follower_majority() const { return false; }
 };
 
 }  // namespace minitx

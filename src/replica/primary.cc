@@ -211,6 +211,13 @@ Status Primary::get_write_status() const {
                     unpersisted_bytes_.get_byte_count(), options_.max_unpersisted_bytes);
 }
 
+bool Primary::has_healthy_follower_majority() const {
+  const size_t healthy_count = std::ranges::count_if(links_, [](const auto& link) {
+    return link->get_progress().is_voter && link->get_progress().is_disk_healthy;
+  });
+  return healthy_count >= get_majority_count(links_.size() + 1);
+}
+
 Lsn Primary::get_retained_lsn() const {
   Lsn lsn = std::numeric_limits<Lsn>::max();
   for (const auto& link : links_) lsn = std::min(lsn, link->get_retained_lsn());

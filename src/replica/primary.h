@@ -78,6 +78,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   bool has_quorum() const override;
   bool forms_majority_with(std::span<const uint64_t> incarnations) const override;
   Status get_write_status() const override;
+  bool has_healthy_follower_majority() const override;
 
  private:
   // The immediate records of one pass.

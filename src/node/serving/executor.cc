@@ -267,7 +267,10 @@ bool Executor::awaits_early_results(const Request& request) {
 bool Executor::acquire_resources(Request& request) {
   const Status status = request.prepare.is_update ? context_.log.get_write_status() : Status();
   if (!status.ok() && status.code() != StatusCode::kUnavailable) {
-    reply_abort(request, status);
+    // The client retries this code, and so reaches the successor after the hand-over.
+    const bool is_temporary = context_.log.has_healthy_follower_majority();
+    reply_abort(request,
+                is_temporary ? Status(StatusCode::kUnavailable, status.message()) : status);
     return false;
   }
   register_large_update(request);

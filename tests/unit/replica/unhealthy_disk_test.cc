@@ -26,6 +26,17 @@ class UnhealthyDiskTest : public TestCluster {
   }
 };
 
+TEST_F(UnhealthyDiskTest, FullPrimaryFailsNoUpdateBeforeItsHandOver) {
+  start_cluster(3);
+  increment_counter();
+  get_replica(0).disk.set_full(true);
+  for (int index = 0; index < 1000 && get_replica(0).get_status().is_serving; ++index) {
+    const TransactionResult result = execute(Minitransaction().write(0, 8, Bytes(4000, 'x')));
+    ASSERT_TRUE(result.committed) << result.status.message();
+  }
+  EXPECT_FALSE(get_replica(0).get_status().is_serving);
+}
+
 TEST_F(UnhealthyDiskTest, FullDiskIsNamedDuringACopy) {
   replica_options_.catch_up_bytes_per_second = 1 << 20;
   start_cluster(3);
