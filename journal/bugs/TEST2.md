@@ -6,7 +6,7 @@
 
 **Cause.** It froze the disks and then awaited an early result. Since the fixes for P4, one sync above 60 ms suspends those results. In one run, a starved primary was replaced instead.
 
-**Fix.** The setup waits until the node gives early results, and repeats at most five times. The assertions are unchanged. Repeating alone failed, because the frozen sync itself raised the measured latency.
+**Fix.** The setup waits until the node gives early results, and repeats at most five times. Two tests of `test_mount_faults.py` failed likewise in a build that reported slow syncs, and now wait too. The assertions are unchanged. Repeating alone failed, because the frozen sync itself raised the measured latency.
 
 **Cost.** None.
 

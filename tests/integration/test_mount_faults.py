@@ -28,6 +28,7 @@ from mounts import (
     wait_until_request_is_read,
 )
 from promises.disk import FaultDisk
+from promises.probes import wait_until_results_are_early
 
 pytestmark = requires_fuse
 # Of `struct Inode` in src/fs/layout.h.
@@ -199,6 +200,7 @@ def test_fsync_waits_for_the_early_update_of_another_client(single_node, undo_up
         size_offset = (root / "file").stat().st_ino * INODE_BYTES + INODE_SIZE_OFFSET
         with start_script(script, root / "file") as process:
             assert process.stdout.readline() == "opened\n"
+            wait_until_results_are_early(session)
             with undo_updates():
                 update = minitx.Minitransaction().write(0, size_offset, b"\7")
                 assert session.execute(update, ack="early").committed
@@ -500,6 +502,7 @@ def test_durable_callers_see_nothing_of_an_unsynced_update(single_node, undo_upd
         stack.callback(os.close, descriptor)
         stack.enter_context(mount_file_system(single_node, tmp_path / "default"))
         default_descriptor = stack.enter_context(open_descriptor(tmp_path / "default/file"))
+        wait_until_results_are_early(session)
         with undo_updates():
             assert session.execute(update, ack="early").committed
             for item in ["read 0 0 1", "compare 0 0 hex:00", "allocate 0 0 1"]:

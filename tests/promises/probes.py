@@ -5,6 +5,7 @@ import os
 import minitx
 
 from promises.cluster import CLUSTER_SIZE
+from promises.environment import wait_until
 from promises.layout import SPARE_OFFSET
 
 # Requests 512 MiB and stops itself before it reads the replies.
@@ -49,3 +50,14 @@ def check_service(session: minitx.Session, length: int = 64) -> bytes:
     for node_id in range(CLUSTER_SIZE):
         assert read_bytes(session, node_id, length) == data, f"node_id={node_id}"
     return data
+
+
+def wait_until_results_are_early(session: minitx.Session) -> None:
+    """Adds zero on node 0 until no slow sync suspends its early results."""
+
+    def gives_early_result() -> bool:
+        result = session.execute(minitx.Minitransaction().add(0, 0, 0), ack="early", timeout=60)
+        session.wait_until_durable(timeout=60)
+        return not result.durable
+
+    wait_until(gives_early_result, "an early result", interval=0)

@@ -11,7 +11,7 @@ import pytest
 from promises.disk import FaultDisk, flip_bits
 from promises.environment import MINITX, wait_until
 from promises.faults import erase_disk
-from promises.probes import check_service, read_bytes
+from promises.probes import check_service, read_bytes, wait_until_results_are_early
 from promises.server import power_off_servers
 
 NO_ANSWER = (minitx.AbortedError, minitx.OutcomeUnknownError)
@@ -93,15 +93,9 @@ def write_early_to_frozen_disks(cluster, session, attempt_count=5):
 
     A slow last sync or a failover rightly withholds that result, so the setup then repeats.
     """
-
-    def gives_early_result():
-        result = session.execute(minitx.Minitransaction().add(0, 8192, 1), ack="early", timeout=60)
-        session.wait_until_durable(timeout=60)
-        return not result.durable
-
     for _ in range(attempt_count):
         data = check_service(session)
-        wait_until(gives_early_result, "an early result", interval=0)
+        wait_until_results_are_early(session)
         for server in cluster.get_replicas(0):
             server.send_disk_command("freeze")
         try:
