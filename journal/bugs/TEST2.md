@@ -1,13 +1,13 @@
-# TEST2: a test assumed an early result that the node may withhold
+# TEST2: `status` was healthy before the first manager knew of the added ones
 
-**Found by** repeated runs of the test suite on a loaded machine.
+**Found by** a test that failed once on a busy machine.
 
-**How it showed.** `test_idle_session_is_told_of_a_stalled_disk_and_of_the_rollback` timed out in its setup, in about one of ten runs.
+**How it showed.** After `add-managers` and a healthy `status`, a second `add-managers` with the old file was accepted.
 
-**Cause.** It froze the disks and then awaited an early result. Since the fixes for P4, one sync above 60 ms suspends those results. In one run, a starved primary was replaced instead.
+**Cause.** By reading: added managers that merely ran counted as healthy, although the first still led alone and its host could not stop. The command also took a poll without a leader for a list of one.
 
-**Fix.** The setup waits until the node gives early results, and repeats at most five times. Two tests of `test_mount_faults.py` failed likewise in a build that reported slow syncs, and now wait too. The assertions are unchanged. Repeating alone failed, because the frozen sync itself raised the measured latency.
+**Fix.** `status` reports a leader whose list is shorter than the file's, and `add-managers` needs the leader's answer.
 
 **Cost.** None.
 
-**Test.** That test, 15 times under load, and twice with a forced failover in its setup.
+**Test.** `test_added_manager_that_the_leader_does_not_know_is_unhealthy`.
