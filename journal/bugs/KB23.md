@@ -9,8 +9,16 @@
 **Fix.** A client can commit under a lock only with a fence that it has read. That read now adds the node to a set in the client's
 record, and the expiry, which compares the record, fences only those nodes. A heartbeat without locks empties the set.
 
-**What remains.** The expiry still waits for the node of the record and for the nodes in the set, which has 120 bits. Fencing a stopped node later was
-rejected: a paused holder's write could commit there when it returns, after another client has the lock. A lock call can also wait for the node of its client's record.
+A lock call also waited for the node of its client's record. A client without locks now probes that node for 250 ms, and without an answer
+gives its locks a separate record on the node of the file. A record on the node of every lock was rejected on paper: the first use of a node under locks
+would need all those records, so one stopped node would stall more clients.
+
+**What remains.** The expiry still waits for the node of the record and for the nodes in the set, which has 120 bits. Let a partition separate
+the holder and node 1 from the waiter and the lock's node 0. Node 1 sees the same as if node 0 had merely stopped, and node 0 the same as if the holder had died.
+If node 1 takes the holder's write and node 0 grants the lock, the lock excludes nobody. So either the expiry needs node 1, or every write
+under a lock needs node 0. The second would turn the outage of a lock's node into one of the whole mount, without any dead client.
+
+The wait for the node of the record is a choice, not a necessity, as above. It also applies to a further lock of a client that already has one.
 
 **Deadlocks.** Two processes that waited for each other did so forever. A mount now follows the waits of its own processes, and gives `EDEADLK` if `/proc` shows
 that the call is `F_SETLKW` (`test_a_deadlock_within_one_mount_is_detected`).
@@ -18,6 +26,7 @@ For a cycle across mounts, a process that has waited for 200 ms records beside i
 As in Linux, only the first conflicting lock is followed. The waits of a dead mount count until its expiry.
 
 **Cost.** A client's first use of a node under a lock takes an update instead of a read, and does so again after each heartbeat without locks.
+Its first lock then takes one more read, unless the record is on that node.
 A lock holder that waits takes five more reads per second.
 
-**Tests.** `LockTest.AnExpiryNeedsOnlyTheNodesThatWereUsedUnderTheLock`, `ManyNodesLockTest`.
+**Tests.** `LockTest.AnExpiryNeedsOnlyTheNodesThatWereUsedUnderTheLock`, `ManyNodesLockTest`, `UnavailableRecordTest`, `LockRecordTest`.

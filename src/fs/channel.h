@@ -17,6 +17,9 @@ namespace minitx::fs {
 
 using Deadline = std::chrono::steady_clock::time_point;
 
+// A node that answers no read within this time counts as unavailable.
+inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
+
 // Yields the Trace of the awaiting task, or null, without suspending.
 struct TraceAwaiter : std::suspend_always {
   template <typename Promise>

@@ -100,19 +100,24 @@ struct ClientState {
     ++sweeper_pause_count;
     return absl::Cleanup([this] { --sweeper_pause_count; });
   }
-  bool is_registered() const { return id != ClientId(); }
+  bool is_registered() const { return get_lock_id() != ClientId(); }
+  // Returns the record that this client's locks and fences belong to.
+  ClientId get_lock_id() const { return separate_lock_id.value_or(id); }
+  bool owns_record(ClientId client) const { return client == id || client == separate_lock_id; }
   bool has_granted_lock() const {
     return std::ranges::any_of(locks,
                                [](const auto& entry) { return !entry.second.ranges.empty(); });
   }
 
   ClientId id;
+  // A second record, created by a lock call while the node of the first one was unavailable.
+  std::optional<ClientId> separate_lock_id;
   // True for a mount, which acknowledges announcements and makes its own. See leases.h.
   bool takes_leases = false;
   // The last value for ClientRecord::uses_fences, and the last one before `fences` was cleared.
   uint64_t fence_sequence = 1;
   uint64_t cleared_fence_sequence = 1;
-  // By node: a value that its fence had while the record of `id` existed.
+  // By node: a value that its fence had while the record of get_lock_id existed.
   absl::flat_hash_map<NodeId, uint64_t> fences;
   // By node: how many updates that compare its fence have an unknown outcome.
   absl::flat_hash_map<NodeId, uint64_t> unknown_update_counts;

@@ -56,11 +56,9 @@ void update_data_version(Transaction& transaction, InodeId id) {
                            static_cast<int64_t>(transaction.get_version_delta()));
 }
 
-void finish_write(Transaction& transaction, BlockMap& map, InodeId id, uint64_t end_offset,
-                  bool keeps_modification_time = false) {
+void finish_write(Transaction& transaction, BlockMap& map, InodeId id, uint64_t end_offset) {
   map.write_block_count();
   transaction.maximize(MINITX_INODE_FIELD(id, size).get_address(), end_offset);
-  (keeps_modification_time ? update_change_time : update_write_time)(transaction, id);
 }
 
 // Returns whether the file reaches `size` in this transaction.
@@ -83,7 +81,7 @@ Task<bool> change_size(Transaction& transaction, InodeId id, uint64_t size) {
   }
   map.write_block_count();
   transaction.write(MINITX_INODE_FIELD(id, size), view_bytes(size));
-  update_write_time(transaction, id);
+  replace_times(transaction, id);
   update_data_version(transaction, id);
   co_return !stop_index;
 }
@@ -182,7 +180,8 @@ Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, Byt
     co_await transaction.commit();
     co_return kDone;
   }
-  finish_write(transaction, map, id, offset, keeps_modification_time);
+  finish_write(transaction, map, id, offset);
+  (keeps_modification_time ? update_change_time : replace_times)(transaction, id);
   update_data_version(transaction, id);
   co_await commit_data_change(transaction, id);
   co_return kDone;
@@ -230,7 +229,10 @@ Task<> allocate_range(Transaction& transaction, InodeId id, uint64_t offset, uin
     transaction.set_min_block_count(holes.size());
     for (const Field& hole : holes) co_await map.add_block(hole, node_id, kUnwrittenFlag);
   }
-  if (!blocks.empty()) finish_write(transaction, map, id, offset + length);
+  if (!blocks.empty()) {
+    finish_write(transaction, map, id, offset + length);
+    update_write_time(transaction, id);
+  }
   co_await commit_data_change(transaction, id);
   co_return kDone;
 }
@@ -273,7 +275,7 @@ Task<bool> punch_hole(Transaction& transaction, InodeId id, BlockRange range) {
   const std::optional<uint64_t> stop_index =
       co_await map.free_range(first_index, first_index + std::min(range.count, 2 * kMaxBlockCount));
   map.write_block_count();
-  update_write_time(transaction, id);
+  replace_times(transaction, id);
   update_data_version(transaction, id);
   if (stop_index) {
     co_await transaction.commit();

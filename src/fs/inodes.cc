@@ -15,6 +15,19 @@ bool is_valid_id(Transaction& transaction, InodeId id) {
          transaction.is_valid_address(Table::kInodes, get_inode_address(id));
 }
 
+Timestamp get_change_time(const Inode& inode) {
+  return std::max(inode.change_time, inode.write_time);
+}
+
+// Returns the cached change time if it is ahead of this client's clock, else 0.
+Timestamp find_future_time(Transaction& transaction, InodeId id) {
+  const Bytes* cached = transaction.find(get_inode_address(id), sizeof(Inode));
+  if (cached == nullptr) return 0;
+  const auto inode = parse_bytes<Inode>(*cached);
+  const Timestamp time = get_change_time(inode);
+  return inode.matches(id) && time > get_current_time() ? time : 0;
+}
+
 }  // namespace
 
 uint64_t make_generation(Volume& volume, uint32_t type) {
@@ -47,7 +60,7 @@ Attributes make_attributes(Address address, const Inode& inode) {
           .access_time = inode.access_time,
           .modification_time =
               inode.write_time != 0 ? inode.write_time : inode.explicit_modification_time,
-          .change_time = std::max(inode.change_time, inode.write_time)};
+          .change_time = get_change_time(inode)};
 }
 
 Task<Inode> load_inode(Transaction& transaction, InodeId id) {
@@ -102,12 +115,24 @@ Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id) {
   co_return inode;
 }
 
+void replace_times(Transaction& transaction, InodeId id) {
+  static_assert(offsetof(Inode, change_time) == offsetof(Inode, write_time) + sizeof(Timestamp));
+  const std::array<Timestamp, 2> times = {transaction.get_time(), 0};
+  transaction.write_uncached(MINITX_INODE_FIELD(id, write_time).get_address(), view_bytes(times));
+}
+
 void update_write_time(Transaction& transaction, InodeId id) {
+  if (find_future_time(transaction, id) != 0) {
+    transaction.evict_on_commit(get_inode_address(id));
+    return replace_times(transaction, id);
+  }
   transaction.maximize(MINITX_INODE_FIELD(id, write_time).get_address(), transaction.get_time());
 }
 
 void update_change_time(Transaction& transaction, InodeId id) {
-  transaction.maximize(MINITX_INODE_FIELD(id, change_time).get_address(), transaction.get_time());
+  transaction.maximize(
+      MINITX_INODE_FIELD(id, change_time).get_address(),
+      std::max<uint64_t>(transaction.get_time(), find_future_time(transaction, id) + uint64_t{1}));
 }
 
 }  // namespace minitx::fs

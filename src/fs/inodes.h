@@ -29,7 +29,10 @@ Task<bool> expect_live_inode(Transaction& transaction, InodeId id);
 // Adds a read of the inode, commits, and caches and returns the current inode.
 Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id);
 
-// Raises the modification and change times, or only the change time, to the transaction's time.
+// Sets the modification and change times to the transaction's time, also if that is earlier.
+void replace_times(Transaction& transaction, InodeId id);
+// Raise both times, or only the change time, to the transaction's time with an item that commutes.
+// They also change a time in the future, but only if the cached inode has it.
 void update_write_time(Transaction& transaction, InodeId id);
 void update_change_time(Transaction& transaction, InodeId id);
 

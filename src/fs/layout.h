@@ -101,8 +101,7 @@ struct Inode {
     Address parent = 0;     // Of a directory.
     uint64_t data_version;  // Of a regular file.
   };
-  // Only maximize items raise these two, so concurrent updates commute. A nonzero `write_time` is
-  // both the modification time and a lower bound of the change time.
+  // A nonzero `write_time` is both the modification time and a lower bound of the change time.
   Timestamp write_time = 0;
   Timestamp change_time = 0;
   // The modification time that set_attributes stored when it cleared `write_time`.

@@ -29,33 +29,63 @@ Minitransaction make_record_removal(Volume& volume, ClientId id, ByteView expect
   return items;
 }
 
-void forget_registration(ClientState& state) {
-  state.id = {};
-  state.unknown_update_counts.clear();
+Task<> remove_own_record(Volume& volume, ClientId id) {
+  if (id == ClientId()) co_return kDone;
+  const Minitransaction items = make_record_removal(volume, id, view_bytes(id));
+  co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  co_return kDone;
+}
+
+// Also discards the results of the calls of read_fence that are in flight.
+void forget_fences(ClientState& state) {
   state.fences.clear();
+  state.cleared_fence_sequence = state.fence_sequence;
+}
+
+void forget_record(ClientState& state, ClientId id) {
+  if (id == state.get_lock_id()) {
+    state.separate_lock_id.reset();
+    state.unknown_update_counts.clear();
+    forget_fences(state);
+  }
+  if (id == state.id) state.id = {};
 }
 
 void handle_own_expiry(Volume& volume, ClientId id) {
   ClientState& state = volume.state;
-  if (state.id != id) return;
-  forget_registration(state);
-  for (const auto& [key, locks] : state.locks) {
-    if (!locks.ranges.empty()) state.lost_owners.insert(key);
+  if (!state.owns_record(id)) return;
+  if (id == state.get_lock_id()) {
+    for (const auto& [key, locks] : state.locks) {
+      if (!locks.ranges.empty()) state.lost_owners.insert(key);
+    }
   }
-  ++state.hold_epoch;
+  if (id == state.id) ++state.hold_epoch;
+  forget_record(state, id);
   request_repair(volume);
 }
 
+Task<> raise_heartbeat_count(Volume& volume, ClientId id) {
+  if (id == ClientId()) co_return kDone;
+  Minitransaction items = make_record_compare(id, view_bytes(id));
+  items.add(get_node_id(id.address),
+            get_offset(id.address) + offsetof(ClientRecord, heartbeat_count), 1);
+  Channel& channel = volume.durable_channel;
+  const TransactionResult result = co_await channel.execute(items, channel.make_deadline());
+  if (!result.committed) handle_own_expiry(volume, id);
+  co_return kDone;
+}
+
 // Without locks, the client needs no fence, and its expiry no other node.
-Task<> clear_fenced_nodes(Volume& volume) {
+Task<> clear_fenced_nodes(Volume& volume, ClientId id) {
   ClientState& state = volume.state;
-  if (!state.locks.empty() || !state.unknown_update_counts.empty() || state.fences.empty())
+  if (id != state.get_lock_id() || !state.locks.empty() || !state.unknown_update_counts.empty() ||
+      state.fences.empty()) {
     co_return kDone;
-  state.fences.clear();
-  state.cleared_fence_sequence = state.fence_sequence;
-  const NodeId node_id = get_node_id(state.id.address);
-  const uint64_t offset = get_offset(state.id.address);
-  Minitransaction items = make_record_compare(state.id, view_bytes(state.id));
+  }
+  forget_fences(state);
+  const NodeId node_id = get_node_id(id.address);
+  const uint64_t offset = get_offset(id.address);
+  Minitransaction items = make_record_compare(id, view_bytes(id));
   // Fails if a later read_fence commits first.
   items
       .compare(node_id, offset + offsetof(ClientRecord, uses_fences),
@@ -66,11 +96,11 @@ Task<> clear_fenced_nodes(Volume& volume) {
 }
 
 Task<> send_heartbeats(Volume& volume, ClientId id) {
-  while (volume.state.id == id) {
+  while (volume.state.owns_record(id)) {
     co_await volume.durable_channel.sleep_for(volume.options.client_timeout /
                                               kHeartbeatsPerTimeout);
-    (void)co_await send_heartbeat(volume).capture();
-    (void)co_await clear_fenced_nodes(volume).capture();
+    (void)co_await raise_heartbeat_count(volume, id).capture();
+    (void)co_await clear_fenced_nodes(volume, id).capture();
   }
   co_return kDone;
 }
@@ -84,6 +114,25 @@ Task<ClientId> create_client_record(Transaction& transaction, NodeId node_id) {
   transaction.write_uncached(address, view_bytes(record));
   co_await transaction.commit();
   co_return record.id;
+}
+
+Task<ClientId> run_record_creation(Volume& volume, NodeId node_id) {
+  return run_transaction(
+      volume, [=](Transaction& transaction) { return create_client_record(transaction, node_id); });
+}
+
+void start_heartbeats(Volume& volume, ClientId id) {
+  // The sweeper may have found the record first, and started a watcher with the key `id.nonce`.
+  volume.state.tasks.start(id.nonce ^ 1, send_heartbeats(volume, id));
+}
+
+// Makes one attempt, because a wrong `false` costs only a separate record.
+Task<bool> probe_record(Volume& volume, ClientId id) {
+  const Minitransaction items = make_record_compare(id, view_bytes(id));
+  Channel::Exchange exchange = volume.durable_channel.send(
+      items, std::chrono::steady_clock::now() + kProbeTimeout, std::nullopt);
+  const TransactionResult result = co_await exchange;
+  co_return result.status.ok();
 }
 
 Task<ClientRecord> read_client_record(Volume& volume, ClientId id) {
@@ -136,7 +185,8 @@ Task<> expire_if_unresponsive(Volume& volume, ClientId id) {
 // Reads the fence of `node_id` into ClientState::fences, or detects this client's expiry.
 Task<> read_fence(Volume& volume, NodeId node_id, Deadline deadline) {
   ClientState& state = volume.state;
-  const ClientId id = co_await register_client(volume, node_id);
+  while (!state.is_registered()) co_await register_client(volume, node_id);
+  const ClientId id = state.get_lock_id();
   Minitransaction items = make_record_compare(id, view_bytes(id));
   items.read(node_id, get_offset(get_fence_address(node_id)), sizeof(uint64_t));
   const uint64_t sequence = ++state.fence_sequence;
@@ -148,7 +198,7 @@ Task<> read_fence(Volume& volume, NodeId node_id, Deadline deadline) {
              view_bytes(added), view_bytes(added));
   const TransactionResult result = co_await volume.durable_channel.execute(items, deadline);
   if (!result.committed) handle_own_expiry(volume, id);
-  if (state.id != id || sequence <= state.cleared_fence_sequence) co_return kDone;
+  if (state.get_lock_id() != id || sequence <= state.cleared_fence_sequence) co_return kDone;
   state.fences[node_id] = parse_bytes<uint64_t>(result.reads[0]);
   co_return kDone;
 }
@@ -158,36 +208,47 @@ Task<> read_fence(Volume& volume, NodeId node_id, Deadline deadline) {
 Task<ClientId> register_client(Volume& volume, NodeId node_id) {
   ClientState& state = volume.state;
   const KeyedMutex::Guard guard = co_await state.hold_mutex.acquire(0);
-  if (state.is_registered()) co_return state.id;
-  const auto stage = [=](Transaction& transaction) {
-    return create_client_record(transaction, node_id);
-  };
-  const ClientId id = co_await run_transaction(volume, stage);
+  if (state.id != ClientId()) co_return state.id;
+  const ClientId id = co_await run_record_creation(volume, node_id);
   state.id = id;
-  // The sweeper may have found the record first, and started a watcher with the key `id.nonce`.
-  state.tasks.start(id.nonce ^ 1, send_heartbeats(volume, id));
+  start_heartbeats(volume, id);
   co_return id;
 }
 
-Task<> send_heartbeat(Volume& volume) {
-  const ClientId id = volume.state.id;
-  if (id == ClientId()) co_return kDone;
-  Minitransaction items = make_record_compare(id, view_bytes(id));
-  items.add(get_node_id(id.address),
-            get_offset(id.address) + offsetof(ClientRecord, heartbeat_count), 1);
-  Channel& channel = volume.durable_channel;
-  const TransactionResult result = co_await channel.execute(items, channel.make_deadline());
-  if (!result.committed) handle_own_expiry(volume, id);
-  co_return kDone;
+Task<ClientId> register_lock_client(Volume& volume, NodeId node_id) {
+  ClientState& state = volume.state;
+  const ClientId old_id = state.get_lock_id();
+  const auto can_replace_record = [&] {
+    return state.get_lock_id() == old_id && !state.fences.contains(node_id) &&
+           state.unknown_update_counts.empty() && !state.has_granted_lock();
+  };
+  const NodeId old_node_id = get_node_id(old_id.address);
+  if (state.is_registered() && old_node_id != node_id && can_replace_record()) {
+    const bool is_available = co_await probe_record(volume, old_id);
+    if (!is_available && can_replace_record()) {
+      const ClientId id = co_await run_record_creation(volume, node_id);
+      if (can_replace_record()) {
+        // An earlier separate record gets no more heartbeats, so a sweeper expires it.
+        state.separate_lock_id = id;
+        forget_fences(state);
+        start_heartbeats(volume, id);
+      } else {
+        co_await remove_own_record(volume, id);
+      }
+    }
+  }
+  if (state.is_registered()) co_return state.get_lock_id();
+  co_return co_await register_client(volume, node_id);
 }
+
+Task<> send_heartbeat(Volume& volume) { return raise_heartbeat_count(volume, volume.state.id); }
 
 Task<> unregister_client(Volume& volume) {
   co_await fence_unknown_updates(volume);
-  const ClientId id = volume.state.id;
-  forget_registration(volume.state);
-  if (id == ClientId()) co_return kDone;
-  const Minitransaction items = make_record_removal(volume, id, view_bytes(id));
-  co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  ClientState& state = volume.state;
+  const std::array ids = {state.separate_lock_id.value_or(ClientId()), state.id};
+  for (const ClientId& id : ids) forget_record(state, id);
+  for (const ClientId& id : ids) co_await remove_own_record(volume, id);
   co_return kDone;
 }
 
@@ -227,7 +288,8 @@ Task<bool> is_client_alive(Volume& volume, ClientId id) {
 }
 
 void watch_client(Volume& volume, ClientId id) {
-  if (id != volume.state.id) volume.state.tasks.start(id.nonce, expire_if_unresponsive(volume, id));
+  if (!volume.state.owns_record(id))
+    volume.state.tasks.start(id.nonce, expire_if_unresponsive(volume, id));
 }
 
 }  // namespace minitx::fs

@@ -14,9 +14,12 @@ namespace minitx::fs {
 // Returns this client's id. If it has none, creates its record on `node_id`. A rollback can undo
 // that before the client's first lock, which has the effect of an expiry.
 Task<ClientId> register_client(Volume& volume, NodeId node_id);
+// Like register_client, for a lock on `node_id`. If the client has no lock and the node of its
+// record is unavailable, its locks get a separate record on `node_id`, which expires independently.
+Task<ClientId> register_lock_client(Volume& volume, NodeId node_id);
 // Detects it if this client has expired.
 Task<> send_heartbeat(Volume& volume);
-// Frees this client's record. Precondition: no operation is in flight.
+// Frees this client's records. Precondition: no operation is in flight.
 Task<> unregister_client(Volume& volume);
 
 // Returns the value to compare with the fence of `node_id`. Fails with EIO while locks are lost.

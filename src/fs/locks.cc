@@ -48,7 +48,7 @@ Task<std::optional<FileLock>> find_conflict(Volume& volume, std::vector<StoredRe
         if (is_conflict(lock)) watch_client(volume, lock.reference.client);
       }
       FileLock conflict = decode_lock(holder);
-      if (holder.client != volume.state.id) conflict.process_id = 0;
+      if (!volume.state.owns_record(holder.client)) conflict.process_id = 0;
       co_return conflict;
     }
     std::erase_if(locks, [&](const auto& lock) { return lock.reference.has_same_owner(holder); });
@@ -85,7 +85,7 @@ Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& hold
   transaction.mark_as_lock_change();
   if (!holder.ranges.empty()) co_await fence_unknown_updates(volume);
   const Inode inode = co_await load_referable_inode(transaction, id);
-  const ClientId client = co_await register_client(volume, id.get_node_id());
+  const ClientId client = co_await register_lock_client(volume, id.get_node_id());
   const std::vector<StoredReference> locks = co_await load_locks(transaction, id, inode);
   std::vector<StoredReference> kept = locks;
   const std::optional<FileLock> conflict = co_await find_conflict(volume, kept, token, request);
@@ -109,8 +109,11 @@ Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& hold
   if (is_unlock && parse_bytes<uint8_t>(result.reads[0]) != 0) {
     volume.state.contended_generation = id.generation;
   }
-  // The client has expired meanwhile, so the stored locks are abandoned.
-  if (volume.state.id != client) co_return make_restart();
+  if (volume.state.get_lock_id() != client) {
+    // The record has expired or been replaced meanwhile, so the stored locks are abandoned.
+    request_repair(volume);
+    co_return make_restart();
+  }
   co_return kDone;
 }
 

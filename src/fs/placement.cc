@@ -10,7 +10,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 // These affect only the balance of the nodes: the parent's node is always a valid choice.
-constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
 constexpr Duration kExclusionDuration = std::chrono::seconds(5);
 constexpr int kMaxDrawCount = 4;
 

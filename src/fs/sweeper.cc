@@ -23,7 +23,6 @@ constexpr size_t kGroupsPerSlice = 16;
 // A step ends once it has read this many bitmaps, state records and inodes.
 constexpr size_t kMaxStepReadCount = 2048;
 constexpr Duration kPollDelay = std::chrono::milliseconds(1);
-constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
 constexpr int kMaxShutdownPollCount = 2000;
 
 // One visit of all groups.
@@ -97,7 +96,7 @@ Task<> sweep_references(Volume& volume, const std::vector<Address>& groups, Cycl
       if (is_released) {
         const StoredReference stored = {unit.address, reference};
         co_await ignore_inode_errors(release_reference(volume, stored));
-      } else if (reference.client != volume.state.id && reference.client != ClientId()) {
+      } else if (!volume.state.owns_record(reference.client) && reference.client != ClientId()) {
         live_clients.insert(reference.client.nonce);
       }
     }
@@ -280,7 +279,7 @@ Task<> release_everything(Volume& volume) {
 }  // namespace
 
 Task<bool> is_abandoned(Volume& volume, Reference reference) {
-  if (reference.client == volume.state.id || reference.client == ClientId()) {
+  if (volume.state.owns_record(reference.client) || reference.client == ClientId()) {
     if (volume.state.tokens.contains(reference.token)) co_return false;
     if (reference.is_lock()) co_await fence_unknown_updates(volume);
     co_return true;

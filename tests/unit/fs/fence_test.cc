@@ -1,7 +1,6 @@
 // Which minitransactions compare a fence, and when a client changes one itself.
 #include "fs/volume.h"
 #include "process_fixture.h"
-#include "unit/known_bugs.h"
 
 namespace minitx::fs {
 namespace {
@@ -85,8 +84,54 @@ TEST_F(UnavailableRecordTest, ALockCallDelaysNoOtherOperation) {
   EXPECT_EQ(get_errno(fs_->read(file_, 0, 4)), 0);
 }
 
-TEST_F(UnavailableRecordTest, ALockNeedsNoNodeButThatOfItsFile) {
-  EXPECT_KNOWN_BUG("KB23", EXPECT_TRUE(is_locked_));
+TEST_F(UnavailableRecordTest, ALockNeedsNoNodeButThatOfItsFile) { EXPECT_TRUE(is_locked_); }
+
+// The first record of `holder_` is on node 1, which was stopped before it took a lock on node 0.
+class LockRecordTest : public ProcessFixture {
+ protected:
+  LockRecordTest() {
+    run_task(holder_->create(root_, "open", {.node_id = 1, .opens_inode = true}));
+    cluster_.stopped_node_ids = {1};
+    EXPECT_EQ(get_errno(holder_->set_lock(file_, kExclusiveLock)), 0);
+    run_task(holder_->write(file_, 0, "first"));
+  }
+  ~LockRecordTest() override { cluster_.stopped_node_ids.clear(); }
+
+  Process& holder_ = start_process();
+  const InodeId file_ = create_file(root_, "file");
+};
+
+TEST_F(LockRecordTest, ALiveHolderKeepsItsLock) {
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_EQ(get_errno(fs_->set_lock(file_, kExclusiveLock)), EAGAIN);
+    cluster_.run_for(kRecoveryTime);
+    cluster_.stopped_node_ids.clear();
+  }
+  EXPECT_EQ(get_errno(holder_->write(file_, 0, "later")), 0);
+}
+
+TEST_F(LockRecordTest, APausedHolderIsFencedDuringTheOutage) {
+  holder_.client.pause();
+  int error_number = 0;
+  start_task(holder_->write(file_, 0, "stale"),
+             [&](const Result<>& result) { error_number = result.error().number; });
+  run_task(fs_->wait_for_lock(file_, kExclusiveLock));
+  holder_.client.resume();
+  cluster_.run_for(kClientTimeout);
+  EXPECT_EQ(error_number, EIO);
+  EXPECT_EQ(run_task(fs_->read(file_, 0, 5)), "first");
+
+  run_task(fs_->set_lock(file_, {}));
+  EXPECT_EQ(get_errno(holder_->set_lock(file_, {})), EIO);
+  EXPECT_EQ(get_errno(holder_->set_lock(file_, kExclusiveLock)), 0);
+}
+
+TEST_F(LockRecordTest, AShutdownFreesBothRecords) {
+  cluster_.stopped_node_ids.clear();
+  EXPECT_EQ(run_check().client_count, 2);
+  holder_.file_system.reset();
+  EXPECT_EQ(run_check().client_count, 0);
+  expect_no_references(3);
 }
 
 }  // namespace

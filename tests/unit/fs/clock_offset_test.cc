@@ -1,0 +1,61 @@
+// Updates of an inode whose times come from a client with a clock that is ahead.
+#include "fixture.h"
+#include "fs/inodes.h"
+
+namespace minitx::fs {
+namespace {
+
+class ClockOffsetTest : public FileSystemFixture {
+ protected:
+  // Bypasses the cache of `fs_`, as an update by another client does.
+  void store_future_time(Field field) {
+    cluster_.run_until_idle();
+    Minitransaction items;
+    items.write(get_node_id(field.object), get_offset(field.get_address()),
+                view_bytes(future_time_));
+    ASSERT_TRUE(cluster_.execute_now(items).committed);
+  }
+
+  void expect_current_times(InodeId inode) {
+    const Attributes attributes = run_task(fs_->get_attributes(inode));
+    EXPECT_LT(attributes.modification_time, future_time_);
+    EXPECT_GT(attributes.modification_time, future_time_ - 2 * kOffsetNanoseconds);
+    EXPECT_EQ(attributes.change_time, attributes.modification_time);
+  }
+
+  static constexpr Timestamp kOffsetNanoseconds = Duration(std::chrono::hours(1)).count();
+  const Timestamp future_time_ = get_current_time() + kOffsetNanoseconds;
+  const InodeId file_ = create_file(root_, "file");
+};
+
+TEST_F(ClockOffsetTest, AWriteReplacesBothTimes) {
+  store_future_time(MINITX_INODE_FIELD(file_, write_time));
+  store_future_time(MINITX_INODE_FIELD(file_, change_time));
+  run_task(fs_->write(file_, 0, "data"));
+  expect_current_times(file_);
+}
+
+TEST_F(ClockOffsetTest, ATruncationReplacesBothTimes) {
+  store_future_time(MINITX_INODE_FIELD(file_, write_time));
+  run_task(fs_->set_attributes(file_, {.size = 0}));
+  expect_current_times(file_);
+}
+
+TEST_F(ClockOffsetTest, ANewEntryReplacesTheTimesThatItsClientHasRead) {
+  store_future_time(MINITX_INODE_FIELD(root_, write_time));
+  EXPECT_EQ(run_task(fs_->get_attributes(root_)).modification_time, future_time_);
+  create_file(root_, "other");
+  expect_current_times(root_);
+}
+
+TEST_F(ClockOffsetTest, NewPermissionsRaiseTheChangeTimeThatTheirClientHasRead) {
+  store_future_time(MINITX_INODE_FIELD(file_, write_time));
+  EXPECT_EQ(run_task(fs_->get_attributes(file_)).change_time, future_time_);
+  run_task(fs_->set_attributes(file_, {.permissions = 0600}));
+  const Attributes attributes = run_task(fs_->get_attributes(file_));
+  EXPECT_EQ(attributes.modification_time, future_time_);
+  EXPECT_GT(attributes.change_time, future_time_);
+}
+
+}  // namespace
+}  // namespace minitx::fs
