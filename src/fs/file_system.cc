@@ -31,6 +31,11 @@ Task<T> fail_task(Error error) {
   co_return error;
 }
 
+Task<> discard_inode_id(RemovalTask removal) {
+  co_await removal;
+  co_return kDone;
+}
+
 Task<Attributes> run_creation(Volume& volume, InodeId directory, std::string name, uint32_t type,
                               const CreateOptions& options, std::string link_target = {}) {
   return run_transaction(volume, [=, name = std::move(name),
@@ -168,17 +173,19 @@ Task<> FileSystem::link(InodeId inode, InodeId directory, std::string name) {
 }
 
 Task<> FileSystem::unlink(InodeId directory, std::string name) {
-  return run_name_removal(*volume_, directory, std::move(name), /*expects_directory=*/false);
+  return discard_inode_id(
+      run_name_removal(*volume_, directory, std::move(name), /*expects_directory=*/false));
 }
 
 Task<> FileSystem::remove_directory(InodeId directory, std::string name) {
-  return run_name_removal(*volume_, directory, std::move(name), /*expects_directory=*/true);
+  return discard_inode_id(
+      run_name_removal(*volume_, directory, std::move(name), /*expects_directory=*/true));
 }
 
 Task<> FileSystem::rename(InodeId old_directory, std::string old_name, InodeId new_directory,
                           std::string new_name, RenameMode mode) {
-  return run_rename(*volume_, old_directory, std::move(old_name), new_directory,
-                    std::move(new_name), mode);
+  return discard_inode_id(run_rename(*volume_, old_directory, std::move(old_name), new_directory,
+                                     std::move(new_name), mode));
 }
 
 Task<> FileSystem::set_attributes(InodeId inode, AttributeChanges changes) {

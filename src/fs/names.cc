@@ -121,12 +121,12 @@ Task<> check_removal(Transaction& transaction, const Probe& probe, const Removal
 
 // Runs a transaction that may remove an inode's last name, and then frees the inode unless in use.
 template <typename Stage>
-Task<> run_removal(Volume& volume, Stage stage) {
+RemovalTask run_removal(Volume& volume, Stage stage) {
   UnlinkedInode unlinked = co_await run_transaction(volume, std::ref(stage));
-  if (!unlinked) co_return kDone;
+  if (!unlinked) co_return std::nullopt;
   // The name is gone even if this fails, and the rest is repeated in the background.
   (void)co_await finish_removal(volume, unlinked->inode, std::move(unlinked->hold)).capture();
-  co_return kDone;
+  co_return unlinked->inode;
 }
 
 }  // namespace
@@ -247,17 +247,17 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
 
 }  // namespace
 
-Task<> run_name_removal(Volume& volume, InodeId directory, std::string name, bool expects_directory,
-                        RemovalCheck check) {
+RemovalTask run_name_removal(Volume& volume, InodeId directory, std::string name,
+                             bool expects_directory, RemovalCheck check) {
   return run_removal(
       volume, [=, name = std::move(name), check = std::move(check)](Transaction& transaction) {
         return remove_name(transaction, {directory, name}, expects_directory, check);
       });
 }
 
-Task<> run_rename(Volume& volume, InodeId old_directory, std::string old_name,
-                  InodeId new_directory, std::string new_name, RenameMode mode,
-                  RemovalCheck old_check, RemovalCheck new_check) {
+RemovalTask run_rename(Volume& volume, InodeId old_directory, std::string old_name,
+                       InodeId new_directory, std::string new_name, RenameMode mode,
+                       RemovalCheck old_check, RemovalCheck new_check) {
   return run_removal(volume, [=, old_name = std::move(old_name), new_name = std::move(new_name),
                               old_check = std::move(old_check),
                               new_check = std::move(new_check)](Transaction& transaction) {

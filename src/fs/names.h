@@ -35,11 +35,14 @@ struct RemovalCheck {
   std::optional<InodeId> expected_inode;
 };
 
+// Yields the id of the HeldInode, if any.
+using RemovalTask = Task<std::optional<InodeId>>;
+
 // These two run all attempts, and free an inode that loses its last name unless it is in use.
-Task<> run_name_removal(Volume& volume, InodeId directory, std::string name, bool expects_directory,
-                        RemovalCheck check = {});
-Task<> run_rename(Volume& volume, InodeId old_directory, std::string old_name,
-                  InodeId new_directory, std::string new_name, RenameMode mode,
-                  RemovalCheck old_check = {}, RemovalCheck new_check = {});
+RemovalTask run_name_removal(Volume& volume, InodeId directory, std::string name,
+                             bool expects_directory, RemovalCheck check = {});
+RemovalTask run_rename(Volume& volume, InodeId old_directory, std::string old_name,
+                       InodeId new_directory, std::string new_name, RenameMode mode,
+                       RemovalCheck old_check = {}, RemovalCheck new_check = {});
 
 }  // namespace minitx::fs

@@ -203,10 +203,10 @@ class Server {
                                                          std::string name, int flags);
   // For the name that a request removes or replaces.
   fs::RemovalCheck make_target_check(const Request& request, const Name& name) const;
-  Task<> run_removal(Request& request, Task<> removal, NodePointer parent,
-                     NodePointer new_parent = nullptr);
-  // If `node` has lost its last name, drops the dentries that would keep it pinned. Accepts null.
-  void drop_stale_names(const NodePointer& node);
+  fs::RemovalTask run_removal(Request& request, fs::RemovalTask removal, NodePointer parent,
+                              NodePointer new_parent = nullptr);
+  // Drops the dentries that would keep an inode pinned after it has lost its last name.
+  void drop_stale_names(std::optional<fs::InodeId> inode);
 
   // Starts or extends the OpenRetry of the caller.
   OpenRetry& start_open_retry(const Request& request);

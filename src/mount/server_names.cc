@@ -277,8 +277,8 @@ Task<> Server::link(Request& request, fuse_ino_t node_id, Name name) {
   co_return kDone;
 }
 
-Task<> Server::run_removal(Request& request, Task<> removal, NodePointer parent,
-                           NodePointer new_parent) {
+fs::RemovalTask Server::run_removal(Request& request, fs::RemovalTask removal, NodePointer parent,
+                                    NodePointer new_parent) {
   co_await check_access(request, parent, W_OK);
   if (new_parent) co_await check_access(request, new_parent, W_OK);
   if (reclaims_.get_running_count() >= ReclaimTracker::kMaxRunningCount) {
@@ -286,10 +286,10 @@ Task<> Server::run_removal(Request& request, Task<> removal, NodePointer parent,
   }
   const pid_t thread_id = request.get_caller().pid;
   const bool is_retry = removal_retry_thread_ids_.erase(thread_id) > 0;
-  const fs::Result<> removed =
+  const auto removed =
       co_await run_update(request, run_in_directory(std::move(removal)), parent, new_parent)
           .capture();
-  if (removed.ok()) co_return kDone;
+  if (removed.ok()) co_return *removed;
   if (removed.error().number != EAGAIN) co_return removed.error();
   // After ESTALE, the kernel repeats the call once, with new lookups.
   if (!is_retry) removal_retry_thread_ids_.insert(thread_id);
@@ -305,11 +305,10 @@ fs::RemovalCheck Server::make_target_check(const Request& request, const Name& n
   return check;
 }
 
-void Server::drop_stale_names(const NodePointer& node) {
-  if (!node) return;
-  const fs::InodeId inode = node->get_inode();
-  std::vector<Name> names = nodes_.list_cached_names(inode);
-  if (names.empty() || !fs::get_inode_use(file_system_.get_volume(), inode).is_unlinked) return;
+void Server::drop_stale_names(std::optional<fs::InodeId> inode) {
+  if (!inode) return;
+  std::vector<Name> names = nodes_.list_cached_names(*inode);
+  if (names.empty()) return;
   requests_.start_background_task(kernel_cache_.invalidate_names(std::move(names)));
 }
 
@@ -317,8 +316,7 @@ Task<> Server::remove_name(Request& request, Name name, bool expects_directory) 
   const NodePointer parent = nodes_.get_node(name.parent_id);
   auto update = fs::run_name_removal(file_system_.get_volume(), parent->get_inode(), name.name,
                                      expects_directory, make_target_check(request, name));
-  co_await run_removal(request, std::move(update), parent);
-  const NodePointer removed = nodes_.find_node(name);
+  const auto removed = co_await run_removal(request, std::move(update), parent);
   if (request.send_success()) nodes_.remove_name(name);
   drop_stale_names(removed);
   co_return kDone;
@@ -334,10 +332,9 @@ Task<> Server::rename(Request& request, Name old_name, Name new_name, unsigned f
                                new_parent->get_inode(), new_name.name, mode,
                                make_removal_check(request.get_caller(), old_parent->attributes),
                                make_target_check(request, new_name));
-  co_await run_removal(request, std::move(update), old_parent, new_parent);
-  const NodePointer replaced = nodes_.find_node(new_name);
+  const auto removed = co_await run_removal(request, std::move(update), old_parent, new_parent);
   if (request.send_success()) nodes_.move_name(old_name, new_name);
-  drop_stale_names(replaced);
+  drop_stale_names(removed);
   co_return kDone;
 }
 
