@@ -51,6 +51,6 @@ An idle replica used 0.19% of a core and 2.2 MB of private memory, and the manag
 
 ## The systemd units
 
-They were checked with `systemd-analyze verify` and against the manual pages of systemd 252, and have not run under systemd. `verify` found nothing. The manual did: a server
+They were checked with `systemd-analyze verify` and against the manual pages of systemd 252, and first ran under systemd for [UNIT1](bugs/UNIT1.md). `verify` found nothing. The manual did: a server
 exits with 1 at once if the host does not have its address or cannot resolve its name yet, and with `RestartSec=1` the default limit of five starts in 10 s then leaves the unit failed
 for good. The limit is now off. The cost is that the unit of a replaced replica restarts until it is disabled.

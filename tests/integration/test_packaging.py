@@ -132,6 +132,16 @@ def test_systemd_accepts_the_units_and_never_stops_restarting_them(package_root)
         assert path.suffix != ".service" or "\nStartLimitIntervalSec=0\n" in path.read_text()
 
 
+def test_a_stop_of_the_target_waits_for_each_service_as_long_as_down(package_root):
+    """`systemctl stop` waits only for the units that are ordered after its argument."""
+    service_files = list((package_root / "usr/lib/systemd/system").glob("*.service"))
+    assert service_files
+    for path in service_files:
+        settings = dict(line.split("=", 1) for line in path.read_text().splitlines() if "=" in line)
+        assert "minitx.target" in settings["After"].split()
+        assert settings["TimeoutStopSec"] == "2min"
+
+
 def test_package_has_executable_maintainer_scripts(package_root):
     for name in ["postinst", "prerm", "postrm"]:
         path = package_root / "DEBIAN" / name
