@@ -16,6 +16,11 @@ itself with `process_vm_writev`, until it can read them back.
 
 **What remains.** That needs the call, so it does not cover a caller that the mount may not trace, an asynchronous read, or a direct read from another file system or mount.
 
+In a trace of `/dev/fuse`, such a caller's requests for a read into a mapping and into ordinary memory differed only in their ids, so an error would hit both.
+
+**Failed attempt.** The mount opened the files of such callers through the page cache, whose reads pin no page. A `read` on a paused mount then returned bytes that a finished write had replaced.
+`FUSE_AUTO_INVAL_DATA` prevents that, but applies to the whole mount: it is `--page-cache`, whose writes are not atomic.
+
 **Cost.** A `stat` of a file waits for its running writebacks. The first page fault of a writable file takes one more read. While a mount may have a writable mapping,
 each `read` also reads two files in `/proc`.
 

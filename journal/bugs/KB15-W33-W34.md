@@ -18,6 +18,16 @@ The rest stays open. The reasons come from the source of Linux 6.12.
 | With `--page-cache`, `O_APPEND` set after `open` is not atomic | The open fixes whether a file bypasses the page cache, and `fcntl` sends no request. |
 | A client that is paused for its timeout loses its locks | Others cannot tell it from a dead one. |
 
+| Failed attempt, on Linux 6.18 | Result |
+|---|---|
+| Add the bytes of the racing append to the count in the reply | The call gave `EIO` although it was stored, and the offset stayed 0. |
+| Keep one node id per directory, so that `d_splice_alias` moves the dentry | `..` became right only after a lookup of the new path. A plain `rename` of the moved directory gave `ESTALE`, because `__d_unalias` only tries the lock that this call holds. |
+
+The mount could cause that lookup itself, when the permission check before `..` shows a new parent. That was not tried. It would not cover a new path that already has a dentry.
+
+For W34, a holder that is paused for 11 s and one that is killed leave the same records for the first 10 s. The promised release of a dead client's lock needs one answer, and keeping the lock the other.
+A load from a mapped page runs no kernel code, and FUSE has no expiry of pages, so a paused mount cannot stop it.
+
 SQLite in WAL mode did not fail after the fix of [KB14](KB14.md): four processes on two mounts made 2,400 right commits in one run. That is no proof, so it stays unsupported.
 
 A write above 1,020 KiB was not atomic either. The method of [MNT5](MNT5.md) has raised that limit to 8 MiB, for callers that the mount may trace.

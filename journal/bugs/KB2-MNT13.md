@@ -16,6 +16,9 @@ the kernel's size, and gave up after 100 ms. This one turns off `FUSE_ASYNC_DIO`
 **What remains.** A concurrent append can be overwritten where the flags stay unknown: if the mount may not trace the caller, with io_uring, or if one `io_submit` has different
 flags for one file or over 1,024 requests. The request then equals that of a legal overwrite, so it cannot be refused either.
 
+**Failed attempt.** The mount gave `EIO` to a write with unknown flags that started at the kernel's size, but not at the file's. That refused the racing `RWF_APPEND`, and a plain
+`pwrite` in the same race too. Any parallel writer of a growing file makes such calls.
+
 **Cost.** One read of `/proc` for each write that does not start at the end of its file. Asynchronous direct I/O runs synchronously.
 
 **Tests.** `test_a_write_that_races_an_append_follows_its_flags`, `test_rwf_append_overwrites_nothing`, `test_rwf_noappend_writes_at_its_offset`.

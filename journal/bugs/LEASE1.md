@@ -18,4 +18,5 @@ Waiting up to 2 s for either mount to get below the limit made a concurrent `msy
 
 **Cost.** Two more durable updates per group of writebacks, if another mount has the file open. `munmap` waits up to `--client-timeout` for a dead one.
 
-**Tests.** `test_munmap_waits_for_a_paused_mount`, `test_each_of_many_munmap_calls_waits_for_a_paused_mount`, `test_a_mapping_sees_the_stores_before_a_munmap`.
+**Tests.** `test_munmap_waits_for_a_paused_mount`, `test_each_of_many_munmap_calls_waits_for_a_paused_mount`, `test_a_mapping_sees_the_stores_before_a_munmap`, and
+`test_a_mapping_sees_a_munmap_during_a_large_writeback`, an expected failure.

@@ -20,4 +20,4 @@ Writing the new bytes into the pages with `FUSE_NOTIFY_STORE` was rejected on pa
 
 **Cost.** Such truncations still take 500 ms, and read the cached part of the file once.
 
-**Tests.** `test_a_store_follows_concurrent_truncations_with_dirty_pages`, `test_a_store_follows_concurrent_truncations`, `test_a_write_waits_for_a_mount_that_writes_too`.
+**Tests.** `test_a_store_into_one_of_many_stale_dirty_pages_is_not_lost_silently`, `test_a_store_follows_concurrent_truncations_with_dirty_pages`, `test_a_store_follows_concurrent_truncations`, `test_a_write_waits_for_a_mount_that_writes_too`.

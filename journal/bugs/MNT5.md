@@ -18,6 +18,11 @@ remaining requests of the call without an update.
 
 **What remains.** The call is still split where `/proc` does not show it, and above the 8 MiB of one minitransaction (W33).
 
+In a trace of `/dev/fuse`, the request of a `writev` of 256 buffers and the first request of one of 300 differed only in their ids.
+
+**Failed attempt.** A short count makes `fuse_direct_io` end the call after one request, which is atomic. A `write` of 9 MiB then stored 1,048,527 bytes without an error, so a program that
+expects a full count from a regular file would lose the rest, also on a single mount.
+
 **Cost.** One read of `/proc` for each write of at least 256 bytes, and a copy on another thread for a `writev` and for a call that the kernel splits.
 
 **Tests.** `test_a_split_write_is_atomic`, `test_an_append_of_many_buffers_is_atomic`.

@@ -190,19 +190,23 @@ Task<> report_blocked_lease(Volume& volume, InodeId id, const Announcement& anno
   if (!own) co_return kDone;
   const std::vector<StoredReference> leases(1, *own);
   std::optional<uint32_t> count;
+  PageState page_state = PageState::kPending;
   if (has_cycle) {
     const auto pending = co_await read_pending_announcements(volume, leases);
     if (pending[0].needs_refresh && pending[0].count != state.partial_count) {
-      const bool are_blocked = co_await announcement.block_stale_pages();
-      if (are_blocked) count = state.partial_count = pending[0].count;
+      page_state = co_await announcement.block_stale_pages();
+      if (page_state != PageState::kPending) count = state.partial_count = pending[0].count;
     }
   }
   if (!count && std::chrono::steady_clock::now() < state.next_report_time) co_return kDone;
   state.next_report_time = std::chrono::steady_clock::now() + kProgressInterval;
-  const auto update = [address = leases[0].address, count](Transaction& transaction) {
-    transaction.write({address, offsetof(Lease, is_blocked)}, view_bytes(uint16_t{1}));
+  const auto update = [address = leases[0].address, count, page_state](Transaction& transaction) {
+    transaction.write({address, offsetof(Lease, is_blocked)}, view_bytes(uint8_t{1}));
     transaction.add({address, offsetof(Lease, progress_count)}, 1);
-    if (count) transaction.write({address, offsetof(Lease, partial_count)}, view_bytes(*count));
+    if (!count) return;
+    transaction.write({address, offsetof(Lease, partial_count)}, view_bytes(*count));
+    transaction.write({address, offsetof(Lease, has_stale_pages)},
+                      view_bytes(page_state == PageState::kStale));
   };
   co_return co_await update_own_lease(volume, leases[0], update);
 }
@@ -328,6 +332,7 @@ Task<bool> announce_change(Volume& volume, InodeId id, const Announcement& annou
       return true;
     }
     const bool is_accepted = is_blocked && total_delay >= announcement.partial_delay &&
+                             (lease.has_stale_pages == 0 || announcement.accepts_stale_pages) &&
                              has_reached(lease.partial_count, list.announcement_count);
     if (is_accepted) is_complete = false;
     return is_accepted;
@@ -396,7 +401,7 @@ Task<> acknowledge_announcement(Volume& volume, StoredReference lease,
                       view_bytes(announcement_count));
     transaction.write({lease.address, offsetof(Lease, partial_count)},
                       view_bytes(announcement_count));
-    transaction.write({lease.address, offsetof(Lease, is_blocked)}, view_bytes(uint16_t{0}));
+    transaction.write({lease.address, offsetof(Lease, is_blocked)}, view_bytes(uint8_t{0}));
   });
 }
 

@@ -32,6 +32,12 @@ Task<bool> is_lease_stored(Transaction& transaction, StoredReference lease);
 // in InodeUse::change_count, because it must not wait in each kind of request.
 Task<> commit_data_change(Transaction& transaction, InodeId id);
 
+enum class PageState : uint8_t {
+  kSafe,     // No store into a stale page can be lost without an error.
+  kPending,  // A later attempt will achieve that.
+  kStale
+};
+
 // Each function may be empty.
 struct Announcement {
   // Precedes each further poll, and returns false to end the wait with EINTR.
@@ -40,8 +46,10 @@ struct Announcement {
   // then keeps the client's lease from being revoked. Two such clients would wait for each other,
   // so they, and only they, accept a partial acknowledgment.
   std::function<bool()> blocks_acknowledgment;
-  // Precedes a partial acknowledgment. Returns false if it has to be called again.
-  std::function<Task<bool>()> block_stale_pages;
+  // Precedes a partial acknowledgment.
+  std::function<Task<PageState>()> block_stale_pages;
+  // Must be set if that function can return PageState::kStale.
+  bool accepts_stale_pages = false;
   // The wait accepts no partial acknowledgment for this long, so that the other client goes first.
   Duration partial_delay = Duration::zero();
 };

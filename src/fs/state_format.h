@@ -95,9 +95,10 @@ struct Reference {
 struct Lease {
   ClientId client;
   StateKind kind = StateKind::kLease;
-  uint16_t is_blocked = 0;  // See Announcement::blocks_acknowledgment.
+  uint8_t is_blocked = 0;       // See Announcement::blocks_acknowledgment.
+  uint8_t has_stale_pages = 0;  // PageState::kStale, at the last partial acknowledgment.
   // Values of LeaseList::announcement_count: the last one that the mount has acknowledged, and the
-  // last one for which it has at least blocked its stale pages.
+  // last one that it has acknowledged at least partially.
   uint32_t acknowledged_count = 0;
   uint64_t token = 0;
   Address inode = 0;

@@ -25,6 +25,7 @@
 #include <vector>
 
 #include "fs/keyed_mutex.h"
+#include "fs/leases.h"
 #include "fs/names.h"
 #include "minitx/fs/file_system.h"
 #include "mount/deadlocks.h"
@@ -169,8 +170,8 @@ class Server {
   Task<> announce_changes(Request& request, NodePointer node, Waiter waiter = Waiter::kOther);
   // Restarts the timeouts of the requests that may be waiting for a refresh of the file.
   void record_refresh_progress(Node& node);
-  // For a partial acknowledgment. Returns false if stale pages remain, unless `is_last_attempt`.
-  Task<bool> block_stale_pages(NodePointer node, Waiter waiter, bool is_last_attempt);
+  // For a partial acknowledgment.
+  Task<fs::PageState> block_stale_pages(NodePointer node, Waiter waiter, bool is_last_attempt);
   // Returns the copied pages that differ from the file.
   Task<std::vector<uint64_t>> list_stale_pages(NodePointer node);
   // munmap waits for its writebacks, and sends no other request. So they wait for the other mounts.

@@ -57,6 +57,7 @@ Task<> Server::announce_changes(Request& request, NodePointer node, Waiter waite
     if (!blocking_deadline) blocking_deadline = Clock::now() + kPageBlockingTimeout;
     return block_stale_pages(node, waiter, Clock::now() >= *blocking_deadline);
   };
+  announcement.accepts_stale_pages = waiter == Waiter::kWriteback;
   if (waiter == Waiter::kTruncation) announcement.partial_delay = kTruncationPartialDelay;
   const fs::Result<bool> announced =
       co_await fs::announce_change(volume, inode, announcement).capture();
@@ -102,23 +103,25 @@ Task<std::vector<uint64_t>> Server::list_stale_pages(NodePointer node) {
   co_return stale_offsets;
 }
 
-Task<bool> Server::block_stale_pages(NodePointer node, Waiter waiter, bool is_last_attempt) {
+Task<fs::PageState> Server::block_stale_pages(NodePointer node, Waiter waiter,
+                                              bool is_last_attempt) {
   if (waiter == Waiter::kWrite) {
     co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
-    co_return true;
+    co_return fs::PageState::kSafe;
   }
   if (node->read_write_handle_count == 0) {
     // The pages have no copies, but none is dirty.
     co_await kernel_cache_.invalidate_pages(node);
-    co_return true;
+    co_return fs::PageState::kSafe;
   }
   std::vector<uint64_t> offsets = co_await list_stale_pages(node);
   offsets = co_await kernel_cache_.block_pages(node, std::move(offsets));
+  if (offsets.empty()) co_return fs::PageState::kSafe;
   // Programs that share many pages but no byte would get an error from each concurrent msync.
-  if (waiter == Waiter::kWriteback) co_return true;
-  if (!is_last_attempt) co_return offsets.empty();
+  if (waiter == Waiter::kWriteback) co_return fs::PageState::kStale;
+  if (!is_last_attempt) co_return fs::PageState::kPending;
   for (const uint64_t offset : offsets) node->page_copies.mark_stale_page(offset);
-  co_return true;
+  co_return fs::PageState::kSafe;
 }
 
 Task<> Server::announce_until_settled(Request& request, NodePointer node) {

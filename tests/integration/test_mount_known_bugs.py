@@ -2,7 +2,9 @@
 
 import contextlib
 import fcntl
+import mmap
 import os
+import select
 import subprocess
 from pathlib import Path
 
@@ -108,6 +110,36 @@ def test_lseek_of_an_untraced_caller_sees_a_truncation(single_node, tmp_path):
     stale_sizes = list_stale_sizes_of_untraced_caller(single_node, tmp_path, may_open_handles=False)
     with expect_known_bug("MNT1", is_race=True):
         assert stale_sizes == []
+
+
+def test_a_mapping_sees_a_munmap_during_a_large_writeback(single_node, mount_points):
+    script = """
+        import mmap, os, sys
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        # This closes the copy of the descriptor too, so the last call is munmap.
+        os.closerange(3, 100)
+        memory[int(sys.argv[2]) :: mmap.PAGESIZE] = b"x" * 200
+        input("stored\\n")
+        memory.close()
+        print("unmapped")
+    """
+    left, right = (root / "file" for root in mount_points)
+    os.truncate(left, 200 * mmap.PAGESIZE)
+    with (
+        open_descriptor(left, os.O_RDWR) as descriptor,
+        mmap.mmap(descriptor, 0) as memory,
+        start_script(script, left, 0) as local,
+        start_script(script, right, mmap.PAGESIZE - 1) as other,
+    ):
+        assert local.stdout.readline() == other.stdout.readline() == "stored\n"
+        with pause_process(single_node.get_primary(0)["pid"]):
+            for process in [local, other]:
+                print(file=process.stdin, flush=True)
+            select.select([other.stdout], [], [], 0.2)
+        assert other.stdout.readline() == "unmapped\n"
+        value = memory[-1:]
+    with expect_known_bug("LEASE1", is_race=True):
+        assert value == b"x"
 
 
 def test_a_write_above_the_transfer_limit_is_atomic(mount_points):

@@ -1,6 +1,7 @@
 """Calls that wait for other mounts while the kernel holds a lock or suspends writebacks."""
 
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
@@ -259,3 +260,28 @@ def test_writebacks_to_a_stopped_node_delay_no_other_file(start_cluster, tmp_pat
                 wait_until(lambda: get_error_number(fcntl.flock, other, mode) == 0, "the release")
                 assert writer.poll() is None
             assert writer.wait(timeout=60) == 0
+
+
+def test_a_store_into_one_of_many_stale_dirty_pages_is_not_lost_silently(single_node, tmp_path):
+    left, right, third = (tmp_path / name / "file" for name in ["left", "right", "third"])
+    size = 500 * mmap.PAGESIZE
+    with contextlib.ExitStack() as stack:
+        mount, *_ = (
+            stack.enter_context(mount_file_system(single_node, path.parent))
+            for path in [left, right, third]
+        )
+        left.write_bytes(b"x" * size)
+        local, other = (os.open(path, os.O_RDWR) for path in [left, right])
+        for descriptor in [other, local]:
+            stack.callback(get_error_number, os.close, descriptor)
+            memory = stack.enter_context(mmap.mmap(descriptor, 0))
+            memory[::mmap.PAGESIZE] = b"d" * 500
+        with ThreadPoolExecutor(1) as first, ThreadPoolExecutor(1) as second:
+            with pause_process(mount.pid):
+                extension = start_blocked_call(first, os.ftruncate, local, size)
+                truncation = second.submit(os.ftruncate, other, 0)
+                wait_until(lambda: third.stat().st_size == 0, "the truncation")
+            assert (extension.result(), truncation.result()) == (0, None)
+        memory[-1:] = b"x"
+        if get_error_number(memory.flush) != errno.EIO:
+            assert third.read_bytes()[-1:] == b"x"
