@@ -180,6 +180,7 @@ Task<> update_own_lease(Volume& volume, StoredReference lease,
 // What a wait with Announcement::blocks_acknowledgment has stored in its client's lease.
 struct BlockedLease {
   std::optional<uint32_t> partial_count;
+  PageState page_state = PageState::kPending;
   Deadline next_report_time;
 };
 
@@ -189,24 +190,23 @@ Task<> report_blocked_lease(Volume& volume, InodeId id, const Announcement& anno
   const std::optional<StoredReference> own = find_own_lease(volume, id);
   if (!own) co_return kDone;
   const std::vector<StoredReference> leases(1, *own);
-  std::optional<uint32_t> count;
-  PageState page_state = PageState::kPending;
   if (has_cycle) {
     const auto pending = co_await read_pending_announcements(volume, leases);
     if (pending[0].needs_refresh && pending[0].count != state.partial_count) {
-      page_state = co_await announcement.block_stale_pages();
-      if (page_state != PageState::kPending) count = state.partial_count = pending[0].count;
+      const PageState page_state = co_await announcement.block_stale_pages();
+      if (page_state != PageState::kPending) state = {pending[0].count, page_state};
     }
   }
-  if (!count && std::chrono::steady_clock::now() < state.next_report_time) co_return kDone;
+  if (std::chrono::steady_clock::now() < state.next_report_time) co_return kDone;
   state.next_report_time = std::chrono::steady_clock::now() + kProgressInterval;
-  const auto update = [address = leases[0].address, count, page_state](Transaction& transaction) {
+  // Another wait of this client can overwrite these fields, so each report repeats them.
+  const auto update = [address = leases[0].address, state](Transaction& transaction) {
     transaction.write({address, offsetof(Lease, is_blocked)}, view_bytes(uint8_t{1}));
     transaction.add({address, offsetof(Lease, progress_count)}, 1);
-    if (!count) return;
-    transaction.write({address, offsetof(Lease, partial_count)}, view_bytes(*count));
+    if (!state.partial_count) return;
+    transaction.write({address, offsetof(Lease, partial_count)}, view_bytes(*state.partial_count));
     transaction.write({address, offsetof(Lease, has_stale_pages)},
-                      view_bytes(page_state == PageState::kStale));
+                      view_bytes(state.page_state == PageState::kStale));
   };
   co_return co_await update_own_lease(volume, leases[0], update);
 }

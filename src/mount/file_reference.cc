@@ -3,7 +3,10 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
+
+#include "runtime/file_descriptor.h"
 
 namespace minitx::mount {
 namespace {
@@ -21,21 +24,21 @@ FileDescriptor open_by_node_id(const std::string& mount_point, uint64_t node_id)
 
 }  // namespace
 
-FileReference::FileReference(const FileLocation& location) {
-  for (const pid_t thread_id : location.thread_ids) {
-    const std::optional<std::string> path = find_descriptor_path(thread_id, location.file);
-    if (!path) continue;
-    descriptor_ = FileDescriptor(open(path->c_str(), O_PATH | O_CLOEXEC));
-    // The thread may have replaced its descriptor meanwhile.
-    if (is_same_file(get_path(), location.file)) return;
-  }
-  descriptor_ = open_by_node_id(location.mount_point, location.node_id);
-  // Another file system can cover the mount point.
-  if (!is_same_file(get_path(), location.file)) descriptor_ = {};
-}
-
-std::string FileReference::get_path() const {
-  return fmt::format("/proc/self/fd/{}", descriptor_.get());
+bool try_file_paths(const FileLocation& location,
+                    const std::function<bool(const std::string& path)>& action) {
+  const auto try_descriptor = [&](const FileDescriptor& descriptor) {
+    const std::string path = fmt::format("/proc/self/fd/{}", descriptor.get());
+    // Another file system can cover the mount point, and a thread can replace its descriptor.
+    return is_same_file(path, location.file) && action(path);
+  };
+  return std::ranges::any_of(location.thread_ids,
+                             [&](pid_t thread_id) {
+                               const std::optional<std::string> path =
+                                   find_descriptor_path(thread_id, location.file);
+                               return path && try_descriptor(FileDescriptor(
+                                                  open(path->c_str(), O_PATH | O_CLOEXEC)));
+                             }) ||
+         try_descriptor(open_by_node_id(location.mount_point, location.node_id));
 }
 
 }  // namespace minitx::mount

@@ -1,11 +1,11 @@
 // Lets the mount make system calls on one of its own files, for what no notification can do.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "mount/thread_status.h"
-#include "runtime/file_descriptor.h"
 
 namespace minitx::mount {
 
@@ -16,18 +16,10 @@ struct FileLocation {
   uint64_t node_id = 0;
 };
 
-// An O_PATH descriptor. It needs no lookup of a name, and so no lock of a directory.
-class FileReference {
- public:
-  // Needs a descriptor that /proc shows, or CAP_DAC_READ_SEARCH. Can send requests to the mount.
-  explicit FileReference(const FileLocation& location);
-
-  bool is_open() const { return descriptor_.is_open(); }
-  // Names no file unless is_open().
-  std::string get_path() const;
-
- private:
-  FileDescriptor descriptor_;
-};
+// Calls `action` with paths of the file until it returns true, and returns whether it did. A path
+// can be on a read-only bind mount. It needs no lookup of a name, and so no lock of a directory.
+// Needs CAP_DAC_READ_SEARCH, or a descriptor that /proc shows. Can send requests to the mount.
+bool try_file_paths(const FileLocation& location,
+                    const std::function<bool(const std::string& path)>& action);
 
 }  // namespace minitx::mount

@@ -306,6 +306,18 @@ fs::Task<> KernelCache::raise_size(NodePointer node, uint64_t size, uint64_t tru
   co_return co_await invalidate_pages(node);
 }
 
+fs::Task<> KernelCache::wait_for_inode_lock(NodePointer node) {
+  const uint64_t reply_count = node->kernel_size.forced_reply_count;
+  // fuse_reverse_inval_entry locks the inode before it finds that it is no directory.
+  const std::function<void()> notify = [session = session_, id = node->id] {
+    fuse_lowlevel_notify_inval_entry(session, id, "-", 1);
+  };
+  co_await run_on_other_thread(notify);
+  if (node->kernel_size.forced_reply_count == reply_count)
+    node->kernel_size.forced_size = UINT64_MAX;
+  co_return fs::kDone;
+}
+
 fs::Task<> KernelCache::wait_for_raised_size(NodePointer node) {
   return wait_while([node = std::move(node)] { return node->kernel_size.is_being_raised; },
                     std::chrono::steady_clock::now() + kRaiseTimeout);

@@ -63,6 +63,8 @@ class KernelCache {
   // Makes the kernel's size at least `size`, unless a truncation has run since that was read, when
   // `truncation_count` of them had finished. Has the precondition of invalidate_pages.
   fs::Task<> raise_size(NodePointer node, uint64_t size, uint64_t truncation_count);
+  // Confirms the reply of KernelSize::forced_size. No request may await it.
+  fs::Task<> wait_for_inode_lock(NodePointer node);
   // Await before the reply to a truncation, which raise_size must not undo.
   fs::Task<> wait_for_raised_size(NodePointer node);
 

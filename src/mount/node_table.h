@@ -71,6 +71,7 @@ struct KernelSize {
   void record_forced_reply(uint64_t size) {
     lower_min_size(size);
     pending_min_size = max_size = forced_size = size;
+    ++forced_reply_count;
   }
   // Call at a request that the kernel sends under the inode's lock. It has processed the reply to
   // the previous one.
@@ -89,6 +90,7 @@ struct KernelSize {
   // From a reply that the kernel may not have processed yet. It then sets this size whatever has
   // raised it since, and discards the dirty pages beyond it.
   uint64_t forced_size = UINT64_MAX;
+  uint64_t forced_reply_count = 0;
   // Among the replies since the last KernelCache::invalidate_attributes.
   uint64_t max_reply_size = 0;
   // The size before a truncation by another client that no getattr reply has reported, or 0.

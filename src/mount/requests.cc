@@ -48,16 +48,18 @@ void RequestTable::abandon_requests(Duration timeout) {
     if (now - request.progress_time_ >= timeout && !request.is_timeout_suspended_) {
       spdlog::error("a system call timed out: thread_id={} timeout_ms={}", request.caller_.pid,
                     timeout / std::chrono::milliseconds(1));
-      request.send_error(EIO);
+      abandon_request(request, EIO);
     } else if (is_caller_killed(request)) {
-      request.send_error(EINTR);
-    } else {
-      continue;
+      abandon_request(request, EINTR);
     }
-    request.is_abandoned_ = true;
-    request.abandoned_index_ = abandoned_count_++;
-    if (!request.updated_node_ids_.empty()) abandoned_updates_.push_back(&request);
   }
+}
+
+void RequestTable::abandon_request(Request& request, int error_number) {
+  request.send_error(error_number);
+  request.is_abandoned_ = true;
+  request.abandoned_index_ = abandoned_count_++;
+  if (!request.updated_node_ids_.empty()) abandoned_updates_.push_back(&request);
 }
 
 auto RequestTable::wait_for_next_abandoned_update() {

@@ -44,7 +44,10 @@ class Request {
   // See RequestTable::record_progress.
   void set_file(fuse_ino_t node_id) { file_node_id_ = node_id; }
   // Restarts the timeout.
-  void record_progress() { progress_time_ = std::chrono::steady_clock::now(); }
+  void record_progress(
+      std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now()) {
+    progress_time_ = time;
+  }
 
   // Calls one of the fuse_reply functions, unless the request has a reply already. Returns whether
   // the kernel got this reply.
@@ -104,6 +107,7 @@ class RequestTable {
   void record_progress(fuse_ino_t node_id);
   // Call periodically.
   void abandon_requests(Duration timeout);
+  void abandon_request(Request& request, int error_number);
 
   // Waits until no abandoned request updates one of `node_ids`, so that its update cannot overwrite
   // a later one, and records that `request` updates them. Fails if `request` is abandoned

@@ -48,8 +48,7 @@ Server::Server(fs::FileSystem& file_system, const MountOptions& options)
       kernel_cache_(file_system.get_volume().channel),
       writebacks_([this](QueuedWriteback writeback) {
         requests_.start_request(writeback.handle, [&](Request& request) {
-          return write_back(request, nodes_.get_node(writeback.file_node_id),
-                            std::move(writeback.data), writeback.offset);
+          return write_back(request, std::move(writeback));
         });
       }),
       reclaims_(file_system.get_volume().channel) {
@@ -165,7 +164,11 @@ Task<> Server::lower_kernel_size(NodePointer node, std::vector<pid_t> thread_ids
   std::optional<bool> is_lowered = false;
   const FileLocation location = get_file_location(*node, std::move(thread_ids));
   const std::function<void()> fetch_size = [&] {
-    is_lowered = fetch_kernel_size(FileReference(location).get_path());
+    is_lowered.reset();
+    try_file_paths(location, [&](const std::string& path) {
+      is_lowered = fetch_kernel_size(path);
+      return is_lowered.has_value();
+    });
   };
   const Clock::time_point start_time = Clock::now();
   while (is_lowered == false && Clock::now() - start_time < timeout) {
@@ -200,17 +203,15 @@ Task<> Server::reset_kernel_size(NodePointer node) {
   // This chown changes nothing. The kernel sends its request under the inode's lock, and never
   // discards the size in the reply.
   const std::function<void()> request_size = [&] {
-    is_reset = chown(FileReference(location).get_path().c_str(), -1, -1) == 0;
+    is_reset = try_file_paths(
+        location, [](const std::string& path) { return chown(path.c_str(), -1, -1) == 0; });
   };
   kernel_size.awaits_reset = true;
   (void)co_await kernel_cache_.run_on_other_thread(request_size).capture();
+  if (!is_reset) (void)co_await kernel_cache_.wait_for_inode_lock(node).capture();
   kernel_size.awaits_reset = false;
   if (std::exchange(kernel_size.is_being_reset, false)) ++kernel_size.finished_truncation_count;
-  if (!is_reset) {
-    // There is no reference, or it is on a read-only bind mount.
-    kernel_size.forced_size = UINT64_MAX;
-    co_return co_await lower_kernel_size(node, location.thread_ids, kLoweringTimeout);
-  }
+  if (!is_reset) co_return co_await lower_kernel_size(node, location.thread_ids, kLoweringTimeout);
   kernel_size.confirmed_reduction_count = kernel_size.reset_reduction_count;
   co_return kDone;
 }
@@ -257,7 +258,7 @@ Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_han
       co_await wait_for_forced_size(node, std::min(kLoweringTimeout, options_.timeout / 2));
     reply_attributes(request, *node, attributes);
   } else if (node->id == FUSE_ROOT_ID && is_own_thread(thread_id)) {
-    // A FileReference must not depend on the root's node.
+    // try_file_paths must not depend on the root's node.
     const struct stat values = make_stat(node->attributes);
     request.send_reply(fuse_reply_attr, &values, 0.0);
   } else {
@@ -420,6 +421,7 @@ Task<> Server::revalidate_writable_pages(NodePointer excluded_node) {
 
 void Server::run_periodic_tasks() {
   requests_.abandon_requests(options_.timeout);
+  writebacks_.start_expired_writebacks(options_.timeout);
   requests_.start_background_task(kernel_cache_.limit_page_copies());
   poll_all_leases();
   const Clock::time_point now = Clock::now();

@@ -251,7 +251,7 @@ class Server {
   Task<> wait_for_writebacks(NodePointer node);
   // Precondition: the caller holds the node's key of version_mutex_.
   Task<> drain_writebacks(NodePointer node);
-  Task<> write_back(Request& request, NodePointer node, Bytes data, off_t offset);
+  Task<> write_back(Request& request, QueuedWriteback queued);
   Task<> drop_pages_before_refresh(NodePointer node);
   // Await between the update of a write or an allocation and its reply. `is_displaced` says that
   // the bytes are not at the offset of the request.

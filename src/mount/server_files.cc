@@ -279,6 +279,11 @@ Task<> Server::finish_write(Request& request, NodePointer node, uint64_t end_off
 
 Task<uint64_t> Server::store_writeback(const Writeback& writeback) {
   const fs::InodeId inode = writeback.inode;
+  // Those of a file run in turn after a timeout, and each would delay the exit by another one.
+  if (is_stopping_ && uncertain_generations_.contains(inode.generation)) {
+    co_await file_system_.get_volume().channel.sleep_for(Duration::zero());
+    co_return fs::make_errno(ENOTCONN, "the mount is stopping");
+  }
   while (true) {
     const fs::Result<uint64_t> stored =
         co_await write_masked_bytes(file_system_.get_volume(), writeback).capture();
@@ -303,7 +308,10 @@ void Server::queue_writeback(QueuedWriteback writeback) {
   writebacks_.add_writeback(node_id, std::move(writeback));
 }
 
-Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t offset) {
+Task<> Server::write_back(Request& request, QueuedWriteback queued) {
+  const NodePointer node = nodes_.get_node(queued.file_node_id);
+  const Bytes& data = queued.data;
+  const off_t offset = queued.offset;
   const size_t length = data.size();
   const Bytes mask = node->page_copies.record_writeback(offset, data);
   const Writeback writeback = {
@@ -317,12 +325,13 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
   ++node->unfinished_writeback_count;
   // After a timeout the kernel may forget the node, and a later fsync must still find it.
   ++node->lookup_count;
-  const auto leave_queue = [this, node, has_left = std::make_shared<bool>(false)] {
+  const auto leave_queue = [this, node,
+                            has_left = std::make_shared<bool>(false)](bool has_timed_out) {
     if (!std::exchange(*has_left, true))
-      writebacks_.finish_writeback(node->get_inode().get_node_id());
+      writebacks_.finish_writeback(node->get_inode().get_node_id(), has_timed_out);
   };
   request.set_error_handler([node, length, leave_queue](Request& failed_request, int error_number) {
-    leave_queue();
+    leave_queue(/*has_timed_out=*/true);
     ++node->failed_writeback_count;
     node->last_writeback_error_number = error_number;
     // After an error, the kernel would end the next close without the flush that releases locks.
@@ -334,6 +343,9 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
     node->fail_next_flush(error_number);
     failed_request.send_reply(fuse_reply_write, length);
   });
+  request.record_progress(queued.progress_time);
+  if (Clock::now() - queued.progress_time >= options_.timeout)
+    requests_.abandon_request(request, EIO);
   {
     const fs::KeyedMutex::Guard guard = co_await version_mutex_.acquire(node->id);
     ++node->running_writeback_count;
@@ -345,6 +357,7 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
   const auto version_delta = co_await run_update(request, std::move(update), node).capture();
   --node->running_writeback_count;
   --node->unfinished_writeback_count;
+  leave_queue(/*has_timed_out=*/false);
   if (!version_delta.ok()) {
     // Any process may have taken the error of the timeout.
     if (request.is_abandoned()) uncertain_generations_.insert(node->get_inode().generation);
@@ -356,7 +369,6 @@ Task<> Server::write_back(Request& request, NodePointer node, Bytes data, off_t 
     if (node->running_notification_count > 0) record_refresh_progress(*node);
     node->page_copies.confirm_writeback(offset, length);
   }
-  leave_queue();
   request.suspend_timeout();
   co_return co_await reply_to_writeback(request, node, offset, length);
 }

@@ -165,10 +165,12 @@ Task<> Server::take_writeback_error(const Request& request, NodePointer node) {
   // A read that bypasses the page cache returns and clears that error, but leaves it for fsync.
   const FileLocation location = get_file_location(*node, {request.get_caller().pid});
   const std::function<void()> read_byte = [&] {
-    const FileReference file(location);
-    const FileDescriptor reader(::open(file.get_path().c_str(), O_RDONLY | O_CLOEXEC));
-    char byte = 0;
-    if (reader.is_open()) error_number = pread(reader.get(), &byte, 1, 0) < 0 ? errno : 0;
+    try_file_paths(location, [&](const std::string& path) {
+      const FileDescriptor reader(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+      char byte = 0;
+      if (reader.is_open()) error_number = pread(reader.get(), &byte, 1, 0) < 0 ? errno : 0;
+      return reader.is_open();
+    });
   };
   co_await kernel_cache_.run_on_other_thread(read_byte);
   if (!error_number) co_return kDone;

@@ -273,7 +273,10 @@ Task<> Server::link(Request& request, fuse_ino_t node_id, Name name) {
   co_await run_update(request, run_in_directory(std::move(update)), parent, node);
   co_await refresh_attributes(node);
   co_await reply_entry(request, std::move(name), node->attributes, node->link_target);
-  if (!request.is_abandoned()) node->kernel_size.forced_size = node->attributes.size;
+  if (!request.is_abandoned()) {
+    node->kernel_size.forced_size = node->attributes.size;
+    ++node->kernel_size.forced_reply_count;
+  }
   co_return kDone;
 }
 

@@ -630,3 +630,26 @@ def test_a_working_directory_keeps_its_path_after_a_timeout(start_cluster, tmp_p
         path = os.readlink(f"/proc/self/fd/{descriptor}")
         os.close(descriptor)
     assert path == str(directory)
+
+
+def test_an_msync_of_many_pages_fails_at_the_timeout(single_node, tmp_path):
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root):
+        (root / "file").write_bytes(bytes(150 * 8192))
+    script = """
+        import mmap, os, sys
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        memory[::8192] = b"m" * 150
+        input("stored\\n")
+        try:
+            memory.flush()
+        except OSError as error:
+            print(error.strerror)
+    """
+    with mount_file_system(single_node, root, "--timeout", "6s"):
+        with start_script(script, root / "file") as process:
+            assert process.stdout.readline() == "stored\n"
+            with pause_process(single_node.get_primary(0)["pid"]):
+                assert process.communicate("\n", timeout=60)[0] == "Input/output error\n"
+        retry_after_timeout(sync_path, root / "file")
+        assert retry_after_timeout((root / "file").read_bytes)[::8192] == b"m" * 150

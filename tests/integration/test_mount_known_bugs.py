@@ -124,22 +124,26 @@ def test_a_mapping_sees_a_munmap_during_a_large_writeback(single_node, mount_poi
         print("unmapped")
     """
     left, right = (root / "file" for root in mount_points)
-    os.truncate(left, 200 * mmap.PAGESIZE)
-    with (
-        open_descriptor(left, os.O_RDWR) as descriptor,
-        mmap.mmap(descriptor, 0) as memory,
-        start_script(script, left, 0) as local,
-        start_script(script, right, mmap.PAGESIZE - 1) as other,
-    ):
-        assert local.stdout.readline() == other.stdout.readline() == "stored\n"
-        with pause_process(single_node.get_primary(0)["pid"]):
-            for process in [local, other]:
-                print(file=process.stdin, flush=True)
-            select.select([other.stdout], [], [], 0.2)
-        assert other.stdout.readline() == "unmapped\n"
-        value = memory[-1:]
+    values = set()
+    for _ in range(10):
+        left, right = right, left
+        os.truncate(left, 0)
+        os.truncate(left, 200 * mmap.PAGESIZE)
+        with (
+            open_descriptor(left, os.O_RDWR) as descriptor,
+            mmap.mmap(descriptor, 0) as memory,
+            start_script(script, left, 0) as local,
+            start_script(script, right, mmap.PAGESIZE - 1) as other,
+        ):
+            assert local.stdout.readline() == other.stdout.readline() == "stored\n"
+            with pause_process(single_node.get_primary(0)["pid"]):
+                for process in [local, other]:
+                    print(file=process.stdin, flush=True)
+                select.select([other.stdout], [], [], 0.2)
+            assert other.stdout.readline() == "unmapped\n"
+            values.add(memory[-1:])
     with expect_known_bug("LEASE1", is_race=True):
-        assert value == b"x"
+        assert values == {b"x"}
 
 
 def test_a_write_above_the_transfer_limit_is_atomic(mount_points):

@@ -17,6 +17,7 @@ from mounts import (
     make_directory_on_node,
     map_without_descriptor,
     mount_file_system,
+    mount_in_pid_namespace,
     mount_twice,
     open_descriptor,
     pause_process,
@@ -352,7 +353,8 @@ def test_an_expired_mount_renews_its_leases_while_another_node_is_down(start_clu
         wait_until(lambda: all(sees_next_append() for _ in range(ROUND_COUNT)), "a new lease")
 
 
-def test_a_late_reply_to_utime_undoes_no_extension(single_node, tmp_path):
+@pytest.mark.parametrize("may_open_file", [True, False])
+def test_a_late_reply_to_utime_undoes_no_extension(single_node, tmp_path, may_open_file):
     script = """
         import os, sys
         os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
@@ -362,8 +364,12 @@ def test_a_late_reply_to_utime_undoes_no_extension(single_node, tmp_path):
             if sys.argv[1]:
                 os.utime(sys.argv[1])
     """
+    left, right = tmp_path / "left", tmp_path / "right"
     with (
-        mount_twice(single_node, tmp_path) as (left, right),
+        mount_file_system(single_node, left)
+        if may_open_file
+        else mount_in_pid_namespace(single_node, left, may_open_handles=False),
+        mount_file_system(single_node, right),
         open_descriptor(right / "file", os.O_RDWR | os.O_CREAT) as other,
         open_descriptor(left / "file") as local,
         contextlib.ExitStack() as stack,
