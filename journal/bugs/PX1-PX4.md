@@ -16,4 +16,4 @@ That alone failed the new test every time. The listener measured its use by the 
 
 **Test.** `test_idle_clients_leave_the_managers_to_replicas_and_commands`, `test_status_names_the_descriptor_limit_of_a_manager`.
 
-**A second cause.** With 1,024 clients at a limit of 1,024, the leader still closed the connection of `status` in some runs. A full server had 16 slots for handshakes but accepted 32 connections per pass, so the retries of refused clients displaced handshakes before their first byte was read. New connections now stay in the kernel's backlog until the oldest handshake has had 100 ms. A flood of silent connections thus limits a full server to 160 accepts per second. Test: `FullServerReadsTheFirstMessageOfEachConnectionOfABurst`.
+**A second cause.** With 1,024 clients at a limit of 1,024, the leader still closed the connection of `status` in some runs. A full server had 16 slots for handshakes but accepted 32 connections per pass, so the retries of refused clients displaced handshakes before their first byte was read. A full server now has a quarter of its reserve as slots, and leaves new connections in the kernel's backlog until the oldest handshake has had 1 s. With 100 ms, starved clients still displaced each other: 8 of 8 runs failed at a load average near 200. With 1 s, 1 of 6 did, for a reason that was not recorded. The cost: a flood of silent connections limits a server that is already full of clients to one accept per slot and second. Test: `FullServerReadsTheFirstMessageOfEachConnectionOfABurst`.

@@ -19,13 +19,13 @@ constexpr int kMaxAcceptsPerPass = 32;
 // For one connection to each other node, and for files.
 constexpr int kMaxReservedDescriptorCount = 2048;
 constexpr size_t kSpareDescriptorCount = 4;
-// A server that is full lets this many connections send their first message before it closes the
-// oldest.
-constexpr size_t kMinUnidentifiedCount = 16;
+// A server that is full lets this many connections, or a quarter of its reserve, send their first
+// message before it closes the oldest.
+constexpr int kMinUnidentifiedCount = 16;
 // Further connections wait in the kernel's backlog until the oldest has had this long. Otherwise
 // the retries of refused clients would displace every handshake, also those of replicas and
 // commands.
-constexpr Duration kMinHandshakeDuration = 100ms;
+constexpr Duration kMinHandshakeDuration = 1s;
 constexpr Duration kHandshakePollInterval = 1ms;
 constexpr Duration kAcceptRetryDelay = 50ms;
 
@@ -60,6 +60,8 @@ TcpListener::TcpListener(SocketSet& set, FileDescriptor descriptor, SocketCallba
       callback_(std::move(callback)),
       is_server_(is_server),
       first_reserved_descriptor_(get_first_reserved_descriptor()),
+      handshake_slot_count_(
+          std::max(kMinUnidentifiedCount, (getdtablesize() - first_reserved_descriptor_) / 4)),
       resume_timer_(set.get_loop()) {
   refill_spare_descriptors();
 }
@@ -76,13 +78,15 @@ void TcpListener::handle_events(uint32_t /*events*/) {
 }
 
 bool TcpListener::would_interrupt_handshake(TimePoint now) const {
-  return set_.get_unidentified_count() >= kMinUnidentifiedCount &&
+  // With a higher count, a flood and not the clients fill the server, and a wait would block them.
+  const size_t count = set_.get_unidentified_count();
+  return is_server_ && count > 0 && count <= handshake_slot_count_ &&
          now < set_.get_oldest_accept_time() + kMinHandshakeDuration &&
          !is_usable_descriptor(open_lowest_descriptor().get());
 }
 
 bool TcpListener::is_usable_descriptor(int descriptor) const {
-  const bool may_use_reserve = is_server_ && set_.get_unidentified_count() < kMinUnidentifiedCount;
+  const bool may_use_reserve = is_server_ && set_.get_unidentified_count() < handshake_slot_count_;
   return descriptor >= 0 &&
          (descriptor < first_reserved_descriptor_ ||
           (may_use_reserve &&

@@ -41,6 +41,7 @@ class TcpListener final : public Listener, private EventLoop::Watcher {
   SocketCallback callback_;
   const bool is_server_;
   const int first_reserved_descriptor_;
+  const size_t handshake_slot_count_;
   int highest_descriptor_ = 0;  // Of all accepted sockets.
   // Let a server accept a tool's connection when no descriptor is free.
   std::vector<FileDescriptor> spare_descriptors_;
