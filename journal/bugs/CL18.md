@@ -21,6 +21,12 @@ Two alternatives were rejected on paper. If `acknowledge_rollback` waits for the
 application mutex that both take. If the notice is visible but cannot be acknowledged yet, a thread can still handle its
 ids just before the callback records its result.
 
+The same fault was suspected for blocking threads that share a session, and was not reproduced. 16 Python threads got
+145,679 early results across 40 power losses. A notice named each of the 8,545 that were undone, and none was seen after
+its notice had been acknowledged. A thread can still be preempted as its call returns, while another acknowledges the
+notice. The library cannot tell that from a preemption just after the return, so the acknowledging thread must pass the
+ids on, as docs/api.md says.
+
 ## Cost
 
 A slow callback of an undone result delays the notice by its own duration. The cost in speed is not measured; the queues

@@ -16,10 +16,19 @@ builder.
 
 A read of the data map now also needs an operand that no public method sets, so the library refuses that offset too.
 
-One part stays open. A polled client still resolves names on threads:
-`getaddrinfo` blocks, so on the polling thread it would break the timeout of `connect` and make a failover wait for the
-name server. That needs an asynchronous resolver library. For the same reason it reads `cluster.toml` on a thread while
-no server answers ([APP5](APP5.md)).
+One part stays open. A polled client still resolves names on threads, and reads `cluster.toml` on one while no server
+answers ([APP5](APP5.md)). An NSS module has only a blocking function, so a lookup occupies the polling thread, another
+thread or another process. The three results below with a measurement come from a small C prototype on glibc 2.36.
+
+| Where the lookup runs | Result |
+|---|---|
+| On the polling thread | A silent name server breaks the timeouts of all calls. A lookup only in `connect` breaks its timeout, and misses moved and added hosts. |
+| In `getaddrinfo_a` | The process had two threads. |
+| In an asynchronous DNS library | It does not load NSS modules, so names from LDAP or mDNS would stop resolving. |
+| In a child that executes `getent` | Although it was cloned without an exit signal, the application got `SIGCHLD`, and its `wait` returned that child. |
+| In such a child without `exec` | While another thread of the application resolved names, 54 of 100 children hung until their limit of 2 s. |
+
+Each breaks more than the thread does.
 
 ## Cost
 

@@ -18,4 +18,5 @@ A marker concerns no node. Each leader appends at most 64, because the client's 
 one look the same to the node, and keeping every dead client's outcomes would fill its bound on retained bytes for good.
 A session also remembers only its last 65,536 unknown outcomes, for the same reason: an application that will ask later and one that
 never asks make the same calls until then, and the second must not exhaust its memory. Neither limit gives a wrong outcome.
+Expiring clients only when the node needs the space would make the first rarer, but not remove it. That is untried.
 `TransactionKnownBugTest.OutcomeIsKnownAfterALongDisconnection` is expected to fail.

@@ -27,3 +27,6 @@ off, found none in 15 minutes each on a busy machine. That is too few runs to re
 A later run of `reply` without the tolerance found one within minutes: a membership with an invalid address, followed by a refusal,
 aborted the client when it counted the refusing hosts. It now takes such an address for a host of its own
 (`MalformedMembershipTest.InvalidAddressAndARefusalStopNoClient`). Further such inputs are likely.
+
+Reading the code then found a third. A failure entry with a ballot above the last one made the replicas store that ballot, and their node never served again.
+The failure log now rejects the entry (`MalformedBallotTest`).

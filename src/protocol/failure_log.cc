@@ -168,6 +168,11 @@ StatusOr<std::vector<FailureEntry>> FailureLog::find_missing_entries(
                         "failure entry out of range: node_id={} max_node_count={}", entry.node_id,
                         kMaxNodeCount);
     }
+    if (entry.ballot > kMaxBallot && entry.node_id != kMarkerNodeId) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "failure entry out of range: ballot={} max_ballot={}", entry.ballot,
+                        kMaxBallot);
+    }
     if (!entry_hashes_.contains(compute_entry_hash(entry))) missing_entries.push_back(entry);
   }
   if (!is_rule_enabled(SafetyRule::kFailureLogMerge) && !missing_entries.empty() &&

@@ -123,7 +123,7 @@ class FailureLog {
 
   // Returns those of `entries` that this copy lacks. They follow the first `start_epoch` entries of
   // another copy, all of which this copy must have. Fails with kCorruption if an entry is invalid,
-  // and with kFailedPrecondition if start_epoch > get_epoch().
+  // kInvalidArgument if its ballot is, and kFailedPrecondition if start_epoch > get_epoch().
   StatusOr<std::vector<FailureEntry>> find_missing_entries(
       FailureEpoch start_epoch, std::span<const FailureEntry> entries) const;
   // Appends the result of find_missing_entries.
