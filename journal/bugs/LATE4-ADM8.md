@@ -1,4 +1,4 @@
-# LATE4, ADM8: a restart with the file of an overlapping `add-managers` gave two leaders
+# LATE4, ADM8: a restart with the file of an overlapping `add-managers` gave two leaders (LATE4 is partly open)
 
 **Found by** independent model-run tests of the managers' fixes and of the operator's tools.
 
@@ -10,8 +10,15 @@
 
 Requiring all members for the first election of a file's list was rejected without a test: A,D,E can all be present while B and C lead.
 
-Three cases remain, in which no disk that the manager reaches shows the other list to be in use: `replace --accept-data-loss` of managers that still run, copies of the directories at entirely new addresses, and an emptied or reverted directory together with a wrong file ([KB31](KB31.md)).
+**What no fix can decide.** In three cases, managers that reach no member of the old list elect a second leader. Each has a run with the same disks, files and messages that needs that leader.
+
+| The operator | In the other run |
+|---|---|
+| Moves a majority with `replace --accept-data-loss` although it runs behind a partition | That majority is destroyed. |
+| Starts copies of the directories at entirely new addresses | The original cluster is gone, and this is its move. |
+| Starts a manager on an emptied or reverted directory with a file from before `add-managers` ([KB31](KB31.md)) | `add-managers` never ran. |
 
 **Cost.** An address that is changed in the file without `replace` is ignored, and that manager exits.
 
 **Test.** `ConsensusTest.FileOfAnOverlappingAdditionIsIgnored`, `FileOfALargerAdditionIsIgnored`, `ManagerFromBeforeTwoMovesJoinsTwoEmptyManagers` and `test_stopped_manager_takes_two_moves_from_the_file`.
+`SecondListTest` has an expected failure for each remaining case.

@@ -10,7 +10,10 @@
 If the manager's log lacks that term, it stores the last possible LSN of that ballot as persisted, which no log reaches, and issues a higher ballot.
 The node then waits until an operator accepts the loss.
 
+**Regression (PROOF2).** An independent model-run test of this fix found that the forced recovery then aborted durable updates whose votes were open on the remaining disks.
+An abandoned term alone therefore no longer counts as an objection to half of the disks.
+
 **Cost.** After a deliberate revert of a whole cluster, a client that kept running stops each node that it has used until `force-recovery`. 8 bytes per claim, and no more in replies.
 
-**Test.** `RevertedClusterTest`, `ClientStopsAClusterThatIsRevertedAcrossSkippedBallots` and `test_client_detects_a_reverted_cluster_that_reuses_a_ballot`.
+**Test.** `RevertedClusterTest`, `ProofOfAnAbandonedTermAbortsNoUpdateWhoseVotesAreOpen`, `ClientStopsAClusterThatIsRevertedAcrossSkippedBallots` and `test_client_detects_a_reverted_cluster_that_reuses_a_ballot`.
 `FalseClaimDoesNotDelayTheNextElection` sends a valid proof with another term id.

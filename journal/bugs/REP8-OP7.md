@@ -14,6 +14,8 @@ it belongs to a [diverged history](FORCE3.md). The command is refused if the che
 
 **What no fix can decide.** If every server's copy of that failure entry is lost or absent too, the survivor's log equals that of a primary whose
 update was acknowledged as durable. The update then still commits.
+In that other run the followers receive the update, and then the same servers fail, before any failover. Since [LOCK1](LOCK1.md), the command needs the other nodes, which have the entry too.
+It does not wait for the node's own absent replica or an absent manager, because giving up an absent host is its purpose.
 
 **Cost.** One reload of the copy per truncation; not measured.
 

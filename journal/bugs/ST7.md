@@ -6,8 +6,8 @@
 
 **Cause.** Every name of `log-` and six or more digits was a segment. The contents cannot decide that, because a segment may start with zeros or a torn frame.
 
-**Fix.** Segments are named `log-000001.segment`. At its first start on an older directory, a replica renames the files that hold a frame of its log, and leaves all others.
+**Fix.** Segments are named `log-000001.segment`. At its first start on an older directory, a replica renames the files that hold a frame of its log or [only zeros](LOG3.md), and leaves all others.
 
-**Cost.** That start reads the log twice. One prewritten file of zeros, of at most 16 MiB, can remain under its old name.
+**Cost.** That start reads the log twice.
 
 **Test.** `FileFaultTest.DatedLogFileIsKept`. `test_compatibility.py` covers the migration.

@@ -8,6 +8,6 @@
 
 **Fix.** A restart waits for every node that this leader did not add, and for those that only its `cluster.toml` lists. A first start also waits for every manager whose state is not merged.
 
-**Cost.** A new cluster serves only once all its managers have started. After a change of the leader, a node that was added but never started makes restarts wait too; an independent model-run test reported that as LOCK3. The wait is needless if the managers' state is merged, which is not exploited.
+**Cost.** A new cluster serves only once all its managers have started. A node that was added but never started can make restarts wait too: [LOCK3](LOCK3.md).
 
 **Test.** `OldDiskTest.EmptiedManagerWaitsForAPeerOfWhichItHasNoRecord`, `OldDiskTest.RestartWaitsForAPeerThatOnlyTheClusterFileLists` and `ManagerWitnessTest.RepeatedFirstStartWaitsForTheLastManager`.

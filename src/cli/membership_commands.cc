@@ -110,6 +110,11 @@ Status add_managers(const MembershipOptions& options, MembershipEditor& editor) 
   MINITX_RETURN_IF_ERROR(
       place_managers(hosts, get_parent_directory(config.managers.front().data_directory),
                      editor.create_allocator(), config));
+  MINITX_RETURN_IF_ERROR(editor.validate_change(config));
+  MINITX_RETURN_IF_ERROR(
+      editor.get_client()
+          .apply_change(RecordManagers{.added_addresses = list_manager_addresses(config.managers)})
+          .status());
   MINITX_RETURN_IF_ERROR(editor.save_managers(config.managers));
   std::vector<ClusterProcess> added = list_processes(config);
   std::erase_if(added, [](const auto& process) { return !process.is_manager() || !process.index; });

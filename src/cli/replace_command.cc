@@ -12,6 +12,7 @@
 #include "config/address.h"
 #include "config/files.h"
 #include "config/text.h"
+#include "control/former_managers.h"
 #include "control/quorum.h"
 #include "control/replacement_rule.h"
 #include "server/address_space.h"
@@ -200,8 +201,13 @@ class Replacer {
   }
 
   // `config` has the new list of managers. On etcd, any list has at most one leader.
-  Status request_approval(const ClusterConfig& config) {
-    if (!config.etcd_endpoints.empty()) return {};
+  Status request_approval(const ClusterConfig& config, const ManagerConfig& moved_manager) {
+    if (!config.etcd_endpoints.empty()) {
+      AdministrationClient& client = editor_.get_client();
+      if (!client.poll_managers().has_leader()) return {};
+      return client.apply_change(RecordManagers{.former_addresses = moved_manager.former_addresses})
+          .status();
+    }
     if (config.managers.size() == 1) {
       MINITX_RETURN_IF_ERROR(check_manager_list(editor_.get_config(), survey_));
       return options_.accepts_data_loss ? Status()
@@ -225,6 +231,23 @@ class Replacer {
         status.message());
   }
 
+  // The file may be older than earlier moves of `manager`, whose addresses the replicas know.
+  void record_former_addresses(const ClusterProcess& manager, ClusterConfig& config) {
+    const auto record_address = [&](const std::string& address) {
+      for (const ManagerConfig& entry : config.managers) {
+        if (entry.address == address || std::ranges::count(entry.former_addresses, address) != 0)
+          return;
+      }
+      config.managers[manager.index].former_addresses.push_back(address);
+    };
+    record_address(manager.address);
+    if (survey_.managers_by_replica.empty()) survey_ = editor_.survey_replicas();
+    std::ranges::for_each(get_former_managers(survey_.membership), record_address);
+    for (const auto& [replica_address, addresses] : survey_.managers_by_replica) {
+      if (addresses.size() == config.managers.size()) record_address(addresses[manager.index]);
+    }
+  }
+
   // Returns whether the new manager has started. It needs no copy of the old one's directory.
   StatusOr<bool> replace_manager(ClusterProcess manager) {
     // Increasing ports avoid the manager's former addresses, also in a later move in which no
@@ -235,13 +258,11 @@ class Replacer {
                             plan_replacement(manager, allocate_address));
     ClusterConfig config = editor_.get_config();
     ManagerConfig& entry = config.managers[manager.index];
-    if (config.managers.size() > 1 && config.etcd_endpoints.empty()) {
-      entry.former_addresses.push_back(entry.address);
-    }
     entry.address = destination.address;
+    if (config.managers.size() > 1) record_former_addresses(manager, config);
     entry.data_directory = destination.data_directory;
     MINITX_RETURN_IF_ERROR(editor_.validate_change(config));
-    MINITX_RETURN_IF_ERROR(request_approval(config));
+    MINITX_RETURN_IF_ERROR(request_approval(config, entry));
     MINITX_RETURN_IF_ERROR(editor_.save_managers(std::move(config.managers)));
     record_move(manager, destination);
     editor_.announce_managers();

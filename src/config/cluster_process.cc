@@ -33,10 +33,15 @@ std::vector<ClusterProcess> list_processes(const ClusterConfig& config) {
 uint16_t get_proxy_port(const ClusterConfig& config) {
   if (config.settings.proxy_port) return *config.settings.proxy_port;
   uint16_t lowest_port = UINT16_MAX;
-  for (const ClusterProcess& process : list_processes(config)) {
-    if (const auto address = split_address(process.address); address.ok()) {
+  const auto include_address = [&](const std::string& text) {
+    if (const auto address = split_address(text); address.ok()) {
       lowest_port = std::min(lowest_port, address->port);
     }
+  };
+  for (const ClusterProcess& process : list_processes(config)) include_address(process.address);
+  // A manager's port rises with each move, and the running proxies keep theirs.
+  for (const ManagerConfig& manager : config.managers) {
+    std::ranges::for_each(manager.former_addresses, include_address);
   }
   return lowest_port - 1;
 }

@@ -149,6 +149,16 @@ struct StoreEvidence {
   MINITX_FIELDS(failure_entries, known_lsns, memberships)
 };
 
+// Tells the leader of manager addresses that its consensus does not know. Answered by ChangeReply.
+struct RecordManagers {
+  static constexpr MessageType kType = 203;
+  // Of managers that have not connected yet. This leader gives none of them to a replica.
+  std::vector<std::string> added_addresses;
+  // Of replaced managers on etcd. Such a manager exits if it becomes the leader.
+  std::vector<std::string> former_addresses;
+  MINITX_FIELDS(added_addresses, former_addresses)
+};
+
 // Appends a failure entry with kMarkerNodeId.
 struct AppendMarker {
   static constexpr MessageType kType = 201;

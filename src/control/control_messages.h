@@ -48,8 +48,13 @@ struct Report {
   bool requests_hand_over = false;
   // Of a follower with requests_hand_over: it forms a majority with the followers that it reaches.
   bool reaches_follower_majority = false;
+  // The persisted LSN at the last CurrentBallot. Unlike the log, a process with reverted memory
+  // cannot advance it before the manager has answered.
+  Lsn heartbeat_lsn = 0;
+  // The primary's heartbeat_lsn was below one that it had reported in this ballot.
+  bool is_memory_reverted = false;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, consistent_lsn, term_id, terms,
-                requests_hand_over, reaches_follower_majority)
+                requests_hand_over, reaches_follower_majority, heartbeat_lsn, is_memory_reverted)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
@@ -60,7 +65,10 @@ struct CurrentBallot {
   bool is_confirmed = false;
   // The logs of a majority have diverged from the receiver's, which may therefore be replaced.
   bool is_outvoted = false;
-  MINITX_FIELDS(ballot, is_confirmed, is_outvoted)
+  // The highest Report::heartbeat_lsn that the receiver has sent as a serving primary. The receiver
+  // compares it, because the manager cannot tell a delayed report from that of a reverted process.
+  Lsn heartbeat_lsn = 0;
+  MINITX_FIELDS(ballot, is_confirmed, is_outvoted, heartbeat_lsn)
 };
 
 // Removes the records after `surviving_lsn` from a fenced replica whose log still ends at

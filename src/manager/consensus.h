@@ -50,6 +50,10 @@ class Consensus final : private ManagerPeers::Observer {
   std::vector<std::string> list_lagging_managers() const;
   // Returns the address of a manager that may have stored more than this one, or nullptr.
   const std::string* find_unmerged_manager() const;
+  // The leader calls this once it has stored a node that it has added itself.
+  void record_added_node(NodeId node_id);
+  // Returns whether this leader has every change that was stored since the node was added.
+  bool has_complete_history(NodeId node_id) const;
 
  private:
   // The leader's view of another manager.

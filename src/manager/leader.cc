@@ -36,11 +36,14 @@ Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
       replicas_(options, scheduler, keeper),
       subscribers_(scheduler, replicas_.get_old_disk_detector()),
       marker_timer_(scheduler) {
-  if (consensus == nullptr) return;
-  Membership membership = keeper.get_state().membership;
-  if (!add_former_managers(consensus->get_list().former_addresses, membership)) return;
+  if (consensus != nullptr) store_former_managers(consensus->get_list().former_addresses);
+}
+
+void Leader::store_former_managers(std::span<const std::string> addresses) {
+  Membership membership = keeper_.get_state().membership;
+  if (!add_former_managers(addresses, membership)) return;
   ++membership.version;
-  keeper.modify_state().membership = std::move(membership);
+  keeper_.modify_state().membership = std::move(membership);
 }
 
 void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
@@ -116,8 +119,10 @@ Status Leader::check_confirmation() const {
 }
 
 Status Leader::check_manager_addresses(const Membership& membership) const {
-  if (consensus_ == nullptr) return {};
-  for (const std::string& address : consensus_->get_list().addresses) {
+  std::vector<std::string> addresses = added_manager_addresses_;
+  if (consensus_ != nullptr)
+    std::ranges::copy(consensus_->get_list().addresses, std::back_inserter(addresses));
+  for (const std::string& address : addresses) {
     if (!has_replica(membership, address) || has_replica(keeper_.get_state().membership, address)) {
       continue;
     }
@@ -171,6 +176,14 @@ Status Leader::handle_request(ChannelId id, const StoreEvidence& request) {
     replicas_.get_old_disk_detector().store_persisted_lsns();
     keeper_.run_when_stored([this, id, status = get_cluster_status()] { send_reply(id, status); });
   });
+  return {};
+}
+
+Status Leader::handle_request(ChannelId id, const RecordManagers& request) {
+  MINITX_RETURN_IF_ERROR(check_adoption());
+  std::ranges::copy(request.added_addresses, std::back_inserter(added_manager_addresses_));
+  store_former_managers(request.former_addresses);
+  reply_when_stored(id);
   return {};
 }
 
@@ -273,7 +286,7 @@ bool Leader::handle_tool_message(ChannelId id, ByteView message) {
                              get_message_type(message));
   if (!std::exchange(tool.has_request, true)) {
     dispatch_message<GetClusterStatus, ForceRecovery, AppendMarker, ReplaceReplica, AddNodes,
-                     EnlargeNode, StoreEvidence>(
+                     EnlargeNode, StoreEvidence, RecordManagers>(
         message, [&](const auto& request) { status = handle_request(id, request); });
   }
   if (!status.ok()) send_refusal(tool.channel.get_connection(), status);

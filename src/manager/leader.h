@@ -20,6 +20,7 @@ class Leader {
   void handle_stored_change(const StateChange& change);
   ClusterStatus get_cluster_status() const;
   ReplicaDirectory& get_replicas() { return replicas_; }
+  void store_former_managers(std::span<const std::string> addresses);
 
  private:
   using ChannelId = uint64_t;
@@ -35,6 +36,7 @@ class Leader {
   Status handle_request(ChannelId id, const ForceRecovery& request);
   Status handle_request(ChannelId id, const AppendMarker& request);
   Status handle_request(ChannelId id, const StoreEvidence& request);
+  Status handle_request(ChannelId id, const RecordManagers& request);
   Status handle_request(ChannelId id, const AddNodes& request);
   template <typename MembershipRequest>
   Status handle_request(ChannelId id, const MembershipRequest& request);
@@ -60,6 +62,7 @@ class Leader {
   SubscriberSet subscribers_;
   ChannelId next_channel_id_ = 0;
   std::map<ChannelId, Tool> tools_;
+  std::vector<std::string> added_manager_addresses_;
   FailureEpoch highest_client_epoch_ = 0;
   size_t repaired_marker_count_ = 0;
   Timer marker_timer_;

@@ -168,6 +168,12 @@ class Manager::Implementation final : public StateKeeper::Observer,
       replacement_detector_.emplace(config_.cluster_id, address_, options_, scheduler_, network_,
                                     keeper_, leader_->get_replicas());
     }
+    if (!replicated_store_) {
+      // `replace` may have reached no leader.
+      for (const ManagerConfig& manager : config_.managers) {
+        leader_->store_former_managers(manager.former_addresses);
+      }
+    }
     leader_->get_replicas().get_old_disk_detector().set_witnesses(get_consensus(), config_);
     if (on_stopped_) leader_->get_replicas().prepare_stop();
     watchers_.announce_leadership();

@@ -150,8 +150,7 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   replica.report_time = scheduler_.get_time();
   if (index == 0) update_failback_count(report.status);
   detect_lag(replica.report.status);
-  replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_,
-                                      is_outvoted(replica.report, list_reports())});
+  send_ballot(index);
   detector_.raise_persisted_lsn(node_id_, report.status.persisted_lsn);
   detector_.record_presence(node_id_, has_reporting_quorum());
   if (old_status.is_serving && !report.status.is_serving) {
@@ -168,6 +167,8 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
     // A log shrinks only with the memory of its process. The election then checks every copy.
     if (report.status.last_lsn < primary_persisted_lsn_) start_election();
     primary_persisted_lsn_ = std::max(primary_persisted_lsn_, report.status.persisted_lsn);
+    heartbeat_lsns_[index] = std::max(heartbeat_lsns_[index], report.heartbeat_lsn);
+    if (report.is_memory_reverted) detector_.record_reverted_ballot(node_id_, report.status.ballot);
   }
   advance();
 }
@@ -210,11 +211,16 @@ void NodeSupervisor::confirm_ballot() {
 
 void NodeSupervisor::announce_ballot() {
   announced_ballot_ = get_stored_ballot();
-  for (ReplicaView& replica : replicas_) {
-    if (replica.channel == nullptr) continue;
-    replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_,
-                                        is_outvoted(replica.report, list_reports())});
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    if (replicas_[index].channel != nullptr) send_ballot(index);
   }
+}
+
+void NodeSupervisor::send_ballot(size_t index) {
+  const ReplicaView& replica = replicas_[index];
+  replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_,
+                                      is_outvoted(replica.report, list_reports()),
+                                      heartbeat_lsns_[index]});
 }
 
 bool NodeSupervisor::is_hand_over_requested() const {
@@ -335,8 +341,11 @@ bool NodeSupervisor::has_old_primary() const {
   const std::optional<size_t> index = find_primary();
   if (index && replicas_[*index].report.awaits_failure_entry &&
       get_entry_ballot() < get_stored_ballot()) {
-    return keeper_.get_state().failure_log.get_accepted_ballot(
-               node_id_, AcceptanceScope::kDependencies) < get_stored_ballot() &&
+    const AcceptanceScope scope = detector_.has_only_reverted_ballot(node_id_)
+                                      ? AcceptanceScope::kWitnesses
+                                      : AcceptanceScope::kDependencies;
+    return keeper_.get_state().failure_log.get_accepted_ballot(node_id_, scope) <
+               get_stored_ballot() &&
            detector_.find_missing_updates(node_id_, replicas_[*index].report.end_lsn).has_value();
   }
   return detector_.has_confirmed_loss(node_id_);
@@ -555,8 +564,11 @@ Status NodeSupervisor::check_truncation(size_t index, Lsn surviving_lsn) const {
 
 AcceptanceScope NodeSupervisor::choose_acceptance_scope(
     const ForceRecovery& request, std::span<const ReplicaStatus> statuses) const {
+  // The disks are then one consistent state, whose open votes may belong to acknowledged updates.
+  const bool is_only_reverted =
+      has_blocking_copies(statuses) && detector_.has_only_reverted_ballot(node_id_);
   if (request.has_old_disks || request.is_node_lost ||
-      find_missing_updates(statuses, find_quorum(statuses, true))) {
+      (!is_only_reverted && find_missing_updates(statuses, find_quorum(statuses, true)))) {
     return AcceptanceScope::kDependencies;
   }
   if (has_blocking_copies(statuses)) return AcceptanceScope::kWitnesses;

@@ -122,6 +122,7 @@ class NodeSupervisor {
   void confirm_state();
   void confirm_ballot();
   void announce_ballot();
+  void send_ballot(size_t index);
   void append_failure_entry();
   void start_election();
   void finish_election();
@@ -170,6 +171,8 @@ class NodeSupervisor {
   Ballot finished_ballot_ = 0;
   // The highest that a serving primary has reported itself.
   Lsn primary_persisted_lsn_ = 0;
+  // By replica index: CurrentBallot::heartbeat_lsn. It outlasts the replica's connection.
+  std::vector<Lsn> heartbeat_lsns_ = std::vector<Lsn>(replicas_.size());
   std::optional<ForcedRecovery> forced_recovery_;
 
   // The ballot that this manager issued and has given to no replica yet, or 0.

@@ -28,6 +28,7 @@ OldDiskDetector::OldDiskDetector(const ManagerOptions& options, Scheduler& sched
 
 void OldDiskDetector::add_node(NodeId node_id, bool is_inherited) {
   nodes_.push_back({.is_inherited = is_inherited});
+  if (!is_inherited && consensus_ != nullptr) consensus_->record_added_node(node_id);
   if (!is_rule_enabled(SafetyRule::kStoredPersistedLsn)) return;
   raise_persisted_lsn(node_id, keeper_.get_stored_state().ballots[node_id].persisted_lsn);
 }
@@ -113,7 +114,9 @@ bool OldDiskDetector::awaits_answer(NodeId node_id, const Consultation& consulta
 }
 
 bool OldDiskDetector::may_have_served(NodeId node_id) const {
-  return nodes_[node_id].is_inherited || get_failure_log().find_latest_entry(node_id) != nullptr;
+  if (get_failure_log().find_latest_entry(node_id) != nullptr) return true;
+  return nodes_[node_id].is_inherited &&
+         (consensus_ == nullptr || !consensus_->has_complete_history(node_id));
 }
 
 std::optional<NodeId> OldDiskDetector::find_absent_node(NodeId node_id) const {
@@ -201,6 +204,11 @@ void OldDiskDetector::record_reverted_ballot(NodeId node_id, Ballot ballot) {
   Ballot& issued_ballot = keeper_.modify_state().ballots[node_id].ballot;
   issued_ballot = std::clamp(ballot + 1, issued_ballot, kMaxBallot);
   poll_replicas_(node_id, [] {});
+}
+
+bool OldDiskDetector::has_only_reverted_ballot(NodeId node_id) const {
+  return get_lsn_index(nodes_[node_id].persisted_lsn) == kMaxLsnIndex &&
+         !has_unaccepted_reuse(get_failure_log(), node_id);
 }
 
 bool OldDiskDetector::has_unknown_term(const DataLossClaim& claim) const {

@@ -30,7 +30,7 @@ class OldDiskDetector {
                   PollFunction poll_replicas);
 
   // `consensus` is null with etcd, and otherwise must outlive the detector.
-  void set_witnesses(const Consensus* consensus, const ClusterConfig& config) {
+  void set_witnesses(Consensus* consensus, const ClusterConfig& config) {
     consensus_ = consensus;
     file_node_count_ = config.nodes.size();
     prover_.emplace(config);
@@ -49,6 +49,8 @@ class OldDiskDetector {
   // The node's log lacks records of `ballot` whose LSNs it may have used again. Stops the node
   // until an operator accepts the loss.
   void record_reverted_ballot(NodeId node_id, Ballot ballot);
+  // Returns whether record_reverted_ballot has supplied the only evidence against the node's log.
+  bool has_only_reverted_ballot(NodeId node_id) const;
   Lsn get_persisted_lsn(NodeId node_id) const { return nodes_[node_id].persisted_lsn; }
   // These skip the delay of persisted_lsn_store_interval.
   void store_persisted_lsn(NodeId node_id);
@@ -106,7 +108,7 @@ class OldDiskDetector {
 
   const ManagerOptions& options_;
   StateKeeper& keeper_;
-  const Consensus* consensus_ = nullptr;
+  Consensus* consensus_ = nullptr;
   PollFunction poll_replicas_;
   std::vector<NodeEvidence> nodes_;
   size_t file_node_count_ = 0;

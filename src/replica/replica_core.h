@@ -140,6 +140,9 @@ class ReplicaCore final : private LocalCopy::Observer,
   // ballot_ is at least what the manager had issued when this process started (S14).
   bool has_current_ballot_ = false;
   bool is_outvoted_ = false;  // See CurrentBallot.
+  // See Report::heartbeat_lsn and Report::is_memory_reverted.
+  Lsn heartbeat_lsn_ = 0;
+  Ballot reverted_ballot_ = 0;
   // A stopping replica keeps its role until it is exiting.
   bool is_stopping_ = false;
   bool is_exiting_ = false;

@@ -66,6 +66,12 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
   if (current.ballot > kMaxBallot) return false;
   raise_ballot(current.ballot);
   is_outvoted_ = current.is_outvoted;
+  if (primary_ && get_lsn_ballot(current.heartbeat_lsn) == ballot_ &&
+      heartbeat_lsn_ < current.heartbeat_lsn &&
+      std::exchange(reverted_ballot_, ballot_) != ballot_) {
+    manager_.schedule_report();
+  }
+  heartbeat_lsn_ = std::max(heartbeat_lsn_, copy_.get_persisted_lsn());
   has_current_ballot_ = has_current_ballot_ || current.is_confirmed;
   report_data_losses();
   return true;
@@ -304,6 +310,8 @@ Report ReplicaCore::create_report() {
   report.requests_hand_over =
       primary_ ? primary_->requests_hand_over() : follower_.is_hand_over_requested();
   report.reaches_follower_majority = follower_prober_.has_majority();
+  report.heartbeat_lsn = heartbeat_lsn_;
+  report.is_memory_reverted = primary_ && reverted_ballot_ == ballot_;
   return report;
 }
 

@@ -187,8 +187,9 @@ using DirectoryStream = std::unique_ptr<DIR, DirectoryCloser>;
 class LinuxDisk final : public Disk {
  public:
   LinuxDisk(EventLoop& loop, std::string directory, DirectoryStream stream, OpenMode mode,
-            DirectoryOwner owner)
+            DirectoryOwner owner, std::function<bool()> may_recreate)
       : loop_(loop),
+        may_recreate_(std::move(may_recreate)),
         owner_(owner),
         directory_(std::move(directory)),
         stream_(std::move(stream)),
@@ -220,6 +221,7 @@ class LinuxDisk final : public Disk {
   }
 
   void create_file(const std::string& name, DiskCallback callback) override {
+    if (may_recreate_) recreate_removed_directory();
     operations_.start_operation(
         [this, name] {
           FileDescriptor descriptor =
@@ -292,7 +294,27 @@ class LinuxDisk final : public Disk {
  private:
   std::string get_path(const std::string& name) const { return directory_ + "/" + name; }
 
+  // After a failure, create_file fails with kNotFound, and its next call tries again.
+  void recreate_removed_directory() {
+    struct stat attributes {};
+    if (fstat(descriptor_, &attributes) != 0 || attributes.st_nlink != 0 ||
+        lstat(directory_.c_str(), &attributes) == 0 || !may_recreate_() ||
+        !create_directory(directory_, owner_, S_IRWXU).ok()) {
+      return;
+    }
+    const FileDescriptor directory(open_path(directory_, O_RDONLY | O_DIRECTORY));
+    // dup3 also redirects stream_ and the operations on worker threads.
+    if (flock(directory.get(), LOCK_EX | LOCK_NB) != 0 ||
+        (ring_ != nullptr && !ring_->replace_directory(directory.get())) ||
+        dup3(directory.get(), descriptor_, O_CLOEXEC) < 0) {
+      rmdir(directory_.c_str());
+      return;
+    }
+    spdlog::warn("the removed data directory is created again: path={}", directory_);
+  }
+
   EventLoop& loop_;
+  const std::function<bool()> may_recreate_;
   const DirectoryOwner owner_;
   const std::string directory_;
   // It stays open, so that list_files needs no descriptor.
@@ -323,7 +345,8 @@ Status lock_directory(int descriptor, const std::string& directory, OpenMode mod
 }  // namespace
 
 StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& directory,
-                                          OpenMode mode, DirectoryOwner owner) {
+                                          OpenMode mode, DirectoryOwner owner,
+                                          std::function<bool()> may_recreate) {
   if (mode == OpenMode::kCreateIfMissing) {
     MINITX_RETURN_IF_ERROR(create_directory(directory, owner, S_IRWXU));
   }
@@ -331,8 +354,8 @@ StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& di
   DirectoryStream stream(descriptor < 0 ? nullptr : fdopendir(descriptor));
   if (stream == nullptr) return make_system_error("open data directory", directory);
   MINITX_RETURN_IF_ERROR(lock_directory(dirfd(stream.get()), directory, mode));
-  return std::unique_ptr<Disk>(
-      std::make_unique<LinuxDisk>(loop, directory, std::move(stream), mode, owner));
+  return std::unique_ptr<Disk>(std::make_unique<LinuxDisk>(loop, directory, std::move(stream), mode,
+                                                           owner, std::move(may_recreate)));
 }
 
 }  // namespace minitx

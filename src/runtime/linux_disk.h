@@ -1,6 +1,7 @@
 // The Disk of a real process: direct I/O that completes on the event loop.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -14,9 +15,12 @@ namespace minitx {
 // file. OpenMode::kCreateIfMissing durably creates the directory and its parents.
 // Disks with OpenMode::kReadOnly share the lock.
 // Fails with kNotFound if it is missing, and with kFailedPrecondition if it stays locked for 2 s.
+// If the directory is removed, create_file creates it again, provided that its path is free and
+// `may_recreate` returns true.
 // `loop` must outlive the disk, and the disk its files.
 StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& directory,
                                           OpenMode mode,
-                                          DirectoryOwner owner = DirectoryOwner::kCaller);
+                                          DirectoryOwner owner = DirectoryOwner::kCaller,
+                                          std::function<bool()> may_recreate = nullptr);
 
 }  // namespace minitx

@@ -22,6 +22,10 @@ class WriteRing final : private EventLoop::Watcher {
   static StatusOr<std::unique_ptr<WriteRing>> create(EventLoop& loop, int directory_descriptor);
   ~WriteRing() override;
 
+  // Keeps `directory_descriptor` in place of the previous one. Returns whether that has succeeded.
+  bool replace_directory(int directory_descriptor) {
+    return io_uring_register_files_update(&ring_, 0, &directory_descriptor, 1) == 1;
+  }
   bool has_capacity() const { return requests_.size() < kMaxRequestCount; }
   // Never waits for the disk. Precondition: has_capacity().
   void write_and_sync(int descriptor, uint64_t offset, ByteView data, Callback callback);

@@ -1,6 +1,7 @@
 #include "server/server.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
@@ -59,8 +60,9 @@ class Server {
                                                   [this](int number) { handle_signal(number); }));
     MINITX_ASSIGN_OR_RETURN(lock_, acquire_process_lock(process_));
     protect_data_directory(process_);
-    MINITX_ASSIGN_OR_RETURN(disk_, open_disk(*loop_, process_.data_directory,
-                                             OpenMode::kCreateIfMissing, DirectoryOwner::kParent));
+    MINITX_ASSIGN_OR_RETURN(
+        disk_, open_disk(*loop_, process_.data_directory, OpenMode::kCreateIfMissing,
+                         DirectoryOwner::kParent, [this] { return may_recreate_directory(); }));
     MINITX_ASSIGN_OR_RETURN(network_,
                             create_process_network(*loop_, config_, Credential::kCluster));
     if (!config_.credentials_directory.empty()) {
@@ -78,6 +80,14 @@ class Server {
   }
 
  private:
+  // The memory of a sole replica is then the only copy. While the lock file exists, no other server
+  // can have the path.
+  bool may_recreate_directory() const {
+    struct stat attributes {};
+    return process_.node_id && config_.nodes[*process_.node_id].replicas.size() == 1 &&
+           fstat(lock_.get(), &attributes) == 0 && attributes.st_nlink != 0;
+  }
+
   Status start_manager() {
     if (config_.etcd_endpoints.empty()) {
       store_ = create_file_state_store(*loop_, *disk_);

@@ -13,6 +13,21 @@ namespace {
 // The size of a read, in units of span_bytes.
 constexpr uint64_t kReadSpanCount = 4;
 
+// A start needs a free segment, and a full disk has no space for a new one.
+bool is_prewritten_legacy_segment(const std::string& name, File& file) {
+  const uint64_t size = file.get_size();
+  if (!name.starts_with("log-0") || size == 0 || size % kDiskBlockBytes != 0) return false;
+  AlignedBuffer buffer;
+  for (uint64_t offset = 0; offset < size; offset += buffer.get_size()) {
+    constexpr uint64_t kReadBytes = 1 << 20;
+    if (!file.read_blocking(offset, buffer.reset(std::min(kReadBytes, size - offset))).ok() ||
+        buffer.get_view().find_first_not_of('\0') != ByteView::npos) {
+      return false;
+    }
+  }
+  return true;
+}
+
 class LogScanner {
  public:
   LogScanner(Disk& disk, const LogAnchor& anchor, const NewestSegment& newest_segment,
@@ -79,7 +94,9 @@ class LogScanner {
     const std::optional<FrameHeader> header =
         decode_frame_header(block.get_view(), anchor_.log_id, 0);
     LogSegment segment{name, round_up_to_block(file->get_size())};
-    if (header && !is_segment_name(name)) scan_.legacy_file_names.push_back(name);
+    if (!is_segment_name(name) && (header || is_prewritten_legacy_segment(name, *file))) {
+      scan_.legacy_file_names.push_back(name);
+    }
     if (header && header->segment_sequence >= anchor_.first_segment_sequence) {
       segment.sequence = header->segment_sequence;
       segment.previous_lsn = header->synced_lsn;

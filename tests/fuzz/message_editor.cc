@@ -45,7 +45,7 @@ const MessageFormats& get_formats() {
         Registration, Report, CurrentBallot, Promote, TruncateLog, HandOver, Poll, PollReply,
         DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, GetReplicaStatus,
         GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode, ForceRecovery, AppendMarker,
-        SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
+        RecordManagers, SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
     result.merge(
         create_transaction_formats<Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch,
                                    Watermark, Blocking, ExpediteVote, RunPrepare, ProgressRequest,

@@ -62,6 +62,9 @@ def test_killed_cluster_recovers_every_byte(released_cluster, replica_count):
     for path in [directory / f"metadata.{index}" for directory in directories for index in [0, 1]]:
         assert path.read_bytes()[8:16] == b"MTXM" + (3).to_bytes(4, "little"), path
 
+    # On a full disk, the first start needs the release's zero-filled free segment.
+    assert not list(cluster.directory.glob("node-*/log-??????"))
+
     # The directories now mix the release's files with this build's.
     for node_id in range(4):
         cluster.run("write", node_id, 2 << 20, "-", input="upgraded" * 20_000)

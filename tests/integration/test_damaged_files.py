@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+import signal
 
 import pytest
 
@@ -55,19 +56,37 @@ def test_inspect_names_a_damaged_manifest_copy_of_a_backup(backup_directory):
     assert note.startswith("node 0: manifest.1 is invalid")
 
 
-def remove_data_directory(cluster):
-    def remove_directory():
-        """The replica may rewrite a file before the directory is gone."""
-        shutil.rmtree(cluster.directory / "node-0-0", ignore_errors=True)
-        return not (cluster.directory / "node-0-0").exists()
+def remove_data_directory(cluster, occupies_path):
+    """A file at the path keeps the replica from creating the directory again."""
+    path = cluster.directory / "node-0-0"
+    pid = wait_until(lambda: cluster.get_replicas(0)[0]["pid"], "the replica's pid")
 
+    def remove_directory():
+        """A thread that has not stopped yet may rewrite a file or the directory."""
+        shutil.rmtree(path, ignore_errors=True)
+        if occupies_path:
+            path.touch()
+        return not path.is_dir()
+
+    os.kill(pid, signal.SIGSTOP)
     wait_until(remove_directory, "the removal of the data directory")
+    os.kill(pid, signal.SIGCONT)
+
+
+def test_sole_replica_recreates_its_removed_directory(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("write", 0, 0, "kept")
+    remove_data_directory(cluster, occupies_path=False)
+    cluster.run("write", 0, 4, "more", "--timeout", "60s")
+    cluster.stop("--kill")
+    cluster.start()
+    assert cluster.run("read", 0, 0, 8, "--raw").stdout == "keptmore"
 
 
 def test_sole_replica_without_its_directory_serves_only_reads(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)
     cluster.run("write", 0, 0, "kept")
-    remove_data_directory(cluster)
+    remove_data_directory(cluster, occupies_path=True)
     assert cluster.run("write", 0, 4096, "lost", "--timeout", "1s", check=False).returncode != 0
     wait_until(
         lambda: "has been removed" in cluster.get_replicas(0)[0]["problem"], "the problem's report"
@@ -80,7 +99,7 @@ def test_sole_replica_without_its_directory_serves_only_reads(start_cluster):
 def test_bytes_of_a_pending_update_are_readable_without_the_directory(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)
     cluster.run("write", 0, 0, "kept")
-    remove_data_directory(cluster)
+    remove_data_directory(cluster, occupies_path=True)
     assert cluster.run("write", 0, 0, "lost", "--timeout", "1s", check=False).returncode != 0
     result = cluster.run("read", 0, 0, 4, "--raw", "--timeout", "2s", check=False)
     cluster.stop("--kill")

@@ -1,13 +1,14 @@
 """Three managers on a real three-member etcd."""
 
 import os
+import shutil
 import signal
 import subprocess
 import time
 
 import minitx
 import pytest
-from local_cluster import kill_process, wait_until
+from local_cluster import kill_process, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 
 TIMEOUT_SECONDS = 60
@@ -118,6 +119,25 @@ def test_a_lost_host_is_replaced_with_its_manager(cluster, counter, hosts):
     cluster.stop("--manager", 2)
     fail_over_primary(cluster, counter, node_id=0)
     assert cluster.get_status()["managers"][0]["address"].startswith(f"{new_host}:")
+
+
+@pytest.mark.parametrize("has_leader", [True, False])
+def test_a_replaced_manager_exits_instead_of_leading(cluster, hosts, has_leader):
+    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    old_pid = cluster.get_status()["managers"][0]["pid"]
+    for index in range(1 if has_leader else 3):
+        cluster.stop("--manager", index, "--kill")
+    if has_leader:
+        wait_for_leader_pid(cluster, excluded_pid=old_pid)
+    cluster.run("replace", "--manager", 0, "--with", hosts[1], "--no-start")
+    if not has_leader:
+        cluster.start("--manager", 0)
+        # The leader stores this after the file's former_addresses.
+        cluster.run("add-nodes", "--nodes", 1, "--no-start")
+    cluster.stop("--kill")
+    result = run_minitx("manager", "--manager", 0, "--cluster", old_file, check=False,
+                        timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 2 and "has been replaced" in result.stderr
 
 
 def test_an_idle_only_manager_is_unhealthy_without_etcd(allocate_cluster, hosts, etcd_members):

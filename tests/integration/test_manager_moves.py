@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import tomllib
 
 import pytest
 from local_cluster import MINITX, run_in_background, run_minitx, wait_until
@@ -95,7 +96,11 @@ def test_two_lost_hosts_are_replaced_only_with_the_override(allocate_cluster, ho
     cluster.run("write", 0, 0, "kept", "--timeout", "60s")
     cluster.stop("--host", hosts[1], "--kill")
     assert "replace" not in cluster.run("status").stdout
+    old_text = cluster.cluster_file.read_text()
+    result = cluster.run("replace", "--host", hosts[1], "--with", hosts[3], check=False)
+    assert result.returncode != 0 and cluster.cluster_file.read_text() == old_text
     for old_host, new_host in zip(hosts[1:3], hosts[3:]):
+        assert f'address = "{old_host}:' in cluster.cluster_file.read_text()
         cluster.run("replace", "--host", old_host, "--with", new_host, "--accept-data-loss",
                     check=False)
         assert f'address = "{old_host}:' not in cluster.cluster_file.read_text()
@@ -171,3 +176,17 @@ def test_stopped_manager_takes_two_moves_from_the_file(allocate_cluster, hosts):
                     "--accept-data-loss")
     cluster.start()
     cluster.wait_until_healthy()
+
+
+def test_move_with_an_older_file_records_the_replaced_address(allocate_cluster, hosts):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:3], "--manager-hosts", ",".join(hosts[:3]))
+    cluster.wait_until_healthy()
+    old_text = cluster.cluster_file.read_text()
+    cluster.stop("--manager", 2)
+    entries = []
+    for host in hosts[3:]:
+        cluster.cluster_file.write_text(old_text)
+        cluster.run("config", "--update")
+        cluster.run("replace", "--manager", 2, "--with", host, "--no-start")
+        entries.append(tomllib.loads(cluster.cluster_file.read_text())["managers"][2])
+    assert entries[0]["address"] in entries[1]["former_addresses"]

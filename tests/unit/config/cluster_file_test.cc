@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "config/address.h"
+#include "config/cluster_process.h"
 
 namespace minitx {
 namespace {
@@ -158,6 +159,12 @@ TEST(ClusterFileTest, EditReplacesAFileOfAnotherShape) {
   ClusterConfig config = *parse_cluster_config(kText, kPath);
   config.nodes[0].replicas.pop_back();
   EXPECT_EQ(*edit_cluster_text(kText, config, kPath), format_cluster_config(config, kPath));
+}
+
+TEST(ProxyPortTest, DefaultOutlastsTheMoveOfEveryManager) {
+  const ClusterConfig config{
+      .managers = {{.address = "new:7401", .former_addresses = {"old:7400"}}}};
+  EXPECT_EQ(get_proxy_port(config), 7399);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "manager/file_state_store.h"
 #include "manager/manager.h"
 #include "simulated_env/disk.h"
+#include "unit/known_bugs.h"
 #include "unit/safety_rules.h"
 
 namespace minitx {
@@ -507,6 +508,50 @@ TEST_F(ConsensusTest, ReplicaCannotHaveTheAddressOfAManager) {
   const auto purpose = ConnectionPurpose::kAdministration;
   EXPECT_FALSE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {machines_[1].address}}));
   EXPECT_TRUE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {"replica:2"}}));
+}
+
+TEST_F(ConsensusTest, ReplicaCannotHaveTheAddressOfAnAddedManagerThatHasNotConnected) {
+  config_.managers.resize(1);
+  start_manager(0);
+  ASSERT_TRUE(wait_for_leader({0}));
+  const auto purpose = ConnectionPurpose::kAdministration;
+  ASSERT_TRUE(send_request(0, purpose, RecordManagers{{machines_[1].address}}));
+  EXPECT_FALSE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {machines_[1].address}}));
+  EXPECT_TRUE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {"replica:2"}}));
+}
+
+// Managers 1 and 2 keep their list and elect a leader, but no manager of another list reaches them.
+class SecondListTest : public ConsensusTest {
+ protected:
+  void SetUp() override {
+    start_all();
+    machines_[0].kill();
+    ASSERT_TRUE(wait_for_leader({1, 2}));
+    config_ = plan_move(1);
+    config_ = plan_move(2);
+  }
+};
+
+TEST_F(SecondListTest, ForcedMovesOfRunningManagersGiveNoSecondLeader) {
+  start_partitioned_managers({0, 3, 4});
+  EXPECT_KNOWN_BUG("LATE4", EXPECT_FALSE(wait_for_leader({0, 3, 4})));
+}
+
+TEST_F(SecondListTest, CopiesAtNewAddressesGiveNoSecondLeader) {
+  config_ = plan_move(0);
+  for (ManagerConfig& manager : config_.managers) manager.former_addresses.clear();
+  for (const size_t index : {3, 4, 5}) {
+    machines_[index].disk.restore_snapshot(machines_[0].disk.take_snapshot());
+  }
+  start_partitioned_managers({3, 4, 5});
+  EXPECT_KNOWN_BUG("LATE4", EXPECT_FALSE(wait_for_leader({3, 4, 5})));
+}
+
+TEST_F(SecondListTest, EmptiedManagerWithAnOutdatedFileIsNoSecondLeader) {
+  config_.managers.resize(1);
+  machines_[0].disk.restore_snapshot();
+  start_partitioned_managers({0});
+  EXPECT_KNOWN_BUG("LATE4", EXPECT_FALSE(wait_for_leader({0})));
 }
 
 TEST_F(ConsensusTest, ManagerWhoseDiskFailsIsReported) {

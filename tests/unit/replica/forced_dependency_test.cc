@@ -248,9 +248,17 @@ TEST_F(ForcedDependencyTest, IncompleteUpdateIsReportedNeitherUndoneNorDurable) 
   EXPECT_EQ(read_counter(1), 1);
 }
 
-TEST_F(ForcedDependencyTest, LastDiskWithEveryPersistedRecordCausesAnOrdinaryRollback) {
+// The parameter is whether another node is absent.
+class CurrentLastDiskTest : public ForcedDependencyTest,
+                            public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, CurrentLastDiskTest, testing::Bool());
+
+TEST_P(CurrentLastDiskTest, LastDiskWithEveryPersistedRecordCausesAnOrdinaryRollback) {
   start_three_nodes(3);
-  for (const size_t index : {0, 1, 2}) get_replica(index, 2).kill();
+  if (GetParam()) {
+    for (const size_t index : {0, 1, 2}) get_replica(index, 2).kill();
+  }
   const std::vector<TransactionId> ids =
       execute_early({Minitransaction().add(0, 0, 1).add(1, 0, 1)});
   world_.run_for(5ms);
@@ -260,7 +268,7 @@ TEST_F(ForcedDependencyTest, LastDiskWithEveryPersistedRecordCausesAnOrdinaryRol
     start_machine(get_replica(index));
   }
   revert_node0();
-  force_recovery({.ignores_absent_nodes = true});
+  force_recovery({.ignores_absent_nodes = GetParam()});
   EXPECT_EQ(acknowledge_notice(), ids);
   EXPECT_EQ(read_counter(1), 0);
 }

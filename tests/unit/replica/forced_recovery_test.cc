@@ -57,7 +57,7 @@ class ForcedRecoveryTest : public TestCluster {
     world_.run_for(100ms);
     network.block_link(client_process_.get_host_name(), get_replica(0, 1).address);
     get_replica(2).kill();
-    const SimulatedDisk::Snapshot old_disk = get_replica(1).disk.take_snapshot();
+    SimulatedDisk::Snapshot old_disk = get_replica(1).disk.take_snapshot();
     wait_until([&] { return result.has_value(); });
     EXPECT_EQ(result->status.code(), StatusCode::kAborted);
 
@@ -79,6 +79,35 @@ TEST_F(ForcedRecoveryTest, IntactMajorityKeepsAnUpdateWhoseVotesAreOpen) {
   for (const NodeId node_id : {0, 1}) force_recovery(node_id);
   EXPECT_EQ(read_counter(0), 1);
   EXPECT_EQ(read_counter(1), 1);
+}
+
+TEST_F(ForcedRecoveryTest, ProofOfAnAbandonedTermAbortsNoUpdateWhoseVotesAreOpen) {
+  start_cluster(3, 2);
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
+  kill_replicas();
+  replace_client();
+  std::vector<SimulatedDisk::Snapshot> snapshots;
+  for (TestMachine& machine : machines_) snapshots.push_back(machine.disk.take_snapshot());
+  const auto restart_on_snapshots = [&] {
+    for (TestMachine& machine : machines_) machine.kill();
+    for (size_t index = 0; index < machines_.size(); ++index) {
+      machines_[index].disk.restore_snapshot(snapshots[index]);
+      start_machine(machines_[index]);
+    }
+  };
+  restart_on_snapshots();
+  for (const NodeId node_id : {0, 1}) ASSERT_EQ(read_counter(node_id), 1);
+  // The votes stay open until the client's proofs have stopped both nodes.
+  SimulatedNetwork& network = world_.get_network();
+  for (size_t index = 0; index < 9; ++index) {
+    network.partition_hosts(get_replica(index / 3).address, get_replica(index % 3, 1).address);
+  }
+  restart_on_snapshots();
+  for (const NodeId node_id : {0, 1}) force_recovery(node_id);
+  network.heal_partitions();
+  world_.run_for(10s);
+  replace_client();
+  for (const NodeId node_id : {0, 1}) EXPECT_EQ(read_counter(node_id), 1);
 }
 
 TEST_F(ForcedRecoveryTest, RecoveryFromTwoOldDisksAcceptsTheLoss) {

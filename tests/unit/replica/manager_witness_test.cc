@@ -1,4 +1,5 @@
 // Standby managers as witnesses of old disks, and during graceful stops.
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -78,6 +79,27 @@ TEST_F(ManagerWitnessTest, RestartDoesNotWaitForALeaderThatItsVotersHaveReplaced
   get_replica(0).kill();
   start_machine(get_replica(0));
   EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(ManagerWitnessTest, NextLeaderDoesNotWaitForAnAddedNodeThatNeverStarted) {
+  start_with_three_managers();
+  ASSERT_EQ(execute_request(AddNodes{1, {{kNodeBytes, {{"added:1"}}}}}).message(), "");
+  world_.run_for(1s);
+  get_manager().kill();
+  get_replica(0).kill();
+  start_machine(get_replica(0));
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(ManagerWitnessTest, RestartedManagersDoNotWaitForAnAddedNodeThatNeverStarted) {
+  start_with_three_managers();
+  ASSERT_EQ(execute_request(AddNodes{1, {{kNodeBytes, {{"added:1"}}}}}).message(), "");
+  world_.run_for(1s);
+  // One standby keeps running, which is no majority.
+  for (const size_t index : {0, 1, 3}) machines_[index].kill();
+  for (const size_t index : {0, 1, 3}) start_machine(machines_[index]);
+  world_.run_for(10s);
+  EXPECT_KNOWN_BUG("LOCK3", EXPECT_TRUE(get_replica(0).get_status().is_serving));
 }
 
 TEST_F(ManagerWitnessTest, RestartOfAllManagersWaitsForTheLastOne) {

@@ -214,6 +214,47 @@ TEST_F(RecoveryKnownBugsTest, RunningPrimaryBelowItsReportedPersistedLsnIsFenced
   EXPECT_TRUE(get_node_status().needs_operator);
 }
 
+// The second half of that state: the primary's log regains its length before the next report.
+class RevertedMemoryTest : public RecoveryKnownBugsTest {
+ protected:
+  void regain_log_length(bool has_reported_heartbeat) {
+    start_cluster(1);
+    increment_counter();
+    world_.run_for(3s);
+    SimulatedNetwork& network = world_.get_network();
+    bool is_reported = false;
+    network.set_message_editor([&](const MessageEvent& event) -> std::vector<Bytes> {
+      const std::set hosts = {std::string(event.source_host), std::string(event.destination_host)};
+      if (hosts != std::set{get_replica(0).address, get_manager().address})
+        return {Bytes(event.data)};
+      if (is_reported) return {};
+      std::optional<Report> report = decode_message<Report>(event.data);
+      if (!report) return {Bytes(event.data)};
+      report->status.persisted_lsn = report->status.synced_lsn = report->status.last_lsn += 5;
+      if (has_reported_heartbeat) report->heartbeat_lsn = report->status.persisted_lsn;
+      is_reported = true;
+      return {encode(Report::kType, *report)};
+    });
+    wait_until([&] { return is_reported; });
+    for (int count = 0; count < 10; ++count) increment_counter();
+    world_.run_for(100ms);
+    network.set_message_editor({});
+    world_.run_for(10s);
+  }
+};
+
+TEST_F(RevertedMemoryTest, PrimaryThatHasRegainedItsLogLengthIsFenced) {
+  regain_log_length(/*has_reported_heartbeat=*/true);
+  EXPECT_FALSE(get_replica(0).get_status().is_serving);
+  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+  EXPECT_EQ(read_counter(), 11);
+}
+
+TEST_F(RevertedMemoryTest, RevertWithinTwoReportIntervalsIsDetected) {
+  regain_log_length(/*has_reported_heartbeat=*/false);
+  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_FALSE(get_replica(0).get_status().is_serving));
+}
+
 TEST_F(RecoveryKnownBugsTest, PrimaryWithALeaseAndAStoppedClockServesNoOldBytes) {
   replica_options_.lease_duration = 150ms;
   start_cluster(3);

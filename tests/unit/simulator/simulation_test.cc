@@ -162,12 +162,14 @@ TEST(SimulationTest, MachineStopExposesServersThatExitAtOnce) {
     get_profiles().at("rolling_restart")(scenario, random);
     scenario.replica.stop_timeout = scenario.manager.stop_timeout = 0s;
   };
-  const std::optional<SeedFailure> failure =
-      find_wrong_answer({.seed_count = kMaxRuleSeedCount,
-                         .job_count = get_job_count(),
-                         .simulation = {.profile = profile}});
-  ASSERT_TRUE(failure.has_value());
-  EXPECT_THAT(failure->message, testing::StartsWith("stop_without_successor"));
+  // Such an exit also causes rollback_without_crash, which an earlier seed may find.
+  const SearchResult result = search_seeds({.seed_count = kMaxRuleSeedCount,
+                                            .job_count = get_job_count(),
+                                            .max_failure_count = 20,
+                                            .simulation = {.profile = profile}});
+  EXPECT_THAT(result.failures,
+              testing::Contains(testing::Field(&SeedFailure::message,
+                                               testing::StartsWith("stop_without_successor"))));
 }
 
 class SafetyRuleTest : public testing::TestWithParam<std::pair<const std::string, SafetyRule>> {};
