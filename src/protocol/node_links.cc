@@ -280,6 +280,11 @@ void NodeLink::check_liveness() {
       is_ready() ? kMaxLivenessTimeout
                  : double_duration(kInitialLivenessTimeout, failure_count_, kMaxLivenessTimeout);
   if ((probe_time_ || !is_ready()) && links_.scheduler_.get_time() - request_time_ >= timeout) {
+    // A link that drops only large packets passes every handshake, so a relay comes first.
+    if (is_ready() && !was_relayed_ && links_.hello_.purpose == ConnectionPurpose::kClient &&
+        node_id_ < links_.get_nodes().size() && links_.get_nodes()[node_id_].replicas.size() > 1) {
+      failure_count_ = 1;
+    }
     handle_close(make_error(StatusCode::kUnavailable, "no answer: timeout_ms={}", timeout / 1ms));
     if (is_needed()) probe_primary();
   } else if (is_needed() || !is_ready()) {

@@ -44,6 +44,24 @@ TEST_F(ClientRelayTest, PausedRelayDoesNotDelayAClientWhoseLinkIsRepaired) {
   EXPECT_LT(increment_counter(), 500ms);
 }
 
+TEST_F(ClientRelayTest, LinkThatDropsOnlyLargePacketsIsBypassed) {
+  constexpr size_t kMaxPacketBytes = 1450;
+  world_.get_network().heal_partitions();
+  // A lost packet blocks its connection, but the handshake of the next one succeeds.
+  world_.get_network().set_message_editor(
+      [this, is_blocked = false](const MessageEvent& event) mutable {
+        if (event.source_host != client_process_.get_host_name() ||
+            event.destination_host != get_replica(0).address) {
+          return std::vector{Bytes(event.data)};
+        }
+        if (decode_message<Hello>(event.data)) is_blocked = false;
+        is_blocked |= event.data.size() > kMaxPacketBytes;
+        return is_blocked ? std::vector<Bytes>() : std::vector{Bytes(event.data)};
+      });
+  const Minitransaction update = Minitransaction().write(0, 8, Bytes(2 * kMaxPacketBytes, 'x'));
+  EXPECT_TRUE(execute(update, {.timeout = 10s}).committed);
+}
+
 TEST_F(ClientRelayTest, SlowRequestKeepsItsConnection) {
   increment_counter();
   world_.get_network().get_options().large_message_duration = 6s;
