@@ -10,6 +10,9 @@ Found by independent model-run tests of recorded histories and of the protocol.
 than 10 ms behind, and that client adds the difference to its wall clock. Ageing the waiters at each node was rejected: deadlock
 avoidance needs one order on all nodes.
 
+The first version followed forward steps of the wall clock, so the correction of a slow clock counted twice and spread to all
+clients. The wall clock is now read only once (`StartTimeClockTest`).
+
 **Cost.** Nine more bytes in a reply that leaves over 10 ms after its client's last request, on a busy node. Not measured.
 
 **Test.** `CompareLoopTest.ClientWhoseWallClockIsAheadGetsItsShare`.

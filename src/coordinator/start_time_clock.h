@@ -2,12 +2,13 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "env/scheduler.h"
 
 namespace minitx {
 
-// The wall clock plus an offset, which grows so that the result never decreases and is not behind
+// Starts at the wall time, runs with the monotonic clock, and advances so that it is not behind
 // that of any other client. Otherwise a client whose wall clock is ahead would always be the
 // youngest.
 class StartTimeClock {
@@ -21,7 +22,7 @@ class StartTimeClock {
   }
   void advance_to(Duration start_time) {
     const Duration time = read_time();
-    if (start_time > time && start_time < kMaxStartTime) offset_ += start_time - time;
+    if (start_time > time && start_time < kMaxStartTime) *offset_ += start_time - time;
   }
 
  private:
@@ -29,15 +30,13 @@ class StartTimeClock {
   static constexpr Duration kMaxStartTime = Duration::max() / 4 * 3;
 
   Duration read_time() {
-    const Duration wall_time = scheduler_.get_wall_time();
-    offset_ += std::max(last_wall_time_ - wall_time, Duration::zero());
-    last_wall_time_ = wall_time;
-    return wall_time + offset_;
+    const Duration time = scheduler_.get_time().time_since_epoch();
+    if (!offset_) offset_ = scheduler_.get_wall_time() - time;
+    return time + *offset_;
   }
 
   Scheduler& scheduler_;
-  Duration offset_{};
-  Duration last_wall_time_{};
+  std::optional<Duration> offset_;  // From the monotonic clock.
   Duration last_start_time_{};
 };
 

@@ -5,8 +5,9 @@
 namespace minitx {
 namespace {
 
-// New requests have their normal latency this long after the end of an overload.
-constexpr Duration kMaxRecentWait = 500ms;
+// At half of the capacity, new requests have their normal latency twice this long after an
+// overload.
+constexpr Duration kMaxRecentWait = 250ms;
 // After this many expiries without a use, the queue assumes that its waiters will not retry.
 constexpr uint32_t kMaxSerialExpiryCount = 8;
 

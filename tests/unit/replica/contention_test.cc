@@ -104,6 +104,22 @@ TEST(HotWordOverloadTest, ClientsWithoutHistoryMeetInOneQueue) {
   EXPECT_GT(measure_contention(options).commits_per_second, 0.8 * capacity);
 }
 
+TEST(HotWordOverloadTest, DurableUpdatesOfThreeNodesKeepTheirGoodput) {
+  ContentionOptions options{.replica_count = 3,
+                            .private_node_count = 2,
+                            .ack = Acknowledgment::kDurable,
+                            .client_count = 96,
+                            .duration = 1s,
+                            .sync_latency = 3ms,
+                            .has_bystander = false};
+  const double capacity = measure_contention(options).commits_per_second;
+  options.rate = 6 * capacity;
+  options.timeout = 700ms;
+  options.warm_up = 1500ms;
+  const double goodput = measure_contention(options).commits_per_second;
+  EXPECT_KNOWN_BUG("KB29", EXPECT_GT(goodput, 0.8 * capacity));
+}
+
 TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
   for (const Duration sync_latency : {8ms, 40ms}) {
     const auto measure_commits_per_sync = [&](size_t replica_count) {
