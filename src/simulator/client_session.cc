@@ -112,7 +112,8 @@ void ClientSession::handle_result(Operation& operation, TransactionResult result
   --executing_count_;
   // A hand-over or a lasting fault can outlast a short client_expiry.
   const bool may_have_expired = result.status.code() == StatusCode::kOutcomeUnknown &&
-                                state_.scenario.settings.client_expiry < 1s;
+                                (state_.scenario.settings.client_expiry < 1s ||
+                                 std::ranges::count(workload_.expired_hosts, &host_) != 0);
   // A session reports an incomplete early update once, at its next operation.
   const bool may_report_loss =
       state_.history.loss_end_event != 0 &&

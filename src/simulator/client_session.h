@@ -21,6 +21,8 @@ struct Workload {
   uint32_t burst_operation_count = 0;
   // No fault is left: only bursts are submitted, and each new operation must be acknowledged.
   bool is_healed = false;
+  // The clients that the lasting fault has disconnected for client_expiry or longer.
+  std::vector<const Host*> expired_hosts;
 };
 
 class ClientSession {

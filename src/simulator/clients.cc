@@ -97,6 +97,12 @@ void SimulatedClients::declare_healed() {
   start_burst(0);
 }
 
+void SimulatedClients::declare_impaired_clients_expired() {
+  for (const auto& host : hosts_) {
+    if (host->active_fault_count > 0) workload_.expired_hosts.push_back(host.get());
+  }
+}
+
 bool SimulatedClients::is_settled() const {
   return workload_.burst_operation_count == 0 &&
          std::all_of(hosts_.begin(), hosts_.end(),

@@ -42,6 +42,8 @@ class SimulatedClients {
   void start_burst(uint32_t operation_count);
   // See Workload::is_healed.
   void declare_healed();
+  // Lets the clients that have an active fault get unknown outcomes.
+  void declare_impaired_clients_expired();
   // Returns whether the burst has ended and every operation of a client without a fault has
   // its final result.
   bool is_settled() const;

@@ -126,8 +126,12 @@ class Simulation {
     }
     if (state_.scenario.has_lasting_fault) {
       faults_.begin_lasting_fault();
+      const WorldTime fault_time = state_.world.get_time();
       clients_.start_burst(kHealedOperationCount);
       MINITX_RETURN_IF_ERROR(wait_until_settled());
+      if (state_.world.get_time() - fault_time >= state_.scenario.settings.client_expiry) {
+        clients_.declare_impaired_clients_expired();
+      }
       faults_.end_lasting_fault();
       clients_.start_burst(0);
     }
