@@ -1,27 +1,26 @@
 #include "control/peer_relay.h"
 
+#include <algorithm>
+
 namespace minitx {
 namespace {
 
-void apply_backpressure(MessageChannel& source, MessageChannel& destination) {
-  source.get_connection().set_large_input_paused(
-      !destination.get_connection().check_send_capacity(/*message_bytes=*/0));
-}
+// A paused source looks stalled to its sender, which may close the route. The backlog therefore
+// has room for several messages, of which half are delivered before the source resumes.
+constexpr size_t kBacklogMessageCount = 4;
 
 }  // namespace
 
 PeerRelay::Route::Route(PeerRelay& relay, RouteId route_id)
     : peer(
           [this](ByteView message) {
-            server.send_encoded(message);
-            apply_backpressure(peer, server);
+            forward_message(message, peer, server);
             return true;
           },
           [&relay, route_id] { relay.close_route(route_id); }),
       server(
           [this](ByteView message) {
-            peer.send_encoded(message);
-            apply_backpressure(server, peer);
+            forward_message(message, server, peer);
             return true;
           },
           [&relay, route_id] { relay.close_route(route_id); }) {
@@ -31,6 +30,21 @@ PeerRelay::Route::Route(PeerRelay& relay, RouteId route_id)
   for (MessageChannel* channel : {&peer, &server}) {
     channel->set_progress_callback([this] { peer.send(SubscriptionProbe{}); });
   }
+}
+
+void PeerRelay::Route::forward_message(ByteView message, MessageChannel& source,
+                                       MessageChannel& destination) {
+  max_queued_bytes =
+      std::max(max_queued_bytes,
+               kBacklogMessageCount * std::min<size_t>(message.size(), kMaxTransactionBytes));
+  destination.send_encoded(message);
+  apply_backpressure(source, destination);
+}
+
+void PeerRelay::Route::apply_backpressure(MessageChannel& source,
+                                          MessageChannel& destination) const {
+  source.get_connection().set_large_input_paused(
+      !destination.get_connection().check_send_capacity(/*message_bytes=*/0, max_queued_bytes));
 }
 
 void PeerRelay::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,

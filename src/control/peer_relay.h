@@ -22,6 +22,10 @@ class PeerRelay {
 
   struct Route {
     Route(PeerRelay& relay, RouteId route_id);
+    void forward_message(ByteView message, MessageChannel& source, MessageChannel& destination);
+    void apply_backpressure(MessageChannel& source, MessageChannel& destination) const;
+
+    size_t max_queued_bytes = kSendBacklogBytes;
     MessageChannel peer;
     MessageChannel server;
   };

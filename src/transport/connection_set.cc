@@ -165,6 +165,14 @@ void ConnectionSet::schedule_cache_expiry() {
 }
 
 void ConnectionSet::close_largest_connections() {
+  // One oversized reply may exceed the limit, or its client would request it again without end.
+  size_t oversized_bytes = 0;
+  for (const auto& [connection_id, connection] : connections_) {
+    oversized_bytes = std::max(oversized_bytes, connection->get_oversized_reply_bytes());
+  }
+  // A cached buffer can have twice the size of its message.
+  const size_t max_bytes = limits_.max_buffer_bytes + 2 * oversized_bytes;
+  if (get_buffer_bytes() <= max_bytes) return;
   std::vector<std::pair<size_t, ConnectionId>> sizes;
   size_t accepted_bytes = 0;
   for (const auto& [connection_id, connection] : connections_) {
@@ -179,7 +187,7 @@ void ConnectionSet::close_largest_connections() {
     });
   }
   for (const auto& [size, connection_id] : sizes) {
-    if (get_buffer_bytes() <= limits_.max_buffer_bytes) break;
+    if (get_buffer_bytes() <= max_bytes) break;
     find_connection(connection_id)
         ->fail(make_error(StatusCode::kResourceExhausted,
                           "network buffers are full: connection_bytes={} max_buffer_bytes={}", size,

@@ -37,6 +37,9 @@ char* FramedConnection::append_message(size_t size) {
   }
   set_.enforce_memory_limit();
   if (is_closed_) send_queue_.clear();
+  if (size > set_.get_limits().max_buffer_bytes / 4 * 3 && is_accepted_) {
+    oversized_reply_bytes_ = size;
+  }
   schedule_flush();
   char* frame = send_queue_.append_bytes(sizeof(FrameLength) + size);
   const auto length = static_cast<FrameLength>(size);

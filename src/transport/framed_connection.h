@@ -48,6 +48,10 @@ class FramedConnection : public Connection {
   size_t get_buffer_bytes() const {
     return is_exempt_ ? 0 : get_queued_bytes() + get_frame_bytes();
   }
+  // Returns the size of a reply that fills the memory limit by itself, while that much is queued.
+  size_t get_oversized_reply_bytes() const {
+    return send_queue_.get_allocated_bytes() >= oversized_reply_bytes_ ? oversized_reply_bytes_ : 0;
+  }
   // For error messages.
   virtual std::string get_peer_name() const = 0;
 
@@ -109,6 +113,7 @@ class FramedConnection : public Connection {
   bool has_output_progress_ = true;
   uint32_t drain_bytes_ = 0;  // If not 0, handle_drain is due once the send queue is shorter.
   uint32_t reserved_input_bytes_ = 0;
+  uint32_t oversized_reply_bytes_ = 0;  // Of the last such reply.
   FrameReader frame_reader_;
   ByteQueue send_queue_;
   OutputPacer* pacer_ = nullptr;

@@ -49,11 +49,23 @@ TEST(RelayBackpressureTest, BacklogPausesTheOtherConnectionUntilItDrains) {
   for (const auto& [source, destination] : {std::pair(client, server), std::pair(server, client)}) {
     source->handler->handle_message("small");
     EXPECT_FALSE(source->is_input_paused);
-    source->handler->handle_message(Bytes(kSendBacklogBytes, 'x'));
+    for (int count = 0; count < 4; ++count) {
+      source->handler->handle_message(Bytes(kSendBacklogBytes / 4, 'x'));
+    }
     EXPECT_TRUE(source->is_input_paused);
     destination->queue.clear();
     destination->handler->handle_drain();
     EXPECT_FALSE(source->is_input_paused);
+  }
+}
+
+TEST(RelayBackpressureTest, FewLargeRepliesDoNotPauseTheServer) {
+  FakeNetwork network;
+  PeerRelay relay(network);
+  relay.accept_connection(std::make_unique<FakeConnection>(), Hello{}, "primary:1");
+  for (int count = 1; count <= 4; ++count) {
+    network.last_connection->handler->handle_message(Bytes(2 * kSendBacklogBytes, 'x'));
+    EXPECT_EQ(network.last_connection->is_input_paused, count == 4);
   }
 }
 

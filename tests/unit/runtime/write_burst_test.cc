@@ -28,5 +28,19 @@ TEST_F(EchoTest, BurstOfLargeRequestsClosesNoClient) {
   EXPECT_EQ(std::ranges::count_if(accepted_, &Endpoint::is_closed), 0);
 }
 
+TEST_F(EchoTest, ReplyAboveTheMemoryLimitArrives) {
+  on_server_message_ = [](Endpoint& endpoint, ByteView) {
+    endpoint.send_message(Bytes(3 << 20, 'x'));
+    endpoint.send_message("next");
+  };
+  NetworkOptions options;
+  options.limits.max_buffer_bytes = 2 << 20;
+  start_server(options);
+  const Endpoint& client = connect_client(NetworkOptions{}, address_);
+  client.send_message("request");
+  ASSERT_TRUE(wait_until([&] { return client.messages.size() == 2 || client.is_closed(); }));
+  EXPECT_EQ(client.messages.size(), 2);
+}
+
 }  // namespace
 }  // namespace minitx
