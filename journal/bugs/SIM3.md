@@ -9,6 +9,10 @@
 **Fix.** If the voters that are missing only have to join the primary and receive the end of its log, the refusal is `unavailable`. The command
 then polls for up to 10 s. Waiting for the failure entry would not do: the third replica can join after it.
 
+A later seed showed a second cause: a replica that had just reconnected to the manager counted as down until its admission. The manager now evaluates the rule again
+before it sends a refusal, and answers `unavailable` if the result differs.
+
 **Cost.** If such a voter stays behind, the refusal takes those 10 s.
 
 **Test.** `QuorumRuleTest.ReplacementIsRetriedWhileAVoterJoinsANewPrimary` evaluates the rule after every event of a failback.
+`ReplacementIsRetriedWhileAReplicaAwaitsItsAdmission` has the second cause.

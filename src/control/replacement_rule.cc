@@ -8,9 +8,15 @@
 namespace minitx {
 namespace {
 
+// Without a primary, or with a stalled disk, a current voter may lack any number of records.
+bool may_lack_records(const ReplicaStatus& replica) {
+  return !replica.has_primary ||
+         (replica.declines_promotion && replica.synced_lsn < replica.last_lsn);
+}
+
 // Every voter passes through these states in each election.
 bool is_joining_primary(const ReplicaStatus& replica) {
-  return is_voter(replica) && (replica.is_catching_up || !replica.has_primary) &&
+  return is_voter(replica) && (replica.is_catching_up || may_lack_records(replica)) &&
          !replica.is_disk_full && replica.copy_total_bytes == 0;
 }
 
@@ -35,8 +41,7 @@ Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas
   for (const ReplicaStatus& other : replicas) {
     if (&other == &replaced) continue;
     copy_count += has_usable_copy(other);
-    // A follower without a primary may lack any number of the replaced replica's records.
-    const bool may_lag = !other.has_primary && is_running && replicas.size() > 2;
+    const bool may_lag = may_lack_records(other) && is_running && replicas.size() > 2;
     if (has_usable_copy(other) && is_current(other) && !may_lag) {
       ++current_count;
     } else if (is_joining_primary(other)) {

@@ -139,7 +139,8 @@ Status Leader::check_remaining_replicas(const ReplaceReplica& request) {
   const std::vector<NodeConfig>& stored_nodes = keeper_.get_stored_state().membership.nodes;
   // The supervisor still counts a replica whose replacement is not stored.
   if (node_id >= stored_nodes.size() ||
-      encode(stored_nodes[node_id]) != encode(keeper_.get_state().membership.nodes[node_id])) {
+      encode(stored_nodes[node_id]) != encode(keeper_.get_state().membership.nodes[node_id]) ||
+      !replicas_.get_supervisor(node_id).find_replica(request.old_address)) {
     return make_error(StatusCode::kUnavailable,
                       "another change of the node is being stored: node_id={}", node_id);
   }
@@ -260,8 +261,11 @@ Status Leader::handle_request(ChannelId id, const MembershipRequest& request) {
     if constexpr (std::is_same_v<MembershipRequest, ReplaceReplica>) {
       if (const Status status = check_remaining_replicas(request); !status.ok()) {
         // The replicas may be absent only because they have moved to a new leader.
-        keeper_.run_when_stored([this, id, status] {
-          send_reply(id, Refusal{status.code(), status.message()});
+        // Those that have just reconnected are admitted meanwhile.
+        keeper_.run_when_stored([this, id, request, status] {
+          const bool is_final = check_remaining_replicas(request).code() == status.code();
+          send_reply(
+              id, Refusal{is_final ? status.code() : StatusCode::kUnavailable, status.message()});
         });
         return {};
       }

@@ -330,6 +330,10 @@ std::string ReplicaCore::describe_problem() {
   if (const Status capacity = acceptor_.check_capacity(); !capacity.ok()) return capacity.message();
   if (primary_) return participant_ ? "" : "the primary waits for its followers or the manager";
   if (follower_.is_catching_up()) return "catching up with the primary";
+  if (follower_.is_hand_over_requested() && follower_.has_primary() &&
+      !follower_prober_.has_majority()) {
+    return "it cannot succeed the primary, because it does not reach the other followers";
+  }
   return follower_.has_primary() ? "" : "no contact with a primary";
 }
 

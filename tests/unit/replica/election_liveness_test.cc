@@ -227,6 +227,18 @@ TEST_F(ElectionLivenessTest, HandOverToFollowersWithABrokenLinkStopsNoNode) {
   EXPECT_TRUE(get_replica(1).get_status().is_serving);
 }
 
+TEST_F(ElectionLivenessTest, StatusShowsAStalledPrimaryThatCannotHandOver) {
+  replica_options_.storage.max_unsynced_bytes = 1 << 10;
+  start_cluster(3);
+  partition_machines(get_replica(1), get_replica(2));
+  get_replica(0).disk.stall_for(kTimeout);
+  ASSERT_TRUE(execute(Minitransaction().write(0, 8, Bytes(2 << 10, 'x'))).committed);
+  const bool is_committed = execute(Minitransaction().add(0, 0, 1), {.timeout = 5s}).committed;
+  const NodeStatus node = get_node_status();
+  EXPECT_TRUE(node.replicas[1].problem.ends_with("the other followers"));
+  EXPECT_KNOWN_BUG("BUF3", EXPECT_EQ(node.is_available, is_committed));
+}
+
 TEST_F(ElectionLivenessTest, FailbackOverABrokenLinkFromAStalledDiskStopsNoNode) {
   start_cluster(3);
   restart_first_replica();

@@ -73,6 +73,18 @@ TEST_F(QuorumRuleTest, ReplacementIsRetriedWhileAVoterJoinsANewPrimary) {
   EXPECT_TRUE(execute_request(make_replacement(1)).ok());
 }
 
+TEST_F(QuorumRuleTest, ReplacementIsRetriedWhileAReplicaAwaitsItsAdmission) {
+  start_cluster(3, 2);
+  // The admission waits until the new ballot of the other node is stored.
+  get_manager().disk.stall_for(500ms);
+  get_replica(0, 1).kill();
+  world_.run_for(10ms);
+  world_.get_network().reset_connections(get_replica(2).address);
+  world_.run_for(200ms);
+  ASSERT_EQ(get_node_status().replicas[2].role, ReplicaRole::kDown);
+  EXPECT_EQ(execute_request(make_replacement(1)).code(), StatusCode::kUnavailable);
+}
+
 TEST_F(QuorumRuleTest, RunningReplicaIsNotReplacedBesideADisconnectedFollower) {
   start_cluster(3);
   world_.get_network().partition_hosts(get_replica(0).address, get_replica(2).address);
@@ -80,6 +92,15 @@ TEST_F(QuorumRuleTest, RunningReplicaIsNotReplacedBesideADisconnectedFollower) {
   world_.run_for(1s);
   for (const size_t index : {0, 1}) EXPECT_FALSE(execute_request(make_replacement(index)).ok());
   EXPECT_TRUE(execute_request(make_replacement(2)).ok());
+}
+
+TEST_F(QuorumRuleTest, RunningReplicaIsNotReplacedBesideAStalledDisk) {
+  start_cluster(3);
+  get_replica(2).disk.stall_for(kTimeout);
+  increment_counter();
+  world_.run_for(replica_options_.disk_stall_timeout + 100ms);
+  ASSERT_TRUE(execute_request(GetClusterStatus{}).ok());
+  EXPECT_FALSE(execute_request(make_replacement(1)).ok());
 }
 
 TEST_F(QuorumRuleTest, PausedSoleReplicaIsNotReplaced) {
