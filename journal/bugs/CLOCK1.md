@@ -1,4 +1,4 @@
-# CLOCK1: the correction of a slow wall clock counts twice in start times (open)
+# CLOCK1: the correction of a slow wall clock counted twice in start times
 
 **Found by** an independent model-run review of the fixes of the transaction protocol.
 
@@ -6,8 +6,11 @@
 
 **Cause.** `StartTimeClock` adds an offset that only grows to the wall clock.
 
-**Fix.** Commit 62cdb8a read the wall clock only once. It was reverted, because `HotWordOverloadTest.LatencyIsNormalLongBeforeTheBacklogExpires` then failed, for a reason that was not found.
+**Fix.** The wall clock is read only once. That was first reverted, because `HotWordOverloadTest.LatencyIsNormalLongBeforeTheBacklogExpires` then failed.
+Its recovery took 0.88 to 0.92 s of the allowed 1 s, and 1.19 s in one of six runs with slightly different rates. An overloaded queue now prefers the arrivals of
+the last 250 ms in place of 500 ms. The recovery then took 0.37 to 0.47 s in six of eight such runs. In the other two, an operation that started after 1.1 or 1.3 s took
+over 20 ms, for a reason that was not found, so that test can still fail after a change of the schedule.
 
-**Cost.** None yet.
+**Cost.** None seen in the goodput of those runs.
 
-**Test.** None.
+**Test.** `StartTimeClockTest.CorrectionOfASlowWallClockDoesNotCountTwice`.

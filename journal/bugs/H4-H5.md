@@ -16,8 +16,13 @@ Requests that were slow because of their item count are fixed in KB27-PR3-PR4.md
 
 **Cost.** In those cases early requests have durable latency, and a large update waits for up to one sync first. Not measured.
 
-**What remains (KB17, KB18).** At an acknowledgment, a disk whose next sync will be slow, or a link that is about to fail, looks
-exactly like a healthy one. So does a machine whose clock has just stood still. Two such runs have the same state at that moment,
-so only giving no early results at all would bound their age.
+**What remains (KB17, KB18).** Only giving no early results at all would remove these two.
+
+- KB18: in one run the next sync takes its usual time. In another the disk accepts nothing for 300 ms, and the power then fails. Nodes and client have the same
+  state at the acknowledgment, so both runs give it, and in the second no disk ever has the record. A link that is about to fail is the same case.
+- KB17: in one run the client reads its reply at once. In another its machine is paused with its clocks just after the last check, and the node crashes
+  meanwhile. The client has the same messages and clock readings when it returns the result.
+
+The first burst on a slow disk is not such a case; see [DEFER3](DEFER1-DEFER3.md).
 
 **Tests.** `EarlyResultAgeTest`, `LargeUpdateTest`.

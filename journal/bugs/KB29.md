@@ -1,4 +1,4 @@
-# KB29: a hot compare loses goodput under overload
+# KB29: a hot compare loses goodput under overload (open)
 
 Listed among the known limits of 0.3.0 by a model-run review. Unchanged.
 
@@ -7,4 +7,10 @@ The question was whether aborts and retries cause the loss. `bench hot --scenari
 updates/s, against 408 to 1,195 in a closed loop.
 
 A commit took 2.3 attempts. For about 28,000 timed operations per run, node 0 counted 32,400 and 37,647 failed compares, and 0 and 222 forced
-aborts. That is little more than one failure per operation, so there is no abort storm. What does cause the loss was not found.
+aborts. That is little more than one failure per operation, so there is no abort storm.
+
+`simulated_contention --private-nodes 2 --clients 96 --no-bystander --durable --replicas 3 --sync-us 3000` shows a part of the loss: 300 commits/s in a closed loop,
+and 187 with `--rate 2000 --timeout-ms 700 --warm-up-ms 1500`. Early updates lose nothing, nor do updates of one node. The likely cause is that each failed first attempt logs votes on
+the other participants, so that a commit waits for a sync in flight and then for its own. No fix was tried.
+
+**Test.** Expected to fail: `HotWordOverloadTest.DurableUpdatesOfThreeNodesKeepTheirGoodput`.

@@ -337,7 +337,7 @@ void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
       return;
     case Verdict::kReceived:
       transaction.share_states[*index].is_deferred = true;
-      return run_deferred_prepares(transaction);
+      return run_deferred_prepares(transaction, *index);
     case Verdict::kUnknown:
       transaction.share_states[*index].has_expired = true;
       return conclude_if_decided(transaction);
@@ -352,17 +352,20 @@ void AttemptRunner::handle_vote(Transaction& transaction, size_t participant_ind
   if (transaction.stage == Stage::kVoting || reply.verdict != Verdict::kYes) {
     transaction.tally.add_reply(participant_index, reply, durability_);
   }
-  if (transaction.abort_count > 0) run_deferred_prepares(transaction);
+  if (transaction.abort_count > 0) run_deferred_prepares(transaction, participant_index);
   conclude_if_decided(transaction);
 }
 
 // In Stage::kVoting, the link of each participant without a vote is ready.
-void AttemptRunner::run_deferred_prepares(Transaction& transaction) {
+void AttemptRunner::run_deferred_prepares(Transaction& transaction, size_t sender_index) {
   if (transaction.stage != Stage::kVoting) return;
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
     if (!transaction.share_states[index].is_deferred && !transaction.tally.has_vote(index)) return;
   }
+  // The slowest participant votes first, since its RunPrepare may queue behind other prepares.
+  const bool runs_only_sender = transaction.share_states[sender_index].is_deferred;
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
+    if (runs_only_sender && index != sender_index) continue;
     if (!std::exchange(transaction.share_states[index].is_deferred, false) ||
         transaction.tally.has_vote(index)) {
       continue;

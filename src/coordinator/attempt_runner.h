@@ -91,7 +91,8 @@ class AttemptRunner final : private BallotChecker::Observer {
   void handle_reserved_range(Transaction& transaction, NodeId node_id, const Reply& reply);
   void handle_abort(Transaction& transaction, NodeId node_id, const Reply& reply);
   void handle_refusal(Transaction& transaction, const Reply& reply);
-  void run_deferred_prepares(Transaction& transaction);
+  // Follows a kReceived or a vote of the participant at `sender_index`.
+  void run_deferred_prepares(Transaction& transaction, size_t sender_index);
   void conclude_if_decided(Transaction& transaction);
   bool has_failed_participant(const Transaction& transaction) const;
 

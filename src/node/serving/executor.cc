@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxSmallUpdateBytes = size_t{4} << 20;
 // A page fault takes as long as an update of this many bytes.
 constexpr size_t kPageFaultCostBytes = 512;
+// An add or maximize item takes at most as long as an update of this many bytes.
+constexpr size_t kIntegerCostBytes = 512;
 constexpr size_t kPageBytes = 4096;
 
 // Counts the first page of each item, and nothing for a request with few items.
@@ -20,6 +22,13 @@ size_t get_page_fault_cost(const Prepare& prepare) {
   absl::flat_hash_set<uint64_t> page_indexes;
   for (const PrepareItem& item : prepare.items) page_indexes.insert(item.offset / kPageBytes);
   return page_indexes.size() * kPageFaultCostBytes;
+}
+
+// Overlapping integers are not merged, so each search for one scans the others in its bucket.
+size_t get_integer_cost(const Prepare& prepare) {
+  return kIntegerCostBytes * std::ranges::count_if(prepare.items, [](const PrepareItem& item) {
+           return item.kind == ItemKind::kAdd || item.kind == ItemKind::kMaximize;
+         });
 }
 
 // Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
@@ -50,8 +59,10 @@ ReplyCondition get_success_condition(const Request& request, PrimaryContext& con
 
 // Returns false if the followers have yet to learn that `request` takes a long step.
 bool announce_update(const Request& request, ReplicatedLog& log) {
-  if (!request.is_large_update || !request.prepare.is_update) return true;
-  log.announce_request(count_logged_bytes(request));
+  const bool has_many_items =
+      request.prepare.items.size() * kIntegerCostBytes > kMaxSmallUpdateBytes;
+  if (!(request.is_large_update || has_many_items) || !request.prepare.is_update) return true;
+  log.announce_request(count_logged_bytes(request) + get_integer_cost(request.prepare));
   return !log.has_unsent_announcement();
 }
 

@@ -23,13 +23,19 @@ struct PrimaryContext {
   template <typename Record>
   Lsn append_record(const Record& record, Urgency urgency) {
     const size_t payload_bytes = get_encoded_size(Record::kType, record);
+    const auto append_payload = [&](size_t size, absl::FunctionRef<void(char*)> fill) {
+      const Lsn lsn = log.append_record(size, urgency, fill);
+      // A vote's commit record cannot wait, and its undo items can be as large.
+      speculation.record_append(lsn, std::is_same_v<Record, VoteRecord> ? 2 * size : size);
+      return lsn;
+    };
     if (RecordPacker::is_packable<Record>(payload_bytes)) {
       const ByteView payload = packer.pack_record(record, payload_bytes);
-      return log.append_record(payload.size(), urgency,
-                               [&](char* output) { payload.copy(output, payload.size()); });
+      return append_payload(payload.size(),
+                            [&](char* output) { payload.copy(output, payload.size()); });
     }
-    return log.append_record(payload_bytes, urgency,
-                             [&](char* output) { encode_to(output, Record::kType, record); });
+    return append_payload(payload_bytes,
+                          [&](char* output) { encode_to(output, Record::kType, record); });
   }
   // Appends `record` and applies it to the state's tables.
   template <typename Record>

@@ -16,8 +16,6 @@ constexpr size_t kMinBulkBytes = size_t{16} << 10;
 constexpr size_t kMaxBulkBytes = size_t{32} << 20;
 constexpr size_t kMaxSharedBulkBytes = size_t{4} << 20;
 constexpr Duration kSharingDuration = 10s;
-// Small updates have no window, so a backlog with more of them than this pauses all updates.
-constexpr size_t kMaxSmallBacklogBytes = size_t{1} << 20;
 // Orders the requests with longer timeouts, so that those with short ones cannot starve them.
 constexpr Duration kMaxOrderingTimeout = 10s;
 
@@ -88,7 +86,6 @@ void RequestScheduler::handle_resumption() {
 
 void RequestScheduler::handle_log_progress() {
   bulk_window_.release_bytes(context_.get_persisted_lsn());
-  update_window_.release_bytes(context_.get_persisted_lsn());
   if (is_runnable(bulk_queue_)) schedule_pass_end();
 }
 
@@ -159,22 +156,14 @@ void RequestScheduler::run_queue(FairQueue& queue) {
 Duration RequestScheduler::run_request(Request& request) {
   const TimePoint start_time = context_.scheduler.get_time();
   const Lsn previous_lsn = context_.log.get_last_lsn();
-  const size_t update_bytes = request.prepare.is_update ? count_logged_bytes(request) : 0;
-  const bool is_bulk_update = is_bulk(request);
+  const size_t bulk_bytes = is_bulk(request) ? count_logged_bytes(request) : 0;
   if (executor_.populate_pages(request)) {
     resolver_.handle_vote_event(executor_.run_request(request));
   } else {
     queue_request(request);
   }
-  if (const Lsn lsn = context_.log.get_last_lsn(); update_bytes > 0 && lsn > previous_lsn) {
-    if (is_bulk_update) bulk_window_.add_bytes(lsn, update_bytes);
-    update_window_.add_bytes(lsn, update_bytes);
-    if (update_window_.get_byte_count() > kMaxSharedBulkBytes) {
-      context_.speculation.record_backlog();
-      if (update_window_.get_byte_count() - bulk_window_.get_byte_count() > kMaxSmallBacklogBytes) {
-        context_.speculation.pause_updates();
-      }
-    }
+  if (const Lsn lsn = context_.log.get_last_lsn(); bulk_bytes > 0 && lsn > previous_lsn) {
+    bulk_window_.add_bytes(lsn, bulk_bytes);
   }
   // The process may have been paused meanwhile, which is not the client's debt.
   const Duration cost = std::min(context_.scheduler.read_clock() - start_time, 100 * kPassBudget);

@@ -65,7 +65,6 @@ class RequestScheduler {
   absl::flat_hash_map<ClientId, Token> paused_tokens_;
   // The large updates that are not persisted yet.
   ByteWindow bulk_window_;
-  ByteWindow update_window_;  // Likewise, of every size.
   // Until this time, the log is shared with small requests.
   TimePoint sharing_end_time_ = TimePoint::min();
   Usage usage_;  // In this pass.

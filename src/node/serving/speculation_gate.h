@@ -1,6 +1,7 @@
 // Decides whether the node's new records can be persisted soon enough for an early acknowledgment.
 #pragma once
 
+#include "base/byte_window.h"
 #include "node/replicated_log.h"
 #include "protocol/durability_table.h"
 
@@ -31,27 +32,39 @@ class SpeculationGate {
     record_backlog();
     --large_update_count_;
   }
-  // The present records are too large for any later one to be persisted soon.
-  void record_backlog() {
-    if (!has_large_update()) backlog_start_lsn_ = log_.get_last_lsn();
-    last_large_lsn_ = log_.get_last_lsn();
+  // Call this after each append to the log.
+  void record_append(Lsn lsn, size_t byte_count) {
+    unpersisted_bytes_.release_bytes(log_.get_persisted_lsn());
+    unpersisted_bytes_.add_bytes(lsn, byte_count);
+    if (unpersisted_bytes_.get_byte_count() <= kMinBacklogBytes) return;
+    record_backlog();
+    const Lsn early_lsn = std::max(backlog_start_lsn_, last_early_lsn_);
+    if (unpersisted_bytes_.get_byte_count() > kMinPauseBytes && resumption_lsn_ != early_lsn) {
+      resumption_lsn_ = early_lsn;
+      log_.expedite_records();
+    }
   }
-  // Pauses updates until the records from before the backlog are persisted. Further records could
-  // share a log frame with those, and delay them without a bound.
-  void pause_updates() {
-    resumption_lsn_ = std::max(backlog_start_lsn_, last_early_lsn_);
-    log_.expedite_records();
-  }
+  // Updates wait until the records from before a growing backlog are persisted. Further records
+  // could share a log frame with those, and delay them without a bound.
   bool are_updates_paused() const { return log_.get_persisted_lsn() < resumption_lsn_; }
   // Returns whether a record from before the large updates is unpersisted.
   bool is_draining() const { return log_.get_persisted_lsn() < last_early_lsn_; }
 
  private:
+  static constexpr size_t kMinBacklogBytes = size_t{4} << 20;
+  static constexpr size_t kMinPauseBytes = size_t{5} << 20;
+
+  // The present records are too large for any later one to be persisted soon.
+  void record_backlog() {
+    if (!has_large_update()) backlog_start_lsn_ = log_.get_last_lsn();
+    last_large_lsn_ = log_.get_last_lsn();
+  }
   bool has_large_update() const {
     return large_update_count_ > 0 || log_.get_persisted_lsn() < last_large_lsn_;
   }
 
   ReplicatedLog& log_;
+  ByteWindow unpersisted_bytes_;
   size_t large_update_count_ = 0;
   Lsn last_early_lsn_ = 0;
   Lsn last_large_lsn_ = 0;

@@ -89,7 +89,7 @@ TEST_F(WriteBurstTest, SmallUpdatesCountTowardTheBacklog) {
 }
 
 TEST_F(WriteBurstTest, SmallUpdatesWaitUntilTheEarlyResultsArePersisted) {
-  for (int count = 0; count < 300; ++count) allows_early_result(16'000);
+  for (int count = 0; count < 340; ++count) allows_early_result(16'000);
   auto attempt = client_.create_attempt(Minitransaction().add(0, 0, 1));
   EXPECT_NE(client_.deliver_prepare(attempt, 0), Verdict::kCommitted);
   cluster_.persist_log(0);
@@ -107,8 +107,47 @@ TEST_F(WriteBurstTest, LoggedReadsCountTowardTheBacklog) {
 TEST_F(WriteBurstTest, NoEarlyResultFollowsABacklogOfDurableWrites) {
   for (int count = 0; count < 12; ++count) allows_early_result(1 << 20, true);
   EXPECT_FALSE(allows_early_result(8));
-  cluster_.persist_log(0);
+  // The first call resumes the paused writes.
+  for (int count = 0; count < 2; ++count) cluster_.persist_log(0);
   EXPECT_TRUE(allows_early_result(8));
+}
+
+TEST(LogBacklogTest, WritesThatWaitedForALockPauseToo) {
+  constexpr size_t kWriteBytes = 512 << 10;
+  ScriptedCluster cluster(2, 1 << 20);
+  ScriptedClient client(cluster, 1);
+  auto holder = client.create_attempt(Minitransaction().write(0, 0, "a").write(1, 0, "a"));
+  holder.prepare.arrival_timeout_us = 1s / 1us;
+  ASSERT_EQ(client.deliver_prepare(holder, 0), Verdict::kYes);
+  for (int count = 0; count < 20; ++count) {
+    auto waiter = client.create_attempt(Minitransaction().write(0, 0, Bytes(kWriteBytes, 'b')));
+    ASSERT_EQ(client.deliver_prepare(waiter, 0), std::nullopt);
+  }
+  client.deliver_revocation(holder, 0);
+  EXPECT_GT(cluster.get_statistics(0).commit_count, 0);
+  EXPECT_LE(cluster.get_statistics(0).commit_count * kWriteBytes, 5 << 20);
+}
+
+TEST(LogBacklogTest, VotesLeaveRoomForTheirCommitRecords) {
+  ScriptedCluster cluster(2, 4 << 20);
+  ScriptedClient client(cluster, 1);
+  int vote_count = 0;
+  for (uint64_t index = 0; index < 4; ++index) {
+    auto attempt = client.create_attempt(
+        Minitransaction().write(0, index << 20, Bytes(1 << 20, 'a')).add(1, 0, 1));
+    vote_count += client.deliver_prepare(attempt, 0) == Verdict::kYes;
+  }
+  EXPECT_EQ(vote_count, 3);
+}
+
+TEST(IntegerItemsTest, FollowersAllowTimeForManyOverlappingIntegers) {
+  ScriptedCluster cluster(1, 1 << 20);
+  ScriptedClient client(cluster, 1);
+  cluster.persist_log(0);
+  Minitransaction update;
+  for (uint64_t offset = 0; offset < 20'000; ++offset) update.add(0, 4 * offset, 1);
+  client.execute_transaction(update);
+  EXPECT_GT(cluster.get_log(0).get_announced_bytes(), 8 << 20);
 }
 
 }  // namespace

@@ -77,5 +77,22 @@ TEST_F(BlockedAttemptTest, SlowLargeUpdateOfAContendedWordCommits) {
   EXPECT_EQ(read_counter(), 1);
 }
 
+TEST_F(BlockedAttemptTest, ConcurrentSlowUpdatesOfContendedWordsCommit) {
+  start_cluster(1, 2);
+  Client& client = connect_client();
+  world_.get_network().get_options().large_message_duration = 3s;
+  for (const uint64_t index : {1, 2}) {
+    client.start_update(Minitransaction()
+                            .write(0, index * kLargeMessageBytes, Bytes(kLargeMessageBytes, 'x'))
+                            .add(0, 0, 1)
+                            .write(1, index, "a"));
+  }
+  for (const WorldTime end_time = world_.get_time() + 25s; world_.get_time() < end_time;) {
+    execute(Minitransaction().write(1, 1, "bb"));
+    world_.run_for(10ms);
+  }
+  EXPECT_EQ(read_counter(), 2);
+}
+
 }  // namespace
 }  // namespace minitx
