@@ -79,6 +79,11 @@ struct KernelSize {
     min_size = std::max(min_size, pending_min_size);
     forced_size = UINT64_MAX;
   }
+  // Returns whether the call that holds the inode's lock may still replace the file's `size`.
+  bool may_change_at_reply(uint64_t size) const {
+    return waiting_write_count > 0 || waiting_truncation_size || forced_size < size ||
+           has_truncation_since(finished_truncation_count);
+  }
   bool has_truncation_since(uint64_t finished_count) const {
     return running_truncation_count > 0 || is_being_reset ||
            finished_truncation_count != finished_count;

@@ -182,6 +182,14 @@ Task<> Server::lower_kernel_size(NodePointer node, std::vector<pid_t> thread_ids
   co_return kDone;
 }
 
+std::vector<pid_t> Server::list_opener_thread_ids(const Node& node) const {
+  std::set<pid_t> thread_ids;
+  for (const auto& entry : handles_) {
+    if (entry.second->node.get() == &node) thread_ids.insert(entry.second->opener_thread_id);
+  }
+  return {thread_ids.begin(), thread_ids.end()};
+}
+
 Task<> Server::reset_kernel_size(NodePointer node) {
   KernelSize& kernel_size = node->kernel_size;
   const auto is_needed = [&] {
@@ -194,11 +202,7 @@ Task<> Server::reset_kernel_size(NodePointer node) {
   if (!is_needed()) co_return kDone;
   const fs::KeyedMutex::Guard guard = co_await size_reset_mutex_.acquire(node->id);
   if (!is_needed()) co_return kDone;
-  std::set<pid_t> thread_ids;
-  for (const auto& entry : handles_) {
-    if (entry.second->node == node) thread_ids.insert(entry.second->opener_thread_id);
-  }
-  const FileLocation location = get_file_location(*node, {thread_ids.begin(), thread_ids.end()});
+  const FileLocation location = get_file_location(*node, list_opener_thread_ids(*node));
   bool is_reset = false;
   // This chown changes nothing. The kernel sends its request under the inode's lock, and never
   // discards the size in the reply.

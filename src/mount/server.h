@@ -147,6 +147,9 @@ class Server {
   // and the reply of KernelSize::forced_size. It takes the inode's lock, so no request may await
   // it.
   Task<> reset_kernel_size(NodePointer node);
+  // Falls back to lower_kernel_size if another call keeps that lock, as in another node's outage.
+  Task<> reset_size_unless_locked(NodePointer node);
+  std::vector<pid_t> list_opener_thread_ids(const Node& node) const;
   // Await before a caller learns a size above KernelSize::forced_size.
   Task<> wait_for_forced_size(NodePointer node, Duration timeout);
   // Answers the request that reset_kernel_size causes.

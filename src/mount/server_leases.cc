@@ -21,6 +21,7 @@ constexpr uint64_t kMaxNotifiedWritebackCount = 8;
 // A partial acknowledgment leaves the other mount's size too large, so a truncation yields last.
 constexpr Duration kTruncationPartialDelay = std::chrono::milliseconds(500);
 constexpr Duration kPageBlockingTimeout = std::chrono::seconds(2);
+constexpr Duration kInodeLockTimeout = std::chrono::seconds(1);
 constexpr size_t kMaxComparedBytes = size_t{1} << 20;
 // A dead mount or an unavailable node must not block a nonblocking lock call.
 constexpr Duration kCloseTimeout = std::chrono::seconds(1);
@@ -181,13 +182,34 @@ Task<> Server::wait_for_own_closes(fs::InodeId inode, Clock::time_point deadline
   co_return kDone;
 }
 
+Task<> Server::reset_size_unless_locked(NodePointer node) {
+  const auto is_finished = std::make_shared<bool>(false);
+  const auto reset_size = [](Server& server, NodePointer file,
+                             std::shared_ptr<bool> flag) -> Task<> {
+    (void)co_await server.reset_kernel_size(file).capture();
+    *flag = true;
+    co_return kDone;
+  };
+  requests_.start_background_task(reset_size(*this, node, is_finished));
+  const KernelSize& kernel_size = node->kernel_size;
+  Clock::time_point start_time = Clock::now();
+  while (!*is_finished) {
+    if (kernel_size.may_change_at_reply(node->attributes.size)) start_time = Clock::now();
+    if (Clock::now() - start_time >= kInodeLockTimeout) {
+      co_return co_await lower_kernel_size(node, list_opener_thread_ids(*node), kInodeLockTimeout);
+    }
+    co_await file_system_.get_volume().channel.sleep_for(kMinPollDelay);
+  }
+  co_return kDone;
+}
+
 Task<> Server::refresh_for_lease(NodePointer node) {
   uint64_t size = UINT64_MAX;
   // A truncation, or a reply that sets the size, keeps a refresh from raising it.
   while (true) {
     const fs::Attributes attributes =
         co_await refresh_kernel_cache(node, /*precedes_reply=*/false, /*omits_fence=*/true);
-    co_await reset_kernel_size(node);
+    co_await reset_size_unless_locked(node);
     size = std::min(size, std::min(attributes.size, node->attributes.size));
     if (size <= node->kernel_size.min_size) co_return kDone;
   }

@@ -23,6 +23,7 @@ constexpr Duration kDeadlockSearchInterval = std::chrono::milliseconds(200);
 constexpr Duration kWaitPollDelay = std::chrono::milliseconds(2);
 // The longest signal handler after which a call continues the search of the interrupted one.
 constexpr Duration kMaxRestartDelay = std::chrono::seconds(1);
+constexpr Duration kResetTimeout = std::chrono::milliseconds(100);
 // An unavailable node of another locked file must not block the end of a wait.
 constexpr Duration kWaitRemovalTimeout = std::chrono::seconds(1);
 
@@ -296,6 +297,11 @@ Task<> Server::flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
   co_await report_failed_writebacks(*handle, owner_id);
   if (fails) co_return node->writeback_error;
   co_await announce_changes(request, node);
+  // The descriptor of reset_kernel_size would make an umount after this close fail.
+  const Clock::time_point deadline = Clock::now() + std::min(kResetTimeout, options_.timeout / 2);
+  while (node->kernel_size.awaits_reset && Clock::now() < deadline) {
+    co_await file_system_.get_volume().channel.sleep_for(kWaitPollDelay);
+  }
   request.send_success();
   co_return kDone;
 }

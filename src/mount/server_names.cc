@@ -72,6 +72,10 @@ Task<bool> is_entry_stored(fs::Transaction& transaction, fs::Name name, fs::Inod
   co_return probe.target == inode;
 }
 
+void record_locked_request(const NodePointer& node) {
+  if (node) node->kernel_size.record_locked_request();
+}
+
 // Two clients that race wait for the same syncs, so without a random delay one can lose each time.
 Task<> delay_next_attempt(fs::Volume& volume, Duration attempt_duration) {
   return volume.channel.sleep_for(std::min(attempt_duration, kMaxAttemptDuration) *
@@ -268,6 +272,7 @@ Task<> Server::create(Request& request, Name name, mode_t mode, fuse_file_info f
 Task<> Server::link(Request& request, fuse_ino_t node_id, Name name) {
   const NodePointer node = nodes_.get_node(node_id);
   const NodePointer parent = nodes_.get_node(name.parent_id);
+  node->kernel_size.record_locked_request();
   co_await check_access(request, parent, W_OK);
   auto update = file_system_.link(node->get_inode(), parent->get_inode(), name.name);
   co_await run_update(request, run_in_directory(std::move(update)), parent, node);
@@ -316,6 +321,7 @@ void Server::drop_stale_names(std::optional<fs::InodeId> inode) {
 }
 
 Task<> Server::remove_name(Request& request, Name name, bool expects_directory) {
+  record_locked_request(nodes_.find_node(name));
   const NodePointer parent = nodes_.get_node(name.parent_id);
   auto update = fs::run_name_removal(file_system_.get_volume(), parent->get_inode(), name.name,
                                      expects_directory, make_target_check(request, name));
@@ -328,6 +334,8 @@ Task<> Server::remove_name(Request& request, Name name, bool expects_directory) 
 Task<> Server::rename(Request& request, Name old_name, Name new_name, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0)
     co_return fs::make_errno(EINVAL, "unsupported flags={}", flags);
+  record_locked_request(nodes_.find_node(old_name));
+  record_locked_request(nodes_.find_node(new_name));
   const auto mode = flags == 0 ? fs::RenameMode::kReplace : fs::RenameMode::kNoReplace;
   const NodePointer old_parent = nodes_.get_node(old_name.parent_id);
   const NodePointer new_parent = nodes_.get_node(new_name.parent_id);

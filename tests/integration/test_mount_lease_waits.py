@@ -285,3 +285,26 @@ def test_a_store_into_one_of_many_stale_dirty_pages_is_not_lost_silently(single_
         memory[-1:] = b"x"
         if get_error_number(memory.flush) != errno.EIO:
             assert third.read_bytes()[-1:] == b"x"
+
+
+def test_an_unlink_that_waits_for_another_node_blocks_no_truncation(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    # With the cache, the kernel locks the file before its first request.
+    options = ["--timeout", "1000s", "--client-timeout", "1000s", "--cache-timeout", "1000s"]
+    with (
+        mount_twice(cluster, tmp_path, *options) as (left, right),
+        open(left / "file", "w+b", buffering=0) as local,
+        open_descriptor(right / "file", os.O_RDWR) as other,
+        ThreadPoolExecutor(1) as first,
+        ThreadPoolExecutor(1) as second,
+    ):
+        local.write(b"old")
+        link = make_directory_on_node(left / "directory", 1) / "link"
+        os.link(left / "file", link)
+        assert link.stat().st_nlink == 2
+        with pause_process(cluster.get_primary(1)["pid"]):
+            removal = start_blocked_call(first, os.unlink, link)
+            second.submit(os.ftruncate, other, 1).result(timeout=60)
+            assert read_with_sendfile(local.fileno()) == b"o"
+            assert not removal.done()
+        assert removal.result() == 0
