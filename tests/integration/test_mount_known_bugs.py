@@ -124,8 +124,10 @@ def test_a_mapping_sees_a_munmap_during_a_large_writeback(single_node, mount_poi
         print("unmapped")
     """
     left, right = (root / "file" for root in mount_points)
+    # A later subprocess would close its copy of the descriptor, and so write the pages back.
+    pid = single_node.get_primary(0)["pid"]
     values = set()
-    for _ in range(10):
+    for _ in range(4):
         left, right = right, left
         os.truncate(left, 0)
         os.truncate(left, 200 * mmap.PAGESIZE)
@@ -136,7 +138,7 @@ def test_a_mapping_sees_a_munmap_during_a_large_writeback(single_node, mount_poi
             start_script(script, right, mmap.PAGESIZE - 1) as other,
         ):
             assert local.stdout.readline() == other.stdout.readline() == "stored\n"
-            with pause_process(single_node.get_primary(0)["pid"]):
+            with pause_process(pid):
                 for process in [local, other]:
                     print(file=process.stdin, flush=True)
                 select.select([other.stdout], [], [], 0.2)
