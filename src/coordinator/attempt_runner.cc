@@ -482,6 +482,12 @@ void AttemptRunner::handle_refusal(Transaction& transaction, const Reply& reply)
 }
 
 void AttemptRunner::check_for_loss(Transaction& transaction) {
+  // This client's proof stops the node, so the link may never open.
+  if (transaction.stage == Stage::kAwaitingLink &&
+      !check_data_loss(transaction, durability_).ok()) {
+    gate_.cancel_wait(transaction);
+    return start_attempt(transaction);
+  }
   if (transaction.stage == Stage::kAwaitingPoints) {
     gate_.cancel_wait(transaction);
     return gate_.await_points(transaction);

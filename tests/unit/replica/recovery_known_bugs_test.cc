@@ -101,6 +101,16 @@ TEST_F(RecoveryKnownBugsTest, OldDiskThatAClientHasDetectedServesNoOtherClient) 
   EXPECT_FALSE(has_initial_counter(result));
 }
 
+TEST_F(RecoveryKnownBugsTest, DataLossEndsARequestThatAwaitsTheStoppedNode) {
+  revert_update_without_manager();
+  world_.run_for(1s);
+  world_.get_network().partition_hosts(client_process_.get_host_name(), get_replica(0).address);
+  start_machine(get_manager());
+  const WorldTime start_time = world_.get_time();
+  EXPECT_EQ(execute(counter_read_, {.timeout = 20s}).status.code(), StatusCode::kDataLoss);
+  EXPECT_LT(world_.get_time() - start_time, 5s);
+}
+
 TEST_F(RecoveryKnownBugsTest, IdleClientDetectsALossInAReusedBallot) {
   start_cluster(1);
   get_replica(0).kill();
