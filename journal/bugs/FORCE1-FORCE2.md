@@ -10,7 +10,9 @@
 
 **What no fix can decide.** Without `--old-disks`, FORCE1 remains. In one run, replicas A, B and C hold a vote, the client gets its durable result, everything crashes, and B and C return. In another, C crashes, B gets a snapshot, A and B persist a revocation, the client gets an abort and reaches no other participant, A is lost, and B is reverted. All surviving state is identical, and the first run needs a commit, the second an abort. Only the operator knows of the snapshot. The default serves the first run, which takes only a power loss.
 
-**Rejected.** Reporting an abort only once the managers have stored the revocation's LSN puts them on the commit path, and does not help if they share the reverted and the lost host.
+**Failed attempt.** Aborting open votes by default fixed the second run, and lost the durable update of the first (`IntactMajorityKeepsAnUpdateWhoseVotesAreOpen`).
+
+**Rejected.** Refusing every command without an explicit choice would break existing runbooks, also after a plain power loss. Reporting an abort only once the managers have stored the revocation's LSN puts them on the commit path, and does not help if they share the reverted and the lost host.
 
 **Cost.** A recovery that loses nothing now also revokes the updates in flight, which then need an answer from all their participants. Not measured.
 

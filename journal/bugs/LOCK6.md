@@ -12,6 +12,7 @@ The node then waits until an operator accepts the loss.
 
 **Regression (PROOF2).** An independent model-run test of this fix found that the forced recovery then aborted durable updates whose votes were open on the remaining disks.
 An abandoned term alone therefore no longer counts as an objection to half of the disks.
+A request that was already waiting for the stopped node got its data-loss error only at its timeout, and now gets it at once (`DataLossEndsARequestThatAwaitsTheStoppedNode`).
 
 **Cost.** After a deliberate revert of a whole cluster, a client that kept running stops each node that it has used until `force-recovery`. 8 bytes per claim, and no more in replies.
 

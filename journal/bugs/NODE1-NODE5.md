@@ -13,6 +13,9 @@
 **Rejected.** Undoing only above the highest LSN that the servers have witnessed misses what a client or a crashed node has seen. Never undoing after any forced recovery would leave the early updates in flight incomplete, even if the remaining disk has every persisted record.
 
 **What no fix can decide.** If no server has any sign of a missing persisted record, the servers' state equals that after an ordinary crash, which needs the undo. As for [FORCE1](FORCE1-FORCE2.md), only `--old-disks` then selects the other rule.
+In one run, two replicas persist the write and the client sees the dependent update durable. In another, they crash before their sync, and the client has only early results.
+Both then lose their disks, and the third never received the write. Making the other rule the default fixed the first run, and broke the rollback of the second kind
+(`LastDiskWithEveryPersistedRecordCausesAnOrdinaryRollback`). Since [LOCK1](LOCK1.md), the default asks every node first, so that the nodes agree.
 
 **Cost.** Where the rule applies, updates of the forced node and others that were in flight stay incomplete, like the durable ones that it lacks. Each early result keeps its participants' ids. Not measured.
 

@@ -34,7 +34,7 @@ struct NodeConfig {
 struct ManagerConfig {
   std::string address;
   std::string data_directory;
-  // Those from which `replace` has moved one of several managers without etcd.
+  // Those from which `replace` has moved one of several managers.
   std::vector<std::string> former_addresses;
 };
 
