@@ -45,6 +45,11 @@ def exporter_address(cluster):
 
 
 def test_prometheus_scrapes_the_exporter(cluster, exporter_address, tmp_path):
+    # The failover of a starved primary would reset its counters.
+    cluster.stop()
+    cluster.add_settings('primary_timeout = "60s"')
+    cluster.start()
+    wait_until(lambda: fetch_url(f"http://{exporter_address}/ready")[0] == 200, "readiness")
     cluster.run("write", 0, 0, "a")
     cluster.run("write", 1, 0, "b", "--ack", "early")
     cluster.run("write", 1, 0, "c", "--ack", "early")

@@ -40,18 +40,49 @@ def single_node(start_cluster):
     return start_cluster(node_count=1, replica_count=1)
 
 
+def try_early_write(disk, session, bytes_by_offset):
+    """Freezes `disk`, and returns whether a write of `bytes_by_offset` gets an early result.
+
+    A mount's unsynced update rightly withholds it. The disk and the old bytes are then restored.
+    """
+    update, inverse = minitx.Minitransaction(), minitx.Minitransaction()
+    for offset, data in bytes_by_offset.items():
+        query = minitx.Minitransaction().read(0, offset, len(data))
+        inverse.write(0, offset, session.execute(query, timeout=60).reads[0])
+        update.write(0, offset, data)
+    wait_until_results_are_early(session)
+    disk.send_command("freeze")
+    try:
+        assert session.execute(update, ack="early", timeout=1).committed
+        return True
+    except (minitx.AbortedError, minitx.OutcomeUnknownError) as error:
+        disk.send_command("heal")
+        if isinstance(error, minitx.OutcomeUnknownError):
+            with contextlib.suppress(minitx.AbortedError):
+                session.get_outcome(error.transaction_id, timeout=60)
+    session.execute(inverse, timeout=60)
+    return False
+
+
 @pytest.fixture
 def undo_updates(single_node, tmp_path):
-    """Returns a context manager for one use. A power loss undoes the updates in its block."""
+    """Returns a context manager for one use. A power loss undoes the updates in its block.
+
+    With arguments, the first update is an early write of `bytes_by_offset` in `session`.
+    """
     single_node.stop()
     (single_node.directory / "node-0-0").rename(tmp_path / "disk")
     disk = FaultDisk(tmp_path / "disk", single_node.directory / "node-0-0")
 
     @contextlib.contextmanager
-    def undo():
+    def undo(session=None, bytes_by_offset=None):
         pid = single_node.get_primary(0)["pid"]
-        disk.send_command("freeze")
         try:
+            if session:
+                wait_until(lambda: try_early_write(disk, session, bytes_by_offset),
+                           "an early result on the frozen disk")
+            else:
+                disk.send_command("freeze")
             yield
         finally:
             os.kill(pid, signal.SIGKILL)
@@ -200,10 +231,7 @@ def test_fsync_waits_for_the_early_update_of_another_client(single_node, undo_up
         size_offset = (root / "file").stat().st_ino * INODE_BYTES + INODE_SIZE_OFFSET
         with start_script(script, root / "file") as process:
             assert process.stdout.readline() == "opened\n"
-            wait_until_results_are_early(session)
-            with undo_updates():
-                update = minitx.Minitransaction().write(0, size_offset, b"\7")
-                assert session.execute(update, ack="early").committed
+            with undo_updates(session, {size_offset: b"\7"}):
                 print(file=process.stdin, flush=True)
                 wait_until_blocked_in_mount(process)
                 assert_blocked(process)
@@ -496,15 +524,12 @@ def test_durable_callers_see_nothing_of_an_unsynced_update(single_node, undo_upd
         stack.enter_context(mount_file_system(single_node, root, "--timeout", "300ms"))
         session = stack.enter_context(minitx.connect(single_node.cluster_file)).create_session()
         [pointer] = session.execute(minitx.Minitransaction().read(0, pointer_offset, 8)).reads
-        update = minitx.Minitransaction().write(0, 0, b"\xff").write(0, entry_count_offset, b"\1")
-        update.write(0, int.from_bytes(pointer, "little"), b"new")
+        data_offset = int.from_bytes(pointer, "little")
         descriptor = retry_after_timeout(os.open, root / "file", os.O_RDONLY)
         stack.callback(os.close, descriptor)
         stack.enter_context(mount_file_system(single_node, tmp_path / "default"))
         default_descriptor = stack.enter_context(open_descriptor(tmp_path / "default/file"))
-        wait_until_results_are_early(session)
-        with undo_updates():
-            assert session.execute(update, ack="early").committed
+        with undo_updates(session, {0: b"\xff", entry_count_offset: b"\1", data_offset: b"new"}):
             for item in ["read 0 0 1", "compare 0 0 hex:00", "allocate 0 0 1"]:
                 result = single_node.run("exec", item, "--timeout", "200ms", check=False)
                 assert result.returncode in (1, 4) and result.stdout == "", item

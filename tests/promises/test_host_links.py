@@ -17,11 +17,17 @@ PROXY_PORT = 6000
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def settings():
+    return {}
+
+
+@pytest.fixture
+def cluster(tmp_path, settings):
     if not can_create_namespaces():
         pytest.skip("creating network namespaces is not permitted")
     options = ClusterOptions(
-        3, "16MiB", use_fault_disks=False, use_proxies=True, settings={"proxy_port": PROXY_PORT}
+        3, "16MiB", use_fault_disks=False, use_proxies=True,
+        settings={"proxy_port": PROXY_PORT, **settings},
     )
     with Cluster(tmp_path / "cluster", options) as cluster:
         cluster.wait_until_healthy()
@@ -94,6 +100,8 @@ def test_pause_below_a_long_primary_timeout_causes_no_failover(tmp_path, pauses_
         assert cluster.get_status()["failure_epoch"] == expected_epoch
 
 
+# A follower behind a proxy waits 2 s with the default too, but the proxies then wait only 100 ms.
+@pytest.mark.parametrize("settings", [{"primary_timeout": "2s"}], ids=["2s"])
 def test_idle_primary_with_a_longer_timeout_keeps_its_followers(cluster):
     text = cluster.cluster_file.read_text()
     cluster.cluster_file.write_text(
