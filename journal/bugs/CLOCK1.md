@@ -9,7 +9,7 @@
 **Fix.** The wall clock is read only once. That was first reverted, because `HotWordOverloadTest.LatencyIsNormalLongBeforeTheBacklogExpires` then failed.
 Its recovery took 0.88 to 0.92 s of the allowed 1 s, and 1.19 s in one of six runs with slightly different rates. An overloaded queue now prefers the arrivals of
 the last 250 ms in place of 500 ms. The recovery then took 0.37 to 0.47 s in six of eight such runs. In the other two, an operation that started after 1.1 or 1.3 s took
-over 20 ms, for a reason that was not found, so that test can still fail after a change of the schedule.
+20 or 21 ms, just above the test's 20 ms, with no backlog left. That fits ordinary queueing at half of the capacity, so the test can still fail after a change of the schedule.
 
 **Cost.** None seen in the goodput of those runs.
 
