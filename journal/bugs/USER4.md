@@ -6,13 +6,17 @@
 
 **Cause.** Every update only raised the times, with `maximize`.
 
-**Fix.** A write, a truncation and a new hole store their time whatever the inode has. Updates of a directory and allocations must commute,
-so they keep `maximize` unless the cached inode has a time in the future. They then replace it, and a change of attributes or links adds 1 ns to it.
+**Fix.** A write or truncation also reads the times. If one is ahead of its client's clock after the commit, a second update compares and replaces them.
+Updates of a directory and allocations must commute, so they replace a future time only if the cached inode has it. A change of attributes or links then adds 1 ns.
 
-**What remains.** Those other updates leave a future time unchanged if their client has not read the inode since it was stored. A mount reads
-a directory before each update in it. An update counter would close the gap, but the inode has no free word.
+**Failed attempt (OWN2).** The first fix let every write store its time. An independent model-run test delayed a write by pausing a node. It lowered both times by 2 s
+although all clocks agreed, and `tar -g` omitted another mount's later write.
 
-**Cost.** The time of a file can decrease: by the clock offset, or by the delay of one of two concurrent writes. Writes to one file now conflict,
-which makes them wait for each other only if their blocks are on another node than the inode. That was not measured.
+**What remains.** Those other updates leave a future time unchanged if their client has not read the inode since it was stored, and `free_blocks` always does. A mount reads
+a directory before each update in it. A write also changes no time if the stored one lies between its start and its reply.
+An update counter would close these gaps, but the inode has no free word.
+
+**Cost.** The time of a file can decrease by the clock offset. Writes to one file now conflict, which makes them wait for each other only if their blocks
+are on another node than the inode. With the first fix, whose writes conflicted too, 1,200 such writes from four mounts took 2.3 to 3.3 s, and 2.6 to 3.1 s before (three runs each on a busy machine).
 
 **Test.** `ClockOffsetTest`.

@@ -56,6 +56,27 @@ void update_data_version(Transaction& transaction, InodeId id) {
                            static_cast<int64_t>(transaction.get_version_delta()));
 }
 
+// Unlike update_write_time, this never lowers a time, however late it commits.
+void raise_write_time(Transaction& transaction, InodeId id) {
+  transaction.maximize(MINITX_INODE_FIELD(id, write_time).get_address(), transaction.get_time());
+}
+
+// Like commit_data_change. A time from a clock that is ahead would hide the change, so a second
+// minitransaction replaces it.
+Task<> commit_and_correct_times(Transaction& transaction, InodeId id) {
+  using Times = std::array<Timestamp, 2>;
+  const size_t read_index =
+      transaction.read(MINITX_INODE_FIELD(id, write_time).get_address(), sizeof(Times));
+  const TransactionResult result = co_await commit_data_change(transaction, id);
+  if (std::ranges::max(parse_bytes<Times>(result.reads[read_index])) > get_current_time()) {
+    // One attempt suffices: a failed compare means that the times have changed.
+    AttemptHistory history;
+    Transaction correction(transaction.get_volume(), transaction.get_deadline(), history);
+    (void)co_await replace_future_times(correction, id).capture();
+  }
+  co_return kDone;
+}
+
 void finish_write(Transaction& transaction, BlockMap& map, InodeId id, uint64_t end_offset) {
   map.write_block_count();
   transaction.maximize(MINITX_INODE_FIELD(id, size).get_address(), end_offset);
@@ -81,7 +102,7 @@ Task<bool> change_size(Transaction& transaction, InodeId id, uint64_t size) {
   }
   map.write_block_count();
   transaction.write(MINITX_INODE_FIELD(id, size), view_bytes(size));
-  replace_times(transaction, id);
+  raise_write_time(transaction, id);
   update_data_version(transaction, id);
   co_return !stop_index;
 }
@@ -181,8 +202,9 @@ Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, Byt
     co_return kDone;
   }
   finish_write(transaction, map, id, offset);
-  (keeps_modification_time ? update_change_time : replace_times)(transaction, id);
+  (keeps_modification_time ? update_change_time : raise_write_time)(transaction, id);
   update_data_version(transaction, id);
+  if (!keeps_modification_time) co_return co_await commit_and_correct_times(transaction, id);
   co_await commit_data_change(transaction, id);
   co_return kDone;
 }
@@ -261,7 +283,7 @@ Task<bool> change_attributes(Transaction& transaction, InodeId id,
     update_change_time(transaction, id);
   }
   if (changes.size && is_complete) {
-    co_await commit_data_change(transaction, id);
+    co_await commit_and_correct_times(transaction, id);
   } else {
     co_await transaction.commit();
   }
@@ -275,12 +297,12 @@ Task<bool> punch_hole(Transaction& transaction, InodeId id, BlockRange range) {
   const std::optional<uint64_t> stop_index =
       co_await map.free_range(first_index, first_index + std::min(range.count, 2 * kMaxBlockCount));
   map.write_block_count();
-  replace_times(transaction, id);
+  raise_write_time(transaction, id);
   update_data_version(transaction, id);
   if (stop_index) {
     co_await transaction.commit();
   } else {
-    co_await commit_data_change(transaction, id);
+    co_await commit_and_correct_times(transaction, id);
   }
   co_return !stop_index;
 }

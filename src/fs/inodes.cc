@@ -28,6 +28,13 @@ Timestamp find_future_time(Transaction& transaction, InodeId id) {
   return inode.matches(id) && time > get_current_time() ? time : 0;
 }
 
+void replace_times(Transaction& transaction, InodeId id) {
+  static_assert(offsetof(Inode, change_time) == offsetof(Inode, write_time) + sizeof(Timestamp));
+  const std::array<Timestamp, 2> times = {transaction.get_time(), 0};
+  transaction.write_uncached(MINITX_INODE_FIELD(id, write_time).get_address(), view_bytes(times));
+  transaction.evict_on_commit(get_inode_address(id));
+}
+
 }  // namespace
 
 uint64_t make_generation(Volume& volume, uint32_t type) {
@@ -115,17 +122,19 @@ Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id) {
   co_return inode;
 }
 
-void replace_times(Transaction& transaction, InodeId id) {
-  static_assert(offsetof(Inode, change_time) == offsetof(Inode, write_time) + sizeof(Timestamp));
-  const std::array<Timestamp, 2> times = {transaction.get_time(), 0};
-  transaction.write_uncached(MINITX_INODE_FIELD(id, write_time).get_address(), view_bytes(times));
+Task<> replace_future_times(Transaction& transaction, InodeId id) {
+  transaction.get_volume().cache.erase(get_inode_address(id));
+  const Inode inode = co_await load_inode(transaction, id);
+  if (inode.write_time == 0 || get_change_time(inode) <= transaction.get_time()) co_return kDone;
+  transaction.expect(MINITX_INODE_FIELD(id, write_time), view_bytes(inode.write_time));
+  transaction.expect(MINITX_INODE_FIELD(id, change_time), view_bytes(inode.change_time));
+  replace_times(transaction, id);
+  co_await transaction.commit();
+  co_return kDone;
 }
 
 void update_write_time(Transaction& transaction, InodeId id) {
-  if (find_future_time(transaction, id) != 0) {
-    transaction.evict_on_commit(get_inode_address(id));
-    return replace_times(transaction, id);
-  }
+  if (find_future_time(transaction, id) != 0) return replace_times(transaction, id);
   transaction.maximize(MINITX_INODE_FIELD(id, write_time).get_address(), transaction.get_time());
 }
 

@@ -29,8 +29,9 @@ Task<bool> expect_live_inode(Transaction& transaction, InodeId id);
 // Adds a read of the inode, commits, and caches and returns the current inode.
 Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id);
 
-// Sets the modification and change times to the transaction's time, also if that is earlier.
-void replace_times(Transaction& transaction, InodeId id);
+// Sets the modification and change times to the current time if one is in the future, and commits.
+// Leaves an explicit modification time alone.
+Task<> replace_future_times(Transaction& transaction, InodeId id);
 // Raise both times, or only the change time, to the transaction's time with an item that commutes.
 // They also change a time in the future, but only if the cached inode has it.
 void update_write_time(Transaction& transaction, InodeId id);

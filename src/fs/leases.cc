@@ -290,25 +290,25 @@ Task<bool> is_lease_stored(Transaction& transaction, StoredReference lease) {
   co_return is_same_lease(lease, current);
 }
 
-Task<> commit_data_change(Transaction& transaction, InodeId id) {
+Task<TransactionResult> commit_data_change(Transaction& transaction, InodeId id) {
   Volume& volume = transaction.get_volume();
   const std::optional<StoredReference> own = find_own_lease(volume, id);
   const size_t read_index =
       transaction.read(MINITX_INODE_FIELD(id, has_leases).get_address(), sizeof(uint8_t));
   if (own) transaction.read(own->address, kStateBytes);
-  const TransactionResult result = co_await transaction.commit();
+  TransactionResult result = co_await transaction.commit();
   if (parse_bytes<uint8_t>(result.reads[read_index]) == 0 ||
       (own && is_only_lease(*own, parse_bytes<Lease>(result.reads[read_index + 1])))) {
-    co_return kDone;
+    co_return result;
   }
   if (volume.state.takes_leases) {
     const auto use = volume.state.inode_uses.find(id.generation);
     if (use != volume.state.inode_uses.end()) ++use->second.change_count;
-    co_return kDone;
+    co_return result;
   }
   const Announcement announcement;
   const Result<bool> announced = co_await announce_change(volume, id, announcement).capture();
-  if (announced.ok()) co_return kDone;
+  if (announced.ok()) co_return result;
   co_return make_errno(EINPROGRESS,
                        "the update of inode_number={} has committed, but a mount that has the file "
                        "open has not acknowledged it: {}",

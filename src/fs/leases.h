@@ -30,7 +30,7 @@ Task<bool> is_lease_stored(Transaction& transaction, StoredReference lease);
 
 // Commits a change of the data or size, and announces it. A client that takes leases only counts it
 // in InodeUse::change_count, because it must not wait in each kind of request.
-Task<> commit_data_change(Transaction& transaction, InodeId id);
+Task<TransactionResult> commit_data_change(Transaction& transaction, InodeId id);
 
 enum class PageState : uint8_t {
   kSafe,     // No store into a stale page can be lost without an error.

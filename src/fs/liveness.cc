@@ -219,8 +219,8 @@ Task<ClientId> register_lock_client(Volume& volume, NodeId node_id) {
   ClientState& state = volume.state;
   const ClientId old_id = state.get_lock_id();
   const auto can_replace_record = [&] {
-    return state.get_lock_id() == old_id && !state.fences.contains(node_id) &&
-           state.unknown_update_counts.empty() && !state.has_granted_lock();
+    return state.get_lock_id() == old_id && state.unknown_update_counts.empty() &&
+           !state.has_granted_lock();
   };
   const NodeId old_node_id = get_node_id(old_id.address);
   if (state.is_registered() && old_node_id != node_id && can_replace_record()) {

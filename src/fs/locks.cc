@@ -134,6 +134,33 @@ Task<std::optional<FileLock>> read_conflict(Transaction& transaction, InodeId id
   co_return conflict;
 }
 
+Task<> remove_abandoned_locks(Transaction& transaction, InodeId id, uint64_t token) {
+  transaction.omit_fence();
+  co_await fence_unknown_updates(transaction.get_volume());
+  const Inode inode = co_await load_inode(transaction, id);
+  const std::vector<StoredReference> locks = co_await load_locks(transaction, id, inode);
+  std::vector<StoredReference> kept = locks;
+  std::erase_if(kept, [token](const auto& lock) { return lock.reference.token == token; });
+  const std::vector<Reference> added;
+  co_await store_locks(transaction, id, inode, locks, std::move(kept), added);
+  co_await transaction.commit();
+  co_return kDone;
+}
+
+// Unlike a repair, this needs no unrelated node.
+Task<> repeat_unlock(Volume& volume, InodeId inode, uint64_t token) {
+  constexpr int kAttemptsPerClientTimeout = 10;
+  const auto stage = [=](Transaction& transaction) {
+    return remove_abandoned_locks(transaction, inode, token);
+  };
+  while (true) {
+    co_await volume.channel.sleep_for(volume.options.client_timeout / kAttemptsPerClientTimeout);
+    const Result<> removed = co_await run_transaction(volume, stage).capture();
+    const int number = removed.error().number;
+    if (number != ETIMEDOUT && number != EINPROGRESS) co_return kDone;
+  }
+}
+
 // Precondition: the caller holds the inode's key of ClientState::lock_mutex.
 Task<> apply_request(Volume& volume, InodeId inode, FileLock lock) {
   if (auto error = check_lock(lock)) co_return *error;
@@ -168,6 +195,10 @@ Task<> apply_request(Volume& volume, InodeId inode, FileLock lock) {
   }
   if (owner.ranges.empty()) {
     if (state.lost_owners.erase(key) > 0 || (is_unlock && !stored.ok())) request_repair(volume);
+    if (stored.error().number == ETIMEDOUT || stored.error().number == EINPROGRESS) {
+      const uint64_t token = owner.token.get_value();
+      state.tasks.start(token, repeat_unlock(volume, inode, token));
+    }
     state.locks.erase(key);
   }
   if (!stored.ok()) co_return stored.error();

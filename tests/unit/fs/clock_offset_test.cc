@@ -1,11 +1,11 @@
 // Updates of an inode whose times come from a client with a clock that is ahead.
-#include "fixture.h"
 #include "fs/inodes.h"
+#include "process_fixture.h"
 
 namespace minitx::fs {
 namespace {
 
-class ClockOffsetTest : public FileSystemFixture {
+class ClockOffsetTest : public ProcessFixture {
  protected:
   // Bypasses the cache of `fs_`, as an update by another client does.
   void store_future_time(Field field) {
@@ -39,6 +39,21 @@ TEST_F(ClockOffsetTest, ATruncationReplacesBothTimes) {
   store_future_time(MINITX_INODE_FIELD(file_, write_time));
   run_task(fs_->set_attributes(file_, {.size = 0}));
   expect_current_times(file_);
+}
+
+TEST_F(ClockOffsetTest, ADelayedWriteLowersNoTime) {
+  Process& process = start_process();
+  run_task(process->write(file_, 0, "first"));
+  process.client.pause();
+  start_task(process->write(file_, 0, "delay"), [](const Result<>&) {});
+  run_task(fs_->write(file_, 0, "later"));
+  const Attributes earlier = run_task(fs_->get_attributes(file_));
+  process.client.resume();
+  cluster_.run_until_idle();
+  ASSERT_EQ(run_task(fs_->read(file_, 0, 5)), "delay");
+  const Attributes later = run_task(fs_->get_attributes(file_));
+  EXPECT_GE(later.modification_time, earlier.modification_time);
+  EXPECT_GE(later.change_time, earlier.change_time);
 }
 
 TEST_F(ClockOffsetTest, ANewEntryReplacesTheTimesThatItsClientHasRead) {

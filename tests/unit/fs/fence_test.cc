@@ -134,5 +134,34 @@ TEST_F(LockRecordTest, AShutdownFreesBothRecords) {
   expect_no_references(3);
 }
 
+using UnrelatedOutageTest = ProcessFixture;
+
+TEST_F(UnrelatedOutageTest, ALockWithACachedFenceGetsASeparateRecord) {
+  run_task(fs_->create(root_, "open", {.node_id = 1, .opens_inode = true}));
+  const InodeId lock_file = create_file(root_, "lock");
+  const InodeId file = run_task(fs_->create(root_, "file", {.node_id = 2})).inode;
+  run_task(fs_->set_lock(lock_file, kExclusiveLock));
+  run_task(fs_->set_lock(lock_file, {}));
+  cluster_.stopped_node_ids = {1};
+  run_task(fs_->set_lock(lock_file, kExclusiveLock));
+  EXPECT_EQ(get_errno(fs_->write(file, 0, "data")), 0);
+  cluster_.stopped_node_ids.clear();
+}
+
+TEST_F(UnrelatedOutageTest, AFailedUnlockIsRepeated) {
+  const InodeId lock_file = create_file(root_, "lock");
+  Process& holder = start_process();
+  run_task(holder->set_lock(lock_file, kExclusiveLock));
+  cluster_.stopped_node_ids = {0, 1};
+  cluster_.unknown_outcome_probability = 1;
+  cluster_.withholds_outcomes = true;
+  EXPECT_EQ(get_errno(holder->set_lock(lock_file, {})), EINPROGRESS);
+  cluster_.unknown_outcome_probability = 0;
+  cluster_.stopped_node_ids = {1};
+  cluster_.run_for(kClientTimeout / 2);
+  EXPECT_EQ(get_errno(fs_->set_lock(lock_file, kExclusiveLock)), 0);
+  cluster_.stopped_node_ids.clear();
+}
+
 }  // namespace
 }  // namespace minitx::fs
