@@ -128,3 +128,14 @@ After [leases](bugs/FS1.md) were added, the same method gave these times, at a l
 | One such write after a pause, in 15 samples | 0.001 (0.001-0.005) | 0.080 (0.006-0.167) |
 
 Four SQLite writers on two mounts made 62 transactions in 25 s, against 266 with 0.3.0, in one run each at a load average of 80.
+
+The fixes of [LEASE1](bugs/LEASE1.md), [LEASE2](bugs/LEASE2.md), [PAGE5](bugs/PAGE5.md) and [USER1](bugs/USER1.md) were measured in the same way, at a load average of about 35.
+The second column again includes other changes of the library and the servers. `bench fs` uses no mount, so its loss comes from those or from the load.
+
+| Workload | Before | After |
+|---|---|---|
+| `tar x` of 846 entries | 4.65 (4.29-5.89) | 5.06 (3.71-7.01) |
+| `ls -lR` | 1.24 (1.21-1.35) | 1.17 (1.14-1.48) |
+| `bench fs --clients 32`, updates in its first second | 34,500 (33,500-36,300) | 27,000 (22,000-27,500) |
+
+In single runs at a load average above 100, racing appends and truncations made about a third as many rounds, and concurrent `msync` calls of 2,048 shared pages half as many.
