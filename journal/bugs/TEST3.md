@@ -13,4 +13,4 @@
 
 **Test.** With its delay forced, each of the four changed tests failed 2 of 2 runs before the change and 0 of 4 after it. With [HOST1](HOST1.md) restored, its test fails 4 of 4 runs.
 
-**Not changed.** `test_up_returns_a_healthy_cluster` failed once with paused servers, and in none of 200 runs under load alone. `test_concurrent_large_requests` rightly fails if its own process stops for 2 s.
+**Not changed.** `test_up_returns_a_healthy_cluster` failed once with paused servers, and in none of 200 runs under load alone. `test_concurrent_large_requests` rightly fails if its own process stops for 2 s. `status` gives no pid for a replica that misses its poll by 300 ms. About ten tests take pids from one status; one of them failed once with paused servers, and none under load alone.
