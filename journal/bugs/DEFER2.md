@@ -6,7 +6,7 @@
 
 **Cause.** On the slow connection, each `RunPrepare` queued behind the other update's prepare, while the other participant had already voted.
 
-**Fix.** The participant whose prepare arrived last runs first, and the others after its vote. If the connections to two participants stay congested, the abort can still repeat.
+**Fix.** On a [slow link](FLOW2.md), the participant whose prepare arrived last runs first, and the others after its vote. If the connections to two participants stay congested, the abort can still repeat.
 
 **Cost.** A second further round trip for a deferred attempt, and one more sync if it is durable.
 

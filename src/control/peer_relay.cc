@@ -43,8 +43,12 @@ void PeerRelay::Route::forward_message(ByteView message, MessageChannel& source,
 
 void PeerRelay::Route::apply_backpressure(MessageChannel& source,
                                           MessageChannel& destination) const {
+  Connection& output = destination.get_connection();
+  // A long queue also waits while the process lacks the memory for large messages.
+  const size_t message_bytes =
+      output.get_queued_bytes() >= kSendBacklogBytes ? kLargeMessageBytes : 0;
   source.get_connection().set_large_input_paused(
-      !destination.get_connection().check_send_capacity(/*message_bytes=*/0, max_queued_bytes));
+      !output.check_send_capacity(message_bytes, max_queued_bytes));
 }
 
 void PeerRelay::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,

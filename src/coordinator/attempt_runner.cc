@@ -17,6 +17,8 @@ using Stage = Transaction::Stage;
 constexpr Duration kSilenceCheckInterval = 5ms;
 constexpr Duration kMaxSilenceCheckInterval = 100ms;
 constexpr Duration kOutcomeQueryInterval = 100ms;
+// The arrival timeout, which doubles up to 2 s, outgrows any shorter transfer.
+constexpr Duration kMinSlowArrivalTime = 500ms;
 // Replies also wait for locks and syncs, which say nothing about the node's liveness.
 constexpr Duration kMaxResponseTimeSample = 25ms;
 
@@ -363,7 +365,10 @@ void AttemptRunner::run_deferred_prepares(Transaction& transaction, size_t sende
     if (!transaction.share_states[index].is_deferred && !transaction.tally.has_vote(index)) return;
   }
   // The slowest participant votes first, since its RunPrepare may queue behind other prepares.
-  const bool runs_only_sender = transaction.share_states[sender_index].is_deferred;
+  // On fast links, that would only make contending updates lock in different orders.
+  const bool runs_only_sender =
+      transaction.share_states[sender_index].is_deferred &&
+      scheduler_.get_time() - transaction.send_time >= kMinSlowArrivalTime;
   for (size_t index = 0; index < transaction.participants.size(); ++index) {
     if (runs_only_sender && index != sender_index) continue;
     if (!std::exchange(transaction.share_states[index].is_deferred, false) ||

@@ -1,6 +1,7 @@
 // No early result is undurable while a large update occupies the primary (P4).
 #include <gtest/gtest.h>
 
+#include "unit/known_bugs.h"
 #include "unit/node/scripted_cluster.h"
 
 namespace minitx {
@@ -138,6 +139,41 @@ TEST(LogBacklogTest, VotesLeaveRoomForTheirCommitRecords) {
     vote_count += client.deliver_prepare(attempt, 0) == Verdict::kYes;
   }
   EXPECT_EQ(vote_count, 3);
+}
+
+TEST(LogBacklogTest, VotesOfZerosCountTheirUnpackedSize) {
+  constexpr uint64_t kWriteBytes = 15'000;
+  ScriptedCluster cluster(2, 8 << 20);
+  ScriptedClient client(cluster, 1);
+  uint64_t vote_count = 0;
+  for (uint64_t index = 0; index < 400; ++index) {
+    auto attempt = client.create_attempt(
+        Minitransaction().write(0, index * kWriteBytes, Bytes(kWriteBytes, 0)).add(1, 0, 1));
+    vote_count += client.deliver_prepare(attempt, 0) == Verdict::kYes;
+  }
+  EXPECT_GT(vote_count, 0);
+  EXPECT_LE(vote_count * kWriteBytes, 5 << 20);
+}
+
+TEST(LogBacklogTest, CommitRecordsOfPersistedVotesAreBounded) {
+  constexpr uint64_t kWriteBytes = 1 << 20;
+  ScriptedCluster cluster(2, 16 * kWriteBytes);
+  ScriptedClient client(cluster, 1);
+  std::vector<ScriptedClient::Attempt> attempts;
+  for (uint64_t index = 0; index < 16; ++index) {
+    auto& attempt = attempts.emplace_back(client.create_attempt(
+        Minitransaction().write(0, index * kWriteBytes, Bytes(kWriteBytes, 'a')).add(1, 0, 1)));
+    for (const NodeId node_id : {0, 1}) {
+      ASSERT_EQ(client.deliver_prepare(attempt, node_id), Verdict::kYes);
+    }
+    cluster.persist_log(0);
+  }
+  for (const auto& attempt : attempts) client.deliver_commit(attempt, 0);
+  size_t unpersisted_bytes = 0;
+  for (const auto& [lsn, record] : cluster.get_log(0).get_records()) {
+    if (lsn > cluster.get_log(0).get_persisted_lsn()) unpersisted_bytes += record.size();
+  }
+  EXPECT_KNOWN_BUG("FLOW1", EXPECT_LT(unpersisted_bytes, 8 * kWriteBytes));
 }
 
 TEST(IntegerItemsTest, FollowersAllowTimeForManyOverlappingIntegers) {

@@ -94,5 +94,24 @@ TEST_F(BlockedAttemptTest, ConcurrentSlowUpdatesOfContendedWordsCommit) {
   EXPECT_EQ(read_counter(), 2);
 }
 
+TEST_F(BlockedAttemptTest, DeferredPreparesThatArrivePromptlyRunTogether) {
+  start_cluster(1, 2);
+  Client& client = connect_client();
+  const auto send_times = std::make_shared<std::vector<WorldTime>>();
+  world_.get_network().add_observer([this, send_times](const MessageEvent& event) {
+    if (!event.is_delivery && get_message_type(event.data) == RunPrepare::kType) {
+      send_times->push_back(world_.get_time());
+    }
+  });
+  world_.get_network().get_options().large_message_duration = 50ms;
+  client.start_update(
+      Minitransaction().write(0, 64, Bytes(kLargeMessageBytes, 'x')).write(1, 0, "a"));
+  world_.run_for(5ms);
+  ASSERT_TRUE(execute(Minitransaction().write(1, 0, "b")).committed);
+  world_.run_for(1s);
+  ASSERT_EQ(send_times->size(), 2);
+  EXPECT_EQ(send_times->front(), send_times->back());
+}
+
 }  // namespace
 }  // namespace minitx

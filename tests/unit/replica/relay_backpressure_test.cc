@@ -12,8 +12,8 @@ struct FakeConnection final : Connection {
     return queue.data() + queue.size() - size;
   }
   size_t get_queued_bytes() const override { return queue.size(); }
-  bool check_send_capacity(size_t /*message_bytes*/, size_t max_queued_bytes) override {
-    return queue.size() < max_queued_bytes;
+  bool check_send_capacity(size_t message_bytes, size_t max_queued_bytes) override {
+    return queue.size() < max_queued_bytes && (has_memory || message_bytes < kLargeMessageBytes);
   }
   void set_large_input_paused(bool is_paused) override { is_input_paused = is_paused; }
   Credential get_peer_credential() const override { return Credential::kCluster; }
@@ -21,6 +21,7 @@ struct FakeConnection final : Connection {
   ConnectionHandler* handler = nullptr;
   Bytes queue;
   bool is_input_paused = false;
+  bool has_memory = true;
 };
 
 struct FakeNetwork final : Network {
@@ -67,6 +68,18 @@ TEST(RelayBackpressureTest, FewLargeRepliesDoNotPauseTheServer) {
     network.last_connection->handler->handle_message(Bytes(2 * kSendBacklogBytes, 'x'));
     EXPECT_EQ(network.last_connection->is_input_paused, count == 4);
   }
+}
+
+TEST(RelayBackpressureTest, BacklogPausesTheServerEarlierIfMemoryIsLow) {
+  FakeNetwork network;
+  PeerRelay relay(network);
+  auto client = std::make_unique<FakeConnection>();
+  client->has_memory = false;
+  relay.accept_connection(std::move(client), Hello{}, "primary:1");
+  network.last_connection->handler->handle_message("small");
+  EXPECT_FALSE(network.last_connection->is_input_paused);
+  network.last_connection->handler->handle_message(Bytes(kSendBacklogBytes, 'x'));
+  EXPECT_TRUE(network.last_connection->is_input_paused);
 }
 
 }  // namespace
