@@ -7,6 +7,7 @@
 **Cause.** The leader checks new addresses against its list of managers, which grows only when an added manager connects.
 
 **Fix.** `add-managers` first tells the leader the new addresses. It keeps them in memory, so the gap returns if it restarts before an added manager has connected.
+On etcd the leader has no list, so the gap stays open after any restart, and after `replace --manager` (BACK4). Nothing was tried for that.
 
 **Cost.** One more request per `add-managers`.
 

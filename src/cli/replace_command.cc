@@ -201,12 +201,16 @@ class Replacer {
   }
 
   // `config` has the new list of managers. On etcd, any list has at most one leader.
-  Status request_approval(const ClusterConfig& config, const ManagerConfig& moved_manager) {
+  Status request_approval(const ClusterConfig& config) {
     if (!config.etcd_endpoints.empty()) {
-      AdministrationClient& client = editor_.get_client();
-      if (!client.poll_managers().has_leader()) return {};
-      return client.apply_change(RecordManagers{.former_addresses = moved_manager.former_addresses})
-          .status();
+      for (const ManagerConfig& manager : config.managers) {
+        if (!is_former_manager(survey_.membership, manager.address)) continue;
+        return make_error(
+            StatusCode::kFailedPrecondition,
+            "the file lists a replaced manager; install the current cluster.toml: address={}",
+            manager.address);
+      }
+      return {};
     }
     if (config.managers.size() == 1) {
       MINITX_RETURN_IF_ERROR(check_manager_list(editor_.get_config(), survey_));
@@ -229,6 +233,17 @@ class Replacer {
         "{}; a majority of the managers must approve the move, and may still do so; start them "
         "and repeat the command or, if they are lost for good, pass --accept-data-loss",
         status.message());
+  }
+
+  // A failure does not end the move, because a leader with the new file stores them too.
+  void send_former_addresses(const ManagerConfig& manager) {
+    AdministrationClient& client = editor_.get_client();
+    if (manager.former_addresses.empty() ||
+        (client.poll_managers().has_leader() &&
+         client.apply_change(RecordManagers{.former_addresses = manager.former_addresses}).ok())) {
+      return;
+    }
+    fmt::print("no leader has stored the move yet; keep the old manager stopped\n");
   }
 
   // The file may be older than earlier moves of `manager`, whose addresses the replicas know.
@@ -262,10 +277,11 @@ class Replacer {
     if (config.managers.size() > 1) record_former_addresses(manager, config);
     entry.data_directory = destination.data_directory;
     MINITX_RETURN_IF_ERROR(editor_.validate_change(config));
-    MINITX_RETURN_IF_ERROR(request_approval(config, entry));
-    MINITX_RETURN_IF_ERROR(editor_.save_managers(std::move(config.managers)));
+    MINITX_RETURN_IF_ERROR(request_approval(config));
+    MINITX_RETURN_IF_ERROR(editor_.save_managers(config.managers));
     record_move(manager, destination);
     editor_.announce_managers();
+    if (!config.etcd_endpoints.empty()) send_former_addresses(entry);
     MINITX_ASSIGN_OR_RETURN(const size_t other_count, editor_.start_processes({manager}));
     fmt::print("next: copy {} to every server and client host\n",
                escape_text(editor_.get_cluster_file()));

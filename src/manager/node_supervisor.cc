@@ -168,7 +168,10 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
     if (report.status.last_lsn < primary_persisted_lsn_) start_election();
     primary_persisted_lsn_ = std::max(primary_persisted_lsn_, report.status.persisted_lsn);
     heartbeat_lsns_[index] = std::max(heartbeat_lsns_[index], report.heartbeat_lsn);
-    if (report.is_memory_reverted) detector_.record_reverted_ballot(node_id_, report.status.ballot);
+    if (report.is_memory_reverted) {
+      detector_.record_reverted_ballot(node_id_, report.status.ballot,
+                                       RevertEvidence::kRevertedMemory);
+    }
   }
   advance();
 }

@@ -81,7 +81,7 @@ std::optional<std::string> OldDiskDetector::find_missing_updates(NodeId node_id,
         "directories: reused_ballot={}",
         get_failure_log().get_reused_ballot(node_id));
   }
-  if (get_lsn_index(persisted_lsn) == kMaxLsnIndex &&
+  if (RevertEvidence{get_lsn_index(persisted_lsn)} >= RevertEvidence::kAbandonedTerm &&
       !is_loss_accepted(get_failure_log(), node_id, persisted_lsn)) {
     return fmt::format(
         "durable updates are lost, because the node has served from a reverted state: "
@@ -192,9 +192,10 @@ void OldDiskDetector::advance_consultations() {
   consultation_timer_.start_after(kPresenceCheckInterval, [this] { advance_consultations(); });
 }
 
-void OldDiskDetector::record_reverted_ballot(NodeId node_id, Ballot ballot) {
+void OldDiskDetector::record_reverted_ballot(NodeId node_id, Ballot ballot,
+                                             RevertEvidence evidence) {
   // No log has this record, so every election and every later failure entry lacks it.
-  const Lsn lsn = make_lsn(ballot, kMaxLsnIndex);
+  const Lsn lsn = make_lsn(ballot, static_cast<uint64_t>(evidence));
   if (nodes_[node_id].persisted_lsn == lsn || is_loss_accepted(get_failure_log(), node_id, lsn)) {
     return;
   }
@@ -207,7 +208,8 @@ void OldDiskDetector::record_reverted_ballot(NodeId node_id, Ballot ballot) {
 }
 
 bool OldDiskDetector::has_only_reverted_ballot(NodeId node_id) const {
-  return get_lsn_index(nodes_[node_id].persisted_lsn) == kMaxLsnIndex &&
+  return RevertEvidence{get_lsn_index(nodes_[node_id].persisted_lsn)} ==
+             RevertEvidence::kAbandonedTerm &&
          !has_unaccepted_reuse(get_failure_log(), node_id);
 }
 
@@ -233,7 +235,8 @@ bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {
       // The node's supervisor acts on the reports that this requests.
       poll_replicas_(claim.node_id, [] {});
     } else if (has_unknown_term(claim)) {
-      record_reverted_ballot(claim.node_id, get_lsn_ballot(claim.persisted_lsn));
+      record_reverted_ballot(claim.node_id, get_lsn_ballot(claim.persisted_lsn),
+                             RevertEvidence::kAbandonedTerm);
     }
   }
   if (get_lsn_ballot(claim.persisted_lsn) <= get_lsn_ballot(get_claimed_lsn(claim.node_id)) ||

@@ -18,6 +18,12 @@ namespace minitx {
 // The absent servers for which a consultation waits without a timeout.
 enum class WitnessSet : uint8_t { kNone, kNodes, kNodesAndManagers };
 
+// The index of the LSN that stands for each kind of evidence. No log reaches either.
+enum class RevertEvidence : uint64_t {
+  kAbandonedTerm = kMaxLsnIndex - 1,
+  kRevertedMemory = kMaxLsnIndex
+};
+
 // Precondition of all methods but verify_claim: `node_id` was passed to add_node.
 class OldDiskDetector {
  public:
@@ -48,8 +54,8 @@ class OldDiskDetector {
   void raise_durable_vote_lsn(NodeId node_id, Lsn lsn);
   // The node's log lacks records of `ballot` whose LSNs it may have used again. Stops the node
   // until an operator accepts the loss.
-  void record_reverted_ballot(NodeId node_id, Ballot ballot);
-  // Returns whether record_reverted_ballot has supplied the only evidence against the node's log.
+  void record_reverted_ballot(NodeId node_id, Ballot ballot, RevertEvidence evidence);
+  // Returns whether RevertEvidence::kAbandonedTerm is the only evidence against the node's log.
   bool has_only_reverted_ballot(NodeId node_id) const;
   Lsn get_persisted_lsn(NodeId node_id) const { return nodes_[node_id].persisted_lsn; }
   // These skip the delay of persisted_lsn_store_interval.

@@ -1,5 +1,6 @@
 """Three managers on a real three-member etcd."""
 
+import fcntl
 import os
 import shutil
 import signal
@@ -138,6 +139,30 @@ def test_a_replaced_manager_exits_instead_of_leading(cluster, hosts, has_leader)
     result = run_minitx("manager", "--manager", 0, "--cluster", old_file, check=False,
                         timeout=TIMEOUT_SECONDS)
     assert result.returncode == 2 and "has been replaced" in result.stderr
+
+
+def test_only_a_saved_move_makes_a_manager_a_former_one(cluster, hosts):
+    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    for index in [1, 2]:
+        cluster.stop("--manager", index, "--kill")
+    wait_for_leader_pid(cluster)
+
+    def replace_manager(index, file):
+        return run_minitx("replace", "--manager", index, "--with", hosts[0], "--no-start",
+                          "--cluster", file, check=False)
+
+    descriptor = os.open(cluster.directory, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    result = replace_manager(1, cluster.cluster_file)
+    os.close(descriptor)
+    assert "cannot lock" in result.stderr
+    assert replace_manager(2, cluster.cluster_file).returncode == 0
+    # With the new file, the leader stores the former address even if `replace` missed it.
+    cluster.stop("--manager", 0, "--kill")
+    cluster.start("--manager", 0)
+    cluster.run("add-nodes", "--nodes", 1, "--no-start")
+    error = replace_manager(1, old_file).stderr
+    assert "lists a replaced manager" in error and f"address={hosts[2]}:" in error
 
 
 def test_an_idle_only_manager_is_unhealthy_without_etcd(allocate_cluster, hosts, etcd_members):

@@ -258,6 +258,10 @@ TEST_F(RevertedMemoryTest, PrimaryThatHasRegainedItsLogLengthIsFenced) {
   EXPECT_FALSE(get_replica(0).get_status().is_serving);
   ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
   EXPECT_EQ(read_counter(), 11);
+  // The reverted records may have held a revocation.
+  EXPECT_NE(get_manager().manager->get_failure_log().get_accepted_ballot(
+                0, AcceptanceScope::kDependencies),
+            0);
 }
 
 TEST_F(RevertedMemoryTest, RevertWithinTwoReportIntervalsIsDetected) {
