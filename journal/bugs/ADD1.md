@@ -1,4 +1,4 @@
-# ADD1: a new replica could get the address of an added manager that had not connected yet
+# ADD1: a new replica could get the address of an added manager that had not connected yet (partly open)
 
 **Found by** a model-run repetition of the script that runs `add-nodes` with a file from before `add-managers`.
 
@@ -11,4 +11,4 @@ On etcd the leader has no list, so the gap stays open after any restart, and aft
 
 **Cost.** One more request per `add-managers`.
 
-**Test.** `ConsensusTest.ReplicaCannotHaveTheAddressOfAnAddedManagerThatHasNotConnected`.
+**Test.** `ConsensusTest.ReplicaCannotHaveTheAddressOfAnAddedManagerThatHasNotConnected`. `AddressOfAnAddedManagerStaysReservedAfterARestart` is expected to fail.

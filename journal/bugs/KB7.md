@@ -29,4 +29,4 @@ The check also misses a primary that regains the length and crashes before it re
 
 **Test.** `OldDiskTest.ProofOfAClientStopsTheNodeUntilRecoveryIsForced`, `ClaimWithoutAValidProofStopsNothing`,
 `RecoveryKnownBugsTest.RunningPrimaryBelowItsReportedPersistedLsnIsFenced` and `PrimaryThatHasRegainedItsLogLengthIsFenced`. The simulator cannot revert a process, so the last two
-raise the LSNs in a report instead. `OldDiskWithoutAWitnessServesNoOldBytes` and `RevertWithinTwoReportIntervalsIsDetected` are expected failures.
+raise the LSNs in a report instead. `OldDiskWithoutAWitnessServesNoOldBytes`, `RevertBeforeACrashIsDetected` and `RevertWithinTwoReportIntervalsIsDetected` are expected failures.

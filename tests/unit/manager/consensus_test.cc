@@ -520,6 +520,20 @@ TEST_F(ConsensusTest, ReplicaCannotHaveTheAddressOfAnAddedManagerThatHasNotConne
   EXPECT_TRUE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {"replica:2"}}));
 }
 
+TEST_F(ConsensusTest, AddressOfAnAddedManagerStaysReservedAfterARestart) {
+  config_.managers.resize(1);
+  start_manager(0);
+  ASSERT_TRUE(wait_for_leader({0}));
+  const auto purpose = ConnectionPurpose::kAdministration;
+  ASSERT_TRUE(send_request(0, purpose, RecordManagers{{machines_[1].address}}));
+  machines_[0].kill();
+  start_manager(0);
+  ASSERT_TRUE(wait_for_leader({0}));
+  const bool is_accepted =
+      send_request(0, purpose, ReplaceReplica{0, "replica:1", {machines_[1].address}});
+  EXPECT_KNOWN_BUG("ADD1", EXPECT_FALSE(is_accepted));
+}
+
 // Managers 1 and 2 keep their list and elect a leader, but no manager of another list reaches them.
 class SecondListTest : public ConsensusTest {
  protected:

@@ -227,7 +227,7 @@ TEST_F(RecoveryKnownBugsTest, RunningPrimaryBelowItsReportedPersistedLsnIsFenced
 // The second half of that state: the primary's log regains its length before the next report.
 class RevertedMemoryTest : public RecoveryKnownBugsTest {
  protected:
-  void regain_log_length(bool has_reported_heartbeat) {
+  void regain_log_length(bool has_reported_heartbeat, bool restarts_replica = false) {
     start_cluster(1);
     increment_counter();
     world_.run_for(3s);
@@ -248,6 +248,10 @@ class RevertedMemoryTest : public RecoveryKnownBugsTest {
     wait_until([&] { return is_reported; });
     for (int count = 0; count < 10; ++count) increment_counter();
     world_.run_for(100ms);
+    if (restarts_replica) {
+      get_replica(0).kill();
+      start_machine(get_replica(0));
+    }
     network.set_message_editor({});
     world_.run_for(10s);
   }
@@ -262,6 +266,11 @@ TEST_F(RevertedMemoryTest, PrimaryThatHasRegainedItsLogLengthIsFenced) {
   EXPECT_NE(get_manager().manager->get_failure_log().get_accepted_ballot(
                 0, AcceptanceScope::kDependencies),
             0);
+}
+
+TEST_F(RevertedMemoryTest, RevertBeforeACrashIsDetected) {
+  regain_log_length(/*has_reported_heartbeat=*/true, /*restarts_replica=*/true);
+  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_FALSE(get_replica(0).get_status().is_serving));
 }
 
 TEST_F(RevertedMemoryTest, RevertWithinTwoReportIntervalsIsDetected) {

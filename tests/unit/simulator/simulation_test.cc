@@ -170,6 +170,10 @@ TEST(SimulationTest, MachineStopExposesServersThatExitAtOnce) {
   EXPECT_THAT(result.failures,
               testing::Contains(testing::Field(&SeedFailure::message,
                                                testing::StartsWith("stop_without_successor"))));
+  for (const SeedFailure& failure : result.failures) {
+    EXPECT_THAT(failure.message, testing::AnyOf(testing::StartsWith("stop_without_successor"),
+                                                testing::StartsWith("rollback_without_crash")));
+  }
 }
 
 class SafetyRuleTest : public testing::TestWithParam<std::pair<const std::string, SafetyRule>> {};
