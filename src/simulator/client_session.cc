@@ -113,7 +113,8 @@ void ClientSession::handle_result(Operation& operation, TransactionResult result
   // A hand-over or a lasting fault can outlast a short client_expiry.
   const bool may_have_expired = result.status.code() == StatusCode::kOutcomeUnknown &&
                                 (state_.scenario.settings.client_expiry < 1s ||
-                                 std::ranges::count(workload_.expired_hosts, &host_) != 0);
+                                 (std::ranges::count(workload_.expired_hosts, &host_) != 0 &&
+                                  operation.submit_event <= workload_.reconnection_event));
   // A session reports an incomplete early update once, at its next operation.
   const bool may_report_loss =
       state_.history.loss_end_event != 0 &&

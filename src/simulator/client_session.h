@@ -23,6 +23,7 @@ struct Workload {
   bool is_healed = false;
   // The clients that the lasting fault has disconnected for client_expiry or longer.
   std::vector<const Host*> expired_hosts;
+  uint64_t reconnection_event = 0;  // The end of that fault.
 };
 
 class ClientSession {

@@ -98,6 +98,7 @@ void SimulatedClients::declare_healed() {
 }
 
 void SimulatedClients::declare_impaired_clients_expired() {
+  workload_.reconnection_event = state_.history.event_count;
   for (const auto& host : hosts_) {
     if (host->active_fault_count > 0) workload_.expired_hosts.push_back(host.get());
   }

@@ -113,6 +113,14 @@ TEST_F(WriteBurstTest, NoEarlyResultFollowsABacklogOfDurableWrites) {
   EXPECT_TRUE(allows_early_result(8));
 }
 
+TEST_F(WriteBurstTest, BacklogTooSmallForAPauseEndsWithOneSync) {
+  for (int count = 0; count < 9; ++count) allows_early_result(512 << 10, true);
+  EXPECT_FALSE(allows_early_result(8));
+  EXPECT_EQ(cluster_.get_statistics(0).commit_count, 10);
+  cluster_.persist_log(0);
+  EXPECT_TRUE(allows_early_result(8));
+}
+
 TEST(LogBacklogTest, WritesThatWaitedForALockPauseToo) {
   constexpr size_t kWriteBytes = 512 << 10;
   ScriptedCluster cluster(2, 1 << 20);
