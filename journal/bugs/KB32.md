@@ -30,3 +30,5 @@ aborted the client when it counted the refusing hosts. It now takes such an addr
 
 Reading the code then found a third. A failure entry with a ballot above the last one made the replicas store that ballot, and their node never served again.
 The failure log now rejects the entry (`MalformedBallotTest`).
+
+Another 33 minutes each without the tolerance found nothing, in over 31,000 inputs of `reply`, 17,000 of `server_message` and 890,000 of `node_state`.
