@@ -59,7 +59,12 @@ void RequestTable::abandon_request(Request& request, int error_number) {
   request.send_error(error_number);
   request.is_abandoned_ = true;
   request.abandoned_index_ = abandoned_count_++;
-  if (!request.updated_node_ids_.empty()) abandoned_updates_.push_back(&request);
+  if (!request.updated_node_ids_.empty()) {
+    abandoned_updates_.push_back(&request);
+  } else if (request.required_node_id_ != 0) {
+    pending_update_indexes_.insert(request.abandoned_index_);
+    pending_update_node_ids_.insert(request.required_node_id_);
+  }
 }
 
 auto RequestTable::wait_for_next_abandoned_update() {
@@ -75,16 +80,25 @@ Task<> RequestTable::begin_update(Request& request, NodeIds node_ids) {
     return absl::c_find_first_of(node_ids, other->updated_node_ids_) != node_ids.end();
   };
   const auto is_cancelled = [&request] {
-    return request.is_abandoned_ && !request.is_update_required_;
+    return request.is_abandoned_ && request.required_node_id_ == 0;
   };
-  while (!is_cancelled() && absl::c_any_of(abandoned_updates_, shares_node)) {
+  // Required updates get here in order, so a pending one is never earlier than another.
+  const auto has_pending_update = [&](fuse_ino_t node_id) {
+    return request.required_node_id_ == 0 && pending_update_node_ids_.contains(node_id);
+  };
+  while (!is_cancelled() && (absl::c_any_of(abandoned_updates_, shares_node) ||
+                             absl::c_any_of(node_ids, has_pending_update))) {
     co_await wait_for_next_abandoned_update();
   }
   if (is_cancelled()) {
     co_return fs::make_errno(EINTR, "the request is abandoned: thread_id={}", request.caller_.pid);
   }
   request.updated_node_ids_ = std::move(node_ids);
-  if (request.is_abandoned_) abandoned_updates_.push_back(&request);
+  if (request.is_abandoned_) {
+    pending_update_indexes_.erase(request.abandoned_index_);
+    pending_update_node_ids_.extract(request.required_node_id_);
+    abandoned_updates_.push_back(&request);
+  }
   co_return fs::kDone;
 }
 
@@ -93,7 +107,8 @@ Task<> RequestTable::wait_for_abandoned_updates() {
   const auto is_earlier = [end_index](const Request* update) {
     return update->abandoned_index_ < end_index;
   };
-  while (absl::c_any_of(abandoned_updates_, is_earlier)) {
+  while (absl::c_any_of(abandoned_updates_, is_earlier) ||
+         (!pending_update_indexes_.empty() && *pending_update_indexes_.begin() < end_index)) {
     co_await wait_for_next_abandoned_update();
   }
   co_return fs::kDone;

@@ -14,6 +14,7 @@
 #include <coroutine>
 #include <functional>
 #include <list>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -37,8 +38,9 @@ class Request {
   bool is_interrupted() const { return handle_ == nullptr || fuse_req_interrupted(handle_) != 0; }
   // Declares that the caller can repeat the call after EINTR. See RequestTable::is_caller_killed.
   void allow_interruption() { allows_interruption_ = true; }
-  // Lets the update begin even after the request is abandoned.
-  void require_update() { is_update_required_ = true; }
+  // Lets the update begin even after the request is abandoned. Other updates of the node and
+  // unlocks wait for it from then on.
+  void require_update(fuse_ino_t node_id) { required_node_id_ = node_id; }
   // From now on, the request is abandoned only if its caller is killed.
   void suspend_timeout() { is_timeout_suspended_ = true; }
   // See RequestTable::record_progress.
@@ -78,11 +80,11 @@ class Request {
   std::function<void()> delay_handler_;
   NodeIds updated_node_ids_;
   fuse_ino_t file_node_id_ = 0;
+  fuse_ino_t required_node_id_ = 0;
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
   // RequestTable::abandoned_count_ before it was abandoned.
   uint64_t abandoned_index_ = 0;
   bool allows_interruption_ = false;
-  bool is_update_required_ = false;
   bool is_timeout_suspended_ = false;
   bool has_waited_ = false;
   bool is_abandoned_ = false;
@@ -127,6 +129,9 @@ class RequestTable {
   std::list<Request> requests_;
   // The abandoned requests that have begun an update.
   std::vector<const Request*> abandoned_updates_;
+  // Of the abandoned requests whose required update has not begun.
+  std::set<uint64_t> pending_update_indexes_;
+  std::multiset<fuse_ino_t> pending_update_node_ids_;
   uint64_t abandoned_count_ = 0;
   std::vector<std::coroutine_handle<>> waiters_;
 };

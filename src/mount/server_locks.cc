@@ -152,7 +152,7 @@ Task<> Server::prepare_lock_change(NodePointer node, fs::FileLock lock) {
 Task<> Server::report_failed_writebacks(Handle& handle, uint64_t owner_id) {
   const Node& node = *handle.node;
   const uint64_t count = node.failed_writeback_count;
-  if (!handle.is_read_write || handle.known_failure_count == count ||
+  if (handle.known_failure_count == count ||
       std::exchange(handle.reported_failure_counts[owner_id], count) == count) {
     co_return kDone;
   }
@@ -238,11 +238,16 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
   lock.owner = node->get_lock_holder_id(owner);
   if (lock.owner != 0) co_await prepare_lock_change(node, lock);
   if (lock.mode == fs::LockMode::kUnlocked) {
+    bool may_have_stores = handle->is_read_write;
     if (LockHolder* holder = node->find_lock_holder(owner, lock.owner)) {
+      // An exclusive flock needs no writable descriptor.
+      for (const fs::FileLock& range : holder->reported_ranges) {
+        if (range.mode == fs::LockMode::kExclusive) may_have_stores = true;
+      }
       holder->reported_ranges = fs::apply_lock(holder->reported_ranges, lock);
     }
     co_await announce_changes(request, node);
-    co_await report_failed_writebacks(*handle, owner.second);
+    if (may_have_stores) co_await report_failed_writebacks(*handle, owner.second);
     request.send_success();
     co_return kDone;
   }
@@ -294,7 +299,7 @@ Task<> Server::flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
   const LockOwner owner = {fs::LockKind::kRange, owner_id};
   if (node->lock_holders.contains(owner)) co_await release_locks(node, owner);
   const bool fails = std::exchange(node->fails_next_flush, false);
-  co_await report_failed_writebacks(*handle, owner_id);
+  if (handle->is_read_write) co_await report_failed_writebacks(*handle, owner_id);
   if (fails) co_return node->writeback_error;
   co_await announce_changes(request, node);
   // The descriptor of reset_kernel_size would make an umount after this close fail.

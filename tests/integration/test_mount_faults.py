@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import resource
@@ -678,3 +679,30 @@ def test_an_msync_of_many_pages_fails_at_the_timeout(single_node, tmp_path):
                 assert process.communicate("\n", timeout=60)[0] == "Input/output error\n"
         retry_after_timeout(sync_path, root / "file")
         assert retry_after_timeout((root / "file").read_bytes)[::8192] == b"m" * 150
+
+
+def test_an_unlock_waits_for_all_timed_out_writebacks_of_another_file(single_node, tmp_path):
+    script = """
+        import contextlib, fcntl, mmap, os, sys
+        lock, descriptor = (os.open(path, os.O_RDWR) for path in sys.argv[1:])
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        memory = mmap.mmap(descriptor, 0)
+        memory[::8192] = b"m" * 100
+        input("stored\\n")
+        with contextlib.suppress(OSError):
+            memory.flush()
+        print("flushed")
+        with contextlib.suppress(OSError):
+            fcntl.flock(lock, fcntl.LOCK_UN)
+    """
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(single_node, right), open(right / "lock", "wb") as lock:
+        (right / "file").write_bytes(bytes(100 * 8192))
+        with mount_file_system(single_node, left, "--timeout", "10s", "--client-timeout", "100s"):
+            with start_script(script, left / "lock", left / "file") as process:
+                assert process.stdout.readline() == "stored\n"
+                with pause_process(single_node.get_primary(0)["pid"]):
+                    print(file=process.stdin, flush=True)
+                    assert process.stdout.readline() == "flushed\n"
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                assert (right / "file").read_bytes()[::8192] == b"m" * 100

@@ -185,3 +185,17 @@ def test_a_failed_writeback_is_reported_although_a_child_closes_the_file(
             for call in [lambda: fcntl.flock(file, fcntl.LOCK_UN)] * has_lock + [file.close]:
                 with pytest.raises(OSError, match="No space left"):
                     call()
+
+
+def test_an_unlock_of_a_read_only_descriptor_reports_a_failed_writeback(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    path = tmp_path / "mount/file"
+    with mount_file_system(cluster, path.parent), open(path, "w+b") as file:
+        file.truncate(4 << 20)
+        with mmap.mmap(file.fileno(), 0) as memory:
+            lock = os.open(path, os.O_RDONLY)
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            memory[:] = b"m" * len(memory)
+            with pytest.raises(OSError, match="No space left"):
+                fcntl.flock(lock, fcntl.LOCK_UN)
+        os.close(lock)
