@@ -110,6 +110,44 @@ TEST_F(ForcedRecoveryTest, ProofOfAnAbandonedTermAbortsNoUpdateWhoseVotesAreOpen
   for (const NodeId node_id : {0, 1}) EXPECT_EQ(read_counter(node_id), 1);
 }
 
+TEST_F(ForcedRecoveryTest, ReusedBallotAbortsNoUpdateOnTheCurrentDisks) {
+  const auto crash_and_take_snapshots = [&] {
+    std::vector<SimulatedDisk::Snapshot> snapshots;
+    for (TestMachine& machine : machines_) {
+      machine.kill();
+      snapshots.push_back(machine.disk.take_snapshot());
+    }
+    replace_client();
+    return snapshots;
+  };
+  const auto start_on_snapshots = [&](const std::vector<SimulatedDisk::Snapshot>& snapshots) {
+    for (size_t index = 0; index < machines_.size(); ++index) {
+      machines_[index].disk.restore_snapshot(snapshots[index]);
+      start_machine(machines_[index]);
+    }
+    world_.run_for(10s);
+  };
+  start_cluster(3, 2);
+  const auto old_disks = crash_and_take_snapshots();
+  start_on_snapshots(old_disks);
+  const TransactionResult result = execute(Minitransaction().add(0, 0, 1).add(1, 0, 1));
+  ASSERT_TRUE(result.committed && result.durable);
+  auto current_disks = crash_and_take_snapshots();
+  // The manager issues the update's ballot again, and keeps its disk from that run.
+  start_on_snapshots(old_disks);
+  current_disks.front() = crash_and_take_snapshots().front();
+  start_on_snapshots(current_disks);
+  for (const NodeId node_id : {0, 1}) {
+    ASSERT_THAT(get_node_status(node_id).wait_reason, testing::HasSubstr("reused_ballot"));
+    force_recovery(node_id);
+  }
+  world_.run_for(10s);
+  replace_client();
+  const uint64_t counter = read_counter(0);
+  EXPECT_EQ(read_counter(1), counter);
+  EXPECT_KNOWN_BUG("SCOPE1", EXPECT_EQ(counter, 1));
+}
+
 TEST_F(ForcedRecoveryTest, RecoveryFromTwoOldDisksAcceptsTheLoss) {
   start_cluster(3);
   increment_counter();
