@@ -267,6 +267,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [REP17](REP17.md) | a forced recovery promoted a copy that a catch-up had erased |
 | [REP18, CORE6](REP18-CORE6.md) | a stopping standby took the leader's majority away too early |
 | [SCOPE1](SCOPE1.md) | after a reused ballot, a forced recovery aborts durable updates that the current disks hold (open) |
+| [SCOPE2](SCOPE2.md) | on etcd, `replace --manager` accepts a file from before `add-managers`, and failovers stop (open) |
 | [SIM1](SIM1.md) | a stopping primary exited before its successor served |
 | [SIM2](SIM2.md) | a client kept its data-loss errors after the operator had accepted the loss |
 | [SIM3](SIM3.md) | `replace` is refused in the millisecond after a failback (open) |

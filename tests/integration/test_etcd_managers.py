@@ -9,6 +9,7 @@ import time
 
 import minitx
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import kill_process, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 
@@ -183,6 +184,20 @@ def test_running_replicas_learn_of_added_managers(allocate_cluster, hosts, etcd_
     wait_for_leader_pid(cluster)
     kill_process(cluster.get_primary(0)["pid"])
     cluster.run("write", 0, 0, "x", "--timeout", f"{TIMEOUT_SECONDS}s")
+
+
+def test_replace_refuses_a_file_from_before_add_managers(allocate_cluster, hosts, etcd_members):
+    cluster = start_on_hosts(allocate_cluster(), hosts, "--etcd", f"http://{hosts[0]}:7379",
+                             "--manager-hosts", hosts[0])
+    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    cluster.run("add-managers")
+    cluster.stop("--manager", 0)
+    wait_for_leader_pid(cluster)
+    new_host = hosts[0].rpartition(".")[0] + ".9"
+    result = run_minitx("replace", "--manager", 0, "--with", new_host, "--no-start",
+                        "--cluster", old_file, check=False)
+    with expect_known_bug("SCOPE2"):
+        assert result.returncode != 0
 
 
 def test_a_paused_leader_returns_as_a_standby(cluster, counter):
