@@ -28,3 +28,17 @@ The same method, with 1 GiB nodes. Each cell is the median of three runs, and th
 | 500 writes of 4 KiB, seconds | 0.22 (0.20 to 0.27) | 0.35 (0.34 to 0.36) |
 
 With one replica, the further loss probably comes from the separate confirmation of [ADM3](bugs/ADM3.md). The 7% with three replicas were not attributed to a fix.
+
+## Commit 9650828
+
+The same method.
+
+| Measurement | 0.3.0 | 9650828 |
+|---|---|---|
+| Updates per second, three replicas | 40,513 (38,986 to 40,653) | 37,674 (37,197 to 40,659) |
+| Updates per second, one replica | 59,895 (54,975 to 63,330) | 38,118 (37,337 to 39,566) |
+| p99 in µs at `--rate 10000`, three replicas | 2,111 (1,999 to 2,431) | 2,303 (2,239 to 2,399) |
+| p99 in µs at `--rate 10000`, one replica | 1,583 (1,295 to 1,871) | 2,463 (2,335 to 2,751) |
+| `tar x`, seconds | 3.88 (3.80 to 4.30) | 5.21 (5.13 to 5.22) |
+| `ls -lR`, seconds | 1.95 (1.88 to 2.01) | 2.03 (1.97 to 2.04) |
+| 500 writes of 4 KiB, seconds | 0.21 (0.21 to 0.22) | 0.33 (0.32 to 0.34) |
