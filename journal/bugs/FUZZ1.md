@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `FalseDecisionTest.NodeServesAfterItsCrashLosesTheVote`, an expected failure.
+The fuzzer expects this failure too, only after an edited decision and a verdict of an old directory. It then forces the recovery, and makes all its checks.

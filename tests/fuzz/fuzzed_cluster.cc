@@ -169,12 +169,19 @@ void FuzzedCluster::run_server_scenario() {
   kill_client();
 }
 
-void FuzzedCluster::check_liveness() {
+void FuzzedCluster::check_liveness(bool has_edited_decision) {
   Minitransaction transaction;
   for (NodeId node_id = 0; node_id < config_.nodes.size(); ++node_id) {
     transaction.read(node_id, 0, kUsedBytes).write(node_id, 0, Bytes(kUsedBytes, 0));
   }
-  const TransactionResult result = execute(transaction);
+  TransactionResult result = execute(transaction);
+  // Expected failure FUZZ1: a decision has called a vote persisted that node 1 lost in its crash.
+  if (!result.committed && has_edited_decision &&
+      get_node_status(1).wait_reason.find("the data directory is old") != std::string::npos) {
+    const Status status = execute_request(ForceRecovery{1});
+    MINITX_CHECK(status.ok(), "the forced recovery has failed: {}", status.message());
+    result = execute(transaction);
+  }
   MINITX_CHECK(result.committed, "another client cannot commit: {}", result.status.message());
   for (TestMachine& machine : machines_) {
     MINITX_CHECK(machine.fatal_error.ok(), "address={} stopped: {}", machine.address,
