@@ -12,3 +12,4 @@
 
 **Test.** `FalseDecisionTest.NodeServesAfterItsCrashLosesTheVote`, an expected failure.
 The fuzzer expects this failure too, only after an edited decision and a verdict of an old directory. It then forces the recovery, and makes all its checks.
+An independent model-run review found that marker too broad in one respect that remains: a planned edit of a decision counts even if it changed no byte.

@@ -177,7 +177,7 @@ void FuzzedCluster::check_liveness(bool has_edited_decision) {
   TransactionResult result = execute(transaction);
   // Expected failure FUZZ1: a decision has called a vote persisted that node 1 lost in its crash.
   if (!result.committed && has_edited_decision &&
-      get_node_status(1).wait_reason.find("the data directory is old") != std::string::npos) {
+      get_node_status(1).wait_reason.find("is old and lacks durable") != std::string::npos) {
     const Status status = execute_request(ForceRecovery{1});
     MINITX_CHECK(status.ok(), "the forced recovery has failed: {}", status.message());
     result = execute(transaction);
