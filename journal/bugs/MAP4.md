@@ -12,4 +12,4 @@
 
 **Cost.** That wait.
 
-**Test.** None, since the remainder would make it fail now and then.
+**Test.** `test_umount_succeeds_after_a_close_during_truncations`, an expected failure, pauses the node during a correction.

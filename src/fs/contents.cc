@@ -61,18 +61,25 @@ void raise_write_time(Transaction& transaction, InodeId id) {
   transaction.maximize(MINITX_INODE_FIELD(id, write_time).get_address(), transaction.get_time());
 }
 
-// Like commit_data_change. A time from a clock that is ahead would hide the change, so a second
-// minitransaction replaces it.
-Task<> commit_and_correct_times(Transaction& transaction, InodeId id) {
+enum class ChangeKind : uint8_t { kData, kAttributes };
+
+// Like commit_data_change, or for kAttributes like Transaction::commit. A time from a clock that is
+// ahead would hide the change, so `correct_times` changes it in a second minitransaction.
+Task<> commit_and_correct_times(Transaction& transaction, InodeId id,
+                                ChangeKind kind = ChangeKind::kData,
+                                Task<> (*correct_times)(Transaction&,
+                                                        InodeId) = replace_future_times) {
   using Times = std::array<Timestamp, 2>;
   const size_t read_index =
       transaction.read(MINITX_INODE_FIELD(id, write_time).get_address(), sizeof(Times));
-  const TransactionResult result = co_await commit_data_change(transaction, id);
+  auto commit =
+      kind == ChangeKind::kData ? commit_data_change(transaction, id) : transaction.commit();
+  const TransactionResult result = co_await commit;
   if (std::ranges::max(parse_bytes<Times>(result.reads[read_index])) > get_current_time()) {
     // One attempt suffices: a failed compare means that the times have changed.
     AttemptHistory history;
     Transaction correction(transaction.get_volume(), transaction.get_deadline(), history);
-    (void)co_await replace_future_times(correction, id).capture();
+    (void)co_await correct_times(correction, id).capture();
   }
   co_return kDone;
 }
@@ -204,9 +211,9 @@ Task<> write_contents(Transaction& transaction, InodeId id, uint64_t offset, Byt
   finish_write(transaction, map, id, offset);
   (keeps_modification_time ? update_change_time : raise_write_time)(transaction, id);
   update_data_version(transaction, id);
-  if (!keeps_modification_time) co_return co_await commit_and_correct_times(transaction, id);
-  co_await commit_data_change(transaction, id);
-  co_return kDone;
+  const auto correct_times =
+      keeps_modification_time ? raise_future_change_time : replace_future_times;
+  co_return co_await commit_and_correct_times(transaction, id, ChangeKind::kData, correct_times);
 }
 
 Task<uint64_t> append_contents(Transaction& transaction, InodeId id, ByteView data) {
@@ -282,8 +289,12 @@ Task<bool> change_attributes(Transaction& transaction, InodeId id,
     }
     update_change_time(transaction, id);
   }
-  if (changes.size && is_complete) {
-    co_await commit_and_correct_times(transaction, id);
+  if (is_complete) {
+    const ChangeKind kind = changes.size ? ChangeKind::kData : ChangeKind::kAttributes;
+    const auto correct_times = changes.size && !changes.modification_time
+                                   ? replace_future_times
+                                   : raise_future_change_time;
+    co_await commit_and_correct_times(transaction, id, kind, correct_times);
   } else {
     co_await transaction.commit();
   }

@@ -133,6 +133,14 @@ Task<> replace_future_times(Transaction& transaction, InodeId id) {
   co_return kDone;
 }
 
+Task<> raise_future_change_time(Transaction& transaction, InodeId id) {
+  transaction.get_volume().cache.erase(get_inode_address(id));
+  co_await load_inode(transaction, id);
+  update_change_time(transaction, id);
+  co_await transaction.commit();
+  co_return kDone;
+}
+
 void update_write_time(Transaction& transaction, InodeId id) {
   if (find_future_time(transaction, id) != 0) return replace_times(transaction, id);
   transaction.maximize(MINITX_INODE_FIELD(id, write_time).get_address(), transaction.get_time());

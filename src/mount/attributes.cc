@@ -60,6 +60,11 @@ fs::AttributeChanges make_changes(const struct stat& values, int field_mask) {
   return changes;
 }
 
+bool is_explicit_time_change(int field_mask) {
+  constexpr int kCurrentTimes = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
+  return (field_mask & kCurrentTimes) != kCurrentTimes;
+}
+
 void apply_changes(const fs::AttributeChanges& changes, fs::Attributes& attributes) {
   const uint32_t permissions = changes.permissions.value_or(attributes.mode) & ALLPERMS;
   attributes.mode = (attributes.mode & S_IFMT) | permissions;

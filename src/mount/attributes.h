@@ -12,6 +12,9 @@ namespace minitx::mount {
 struct stat make_stat(const fs::Attributes& attributes);
 // `field_mask` has the FUSE_SET_ATTR bits of the fields of `values` that change.
 fs::AttributeChanges make_changes(const struct stat& values, int field_mask);
+// For a change of times: returns false if it sets both to the current time, which any writer may
+// do.
+bool is_explicit_time_change(int field_mask);
 void apply_changes(const fs::AttributeChanges& changes, fs::Attributes& attributes);
 
 // libfuse passes a range with SEEK_SET and a length of at least 0.

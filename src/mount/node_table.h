@@ -44,6 +44,8 @@ struct LockHolder {
   uint64_t handle_id = 0;  // Of the last lock request.
   // What the callers know that they have. A request that fails after its grant can leave more.
   std::vector<fs::FileLock> reported_ranges;
+  // When they last got a lock while they had none. No earlier request is under these locks.
+  std::chrono::steady_clock::time_point grant_time = std::chrono::steady_clock::now();
   bool has_unreported_grant = false;
   uint64_t running_request_count = 0;
   // When a signal last ended a wait, and the state of its search for a deadlock.

@@ -73,7 +73,7 @@ void add_inode_operations(fuse_lowlevel_ops& operations) {
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {
     dispatch(request, &Server::set_attributes, node, make_changes(*values, field_mask),
-             file != nullptr);
+             file != nullptr, is_explicit_time_change(field_mask));
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
     dispatch(request, &Server::read_link, node);

@@ -57,6 +57,12 @@ bool is_change_denied(const fuse_ctx& caller, const fs::Attributes& attributes,
          !has_capability(caller, attributes, CAP_FOWNER);
 }
 
+int check_time_change(const fuse_ctx& caller, const fs::Attributes& attributes, bool is_explicit) {
+  if (caller.uid == attributes.user_id || has_capability(caller, attributes, CAP_FOWNER)) return 0;
+  if (is_explicit) return EPERM;
+  return get_access(caller, attributes, W_OK) == Access::kDenied ? EACCES : 0;
+}
+
 fs::RemovalCheck make_removal_check(const fuse_ctx& caller, const fs::Attributes& directory) {
   if ((directory.mode & S_ISVTX) == 0 || caller.uid == directory.user_id) return {};
   return {[caller](uint32_t user_id) {

@@ -22,6 +22,8 @@ uint32_t get_open_mask(int open_flags);
 // and the times.
 bool is_change_denied(const fuse_ctx& caller, const fs::Attributes& attributes,
                       const fs::AttributeChanges& changes);
+// Returns 0 if the caller may change the times, else EPERM or EACCES.
+int check_time_change(const fuse_ctx& caller, const fs::Attributes& attributes, bool is_explicit);
 // Returns the rule of the sticky bit for the names in `directory`.
 fs::RemovalCheck make_removal_check(const fuse_ctx& caller, const fs::Attributes& directory);
 

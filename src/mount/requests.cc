@@ -62,7 +62,7 @@ void RequestTable::abandon_request(Request& request, int error_number) {
   if (!request.updated_node_ids_.empty()) {
     abandoned_updates_.push_back(&request);
   } else if (request.required_node_id_ != 0) {
-    pending_update_indexes_.insert(request.abandoned_index_);
+    pending_updates_.insert(&request);
     pending_update_node_ids_.insert(request.required_node_id_);
   }
 }
@@ -95,20 +95,21 @@ Task<> RequestTable::begin_update(Request& request, NodeIds node_ids) {
   }
   request.updated_node_ids_ = std::move(node_ids);
   if (request.is_abandoned_) {
-    pending_update_indexes_.erase(request.abandoned_index_);
+    pending_updates_.erase(&request);
     pending_update_node_ids_.extract(request.required_node_id_);
     abandoned_updates_.push_back(&request);
   }
   co_return fs::kDone;
 }
 
-Task<> RequestTable::wait_for_abandoned_updates() {
+Task<> RequestTable::wait_for_abandoned_updates(
+    std::chrono::steady_clock::time_point min_arrival_time) {
   const uint64_t end_index = abandoned_count_;
-  const auto is_earlier = [end_index](const Request* update) {
-    return update->abandoned_index_ < end_index;
+  const auto is_earlier = [end_index, min_arrival_time](const Request* update) {
+    return update->abandoned_index_ < end_index && update->arrival_time_ >= min_arrival_time;
   };
   while (absl::c_any_of(abandoned_updates_, is_earlier) ||
-         (!pending_update_indexes_.empty() && *pending_update_indexes_.begin() < end_index)) {
+         absl::c_any_of(pending_updates_, is_earlier)) {
     co_await wait_for_next_abandoned_update();
   }
   co_return fs::kDone;

@@ -7,6 +7,7 @@
 // A signal that the process survives ends only the wait for a lock, as on a local file system.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <fuse_lowlevel.h>
 
@@ -45,6 +46,8 @@ class Request {
   void suspend_timeout() { is_timeout_suspended_ = true; }
   // See RequestTable::record_progress.
   void set_file(fuse_ino_t node_id) { file_node_id_ = node_id; }
+  // For a request that has waited in a queue.
+  void set_arrival_time(std::chrono::steady_clock::time_point time) { arrival_time_ = time; }
   // Restarts the timeout.
   void record_progress(
       std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now()) {
@@ -81,7 +84,8 @@ class Request {
   NodeIds updated_node_ids_;
   fuse_ino_t file_node_id_ = 0;
   fuse_ino_t required_node_id_ = 0;
-  std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point arrival_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point progress_time_ = arrival_time_;
   // RequestTable::abandoned_count_ before it was abandoned.
   uint64_t abandoned_index_ = 0;
   bool allows_interruption_ = false;
@@ -115,8 +119,9 @@ class RequestTable {
   // a later one, and records that `request` updates them. Fails if `request` is abandoned
   // meanwhile.
   Task<> begin_update(Request& request, NodeIds node_ids);
-  // Waits for the updates that are abandoned now, but for no later ones.
-  Task<> wait_for_abandoned_updates();
+  // Waits for the updates that are abandoned now, but for no later ones. Omits those that arrived
+  // before `min_arrival_time`.
+  Task<> wait_for_abandoned_updates(std::chrono::steady_clock::time_point min_arrival_time);
 
  private:
   // For a caller in another PID namespace, any signal counts once the request has waited for 5 s,
@@ -129,8 +134,8 @@ class RequestTable {
   std::list<Request> requests_;
   // The abandoned requests that have begun an update.
   std::vector<const Request*> abandoned_updates_;
-  // Of the abandoned requests whose required update has not begun.
-  std::set<uint64_t> pending_update_indexes_;
+  // The abandoned requests whose required update has not begun, and their nodes.
+  absl::flat_hash_set<const Request*> pending_updates_;
   std::multiset<fuse_ino_t> pending_update_node_ids_;
   uint64_t abandoned_count_ = 0;
   std::vector<std::coroutine_handle<>> waiters_;

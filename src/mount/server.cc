@@ -252,6 +252,7 @@ Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_han
   const NodePointer node = nodes_.get_node(node_id);
   request.set_file(node->id);
   const pid_t thread_id = request.get_caller().pid;
+  rename_sources_.erase_source(thread_id);
   if (node->is_regular_file() && node->open_count > 0 &&
       !node->delivery.awaits_getattr(thread_id) && !is_own_thread(thread_id)) {
     node->delivery.record_request(thread_id);
@@ -275,7 +276,7 @@ Task<> Server::get_attributes(Request& request, fuse_ino_t node_id, bool has_han
 }
 
 Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes,
-                              bool has_handle) {
+                              bool has_handle, bool has_explicit_time) {
   const NodePointer node = nodes_.get_node(node_id);
   request.set_file(node->id);
   node->kernel_size.record_locked_request();
@@ -283,14 +284,23 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
     co_return co_await reply_to_size_reset(request, node);
   node->delivery.record_request(request.get_caller().pid);
   if (changes.size && !has_handle) co_await check_access(request, node, W_OK);
-  if (request.get_caller().uid != 0 &&
-      (changes.size || changes.permissions || changes.user_id || changes.group_id)) {
+  const bool changes_times = !changes.size && (changes.access_time || changes.modification_time);
+  if (request.get_caller().uid != 0 && (changes_times || changes.size || changes.permissions ||
+                                        changes.user_id || changes.group_id)) {
     // The kernel requests no attributes for its checks of the owner and the set-id bits.
     co_await refresh_attributes(node);
     if (node->needs_permission_checks &&
         is_change_denied(request.get_caller(), node->attributes, changes)) {
       co_return fs::make_errno(EPERM, "user_id={} does not own inode_number={}",
                                request.get_caller().uid, node->get_inode().number);
+    }
+    if (node->needs_permission_checks && changes_times) {
+      if (const int error_number =
+              check_time_change(request.get_caller(), node->attributes, has_explicit_time)) {
+        co_return fs::make_errno(error_number,
+                                 "user_id={} may not change the times of inode_number={}",
+                                 request.get_caller().uid, node->get_inode().number);
+      }
     }
     const uint32_t set_id_bits = get_set_id_bits(node->attributes.mode);
     if (changes.size && set_id_bits != 0)
@@ -428,6 +438,7 @@ void Server::run_periodic_tasks() {
   writebacks_.start_expired_writebacks(options_.timeout);
   requests_.start_background_task(kernel_cache_.limit_page_copies());
   poll_all_leases();
+  rename_sources_.erase_expired_sources();
   const Clock::time_point now = Clock::now();
   if (now >= next_revalidation_time_) revalidate_open_files();
   std::vector<pid_t> expired_thread_ids;

@@ -35,6 +35,7 @@
 #include "mount/mount.h"
 #include "mount/node_table.h"
 #include "mount/reclaim_tracker.h"
+#include "mount/rename_sources.h"
 #include "mount/requests.h"
 #include "mount/writeback_queue.h"
 
@@ -56,7 +57,7 @@ class Server {
   Task<> get_attributes(Request& request, fuse_ino_t node_id, bool has_handle);
   // `has_handle` is true for ftruncate.
   Task<> set_attributes(Request& request, fuse_ino_t node_id, fs::AttributeChanges changes,
-                        bool has_handle);
+                        bool has_handle, bool has_explicit_time);
   Task<> read_link(Request& request, fuse_ino_t node_id);
   Task<> get_usage(Request& request);
 
@@ -197,6 +198,10 @@ class Server {
   fuse_entry_param make_entry(Node& node) const;
   Task<> reply_entry(Request& request, Name name, fs::Attributes attributes,
                      std::string link_target);
+  // If both names of a rename give one inode, the kernel returns success without a request. So this
+  // gives ENOENT if another client has moved `source` to `name`, and the rename request decides.
+  Task<fs::Attributes> look_up_unless_moved(fs::InodeId directory, std::string name,
+                                            std::optional<RenameSource> source);
   // The kernel drops the dentry of a failed lookup, which getcwd needs. So the lookup of a cached
   // directory does not wait for that directory's node. `*request` is null once it has a reply.
   Task<> reply_from_parent(std::shared_ptr<Request*> request, fs::InodeId directory, Name name);
@@ -222,7 +227,7 @@ class Server {
   void close_handle(uint64_t handle_id);
 
   // For an owner that may have locks. If `lock` is an unlock, this also applies it.
-  Task<> prepare_lock_change(NodePointer node, fs::FileLock lock);
+  Task<> prepare_lock_change(NodePointer node, fs::FileLock lock, Clock::time_point grant_time);
   std::vector<fs::OwnerKey> list_held_locks(const LockOwner& owner) const;
   Task<> search_for_deadlock(LockWait wait, std::shared_ptr<DeadlockSearch> search);
   Task<> wait_for_lock(Request& request, LockWait wait);
@@ -236,7 +241,8 @@ class Server {
   Task<> release_locks(NodePointer node, LockOwner owner);
   // Releases the flock and OFD locks of an open file, and then its open_inode.
   Task<> close_locked_file(NodePointer node, std::vector<LockOwner> owners);
-  Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id);
+  Task<> unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id,
+                       Clock::time_point grant_time);
   Task<> begin_page_fill(NodePointer node);
   // Await before the reply to a read that bypasses the page cache.
   Task<> reconcile_read_with_mappings(Request& request, NodePointer node, uint64_t offset,
@@ -277,6 +283,7 @@ class Server {
   std::list<LockWait> lock_waits_;
   std::multiset<uint64_t> closing_generations_;  // One for each running close_locked_file.
   ReclaimTracker reclaims_;
+  RenameSources rename_sources_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
   // The nodes that may have a writable shared mapping.
   absl::flat_hash_set<fuse_ino_t> mapped_node_ids_;

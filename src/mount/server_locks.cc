@@ -138,11 +138,12 @@ Task<> Server::wait_for_lock(Request& request, LockWait wait) {
   co_return kDone;
 }
 
-Task<> Server::prepare_lock_change(NodePointer node, fs::FileLock lock) {
+Task<> Server::prepare_lock_change(NodePointer node, fs::FileLock lock,
+                                   Clock::time_point grant_time) {
   // An abandoned unlock goes on, and must take effect before the holder's next request.
   const fs::KeyedMutex::Guard guard = co_await holder_mutex_.acquire(lock.owner);
   // The call may release bytes, and their next owner has to see every change made under the lock.
-  co_await requests_.wait_for_abandoned_updates();
+  co_await requests_.wait_for_abandoned_updates(grant_time);
   co_await kernel_cache_.invalidate_pages(node);
   co_await wait_for_writebacks(node);
   if (lock.mode == fs::LockMode::kUnlocked) co_await file_system_.set_lock(node->get_inode(), lock);
@@ -182,6 +183,7 @@ Task<> Server::take_writeback_error(const Request& request, NodePointer node) {
 
 Task<bool> Server::grant_lock(Request& request, LockWait wait, bool waits) {
   const NodePointer& node = wait.node;
+  const Clock::time_point previous_grant_time = node->lock_holders.at(wait.owner).grant_time;
   co_await take_writeback_error(request, node);
   if (waits) {
     co_await wait_for_lock(request, wait);
@@ -195,7 +197,7 @@ Task<bool> Server::grant_lock(Request& request, LockWait wait, bool waits) {
     }
   }
   if (node->get_lock_holder_id(wait.owner) != wait.lock.owner) {
-    co_await unlock_holder(node->get_inode(), wait.lock.kind, wait.lock.owner);
+    co_await unlock_holder(node->get_inode(), wait.lock.kind, wait.lock.owner, previous_grant_time);
     co_return false;
   }
   co_await revalidate_writable_pages(node);
@@ -203,6 +205,7 @@ Task<bool> Server::grant_lock(Request& request, LockWait wait, bool waits) {
   co_await kernel_cache_.start_delivery(node, request.get_caller().pid);
   const bool is_reported = refreshed.ok() && request.send_success();
   if (LockHolder* holder = node->find_lock_holder(wait.owner, wait.lock.owner)) {
+    if (is_reported && holder->reported_ranges.empty()) holder->grant_time = Clock::now();
     if (is_reported) holder->reported_ranges = fs::apply_lock(holder->reported_ranges, wait.lock);
     if (!is_reported) holder->has_unreported_grant = true;
   }
@@ -236,7 +239,9 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
   const LockOwner owner = {lock.kind, lock.owner};
   node->delivery.record_request(request.get_caller().pid);
   lock.owner = node->get_lock_holder_id(owner);
-  if (lock.owner != 0) co_await prepare_lock_change(node, lock);
+  if (lock.owner != 0) {
+    co_await prepare_lock_change(node, lock, node->lock_holders.at(owner).grant_time);
+  }
   if (lock.mode == fs::LockMode::kUnlocked) {
     bool may_have_stores = handle->is_read_write;
     if (LockHolder* holder = node->find_lock_holder(owner, lock.owner)) {
@@ -271,9 +276,11 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
 
 Task<> Server::release_locks(NodePointer node, LockOwner owner) {
   const uint64_t holder_id = node->get_lock_holder_id(owner);
+  const Clock::time_point grant_time =
+      holder_id != 0 ? node->lock_holders.at(owner).grant_time : Clock::now();
   node->lock_holders.erase(owner);
   co_await wait_for_writebacks(node);
-  co_return co_await unlock_holder(node->get_inode(), owner.first, holder_id);
+  co_return co_await unlock_holder(node->get_inode(), owner.first, holder_id, grant_time);
 }
 
 Task<> Server::close_locked_file(NodePointer node, std::vector<LockOwner> owners) {
@@ -287,8 +294,9 @@ Task<> Server::close_locked_file(NodePointer node, std::vector<LockOwner> owners
   co_return co_await file_system_.close_inode(node->get_inode());
 }
 
-Task<> Server::unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id) {
-  co_await requests_.wait_for_abandoned_updates();
+Task<> Server::unlock_holder(fs::InodeId inode, fs::LockKind kind, uint64_t holder_id,
+                             Clock::time_point grant_time) {
+  co_await requests_.wait_for_abandoned_updates(grant_time);
   const fs::FileLock unlock = {.kind = kind, .mode = fs::LockMode::kUnlocked, .owner = holder_id};
   co_return co_await file_system_.set_lock(inode, unlock);
 }

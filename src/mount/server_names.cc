@@ -134,11 +134,26 @@ Task<> Server::reply_from_parent(std::shared_ptr<Request*> request, fs::InodeId 
   co_return kDone;
 }
 
+Task<fs::Attributes> Server::look_up_unless_moved(fs::InodeId directory, std::string name,
+                                                  std::optional<RenameSource> source) {
+  const fs::Attributes found = co_await file_system_.lookup(directory, name);
+  if (!source || source->inode != found.inode) co_return found;
+  if (!S_ISDIR(found.mode) && found.link_count > 1) {
+    const auto current =
+        co_await file_system_.lookup(source->directory, source->name.name).capture();
+    if (current.ok() && current->inode == found.inode) co_return found;
+  }
+  co_return fs::make_errno(ENOENT, "another client has moved inode_number={} to name=\"{}\"",
+                           found.inode.number, name);
+}
+
 Task<> Server::look_up(Request& request, Name name) {
   request.allow_interruption();
   const fs::InodeId directory = nodes_.get_node(name.parent_id)->get_inode();
   co_await check_access(request, nodes_.get_node(name.parent_id), X_OK);
-  const bool is_open_retry = open_retries_.contains(request.get_caller().pid);
+  const pid_t thread_id = request.get_caller().pid;
+  const bool is_open_retry = open_retries_.contains(thread_id);
+  const std::optional<RenameSource> source = rename_sources_.find_source(thread_id, name);
   // Repeats if another mount frees the inode between the two operations.
   while (true) {
     const Clock::time_point start_time = Clock::now();
@@ -146,7 +161,7 @@ Task<> Server::look_up(Request& request, Name name) {
     request.set_delay_handler([this, waiting_request, directory, name] {
       requests_.start_background_task(reply_from_parent(waiting_request, directory, name));
     });
-    const auto found = co_await file_system_.lookup(directory, name.name).capture();
+    const auto found = co_await look_up_unless_moved(directory, name.name, source).capture();
     if (std::exchange(*waiting_request, nullptr) == nullptr) co_return kDone;
     if (found.error().number == ENOENT && !request.is_abandoned()) nodes_.remove_name(name);
     // ENOENT is right only if it is the directory that does not exist.
@@ -170,6 +185,11 @@ Task<> Server::look_up(Request& request, Name name) {
       continue;
     }
     if (error.number != 0) co_return error;
+    // The thread of an abandoned request may be in its next call.
+    if (options_.cache_timeout == Duration::zero() && !request.is_abandoned()) {
+      rename_sources_.record_source(thread_id,
+                                    source.value_or(RenameSource{name, directory, found->inode}));
+    }
     co_return co_await reply_entry(request, std::move(name), *found, std::move(link_target));
   }
 }

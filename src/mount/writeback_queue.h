@@ -19,8 +19,9 @@ struct QueuedWriteback {
   fuse_ino_t file_node_id = 0;
   Bytes data;
   off_t offset = 0;
+  std::chrono::steady_clock::time_point arrival_time = std::chrono::steady_clock::now();
   // Its timeout starts here: at its arrival, or the last answer of its node before its start.
-  std::chrono::steady_clock::time_point progress_time = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point progress_time = arrival_time;
 };
 
 // Each node of the cluster has its own limit, and its files take turns.

@@ -380,3 +380,29 @@ def list_stale_sizes_of_untraced_caller(cluster, directory, may_open_handles):
                         os.truncate(right, size)
                         stale_sizes += {os.lseek(local, 0, os.SEEK_END)} - {size}
     return stale_sizes
+
+
+def count_successes_of_racing_renames(left, right):
+    """Two mounts rename each of 100 inodes to the same name. Returns the successes per inode."""
+    barrier = threading.Barrier(2, timeout=120)
+
+    def rename_inodes(root, delay_step):
+        for index in range(100):
+            barrier.wait()
+            time.sleep(index * delay_step % 10 / 5000)
+            try:
+                (root / f"old-{index}").rename(root / f"new-{index}")
+                yield 1
+            except FileNotFoundError:
+                yield 0
+
+    for index in range(100):
+        path = left / f"old-{index}"
+        path.mkdir() if index % 3 == 0 else path.touch()
+        if index % 3 == 1:
+            os.link(path, left / f"link-{index}")
+        if index % 3 == 2:
+            (left / f"new-{index}").touch()
+    with ThreadPoolExecutor(2) as executor:
+        results = executor.map(list, [rename_inodes(left, 1), rename_inodes(right, 3)])
+        return [sum(pair) for pair in zip(*results)]

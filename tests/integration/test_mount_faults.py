@@ -706,3 +706,34 @@ def test_an_unlock_waits_for_all_timed_out_writebacks_of_another_file(single_nod
                     assert process.stdout.readline() == "flushed\n"
                 fcntl.flock(lock, fcntl.LOCK_EX)
                 assert (right / "file").read_bytes()[::8192] == b"m" * 100
+
+
+def test_a_timed_out_writeback_blocks_no_later_lock_on_another_node(start_cluster, tmp_path):
+    script = """
+        import contextlib, mmap, os, sys
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        memory[:] = b"new"
+        input("stored\\n")
+        with contextlib.suppress(OSError):
+            memory.flush()
+        input("flushed\\n")
+    """
+    cluster = start_cluster(node_count=2, replica_count=1)
+    root = tmp_path / "mount"
+    with mount_file_system(cluster, root):
+        (root / "lock").touch()
+        path = make_directory_on_node(root / "directory", 1) / "file"
+        path.write_bytes(b"old")
+    with (
+        mount_file_system(cluster, root, "--timeout", "10s", "--client-timeout", "100s"),
+        start_script(script, path) as process,
+        open(root / "lock", "rb") as lock,
+    ):
+        assert process.stdout.readline() == "stored\n"
+        with pause_process(cluster.get_primary(1)["pid"]):
+            print(file=process.stdin, flush=True)
+            assert process.stdout.readline() == "flushed\n"
+            for operation in [fcntl.LOCK_EX, fcntl.LOCK_UN]:
+                retry_after_timeout(fcntl.flock, lock, operation)
+        retry_after_timeout(sync_path, path)
+        assert retry_after_timeout(path.read_bytes) == b"new"

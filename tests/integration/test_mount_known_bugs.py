@@ -1,11 +1,13 @@
 """The open bugs of the mount. Each has a row under "Known issues" in README.md."""
 
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
 import select
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -14,6 +16,7 @@ from local_cluster import wait_until
 from mounts import (
     MAP_AGAIN,
     close_after_writeback_error,
+    count_successes_of_racing_renames,
     list_stale_sizes_of_untraced_caller,
     mount_file_system,
     mount_in_pid_namespace,
@@ -23,6 +26,7 @@ from mounts import (
     pause_process,
     race_with_append,
     read_into_dropped_mapping,
+    repeat_in_background,
     requires_fuse,
     start_script,
     wait_until_blocked_in_mount,
@@ -220,3 +224,73 @@ def test_a_writer_outside_the_pid_namespace_of_the_mount_can_be_killed(single_no
             is_killed = any(try_kill(writer) for _ in range(6))
     with expect_known_bug("PUB6"):
         assert is_killed
+
+
+def test_one_of_two_racing_renames_of_untraced_callers_succeeds(untraced_mount_points):
+    success_counts = count_successes_of_racing_renames(*untraced_mount_points)
+    assert min(success_counts) >= 1
+    with expect_known_bug("CALL1", is_race=True):
+        assert max(success_counts) == 1
+
+
+def test_a_lock_of_a_directory_outlasts_a_move_by_another_mount(mount_points):
+    left, right = mount_points
+    (left / "parent/moved").mkdir(parents=True)
+    with open_descriptor(left / "parent/moved") as first:
+        assert try_lock(first)
+        (right / "parent/moved").rename(right / "moved")
+        with open_descriptor(left / "moved") as second, expect_known_bug("CALL3"):
+            assert not try_lock(second)
+
+
+def test_a_create_that_races_a_new_symbolic_link_opens_a_file(mount_points):
+    left, right = (root / "link" for root in mount_points)
+
+    def replace_link(_):
+        right.unlink(missing_ok=True)
+        with contextlib.suppress(FileExistsError):
+            right.symlink_to("file")
+
+    error_numbers = set()
+    with repeat_in_background(replace_link):
+        for _ in range(300):
+            try:
+                os.close(os.open(left, os.O_WRONLY | os.O_CREAT))
+            except OSError as error:
+                error_numbers.add(error.errno)
+                break
+    assert error_numbers <= {errno.ESTALE}
+    with expect_known_bug("CALL4", is_race=True):
+        assert not error_numbers
+
+
+def has_own_descriptor(pid, path):
+    """Unlike stat, readlink sends no request to the mount."""
+    with contextlib.suppress(FileNotFoundError):
+        return any(link.readlink() == path for link in Path(f"/proc/{pid}/fd").iterdir())
+    return False
+
+
+def test_umount_succeeds_after_a_close_during_truncations(single_node, tmp_path):
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    node_pid = single_node.get_primary(0)["pid"]
+    with (
+        mount_file_system(single_node, right.parent),
+        mount_file_system(single_node, left.parent) as mount,
+        open(left, "wb") as file,
+        repeat_in_background(lambda index: os.truncate(right, index % 2)),
+    ):
+        for remaining_count in reversed(range(500)):
+            time.sleep(0.005)
+            # The pause delays the end of a correction of the kernel's size.
+            with pause_process(node_pid):
+                if has_own_descriptor(mount.pid, left) or remaining_count == 0:
+                    file.close()
+                    exit_code = subprocess.run(["fusermount3", "-u", left.parent]).returncode
+                    break
+        if exit_code == 0:
+            # SIGTERM during its exit could change its exit code.
+            mount.kill()
+            mount.wait()
+    with expect_known_bug("MAP4", is_race=True):
+        assert exit_code == 0

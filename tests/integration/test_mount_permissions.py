@@ -4,6 +4,7 @@ import contextlib
 import os
 
 import pytest
+from known_bugs import expect_known_bug
 from mounts import mount_twice, requires_fuse, start_script
 
 pytestmark = [
@@ -75,6 +76,33 @@ def test_a_former_owner_cannot_change_the_mode(mount_points):
         os.chown(right / "file", 0, 0)
         assert run_as_user("os.fchmod(file, 0o666)") == "EPERM"
         assert run_as_user(f"os.fchown(file, {USER_ID}, -1)") == "EPERM"
+
+
+def test_a_former_owner_cannot_change_the_times(mount_points):
+    left, right = mount_points
+    with start_user(left) as run_as_user:
+        assert run_as_user("file = os.open('file', os.O_RDWR)") == "OK"
+        for mode, statement, expected in [
+            (0o666, "os.utime(file, (5, 5))", "EPERM"),
+            (0o666, "os.utime(file)", "OK"),
+            (0o600, "os.utime(file)", "EACCES"),
+            (0o600, "os.ftruncate(file, 1)", "OK"),
+        ]:
+            os.chown(left / "file", USER_ID, USER_ID)
+            assert run_as_user(f"os.fchmod(file, {mode}); os.utime(file, (7, 7))") == "OK"
+            os.chown(right / "file", 0, 0)
+            assert run_as_user(statement) == expected
+
+
+def test_a_new_owner_can_change_the_mode_through_a_descriptor(mount_points):
+    left, right = mount_points
+    with start_user(left) as run_as_user:
+        assert run_as_user("file = os.open('file', os.O_RDONLY)") == "OK"
+        os.chown(right / "file", USER_ID, USER_ID)
+        result = run_as_user("os.fchmod(file, 0o600)")
+        assert run_as_user("os.fstat(file); os.fchmod(file, 0o600)") == "OK"
+    with expect_known_bug("CALL2"):
+        assert result == "OK"
 
 
 def test_the_sticky_bit_protects_a_file_that_is_created_during_a_call(mount_points):

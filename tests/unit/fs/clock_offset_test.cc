@@ -1,6 +1,7 @@
 // Updates of an inode whose times come from a client with a clock that is ahead.
 #include "fs/inodes.h"
 #include "process_fixture.h"
+#include "unit/known_bugs.h"
 
 namespace minitx::fs {
 namespace {
@@ -70,6 +71,27 @@ TEST_F(ClockOffsetTest, NewPermissionsRaiseTheChangeTimeThatTheirClientHasRead) 
   const Attributes attributes = run_task(fs_->get_attributes(file_));
   EXPECT_EQ(attributes.modification_time, future_time_);
   EXPECT_GT(attributes.change_time, future_time_);
+}
+
+TEST_F(ClockOffsetTest, EachChangeOfAttributesRaisesAChangeTimeThatItsClientHasNotRead) {
+  Process& observer = start_process();
+  store_future_time(MINITX_INODE_FIELD(file_, change_time));
+  Timestamp previous_time = future_time_;
+  for (const AttributeChanges& changes : std::vector<AttributeChanges>{
+           {.permissions = 0600}, {.user_id = 7}, {.size = 1, .modification_time = 5}}) {
+    run_task(fs_->set_attributes(file_, changes));
+    const Timestamp change_time = run_task(observer->get_attributes(file_)).change_time;
+    EXPECT_GT(change_time, previous_time);
+    previous_time = change_time;
+  }
+  EXPECT_EQ(run_task(observer->get_attributes(file_)).modification_time, 5);
+}
+
+TEST_F(ClockOffsetTest, ANewEntryReplacesTheTimesThatItsClientHasNotRead) {
+  store_future_time(MINITX_INODE_FIELD(root_, write_time));
+  create_file(root_, "other");
+  const Timestamp time = run_task(fs_->get_attributes(root_)).modification_time;
+  EXPECT_KNOWN_BUG("USER4", EXPECT_NE(time, future_time_));
 }
 
 }  // namespace
