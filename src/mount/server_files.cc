@@ -157,6 +157,7 @@ Task<> Server::sync(Request& request, uint64_t handle_id) {
   request.allow_interruption();
   const std::shared_ptr<Handle> handle = handles_.at(handle_id);
   const NodePointer& node = handle->node;
+  request.set_file(node->id);
   if (handle->reported_writeback_error_count != node->writeback_error_count) {
     handle->reported_writeback_error_count = node->writeback_error_count;
     node->reported_writeback_error_count = node->writeback_error_count;
@@ -369,6 +370,9 @@ Task<> Server::write_back(Request& request, QueuedWriteback queued) {
     node->has_refresh_progress = true;
     if (node->running_notification_count > 0) record_refresh_progress(*node);
     node->page_copies.confirm_writeback(offset, length);
+  } else {
+    // Abandoned writebacks run in turn, and the file's other requests wait for all of them.
+    record_refresh_progress(*node);
   }
   request.suspend_timeout();
   co_return co_await reply_to_writeback(request, node, offset, length);
