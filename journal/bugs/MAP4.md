@@ -1,4 +1,4 @@
-# MAP4: `umount` failed just after the last close
+# MAP4: `umount` failed just after the last close (open)
 
 **Found by** an independent model-run test of the fixes of the mount.
 
@@ -9,6 +9,9 @@
 **Fix.** `close` waits up to 100 ms for that correction. None of 300 rounds failed then.
 
 **What remains.** `FUSE_FLUSH` does not mark the last close, so a correction can start before `FUSE_RELEASE` arrives, or take longer. A second `umount` succeeds.
+
+**Attempt that was not kept.** A descriptor from `open_tree(OPEN_TREE_CLONE)` does not keep the original mount busy. With it, the test below passed 12 of 12 runs as root, and so did one run of `test_mount_sizes.py`.
+But that call needs `CAP_SYS_ADMIN`, so other mounts would need today's descriptor as a fallback, and it still references the original mount while it runs.
 
 **Cost.** That wait.
 

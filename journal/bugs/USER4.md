@@ -1,4 +1,4 @@
-# USER4: after a write from a clock that was ahead, later writes changed no time
+# USER4: after a write from a clock that was ahead, later writes changed no time (open)
 
 **Found by** an independent model-run test of the mount. Release 0.3.0 has it too.
 
