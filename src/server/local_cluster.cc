@@ -36,6 +36,11 @@ bool is_waiting_for_replica(const NodeStatus& node) {
          std::ranges::count(node.replicas, ReplicaRole::kDown, &ReplicaStatus::role) != 0;
 }
 
+// Only the reason from NodeSupervisor::get_status distinguishes this wait from a detected old disk.
+bool is_waiting_for_witness(const NodeStatus& node) {
+  return node.wait_reason.starts_with("the restart waits for");
+}
+
 // Observes the start of some of a cluster's processes.
 class StartMonitor {
  public:
@@ -139,7 +144,14 @@ class StartMonitor {
                  ? Readiness::kReady
                  : Readiness::kStarting;
     }
+    if (is_waiting_for_witness(node) && has_absent_witness()) return Readiness::kReady;
     return node.needs_operator ? Readiness::kNeedsOperator : Readiness::kStarting;
+  }
+
+  // Returns whether a server is down that a restarted node may need. Its host may start later.
+  bool has_absent_witness() const {
+    return std::ranges::any_of(report_.status.nodes, is_waiting_for_replica) ||
+           std::ranges::count(report_.managers, ManagerRole::kDown, &ManagerStatus::role) != 0;
   }
 
   AdministrationClient& client_;
