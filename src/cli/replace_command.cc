@@ -58,16 +58,33 @@ Status check_replica_move(const ClusterProcess& replica, const NodeStatus& node,
                     status.message());
 }
 
-// Fails if the replicas use managers that the file's only manager has been superseded by.
+// Returns whether a manager answers at one of `addresses` that `config` has never listed.
+StatusOr<bool> has_unlisted_manager(const ClusterConfig& config,
+                                    const std::vector<std::string>& addresses) {
+  ClusterConfig other_config = config;
+  other_config.managers.clear();
+  for (const std::string& address : addresses) {
+    const bool is_listed = std::ranges::any_of(config.managers, [&](const ManagerConfig& manager) {
+      return manager.address == address ||
+             std::ranges::count(manager.former_addresses, address) != 0;
+    });
+    if (!is_listed) other_config.managers.push_back({address});
+  }
+  if (other_config.managers.empty()) return false;
+  MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(other_config));
+  return std::ranges::any_of(client->poll_managers().managers, [](const ManagerStatus& manager) {
+    return manager.role != ManagerRole::kDown;
+  });
+}
+
+// Fails if the replicas use managers that were added or moved after `config` was written.
 Status check_manager_list(const ClusterConfig& config, const ReplicaSurvey& survey) {
   std::set<std::vector<std::string>> checked_lists = {list_manager_addresses(config.managers)};
   for (const auto& [replica_address, addresses] : survey.managers_by_replica) {
     if (!checked_lists.insert(addresses).second) continue;
-    if (addresses.size() == 1) {
-      ClusterConfig other_config = config;
-      other_config.managers[0].address = addresses[0];
-      MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(other_config));
-      if (client->poll_managers().managers[0].role == ManagerRole::kDown) continue;
+    if (addresses.size() <= config.managers.size()) {
+      MINITX_ASSIGN_OR_RETURN(const bool is_outdated, has_unlisted_manager(config, addresses));
+      if (!is_outdated) continue;
     }
     return make_error(StatusCode::kFailedPrecondition,
                       "the file's list of managers is outdated; install the current cluster.toml: "
@@ -210,7 +227,7 @@ class Replacer {
             "the file lists a replaced manager; install the current cluster.toml: address={}",
             manager.address);
       }
-      return {};
+      return check_manager_list(editor_.get_config(), survey_);
     }
     if (config.managers.size() == 1) {
       MINITX_RETURN_IF_ERROR(check_manager_list(editor_.get_config(), survey_));
@@ -240,7 +257,7 @@ class Replacer {
     AdministrationClient& client = editor_.get_client();
     if (manager.former_addresses.empty() ||
         (client.poll_managers().has_leader() &&
-         client.apply_change(RecordManagers{.former_addresses = manager.former_addresses}).ok())) {
+         client.apply_change(RecordManagers{{manager.address}, manager.former_addresses}).ok())) {
       return;
     }
     fmt::print("no leader has stored the move yet; keep the old manager stopped\n");

@@ -46,6 +46,10 @@ void Leader::store_former_managers(std::span<const std::string> addresses) {
   keeper_.modify_state().membership = std::move(membership);
 }
 
+void Leader::reserve_manager_addresses(std::span<const std::string> addresses) {
+  std::ranges::copy(addresses, std::back_inserter(added_manager_addresses_));
+}
+
 void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   switch (hello.purpose) {
     case ConnectionPurpose::kControl:
@@ -182,7 +186,7 @@ Status Leader::handle_request(ChannelId id, const StoreEvidence& request) {
 
 Status Leader::handle_request(ChannelId id, const RecordManagers& request) {
   MINITX_RETURN_IF_ERROR(check_adoption());
-  std::ranges::copy(request.added_addresses, std::back_inserter(added_manager_addresses_));
+  reserve_manager_addresses(request.added_addresses);
   store_former_managers(request.former_addresses);
   reply_when_stored(id);
   return {};

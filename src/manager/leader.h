@@ -21,6 +21,8 @@ class Leader {
   ClusterStatus get_cluster_status() const;
   ReplicaDirectory& get_replicas() { return replicas_; }
   void store_former_managers(std::span<const std::string> addresses);
+  // This leader gives none of `addresses` to a new replica.
+  void reserve_manager_addresses(std::span<const std::string> addresses);
 
  private:
   using ChannelId = uint64_t;

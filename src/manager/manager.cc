@@ -169,6 +169,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
                                     keeper_, leader_->get_replicas());
     }
     if (!replicated_store_) {
+      leader_->reserve_manager_addresses(list_manager_addresses(config_.managers));
       // `replace` may have reached no leader.
       for (const ManagerConfig& manager : config_.managers) {
         leader_->store_former_managers(manager.former_addresses);

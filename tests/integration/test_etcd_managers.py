@@ -9,7 +9,6 @@ import time
 
 import minitx
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import kill_process, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 
@@ -196,8 +195,19 @@ def test_replace_refuses_a_file_from_before_add_managers(allocate_cluster, hosts
     new_host = hosts[0].rpartition(".")[0] + ".9"
     result = run_minitx("replace", "--manager", 0, "--with", new_host, "--no-start",
                         "--cluster", old_file, check=False)
-    with expect_known_bug("SCOPE2"):
-        assert result.returncode != 0
+    assert result.returncode != 0 and "list of managers is outdated" in result.stderr
+
+
+def test_replace_refuses_a_file_from_before_the_move_of_a_running_manager(cluster, hosts):
+    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    subnet = hosts[0].rpartition(".")[0]
+    cluster.stop("--manager", 0, "--kill")
+    wait_for_leader_pid(cluster)
+    cluster.run("replace", "--manager", 0, "--with", f"{subnet}.8")
+    wait_until(lambda: "down" not in get_manager_roles(cluster), "the new manager")
+    result = run_minitx("replace", "--manager", 0, "--with", f"{subnet}.9", "--no-start",
+                        "--cluster", old_file, check=False)
+    assert result.returncode != 0 and "list of managers is outdated" in result.stderr
 
 
 def test_a_paused_leader_returns_as_a_standby(cluster, counter):

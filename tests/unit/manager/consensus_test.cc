@@ -520,6 +520,15 @@ TEST_F(ConsensusTest, ReplicaCannotHaveTheAddressOfAnAddedManagerThatHasNotConne
   EXPECT_TRUE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {"replica:2"}}));
 }
 
+TEST_F(ConsensusTest, ReplicaCannotHaveTheAddressOfAManagerOnEtcd) {
+  config_.etcd_endpoints = {"http://etcd:2379"};
+  start_manager(0);
+  ASSERT_TRUE(wait_for_leader({0}));
+  const auto purpose = ConnectionPurpose::kAdministration;
+  EXPECT_FALSE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {machines_[1].address}}));
+  EXPECT_TRUE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {"replica:2"}}));
+}
+
 TEST_F(ConsensusTest, AddressOfAnAddedManagerStaysReservedAfterARestart) {
   config_.managers.resize(1);
   start_manager(0);
