@@ -7,8 +7,9 @@
 **Cause.** The leader checks new addresses against its list of managers, which grows only when an added manager connects.
 
 **Fix.** `add-managers` first tells the leader the new addresses. It keeps them in memory, so the gap returns if it restarts before an added manager has connected.
-On etcd the leader has no list, so the gap stays open after any restart, and after `replace --manager` (BACK4). Nothing was tried for that.
+On etcd (BACK4) a leader also reserves the managers of its own file, and `replace --manager` sends it the new address. The gap stays for a later leader that was started with the outdated file.
+Storing the addresses would change the manager state, and was not tried.
 
 **Cost.** One more request per `add-managers`.
 
-**Test.** `ConsensusTest.ReplicaCannotHaveTheAddressOfAnAddedManagerThatHasNotConnected`. `AddressOfAnAddedManagerStaysReservedAfterARestart` is expected to fail.
+**Test.** `ConsensusTest.ReplicaCannotHaveTheAddressOfAnAddedManagerThatHasNotConnected`, `ReplicaCannotHaveTheAddressOfAManagerOnEtcd`. `AddressOfAnAddedManagerStaysReservedAfterARestart` is expected to fail.

@@ -1,4 +1,4 @@
-# SCOPE2: on etcd, `replace --manager` accepts a file from before `add-managers`, and failovers stop (open)
+# SCOPE2: on etcd, `replace --manager` accepted a file from before `add-managers`, and failovers stopped
 
 **Found by** an independent model-run test of the fix of [OPER3](OPER3.md).
 
@@ -7,6 +7,8 @@ A second move of one manager with the file from before its first move is accepte
 
 **Cause.** On etcd, the command refuses only a new list that contains a former manager. Replicas that know several managers refuse a list of one.
 
-**Fix.** None was tried. Without etcd, `check_manager_list` compares the file's only manager with the replicas' lists.
+**Fix.** `check_manager_list` runs on etcd too, for any number of managers. It refuses if a replica knows more managers than the file, or a running one that the file has never listed. It needs one replica that answers.
 
-**Test.** `test_replace_refuses_a_file_from_before_add_managers` is expected to fail.
+**Cost.** One poll of the unlisted managers per differing list.
+
+**Test.** `test_replace_refuses_a_file_from_before_add_managers`, `test_replace_refuses_a_file_from_before_the_move_of_a_running_manager`.

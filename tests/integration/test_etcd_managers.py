@@ -9,6 +9,7 @@ import time
 
 import minitx
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import kill_process, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 
@@ -208,6 +209,43 @@ def test_replace_refuses_a_file_from_before_the_move_of_a_running_manager(cluste
     result = run_minitx("replace", "--manager", 0, "--with", f"{subnet}.9", "--no-start",
                         "--cluster", old_file, check=False)
     assert result.returncode != 0 and "list of managers is outdated" in result.stderr
+
+
+def test_status_reports_a_standby_that_does_not_reach_etcd(cluster):
+    cluster.stop("--manager", 2, "--kill")
+    wait_for_leader_pid(cluster)
+    standby_file = cluster.directory / "standby.toml"
+    standby_file.write_text(cluster.cluster_file.read_text().replace(":7379", ":7378"))
+    run_minitx("up", "--manager", 2, "--cluster", standby_file)
+    try:
+        # The standby retries etcd every 250 ms.
+        time.sleep(1)
+        problems = cluster.get_status()["problems"]
+    finally:
+        run_minitx("down", "--manager", 2, "--kill", "--cluster", standby_file)
+    with expect_known_bug("PROC2"):
+        assert ":7378" in str(problems)
+
+
+def test_a_repeated_restore_is_refused_or_serves(start_cluster, allocate_cluster, hosts,
+                                                 etcd_members):
+    source, target = start_cluster(node_count=1, replica_count=1), allocate_cluster()
+    backup_directory, data_root = source.directory / "backup", target.directory / "data"
+    source.run("backup", "--output", backup_directory)
+    run_minitx("init", "--dir", target.directory, "--data-root", data_root, "--nodes", 1,
+               "--hosts", ",".join(hosts), "--etcd", f"http://{hosts[0]}:7379", "--for-restore")
+    target.run("restore", "--from", backup_directory)
+    target.start()
+    target.run("write", 0, 0, "x", "--timeout", f"{TIMEOUT_SECONDS}s")
+    # The failover's entry records the update in etcd.
+    kill_process(target.get_primary(0)["pid"])
+    target.run("write", 0, 0, "y", "--timeout", f"{TIMEOUT_SECONDS}s")
+    target.stop("--kill")
+    shutil.rmtree(data_root)
+    result = target.run("restore", "--from", backup_directory, check=False)
+    is_serving = target.run("up", "--timeout", "15s", check=False).returncode == 0
+    with expect_known_bug("PROC3"):
+        assert result.returncode != 0 or is_serving
 
 
 def test_a_paused_leader_returns_as_a_standby(cluster, counter):

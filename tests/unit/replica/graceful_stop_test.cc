@@ -1,4 +1,5 @@
 // Graceful stops of replicas and the manager. All times are simulated.
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -70,6 +71,20 @@ TEST_F(GracefulStopTest, PrimaryServesUntilARestartedFollowerHasCaughtUp) {
   world_.schedule_task(1s, [this] { EXPECT_TRUE(get_replica(0).get_status().is_serving); });
   EXPECT_GT(stop_gracefully(get_replica(0)), 1s);
   expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, PrimaryServesWhileARecoveringFollowerReconnects) {
+  restart_with_slow_catch_up(get_replica(2));
+  world_.schedule_task(300ms, [this] {
+    world_.get_network().reset_connections(get_replica(2).address);
+    world_.get_network().block_link(get_manager().address, get_replica(2).address);
+  });
+  world_.schedule_task(400ms, [this] {
+    world_.get_network().unblock_link(get_manager().address, get_replica(2).address);
+  });
+  const Duration stop_duration = stop_gracefully(get_replica(0));
+  EXPECT_GE(stop_duration, 300ms);
+  EXPECT_KNOWN_BUG("STOP1", EXPECT_GT(stop_duration, 1s));
 }
 
 TEST_F(GracefulStopTest, FollowerVotesUntilARestartedFollowerHasCaughtUp) {
