@@ -1,14 +1,18 @@
-# SCOPE1: after a reused ballot, a forced recovery aborts durable updates that the current disks hold (open)
+# SCOPE1: after a reused ballot, a forced recovery aborted durable updates that the current disks held
 
 **Found by** an independent model-run test of the fixes for reverts.
 
 **How it showed.** A cluster crashed just after a durable two-node update, and started from an older snapshot, without clients. Then the replicas' current disks returned, but not the manager's.
 Both nodes waited, and `force-recovery` aborted the update in 3 of 3 runs. Release 0.3.0 served it without a command.
-The update also survived if the manager's current disk returned, if its directory was emptied, or after 0.5 s of idleness before the crash (3 runs each).
 
-**Cause.** The reverted manager had issued a ballot again ([FORCE3](FORCE3.md)). It counts the reuse as an objection to every disk, even if its own term had no client, so the recovery aborts open votes.
-The exception for an abandoned term ([LOCK6](LOCK6.md)) excludes a reused ballot.
+**Cause.** The reverted manager had issued a ballot again ([FORCE3](FORCE3.md)). It kept one LSN per node, without its term, and counted the reuse as an objection to every disk.
 
-**Fix.** None was tried. One that keeps open votes must not commit an update that the other term has reported as aborted.
+**Fix.** Each witness names the term in which it has seen its LSN, and the leader keeps the highest LSN of each ballot and term in memory. A vote is revoked only in its own term,
+so a recovery from half of the disks aborts open votes only if the log lacks a record of its own history. Evidence of an unknown term still objects. [SCOPE3](SCOPE3.md) has the cases that remain.
 
-**Test.** `ReusedBallotAbortsNoUpdateOnTheCurrentDisks` is expected to fail.
+**A related lead.** By a model-run reading, a client's proof of a higher ballot replaced the evidence of reverted memory ([KB7](KB7.md)), so that an aborted update could commit. That evidence now stays.
+The lead was not reproduced before the change.
+
+**Cost.** 8 bytes per LSN in a replica's answer to a poll, and one map entry per witnessed term in the leader.
+
+**Tests.** `ReusedBallotAbortsNoUpdateOnTheCurrentDisks`, `ReusedBallotTest` and `ProofOfAnAbandonedTermHidesNoRevertedMemory`.

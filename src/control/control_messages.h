@@ -129,11 +129,18 @@ struct KnownLsn {
   MINITX_FIELDS(node_id, persisted_lsn, durable_vote_lsn)
 };
 
+// A replica's KnownLsn, with the result of find_witnessed_term_id for it. 0 is an unknown term.
+struct WitnessedLsn {
+  KnownLsn known;
+  uint64_t term_id = 0;
+  MINITX_FIELDS(known, term_id)
+};
+
 // Follows the requested Report. Omits the nodes of which the replica has seen nothing.
 struct PollReply {
   static constexpr MessageType kType = 134;
   uint64_t poll_id = 0;
-  std::vector<KnownLsn> known_lsns;
+  std::vector<WitnessedLsn> known_lsns;
   MINITX_FIELDS(poll_id, known_lsns)
 };
 
@@ -141,7 +148,7 @@ struct PollReply {
 // after each CurrentBallot until an operator accepts the losses.
 struct DataLossReport {
   static constexpr MessageType kType = 150;
-  std::vector<KnownLsn> known_lsns;
+  std::vector<WitnessedLsn> known_lsns;
   MINITX_FIELDS(known_lsns)
 };
 

@@ -151,7 +151,7 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   if (index == 0) update_failback_count(report.status);
   detect_lag(replica.report.status);
   send_ballot(index);
-  detector_.raise_persisted_lsn(node_id_, report.status.persisted_lsn);
+  record_persisted_lsn(report);
   detector_.record_presence(node_id_, has_reporting_quorum());
   if (old_status.is_serving && !report.status.is_serving) {
     finished_ballot_ = old_status.ballot;
@@ -174,6 +174,17 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
     }
   }
   advance();
+}
+
+void NodeSupervisor::record_persisted_lsn(const Report& report) {
+  const FailureLog& failure_log = keeper_.get_state().failure_log;
+  const Lsn lsn = report.status.persisted_lsn;
+  // A replica keeps the persisted LSN of a diverged log that the forced primary has replaced.
+  if (failure_log.get_reused_ballot(node_id_) != 0 && failure_log.is_ambiguous(node_id_, lsn) &&
+      is_loss_accepted(failure_log, node_id_, lsn) && lsn > report.end_lsn) {
+    return;
+  }
+  detector_.raise_persisted_lsn(node_id_, lsn, report.terms.empty() ? 0 : report.terms.back().id);
 }
 
 // A follower behind a slow link cannot know what it lacks.
@@ -344,12 +355,12 @@ bool NodeSupervisor::has_old_primary() const {
   const std::optional<size_t> index = find_primary();
   if (index && replicas_[*index].report.awaits_failure_entry &&
       get_entry_ballot() < get_stored_ballot()) {
-    const AcceptanceScope scope = detector_.has_only_reverted_ballot(node_id_)
-                                      ? AcceptanceScope::kWitnesses
-                                      : AcceptanceScope::kDependencies;
+    const Report& report = replicas_[*index].report;
+    if (!detector_.find_missing_updates(node_id_, report.end_lsn)) return false;
+    const AcceptanceScope scope = lacks_persisted_records(report) ? AcceptanceScope::kDependencies
+                                                                  : AcceptanceScope::kWitnesses;
     return keeper_.get_state().failure_log.get_accepted_ballot(node_id_, scope) <
-               get_stored_ballot() &&
-           detector_.find_missing_updates(node_id_, replicas_[*index].report.end_lsn).has_value();
+           get_stored_ballot();
   }
   return detector_.has_confirmed_loss(node_id_);
 }
@@ -567,15 +578,22 @@ Status NodeSupervisor::check_truncation(size_t index, Lsn surviving_lsn) const {
 
 AcceptanceScope NodeSupervisor::choose_acceptance_scope(
     const ForceRecovery& request, std::span<const ReplicaStatus> statuses) const {
-  // The disks are then one consistent state, whose open votes may belong to acknowledged updates.
-  const bool is_only_reverted =
-      has_blocking_copies(statuses) && detector_.has_only_reverted_ballot(node_id_);
-  if (request.has_old_disks || request.is_node_lost ||
-      (!is_only_reverted && find_missing_updates(statuses, find_quorum(statuses, true)))) {
-    return AcceptanceScope::kDependencies;
+  if (request.has_old_disks || request.is_node_lost) return AcceptanceScope::kDependencies;
+  const QuorumKind quorum = find_quorum(statuses, true);
+  const bool has_objection = find_missing_updates(statuses, quorum).has_value();
+  if (!has_blocking_copies(statuses)) {
+    return has_objection ? AcceptanceScope::kDependencies : AcceptanceScope::kRevocations;
   }
-  if (has_blocking_copies(statuses)) return AcceptanceScope::kWitnesses;
-  return AcceptanceScope::kRevocations;
+  // Open votes may belong to acknowledged updates, and no other objection concerns them.
+  return has_objection && lacks_persisted_records(
+                              replicas_[choose_primary(statuses, quorum, std::nullopt)].report)
+             ? AcceptanceScope::kDependencies
+             : AcceptanceScope::kWitnesses;
+}
+
+bool NodeSupervisor::lacks_persisted_records(const Report& report) const {
+  return has_missing_records(keeper_.get_state().failure_log, node_id_, report,
+                             detector_.get_witnessed_lsns(node_id_));
 }
 
 bool NodeSupervisor::accept_loss(AcceptanceScope scope) {

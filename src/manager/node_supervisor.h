@@ -118,6 +118,7 @@ class NodeSupervisor {
   std::optional<size_t> find_blank_replica() const;
   bool is_hand_over_requested() const;
 
+  void record_persisted_lsn(const Report& report);
   void detect_lag(ReplicaStatus& status);
   void confirm_state();
   void confirm_ballot();
@@ -131,6 +132,7 @@ class NodeSupervisor {
   bool prepare_forced_promotion(size_t index);
   AcceptanceScope choose_acceptance_scope(const ForceRecovery& request,
                                           std::span<const ReplicaStatus> statuses) const;
+  bool lacks_persisted_records(const Report& report) const;
   // Appends an acceptance for the stored ballot, unless there is one. Returns whether it is stored.
   bool accept_loss(AcceptanceScope scope);
   Status check_lost_node() const;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/safety_rules.h"
+#include "control/witnessed_term.h"
 
 namespace minitx {
 namespace {
@@ -14,6 +15,10 @@ constexpr Duration kPresenceCheckInterval = 10ms;
 
 std::string describe_replicas(size_t node_id) {
   return fmt::format("the replicas of node {}", node_id);
+}
+
+bool is_revert_evidence(Lsn lsn, RevertEvidence evidence) {
+  return RevertEvidence{get_lsn_index(lsn)} == evidence;
 }
 
 }  // namespace
@@ -30,12 +35,26 @@ void OldDiskDetector::add_node(NodeId node_id, bool is_inherited) {
   nodes_.push_back({.is_inherited = is_inherited});
   if (!is_inherited && consensus_ != nullptr) consensus_->record_added_node(node_id);
   if (!is_rule_enabled(SafetyRule::kStoredPersistedLsn)) return;
-  raise_persisted_lsn(node_id, keeper_.get_stored_state().ballots[node_id].persisted_lsn);
+  const Lsn lsn = keeper_.get_stored_state().ballots[node_id].persisted_lsn;
+  raise_persisted_lsn(node_id, lsn, find_witnessed_term_id(get_failure_log(), node_id, lsn));
 }
 
-void OldDiskDetector::raise_persisted_lsn(NodeId node_id, Lsn lsn) {
+void OldDiskDetector::record_witnessed_lsn(NodeId node_id, Lsn lsn, uint64_t term_id) {
+  if (get_lsn_index(lsn) == 0 || is_revert_evidence(lsn, RevertEvidence::kAbandonedTerm)) return;
+  Lsn& witnessed_lsn = nodes_[node_id].witnessed_lsns[{get_lsn_ballot(lsn), term_id}];
+  witnessed_lsn = std::max(witnessed_lsn, lsn);
+}
+
+void OldDiskDetector::raise_persisted_lsn(NodeId node_id, Lsn lsn, uint64_t term_id) {
+  record_witnessed_lsn(node_id, lsn, term_id);
   Lsn& known_lsn = nodes_[node_id].persisted_lsn;
   if (get_lsn_index(lsn) == 0 || lsn == known_lsn || has_confirmed_loss(node_id)) return;
+  // Both stop the node, but only reverted memory makes the next leader abort the open votes.
+  if (is_revert_evidence(lsn, RevertEvidence::kAbandonedTerm) &&
+      is_revert_evidence(known_lsn, RevertEvidence::kRevertedMemory) &&
+      !is_loss_accepted(get_failure_log(), node_id, known_lsn)) {
+    return;
+  }
   if (is_data_loss(get_failure_log(), node_id, lsn)) {
     spdlog::error("durable updates are lost: node_id={} persisted_lsn={:#x}", node_id, lsn);
   } else if (get_failure_log().is_lost(node_id, lsn) ||
@@ -52,11 +71,13 @@ void OldDiskDetector::store_persisted_lsns() {
   for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) store_persisted_lsn(node_id);
 }
 
-void OldDiskDetector::raise_durable_vote_lsn(NodeId node_id, Lsn lsn) {
+void OldDiskDetector::raise_durable_vote_lsn(NodeId node_id, Lsn lsn, uint64_t term_id) {
+  // The entry that has lost the vote may be of another history.
+  if (has_unaccepted_reuse(get_failure_log(), node_id)) record_witnessed_lsn(node_id, lsn, term_id);
   if (get_failure_log().is_lost(node_id, lsn)) {
     verify_claim({node_id, lsn});
   } else if (get_lsn_ballot(lsn) != 0 && get_lsn_ballot(lsn) == nodes_[node_id].consulted_ballot) {
-    raise_persisted_lsn(node_id, lsn);
+    raise_persisted_lsn(node_id, lsn, term_id);
   }
 }
 
@@ -199,18 +220,12 @@ void OldDiskDetector::record_reverted_ballot(NodeId node_id, Ballot ballot,
   if (nodes_[node_id].persisted_lsn == lsn || is_loss_accepted(get_failure_log(), node_id, lsn)) {
     return;
   }
-  raise_persisted_lsn(node_id, lsn);
+  raise_persisted_lsn(node_id, lsn, /*term_id=*/0);
   store_persisted_lsn(node_id);
   // Fences the primary, and makes the acceptance of the next forced recovery cover `ballot`.
   Ballot& issued_ballot = keeper_.modify_state().ballots[node_id].ballot;
   issued_ballot = std::clamp(ballot + 1, issued_ballot, kMaxBallot);
   poll_replicas_(node_id, [] {});
-}
-
-bool OldDiskDetector::has_only_reverted_ballot(NodeId node_id) const {
-  return RevertEvidence{get_lsn_index(nodes_[node_id].persisted_lsn)} ==
-             RevertEvidence::kAbandonedTerm &&
-         !has_unaccepted_reuse(get_failure_log(), node_id);
 }
 
 bool OldDiskDetector::has_unknown_term(const DataLossClaim& claim) const {
@@ -227,11 +242,14 @@ bool OldDiskDetector::has_unknown_term(const DataLossClaim& claim) const {
 
 bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {
   if (claim.node_id >= nodes_.size()) return false;
-  if (!has_confirmed_loss(claim.node_id) && prover_ &&
-      claim.persistence_proof ==
-          prover_->compute_proof(claim.node_id, claim.persisted_lsn, claim.term_id)) {
-    if (is_data_loss(get_failure_log(), claim.node_id, claim.persisted_lsn)) {
-      raise_persisted_lsn(claim.node_id, claim.persisted_lsn);
+  if (prover_ && claim.persistence_proof ==
+                     prover_->compute_proof(claim.node_id, claim.persisted_lsn, claim.term_id)) {
+    if (has_confirmed_loss(claim.node_id)) {
+      if (!has_unknown_term(claim)) {
+        record_witnessed_lsn(claim.node_id, claim.persisted_lsn, claim.term_id);
+      }
+    } else if (is_data_loss(get_failure_log(), claim.node_id, claim.persisted_lsn)) {
+      raise_persisted_lsn(claim.node_id, claim.persisted_lsn, claim.term_id);
       // The node's supervisor acts on the reports that this requests.
       poll_replicas_(claim.node_id, [] {});
     } else if (has_unknown_term(claim)) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "manager/consensus.h"
+#include "manager/missing_records.h"
 #include "manager/state_keeper.h"
 #include "protocol/data_loss.h"
 #include "protocol/persistence_proof.h"
@@ -47,16 +48,18 @@ class OldDiskDetector {
   void add_node(NodeId node_id, bool is_inherited);
 
   // `lsn` comes from a server. It reaches the state store within persisted_lsn_store_interval.
-  void raise_persisted_lsn(NodeId node_id, Lsn lsn);
+  // `term_id` is as in WitnessedLsn.
+  void raise_persisted_lsn(NodeId node_id, Lsn lsn, uint64_t term_id);
   // `lsn` is a vote in another node's durable commit, and so rests on a client's Decision. It
   // counts as a persisted LSN only against the restart that consult_peers checks; if it is already
   // lost, it is a claim.
-  void raise_durable_vote_lsn(NodeId node_id, Lsn lsn);
+  void raise_durable_vote_lsn(NodeId node_id, Lsn lsn, uint64_t term_id);
   // The node's log lacks records of `ballot` whose LSNs it may have used again. Stops the node
   // until an operator accepts the loss.
   void record_reverted_ballot(NodeId node_id, Ballot ballot, RevertEvidence evidence);
-  // Returns whether RevertEvidence::kAbandonedTerm is the only evidence against the node's log.
-  bool has_only_reverted_ballot(NodeId node_id) const;
+  const WitnessedLsnMap& get_witnessed_lsns(NodeId node_id) const {
+    return nodes_[node_id].witnessed_lsns;
+  }
   Lsn get_persisted_lsn(NodeId node_id) const { return nodes_[node_id].persisted_lsn; }
   // These skip the delay of persisted_lsn_store_interval.
   void store_persisted_lsn(NodeId node_id);
@@ -91,6 +94,8 @@ class OldDiskDetector {
   struct NodeEvidence {
     // Never starts a ballot. A lost LSN stays until its loss is accepted.
     Lsn persisted_lsn = 0;
+    // All evidence, also what persisted_lsn omits once it stops the node. It is not stored.
+    WitnessedLsnMap witnessed_lsns;
     Lsn claimed_lsn = 0;
     // The ballot of the latest failure entry at the last consult_peers.
     Ballot consulted_ballot = 0;
@@ -105,6 +110,7 @@ class OldDiskDetector {
   };
 
   const FailureLog& get_failure_log() const { return keeper_.get_state().failure_log; }
+  void record_witnessed_lsn(NodeId node_id, Lsn lsn, uint64_t term_id);
   // Returns whether the node's history lacks the term that `claim` names.
   bool has_unknown_term(const DataLossClaim& claim) const;
   bool may_have_served(NodeId node_id) const;

@@ -184,9 +184,11 @@ bool ReplicaDirectory::handle_message(SessionId id, const ReplicaState& replica_
 // Entries that contradict each other prove that a node has served from an old disk.
 Status ReplicaDirectory::adopt_entries(const FailureEntries& message) {
   MINITX_RETURN_IF_ERROR(adopt_failure_entries(message, keeper_));
-  std::vector<KnownLsn> end_lsns;
+  std::vector<WitnessedLsn> end_lsns;
   for (const FailureEntry& entry : message.entries) {
-    if (entry.node_id < supervisors_.size()) end_lsns.push_back({entry.node_id, entry.end_lsn});
+    if (entry.node_id < supervisors_.size()) {
+      end_lsns.push_back({{entry.node_id, entry.end_lsn}, entry.term_id});
+    }
   }
   raise_persisted_lsns(end_lsns);
   return {};
@@ -201,7 +203,8 @@ Status ReplicaDirectory::merge_evidence(const StoreEvidence& evidence) {
   }
   Status status;
   for (const KnownLsn& known : evidence.known_lsns) {
-    if (raise_persisted_lsns({&known, 1})) continue;
+    const WitnessedLsn witnessed{known};
+    if (raise_persisted_lsns({&witnessed, 1})) continue;
     status = make_error(StatusCode::kUnavailable, "the manager has not heard of a node: node_id={}",
                         known.node_id);
   }
@@ -343,11 +346,11 @@ void ReplicaDirectory::start_poll() {
                           [this] { finish_poll(); });
 }
 
-bool ReplicaDirectory::raise_persisted_lsns(std::span<const KnownLsn> known_lsns) {
-  for (const KnownLsn& known : known_lsns) {
+bool ReplicaDirectory::raise_persisted_lsns(std::span<const WitnessedLsn> known_lsns) {
+  for (const auto& [known, term_id] : known_lsns) {
     if (known.node_id >= supervisors_.size()) return false;
-    detector_.raise_persisted_lsn(known.node_id, known.persisted_lsn);
-    detector_.raise_durable_vote_lsn(known.node_id, known.durable_vote_lsn);
+    detector_.raise_persisted_lsn(known.node_id, known.persisted_lsn, term_id);
+    detector_.raise_durable_vote_lsn(known.node_id, known.durable_vote_lsn, term_id);
     if (detector_.has_confirmed_loss(known.node_id)) supervisors_[known.node_id].advance();
   }
   return true;

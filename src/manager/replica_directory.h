@@ -61,7 +61,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool handle_message(SessionId id, const PollReply& reply);
   bool handle_message(SessionId id, const DataLossReport& report);
   // Returns false if a node id is invalid.
-  bool raise_persisted_lsns(std::span<const KnownLsn> known_lsns);
+  bool raise_persisted_lsns(std::span<const WitnessedLsn> known_lsns);
   bool handle_message(SessionId id, const FailureEntries& entries);
   bool handle_message(SessionId id, const ReplicaState& replica_state);
   Status adopt_entries(const FailureEntries& message);

@@ -4,6 +4,7 @@
 #include "base/errors.h"
 #include "base/safety_rules.h"
 #include "control/former_managers.h"
+#include "control/witnessed_term.h"
 #include "protocol/data_loss.h"
 #include "protocol/node_links.h"
 #include "replica/replica_core.h"
@@ -24,6 +25,11 @@ KnownLsn get_known_lsn(const NodeState& state, NodeId node_id) {
   const auto loss = losses.find(node_id);
   return {node_id, loss != losses.end() ? loss->second : state.get_known_persisted_lsn(node_id),
           state.find_durable_vote_lsn(node_id)};
+}
+
+WitnessedLsn attach_term_id(const NodeState& state, const KnownLsn& known) {
+  return {known,
+          find_witnessed_term_id(state.get_failure_log(), known.node_id, known.persisted_lsn)};
 }
 
 }  // namespace
@@ -191,7 +197,7 @@ void ReplicaCore::report_data_losses() {
     const KnownLsn known = get_known_lsn(state, node_id);
     if (is_data_loss(failure_log_, node_id, known.persisted_lsn) ||
         is_data_loss(failure_log_, node_id, known.durable_vote_lsn)) {
-      report.known_lsns.push_back(known);
+      report.known_lsns.push_back(attach_term_id(state, known));
     }
   }
   if (!report.known_lsns.empty()) manager_.get_channel().send(report);
@@ -217,7 +223,9 @@ void ReplicaCore::send_poll_reply(const Poll& poll) {
   for (const NodeId node_id : poll.node_ids) {
     if (!copy_.is_loaded()) break;
     const KnownLsn known = get_known_lsn(copy_.get_applied_state(), node_id);
-    if (known.persisted_lsn != 0 || known.durable_vote_lsn != 0) reply.known_lsns.push_back(known);
+    if (known.persisted_lsn != 0 || known.durable_vote_lsn != 0) {
+      reply.known_lsns.push_back(attach_term_id(copy_.get_applied_state(), known));
+    }
   }
   manager_.get_channel().send(reply);
 }

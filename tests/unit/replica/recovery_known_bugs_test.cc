@@ -1,5 +1,6 @@
 // Open bugs in which a node answers wrongly after a forced recovery, a revert or a stopped clock.
 #include "control/control_messages.h"
+#include "protocol/persistence_proof.h"
 #include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
@@ -267,6 +268,34 @@ TEST_F(RevertedMemoryTest, PrimaryThatHasRegainedItsLogLengthIsFenced) {
                 0, AcceptanceScope::kDependencies),
             0);
 }
+
+// The parameter is whether the manager restarts before the forced recovery.
+class LaterProofTest : public RevertedMemoryTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LaterProofTest, ProofOfAnAbandonedTermHidesNoRevertedMemory) {
+  regain_log_length(/*has_reported_heartbeat=*/true);
+  constexpr Ballot kAbandonedBallot = 100;
+  DataLossClaim claim{.persisted_lsn = make_lsn(kAbandonedBallot, 1), .term_id = 1};
+  claim.persistence_proof =
+      PersistenceProver(config_).compute_proof(0, claim.persisted_lsn, claim.term_id);
+  MessageChannel channel([](ByteView) { return true; }, [] {});
+  channel.connect(client_process_, get_manager().address);
+  channel.send(Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kSubscriber});
+  channel.send(claim);
+  wait_until([&] { return get_node_status().ballot > kAbandonedBallot; });
+  if (GetParam()) {
+    get_manager().kill();
+    start_machine(get_manager());
+  }
+  world_.run_for(10s);
+  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+  wait_until_healthy();
+  EXPECT_NE(get_manager().manager->get_failure_log().get_accepted_ballot(
+                0, AcceptanceScope::kDependencies),
+            0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LaterProofTest, testing::Bool());
 
 TEST_F(RevertedMemoryTest, RevertBeforeACrashIsDetected) {
   regain_log_length(/*has_reported_heartbeat=*/true, /*restarts_replica=*/true);

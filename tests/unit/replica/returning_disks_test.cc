@@ -1,0 +1,182 @@
+// Which open votes a forced recovery aborts after a cluster has served from reverted disks.
+#include <gmock/gmock.h>
+
+#include "unit/known_bugs.h"
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+class ReturningDisksTest : public TestCluster {
+ protected:
+  // Of the manager, the three replicas of node 0, and those of node 1.
+  using Snapshots = std::vector<SimulatedDisk::Snapshot>;
+
+  ReturningDisksTest() { start_cluster(3, 2); }
+
+  // Also replaces the client, which could be a witness.
+  Snapshots crash_cluster() {
+    for (TestMachine& machine : machines_) machine.kill();
+    coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
+    session_id_ = coordinator_->create_session({});
+    return take_snapshots();
+  }
+
+  Snapshots take_snapshots() {
+    Snapshots snapshots;
+    for (TestMachine& machine : machines_) snapshots.push_back(machine.disk.take_snapshot());
+    return snapshots;
+  }
+
+  void start_on_snapshots(const Snapshots& snapshots) {
+    for (size_t index = 0; index < machines_.size(); ++index) {
+      machines_[index].disk.restore_snapshot(snapshots[index]);
+      start_machine(machines_[index]);
+    }
+    world_.run_for(10s);
+  }
+
+  // The votes of the last update are still open on return.
+  void update_both_nodes(int update_count = 1) {
+    for (int count = 0; count < update_count; ++count) {
+      const TransactionResult result = execute(Minitransaction().add(0, 0, 1).add(1, 0, 1));
+      ASSERT_TRUE(result.committed && result.durable);
+    }
+  }
+
+  // The manager and both nodes have stored the persisted LSNs on return.
+  void write_witnessed_updates() {
+    update_both_nodes(20);
+    world_.run_for(3s);
+  }
+
+  void force_waiting_nodes() {
+    ASSERT_TRUE(get_node_status(0).needs_operator);
+    for (const NodeId node_id : {0, 1}) {
+      if (!get_node_status(node_id).needs_operator) continue;
+      ASSERT_EQ(execute_request(ForceRecovery{node_id}).message(), "");
+      world_.run_for(3s);
+    }
+    // The next client must not have seen the reused ballot before its acceptance.
+    start_on_snapshots(crash_cluster());
+    wait_until_healthy();
+  }
+
+  bool aborts_open_votes(Ballot ballot) {
+    const FailureLog& failure_log = get_manager().manager->get_failure_log();
+    return failure_log.get_accepted_ballot(0, AcceptanceScope::kRevocations) > ballot;
+  }
+
+  uint64_t read_equal_counters() {
+    const uint64_t counter = read_counter(0);
+    EXPECT_EQ(read_counter(1), counter);
+    return counter;
+  }
+};
+
+// Two histories start from one snapshot. The parameters: whether the cluster kept running after the
+// snapshot, and the number of restarts in the first and in the second history.
+class ReusedBallotTest : public ReturningDisksTest,
+                         public testing::WithParamInterface<std::tuple<bool, int, int>> {
+ protected:
+  // The history at `kept_index` ends with open votes. The other one has longer ballots.
+  std::array<Snapshots, 2> create_histories(size_t kept_index) {
+    const auto [is_live, first_restart_count, second_restart_count] = GetParam();
+    const Snapshots old_disks = take_snapshots();
+    if (is_live) {
+      EXPECT_TRUE(execute(Minitransaction().add(0, 8, 1).add(1, 8, 1)).committed);
+    }
+    std::array histories = {crash_cluster(), old_disks};
+    for (const size_t index : {0, 1}) {
+      const int restart_count = index == 0 ? first_restart_count : second_restart_count;
+      for (int count = 0; count < restart_count; ++count) {
+        start_on_snapshots(histories[index]);
+        if (index != kept_index) write_witnessed_updates();
+        if (count + 1 == restart_count) update_both_nodes();
+        histories[index] = crash_cluster();
+      }
+    }
+    return histories;
+  }
+
+  static bool has_several_reused_ballots() {
+    return std::get<1>(GetParam()) > 1 && std::get<2>(GetParam()) > 1;
+  }
+
+  void expect_kept_update(bool is_known_bug) {
+    const uint64_t counter = read_equal_counters();
+    if (is_known_bug) {
+      EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
+    } else {
+      EXPECT_EQ(counter, 1);
+    }
+  }
+};
+
+TEST_P(ReusedBallotTest, ManagerOfTheOtherHistoryAbortsNoDurableUpdate) {
+  auto [disks, other_disks] = create_histories(/*kept_index=*/0);
+  disks[0] = other_disks[0];
+  start_on_snapshots(disks);
+  // The manager then reads its persisted LSN together with the entries of both histories.
+  start_on_snapshots(crash_cluster());
+  force_waiting_nodes();
+  expect_kept_update(has_several_reused_ballots());
+}
+
+TEST_P(ReusedBallotTest, HostOfTheOtherHistoryAbortsNoDurableUpdate) {
+  auto [other_disks, disks] = create_histories(/*kept_index=*/1);
+  for (const size_t index : {2, 5}) disks[index] = other_disks[index];
+  start_on_snapshots(disks);
+  force_waiting_nodes();
+  expect_kept_update(std::get<0>(GetParam()) || has_several_reused_ballots());
+}
+
+TEST_P(ReusedBallotTest, WitnessOfTheSameHistoryAbortsTheOpenVotes) {
+  const auto [old_disks, other_disks] = create_histories(/*kept_index=*/0);
+  start_on_snapshots(old_disks);
+  const Ballot ballot = get_node_status().ballot;
+  const Snapshots incomplete_disks = take_snapshots();
+  write_witnessed_updates();
+  Snapshots disks = crash_cluster();
+  disks[0] = other_disks[0];
+  for (const size_t index : {1, 2, 3}) disks[index] = incomplete_disks[index];
+  start_on_snapshots(disks);
+  ASSERT_THAT(get_node_status().wait_reason, testing::HasSubstr("reused_ballot"));
+  force_waiting_nodes();
+  EXPECT_TRUE(aborts_open_votes(ballot));
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReusedBallotTest,
+                         testing::Combine(testing::Bool(), testing::Values(1, 3),
+                                          testing::Values(1, 3)));
+
+TEST_F(ReturningDisksTest, LossInAnEarlierBallotAbortsOnlyTheVotesOfThatBallot) {
+  const Ballot ballot = get_node_status().ballot;
+  const Snapshots old_disks = take_snapshots();
+  write_witnessed_updates();
+  const Snapshots lost_disks = crash_cluster();
+  start_on_snapshots(old_disks);
+  update_both_nodes();
+  Snapshots disks = crash_cluster();
+  disks[0] = lost_disks[0];
+  start_on_snapshots(disks);
+  force_waiting_nodes();
+  const uint64_t counter = read_equal_counters();
+  EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
+  EXPECT_TRUE(aborts_open_votes(ballot));
+}
+
+TEST_F(ReturningDisksTest, LaterBallotOfOldDisksAbortsNoUpdateOnTheCurrentDisks) {
+  const Snapshots old_disks = take_snapshots();
+  update_both_nodes();
+  Snapshots disks = crash_cluster();
+  start_on_snapshots(old_disks);
+  disks[0] = crash_cluster()[0];
+  start_on_snapshots(disks);
+  force_waiting_nodes();
+  const uint64_t counter = read_equal_counters();
+  EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
+}
+
+}  // namespace
+}  // namespace minitx
