@@ -9,8 +9,9 @@
 **Fix.** Each such item counts as 512 bytes in the announcement. The step itself is as long as before ([KB27](KB27-PR3-PR4.md)).
 
 That was not enough. The reproduction passed once, and then failed in four of four runs of an independent check (FLOW3). An untested lead is that the announcement
-covers one request, while one pass can apply the decisions of eight. No test shows this remainder.
+covers one request, while one pass can apply the decisions of eight.
 
 **Cost.** After such an update, a silent primary is detected up to 0.6 s later.
 
-**Test.** `IntegerItemsTest.FollowersAllowTimeForManyOverlappingIntegers`.
+**Tests.** `IntegerItemsTest.FollowersAllowTimeForManyOverlappingIntegers`. Expected to fail: `IntegerItemsTest.AnnouncementCoversAllOpenUpdates`.
+It shows that the announcement covers one request, but not that this causes the elections.

@@ -194,5 +194,24 @@ TEST(IntegerItemsTest, FollowersAllowTimeForManyOverlappingIntegers) {
   EXPECT_GT(cluster.get_log(0).get_announced_bytes(), 8 << 20);
 }
 
+TEST(IntegerItemsTest, AnnouncementCoversAllOpenUpdates) {
+  constexpr uint64_t kItemCount = 10'000;
+  ScriptedCluster cluster(2, 1 << 20);
+  ScriptedClient client(cluster, 1);
+  cluster.persist_log(0);
+  std::vector<size_t> announced_bytes;
+  for (uint64_t update_index = 0; update_index < 4; ++update_index) {
+    Minitransaction update;
+    for (uint64_t index = 0; index < kItemCount; ++index) {
+      update.add(0, (update_index << 16) + 4 * index, 1);
+    }
+    auto attempt = client.create_attempt(update.add(1, 0, 1));
+    ASSERT_EQ(client.deliver_prepare(attempt, 0), Verdict::kYes);
+    announced_bytes.push_back(cluster.get_log(0).get_announced_bytes());
+  }
+  ASSERT_GT(announced_bytes.front(), 4 << 20);
+  EXPECT_KNOWN_BUG("TRACE1", EXPECT_GT(announced_bytes.back(), 3 * announced_bytes.front()));
+}
+
 }  // namespace
 }  // namespace minitx

@@ -123,5 +123,24 @@ TEST_F(TransactionKnownBugTest, AbandonedReservationsOfManyClientsDelayAnUpdateL
   EXPECT_LT(latency, 200ms);
 }
 
+TEST_F(TransactionKnownBugTest, ImmediateRetryListsFailedAllocations) {
+  start_cluster(1, 2);
+  Client& client = connect_client(2);
+  Client& writer = connect_client(2);
+  Bytes expected(8, 0);
+  int omission_count = 0;
+  for (int retry_count = 0; retry_count < 10; ++retry_count) {
+    writer.start_transaction(Minitransaction().add(0, 0, 1).write(0, 4096, Bytes(8, '\xff')));
+    ASSERT_TRUE(await_result(writer).committed);
+    client.start_transaction(
+        Minitransaction().compare(0, 0, expected).add(0, 0, 1).allocate(0, 4096, 8).add(1, 0, 1));
+    const TransactionResult result = await_result(client);
+    ASSERT_EQ(result.failed_compares.size(), 1) << result.status.message();
+    expected = result.failed_compares[0].actual;
+    omission_count += result.failed_allocations.empty();
+  }
+  EXPECT_KNOWN_BUG("PASS1", EXPECT_EQ(omission_count, 0));
+}
+
 }  // namespace
 }  // namespace minitx
