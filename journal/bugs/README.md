@@ -39,6 +39,10 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [BUF2](BUF2.md) | a paused relay looked stalled, and large relayed reads never finished |
 | [BUF3](BUF3.md) | `status` counts a node as available whose stalled primary cannot hand over (open) |
 | [BUF4](BUF4.md) | `replace` counted a follower with a stalled disk as current |
+| [CALL1](CALL1.md) | two mounts renamed one file to the same name, and both calls succeeded (open) |
+| [CALL2](CALL2.md) | `futimens` and `fchmod` used the owner from before another mount's `chown` (open) |
+| [CALL3](CALL3.md) | two processes on one mount locked a directory that another mount had moved (open) |
+| [CALL4](CALL4.md) | `open(O_CREAT)` gives `ESTALE` while another mount recreates a symbolic link of that name (open) |
 | [CHK1](CHK1.md) | `fsync` succeeded while a writeback was still only in the mount's memory |
 | [CHK2](CHK2.md) | a stopping follower exited during another replica's copy |
 | [CL1](CL1.md) | a call during process exit committed bytes that the application never wrote |
@@ -74,6 +78,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [ELECT1](ELECT1.md) | a deposed manager refused a valid `replace` |
 | [END1](END1.md) | a writeback that had timed out overwrote a later synced write |
 | [END2](END2.md) | an unlock through a read-only descriptor reported no failed writeback |
+| [END3](END3.md) | one writeback that had timed out blocked every unlock of its mount |
 | [FLOW1](FLOW1.md) | a burst of commit records lets a crash undo early results older than 200 ms (open) |
 | [FLOW2](FLOW2.md) | contended multi-node writes of 64 KiB or more lost over half of their goodput |
 | [FLOW4](FLOW4.md) | relayed reads never finished if four of them exceeded the relay's `max_buffer_bytes` |
@@ -188,7 +193,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [MAP1](MAP1.md) | `touch` still undid an extension if the mount could not call `chown` on the file |
 | [MAP2](MAP2.md) | in an outage, `msync` took one `--timeout` per 12 scattered pages |
 | [MAP3](MAP3.md) | a call that waited for another node cost its mount the lease of an available file |
-| [MAP4](MAP4.md) | `umount` failed just after the last close |
+| [MAP4](MAP4.md) | `umount` failed just after the last close (open) |
 | [MEM1](MEM1.md) | a replica that missed the first start counted as a lost disk |
 | [MGR1](MGR1.md) | `replace` on both sides of a partition split a node of two replicas |
 | [MGR2](MGR2.md) | a replaced only manager that was cut off still added nodes |
@@ -238,6 +243,9 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [PAGE3](PAGE3.md) | a waiter on a dead mount gave others a false `EDEADLK` |
 | [PAGE5](PAGE5.md) | after a write raced another mount's truncation, `sendfile` returned zeros beyond the end |
 | [PAGE6](PAGE6.md) | a periodic signal hid a deadlock across mounts |
+| [PASS1](PASS1.md) | an immediate retry of a multi-node update omits its failed allocations (open) |
+| [PASS2](PASS2.md) | a crash during a burst of large reads undid an early result older than 200 ms (open) |
+| [PASS3](PASS3.md) | large reads of several relayed clients time out (open) |
 | [PLT1](PLT1.md) | no manager led after an etcd with authentication was restored |
 | [PLT10](PLT10.md) | a slow name server made every process look stopped |
 | [PLT12](PLT12.md) | an edit of `cluster.toml` dropped its access control list |
@@ -257,6 +265,9 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [PR7](PR7.md) | masked compares on a hot bitmap caused an abort storm |
 | [PR8](PR8.md) | waiting reads used four times `max_queued_request_bytes` |
 | [PR9](PR9.md) | read-only compares cut a word's updates to 2 a second |
+| [PROC1](PROC1.md) | `up` failed on the middle hosts of a sequential start |
+| [PROC2](PROC2.md) | `status` is healthy although no standby manager reaches etcd (open) |
+| [PROC3](PROC3.md) | on etcd, a repeated restore succeeds, but no node serves (open) |
 | [PUB1, PUB2](PUB1-PUB2.md) | a full log pipe stopped a node, and a closed one killed its primary |
 | [PUB3](PUB3.md) | a detached mount unmounted its successor |
 | [PUB4](PUB4.md) | a foreign server at one stopped host's address made `connect` fail |
@@ -292,8 +303,9 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [REP7, ST8](REP7-ST8.md) | a replica with a full disk never exited after SIGTERM |
 | [REP8, OP7](REP8-OP7.md) | a forced recovery applied an update that was reported as aborted |
 | [REP9](REP9.md) | with slow syncs on all replicas, primaries handed over forever |
-| [SCOPE1](SCOPE1.md) | after a reused ballot, a forced recovery aborts durable updates that the current disks hold (open) |
-| [SCOPE2](SCOPE2.md) | on etcd, `replace --manager` accepts a file from before `add-managers`, and failovers stop (open) |
+| [SCOPE1](SCOPE1.md) | after a reused ballot, a forced recovery aborted durable updates that the current disks held |
+| [SCOPE2](SCOPE2.md) | on etcd, `replace --manager` accepted a file from before `add-managers`, and failovers stopped |
+| [SCOPE3](SCOPE3.md) | after a cluster has served from a snapshot, a forced recovery can abort durable updates that its disks hold (open) |
 | [SHARE1](SHARE1.md) | one open vote stops a node with a small `max_queued_request_bytes` |
 | [SIM1](SIM1.md) | a stopping primary exited before its successor served |
 | [SIM2](SIM2.md) | a client kept its data-loss errors after the operator had accepted the loss |
@@ -307,7 +319,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [ST6](ST6.md) | a directory without its last log segments passed as intact |
 | [ST7](ST7.md) | a user's file named `log-20270108` in a data directory was overwritten |
 | [ST9](ST9.md) | a follower on disk never freed a chunk that was overwritten with zeros |
-| [STOP1](STOP1.md) | one graceful stop during a follower's copy caused an outage (open) |
+| [STOP1](STOP1.md) | a graceful stop ends its wait when the copying follower reconnects (open) |
 | [TAIL1, TAIL4](TAIL1-TAIL4.md) | bursts of small early updates were still undone after more than 200 ms |
 | [TAIL2](TAIL2.md) | a client whose link dropped only large packets was never relayed |
 | [TAIL3](TAIL3.md) | `replace --manager` with an older file omitted a former address |
@@ -337,7 +349,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [USER1](USER1.md) | `touch` undid another mount's extension of a file, and stores through a mapping were lost |
 | [USER2](USER2.md) | the writebacks of one file blocked those of all others, and their closes |
 | [USER3](USER3.md) | an unlock or `close` succeeded although a store through a mapping was lost |
-| [USER4](USER4.md) | after a write from a clock that was ahead, later writes changed no time |
+| [USER4](USER4.md) | after a write from a clock that was ahead, later writes changed no time (open) |
 | [USER5](USER5.md) | a core file in a mount got the buffer of an unrelated `write` |
 | [USER6](USER6.md) | without `CAP_SYS_RESOURCE`, a mount split the `writev` calls of other users |
 | [USER7](USER7.md) | `getcwd` gave `ENOENT` after an outage of the directory's node |
@@ -352,6 +364,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [W18](W18.md) | ballots can run out, and a copy can repeat (open) |
 | [W23, REC6](W23-REC6.md) | formatted directories counted as intact copies of a node that had served |
 | [W39](W39.md) | a read-only backup could not be inspected or restored |
+| [WAIT1](WAIT1.md) | a write gave `EIO` after its node had returned |
 | [WIT1](WIT1.md) | one replica with a slow link blocked every restart for ever |
 | [WIT2](WIT2.md) | old disks served if their snapshot was older than a node's first start |
 | [WIT3, WIT5](WIT3-WIT5.md) | a sole replica missed files that were moved, or removed during a repair |
