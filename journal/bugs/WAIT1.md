@@ -7,9 +7,8 @@
 **Cause.** Writebacks that have timed out run in turn, and their progress did not restart the timeouts of the calls that wait for them.
 
 **Fix.** Each one that is stored restarts those of the file's reads, writes, opens, lock calls and `fsync` calls.
-
-**What remains.** A `close` that releases locks, or an unlock of another file, can still give `EIO` then. Its locks are released after the last writeback.
+That left a `close` that releases locks, and an unlock of another file, which wait for the writebacks that arrived under the lock. Each of those now restarts their timeouts too.
 
 **Cost.** None.
 
-**Test.** `test_a_write_waits_while_timed_out_writebacks_make_progress`.
+**Tests.** `test_a_write_waits_while_timed_out_writebacks_make_progress`, `test_an_unlock_waits_while_timed_out_writebacks_make_progress`.

@@ -35,6 +35,15 @@ void RequestTable::record_progress(fuse_ino_t node_id) {
   }
 }
 
+void RequestTable::record_update_progress(const Request& update) {
+  for (Request& request : requests_) {
+    if (request.lock_grant_time_ && *request.lock_grant_time_ <= update.arrival_time_ &&
+        update.arrival_time_ <= request.arrival_time_) {
+      request.record_progress();
+    }
+  }
+}
+
 void RequestTable::abandon_requests(Duration timeout) {
   constexpr Duration kHandlerDelay = std::chrono::milliseconds(500);
   const auto now = std::chrono::steady_clock::now();

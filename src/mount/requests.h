@@ -15,6 +15,7 @@
 #include <coroutine>
 #include <functional>
 #include <list>
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -46,6 +47,8 @@ class Request {
   void suspend_timeout() { is_timeout_suspended_ = true; }
   // See RequestTable::record_progress.
   void set_file(fuse_ino_t node_id) { file_node_id_ = node_id; }
+  // For a request that may release a lock. See RequestTable::record_update_progress.
+  void set_lock_grant_time(std::chrono::steady_clock::time_point time) { lock_grant_time_ = time; }
   // For a request that has waited in a queue.
   void set_arrival_time(std::chrono::steady_clock::time_point time) { arrival_time_ = time; }
   // Restarts the timeout.
@@ -86,6 +89,7 @@ class Request {
   fuse_ino_t required_node_id_ = 0;
   std::chrono::steady_clock::time_point arrival_time_ = std::chrono::steady_clock::now();
   std::chrono::steady_clock::time_point progress_time_ = arrival_time_;
+  std::optional<std::chrono::steady_clock::time_point> lock_grant_time_;
   // RequestTable::abandoned_count_ before it was abandoned.
   uint64_t abandoned_index_ = 0;
   bool allows_interruption_ = false;
@@ -111,6 +115,8 @@ class RequestTable {
 
   // Restarts the timeouts of the requests that may be waiting for an invalidation of the file.
   void record_progress(fuse_ino_t node_id);
+  // Restarts the timeouts of the requests that release a lock under which `update` arrived.
+  void record_update_progress(const Request& update);
   // Call periodically.
   void abandon_requests(Duration timeout);
   void abandon_request(Request& request, int error_number);

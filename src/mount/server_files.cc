@@ -373,6 +373,7 @@ Task<> Server::write_back(Request& request, QueuedWriteback queued) {
   } else {
     // Abandoned writebacks run in turn, and the file's other requests wait for all of them.
     record_refresh_progress(*node);
+    requests_.record_update_progress(request);
   }
   request.suspend_timeout();
   co_return co_await reply_to_writeback(request, node, offset, length);

@@ -240,7 +240,9 @@ Task<> Server::set_lock(Request& request, uint64_t handle_id, fs::FileLock lock,
   node->delivery.record_request(request.get_caller().pid);
   lock.owner = node->get_lock_holder_id(owner);
   if (lock.owner != 0) {
-    co_await prepare_lock_change(node, lock, node->lock_holders.at(owner).grant_time);
+    const Clock::time_point grant_time = node->lock_holders.at(owner).grant_time;
+    request.set_lock_grant_time(grant_time);
+    co_await prepare_lock_change(node, lock, grant_time);
   }
   if (lock.mode == fs::LockMode::kUnlocked) {
     bool may_have_stores = handle->is_read_write;
@@ -305,7 +307,10 @@ Task<> Server::flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
   const std::shared_ptr<Handle> handle = handles_.at(handle_id);
   const NodePointer& node = handle->node;
   const LockOwner owner = {fs::LockKind::kRange, owner_id};
-  if (node->lock_holders.contains(owner)) co_await release_locks(node, owner);
+  if (node->lock_holders.contains(owner)) {
+    request.set_lock_grant_time(node->lock_holders.at(owner).grant_time);
+    co_await release_locks(node, owner);
+  }
   const bool fails = std::exchange(node->fails_next_flush, false);
   if (handle->is_read_write) co_await report_failed_writebacks(*handle, owner_id);
   if (fails) co_return node->writeback_error;

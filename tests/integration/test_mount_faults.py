@@ -739,6 +739,18 @@ def test_a_timed_out_writeback_blocks_no_later_lock_on_another_node(start_cluste
         assert retry_after_timeout(path.read_bytes) == b"new"
 
 
+def delay_writebacks(node_pid, path, process):
+    """Pauses the node 12 times for 1 s, each time after a writeback of `path`."""
+    for _ in range(12):
+        write_time = path.stat().st_mtime_ns
+        wait_until(
+            lambda: path.stat().st_mtime_ns != write_time or process.poll() is not None,
+            "the next writeback",
+        )
+        with pause_process(node_pid):
+            time.sleep(1)
+
+
 def test_a_write_waits_while_timed_out_writebacks_make_progress(single_node, tmp_path):
     script = """
         import contextlib, mmap, os, sys
@@ -764,13 +776,39 @@ def test_a_write_waits_while_timed_out_writebacks_make_progress(single_node, tmp
             with pause_process(pid):
                 print(file=process.stdin, flush=True)
                 assert process.stdout.readline() == "flushed\n"
-            for _ in range(12):
-                write_time = right.stat().st_mtime_ns
-                wait_until(
-                    lambda: right.stat().st_mtime_ns != write_time or process.poll() is not None,
-                    "the next writeback",
-                )
-                with pause_process(pid):
-                    time.sleep(1)
+            delay_writebacks(pid, right, process)
             assert process.stdout.readline() == "1\n"
         assert right.read_bytes()[::8192] == b"w" + b"m" * 499
+
+
+@pytest.mark.parametrize("release", ["os.close(lock)", "fcntl.lockf(lock, fcntl.LOCK_UN)"])
+def test_an_unlock_waits_while_timed_out_writebacks_make_progress(single_node, tmp_path, release):
+    script = f"""
+        import contextlib, fcntl, mmap, os, sys
+        lock = os.open(sys.argv[1] + ".lock", os.O_RDWR | os.O_CREAT)
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        memory[::8192] = b"m" * 500
+        input("stored\\n")
+        with contextlib.suppress(OSError):
+            memory.flush()
+        print("flushed")
+        {release}
+        print("released")
+    """
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    pid = single_node.get_primary(0)["pid"]
+    options = ["--timeout", "10s", "--client-timeout", "100s"]
+    with mount_file_system(single_node, right.parent):
+        right.write_bytes(bytes(500 * 8192))
+        with (
+            mount_file_system(single_node, left.parent, *options),
+            start_script(script, left) as process,
+        ):
+            assert process.stdout.readline() == "stored\n"
+            with pause_process(pid):
+                print(file=process.stdin, flush=True)
+                assert process.stdout.readline() == "flushed\n"
+            delay_writebacks(pid, right, process)
+            assert process.stdout.readline() == "released\n"
+            assert right.read_bytes()[::8192] == b"m" * 500
