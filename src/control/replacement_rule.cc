@@ -44,7 +44,7 @@ Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas
     const bool may_lag = may_lack_records(other) && is_running && replicas.size() > 2;
     if (has_usable_copy(other) && is_current(other) && !may_lag) {
       ++current_count;
-    } else if (is_joining_primary(other)) {
+    } else if (is_joining_primary(other) || other.may_reconnect) {
       ++joining_count;
     }
   }

@@ -60,6 +60,9 @@ struct ReplicaStatus {
   bool is_stopping = false;
   // Only in the manager's view: an election has started, and this primary is yet to resign.
   bool is_handing_over = false;
+  // Only in the manager's view, with role kDown: the replica was not stopping, and its connection
+  // closed less than reconnect_timeout ago.
+  bool may_reconnect = false;
   Lsn last_lsn = 0;
   // Synced on this replica's disk.
   Lsn synced_lsn = 0;
@@ -81,8 +84,9 @@ struct ReplicaStatus {
   ContentionReport contention;
   MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact, is_blank,
                 is_catching_up, is_disk_full, declines_promotion, is_stopping, is_handing_over,
-                last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes, copy_total_bytes,
-                problem, connected_follower_count, lock_count, statistics, histograms, contention)
+                may_reconnect, last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes,
+                copy_total_bytes, problem, connected_follower_count, lock_count, statistics,
+                histograms, contention)
 };
 
 // Returns whether the replica counts toward a quorum.

@@ -15,13 +15,14 @@ bool is_unresponsive(const ReplicaStatus& replica) {
   return replica.role == ReplicaRole::kDown && replica.pid != 0;
 }
 
-// A replica that misses a poll, or whose copy delays its reports, still runs.
+// A replica that misses a poll, or whose copy delays its reports, still runs. So may one that has
+// just disconnected.
 size_t count_staying_replicas(const NodeStatus& node) {
   size_t attached_count = 0;
   size_t connected_count = 0;
   for (const ReplicaStatus& replica : node.replicas) {
-    attached_count +=
-        replica.role != ReplicaRole::kDown || replica.is_stopping || is_unresponsive(replica);
+    attached_count += replica.role != ReplicaRole::kDown || replica.is_stopping ||
+                      is_unresponsive(replica) || replica.may_reconnect;
     if (replica.is_serving && replica.ballot == node.ballot) {
       connected_count = replica.connected_follower_count + 1;
     }
@@ -45,7 +46,8 @@ StopAction choose_stop_action(const NodeStatus& node, size_t replica_index, Lsn 
     has_successor |= replica.is_serving;
   }
   const size_t majority_count = get_majority_count(node.replicas.size());
-  if (count_staying_replicas(node) < majority_count || node.needs_operator) {
+  if (count_staying_replicas(node) < majority_count ||
+      (node.needs_operator && std::ranges::none_of(node.replicas, &ReplicaStatus::may_reconnect))) {
     return StopAction::kExit;
   }
   if (ready_count < majority_count) return StopAction::kWait;

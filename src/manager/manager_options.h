@@ -25,6 +25,9 @@ struct ManagerOptions {
   Duration persisted_lsn_store_interval = 500ms;
   // A replica that has sent nothing for this long is disconnected.
   Duration replica_timeout = 5s;
+  // A stop or a replacement waits this long for a replica that disconnected without stopping. A
+  // running process replaces its connections when a route through the proxies appears.
+  Duration reconnect_timeout = 750ms;
   // The preferred replica becomes the primary again after it has followed for this long.
   Duration failback_delay = 5s;
   // A stopping leader polls the replicas at this interval until no node needs it, for at most

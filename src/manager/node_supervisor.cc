@@ -133,8 +133,12 @@ void NodeSupervisor::attach_replica(size_t index, MessageChannel& channel) {
   reset_consultation();
 }
 
-void NodeSupervisor::detach_replica(size_t index) {
+void NodeSupervisor::detach_replica(size_t index, bool is_member) {
+  const bool may_reconnect = is_member && !replicas_[index].report.status.is_stopping;
   replicas_[index] = {};
+  if (may_reconnect) {
+    replicas_[index].reconnect_deadline = scheduler_.get_time() + options_.reconnect_timeout;
+  }
   if (promoted_index_ == index) promoted_index_.reset();
   detector_.store_persisted_lsn(node_id_);
   detector_.record_presence(node_id_, has_reporting_quorum());
@@ -763,6 +767,8 @@ NodeStatus NodeSupervisor::get_status() const {
   status.claimed_lost_lsn = detector_.get_claimed_lsn(node_id_);
   status.replicas = select_statuses([](const ReplicaView& view) { return !view.is_unresponsive; });
   for (size_t index = 0; index < replicas_.size(); ++index) {
+    status.replicas[index].may_reconnect =
+        scheduler_.get_time() < replicas_[index].reconnect_deadline;
     if (!replicas_[index].is_unresponsive) continue;
     status.replicas[index].pid = replicas_[index].report.status.pid;
     status.replicas[index].problem = "connected to the manager, but not answering";

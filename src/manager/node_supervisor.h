@@ -37,7 +37,8 @@ class NodeSupervisor {
   std::optional<size_t> find_replica(const std::string& address) const;
   // `channel` must stay valid until detach_replica.
   void attach_replica(size_t index, MessageChannel& channel);
-  void detach_replica(size_t index);
+  // `is_member` is false if the replica has been replaced.
+  void detach_replica(size_t index, bool is_member);
   void handle_report(size_t index, const Report& report);
   // The replica counts as down in get_status until its next report.
   void mark_unresponsive(size_t index) { replicas_[index].is_unresponsive = true; }
@@ -66,6 +67,7 @@ class NodeSupervisor {
     Report report;
     bool is_unresponsive = false;
     TimePoint report_time;
+    TimePoint reconnect_deadline = TimePoint::min();
     uint64_t answered_poll_id = 0;
   };
 

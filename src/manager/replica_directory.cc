@@ -278,10 +278,13 @@ void ReplicaDirectory::refuse_session(SessionId id) {
 void ReplicaDirectory::close_session(SessionId id) {
   const NodeId node_id = sessions_.at(id).hello.node_id;
   const std::optional<size_t> replica_index = sessions_.at(id).replica_index;
+  const bool is_member =
+      replica_index &&
+      supervisors_[node_id].find_replica(sessions_.at(id).registration->address) == replica_index;
   sessions_.erase(id);
   if (replica_index) {
     attached_sessions_.erase({node_id, *replica_index});
-    supervisors_[node_id].detach_replica(*replica_index);
+    supervisors_[node_id].detach_replica(*replica_index, is_member);
   }
   remove_from_poll(id);
 }

@@ -21,7 +21,7 @@ ManagerLink::ManagerLink(const ClusterConfig& config, const ReplicaOptions& opti
       network_(network),
       observer_(observer),
       channel_([this](ByteView message) { return handle_message(message); },
-               [this] { try_next_manager(); }),
+               [this] { handle_close(); }),
       watcher_(config.cluster_id, WatcherKind::kReplica, scheduler, network,
                [this](size_t index) { follow_leader(index); }),
       timer_(scheduler),
@@ -58,9 +58,19 @@ bool ManagerLink::handle_message(ByteView message) {
     retry_count_ = 0;
     silent_indexes_.clear();
     is_registered_ = true;
+    reconnect_index_.reset();
     is_leader_announced_ = false;
   }
   return observer_.handle_manager_message(message);
+}
+
+void ManagerLink::handle_close() {
+  if (is_registered_) {
+    reconnect_index_ = manager_index_;
+  } else if (!is_relayed_ && reconnect_index_ == manager_index_) {
+    reconnect_index_.reset();
+  }
+  try_next_manager();
 }
 
 void ManagerLink::follow_leader(size_t index) {
@@ -81,6 +91,7 @@ bool ManagerLink::set_addresses(const std::vector<std::string>& addresses) {
   addresses_ = addresses;
   manager_index_ = (current - addresses.begin()) % addresses.size();
   silent_indexes_.clear();
+  reconnect_index_.reset();
   if (!timer_.is_pending()) return true;
   watcher_.set_addresses(addresses_);
   if (current == addresses.end()) {
@@ -132,6 +143,7 @@ void ManagerLink::try_next_manager() {
 void ManagerLink::send_periodic_report() {
   // Counting reports, not time, ignores a pause of this process.
   if (unanswered_report_count_++ * options_.report_interval >= options_.manager_timeout) {
+    reconnect_index_.reset();
     return try_next_manager();
   }
   timer_.start_after(options_.report_interval, [this] { send_periodic_report(); });

@@ -39,6 +39,9 @@ class ManagerLink {
 
   // Returns whether the leading manager has admitted the replica on the current connection.
   bool is_registered() const { return is_registered_; }
+  // Returns whether a registered connection has closed, and since then neither another attempt to
+  // that manager has failed, nor any attempt has timed out.
+  bool is_reconnecting() const { return reconnect_index_.has_value(); }
   // Leaves out the managers whose last connection ended unanswered. A standby's refusal is an
   // answer.
   size_t get_reachable_count() const { return addresses_.size() - silent_indexes_.size(); }
@@ -47,6 +50,7 @@ class ManagerLink {
 
  private:
   bool handle_message(ByteView message);
+  void handle_close();
   void follow_leader(size_t index);
   void connect(bool is_relayed = false);
   // Moves relay_index_ to the next manager that has answered. Returns false if there is none.
@@ -68,6 +72,7 @@ class ManagerLink {
   uint32_t retry_count_ = 0;
   uint32_t unanswered_report_count_ = 0;
   bool is_registered_ = false;
+  std::optional<size_t> reconnect_index_;
   // ManagerAddresses has arrived on the current connection, and on any connection.
   bool has_received_list_ = false;
   bool expects_list_ = false;

@@ -70,7 +70,7 @@ bool ReplicaCore::may_get_exit_permission() const {
   if (!is_member(address_)) return false;
   const size_t replica_count = find_node()->replicas.size();
   if (replica_count == get_majority_count(replica_count)) return false;
-  if (manager_.is_registered()) return true;
+  if (manager_.is_registered() || manager_.is_reconnecting()) return true;
   // A replica of a working node also waits for a manager to restart or to become the leader.
   const bool is_node_working =
       primary_ ? primary_->get_connected_count() + 1 >= get_majority_count(replica_count)

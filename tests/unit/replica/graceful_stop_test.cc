@@ -1,5 +1,4 @@
 // Graceful stops of replicas and the manager. All times are simulated.
-#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -84,7 +83,45 @@ TEST_F(GracefulStopTest, PrimaryServesWhileARecoveringFollowerReconnects) {
   });
   const Duration stop_duration = stop_gracefully(get_replica(0));
   EXPECT_GE(stop_duration, 300ms);
-  EXPECT_KNOWN_BUG("STOP1", EXPECT_GT(stop_duration, 1s));
+  EXPECT_GT(stop_duration, 1s);
+  expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, FormerPrimaryWaitsWhileItsSuccessorReconnects) {
+  bool is_stopped = false;
+  get_replica(0).replica->stop([&] { is_stopped = true; });
+  wait_until([&] { return get_node_status().replicas[1].role == ReplicaRole::kPrimary; });
+  world_.get_network().reset_connections(get_replica(1).address);
+  world_.get_network().block_link(get_manager().address, get_replica(1).address);
+  world_.schedule_task(100ms, [this] { world_.get_network().heal_partitions(); });
+  wait_until([&] { return is_stopped; });
+  EXPECT_TRUE(get_replica(1).get_status().is_serving || get_replica(2).get_status().is_serving);
+}
+
+TEST_F(GracefulStopTest, PrimaryKeepsWaitingAfterAResetOfItsOwnConnections) {
+  restart_with_slow_catch_up(get_replica(2));
+  world_.schedule_task(300ms,
+                       [this] { world_.get_network().reset_connections(get_replica(0).address); });
+  EXPECT_GT(stop_gracefully(get_replica(0)), 1s);
+  expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, FollowerKeepsWaitingAfterAResetOfItsOwnConnections) {
+  restart_with_slow_catch_up(get_replica(2));
+  world_.schedule_task(300ms,
+                       [this] { world_.get_network().reset_connections(get_replica(1).address); });
+  EXPECT_GT(stop_gracefully(get_replica(1)), 1s);
+  expect_service_without_loss();
+}
+
+TEST_F(GracefulStopTest, CrashedFollowerDelaysAStopByAtMostOneSecond) {
+  get_replica(2).kill();
+  EXPECT_LT(stop_gracefully(get_replica(0)), 1s + kPromptStopDuration);
+}
+
+TEST_F(GracefulStopTest, ReplicaStopsPromptlyIfAllOtherServersCrash) {
+  for (TestMachine* machine : {&get_manager(), &get_replica(1), &get_replica(2)}) machine->kill();
+  EXPECT_LT(stop_gracefully(get_replica(0)), kPromptStopDuration);
 }
 
 TEST_F(GracefulStopTest, FollowerVotesUntilARestartedFollowerHasCaughtUp) {

@@ -85,6 +85,16 @@ TEST_F(QuorumRuleTest, ReplacementIsRetriedWhileAReplicaAwaitsItsAdmission) {
   EXPECT_EQ(execute_request(make_replacement(1)).code(), StatusCode::kUnavailable);
 }
 
+TEST_F(QuorumRuleTest, ReplacementIsRetriedWhileAReplicaMayReconnect) {
+  start_cluster(3);
+  world_.get_network().reset_connections(get_replica(2).address);
+  world_.get_network().block_link(get_manager().address, get_replica(2).address);
+  wait_until([&] { return get_node_status().replicas[2].role == ReplicaRole::kDown; });
+  EXPECT_EQ(execute_request(make_replacement(1)).code(), StatusCode::kUnavailable);
+  world_.run_for(1s);
+  EXPECT_EQ(execute_request(make_replacement(1)).code(), StatusCode::kFailedPrecondition);
+}
+
 TEST_F(QuorumRuleTest, RunningReplicaIsNotReplacedBesideADisconnectedFollower) {
   start_cluster(3);
   world_.get_network().partition_hosts(get_replica(0).address, get_replica(2).address);
