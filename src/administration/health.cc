@@ -85,6 +85,10 @@ void find_manager_problems(const ClusterReport& report, std::vector<Problem>& pr
       problems.push_back({name, fmt::format("not leading: {}", manager.problem),
                           "start the other managers; if they run, wait a few seconds, and then "
                           "check the manager's log and its state store"});
+    } else if (manager.problem.starts_with(kEtcdFailurePrefix)) {
+      problems.push_back({name, manager.problem,
+                          "check its route to etcd, its etcd credentials, and etcd_endpoints in "
+                          "its cluster.toml"});
     } else if (std::ranges::count(report.status.lagging_managers, manager.address) != 0) {
       problems.push_back({name, "has not stored the leader's state",
                           "wait a few seconds; then check the manager's log, its disk, and that "

@@ -16,6 +16,8 @@
 #include "config/files.h"
 #include "config/text.h"
 #include "config/units.h"
+#include "etcd/etcd_state_store.h"
+#include "manager/cluster_state.h"
 #include "server/address_space.h"
 #include "server/directory_ownership.h"
 #include "server/heap_trimmer.h"
@@ -150,6 +152,44 @@ StatusOr<RestorePlan> verify_and_plan_restore(const std::string& directory, cons
   return plan_restore(catalog, reports);
 }
 
+StatusOr<ClusterState> load_etcd_state(const ClusterConfig& config) {
+  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  MINITX_ASSIGN_OR_RETURN(const auto store, create_etcd_state_store(*loop, config));
+  std::optional<StatusOr<StoredState>> result;
+  store->load([&](StatusOr<StoredState> loaded) { result = std::move(loaded); });
+  loop->run_until([&] { return result.has_value(); });
+  MINITX_ASSIGN_OR_RETURN(const StoredState stored, *std::move(result));
+  return decode_state(config.cluster_id, stored.values);
+}
+
+// Fails if etcd records that a node of `replicas` has served since the backup, because the managers
+// would treat the restored directories as old disks. Other hosts may have started already, so etcd
+// need not be empty.
+Status check_etcd_state(const Catalog& catalog, const ClusterConfig& config,
+                        std::span<const ClusterProcess> replicas) {
+  if (config.etcd_endpoints.empty()) return {};
+  const StatusOr<ClusterState> state = load_etcd_state(config);
+  if (!state.ok()) {
+    // Only the managers' hosts need access to etcd.
+    fmt::print(stderr,
+               "warning: cannot check whether etcd holds an earlier run of the target: {}\n",
+               escape_text(state.status().message()));
+    return {};
+  }
+  for (const ClusterProcess& replica : replicas) {
+    const FailureEntry* entry = state->failure_log.find_latest_entry(*replica.node_id);
+    const Ballot backup_ballot = get_lsn_ballot(catalog.nodes[*replica.node_id].last_lsn);
+    if (entry == nullptr || entry->ballot <= backup_ballot) continue;
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "etcd records that the target has served: node_id={} ballot={} "
+        "backup_ballot={}; create a new cluster with `minitx init --for-restore`, or "
+        "stop all servers and delete the etcd keys with the prefix /minitx/v1/{:016x}/",
+        *replica.node_id, entry->ballot, backup_ballot, config.cluster_id);
+  }
+  return {};
+}
+
 Status run_restore(const CLI::App& command, const RestoreOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const Catalog catalog, load_catalog(options.backup_directory));
   const std::filesystem::path path = resolve_cluster_file(options.cluster_file);
@@ -172,6 +212,7 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
   MINITX_RETURN_IF_ERROR(check_restore_target(catalog, config, replicas));
   MINITX_RETURN_IF_ERROR(check_local_address_space(config, replicas));
   std::erase_if(replicas, [](const ClusterProcess& process) { return process.is_manager(); });
+  MINITX_RETURN_IF_ERROR(check_etcd_state(catalog, config, replicas));
   MINITX_ASSIGN_OR_RETURN(
       const RestorePlan plan,
       verify_and_plan_restore(options.backup_directory, catalog, config.cluster_id, replicas));

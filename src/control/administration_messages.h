@@ -49,6 +49,9 @@ struct GetClusterStatus {
   MINITX_FIELDS()
 };
 
+// Starts the Refusal of a manager that does not lead, if its last request to etcd has failed.
+inline constexpr char kEtcdFailurePrefix[] = "the manager cannot use etcd: ";
+
 struct NodeStatus {
   NodeConfig config;
   Ballot ballot = 0;

@@ -124,6 +124,11 @@ class Manager::Implementation final : public StateKeeper::Observer,
     }
     if (hello.purpose != ConnectionPurpose::kAdministration) send_addresses(*connection);
     if (leader_) return leader_->accept_connection(std::move(connection), hello);
+    if (const Status& error = keeper_.get_store_error();
+        !error.ok() && hello.purpose == ConnectionPurpose::kAdministration) {
+      return send_refusal(*connection,
+                          {StatusCode::kUnavailable, kEtcdFailurePrefix + error.message()});
+    }
     send_refusal(*connection, make_error(StatusCode::kUnavailable,
                                          "the manager is not the leader: address={}", address_));
   }

@@ -42,6 +42,7 @@ void StateKeeper::run_when_stored(Task task) {
 void StateKeeper::watch_leader() {
   store_.load_version([this](StatusOr<uint64_t> version) {
     if (!version.ok()) return retry_after_error(version.status());
+    store_error_ = {};
     if (*version != version_) {
       version_ = *version;
       version_time_ = scheduler_.get_time();
@@ -77,6 +78,9 @@ void StateKeeper::handle_loaded_state(const StoredState& stored) {
 void StateKeeper::retry_after_error(const Status& error) {
   if (error.code() == StatusCode::kCorruption) return observer_.handle_fatal_error(error);
   spdlog::warn("manager state store failed: {}", error.message());
+  if (!config_.etcd_endpoints.empty() && error.code() != StatusCode::kFailedPrecondition) {
+    store_error_ = error;
+  }
   drop_leadership();
   timer_.start_after(options_.leader_renewal_interval, [this] { start(); });
 }
@@ -116,6 +120,7 @@ void StateKeeper::run_next_operation() {
 }
 
 void StateKeeper::finish_write() {
+  store_error_ = {};
   apply_change(change_, stored_state_);
   if (!std::exchange(is_leader_, true)) {
     observer_.handle_leadership_gain();

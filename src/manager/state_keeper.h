@@ -35,6 +35,8 @@ class StateKeeper {
   void restart();
   // Makes no further call to the observer or the store.
   void stop();
+  // Returns the error of the last operation on etcd, unless that only lost a compare-and-swap.
+  const Status& get_store_error() const { return store_error_; }
 
   // The methods below require leadership.
   const ClusterState& get_stored_state() const { return stored_state_; }
@@ -69,6 +71,7 @@ class StateKeeper {
 
   bool is_stopped_ = false;
   bool is_leader_ = false;
+  Status store_error_;
   uint64_t version_ = 0;
   // When version_ was first seen.
   TimePoint version_time_;

@@ -1,6 +1,9 @@
 """Three managers on a real three-member etcd."""
 
+import base64
 import fcntl
+import http.client
+import json
 import os
 import shutil
 import signal
@@ -9,7 +12,6 @@ import time
 
 import minitx
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import kill_process, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 
@@ -218,13 +220,30 @@ def test_status_reports_a_standby_that_does_not_reach_etcd(cluster):
     standby_file.write_text(cluster.cluster_file.read_text().replace(":7379", ":7378"))
     run_minitx("up", "--manager", 2, "--cluster", standby_file)
     try:
-        # The standby retries etcd every 250 ms.
-        time.sleep(1)
-        problems = cluster.get_status()["problems"]
+        wait_until(lambda: ":7378" in str(cluster.get_status()["problems"]), "the etcd error")
+        assert get_manager_roles(cluster) == ["leader", "standby", "standby"]
+        assert cluster.run("status", "--check", check=False).returncode == 1
     finally:
         run_minitx("down", "--manager", 2, "--kill", "--cluster", standby_file)
-    with expect_known_bug("PROC2"):
-        assert ":7378" in str(problems)
+
+
+def test_status_is_healthy_again_after_an_outage_of_etcd(cluster, etcd_members):
+    for member in etcd_members:
+        member.send_signal(signal.SIGSTOP)
+    wait_until(lambda: str(cluster.get_status()["problems"]).count("cannot use etcd") == 3,
+               "the etcd error of every manager")
+    for member in etcd_members:
+        member.send_signal(signal.SIGCONT)
+    cluster.wait_until_healthy()
+
+
+def delete_etcd_keys(address, prefix):
+    first_key, range_end = (base64.b64encode(prefix.encode() + suffix) for suffix in (b"", b"\xff"))
+    connection = http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)
+    connection.request("POST", "/v3/kv/deleterange",
+                       json.dumps({"key": first_key.decode(), "range_end": range_end.decode()}))
+    assert "deleted" in json.load(connection.getresponse())
+    connection.close()
 
 
 def test_a_repeated_restore_is_refused_or_serves(start_cluster, allocate_cluster, hosts,
@@ -234,7 +253,13 @@ def test_a_repeated_restore_is_refused_or_serves(start_cluster, allocate_cluster
     source.run("backup", "--output", backup_directory)
     run_minitx("init", "--dir", target.directory, "--data-root", data_root, "--nodes", 1,
                "--hosts", ",".join(hosts), "--etcd", f"http://{hosts[0]}:7379", "--for-restore")
-    target.run("restore", "--from", backup_directory)
+    # The first host has written to etcd before the others restore.
+    target.run("restore", "--from", backup_directory, "--host", hosts[0])
+    target.run("up", "--host", hosts[0], check=False)
+    wait_for_leader_pid(target)
+    wait_until(lambda: target.get_status()["failure_epoch"] > 0, "the backup's failure entries")
+    for host in hosts[1:]:
+        target.run("restore", "--from", backup_directory, "--host", host)
     target.start()
     target.run("write", 0, 0, "x", "--timeout", f"{TIMEOUT_SECONDS}s")
     # The failover's entry records the update in etcd.
@@ -243,9 +268,23 @@ def test_a_repeated_restore_is_refused_or_serves(start_cluster, allocate_cluster
     target.stop("--kill")
     shutil.rmtree(data_root)
     result = target.run("restore", "--from", backup_directory, check=False)
-    is_serving = target.run("up", "--timeout", "15s", check=False).returncode == 0
-    with expect_known_bug("PROC3"):
-        assert result.returncode != 0 or is_serving
+    assert result.returncode != 0 and "the target has served" in result.stderr
+    assert not data_root.exists()
+
+    delete_etcd_keys(f"{hosts[0]}:7379", prefix=result.stderr.split()[-1])
+    target.run("restore", "--from", backup_directory)
+    target.start()
+    target.run("write", 0, 0, "z", "--timeout", f"{TIMEOUT_SECONDS}s")
+
+
+def test_a_host_without_access_to_etcd_restores(start_cluster, allocate_cluster, hosts):
+    source, target = start_cluster(node_count=1, replica_count=1), allocate_cluster()
+    source.run("backup", "--output", source.directory / "backup")
+    run_minitx("init", "--dir", target.directory, "--data-root", target.directory / "data",
+               "--nodes", 1, "--hosts", ",".join(hosts), "--etcd", f"http://{hosts[0]}:7379",
+               "--for-restore")
+    result = target.run("restore", "--from", source.directory / "backup", check=False)
+    assert result.returncode == 0 and "warning: cannot check" in result.stderr
 
 
 def test_a_paused_leader_returns_as_a_standby(cluster, counter):
