@@ -1,4 +1,4 @@
-# PX1, PX4: idle clients used up the managers' descriptor reserve
+# PX1, PX4: idle clients used up the managers' descriptor reserve (partly open)
 
 **Found by** an independent model-run test of the proxy and the transport.
 
@@ -17,3 +17,5 @@ That alone failed the new test every time. The listener measured its use by the 
 **Test.** `test_idle_clients_leave_the_managers_to_replicas_and_commands`, `test_status_names_the_descriptor_limit_of_a_manager`.
 
 **A second cause.** With 1,024 clients at a limit of 1,024, the leader still closed the connection of `status` in some runs. A full server had 16 slots for handshakes but accepted 32 connections per pass, so the retries of refused clients displaced handshakes before their first byte was read. A full server now has a quarter of its reserve as slots, and leaves new connections in the kernel's backlog until the oldest handshake has had 1 s. With 100 ms, starved clients still displaced each other: 8 of 8 runs failed at a load average near 200. With 1 s, 1 of 6 did, for a reason that was not recorded. The cost: a flood of silent connections limits a server that is already full of clients to one accept per slot and second. Test: `FullServerReadsTheFirstMessageOfEachConnectionOfABurst`.
+
+**What stays open.** That cost also hits `status`: behind more stalled handshakes than the slots can expire in its 2 s, it reports the manager as down. A shorter wait per handshake was the failure above, and no other fix was tried. `test_status_reaches_a_full_manager_behind_stalled_handshakes` is expected to fail.

@@ -1,9 +1,11 @@
 """Who reaches the managers at their descriptor limit, and after their list has changed."""
 
 import contextlib
+import socket
 
 import minitx
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import MINITX, kill_process, run_in_background, run_program, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from test_monitoring import fetch_url
@@ -33,7 +35,8 @@ def test_idle_clients_leave_the_managers_to_replicas_and_commands(allocate_clust
         cluster.run("write", 0, 0, "x", "--timeout", "60s")
 
 
-def test_status_names_the_descriptor_limit_of_a_manager(start_cluster):
+@pytest.fixture
+def cluster_at_descriptor_limit(start_cluster):
     cluster = start_cluster(node_count=1)
     cluster.stop()
     cluster.add_settings("use_proxy = false")
@@ -44,8 +47,24 @@ def test_status_names_the_descriptor_limit_of_a_manager(start_cluster):
     with contextlib.ExitStack() as clients:
         for _ in range(DESCRIPTOR_LIMIT):
             clients.enter_context(minitx.connect(cluster.cluster_file))
-        problems = cluster.get_status()["problems"]
+        yield cluster
+
+
+def test_status_names_the_descriptor_limit_of_a_manager(cluster_at_descriptor_limit):
+    problems = cluster_at_descriptor_limit.get_status()["problems"]
     assert any("descriptor limit" in problem["next_step"] for problem in problems)
+
+
+def test_status_reaches_a_full_manager_behind_stalled_handshakes(cluster_at_descriptor_limit):
+    cluster = cluster_at_descriptor_limit
+    host, port = cluster.get_status()["managers"][0]["address"].rsplit(":", 1)
+    with contextlib.ExitStack() as sockets:
+        # Each socket represents a client that gets no CPU time between connect and its first send.
+        for _ in range(256):
+            sockets.enter_context(socket.create_connection((host, int(port))))
+        role = cluster.get_status()["managers"][0]["role"]
+    with expect_known_bug("PX4"):
+        assert role == "leader"
 
 
 def test_exporter_reports_added_managers(allocate_cluster):
