@@ -55,7 +55,11 @@ void edit_prepare(const Edit& edit, Bytes& payload) {
 
 void apply_edit(const Edit& edit, NodeLog& log) {
   Bytes& payload = log.records[edit.occurrence % log.records.size()].second;
-  if (edit.operation % 8 <= 4) payload = Bytes(RecordPacker().unpack_record(payload));
+  if (edit.operation % 8 <= 4) {
+    payload = Bytes(RecordPacker().unpack_record(payload));
+    // An earlier edit may have removed the record type too.
+    if (payload.empty()) return;
+  }
   switch (edit.operation % 8) {
     case 7:
       return edit_bytes(edit, log.snapshot);
