@@ -18,6 +18,8 @@ constexpr uint64_t kTimerKey = UINT64_MAX;
 constexpr uint64_t kWakeKey = UINT64_MAX - 1;
 // An expiry without a timer costs about as much as this many calls of timerfd_settime.
 constexpr int kWakeUpCostInRearms = 4;
+// Far below the 200 ms within which an early result must be persisted.
+constexpr Duration kCompletionPollInterval = 10ms;
 
 TimePoint add_saturating(TimePoint time, Duration delay) {
   return delay >= TimePoint::max() - time ? TimePoint::max() : time + delay;
@@ -100,9 +102,7 @@ void EventLoop::run_pass(Duration timeout) {
   has_unread_input_ = event_count == std::ssize(events_);
   if (has_unread_input_) events_.resize(4 * events_.size());
   is_in_pass_ = true;
-  for (const epoll_event& event : std::span(events_).first(std::max(event_count, 0))) {
-    dispatch_event(event.data.u64, event.events);
-  }
+  dispatch_events(std::span(events_).first(std::max(event_count, 0)));
   timers_.run_expired_timers(time_);
   finish_pass();
 }
@@ -226,6 +226,22 @@ int EventLoop::wait_for_events(std::span<epoll_event> events, TimePoint deadline
   if (mutex_ != nullptr) mutex_->lock();
   is_sleeping_ = false;
   return event_count;
+}
+
+// Each handler of network input refreshes time_.
+void EventLoop::dispatch_events(std::span<const epoll_event> events) {
+  TimePoint poll_time = time_ + kCompletionPollInterval;
+  for (const epoll_event& event : events) {
+    if (time_ >= poll_time && !completion_queues_.empty()) {
+      for (CompletionQueue* queue : completion_queues_) queue->poll_completions();
+      run_posted_tasks();
+      // No timer runs, since a timeout would take the unread input for silence.
+      finish_pass();
+      is_in_pass_ = true;
+      poll_time = read_clock() + kCompletionPollInterval;
+    }
+    dispatch_event(event.data.u64, event.events);
+  }
 }
 
 void EventLoop::dispatch_event(uint64_t key, uint32_t events) {

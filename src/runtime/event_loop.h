@@ -41,6 +41,15 @@ class EventLoop final : public Scheduler {
     virtual void flush_output() = 0;
   };
 
+  // Holds the results of disk operations. A long pass polls it, and runs the posted and deferred
+  // tasks, between its events: the next write of a log must not wait for all other input.
+  class CompletionQueue {
+   public:
+    virtual ~CompletionQueue() = default;
+    // Must only defer the callbacks.
+    virtual void poll_completions() = 0;
+  };
+
   static StatusOr<std::unique_ptr<EventLoop>> create();
 
   TimePoint get_time() override { return time_; }
@@ -96,6 +105,8 @@ class EventLoop final : public Scheduler {
 
   void add_output_queue(OutputQueue& queue) { output_queues_.push_back(&queue); }
   void remove_output_queue(OutputQueue& queue) { std::erase(output_queues_, &queue); }
+  void add_completion_queue(CompletionQueue& queue) { completion_queues_.push_back(&queue); }
+  void remove_completion_queue(CompletionQueue& queue) { std::erase(completion_queues_, &queue); }
 
  private:
   struct Registration {
@@ -108,6 +119,7 @@ class EventLoop final : public Scheduler {
   void arm_timer(TimePoint deadline);
   void update_timer(TimePoint deadline);
   int wait_for_events(std::span<epoll_event> events, TimePoint deadline);
+  void dispatch_events(std::span<const epoll_event> events);
   void dispatch_event(uint64_t key, uint32_t events);
   void run_posted_tasks();
 
@@ -116,6 +128,7 @@ class EventLoop final : public Scheduler {
   FileDescriptor wake_descriptor_;
   std::vector<Registration> registrations_;  // Indexed by descriptor.
   std::vector<OutputQueue*> output_queues_;
+  std::vector<CompletionQueue*> completion_queues_;
   TimerQueue timers_;
   // Grows until one pass takes every ready descriptor, so that none waits behind a backlog.
   std::vector<epoll_event> events_;

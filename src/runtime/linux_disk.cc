@@ -184,7 +184,7 @@ struct DirectoryCloser {
 };
 using DirectoryStream = std::unique_ptr<DIR, DirectoryCloser>;
 
-class LinuxDisk final : public Disk {
+class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
  public:
   LinuxDisk(EventLoop& loop, std::string directory, DirectoryStream stream, OpenMode mode,
             DirectoryOwner owner, std::function<bool()> may_recreate)
@@ -199,10 +199,14 @@ class LinuxDisk final : public Disk {
     } else {
       spdlog::warn("log writes use worker threads, which are slower: {}", ring.status().message());
     }
+    loop_.add_completion_queue(*this);
   }
 
   // The ring would keep the lock until the kernel has freed it in the background.
-  ~LinuxDisk() override { flock(descriptor_, LOCK_UN); }
+  ~LinuxDisk() override {
+    loop_.remove_completion_queue(*this);
+    flock(descriptor_, LOCK_UN);
+  }
 
   const std::string& get_directory() const override { return directory_; }
 
@@ -292,6 +296,10 @@ class LinuxDisk final : public Disk {
   }
 
  private:
+  void poll_completions() override {
+    if (ring_ != nullptr) ring_->reap_completions();
+  }
+
   std::string get_path(const std::string& name) const { return directory_ + "/" + name; }
 
   // After a failure, create_file fails with kNotFound, and its next call tries again.

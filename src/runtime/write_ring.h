@@ -31,6 +31,8 @@ class WriteRing final : private EventLoop::Watcher {
   void write_and_sync(int descriptor, uint64_t offset, ByteView data, Callback callback);
   // Waits for the writes to `descriptor` and suppresses their callbacks.
   void abandon_writes(int descriptor);
+  // Defers the callbacks of the writes that have ended.
+  void reap_completions();
 
  private:
   static constexpr size_t kMaxRequestCount = 64;
@@ -45,7 +47,6 @@ class WriteRing final : private EventLoop::Watcher {
       : loop_(loop), ring_(ring), may_submit_inline_(may_submit_inline) {}
   void handle_events(uint32_t /*events*/) override { reap_completions(); }
   void submit_entries(unsigned min_completion_count);
-  void reap_completions();
 
   EventLoop& loop_;
   io_uring ring_;

@@ -18,17 +18,20 @@ constexpr size_t kMaxSharedBulkBytes = size_t{4} << 20;
 constexpr Duration kSharingDuration = 10s;
 // Orders the requests with longer timeouts, so that those with short ones cannot starve them.
 constexpr Duration kMaxOrderingTimeout = 10s;
+// One read from a proxy can complete many large queries, and the next log write waits for them.
+constexpr Duration kMaxBypassTime = 20ms;
 
 bool is_bulk(const Request& request) {
   return request.prepare.is_update && request.encoded_prepare.size() >= kMinBulkBytes;
 }
 
-bool bypasses_queue(const Request& request) {
+// `used_time` is the CPU time of the earlier requests of this pass.
+bool bypasses_queue(const Request& request, Duration used_time) {
   if (is_bulk(request)) return false;
   // Other sessions wait for the user of a reservation. A large query would cost as much to copy as
   // to run, and its arrival has already taken several passes.
   return request.prepare.reservation_step == ReservationStep::kUse ||
-         request.encoded_prepare.size() >= kLargeMessageBytes;
+         (request.encoded_prepare.size() >= kLargeMessageBytes && used_time < kMaxBypassTime);
 }
 
 // The last quarter of a timeout is left for the sync, and for the later steps of the operation.
@@ -44,7 +47,8 @@ void RequestScheduler::submit_request(Request& request) {
     sharing_end_time_ = request.arrival_time + kSharingDuration;
   }
   const FairQueue& queue = select_queue(request);
-  if (bypasses_queue(request) || (queue.is_empty() && !is_blocked(queue) && has_budget())) {
+  if (bypasses_queue(request, usage_.time) ||
+      (queue.is_empty() && !is_blocked(queue) && has_budget())) {
     run_request(request);
   } else {
     queue_request(request);

@@ -108,6 +108,32 @@ TEST_F(TransactionKnownBugTest, LargeMaskedUpdateDelaysOtherRequestsLittle) {
   EXPECT_KNOWN_BUG("KB27", EXPECT_LT(max_latency, 100ms));
 }
 
+TEST_F(TransactionKnownBugTest, BurstOfLargeReadsDelaysALogWriteLittle) {
+  start_cluster(1);
+  for (int count = 0; count < 40; ++count) {
+    add_client().start_transaction(Minitransaction().read(0, 0, 1));
+  }
+  for (Client& client : clients_) ASSERT_TRUE(await_result(client).committed);
+  Minitransaction read;
+  for (uint64_t index = 0; index < 60'000; ++index) read.read(0, 4096 + index % 4096, 1);
+  SimulatedProcess& primary = *get_replica(0).process;
+  primary.set_cpu_costs({.per_request = 15ms});
+  // The pause makes all requests arrive in one pass, as one read from a proxy can.
+  primary.pause();
+  Client& writer = clients_.front();
+  writer.start_transaction(Minitransaction().add(0, 0, 1));
+  world_.run_for(5ms);
+  for (Client& client : clients_) {
+    if (&client != &writer) client.start_transaction(read);
+  }
+  world_.run_for(20ms);
+  primary.resume();
+  const WorldTime start_time = world_.get_time();
+  ASSERT_TRUE(await_result(writer).committed);
+  EXPECT_LT((world_.get_time() - start_time) / 1ms, 200);
+  for (Client& client : clients_) EXPECT_TRUE(await_result(client).committed);
+}
+
 TEST_F(TransactionKnownBugTest, AbandonedReservationsOfManyClientsDelayAnUpdateLittle) {
   start_cluster(1);
   for (int count = 0; count < 200; ++count)
