@@ -1,4 +1,4 @@
-# FLOW1: a burst of commit records lets a crash undo early results older than 200 ms (open)
+# FLOW1: a burst of commit records lets a crash undo early results older than 200 ms
 
 **Found by** an independent model-run check of the fix of [DEFER3](DEFER1-DEFER3.md).
 
@@ -8,8 +8,11 @@ after the other participant had been paused for 1.5 s.
 **Cause.** (a) That fix reserved the packed size of a vote for its commit record, whose undo items do not pack. (b) The reservation ends when the vote is persisted.
 Open votes accumulate, and their commit records cannot wait.
 
-**Fix.** For (a), it reserves the unpacked size. (b) is open, and no fix was tried. Counting open votes until their decision must not stop a node whose votes are in doubt.
+**Fix.** Each vote reserves an estimate of its unpacked commit record until its outcome, also after a restart. The estimate includes allocated bits, small and masked writes,
+and the time for integers. The reserved bytes count toward the backlog, so early results stop at 4 MiB. The pause at 5 MiB awaits only a sync, so votes in doubt stop no update.
 
-**Cost.** None.
+The burst itself stays unbounded. Bounding it, as the earlier expected failure demanded, would stop multi-node updates while one participant is down.
 
-**Tests.** `LogBacklogTest.VotesOfZerosCountTheirUnpackedSize`. Expected to fail: `LogBacklogTest.CommitRecordsOfPersistedVotesAreBounded`, which shows the burst, but has no crash.
+**Cost.** A node with over 4 MiB of open votes gives only durable results; not measured.
+
+**Tests.** `LogBacklogTest.VotesOfZerosCountTheirUnpackedSize` and `OpenVoteBacklogTest`. The power loss of (b) was not repeated on real processes.

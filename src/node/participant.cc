@@ -151,8 +151,10 @@ void Participant::update_membership(const Membership& membership) {
 }
 
 void Participant::handle_log_progress() {
-  // A checkpoint may follow any growth of the log, and its snapshot is one step.
-  context_.log.announce_request(context_.state.get_retained_bytes() / kSnapshotSpeedRatio);
+  // A checkpoint may follow any growth of the log, and its snapshot is one step. So are the commits
+  // of all open votes, if their decisions arrive together.
+  context_.log.announce_request(std::max(context_.state.get_retained_bytes() / kSnapshotSpeedRatio,
+                                         context_.speculation.get_reserved_bytes()));
   handle_persisted_lsn(context_.node_id, context_.log.get_persisted_lsn());
   replies_.handle_log_progress();
   resolver_.handle_log_progress();

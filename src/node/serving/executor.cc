@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "node/serving/data_map_builder.h"
+#include "node/state/vote_writes.h"
 #include "protocol/item_validation.h"
 
 namespace minitx {
@@ -15,6 +16,8 @@ constexpr size_t kPageFaultCostBytes = 512;
 // An add or maximize item takes at most as long as an update of this many bytes.
 constexpr size_t kIntegerCostBytes = 512;
 constexpr size_t kPageBytes = 4096;
+// Of the write and the undo item in a commit record, without their data.
+constexpr size_t kModificationBytes = 24;
 
 // Counts the first page of each item, and nothing for a request with few items.
 size_t get_page_fault_cost(const Prepare& prepare) {
@@ -29,6 +32,19 @@ size_t get_integer_cost(const Prepare& prepare) {
   return kIntegerCostBytes * std::ranges::count_if(prepare.items, [](const PrepareItem& item) {
            return item.kind == ItemKind::kAdd || item.kind == ItemKind::kMaximize;
          });
+}
+
+// Returns about the size of the commit record of `vote`, plus the time for its integers. The undo
+// items are as large as the prepare, and a small or masked write has its data in the record too.
+size_t estimate_commit_bytes(const Request& vote) {
+  size_t byte_count = count_logged_bytes(vote) + get_integer_cost(vote.prepare) +
+                      vote.allocations.size() * kModificationBytes;
+  for (const PrepareItem& item : vote.prepare.items) {
+    if (item.kind != ItemKind::kWrite) continue;
+    const bool is_omitted = item.mask.empty() && item.length >= kMinOmittedBytes;
+    byte_count += kModificationBytes + (is_omitted ? 0 : item.length);
+  }
+  return byte_count;
 }
 
 // Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
@@ -57,13 +73,15 @@ ReplyCondition get_success_condition(const Request& request, PrimaryContext& con
           .timing = get_reply_timing(request, context.statistics)};
 }
 
-// Returns false if the followers have yet to learn that `request` takes a long step.
-bool announce_update(const Request& request, ReplicatedLog& log) {
+// Returns false if the followers have yet to learn that `request` takes a long step. The same pass
+// can commit all open votes.
+bool announce_update(const Request& request, PrimaryContext& context) {
   const bool has_many_items =
       request.prepare.items.size() * kIntegerCostBytes > kMaxSmallUpdateBytes;
   if (!(request.is_large_update || has_many_items) || !request.prepare.is_update) return true;
-  log.announce_request(count_logged_bytes(request) + get_integer_cost(request.prepare));
-  return !log.has_unsent_announcement();
+  context.log.announce_request(count_logged_bytes(request) + get_integer_cost(request.prepare) +
+                               context.speculation.get_reserved_bytes());
+  return !context.log.has_unsent_announcement();
 }
 
 }  // namespace
@@ -261,6 +279,15 @@ void Executor::register_large_update(Request& request) {
   if (request.is_large_update) context_.speculation.begin_large_update();
 }
 
+void Executor::reserve_commit_bytes(Request& vote) {
+  vote.reserved_commit_bytes = estimate_commit_bytes(vote);
+  context_.speculation.reserve_commit_bytes(vote.reserved_commit_bytes);
+}
+
+void Executor::release_commit_bytes(Request& request) {
+  context_.speculation.release_commit_bytes(std::exchange(request.reserved_commit_bytes, 0));
+}
+
 // A read needs no working disk, and waits only while that can keep the bound of P4.
 bool Executor::awaits_early_results(const Request& request) {
   if (request.prepare.is_update && context_.speculation.are_updates_paused()) return true;
@@ -286,7 +313,7 @@ bool Executor::acquire_resources(Request& request) {
   }
   register_large_update(request);
   if (!load_items(request.prepare, context_.state.get_image()) || !status.ok() ||
-      awaits_early_results(request) || !announce_update(request, context_.log)) {
+      awaits_early_results(request) || !announce_update(request, context_)) {
     enter_stage(request, Request::Stage::kAwaitingResource);
     resource_waiters_.insert(request.priority);
   } else if (!output_gate_.admit_request(request)) {
@@ -419,7 +446,10 @@ void Executor::read_items(Request& request) {
 
 void Executor::cast_vote(Request& request) {
   read_items(request);
-  if (request.prepare.is_update) writer_.log_vote(request);
+  if (request.prepare.is_update) {
+    writer_.log_vote(request);
+    reserve_commit_bytes(request);
+  }
   enter_stage(request, Request::Stage::kVoted);
   locks_.acquire_locks(request, context_.scheduler.get_time());
   report_resumed_requests();
@@ -488,6 +518,7 @@ void Executor::release_locks(Request& request) {
 void Executor::finish_request(Request& request) {
   leave_stage(request);
   release_locks(request);
+  release_commit_bytes(request);
   if (std::exchange(request.is_large_update, false)) context_.speculation.end_large_update();
   requests_.remove_request(request);
 }
@@ -513,6 +544,7 @@ bool Executor::apply_decision(Request& vote, const Decision& decision) {
     votes[index].node_id = participants[index].node_id;
   }
   durability.merge_vector(decision.vector, vote.vector);
+  release_commit_bytes(vote);
   writer_.commit_request(vote, std::move(votes));
   finish_request(vote);
   return true;
@@ -550,6 +582,7 @@ void Executor::restore_votes() {
     Request& request = requests_.start_request();
     restore_vote(*open_vote, context_.node_id, request);
     register_large_update(request);
+    reserve_commit_bytes(request);
     request.is_sealed = is_rule_enabled(SafetyRule::kRecoveredVoteSealing);
     if (!is_rule_enabled(SafetyRule::kRecoveredVoteLocks)) request.accesses.clear();
     enter_stage(request, Request::Stage::kVoted);

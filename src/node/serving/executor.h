@@ -92,6 +92,8 @@ class Executor {
   void handle_reservation_expiry(ClientId client_id, TimePoint grant_time);
   bool check_preconditions(Request& request);
   void register_large_update(Request& request);
+  void reserve_commit_bytes(Request& vote);
+  void release_commit_bytes(Request& request);
   bool awaits_early_results(const Request& request);
   bool acquire_resources(Request& request);
   Status check_retention(const Request& request);

@@ -25,9 +25,7 @@ struct PrimaryContext {
     const size_t payload_bytes = get_encoded_size(Record::kType, record);
     const auto append_payload = [&](size_t size, absl::FunctionRef<void(char*)> fill) {
       const Lsn lsn = log.append_record(size, urgency, fill);
-      // A vote's commit record cannot wait, and its undo items can be as large.
-      speculation.record_append(lsn,
-                                std::is_same_v<Record, VoteRecord> ? size + payload_bytes : size);
+      speculation.record_append(lsn, size);
       return lsn;
     };
     if (RecordPacker::is_packable<Record>(payload_bytes)) {

@@ -48,6 +48,7 @@ struct Request : LockOwner {
   // For kVoted. A read-only vote has LSN 0.
   Lsn vote_lsn = 0;
   bool is_sealed = false;
+  size_t reserved_commit_bytes = 0;  // In the SpeculationGate.
 };
 
 // Makes `request` independent of the connection's buffer, if it is not yet.

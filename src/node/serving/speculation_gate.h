@@ -36,14 +36,16 @@ class SpeculationGate {
   void record_append(Lsn lsn, size_t byte_count) {
     unpersisted_bytes_.release_bytes(log_.get_persisted_lsn());
     unpersisted_bytes_.add_bytes(lsn, byte_count);
-    if (unpersisted_bytes_.get_byte_count() <= kMinBacklogBytes) return;
-    record_backlog();
-    const Lsn early_lsn = std::max(backlog_start_lsn_, last_early_lsn_);
-    if (unpersisted_bytes_.get_byte_count() > kMinPauseBytes && resumption_lsn_ != early_lsn) {
-      resumption_lsn_ = early_lsn;
-      log_.expedite_records();
-    }
+    check_backlog();
   }
+  // A decision cannot wait, and those of all open votes can arrive together. Their commits
+  // therefore count toward the backlog from the vote to the outcome.
+  void reserve_commit_bytes(size_t byte_count) {
+    check_backlog(byte_count);
+    reserved_bytes_ += byte_count;
+  }
+  void release_commit_bytes(size_t byte_count) { reserved_bytes_ -= byte_count; }
+  size_t get_reserved_bytes() const { return reserved_bytes_; }
   // Updates wait until the records from before a growing backlog are persisted. Further records
   // could share a log frame with those, and delay them without a bound.
   bool are_updates_paused() const { return log_.get_persisted_lsn() < resumption_lsn_; }
@@ -54,17 +56,30 @@ class SpeculationGate {
   static constexpr size_t kMinBacklogBytes = size_t{4} << 20;
   static constexpr size_t kMinPauseBytes = size_t{5} << 20;
 
+  // A pause awaits only a sync, so votes in doubt stop no update.
+  void check_backlog(size_t added_bytes = 0) {
+    const size_t byte_count = unpersisted_bytes_.get_byte_count() + reserved_bytes_ + added_bytes;
+    if (byte_count <= kMinBacklogBytes) return;
+    record_backlog();
+    const Lsn early_lsn = std::max(backlog_start_lsn_, last_early_lsn_);
+    if (byte_count > kMinPauseBytes && resumption_lsn_ != early_lsn) {
+      resumption_lsn_ = early_lsn;
+      log_.expedite_records();
+    }
+  }
   // The present records are too large for any later one to be persisted soon.
   void record_backlog() {
     if (!has_large_update()) backlog_start_lsn_ = log_.get_last_lsn();
     last_large_lsn_ = log_.get_last_lsn();
   }
   bool has_large_update() const {
-    return large_update_count_ > 0 || log_.get_persisted_lsn() < last_large_lsn_;
+    return large_update_count_ > 0 || reserved_bytes_ > kMinBacklogBytes ||
+           log_.get_persisted_lsn() < last_large_lsn_;
   }
 
   ReplicatedLog& log_;
   ByteWindow unpersisted_bytes_;
+  size_t reserved_bytes_ = 0;
   size_t large_update_count_ = 0;
   Lsn last_early_lsn_ = 0;
   Lsn last_large_lsn_ = 0;

@@ -5,12 +5,6 @@
 #include "protocol/item_validation.h"
 
 namespace minitx {
-namespace {
-
-// Less data is not worth a second decoding of the vote on every replica.
-constexpr size_t kMinOmittedBytes = 512;
-
-}  // namespace
 
 bool omit_vote_writes(const Prepare& prepare, VoteCommitRecord& record) {
   record.item_positions.clear();

@@ -5,6 +5,9 @@
 
 namespace minitx {
 
+// Less data is not worth a second decoding of the vote on every replica.
+inline constexpr size_t kMinOmittedBytes = 512;
+
 // Sets `record.item_positions`, and removes those writes from `record.commit`. Returns whether
 // there are any. Precondition: the writes are those of `prepare` in item order, one per allocated
 // bit.

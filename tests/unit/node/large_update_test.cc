@@ -1,7 +1,6 @@
 // No early result is undurable while a large update occupies the primary (P4).
 #include <gtest/gtest.h>
 
-#include "unit/known_bugs.h"
 #include "unit/node/scripted_cluster.h"
 
 namespace minitx {
@@ -163,25 +162,86 @@ TEST(LogBacklogTest, VotesOfZerosCountTheirUnpackedSize) {
   EXPECT_LE(vote_count * kWriteBytes, 5 << 20);
 }
 
-TEST(LogBacklogTest, CommitRecordsOfPersistedVotesAreBounded) {
-  constexpr uint64_t kWriteBytes = 1 << 20;
-  ScriptedCluster cluster(2, 16 * kWriteBytes);
-  ScriptedClient client(cluster, 1);
-  std::vector<ScriptedClient::Attempt> attempts;
-  for (uint64_t index = 0; index < 16; ++index) {
-    auto& attempt = attempts.emplace_back(client.create_attempt(
-        Minitransaction().write(0, index * kWriteBytes, Bytes(kWriteBytes, 'a')).add(1, 0, 1)));
+class OpenVoteBacklogTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kWriteBytes = 1 << 20;
+
+  void add_persisted_vote(Minitransaction update) {
+    auto& attempt = attempts_.emplace_back(client_.create_attempt(update.add(1, 0, 1)));
     for (const NodeId node_id : {0, 1}) {
-      ASSERT_EQ(client.deliver_prepare(attempt, node_id), Verdict::kYes);
+      ASSERT_EQ(client_.deliver_prepare(attempt, node_id), Verdict::kYes);
     }
-    cluster.persist_log(0);
+    cluster_.persist_log(0);
   }
-  for (const auto& attempt : attempts) client.deliver_commit(attempt, 0);
-  size_t unpersisted_bytes = 0;
-  for (const auto& [lsn, record] : cluster.get_log(0).get_records()) {
-    if (lsn > cluster.get_log(0).get_persisted_lsn()) unpersisted_bytes += record.size();
+  Minitransaction create_write(uint64_t byte_count) {
+    offset_ += byte_count;
+    return Minitransaction().write(0, offset_ - byte_count, Bytes(byte_count, 'a'));
   }
-  EXPECT_KNOWN_BUG("FLOW1", EXPECT_LT(unpersisted_bytes, 8 * kWriteBytes));
+  // Requires that the write commits at once.
+  bool allows_early_result(uint64_t byte_count = 8) {
+    auto attempt = client_.create_attempt(create_write(byte_count));
+    const bool is_committed = client_.deliver_prepare(attempt, 0) == Verdict::kCommitted;
+    EXPECT_TRUE(is_committed);
+    return is_committed && get_oldest_origin_time(client_.get_reply(attempt, 0).vector) >=
+                               client_.get_time() - kSpeculationLimit;
+  }
+  void commit_votes() {
+    for (const auto& attempt : attempts_) client_.deliver_commit(attempt, 0);
+    attempts_.clear();
+  }
+  size_t count_unpersisted_bytes() const {
+    size_t byte_count = 0;
+    for (const auto& [lsn, record] : cluster_.get_log(0).get_records()) {
+      if (lsn > cluster_.get_log(0).get_persisted_lsn()) byte_count += record.size();
+    }
+    return byte_count;
+  }
+
+  ScriptedCluster cluster_{2, 40 * kWriteBytes};
+  ScriptedClient client_{cluster_, 1};
+  std::vector<ScriptedClient::Attempt> attempts_;
+  uint64_t offset_ = 0;
+};
+
+TEST_F(OpenVoteBacklogTest, CommitRecordsBehindAnEarlyResultAreBounded) {
+  int early_count = 0;
+  for (const int vote_count : {1, 3, 8, 16}) {
+    for (int count = 0; count < vote_count; ++count) add_persisted_vote(create_write(kWriteBytes));
+    const bool is_early = allows_early_result();
+    early_count += is_early;
+    commit_votes();
+    EXPECT_TRUE(!is_early || count_unpersisted_bytes() < 8 * kWriteBytes)
+        << "vote_count=" << vote_count;
+    cluster_.persist_log(0);
+  }
+  EXPECT_EQ(early_count, 2);
+  EXPECT_TRUE(allows_early_result());
+}
+
+TEST_F(OpenVoteBacklogTest, NewWritesLeaveRoomForTheCommitRecords) {
+  for (int count = 0; count < 3; ++count) add_persisted_vote(create_write(kWriteBytes));
+  ASSERT_TRUE(allows_early_result());
+  for (int count = 0; count < 400; ++count) {
+    auto attempt = client_.create_attempt(create_write(16'000));
+    client_.deliver_prepare(attempt, 0);
+  }
+  commit_votes();
+  EXPECT_LT(count_unpersisted_bytes(), 6 * kWriteBytes);
+}
+
+TEST_F(OpenVoteBacklogTest, OpenVotesStopNoUpdateAndTheirAbortRestoresEarlyResults) {
+  for (int count = 0; count < 16; ++count) add_persisted_vote(create_write(kWriteBytes));
+  for (int count = 0; count < 3; ++count) EXPECT_FALSE(allows_early_result());
+  for (const auto& attempt : attempts_) client_.deliver_revocation(attempt, 0);
+  cluster_.persist_log(0);
+  EXPECT_TRUE(allows_early_result());
+}
+
+TEST_F(OpenVoteBacklogTest, AllocatedBitsCountTowardTheBacklog) {
+  for (uint64_t index = 0; index < 4; ++index) {
+    add_persisted_vote(Minitransaction().allocate(0, (index + 1) * 8192, 8192, 65'536));
+  }
+  EXPECT_FALSE(allows_early_result());
 }
 
 TEST(IntegerItemsTest, FollowersAllowTimeForManyOverlappingIntegers) {
@@ -208,9 +268,13 @@ TEST(IntegerItemsTest, AnnouncementCoversAllOpenUpdates) {
     auto attempt = client.create_attempt(update.add(1, 0, 1));
     ASSERT_EQ(client.deliver_prepare(attempt, 0), Verdict::kYes);
     announced_bytes.push_back(cluster.get_log(0).get_announced_bytes());
+    cluster.persist_log(0);
   }
   ASSERT_GT(announced_bytes.front(), 4 << 20);
-  EXPECT_KNOWN_BUG("TRACE1", EXPECT_GT(announced_bytes.back(), 3 * announced_bytes.front()));
+  EXPECT_GT(announced_bytes.back(), 3 * announced_bytes.front());
+  // An announcement expires, so log progress repeats it while the votes are open.
+  cluster.persist_log(0);
+  EXPECT_GT(cluster.get_log(0).get_announced_bytes(), 3 * announced_bytes.front());
 }
 
 }  // namespace
