@@ -262,6 +262,23 @@ def test_cached_pages_drop_a_write_that_timed_out_and_was_undone(
             assert memory[:] == old_data
 
 
+@pytest.mark.parametrize("options", [[], ["--page-cache", "--cache-timeout", "1000s"]], ids=str)
+def test_kernel_caches_keep_no_undone_size_or_name(single_node, undo_updates, tmp_path, options):
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root):
+        (root / "file").write_bytes(b"old")
+    with mount_file_system(single_node, root, "--timeout", "3s", *options):
+        with open(root / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            assert memory[:] == b"old"
+            with undo_updates():
+                assert_io_error(os.pwrite, file.fileno(), b"new and longer", 0)
+                assert_io_error(os.rename, root / "file", root / "renamed")
+            retry_after_timeout(os.fsync, file.fileno())
+            wait_until(lambda: memory[:] == b"old", "the old bytes in the mapping")
+            assert (root / "file").exists() and not (root / "renamed").exists()
+            assert os.fstat(file.fileno()).st_size == 3
+
+
 def test_a_writeback_outlasts_its_timeout(single_node, undo_updates, tmp_path):
     """Another process can take the error, so the writer may rely on a later fsync."""
     root = tmp_path / "mount"
@@ -539,6 +556,7 @@ def test_durable_callers_see_nothing_of_an_unsynced_update(single_node, undo_upd
         assert retry_after_timeout(os.pread, descriptor, 3, 0) == b"old"
         assert os.pread(default_descriptor, 3, 0) == b"old"
         os.fsync(default_descriptor)
+        retry_after_timeout(os.fsync, descriptor)
         with pytest.raises(minitx.RollbackError):
             session.wait_until_durable()
         session.acknowledge_rollback(session.get_rollback_notice().failure_epoch)

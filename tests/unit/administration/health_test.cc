@@ -71,6 +71,12 @@ TEST(HealthTest, UnavailableNodeComesBeforeRecoveringReplica) {
   EXPECT_THAT(format_report(report), HasSubstr("copied 1 MiB of 4 MiB (25%)"));
 }
 
+TEST(HealthTest, UnconfirmedClaimOfAClientIsAProblem) {
+  ClusterReport report = make_healthy_report();
+  report.status.nodes[9].claimed_lost_lsn = 1;
+  EXPECT_THAT(format_report(report), HasSubstr("node 9: a client reports data loss"));
+}
+
 TEST(HealthTest, CopyOnAFullDiskNeedsSpace) {
   ClusterReport report = make_healthy_report();
   report.status.nodes[2].replicas[1].is_disk_full = true;
