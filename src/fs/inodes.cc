@@ -141,6 +141,13 @@ Task<> raise_future_change_time(Transaction& transaction, InodeId id) {
   co_return kDone;
 }
 
+Task<> renew_write_time(Transaction& transaction, InodeId id) {
+  co_await expect_live_inode(transaction, id);
+  update_write_time(transaction, id);
+  co_await transaction.commit();
+  co_return kDone;
+}
+
 void update_write_time(Transaction& transaction, InodeId id) {
   if (find_future_time(transaction, id) != 0) return replace_times(transaction, id);
   transaction.maximize(MINITX_INODE_FIELD(id, write_time).get_address(), transaction.get_time());

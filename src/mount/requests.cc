@@ -20,6 +20,9 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
 }
 
 bool RequestTable::is_caller_killed(const Request& request) {
+  // A writeback names the thread that started it, but holds the stores of every process. After its
+  // reply, no munmap would wait for them.
+  if (request.required_node_id_ != 0) return false;
   // FUSE_INTERRUPT is not enough: the kernel sends it only for the first signal during a request,
   // and not for the close of a descriptor by a process that is already exiting.
   if (request.caller_.pid != 0) return has_fatal_signal(request.caller_.pid);

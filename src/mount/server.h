@@ -130,6 +130,10 @@ class Server {
   // Gives ENOENT if another mount has freed a directory of `task`.
   template <typename T>
   Task<T> run_in_directory(Task<T> task);
+  // Like run_update, for an update of the entries of `parent`.
+  template <typename T>
+  Task<T> run_directory_update(Request& request, Task<T> update, NodePointer parent,
+                               NodePointer other_node = nullptr);
 
   // With `omits_fence`, these also work while this mount has lost its locks.
   Task<> refresh_attributes(NodePointer node, bool omits_fence = false);

@@ -7,6 +7,7 @@
 #include "fs/directory.h"
 #include "fs/errors.h"
 #include "fs/holds.h"
+#include "fs/inodes.h"
 #include "mount/attributes.h"
 #include "mount/permissions.h"
 #include "mount/server.h"
@@ -20,6 +21,8 @@ using fs::kDone;
 constexpr off_t kDotEntryCount = 2;
 // A longer attempt has waited for a node, and not only for syncs.
 constexpr Duration kMaxAttemptDuration = std::chrono::milliseconds(500);
+// How old the time that an update stores in a directory may be at its commit.
+constexpr Duration kMaxTimestampAge = std::chrono::milliseconds(100);
 
 class DirectoryBuffer {
  public:
@@ -194,12 +197,32 @@ Task<> Server::look_up(Request& request, Name name) {
   }
 }
 
+template <typename T>
+Task<T> Server::run_directory_update(Request& request, Task<T> update, NodePointer parent,
+                                     NodePointer other_node) {
+  const Clock::time_point start_time = Clock::now();
+  T result = co_await run_update(request, run_in_directory(std::move(update)), parent, other_node);
+  if (Clock::now() - start_time <= kMaxTimestampAge) co_return result;
+  // An update with a later time may have committed first, so that this one has changed no time.
+  std::vector<fs::InodeId> directories(1, parent->get_inode());
+  if (other_node && other_node != parent && S_ISDIR(other_node->attributes.mode)) {
+    directories.push_back(other_node->get_inode());
+  }
+  for (const fs::InodeId directory : directories) {
+    const auto stage = [directory](fs::Transaction& transaction) {
+      return fs::renew_write_time(transaction, directory);
+    };
+    (void)co_await fs::run_transaction(file_system_.get_volume(), stage).capture();
+  }
+  co_return result;
+}
+
 Task<fs::Attributes> Server::create_inode(Request& request, NodePointer parent, std::string name,
                                           fs::CreateOptions options, std::string link_target) {
   co_await check_access(request, parent, W_OK);
   auto creation = start_creation(file_system_, parent->get_inode(), std::move(name), options,
                                  std::move(link_target));
-  co_return co_await run_update(request, run_in_directory(std::move(creation)), parent);
+  co_return co_await run_directory_update(request, std::move(creation), parent);
 }
 
 Task<> Server::make_node(Request& request, Name name, mode_t mode, dev_t device,
@@ -295,7 +318,7 @@ Task<> Server::link(Request& request, fuse_ino_t node_id, Name name) {
   node->kernel_size.record_locked_request();
   co_await check_access(request, parent, W_OK);
   auto update = file_system_.link(node->get_inode(), parent->get_inode(), name.name);
-  co_await run_update(request, run_in_directory(std::move(update)), parent, node);
+  co_await run_directory_update(request, std::move(update), parent, node);
   co_await refresh_attributes(node);
   co_await reply_entry(request, std::move(name), node->attributes, node->link_target);
   if (!request.is_abandoned()) {
@@ -315,8 +338,7 @@ fs::RemovalTask Server::run_removal(Request& request, fs::RemovalTask removal, N
   const pid_t thread_id = request.get_caller().pid;
   const bool is_retry = removal_retry_thread_ids_.erase(thread_id) > 0;
   const auto removed =
-      co_await run_update(request, run_in_directory(std::move(removal)), parent, new_parent)
-          .capture();
+      co_await run_directory_update(request, std::move(removal), parent, new_parent).capture();
   if (removed.ok()) co_return *removed;
   if (removed.error().number != EAGAIN) co_return removed.error();
   // After ESTALE, the kernel repeats the call once, with new lookups.

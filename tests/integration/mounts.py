@@ -134,6 +134,14 @@ def wait_until_thread_is_blocked(thread_id):
     )
 
 
+def wait_until_blocked_in_writeback(process):
+    wchan = Path(f"/proc/{process.pid}/wchan")
+    wait_until(
+        lambda: wchan.read_text().startswith(("folio_wait", "fuse_set_nowrite")),
+        f"a wait of pid={process.pid} for a writeback",
+    )
+
+
 def wait_until_request_is_read(process, other_descriptor):
     """The kernel withdraws the request of a killed process if the mount has not read it yet.
 

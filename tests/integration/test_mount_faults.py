@@ -26,6 +26,7 @@ from mounts import (
     retry_after_timeout,
     start_script,
     wait_until_blocked_in_mount,
+    wait_until_blocked_in_writeback,
     wait_until_request_is_read,
 )
 from promises.disk import FaultDisk
@@ -830,3 +831,76 @@ def test_an_unlock_waits_while_timed_out_writebacks_make_progress(single_node, t
             delay_writebacks(pid, right, process)
             assert process.stdout.readline() == "released\n"
             assert right.read_bytes()[::8192] == b"m" * 500
+
+
+def test_a_killed_process_ends_no_writeback_of_another(single_node, tmp_path):
+    closing_script = """
+        import os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        input("opened\\n")
+        os.close(descriptor)
+    """
+    storing_script = """
+        import mmap, os, sys
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        memory[::8192] = b"m" * 40
+        input("stored\\n")
+        memory.flush()
+        print("flushed")
+    """
+    stat_script = """
+        import os, sys
+        input("started\\n")
+        os.stat(sys.argv[1])
+    """
+    path = tmp_path / "mount/file"
+    with mount_file_system(single_node, path.parent, "--client-timeout", "100s"):
+        path.write_bytes(bytes(40 * 8192))
+        with contextlib.ExitStack() as stack:
+            processes = []
+            for script in [stat_script, closing_script, storing_script]:
+                processes.append(stack.enter_context(start_script(script, path)))
+                assert processes[-1].stdout.readline()
+            probe, closer, writer = processes
+            with pause_process(single_node.get_primary(0)["pid"]):
+                print(file=closer.stdin, flush=True)
+                wait_until_blocked_in_writeback(closer)
+                closer.kill()
+                # The probe's exit shows that the mount has seen both signals.
+                print(file=probe.stdin, flush=True)
+                wait_until_blocked_in_mount(probe)
+                probe.kill()
+                probe.wait(timeout=30)
+            assert writer.communicate("\n", timeout=60)[0] == "flushed\n"
+        assert path.read_bytes()[::8192] == b"m" * 40
+
+
+def test_a_delayed_rename_changes_the_times_of_its_directory(start_cluster, tmp_path):
+    script = """
+        import os, sys
+        os.stat(sys.argv[1])
+        input("found\\n")
+        os.rename(sys.argv[1], sys.argv[2])
+        print("renamed")
+    """
+    cluster = start_cluster(node_count=2, replica_count=1)
+    left, right = tmp_path / "left", tmp_path / "right"
+    # With cached lookups, only the commit waits for the node of the file.
+    with (
+        mount_file_system(cluster, left, "--cache-timeout", "1000s"),
+        mount_file_system(cluster, right),
+    ):
+        source = make_directory_on_node(right / "directory", 1) / "file"
+        os.mknod(source)
+        source.rename(right / "old")
+        with start_script(script, left / "old", left / "new") as process:
+            assert process.stdout.readline() == "found\n"
+            with pause_process(cluster.get_primary(1)["pid"]):
+                print(file=process.stdin, flush=True)
+                wait_until_blocked_in_mount(process)
+                time.sleep(0.5)  # The delay of the rename.
+                os.mknod(right / "other")
+                earlier = right.stat()
+            assert process.stdout.readline() == "renamed\n"
+        later = right.stat()
+        assert later.st_mtime_ns > earlier.st_mtime_ns and later.st_ctime_ns > earlier.st_ctime_ns

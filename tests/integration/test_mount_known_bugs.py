@@ -30,6 +30,7 @@ from mounts import (
     requires_fuse,
     start_script,
     wait_until_blocked_in_mount,
+    wait_until_blocked_in_writeback,
     wait_until_request_is_read,
 )
 
@@ -204,6 +205,26 @@ def test_a_second_writer_that_waits_for_a_node_can_be_killed(single_node, mount_
             wait_until(lambda: ") D " in state_file.read_text(), "the wait for the inode's lock")
             is_killed = try_kill(second)
     with expect_known_bug("MNT14", is_race=True):
+        assert is_killed
+
+
+def test_a_process_that_waits_for_a_writeback_can_be_killed(single_node, mount_points):
+    script = """
+        import mmap, os, sys
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        memory[:] = b"new"
+        input("stored\\n")
+        memory.flush()
+    """
+    path = mount_points[0] / "file"
+    path.write_bytes(b"old")
+    with start_script(script, path) as process:
+        assert process.stdout.readline() == "stored\n"
+        with pause_process(single_node.get_primary(0)["pid"]):
+            print(file=process.stdin, flush=True)
+            wait_until_blocked_in_writeback(process)
+            is_killed = try_kill(process)
+    with expect_known_bug("LAST1"):
         assert is_killed
 
 

@@ -94,5 +94,20 @@ TEST_F(ClockOffsetTest, ANewEntryReplacesTheTimesThatItsClientHasNotRead) {
   EXPECT_KNOWN_BUG("USER4", EXPECT_NE(time, future_time_));
 }
 
+TEST_F(ClockOffsetTest, ADelayedRenameChangesTheTimeOfItsDirectory) {
+  Process& process = start_process();
+  create_file(root_, "other");
+  run_task(process->rename(root_, "file", root_, "old"));
+  process.client.pause();
+  start_task(process->rename(root_, "old", root_, "new"), [](const auto&) {});
+  run_task(fs_->unlink(root_, "other"));
+  const Timestamp earlier_time = run_task(fs_->get_attributes(root_)).modification_time;
+  process.client.resume();
+  cluster_.run_until_idle();
+  ASSERT_EQ(run_task(fs_->lookup(root_, "new")).inode, file_);
+  const Timestamp time = run_task(fs_->get_attributes(root_)).modification_time;
+  EXPECT_KNOWN_BUG("LAST2", EXPECT_NE(time, earlier_time));
+}
+
 }  // namespace
 }  // namespace minitx::fs
