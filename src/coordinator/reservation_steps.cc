@@ -1,5 +1,7 @@
 #include "coordinator/reservation_steps.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "protocol/item_validation.h"
@@ -29,6 +31,71 @@ TransactionResult evaluate_compares(const Minitransaction& items, TransactionRes
   }
   outcome.committed = outcome.failed_compares.empty();
   return outcome;
+}
+
+// Returns the indexes, among the items of `kind`, of those on `node_id`.
+std::vector<uint32_t> list_kind_indexes(const Minitransaction& items, ItemKind kind,
+                                        NodeId node_id) {
+  std::vector<uint32_t> indexes;
+  uint32_t kind_index = 0;
+  for (const Item& item : items.get_items()) {
+    if (item.kind != kind) continue;
+    if (item.node_id == node_id) indexes.push_back(kind_index);
+    ++kind_index;
+  }
+  return indexes;
+}
+
+// A step has no allocate items, but a result lists every failure of a participant. Returns true if
+// another attempt must therefore evaluate them. That attempt leaves the reservation alone.
+bool start_failure_check(Transaction& transaction) {
+  const TransactionPlan& own_plan = *transaction.deferred_plan;
+  absl::flat_hash_set<NodeId> allocation_node_ids;
+  std::vector<NodeId> compare_node_ids;
+  for (const Item& item : own_plan.get_transaction().get_items()) {
+    if (item.kind == ItemKind::kAllocate) allocation_node_ids.insert(item.node_id);
+    if (item.kind == ItemKind::kCompare) compare_node_ids.push_back(item.node_id);
+  }
+  for (const FailedCompare& failure : transaction.result.failed_compares) {
+    const NodeId node_id = compare_node_ids[failure.index];
+    if (!allocation_node_ids.contains(node_id)) continue;
+    transaction.plan = own_plan.create_failure_check(failure);
+    transaction.reservation.step = ReservationStep::kNone;
+    transaction.step_failure = std::make_unique<StepFailure>(
+        StepFailure{node_id, transaction.result.failed_compares, transaction.vector});
+    return true;
+  }
+  return false;
+}
+
+// Converts the result of TransactionPlan::create_failure_check to that of the step.
+void finish_failure_check(Transaction& transaction, StepFailure& step_failure) {
+  TransactionResult& result = transaction.result;
+  if (!result.status.ok()) return;
+  const Minitransaction& items = transaction.deferred_plan->get_transaction();
+  const auto compare_indexes = list_kind_indexes(items, ItemKind::kCompare, step_failure.node_id);
+  const auto allocate_indexes = list_kind_indexes(items, ItemKind::kAllocate, step_failure.node_id);
+  std::erase_if(result.failed_compares, [&](const FailedCompare& failure) {
+    return failure.index == compare_indexes.size();
+  });
+  for (FailedCompare& failure : result.failed_compares)
+    failure.index = compare_indexes[failure.index];
+  for (uint32_t& index : result.failed_allocations) index = allocate_indexes[index];
+  if (!result.failed_allocations.empty()) return;
+  result.committed = result.failed_compares.empty();
+
+  // If the check confirms the step's failures, the retry gets those of the other nodes too.
+  std::vector<FailedCompare> node_failures = step_failure.failed_compares;
+  std::erase_if(node_failures, [&](const FailedCompare& failure) {
+    return !std::ranges::binary_search(compare_indexes, failure.index);
+  });
+  if (std::ranges::equal(node_failures, result.failed_compares,
+                         [](const auto& left, const auto& right) {
+                           return left.index == right.index && left.actual == right.actual;
+                         })) {
+    result.failed_compares = std::move(step_failure.failed_compares);
+    transaction.vector = std::move(step_failure.vector);
+  }
 }
 
 // A retry that had the current bytes has lost them to an older transaction, or to the expiry of its
@@ -112,6 +179,11 @@ bool advance_reservation(Transaction& transaction) {
              transaction.plan.get_transaction().get_items().empty()) {
     reservation.step = ReservationStep::kExtend;
     transaction.plan = transaction.deferred_plan->read_compared_ranges();
+    return true;
+  }
+  if (const auto step_failure = std::exchange(transaction.step_failure, nullptr)) {
+    finish_failure_check(transaction, *step_failure);
+  } else if (!result.failed_compares.empty() && start_failure_check(transaction)) {
     return true;
   }
   transaction.plan = std::move(*std::exchange(transaction.deferred_plan, nullptr));

@@ -26,6 +26,13 @@ struct ReservationState {
   std::optional<NodeAddress> validated_address;
 };
 
+// The failed compares of a reservation step, while the allocate items of one node are checked.
+struct StepFailure {
+  NodeId node_id = 0;
+  std::vector<FailedCompare> failed_compares;
+  DependencyVector vector;
+};
+
 struct Transaction {
   enum class Stage : uint8_t {
     kIdle,
@@ -59,6 +66,7 @@ struct Transaction {
   ReservationState reservation;
   // The transaction's own plan, while `plan` is that of a reservation step.
   std::unique_ptr<TransactionPlan> deferred_plan;
+  std::unique_ptr<StepFailure> step_failure;
   ResultCallback callback;
   Timer deadline_timer;
   TimePoint deadline;

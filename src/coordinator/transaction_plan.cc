@@ -59,6 +59,33 @@ TransactionPlan TransactionPlan::convert_compares(ItemKind kind) const {
   return plan;
 }
 
+TransactionPlan TransactionPlan::create_failure_check(const FailedCompare& failure) const {
+  const Minitransaction::Item& failed_item = get_compare(failure.index);
+  const ByteView expected = transaction_.get_data(failed_item);
+  const ByteView mask = transaction_.get_mask(failed_item);
+  size_t byte_index = 0;
+  while (byte_index < expected.size() && ((expected[byte_index] ^ failure.actual[byte_index]) &
+                                          (mask.empty() ? '\xff' : mask[byte_index])) == 0) {
+    ++byte_index;
+  }
+  // Only a malformed reply reports a failure with matching bytes.
+  if (byte_index == expected.size()) return create_empty_plan(failed_item.node_id);
+  TransactionPlan plan;
+  for (const Minitransaction::Item& item : transaction_.get_items()) {
+    if (item.node_id != failed_item.node_id) continue;
+    if (item.kind == ItemKind::kAllocate) {
+      plan.transaction_.allocate(item.node_id, item.offset, item.length, item.operand);
+    } else if (item.kind == ItemKind::kCompare) {
+      plan.transaction_.compare(item.node_id, item.offset, transaction_.get_data(item),
+                                transaction_.get_mask(item));
+    }
+  }
+  plan.transaction_.compare(failed_item.node_id, failed_item.offset + byte_index,
+                            ByteView(failure.actual).substr(byte_index, 1));
+  plan.assign_shares();
+  return plan;
+}
+
 const Minitransaction::Item& TransactionPlan::get_compare(uint32_t compare_index) const {
   const std::vector<Minitransaction::Item>& items = transaction_.get_items();
   size_t index = compare_index;

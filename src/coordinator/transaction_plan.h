@@ -33,6 +33,9 @@ class TransactionPlan {
   // These return a plan with one item per compare item of this plan: the same, or a read.
   TransactionPlan select_compares() const { return convert_compares(ItemKind::kCompare); }
   TransactionPlan read_compared_ranges() const { return convert_compares(ItemKind::kRead); }
+  // Returns a plan with the compare and allocate items on the node of `failure`. It cannot commit:
+  // a last compare item expects one byte of `failure.actual` that contradicts the failed item.
+  TransactionPlan create_failure_check(const FailedCompare& failure) const;
 
   const Minitransaction& get_transaction() const { return transaction_; }
   // Precondition: the plan has more than `compare_index` compare items.
