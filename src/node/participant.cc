@@ -65,17 +65,23 @@ void Participant::close_connections() {
 bool Participant::load_recovered_ranges() {
   Image& image = context_.state.get_image();
   bool is_loaded = true;
+  size_t vote_bytes = 0;
   for (const NodeState::OpenVote* open_vote : context_.state.list_open_votes()) {
     Request request;
     restore_vote(*open_vote, context_.node_id, request);
     is_loaded = load_items(request.prepare, image) && is_loaded;
+    vote_bytes += estimate_commit_bytes(request);
   }
   for (const auto* commit : context_.state.get_speculative_commits().get_commits()) {
     for (const UndoItem& item : commit->undo_items) {
       is_loaded = image.load_range(item.offset, get_undo_access(item).length) && is_loaded;
     }
   }
-  return is_loaded;
+  if (!is_loaded) return false;
+  // All votes retake their locks in one step.
+  context_.log.announce_request(vote_bytes);
+  awaits_announcement_ = context_.log.has_unsent_announcement();
+  return !awaits_announcement_;
 }
 
 void Participant::start_serving() {
@@ -151,6 +157,7 @@ void Participant::update_membership(const Membership& membership) {
 }
 
 void Participant::handle_log_progress() {
+  if (std::exchange(awaits_announcement_, false)) handle_image_progress();
   // A checkpoint may follow any growth of the log, and its snapshot is one step. So are the commits
   // of all open votes, if their decisions arrive together.
   context_.log.announce_request(std::max(context_.state.get_retained_bytes() / kSnapshotSpeedRatio,

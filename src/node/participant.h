@@ -88,6 +88,7 @@ class Participant final : private InboundObserver, private LinkObserver {
   // False until the ranges that recovery may commit or undo are loaded. Connections wait for their
   // Welcome meanwhile, and their queries are postponed.
   bool is_serving_ = false;
+  bool awaits_announcement_ = false;  // The ranges are loaded, and the next pass starts serving.
   Token last_token_;
   const uint64_t term_id_ = context_.scheduler.generate_random();
   // Reused for their capacity.

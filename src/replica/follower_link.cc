@@ -99,7 +99,12 @@ void FollowerLink::announce_request(size_t message_bytes) {
   extra_timeout_ = timeout;
   extra_timeout_end_time_ = context_.scheduler.get_time() + kAnnouncementLifetime;
   if (timeout == old_timeout) return;
-  announcement_time_ = context_.scheduler.get_time();
+  // The clock advances within a pass, so only a deferred task can start a timer for the next one.
+  // The reply to that timer's heartbeat resumes the waiting requests.
+  announcement_timer_.defer([this] {
+    announcement_timer_.start_after(kNextPassDelay,
+                                    [this] { send_append(AppendKind::kHeartbeat, {}); });
+  });
   send_append(AppendKind::kHeartbeat, {});
 }
 

@@ -77,9 +77,7 @@ class FollowerLink {
   void send_read_round();
   // See ReplicatedLog.
   void announce_request(size_t message_bytes);
-  bool has_unsent_announcement() const {
-    return announcement_time_ == context_.scheduler.get_time();
-  }
+  bool has_unsent_announcement() const { return announcement_timer_.is_pending(); }
   void send_resignation() { channel_.send(Resign{}); }
 
  private:
@@ -148,7 +146,7 @@ class FollowerLink {
   uint32_t retry_count_ = 0;
   Lsn retained_lsn_;
   Duration extra_timeout_{};
-  TimePoint announcement_time_ = TimePoint::min();
+  Timer announcement_timer_{context_.scheduler};  // Pending until the pass after an announcement.
   TimePoint extra_timeout_end_time_ = TimePoint::min();
   // Reconnects, or begins or resumes reading.
   Timer timer_;

@@ -34,19 +34,6 @@ size_t get_integer_cost(const Prepare& prepare) {
          });
 }
 
-// Returns about the size of the commit record of `vote`, plus the time for its integers. The undo
-// items are as large as the prepare, and a small or masked write has its data in the record too.
-size_t estimate_commit_bytes(const Request& vote) {
-  size_t byte_count = count_logged_bytes(vote) + get_integer_cost(vote.prepare) +
-                      vote.allocations.size() * kModificationBytes;
-  for (const PrepareItem& item : vote.prepare.items) {
-    if (item.kind != ItemKind::kWrite) continue;
-    const bool is_omitted = item.mask.empty() && item.length >= kMinOmittedBytes;
-    byte_count += kModificationBytes + (is_omitted ? 0 : item.length);
-  }
-  return byte_count;
-}
-
 // Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
 // member directly follows its leader's.
 Priority get_queue_priority(const Request& waiter) {
@@ -85,6 +72,18 @@ bool announce_update(const Request& request, PrimaryContext& context) {
 }
 
 }  // namespace
+
+// The undo items are as large as the prepare. A small or masked write adds its data.
+size_t estimate_commit_bytes(const Request& vote) {
+  size_t byte_count = count_logged_bytes(vote) + get_integer_cost(vote.prepare) +
+                      vote.allocations.size() * kModificationBytes;
+  for (const PrepareItem& item : vote.prepare.items) {
+    if (item.kind != ItemKind::kWrite) continue;
+    const bool is_omitted = item.mask.empty() && item.length >= kMinOmittedBytes;
+    byte_count += kModificationBytes + (is_omitted ? 0 : item.length);
+  }
+  return byte_count;
+}
 
 Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies,
                    StateWriter& writer, Task on_resumption)

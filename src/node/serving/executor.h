@@ -22,6 +22,9 @@ struct VoteEvent {
   std::optional<Priority> waiter_priority;
 };
 
+// Returns about the size of the commit record of `vote`, plus the time for its integers.
+size_t estimate_commit_bytes(const Request& vote);
+
 // A run takes a request through these stages, each once and in this order:
 //
 //   1. Admission       rejects it after its deadline, or if it could not be resolved now

@@ -277,5 +277,24 @@ TEST(IntegerItemsTest, AnnouncementCoversAllOpenUpdates) {
   EXPECT_GT(cluster.get_log(0).get_announced_bytes(), 3 * announced_bytes.front());
 }
 
+TEST(IntegerItemsTest, NewPrimaryAnnouncesOpenVotesBeforeItRestoresThem) {
+  ScriptedCluster cluster(2, 1 << 20);
+  ScriptedClient client(cluster, 1);
+  Minitransaction update;
+  for (uint64_t offset = 0; offset < 20'000; ++offset) update.add(0, 4 * offset, 1);
+  auto attempt = client.create_attempt(update.add(1, 0, 1));
+  ASSERT_EQ(client.deliver_prepare(attempt, 0), Verdict::kYes);
+  cluster.persist_log(0);
+  cluster.set_link_blocked(0, 1, true);
+  cluster.get_log(0).announce_request(0);
+  cluster.get_log(0).set_unsent_announcement(true);
+  cluster.crash_node(0);
+  EXPECT_GT(cluster.get_log(0).get_announced_bytes(), 8 << 20);
+  EXPECT_EQ(cluster.get_statistics(0).open_vote_count, 0);
+  cluster.get_log(0).set_unsent_announcement(false);
+  cluster.persist_log(0);
+  EXPECT_EQ(cluster.get_statistics(0).open_vote_count, 1);
+}
+
 }  // namespace
 }  // namespace minitx

@@ -25,6 +25,7 @@ class ManualLog final : public ReplicatedLog {
   Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) override;
   void expedite_records() override {}
   void announce_request(size_t message_bytes) override { announced_bytes_ = message_bytes; }
+  bool has_unsent_announcement() const override { return has_unsent_announcement_; }
   Lsn get_last_lsn() const override { return last_lsn_; }
   Lsn get_replicated_lsn() const override { return replicated_lsn_.value_or(last_lsn_); }
   Lsn get_persisted_lsn() const override { return persisted_lsn_; }
@@ -41,6 +42,7 @@ class ManualLog final : public ReplicatedLog {
 
   // Later records are not replicated until the next persist_records.
   void pause_replication() { replicated_lsn_ = last_lsn_; }
+  void set_unsent_announcement(bool is_unsent) { has_unsent_announcement_ = is_unsent; }
   void persist_records();
   // Drops the unpersisted records, and returns the LSN of the last one left.
   Lsn start_next_ballot();
@@ -51,6 +53,7 @@ class ManualLog final : public ReplicatedLog {
   Scheduler& scheduler_;
   std::map<Lsn, Bytes> records_;
   size_t announced_bytes_ = 0;
+  bool has_unsent_announcement_ = false;
   Lsn last_lsn_ = 0;
   Lsn persisted_lsn_ = 0;
   std::optional<Lsn> replicated_lsn_;
@@ -76,6 +79,7 @@ class ScriptedCluster {
 
   Bytes read_image(NodeId node_id, uint64_t offset, uint64_t length);
   const ManualLog& get_log(NodeId node_id) const { return nodes_[node_id]->log; }
+  ManualLog& get_log(NodeId node_id) { return nodes_[node_id]->log; }
   const NodeState& get_state(NodeId node_id) const { return *nodes_[node_id]->state; }
   ParticipantStatistics get_statistics(NodeId node_id) const;
   ContentionReport get_contention_report(NodeId node_id) const {

@@ -1,5 +1,6 @@
 // The open bugs of the commit protocol; see "Known issues" in README.md.
 #include "control/control_messages.h"
+#include "replica/replication_messages.h"
 #include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
@@ -165,7 +166,66 @@ TEST_F(TransactionKnownBugTest, ImmediateRetryListsFailedAllocations) {
     expected = result.failed_compares[0].actual;
     omission_count += result.failed_allocations.empty();
   }
-  EXPECT_KNOWN_BUG("PASS1", EXPECT_EQ(omission_count, 0));
+  EXPECT_EQ(omission_count, 0);
+}
+
+TEST_F(TransactionKnownBugTest, RetryWithComparesOfTwoNodesListsFailedAllocations) {
+  start_cluster(1, 3);
+  Client& client = connect_client(3);
+  Client& writer = connect_client(3);
+  for (const bool is_full : {false, true}) {
+    std::vector<Bytes> expected(2, Bytes(8, 0));
+    int two_failure_count = 0;
+    for (int retry_count = 0; retry_count < 10; ++retry_count) {
+      const Bytes bitmap(1, is_full ? '\xff' : '\x7f');
+      writer.start_transaction(Minitransaction().add(0, 0, 1).add(1, 0, 1).write(1, 4096, bitmap));
+      ASSERT_TRUE(await_result(writer).committed);
+      Minitransaction update;
+      for (const NodeId node_id : {0, 1})
+        update.compare(node_id, 0, expected[node_id]).add(node_id, 0, 1);
+      client.start_transaction(
+          update.allocate(2, 4096, 1).allocate(1, 4097, 1).allocate(1, 4096, 1));
+      const TransactionResult result = await_result(client);
+      ASSERT_FALSE(result.failed_compares.empty()) << result.status.message();
+      std::vector<uint32_t> expected_allocations;
+      for (const FailedCompare& failure : result.failed_compares) {
+        expected.at(failure.index) = failure.actual;
+        if (failure.index == 1 && is_full) expected_allocations.push_back(2);
+      }
+      EXPECT_EQ(result.failed_allocations, expected_allocations);
+      two_failure_count += result.failed_compares.size() == 2;
+    }
+    EXPECT_TRUE(is_full || two_failure_count > 0);
+    EXPECT_EQ(execute(Minitransaction().read(1, 4097, 1)).reads.at(0), Bytes(1, 0));
+  }
+}
+
+TEST_F(TransactionKnownBugTest, FollowersLearnOfConcurrentLargeUpdatesBeforeOneRuns) {
+  start_cluster(3);
+  for (int count = 0; count < 2; ++count) {
+    add_client().start_transaction(Minitransaction().add(0, 0, 1));
+  }
+  for (Client& client : clients_) ASSERT_TRUE(await_result(client).committed);
+  world_.run_for(100ms);
+  // The clock thus advances between the two requests of one pass.
+  SimulatedProcess& primary = *get_replica(0).process;
+  primary.set_cpu_costs({.per_request = 100us});
+  const auto announced_lsn = std::make_shared<std::optional<Lsn>>();
+  world_.get_network().add_observer([this, announced_lsn](const MessageEvent& event) {
+    const std::optional<Append> append = decode_message<Append>(event.data);
+    if (append && append->extra_timeout > 0s && !*announced_lsn) {
+      *announced_lsn = get_replica(0).get_status().last_lsn;
+    }
+  });
+  Minitransaction update = Minitransaction().add(0, 0, 1);
+  for (int count = 0; count < 8; ++count) update.read(0, 0, kNodeBytes);
+  const Lsn previous_lsn = get_replica(0).get_status().last_lsn;
+  primary.pause();
+  for (Client& client : clients_) client.start_transaction(update);
+  world_.run_for(5ms);
+  primary.resume();
+  for (Client& client : clients_) ASSERT_TRUE(await_result(client).committed);
+  EXPECT_EQ(*announced_lsn, previous_lsn);
 }
 
 }  // namespace
