@@ -133,6 +133,8 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
   } else if (const Status status = admission_.check_arrival(request, usage); !status.ok()) {
     reply_abort(request, status);
   } else if (apply_reservation_step(request) && !defer_request(request)) {
+    // Before the first run, the same pass can decode further requests with many items.
+    announce_update(request, context_);
     admitted_request = &request;
   }
   return true;

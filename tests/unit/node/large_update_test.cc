@@ -277,6 +277,15 @@ TEST(IntegerItemsTest, AnnouncementCoversAllOpenUpdates) {
   EXPECT_GT(cluster.get_log(0).get_announced_bytes(), 3 * announced_bytes.front());
 }
 
+TEST_F(WriteBurstTest, WaitingUpdateWithManyItemsIsAnnouncedOnArrival) {
+  for (int count = 0; count < 340; ++count) allows_early_result(16'000);
+  Minitransaction update;
+  for (uint64_t offset = 0; offset < 20'000; ++offset) update.add(0, 4 * offset, 1);
+  auto attempt = client_.create_attempt(update);
+  ASSERT_EQ(client_.deliver_prepare(attempt, 0), std::nullopt);
+  EXPECT_GT(cluster_.get_log(0).get_announced_bytes(), 8 << 20);
+}
+
 TEST(IntegerItemsTest, NewPrimaryAnnouncesOpenVotesBeforeItRestoresThem) {
   ScriptedCluster cluster(2, 1 << 20);
   ScriptedClient client(cluster, 1);
