@@ -201,6 +201,7 @@ void NodeCopier::handle_reply(const CheckpointPieceReply& reply) {
 void NodeCopier::handle_reply(const PersistedLogReply& reply) {
   for (const ByteView batch : reply.batches) {
     const Status status = append_until_cut(batch);
+    if (status.code() == StatusCode::kNotFound) return retry_request(status);
     if (!status.ok()) return handle_storage_failure(status);
   }
   storage_.get_log().flush();
@@ -246,6 +247,13 @@ Status NodeCopier::append_until_cut(ByteView batch) {
   if (header.previous_lsn != received_lsn_) {
     return make_error(StatusCode::kCorruption, "a batch has previous_lsn={:#x}, expected {:#x}",
                       header.previous_lsn, received_lsn_);
+  }
+  // The checkpoint has parts of the records up to this one, which a forced recovery can lose.
+  const Lsn consistent_lsn = storage_.get_consistent_lsn();
+  if (header.previous_lsn < consistent_lsn && consistent_lsn < header.first_lsn) {
+    return make_error(StatusCode::kNotFound,
+                      "the log lacks the checkpoint's last record: consistent_lsn={:#x}",
+                      consistent_lsn);
   }
   received_lsn_ = header.get_last_lsn();
   Lsn last_lsn = header.previous_lsn;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "backup/backup_job.h"
+#include "backup/verification.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -25,6 +26,17 @@ class BackupTest : public TestCluster, private BackupJob::Handler {
     const Status status = finish_backup();
     EXPECT_TRUE(status.ok()) << status.message();
   }
+
+  DirectoryReport inspect_snapshot(const SimulatedDisk::Snapshot& snapshot) {
+    SimulatedDisk disk(world_, "/inspected");
+    disk.restore_snapshot(snapshot);
+    SimulatedProcess process(world_, "inspector");
+    const StatusOr<NodeReport> report = inspect_node_disk(*disk.mount(process));
+    EXPECT_TRUE(report.ok()) << report.status().message();
+    return report.ok() ? report->storage : DirectoryReport{};
+  }
+
+  DirectoryReport inspect_first_copy() { return inspect_snapshot(disks_.front().take_snapshot()); }
 
   std::optional<Status> result_;
 
@@ -93,6 +105,45 @@ TEST_F(BackupTest, FailsIfAForcedRecoveryAbortsAnUpdateThatACopyHasCommitted) {
   network.unblock_link(first.address, second.address);
   network.unblock_link(second.address, first.address);
   EXPECT_THAT(finish_backup().message(), testing::HasSubstr("lost durable updates"));
+}
+
+TEST_F(BackupTest, DropsACheckpointWhoseRecordsAForcedRecoveryHasLost) {
+  start_cluster(1);
+  TestMachine& replica = get_replica(0);
+  // Finds a disk whose log ends among the records that a later checkpoint may contain in part.
+  std::map<Lsn, SimulatedDisk::Snapshot> snapshots;
+  auto old_disk = snapshots.end();
+  DirectoryReport report;
+  for (int index = 0; old_disk == snapshots.end() || old_disk->first >= report.consistent_lsn;
+       ++index) {
+    ASSERT_LT(index, 1000);
+    const Bytes data(32 << 10, static_cast<char>(index | 1));
+    ASSERT_TRUE(execute(Minitransaction().write(0, index % 32 * data.size(), data)).committed);
+    const SimulatedDisk::Snapshot snapshot = replica.disk.take_snapshot();
+    report = inspect_snapshot(snapshot);
+    snapshots.emplace(report.last_lsn, snapshot);
+    old_disk = snapshots.lower_bound(report.checkpoint_lsn);
+  }
+
+  bool is_log_requested = false;
+  world_.get_network().set_message_editor([&](const MessageEvent& event) {
+    const bool is_dropped =
+        event.source_host == "backup" && decode_message<ReadPersistedLog>(event.data);
+    is_log_requested |= is_dropped;
+    return is_dropped ? std::vector<Bytes>() : std::vector{Bytes(event.data)};
+  });
+  start_backup();
+  wait_until([&] { return is_log_requested; });
+  world_.get_network().set_message_editor({});
+
+  replica.kill();
+  replica.disk.restore_snapshot(old_disk->second);
+  start_machine(replica);
+  wait_until_operator_is_needed();
+  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
+  expect_successful_backup();
+  const Lsn consistent_lsn = inspect_first_copy().consistent_lsn;
+  EXPECT_FALSE(get_manager().manager->get_failure_log().is_lost(0, consistent_lsn));
 }
 
 TEST_F(BackupTest, FollowsAPrimaryThatHasReplacedAReplica) {
