@@ -504,6 +504,16 @@ Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t of
   const NodePointer node = nodes_.get_node(node_id);
   node->delivery.record_write_request(request.get_caller().pid);
   node->kernel_size.record_locked_request();
+  if (request.get_caller().uid != 0) {
+    // The kernel has cleared only the set-id bits of its cached mode.
+    co_await refresh_attributes(node);
+    if (const uint32_t set_id_bits = get_set_id_bits(node->attributes.mode)) {
+      const fs::AttributeChanges changes = {.permissions = node->attributes.mode & ~set_id_bits};
+      co_await run_update(request, file_system_.set_attributes(node->get_inode(), changes), node);
+      node->attributes.mode &= ~set_id_bits;
+      kernel_cache_.invalidate_attributes(*node);
+    }
+  }
   const uint64_t end_offset = offset + length;
   constexpr off_t kStepBytes = fs::kMaxTransferBytes;
   for (; length > 0; offset += kStepBytes, length -= kStepBytes) {

@@ -120,7 +120,9 @@ def test_the_sticky_bit_protects_a_file_that_is_created_during_a_call(mount_poin
                 (right / "result").unlink()
 
 
-@pytest.mark.parametrize("statement", ["os.write(file, b'x')", "os.ftruncate(file, 1)"])
+@pytest.mark.parametrize(
+    "statement", ["os.write(file, b'x')", "os.ftruncate(file, 1)", "os.posix_fallocate(file, 0, 1)"]
+)
 def test_a_change_clears_the_set_id_bits_of_another_mount(mount_points, statement):
     left, right = mount_points
     with start_user(left) as run_as_user:
