@@ -22,7 +22,7 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
 bool RequestTable::is_caller_killed(const Request& request) {
   // A writeback names the thread that started it, but holds the stores of every process. After its
   // reply, no munmap would wait for them.
-  if (request.required_node_id_ != 0) return false;
+  if (request.required_generation_ != 0) return false;
   // FUSE_INTERRUPT is not enough: the kernel sends it only for the first signal during a request,
   // and not for the close of a descriptor by a process that is already exiting.
   if (request.caller_.pid != 0) return has_fatal_signal(request.caller_.pid);
@@ -71,11 +71,11 @@ void RequestTable::abandon_request(Request& request, int error_number) {
   request.send_error(error_number);
   request.is_abandoned_ = true;
   request.abandoned_index_ = abandoned_count_++;
-  if (!request.updated_node_ids_.empty()) {
+  if (!request.updated_generations_.empty()) {
     abandoned_updates_.push_back(&request);
-  } else if (request.required_node_id_ != 0) {
+  } else if (request.required_generation_ != 0) {
     pending_updates_.insert(&request);
-    pending_update_node_ids_.insert(request.required_node_id_);
+    pending_update_generations_.insert(request.required_generation_);
   }
 }
 
@@ -87,28 +87,28 @@ auto RequestTable::wait_for_next_abandoned_update() {
   return Awaiter{{}, *this};
 }
 
-Task<> RequestTable::begin_update(Request& request, NodeIds node_ids) {
-  const auto shares_node = [&node_ids](const Request* other) {
-    return absl::c_find_first_of(node_ids, other->updated_node_ids_) != node_ids.end();
+Task<> RequestTable::begin_update(Request& request, Generations generations) {
+  const auto shares_node = [&generations](const Request* other) {
+    return absl::c_find_first_of(generations, other->updated_generations_) != generations.end();
   };
   const auto is_cancelled = [&request] {
-    return request.is_abandoned_ && request.required_node_id_ == 0;
+    return request.is_abandoned_ && request.required_generation_ == 0;
   };
   // Required updates get here in order, so a pending one is never earlier than another.
-  const auto has_pending_update = [&](fuse_ino_t node_id) {
-    return request.required_node_id_ == 0 && pending_update_node_ids_.contains(node_id);
+  const auto has_pending_update = [&](uint64_t generation) {
+    return request.required_generation_ == 0 && pending_update_generations_.contains(generation);
   };
   while (!is_cancelled() && (absl::c_any_of(abandoned_updates_, shares_node) ||
-                             absl::c_any_of(node_ids, has_pending_update))) {
+                             absl::c_any_of(generations, has_pending_update))) {
     co_await wait_for_next_abandoned_update();
   }
   if (is_cancelled()) {
     co_return fs::make_errno(EINTR, "the request is abandoned: thread_id={}", request.caller_.pid);
   }
-  request.updated_node_ids_ = std::move(node_ids);
+  request.updated_generations_ = std::move(generations);
   if (request.is_abandoned_) {
     pending_updates_.erase(&request);
-    pending_update_node_ids_.extract(request.required_node_id_);
+    pending_update_generations_.extract(request.required_generation_);
     abandoned_updates_.push_back(&request);
   }
   co_return fs::kDone;

@@ -25,7 +25,8 @@
 namespace minitx::mount {
 
 using fs::Task;
-using NodeIds = absl::InlinedVector<fuse_ino_t, 2>;
+// They identify inodes. A node id does not: it changes when the kernel forgets the inode.
+using Generations = absl::InlinedVector<uint64_t, 2>;
 
 class Request {
  public:
@@ -42,7 +43,7 @@ class Request {
   void allow_interruption() { allows_interruption_ = true; }
   // Lets the update begin even after the request is abandoned. Other updates of the node and
   // unlocks wait for it from then on.
-  void require_update(fuse_ino_t node_id) { required_node_id_ = node_id; }
+  void require_update(uint64_t generation) { required_generation_ = generation; }
   // From now on, the request is abandoned only if its caller is killed.
   void suspend_timeout() { is_timeout_suspended_ = true; }
   // See RequestTable::record_progress.
@@ -84,9 +85,9 @@ class Request {
   fuse_ctx caller_;
   std::function<void(Request&, int)> error_handler_;
   std::function<void()> delay_handler_;
-  NodeIds updated_node_ids_;
+  Generations updated_generations_;
   fuse_ino_t file_node_id_ = 0;
-  fuse_ino_t required_node_id_ = 0;
+  uint64_t required_generation_ = 0;
   std::chrono::steady_clock::time_point arrival_time_ = std::chrono::steady_clock::now();
   std::chrono::steady_clock::time_point progress_time_ = arrival_time_;
   std::optional<std::chrono::steady_clock::time_point> lock_grant_time_;
@@ -121,10 +122,10 @@ class RequestTable {
   void abandon_requests(Duration timeout);
   void abandon_request(Request& request, int error_number);
 
-  // Waits until no abandoned request updates one of `node_ids`, so that its update cannot overwrite
-  // a later one, and records that `request` updates them. Fails if `request` is abandoned
+  // Waits until no abandoned request updates one of `generations`, so that its update cannot
+  // overwrite a later one, and records that `request` updates them. Fails if `request` is abandoned
   // meanwhile.
-  Task<> begin_update(Request& request, NodeIds node_ids);
+  Task<> begin_update(Request& request, Generations generations);
   // Waits for the updates that are abandoned now, but for no later ones. Omits those that arrived
   // before `min_arrival_time`.
   Task<> wait_for_abandoned_updates(std::chrono::steady_clock::time_point min_arrival_time);
@@ -142,7 +143,7 @@ class RequestTable {
   std::vector<const Request*> abandoned_updates_;
   // The abandoned requests whose required update has not begun, and their nodes.
   absl::flat_hash_set<const Request*> pending_updates_;
-  std::multiset<fuse_ino_t> pending_update_node_ids_;
+  std::multiset<uint64_t> pending_update_generations_;
   uint64_t abandoned_count_ = 0;
   std::vector<std::coroutine_handle<>> waiters_;
 };

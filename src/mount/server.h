@@ -310,9 +310,9 @@ class Server {
 template <typename T>
 Task<T> Server::run_update(Request& request, Task<T> update, NodePointer node,
                            NodePointer other_node) {
-  NodeIds node_ids(1, node->id);
-  if (other_node) node_ids.push_back(other_node->id);
-  co_await requests_.begin_update(request, std::move(node_ids));
+  Generations generations(1, node->get_inode().generation);
+  if (other_node) generations.push_back(other_node->get_inode().generation);
+  co_await requests_.begin_update(request, std::move(generations));
   co_return co_await update;
 }
 

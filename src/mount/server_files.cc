@@ -322,7 +322,7 @@ Task<> Server::write_back(Request& request, QueuedWriteback queued) {
       mask,
       node->page_copies.has_stale_page(offset, length) ? std::nullopt : node->page_lease,
       node->page_copies.take_time_change(offset, data, mask)};
-  request.require_update(node->id);
+  request.require_update(node->get_inode().generation);
   request.set_arrival_time(queued.arrival_time);
   ++node->unfinished_writeback_count;
   // After a timeout the kernel may forget the node, and a later fsync must still find it.

@@ -263,8 +263,10 @@ Task<std::optional<fs::Attributes>> Server::open_existing_file(Request& request,
   if (opened.error().number == ESTALE) co_return std::nullopt;
   if (!opened.ok()) co_return opened.error();
   if ((flags & O_TRUNC) == 0) co_return *found;
-  const fs::Result<> truncated =
-      co_await run_update(request, file_system_.truncate(found->inode, 0), parent).capture();
+  Generations generations(1, parent->get_inode().generation);
+  generations.push_back(found->inode.generation);
+  fs::Result<> truncated = co_await requests_.begin_update(request, generations).capture();
+  if (truncated.ok()) truncated = co_await file_system_.truncate(found->inode, 0).capture();
   if (!truncated.ok()) {
     close_in_background(found->inode);
     co_return truncated.error();

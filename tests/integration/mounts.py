@@ -230,7 +230,7 @@ def skip_without_file_handles():
 
 
 @contextlib.contextmanager
-def mount_in_pid_namespace(cluster, root, may_open_handles=True):
+def mount_in_pid_namespace(cluster, root, may_open_handles=True, extra_options=()):
     """Yields an object with the `pid` of the mount."""
     skip_without_file_handles()
     if subprocess.run(["unshare", "--pid", "--fork", "true"]).returncode != 0:
@@ -239,7 +239,7 @@ def mount_in_pid_namespace(cluster, root, may_open_handles=True):
     prefix = ["unshare", "--pid", "--fork", "--kill-child"]
     if not may_open_handles:
         prefix[:0] = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"]
-    options = ["--cluster", cluster.cluster_file, "--timeout", "1000s"]
+    options = ["--cluster", cluster.cluster_file, "--timeout", "1000s", *extra_options]
     with subprocess.Popen([*prefix, MINITX, "fs", "mount", *options, root]) as process:
         try:
             wait_until(lambda: os.path.ismount(root), "the mount")

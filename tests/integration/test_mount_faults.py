@@ -904,3 +904,43 @@ def test_a_delayed_rename_changes_the_times_of_its_directory(start_cluster, tmp_
             assert process.stdout.readline() == "renamed\n"
         later = right.stat()
         assert later.st_mtime_ns > earlier.st_mtime_ns and later.st_ctime_ns > earlier.st_ctime_ns
+
+
+def test_an_abandoned_rename_replaces_no_later_file_at_a_new_path(start_cluster, tmp_path):
+    renaming_script = """
+        import os, sys
+        os.chdir(sys.argv[1])
+        os.stat("old")
+        input("found\\n")
+        os.rename("old", "new")
+    """
+    writing_script = """
+        import pathlib, sys
+        print(pathlib.Path(sys.argv[1]).write_bytes(b"later"))
+    """
+    cluster = start_cluster(node_count=2, replica_count=1)
+    left, right = tmp_path / "left", tmp_path / "right"
+    with (
+        mount_file_system(cluster, left, "--cache-timeout", "1000s", "--client-timeout", "100s"),
+        mount_file_system(cluster, right),
+    ):
+        directory, parent = (make_directory_on_node(right / name, 0) for name in ["a", "parent"])
+        source = make_directory_on_node(right / "source", 1) / "file"
+        os.mknod(source)
+        source.rename(directory / "old")
+        with start_script(renaming_script, left / "a") as renamer, contextlib.ExitStack() as stack:
+            assert renamer.stdout.readline() == "found\n"
+            other = stack.enter_context(open(left / "other", "wb"))
+            with pause_process(cluster.get_primary(1)["pid"]):
+                print(file=renamer.stdin, flush=True)
+                assert_blocked(renamer)
+                wait_until_request_is_read(renamer, other.fileno())
+                renamer.kill()
+                renamer.wait(timeout=30)
+                # The directory gets another kernel inode under its new parent.
+                directory.rename(parent / "a")
+                writer = stack.enter_context(start_script(writing_script, left / "parent/a/new"))
+                assert_blocked(writer)
+            assert writer.stdout.readline() == "5\n"
+        assert os.listdir(parent / "a") == ["new"]
+        assert (parent / "a/new").read_bytes() == b"later"

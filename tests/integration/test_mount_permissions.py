@@ -2,10 +2,17 @@
 
 import contextlib
 import os
+import subprocess
 
 import pytest
 from known_bugs import expect_known_bug
-from mounts import mount_twice, requires_fuse, start_script
+from mounts import (
+    mount_file_system,
+    mount_in_pid_namespace,
+    mount_twice,
+    requires_fuse,
+    start_script,
+)
 
 pytestmark = [
     requires_fuse,
@@ -140,3 +147,20 @@ def test_a_create_that_races_those_of_another_user_opens_a_file(mount_points):
         for _ in range(1000):
             with contextlib.suppress(FileNotFoundError):
                 os.close(os.open(right / "new", os.O_CREAT | os.O_WRONLY))
+
+
+def test_an_untraced_caller_with_cap_fowner_can_set_the_times(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    left, right = tmp_path / "left", tmp_path / "right"
+    command = ["setpriv", f"--reuid={USER_ID}", "--inh-caps=+fowner", "--ambient-caps=+fowner"]
+    command += ["touch", "--no-create", "--date=@5", "file"]
+    with (
+        mount_in_pid_namespace(cluster, left, extra_options=["--allow-other"]),
+        mount_file_system(cluster, right),
+    ):
+        (left / "file").touch()
+        subprocess.run(command, cwd=left, check=True)
+        (right / "file").chmod(0o604)
+        exit_code = subprocess.run(command, cwd=left).returncode
+    with expect_known_bug("NEXT2"):
+        assert exit_code == 0
