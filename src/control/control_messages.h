@@ -16,6 +16,9 @@
 
 namespace minitx {
 
+// The Hello::sender_id of a replica that has tried every manager without reaching a leader.
+inline constexpr uint64_t kLeaderlessSenderId = ~uint64_t{0};
+
 struct Registration {
   static constexpr MessageType kType = 128;
   std::string address;

@@ -124,6 +124,9 @@ class Manager::Implementation final : public StateKeeper::Observer,
     }
     if (hello.purpose != ConnectionPurpose::kAdministration) send_addresses(*connection);
     if (leader_) return leader_->accept_connection(std::move(connection), hello);
+    if (hello.purpose == ConnectionPurpose::kControl && hello.sender_id == kLeaderlessSenderId) {
+      keeper_.request_takeover();
+    }
     if (const Status& error = keeper_.get_store_error();
         !error.ok() && hello.purpose == ConnectionPurpose::kAdministration) {
       return send_refusal(*connection,
@@ -167,6 +170,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
     if (!check_own_address()) return;
     spdlog::info("the manager leads: address={} failure_epoch={}", address_,
                  get_stored_state().failure_log.get_epoch());
+    leadership_start_time_ = scheduler_.get_time();
     leader_ = std::make_unique<Leader>(address_, pid_, options_, scheduler_, keeper_,
                                        get_consensus(), acceptor_);
     if (get_consensus() && get_consensus()->get_list().addresses.size() == 1) {
@@ -196,6 +200,11 @@ class Manager::Implementation final : public StateKeeper::Observer,
     check_own_address();
   }
 
+  bool is_isolated() const override {
+    return leader_ && !leader_->get_replicas().has_attached_majority() &&
+           scheduler_.get_time() - leadership_start_time_ >= options_.min_leadership_duration;
+  }
+
   void handle_fatal_error(Status error) override {
     keeper_.stop();
     fatal_error_timer_.defer([this, error = std::move(error)] {
@@ -218,6 +227,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
   StateKeeper keeper_;
   WatcherSet watchers_;
   std::unique_ptr<Leader> leader_;
+  TimePoint leadership_start_time_;
   std::optional<ReplacementDetector> replacement_detector_;
   HelloAcceptor acceptor_;
   PeerRelay relay_{network_};

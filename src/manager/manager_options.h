@@ -45,6 +45,8 @@ struct ManagerOptions {
   // takes over after it has seen no write for leader_timeout.
   Duration leader_renewal_interval = 250ms;
   Duration leader_timeout = 1500ms;
+  // On etcd, a standby may take over from an isolated leader once that has led this long.
+  Duration min_leadership_duration = 10s;
 };
 
 }  // namespace minitx

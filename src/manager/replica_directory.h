@@ -32,6 +32,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool is_attached(NodeId node_id, size_t replica_index) const {
     return attached_sessions_.contains({node_id, replica_index});
   }
+  bool has_attached_majority() const { return 2 * attached_sessions_.size() > replica_count_; }
   // Fails with kUnavailable, after merging the rest, if a node is not in the stored membership.
   Status merge_evidence(const StoreEvidence& evidence);
   OldDiskDetector& get_old_disk_detector() { return detector_; }

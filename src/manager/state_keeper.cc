@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace minitx {
+namespace {
+
+// Only on etcd, and no part of ClusterState. Its value is not empty while the leader is isolated.
+constexpr char kIsolatedKey[] = "isolated";
+
+}  // namespace
 
 StateKeeper::StateKeeper(const ClusterConfig& config, const ManagerOptions& options,
                          Scheduler& scheduler, StateStore& store, Observer& observer)
@@ -43,6 +49,7 @@ void StateKeeper::watch_leader() {
   store_.load_version([this](StatusOr<uint64_t> version) {
     if (!version.ok()) return retry_after_error(version.status());
     store_error_ = {};
+    const bool is_takeover_requested = std::exchange(is_takeover_requested_, false);
     if (*version != version_) {
       version_ = *version;
       version_time_ = scheduler_.get_time();
@@ -50,6 +57,15 @@ void StateKeeper::watch_leader() {
     if (version_ == 0 || scheduler_.get_time() - version_time_ >= options_.leader_timeout) {
       return load_state();
     }
+    if (is_takeover_requested) return replace_isolated_leader();
+    timer_.start_after(options_.leader_renewal_interval, [this] { watch_leader(); });
+  });
+}
+
+void StateKeeper::replace_isolated_leader() {
+  store_.load([this](StatusOr<StoredState> stored) {
+    if (!stored.ok()) return retry_after_error(stored.status());
+    if (!stored->values[kIsolatedKey].empty()) return handle_loaded_state(*stored);
     timer_.start_after(options_.leader_renewal_interval, [this] { watch_leader(); });
   });
 }
@@ -81,6 +97,7 @@ void StateKeeper::retry_after_error(const Status& error) {
   if (!config_.etcd_endpoints.empty() && error.code() != StatusCode::kFailedPrecondition) {
     store_error_ = error;
   }
+  has_seen_other_writer_ |= is_leader_ && error.code() == StatusCode::kFailedPrecondition;
   drop_leadership();
   timer_.start_after(options_.leader_renewal_interval, [this] { start(); });
 }
@@ -105,6 +122,13 @@ void StateKeeper::start_write() {
   write_tasks_ = std::exchange(waiting_tasks_, {});
   change_ = compute_change(stored_state_, state_);
   operations_ = encode_change(config_.cluster_id, stored_state_, state_);
+  if (!config_.etcd_endpoints.empty()) {
+    const bool is_isolated = is_leader_ && observer_.is_isolated();
+    // The write that wins the leadership clears the value of the previous leader.
+    if (std::exchange(was_isolated_, is_isolated) != is_isolated || !is_leader_) {
+      operations_.push_back({{kIsolatedKey, is_isolated ? "1" : ""}});
+    }
+  }
   run_next_operation();
 }
 

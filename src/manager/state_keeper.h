@@ -24,6 +24,8 @@ class StateKeeper {
     virtual void handle_leadership_loss() = 0;
     virtual void handle_stored_change(const StateChange& change) = 0;
     virtual void handle_fatal_error(Status error) = 0;
+    // Returns whether so few replicas reach this leader that a standby may take over.
+    virtual bool is_isolated() const = 0;
   };
 
   // The references must outlive the keeper.
@@ -35,6 +37,8 @@ class StateKeeper {
   void restart();
   // Makes no further call to the observer or the store.
   void stop();
+  // On etcd, makes a standby take over at its next poll if the leader reports itself as isolated.
+  void request_takeover() { is_takeover_requested_ = true; }
   // Returns the error of the last operation on etcd, unless that only lost a compare-and-swap.
   const Status& get_store_error() const { return store_error_; }
 
@@ -50,6 +54,7 @@ class StateKeeper {
 
  private:
   void watch_leader();
+  void replace_isolated_leader();
   void load_state();
   void handle_loaded_state(const StoredState& stored);
   void retry_after_error(const Status& error);
@@ -59,7 +64,8 @@ class StateKeeper {
   void finish_write();
   void drop_leadership();
   bool polls_store() const {
-    return !config_.etcd_endpoints.empty() && config_.managers.size() > 1;
+    return !config_.etcd_endpoints.empty() &&
+           (config_.managers.size() > 1 || has_seen_other_writer_);
   }
 
   const ClusterConfig& config_;
@@ -71,6 +77,11 @@ class StateKeeper {
 
   bool is_stopped_ = false;
   bool is_leader_ = false;
+  bool is_takeover_requested_ = false;
+  // The leader's last write reported it as isolated.
+  bool was_isolated_ = false;
+  // config_ may be from before `add-managers`, or from before the only manager's replacement.
+  bool has_seen_other_writer_ = false;
   Status store_error_;
   uint64_t version_ = 0;
   // When version_ was first seen.

@@ -42,6 +42,8 @@ class ManagerLink {
   // Returns whether a registered connection has closed, and since then neither another attempt to
   // that manager has failed, nor any attempt has timed out.
   bool is_reconnecting() const { return reconnect_index_.has_value(); }
+  // Returns whether every manager has been tried without a registration.
+  bool has_tried_all_managers() const { return retry_count_ >= addresses_.size(); }
   // Leaves out the managers whose last connection ended unanswered. A standby's refusal is an
   // answer.
   size_t get_reachable_count() const { return addresses_.size() - silent_indexes_.size(); }

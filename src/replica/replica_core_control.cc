@@ -39,6 +39,7 @@ void ReplicaCore::send_registration(MessageChannel& channel, std::optional<size_
   merge_logged_failures();
   Hello hello =
       create_hello(target_index ? ConnectionPurpose::kRelayedControl : ConnectionPurpose::kControl);
+  if (manager_.has_tried_all_managers()) hello.sender_id = kLeaderlessSenderId;
   if (target_index) hello.sender_id = *target_index;
   channel.send(hello);
   channel.send(Registration{address_,

@@ -12,7 +12,7 @@ import time
 
 import minitx
 import pytest
-from local_cluster import kill_process, run_minitx, wait_until
+from local_cluster import MINITX, kill_process, run_in_background, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 
 TIMEOUT_SECONDS = 60
@@ -285,6 +285,31 @@ def test_a_host_without_access_to_etcd_restores(start_cluster, allocate_cluster,
                "--for-restore")
     result = target.run("restore", "--from", source.directory / "backup", check=False)
     assert result.returncode == 0 and "warning: cannot check" in result.stderr
+
+
+@pytest.mark.parametrize("is_only_manager", [False, True])
+def test_a_standby_replaces_a_leader_that_no_replica_reaches(allocate_cluster, hosts, etcd_members,
+                                                             is_only_manager):
+    cluster = start_on_hosts(allocate_cluster(), hosts, "--etcd", f"http://{hosts[0]}:7379",
+                             "--manager-hosts", hosts[0])
+    old_text = cluster.cluster_file.read_text()
+    cluster.run("add-managers")
+    address = cluster.get_status()["managers"][0]["address"]
+    for index in range(3):
+        cluster.stop("--manager", index, "--kill")
+    # This manager reaches etcd, but listens at an address that no replica knows.
+    isolated_file = cluster.directory / "isolated.toml"
+    isolated_address = address.replace(hosts[0], hosts[0].rpartition(".")[0] + ".9")
+    text = old_text if is_only_manager else cluster.cluster_file.read_text()
+    isolated_file.write_text(text.replace(address, isolated_address))
+    with run_in_background(MINITX, "manager", "--manager", 0, "--cluster", isolated_file):
+        wait_until(lambda: f"leader {isolated_address}" in
+                   run_minitx("status", "--cluster", isolated_file).stdout, "the isolated leader")
+        with run_in_background(MINITX, "manager", "--manager", 1,
+                               "--cluster", cluster.cluster_file):
+            wait_for_leader_pid(cluster)
+            cluster.stop("--node", 0, "--replica", 0, "--kill")
+            cluster.run("write", 0, 0, "x", "--timeout", f"{TIMEOUT_SECONDS}s")
 
 
 def test_a_paused_leader_returns_as_a_standby(cluster, counter):
