@@ -96,6 +96,9 @@ void derive_node_status(NodeStatus& node) {
   if (!node.is_available) {
     node.wait_reason = is_serving ? "the primary lacks a majority"
                                   : "no primary, and no manager is running to elect one";
+  } else if (find_primary(node)->is_commit_stalled) {
+    node.is_available = false;
+    node.wait_reason = kCommitStallReason;
   }
 }
 

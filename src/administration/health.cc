@@ -103,6 +103,7 @@ Problem describe_unavailable_node(NodeId node_id, const NodeStatus& node) {
                   [](const ReplicaStatus& replica) { return replica.role == ReplicaRole::kDown; });
   std::string next_step =
       has_down_replica ? "start its stopped replicas with `minitx up`" : "wait for the election";
+  if (node.wait_reason == kCommitStallReason) next_step = "check the disks of its replicas";
   if (node.needs_operator) {
     next_step = fmt::format(
         "bring back the missing replica or its disk; if that is impossible, `minitx force-recovery "

@@ -52,10 +52,13 @@ struct GetClusterStatus {
 // Starts the Refusal of a manager that does not lead, if its last request to etcd has failed.
 inline constexpr char kEtcdFailurePrefix[] = "the manager cannot use etcd: ";
 
+// The wait_reason of a node whose primary reports is_commit_stalled.
+inline constexpr char kCommitStallReason[] = "updates wait for a stalled disk";
+
 struct NodeStatus {
   NodeConfig config;
   Ballot ballot = 0;
-  // A primary serves, and it and a majority of the replicas are current.
+  // A primary serves without a commit stall, and it and a majority of the replicas are current.
   bool is_available = false;
   // Why the node is unavailable, with the missing replicas' addresses; otherwise empty.
   std::string wait_reason;

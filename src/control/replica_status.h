@@ -54,6 +54,9 @@ struct ReplicaStatus {
   // The replica is copying the checkpoint, or its log is far behind the primary's.
   bool is_catching_up = false;
   bool is_disk_full = false;
+  // Only of a serving primary: its stalled disk blocks updates, or a record has waited for the
+  // disks of a majority as long as a client's default timeout.
+  bool is_commit_stalled = false;
   // The replica is stopping, catching up or loading its image, or its disk is full or stalled.
   bool declines_promotion = false;
   // The replica keeps its role until it receives ExitPermission.
@@ -83,10 +86,10 @@ struct ReplicaStatus {
   std::vector<HistogramStatistic> histograms;
   ContentionReport contention;
   MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact, is_blank,
-                is_catching_up, is_disk_full, declines_promotion, is_stopping, is_handing_over,
-                may_reconnect, last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes,
-                copy_total_bytes, problem, connected_follower_count, lock_count, statistics,
-                histograms, contention)
+                is_catching_up, is_disk_full, is_commit_stalled, declines_promotion, is_stopping,
+                is_handing_over, may_reconnect, last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn,
+                copied_bytes, copy_total_bytes, problem, connected_follower_count, lock_count,
+                statistics, histograms, contention)
 };
 
 // Returns whether the replica counts toward a quorum.

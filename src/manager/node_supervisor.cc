@@ -782,6 +782,11 @@ NodeStatus NodeSupervisor::get_status() const {
       std::count_if(status.replicas.begin(), status.replicas.end(), is_following);
   status.is_available = is_serving && is_current(status.replicas[*primary_index]) &&
                         follower_count + 1 >= get_majority_count(replicas_.size());
+  if (status.is_available && status.replicas[*primary_index].is_commit_stalled) {
+    status.is_available = false;
+    status.wait_reason = kCommitStallReason;
+    return status;
+  }
   if (status.is_available) return status;
 
   if (is_serving) {

@@ -12,6 +12,9 @@
 namespace minitx {
 namespace {
 
+// The default timeout of a minitransaction.
+constexpr Duration kMaxDurabilityLag = 10s;
+
 // Returns the last record of `log` that does not start a ballot, or 0.
 Lsn find_end_lsn(const Log& log) {
   const std::vector<Lsn>& ends = log.get_ballot_ends();
@@ -293,6 +296,10 @@ Report ReplicaCore::create_report() {
   status.is_catching_up = follower_.is_catching_up();
   status.is_disk_full =
       copy_.get_storage().get_write_status().code() == StatusCode::kResourceExhausted;
+  status.is_commit_stalled =
+      participant_ &&
+      ((!copy_.is_disk_healthy() && !copy_.get_storage().get_write_status().ok()) ||
+       scheduler_.get_time() - primary_->get_oldest_unpersisted_time() >= kMaxDurabilityLag);
   // A load postpones the failback. In an election, a partial image is better than one on disk.
   const bool awaits_load = follower_.has_primary() && copy_.is_loading_image();
   status.is_stopping = is_stopping_;

@@ -236,7 +236,27 @@ TEST_F(ElectionLivenessTest, StatusShowsAStalledPrimaryThatCannotHandOver) {
   const bool is_committed = execute(Minitransaction().add(0, 0, 1), {.timeout = 5s}).committed;
   const NodeStatus node = get_node_status();
   EXPECT_TRUE(node.replicas[1].problem.ends_with("the other followers"));
-  EXPECT_KNOWN_BUG("BUF3", EXPECT_EQ(node.is_available, is_committed));
+  EXPECT_EQ(node.is_available, is_committed);
+  EXPECT_FALSE(node.needs_operator);
+}
+
+TEST_F(ElectionLivenessTest, NodeWithAStalledPrimaryIsAvailableWhileItCommits) {
+  start_cluster(3);
+  partition_machines(get_replica(1), get_replica(2));
+  get_replica(0).disk.stall_for(kTimeout);
+  increment_counter();
+  world_.run_for(11s);
+  increment_counter();
+  ASSERT_TRUE(get_replica(0).get_status().is_serving);
+  EXPECT_TRUE(get_node_status().is_available);
+}
+
+TEST_F(ElectionLivenessTest, NodeIsUnavailableWhileTheDisksOfAllFollowersStall) {
+  start_cluster(3);
+  for (const size_t index : {1, 2}) get_replica(index).disk.stall_for(15s);
+  ASSERT_FALSE(execute(Minitransaction().add(0, 0, 1), {.timeout = 12s}).committed);
+  EXPECT_FALSE(get_node_status().is_available);
+  wait_until_healthy();
 }
 
 TEST_F(ElectionLivenessTest, FailbackOverABrokenLinkFromAStalledDiskStopsNoNode) {
