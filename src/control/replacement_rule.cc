@@ -33,7 +33,8 @@ Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas
                       "the only replica of node {} is running; stop it and copy its directory",
                       node_id);
   }
-  if (is_running && !replaced.is_intact) return {};
+  // A voter is not intact while it truncates its log, but keeps its persisted records.
+  if (replaced.role == ReplicaRole::kRecovering && !replaced.is_intact) return {};
 
   size_t copy_count = 0;
   size_t current_count = 0;

@@ -55,6 +55,25 @@ TEST_F(QuorumRuleTest, ReplacementWithoutARemainingMajorityNeedsTheOverride) {
   EXPECT_TRUE(execute_request(request).ok());
 }
 
+TEST_F(QuorumRuleTest, VoterThatTruncatesItsLogIsNotReplacedWithoutAMajority) {
+  start_cluster(3);
+  increment_counter();
+  TestMachine& deposed = get_replica(0);
+  isolate_machine(deposed);
+  SimulatedNetwork& network = world_.get_network();
+  network.unblock_link(client_process_.get_host_name(), deposed.address);
+  execute(Minitransaction().add(0, 0, 1));
+  increment_counter();
+  get_replica(get_replica(1).get_status().is_serving ? 2 : 1).kill();
+  network.heal_partitions();
+  wait_until([&] { return !deposed.get_status().is_intact; });
+  deposed.disk.set_stalled(true);
+  world_.run_for(2s);
+  ASSERT_TRUE(is_voter(get_node_status().replicas[0]));
+  ASSERT_FALSE(get_node_status().replicas[0].is_intact);
+  EXPECT_EQ(execute_request(make_replacement(0)).code(), StatusCode::kFailedPrecondition);
+}
+
 TEST_F(QuorumRuleTest, ReplacementIsRetriedWhileAVoterJoinsANewPrimary) {
   start_cluster(3);
   get_replica(0).kill();
