@@ -118,20 +118,23 @@ void OutcomeTable::remove_outcome(const AttemptId& attempt_id) {
   const std::optional<Outcome> outcome = find_peer_outcome(attempt_id);
   if (!outcome) return;
   for (const VoteSummary& vote : outcome->votes) {
-    remove_pending_votes(vote.node_id,
+    remove_pending_votes(vote.node_id, vote.lsn,
                          [&](const PendingVote& other) { return other.attempt_id == attempt_id; });
   }
 }
 
 void OutcomeTable::apply_peer_progress(NodeId node_id, const PeerProgress& progress) {
-  remove_pending_votes(node_id,
+  remove_pending_votes(node_id, /*min_lsn=*/0,
                        [&](const PendingVote& vote) { return progress.is_resolved(vote.lsn); });
 }
 
-void OutcomeTable::remove_pending_votes(NodeId node_id,
+void OutcomeTable::remove_pending_votes(NodeId node_id, Lsn min_lsn,
                                         absl::FunctionRef<bool(const PendingVote&)> is_selected) {
   if (node_id >= pending_votes_.size()) return;
-  std::erase_if(pending_votes_[node_id], [&](const PendingVote& vote) {
+  std::vector<PendingVote>& votes = pending_votes_[node_id];
+  // A rollback removes the latest commit first, so few votes follow `min_lsn`.
+  const auto begin = std::ranges::lower_bound(votes, min_lsn, {}, &PendingVote::lsn);
+  const auto end = std::remove_if(begin, votes.end(), [&](const PendingVote& vote) {
     if (!is_selected(vote)) return false;
     PeerOutcome& outcome = peer_outcomes_.at(vote.attempt_id);
     --outcome.pending_vote_count;
@@ -139,6 +142,7 @@ void OutcomeTable::remove_pending_votes(NodeId node_id,
     remove_unawaited_outcome(vote.attempt_id, outcome);
     return true;
   });
+  votes.erase(end, votes.end());
 }
 
 std::optional<Outcome> OutcomeTable::find_client_outcome(const AttemptId& attempt_id) const {

@@ -94,7 +94,7 @@ class OutcomeTable {
   void remove_unawaited_outcome(const AttemptId& attempt_id, const PeerOutcome& outcome);
   void add_pending_vote(const PendingVote& vote, PeerOutcome& outcome);
   // Also removes each outcome that then waits for no vote.
-  void remove_pending_votes(NodeId node_id,
+  void remove_pending_votes(NodeId node_id, Lsn min_lsn,
                             absl::FunctionRef<bool(const PendingVote&)> is_selected);
 
   const NodeId node_id_;
