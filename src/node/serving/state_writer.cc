@@ -16,6 +16,7 @@ constexpr Duration kNoticeTimeout = 500ms;
 }  // namespace
 
 void StateWriter::log_vote(Request& request) {
+  if (has_unlogged_retirement_) log_watermarks();
   request.vote_lsn = context_.log.get_last_lsn() + 1;
   context_.get_durability().merge_point(context_.make_local_point(request.vote_lsn),
                                         request.vector);
@@ -25,6 +26,7 @@ void StateWriter::log_vote(Request& request) {
 }
 
 void StateWriter::commit_request(Request& request, std::vector<VoteSummary> votes) {
+  if (has_unlogged_retirement_) log_watermarks();
   const DurabilityTable& durability = context_.get_durability();
   if (!request.is_distributed()) {
     durability.merge_point(context_.make_local_point(context_.log.get_last_lsn() + 1),
@@ -113,8 +115,11 @@ void StateWriter::undo_lost_commits() {
 }
 
 bool StateWriter::record_persisted_lsn(NodeId node_id, Lsn lsn) {
+  const SpeculativeCommits& commits = context_.state.get_speculative_commits();
+  const size_t commit_count = commits.get_commit_count();
   if (!context_.state.advance_persisted_lsn(node_id, lsn)) return false;
   if (node_id != context_.node_id) {
+    has_unlogged_retirement_ |= commits.get_commit_count() < commit_count;
     schedule_watermark(node_id, lsn);
     return true;
   }
@@ -130,6 +135,8 @@ void StateWriter::log_known_watermarks() {
   const auto& lsns = context_.get_durability().get_persisted_lsns();
   for (NodeId node_id = 0; node_id < lsns.size(); ++node_id) {
     if (node_id != context_.node_id && get_lsn_index(lsns[node_id]) != 0) {
+      // An earlier term of this process may have retired a commit.
+      has_unlogged_retirement_ = true;
       schedule_watermark(node_id, lsns[node_id]);
     }
   }
@@ -143,6 +150,8 @@ void StateWriter::schedule_watermark(NodeId node_id, Lsn lsn) {
 }
 
 void StateWriter::log_watermarks() {
+  has_unlogged_retirement_ = false;
+  if (unlogged_watermarks_.empty()) return;
   WatermarksRecord record;
   for (const auto& [node_id, lsn] : unlogged_watermarks_) record.points.push_back({node_id, lsn});
   unlogged_watermarks_.clear();
