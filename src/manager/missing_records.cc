@@ -61,7 +61,8 @@ bool has_missing_records(const FailureLog& failure_log, NodeId node_id, const Re
     check_record(entry.end_lsn, entry.term_id);
     check_record(make_lsn(entry.ballot, 0), entry.term_id);
   }
-  return has_missing_record;
+  // A reuse proves a revert, which may have removed every witness of a revocation.
+  return has_missing_record || has_unaccepted_reuse(failure_log, node_id);
 }
 
 }  // namespace minitx

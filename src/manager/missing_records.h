@@ -13,7 +13,8 @@ namespace minitx {
 using WitnessedLsnMap = std::map<std::pair<Ballot, uint64_t>, Lsn>;
 
 // Returns whether the log of `report` lacks a persisted record whose loss no operator has accepted.
-// Records that another history wrote from a reused ballot on do not count (S16).
+// Records that another history wrote from a reused ballot on count only until the reuse
+// is accepted (S16).
 bool has_missing_records(const FailureLog& failure_log, NodeId node_id, const Report& report,
                          const WitnessedLsnMap& witnessed_lsns);
 

@@ -50,6 +50,35 @@ class ReturningDisksTest : public TestCluster {
     world_.run_for(3s);
   }
 
+  void connect_client() {
+    ASSERT_TRUE(execute(Minitransaction().add(0, 8, 1).add(1, 8, 1)).committed);
+    world_.run_for(10s);
+  }
+
+  // Both nodes vote. They do not reach each other, and the client lacks the vote of node 1.
+  void start_blocked_update() {
+    SimulatedNetwork& network = world_.get_network();
+    for (size_t index = 0; index < 9; ++index) {
+      network.partition_hosts(get_replica(index / 3).address, get_replica(index % 3, 1).address);
+    }
+    network.block_link(get_replica(0, 1).address, client_process_.get_host_name());
+    coordinator_->execute(
+        session_id_, Minitransaction().add(0, 0, 1).add(1, 0, 1), {.timeout = 1s},
+        [this](TransactionResult result) { blocked_result_ = std::move(result); });
+    world_.run_for(100ms);
+    network.block_link(client_process_.get_host_name(), get_replica(0, 1).address);
+  }
+
+  // Returns the disks from before the revocation on node 0, whose LSN the manager has stored.
+  Snapshots revoke_update() {
+    connect_client();
+    start_blocked_update();
+    Snapshots disks = take_snapshots();
+    world_.run_for(5s);
+    EXPECT_EQ(blocked_result_.status.code(), StatusCode::kAborted);
+    return disks;
+  }
+
   void force_waiting_nodes() {
     ASSERT_TRUE(get_node_status(0).needs_operator);
     for (const NodeId node_id : {0, 1}) {
@@ -72,6 +101,8 @@ class ReturningDisksTest : public TestCluster {
     EXPECT_EQ(read_counter(1), counter);
     return counter;
   }
+
+  TransactionResult blocked_result_;
 };
 
 // Two histories start from one snapshot. The parameters: whether the cluster kept running after the
@@ -98,19 +129,6 @@ class ReusedBallotTest : public ReturningDisksTest,
     }
     return histories;
   }
-
-  static bool has_several_reused_ballots() {
-    return std::get<1>(GetParam()) > 1 && std::get<2>(GetParam()) > 1;
-  }
-
-  void expect_kept_update(bool is_known_bug) {
-    const uint64_t counter = read_equal_counters();
-    if (is_known_bug) {
-      EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
-    } else {
-      EXPECT_EQ(counter, 1);
-    }
-  }
 };
 
 TEST_P(ReusedBallotTest, ManagerOfTheOtherHistoryAbortsNoDurableUpdate) {
@@ -120,7 +138,8 @@ TEST_P(ReusedBallotTest, ManagerOfTheOtherHistoryAbortsNoDurableUpdate) {
   // The manager then reads its persisted LSN together with the entries of both histories.
   start_on_snapshots(crash_cluster());
   force_waiting_nodes();
-  expect_kept_update(has_several_reused_ballots());
+  const uint64_t counter = read_equal_counters();
+  EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
 }
 
 TEST_P(ReusedBallotTest, HostOfTheOtherHistoryAbortsNoDurableUpdate) {
@@ -128,7 +147,8 @@ TEST_P(ReusedBallotTest, HostOfTheOtherHistoryAbortsNoDurableUpdate) {
   for (const size_t index : {2, 5}) disks[index] = other_disks[index];
   start_on_snapshots(disks);
   force_waiting_nodes();
-  expect_kept_update(std::get<0>(GetParam()) || has_several_reused_ballots());
+  const uint64_t counter = read_equal_counters();
+  EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
 }
 
 TEST_P(ReusedBallotTest, WitnessOfTheSameHistoryAbortsTheOpenVotes) {
@@ -144,6 +164,20 @@ TEST_P(ReusedBallotTest, WitnessOfTheSameHistoryAbortsTheOpenVotes) {
   ASSERT_THAT(get_node_status().wait_reason, testing::HasSubstr("reused_ballot"));
   force_waiting_nodes();
   EXPECT_TRUE(aborts_open_votes(ballot));
+}
+
+// The servers have the same evidence as in ManagerOfTheOtherHistoryAbortsNoDurableUpdate.
+TEST_P(ReusedBallotTest, RevokedUpdateWithoutAWitnessDoesNotCommit) {
+  const auto [old_disks, other_disks] = create_histories(/*kept_index=*/0);
+  start_on_snapshots(old_disks);
+  const uint64_t counter = read_equal_counters();
+  Snapshots disks = revoke_update();
+  crash_cluster();
+  disks[0] = other_disks[0];
+  world_.get_network().heal_partitions();
+  start_on_snapshots(disks);
+  force_waiting_nodes();
+  EXPECT_EQ(read_equal_counters(), counter);
 }
 
 INSTANTIATE_TEST_SUITE_P(, ReusedBallotTest,
@@ -166,6 +200,36 @@ TEST_F(ReturningDisksTest, LossInAnEarlierBallotAbortsOnlyTheVotesOfThatBallot) 
   EXPECT_TRUE(aborts_open_votes(ballot));
 }
 
+// The servers have the same evidence as in the previous test, but the client has an abort.
+TEST_F(ReturningDisksTest, RevokedVoteAfterAnEarlierLossDoesNotCommit) {
+  const Snapshots old_disks = take_snapshots();
+  write_witnessed_updates();
+  const Snapshots lost_disks = crash_cluster();
+  start_on_snapshots(old_disks);
+  Snapshots disks = revoke_update();
+  crash_cluster();
+  disks[0] = lost_disks[0];
+  world_.get_network().heal_partitions();
+  start_on_snapshots(disks);
+  force_waiting_nodes();
+  EXPECT_EQ(read_equal_counters(), 0);
+}
+
+TEST_F(ReturningDisksTest, RevokedVoteOfAnEarlierBallotDoesNotCommit) {
+  const Snapshots old_disks = revoke_update();
+  const Snapshots lost_disks = crash_cluster();
+  start_on_snapshots(old_disks);
+  for (const NodeId node_id : {0, 1}) {
+    ASSERT_TRUE(execute(Minitransaction().add(node_id, 8, 1)).committed);
+  }
+  Snapshots disks = crash_cluster();
+  disks[0] = lost_disks[0];
+  world_.get_network().heal_partitions();
+  start_on_snapshots(disks);
+  force_waiting_nodes();
+  EXPECT_EQ(read_equal_counters(), 0);
+}
+
 TEST_F(ReturningDisksTest, LaterBallotOfOldDisksAbortsNoUpdateOnTheCurrentDisks) {
   const Snapshots old_disks = take_snapshots();
   update_both_nodes();
@@ -177,6 +241,57 @@ TEST_F(ReturningDisksTest, LaterBallotOfOldDisksAbortsNoUpdateOnTheCurrentDisks)
   const uint64_t counter = read_equal_counters();
   EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
 }
+
+// The servers have the same evidence as in the previous test, but the client has an abort.
+TEST_F(ReturningDisksTest, UpdateThatALaterBallotOfOldDisksAbortedDoesNotCommit) {
+  connect_client();
+  const Snapshots old_disks = take_snapshots();
+  world_.get_network().block_link(get_replica(0).address, client_process_.get_host_name());
+  start_blocked_update();
+  for (TestMachine& machine : machines_) machine.kill();
+  Snapshots disks = take_snapshots();
+  wait_until([&] { return blocked_result_.status.code() == StatusCode::kOutcomeUnknown; });
+  world_.get_network().get_options().reset_after_partition_probability = 1;
+  world_.get_network().heal_partitions();
+  start_on_snapshots(old_disks);
+  coordinator_->get_outcome(
+      session_id_, blocked_result_.transaction_id, kTimeout,
+      [this](TransactionResult result) { blocked_result_ = std::move(result); });
+  wait_until([&] { return blocked_result_.status.code() == StatusCode::kAborted; });
+  disks[0] = crash_cluster()[0];
+  start_on_snapshots(disks);
+  force_waiting_nodes();
+  EXPECT_EQ(read_equal_counters(), 0);
+}
+
+// The parameter is the time in ms between an update of both nodes and its overwrite on node 1.
+class UnloggedWatermarkTest : public ReturningDisksTest, public testing::WithParamInterface<int> {};
+
+TEST_P(UnloggedWatermarkTest, OldDisksOfAnotherNodeUndoNoDurableOverwrite) {
+  write_witnessed_updates();
+  const Snapshots old_disks = take_snapshots();
+  get_manager().kill();
+  const Bytes first_value = encode(uint64_t{100});
+  const Bytes second_value = encode(uint64_t{200});
+  ASSERT_TRUE(
+      execute(Minitransaction().add(0, 0, 1).write(1, 0, first_value), {Acknowledgment::kEarly})
+          .committed);
+  world_.run_for(GetParam() * 1ms);
+  ASSERT_TRUE(execute(Minitransaction().write(1, 0, second_value)).committed);
+  Snapshots disks = crash_cluster();
+  for (const size_t index : {1, 2, 3}) disks[index] = old_disks[index];
+  start_on_snapshots(disks);
+  const uint64_t counter = read_counter(1);
+  if (GetParam() == 0) {
+    // Node 1 has logged the overwrite before it received the watermark, so no witness is left.
+    EXPECT_KNOWN_BUG("KB7(a)", EXPECT_EQ(counter, 200));
+  } else {
+    EXPECT_EQ(counter, 200);
+    EXPECT_TRUE(get_node_status(0).needs_operator);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnloggedWatermarkTest, testing::Values(0, 1, 5, 10, 30));
 
 }  // namespace
 }  // namespace minitx
