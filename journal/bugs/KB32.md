@@ -32,3 +32,5 @@ Reading the code then found a third. A failure entry with a ballot above the las
 The failure log now rejects the entry (`MalformedBallotTest`).
 
 Another 33 minutes each without the tolerance found nothing, in over 31,000 inputs of `reply`, 17,000 of `server_message` and 890,000 of `node_state`.
+Nor did a further 57,930, 27,244 and 997,410 inputs, in 30, 30 and 20 minutes, so there is no input for an expected failure. The only abort was in the `node_state` fuzzer itself,
+which edited a record that it had emptied; that is fixed.

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "control/peer_relay.h"
+#include "unit/known_bugs.h"
+#include "unit/runtime/runtime_fixture.h"
 
 namespace minitx {
 namespace {
@@ -80,6 +82,50 @@ TEST(RelayBackpressureTest, BacklogPausesTheServerEarlierIfMemoryIsLow) {
   EXPECT_FALSE(network.last_connection->is_input_paused);
   network.last_connection->handler->handle_message(Bytes(kSendBacklogBytes, 'x'));
   EXPECT_TRUE(network.last_connection->is_input_paused);
+}
+
+using RelayMemoryTest = EchoTest;
+
+TEST_F(RelayMemoryTest, OneLargeReplyPerClientClosesNoRoute) {
+  constexpr size_t kClientCount = 4;
+  constexpr size_t kReplyBytes = 30'000'000;
+  on_server_message_ = [](Endpoint& endpoint, ByteView message) {
+    if (!message.empty()) endpoint.send_message(Bytes(kReplyBytes, 'x'));
+  };
+  start_server({});
+  NetworkOptions options;
+  options.limits.max_buffer_bytes = size_t{64} << 20;
+  const auto relay_network = unwrap(create_tcp_network(*loop_, options));
+  PeerRelay relay(*relay_network);
+  const std::string relay_address = reserve_address();
+  const auto listener = unwrap(relay_network->listen(relay_address, [&](auto connection) {
+    relay.accept_connection(std::move(connection), Hello{}, address_);
+  }));
+  std::vector<FileDescriptor> sockets(kClientCount);
+  for (FileDescriptor& socket : sockets) {
+    socket = connect_raw_socket(relay_address);
+    const int receive_bytes = 128 << 10;
+    ASSERT_EQ(
+        setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &receive_bytes, sizeof(receive_bytes)), 0);
+    // A first message, here an empty one, ends the handshake timeout.
+    send_raw_bytes(socket, Bytes(sizeof(uint32_t), 0));
+  }
+
+  // The clients read in every pass, but more slowly than the relay does.
+  Bytes buffer(4096, 0);
+  size_t received_bytes = 0;
+  const auto has_closed_route = [this] {
+    return std::ranges::any_of(accepted_, &Endpoint::is_closed);
+  };
+  ASSERT_TRUE(wait_until([&] {
+    for (const FileDescriptor& socket : sockets) {
+      received_bytes +=
+          std::max<ssize_t>(recv(socket.get(), buffer.data(), buffer.size(), MSG_DONTWAIT), 0);
+    }
+    loop_->wake();
+    return has_closed_route() || received_bytes >= kClientCount * kReplyBytes;
+  }));
+  EXPECT_KNOWN_BUG("PASS3", EXPECT_FALSE(has_closed_route()));
 }
 
 }  // namespace
