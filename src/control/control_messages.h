@@ -71,7 +71,9 @@ struct CurrentBallot {
   // The highest Report::heartbeat_lsn that the receiver has sent as a serving primary. The receiver
   // compares it, because the manager cannot tell a delayed report from that of a reverted process.
   Lsn heartbeat_lsn = 0;
-  MINITX_FIELDS(ballot, is_confirmed, is_outvoted, heartbeat_lsn)
+  // The persisted LSN in the receiver's previous report as a serving primary.
+  Lsn reported_lsn = 0;
+  MINITX_FIELDS(ballot, is_confirmed, is_outvoted, heartbeat_lsn, reported_lsn)
 };
 
 // Removes the records after `surviving_lsn` from a fenced replica whose log still ends at

@@ -172,6 +172,9 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
     if (report.status.last_lsn < primary_persisted_lsn_) start_election();
     primary_persisted_lsn_ = std::max(primary_persisted_lsn_, report.status.persisted_lsn);
     heartbeat_lsns_[index] = std::max(heartbeat_lsns_[index], report.heartbeat_lsn);
+    if (get_lsn_ballot(report.status.persisted_lsn) == report.status.ballot) {
+      reported_lsns_[index] = report.status.persisted_lsn;
+    }
     if (report.is_memory_reverted) {
       detector_.record_reverted_ballot(node_id_, report.status.ballot,
                                        RevertEvidence::kRevertedMemory);
@@ -238,7 +241,7 @@ void NodeSupervisor::send_ballot(size_t index) {
   const ReplicaView& replica = replicas_[index];
   replica.channel->send(CurrentBallot{announced_ballot_, is_ballot_confirmed_,
                                       is_outvoted(replica.report, list_reports()),
-                                      heartbeat_lsns_[index]});
+                                      heartbeat_lsns_[index], reported_lsns_[index]});
 }
 
 bool NodeSupervisor::is_hand_over_requested() const {

@@ -177,6 +177,8 @@ class NodeSupervisor {
   Lsn primary_persisted_lsn_ = 0;
   // By replica index: CurrentBallot::heartbeat_lsn. It outlasts the replica's connection.
   std::vector<Lsn> heartbeat_lsns_ = std::vector<Lsn>(replicas_.size());
+  // The same for CurrentBallot::reported_lsn.
+  std::vector<Lsn> reported_lsns_ = std::vector<Lsn>(replicas_.size());
   std::optional<ForcedRecovery> forced_recovery_;
 
   // The ballot that this manager issued and has given to no replica yet, or 0.

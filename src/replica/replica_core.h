@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "control/hello_acceptor.h"
 #include "control/peer_relay.h"
@@ -112,6 +113,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   // See Report::terms.
   std::vector<PrimaryTerm> list_identifying_terms();
   Report create_report();
+  void record_and_send_report(MessageChannel& channel, const Report& report);
   void report_data_losses();
   std::string describe_problem();
   void add_statistics(ReplicaStatus& status);
@@ -143,6 +145,8 @@ class ReplicaCore final : private LocalCopy::Observer,
   // See Report::heartbeat_lsn and Report::is_memory_reverted.
   Lsn heartbeat_lsn_ = 0;
   Ballot reverted_ballot_ = 0;
+  // Includes each persisted LSN above heartbeat_lsn_ that this process has sent to a manager.
+  std::set<Lsn> reported_lsns_;
   // A stopping replica keeps its role until it is exiting.
   bool is_stopping_ = false;
   bool is_exiting_ = false;

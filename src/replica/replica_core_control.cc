@@ -54,7 +54,12 @@ void ReplicaCore::send_registration(MessageChannel& channel, std::optional<size_
 
 void ReplicaCore::send_report(MessageChannel& channel) {
   send_new_failure_entries(channel);
-  channel.send(create_report());
+  record_and_send_report(channel, create_report());
+}
+
+void ReplicaCore::record_and_send_report(MessageChannel& channel, const Report& report) {
+  reported_lsns_.insert(report.status.persisted_lsn);
+  channel.send(report);
 }
 
 // The log may have gained entries from the primary or from other nodes. A manager that lacked an
@@ -76,12 +81,17 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
   if (current.ballot > kMaxBallot) return false;
   raise_ballot(current.ballot);
   is_outvoted_ = current.is_outvoted;
-  if (primary_ && get_lsn_ballot(current.heartbeat_lsn) == ballot_ &&
-      heartbeat_lsn_ < current.heartbeat_lsn &&
+  const auto is_after_heartbeat = [this](Lsn lsn) {
+    return get_lsn_ballot(lsn) == ballot_ && heartbeat_lsn_ < lsn;
+  };
+  const bool has_unknown_report =
+      is_after_heartbeat(current.reported_lsn) && !reported_lsns_.contains(current.reported_lsn);
+  if (primary_ && (is_after_heartbeat(current.heartbeat_lsn) || has_unknown_report) &&
       std::exchange(reverted_ballot_, ballot_) != ballot_) {
     manager_.schedule_report();
   }
   heartbeat_lsn_ = std::max(heartbeat_lsn_, copy_.get_persisted_lsn());
+  reported_lsns_.erase(reported_lsns_.begin(), reported_lsns_.upper_bound(heartbeat_lsn_));
   has_current_ballot_ = has_current_ballot_ || current.is_confirmed;
   report_data_losses();
   return true;
@@ -211,7 +221,7 @@ bool ReplicaCore::handle_message(const Poll& poll) {
   send_new_failure_entries(manager_.get_channel());
   Report report = create_report();
   if (poll.requests_statistics) add_statistics(report.status);
-  manager_.get_channel().send(report);
+  record_and_send_report(manager_.get_channel(), report);
   if (poll.node_ids.empty() || !copy_.is_loaded()) {
     send_poll_reply(poll);
     return true;

@@ -304,7 +304,7 @@ TEST_F(RevertedMemoryTest, RevertBeforeACrashIsDetected) {
 
 TEST_F(RevertedMemoryTest, RevertWithinTwoReportIntervalsIsDetected) {
   regain_log_length(/*has_reported_heartbeat=*/false);
-  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_FALSE(get_replica(0).get_status().is_serving));
+  EXPECT_FALSE(get_replica(0).get_status().is_serving);
 }
 
 TEST_F(RecoveryKnownBugsTest, PrimaryWithALeaseAndAStoppedClockServesNoOldBytes) {
