@@ -73,4 +73,5 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [many-machines](many-machines.md) | What runs on 200 machines exposed. |
 | | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.4.0 cost together. |
 | Bugs | [bugs](bugs/README.md) | One file for each bug since 0.3.0. |
+| | [leads](leads.md) | Suspected bugs, and whether they were reproduced. |
 | | [unreleased-work](unreleased-work.md) | What was taken from a commit that did not land. |

@@ -12,7 +12,8 @@ known persisted LSN.
 **Fix.** (c) A primary authenticates each persisted LSN that it reports to a client, and the manager stops the node on a claim with that proof.
 (e) The manager starts an election if a serving primary's log ends below a persisted LSN that the primary has reported.
 A log can regain its length before that report, so each replica also reports its persisted LSN as of the manager's last answer, which it cannot advance alone.
-The manager returns the highest such value, and a primary that has a lower one reports the revert. The node then waits, as in [LOCK6](LOCK6.md).
+The manager returns the highest such value, and a primary that has a lower one reports the revert.
+It also returns the persisted LSN of the previous report, and a primary that never sent that LSN does the same. The node then waits, as in [LOCK6](LOCK6.md).
 
 An independent model-run test that reverted a real process found that the forced recovery then took the disk for current, and committed an aborted update (BACK1).
 Reverted memory now has its own evidence, which aborts open votes.
@@ -22,11 +23,11 @@ no update and no revert. All surviving bytes are equal, and the second run must 
 the manager: a node that waited for every client that may exist would never restart.
 In (e), compare a run in which the replicas commit an update and are then reverted with one in which they are merely paused from the snapshot on.
 If no report lies between, or the manager restarts and the log regains its length, the replicas' memory and every LSN that the manager can compare fit both, and the second run must serve.
-If exactly one report lies between and the log regains its length, the check misses the revert too. Reporting a hash of the log with each LSN could close that second; it was not tried.
+If exactly one report lies between, the check misses a primary that reports the same LSN again, or whose first answer from the manager is lost.
 The check also misses a primary that regains the length and crashes before it reaches the manager, because the value is only in its memory (BACK5). Nothing was tried.
 
-**Cost.** One HMAC per advance of the persisted LSN, and up to 10 bytes in a client's first reply after it. 9 bytes per report and 8 per answer.
+**Cost.** One HMAC per advance of the persisted LSN, and up to 10 bytes in a client's first reply after it. 9 bytes per report and 16 per answer.
 
 **Test.** `OldDiskTest.ProofOfAClientStopsTheNodeUntilRecoveryIsForced`, `ClaimWithoutAValidProofStopsNothing`,
-`RecoveryKnownBugsTest.RunningPrimaryBelowItsReportedPersistedLsnIsFenced` and `PrimaryThatHasRegainedItsLogLengthIsFenced`. The simulator cannot revert a process, so the last two
-raise the LSNs in a report instead. `OldDiskWithoutAWitnessServesNoOldBytes`, `RevertBeforeACrashIsDetected` and `RevertWithinTwoReportIntervalsIsDetected` are expected failures.
+`RecoveryKnownBugsTest.RunningPrimaryBelowItsReportedPersistedLsnIsFenced`, `RevertWithinTwoReportIntervalsIsDetected` and `PrimaryThatHasRegainedItsLogLengthIsFenced`. The simulator cannot revert a process, so the last three
+raise the LSNs in a report instead. `OldDiskWithoutAWitnessServesNoOldBytes` and `RevertBeforeACrashIsDetected` are expected failures.

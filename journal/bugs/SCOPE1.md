@@ -1,4 +1,4 @@
-# SCOPE1: after a reused ballot, a forced recovery aborted durable updates that the current disks held
+# SCOPE1: after a reused ballot, a forced recovery aborts durable updates that the current disks hold (open)
 
 **Found by** an independent model-run test of the fixes for reverts.
 
@@ -7,12 +7,12 @@ Both nodes waited, and `force-recovery` aborted the update in 3 of 3 runs. Relea
 
 **Cause.** The reverted manager had issued a ballot again ([FORCE3](FORCE3.md)). It kept one LSN per node, without its term, and counted the reuse as an objection to every disk.
 
-**Fix.** Each witness names the term in which it has seen its LSN, and the leader keeps the highest LSN of each ballot and term in memory. A vote is revoked only in its own term,
-so a recovery from half of the disks aborts open votes only if the log lacks a record of its own history. Evidence of an unknown term still objects. [SCOPE3](SCOPE3.md) has the cases that remain.
+**Failed attempt.** Each witness names the term in which it has seen its LSN, and the leader keeps the highest LSN of each ballot and term in memory. A vote is revoked only in its own term,
+so a recovery from half of the disks aborted open votes only if the log lacked a record of its own history. That committed an aborted update ([NEXT1](NEXT1.md)), so the rule now applies only once the reuse is accepted. [SCOPE3](SCOPE3.md) shows why no rule serves both runs.
 
 **A related lead.** By a model-run reading, a client's proof of a higher ballot replaced the evidence of reverted memory ([KB7](KB7.md)), so that an aborted update could commit. That evidence now stays.
 The lead was not reproduced before the change.
 
 **Cost.** 8 bytes per LSN in a replica's answer to a poll, and one map entry per witnessed term in the leader.
 
-**Tests.** `ReusedBallotAbortsNoUpdateOnTheCurrentDisks`, `ReusedBallotTest` and `ProofOfAnAbandonedTermHidesNoRevertedMemory`.
+**Tests.** `ReusedBallotAbortsNoUpdateOnTheCurrentDisks` is expected to fail, as SCOPE3. `ProofOfAnAbandonedTermHidesNoRevertedMemory` covers the lead.
