@@ -164,8 +164,8 @@ StatusOr<ClusterState> load_etcd_state(const ClusterConfig& config) {
 
 // Fails if etcd records that a node of `replicas` has served since the backup, because the managers
 // would treat the restored directories as old disks. Other hosts may have started already, so etcd
-// need not be empty.
-Status check_etcd_state(const Catalog& catalog, const ClusterConfig& config,
+// need not be empty, but it must record no other backup.
+Status check_etcd_state(const Catalog& catalog, uint64_t backup_id, const ClusterConfig& config,
                         std::span<const ClusterProcess> replicas) {
   if (config.etcd_endpoints.empty()) return {};
   const StatusOr<ClusterState> state = load_etcd_state(config);
@@ -176,16 +176,26 @@ Status check_etcd_state(const Catalog& catalog, const ClusterConfig& config,
                escape_text(state.status().message()));
     return {};
   }
+  const std::string remedy = fmt::format(
+      "create a new cluster with `minitx init --for-restore`, or stop all servers and delete the "
+      "etcd keys with the prefix /minitx/v1/{:016x}/",
+      config.cluster_id);
+  for (const uint64_t recorded_id :
+       list_backup_ids(config.cluster_id, state->failure_log.get_entries_after(0))) {
+    if (recorded_id == backup_id) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "etcd records that the target was restored from another backup: "
+                      "backup_id={:016x} expected_backup_id={:016x}; {}",
+                      backup_id, recorded_id, remedy);
+  }
   for (const ClusterProcess& replica : replicas) {
     const FailureEntry* entry = state->failure_log.find_latest_entry(*replica.node_id);
     const Ballot backup_ballot = get_lsn_ballot(catalog.nodes[*replica.node_id].last_lsn);
     if (entry == nullptr || entry->ballot <= backup_ballot) continue;
-    return make_error(
-        StatusCode::kFailedPrecondition,
-        "etcd records that the target has served: node_id={} ballot={} "
-        "backup_ballot={}; create a new cluster with `minitx init --for-restore`, or "
-        "stop all servers and delete the etcd keys with the prefix /minitx/v1/{:016x}/",
-        *replica.node_id, entry->ballot, backup_ballot, config.cluster_id);
+    return make_error(StatusCode::kFailedPrecondition,
+                      "etcd records that the target has served: node_id={} ballot={} "
+                      "backup_ballot={}; {}",
+                      *replica.node_id, entry->ballot, backup_ballot, remedy);
   }
   return {};
 }
@@ -212,10 +222,10 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
   MINITX_RETURN_IF_ERROR(check_restore_target(catalog, config, replicas));
   MINITX_RETURN_IF_ERROR(check_local_address_space(config, replicas));
   std::erase_if(replicas, [](const ClusterProcess& process) { return process.is_manager(); });
-  MINITX_RETURN_IF_ERROR(check_etcd_state(catalog, config, replicas));
   MINITX_ASSIGN_OR_RETURN(
       const RestorePlan plan,
       verify_and_plan_restore(options.backup_directory, catalog, config.cluster_id, replicas));
+  MINITX_RETURN_IF_ERROR(check_etcd_state(catalog, plan.backup_id, config, replicas));
   if (plan.undecided_update_count > 0) {
     fmt::print(stderr,
                "warning: the restore omits {} in progress at the cut, because a backup of release "

@@ -277,6 +277,25 @@ def test_a_repeated_restore_is_refused_or_serves(start_cluster, allocate_cluster
     target.run("write", 0, 0, "z", "--timeout", f"{TIMEOUT_SECONDS}s")
 
 
+def test_restore_refuses_a_target_of_another_backup(start_cluster, allocate_cluster, hosts,
+                                                    etcd_members):
+    source, target = start_cluster(node_count=1, replica_count=1), allocate_cluster()
+    data_root = target.directory / "data"
+    source.run("backup", "--output", source.directory / "first")
+    source.stop()
+    source.start()
+    source.run("backup", "--output", source.directory / "second")
+    run_minitx("init", "--dir", target.directory, "--data-root", data_root, "--nodes", 1,
+               "--hosts", ",".join(hosts), "--etcd", f"http://{hosts[0]}:7379", "--for-restore")
+    target.run("restore", "--from", source.directory / "first")
+    target.start()
+    target.stop("--kill")
+    shutil.rmtree(data_root)
+    result = target.run("restore", "--from", source.directory / "second", check=False)
+    assert result.returncode != 0 and "another backup" in result.stderr
+    assert not data_root.exists()
+
+
 def test_a_host_without_access_to_etcd_restores(start_cluster, allocate_cluster, hosts):
     source, target = start_cluster(node_count=1, replica_count=1), allocate_cluster()
     source.run("backup", "--output", source.directory / "backup")
