@@ -20,14 +20,16 @@ struct CallerWrite {
   std::optional<bool> is_append;
 };
 
+void stage_set_id_removal(fs::Transaction& transaction, fs::InodeId id, const fs::Inode& inode) {
+  const fs::Field field = MINITX_INODE_FIELD(id, permissions);
+  const uint16_t cleared = inode.permissions & ~get_set_id_bits(inode.permissions);
+  transaction.expect(field, fs::view_bytes(inode.permissions));
+  if (cleared != inode.permissions) transaction.write(field, fs::view_bytes(cleared));
+}
+
 Task<uint64_t> stage_caller_write(fs::Transaction& transaction, CallerWrite& write) {
   const fs::Inode inode = co_await fs::load_regular_file(transaction, write.inode);
-  if (write.request.get_caller().uid != 0) {
-    const fs::Field field = MINITX_INODE_FIELD(write.inode, permissions);
-    const uint16_t cleared = inode.permissions & ~get_set_id_bits(inode.permissions);
-    transaction.expect(field, fs::view_bytes(inode.permissions));
-    if (cleared != inode.permissions) transaction.write(field, fs::view_bytes(cleared));
-  }
+  if (write.request.get_caller().uid != 0) stage_set_id_removal(transaction, write.inode, inode);
   // At the end of the file both kinds of write are equal, and an append compares the size.
   if (inode.size != write.offset && !write.is_append) {
     write.is_append = co_await write.detect_append();
@@ -77,6 +79,13 @@ Task<uint64_t> write_for_caller(fs::Volume& volume, const Request& request, fs::
     return stage_caller_write(transaction, write);
   };
   co_return co_await fs::run_transaction(volume, stage);
+}
+
+Task<> remove_set_id_bits(fs::Transaction& transaction, fs::InodeId id) {
+  const fs::Inode inode = co_await fs::load_regular_file(transaction, id);
+  stage_set_id_removal(transaction, id, inode);
+  co_await transaction.commit();
+  co_return fs::kDone;
 }
 
 Task<uint64_t> write_masked_bytes(fs::Volume& volume, const Writeback& writeback) {

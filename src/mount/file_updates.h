@@ -1,6 +1,7 @@
 // The writes of a mount that need more than FileSystem::write in their minitransaction.
 #pragma once
 
+#include "fs/transaction.h"
 #include "fs/volume.h"
 #include "mount/requests.h"
 #include "mount/thread_status.h"
@@ -30,5 +31,8 @@ struct Writeback {
 // Returns what that has added to Attributes::data_version. If the lease has ended and another byte
 // of `data` differs from the file, that byte may be a store too, so this fails with EIO afterwards.
 fs::Task<uint64_t> write_masked_bytes(fs::Volume& volume, const Writeback& writeback);
+
+// Clears the set-id bits of the file's current permissions, and commits.
+Task<> remove_set_id_bits(fs::Transaction& transaction, fs::InodeId id);
 
 }  // namespace minitx::mount

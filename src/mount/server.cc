@@ -289,6 +289,8 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
                                         changes.user_id || changes.group_id)) {
     // The kernel requests no attributes for its checks of the owner and the set-id bits.
     co_await refresh_attributes(node);
+    // A truncation has a mode only to clear those bits, and its other bits may be outdated.
+    if (changes.size) changes.permissions.reset();
     if (node->needs_permission_checks &&
         is_change_denied(request.get_caller(), node->attributes, changes)) {
       co_return fs::make_errno(EPERM, "user_id={} does not own inode_number={}",
@@ -302,9 +304,13 @@ Task<> Server::set_attributes(Request& request, fuse_ino_t node_id, fs::Attribut
                                  request.get_caller().uid, node->get_inode().number);
       }
     }
-    const uint32_t set_id_bits = get_set_id_bits(node->attributes.mode);
-    if (changes.size && set_id_bits != 0)
-      changes.permissions = node->attributes.mode & ~set_id_bits;
+    const uint32_t cleared_mode = node->attributes.mode & ~get_set_id_bits(node->attributes.mode);
+    // The kernel sends this mode before a write, in the name of any user.
+    const bool clears_bits =
+        node->is_regular_file() && request.get_caller().uid != node->attributes.user_id &&
+        changes.permissions && ((*changes.permissions ^ cleared_mode) & ALLPERMS) == 0;
+    if (clears_bits) changes.permissions.reset();
+    if (clears_bits || changes.size) co_await clear_set_id_bits(request, node);
   }
   if (changes.modification_time && !changes.size) {
     co_await kernel_cache_.record_time_change(node);

@@ -137,6 +137,8 @@ class Server {
 
   // With `omits_fence`, these also work while this mount has lost its locks.
   Task<> refresh_attributes(NodePointer node, bool omits_fence = false);
+  // For a change of the contents by a user other than root. Call it after refresh_attributes.
+  Task<> clear_set_id_bits(Request& request, NodePointer node);
   // Repeats the kernel's permission check, with the attributes that it has just requested for it.
   static Task<> check_access(Request& request, NodePointer node, uint32_t mask);
   // Refreshes the attributes, and returns the current value for Node::page_data_version.

@@ -498,6 +498,17 @@ Task<> Server::write(Request& request, fuse_file_info file, Bytes data, off_t of
   co_return kDone;
 }
 
+Task<> Server::clear_set_id_bits(Request& request, NodePointer node) {
+  if (get_set_id_bits(node->attributes.mode) == 0) co_return kDone;
+  const auto stage = [&](fs::Transaction& transaction) {
+    return remove_set_id_bits(transaction, node->get_inode());
+  };
+  co_await run_update(request, fs::run_transaction(file_system_.get_volume(), stage), node);
+  node->attributes.mode &= ~get_set_id_bits(node->attributes.mode);
+  kernel_cache_.invalidate_attributes(*node);
+  co_return kDone;
+}
+
 Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t offset,
                         off_t length) {
   if (mode != 0) co_return fs::make_errno(EOPNOTSUPP, "unsupported fallocate mode={}", mode);
@@ -507,12 +518,7 @@ Task<> Server::allocate(Request& request, fuse_ino_t node_id, int mode, off_t of
   if (request.get_caller().uid != 0) {
     // The kernel has cleared only the set-id bits of its cached mode.
     co_await refresh_attributes(node);
-    if (const uint32_t set_id_bits = get_set_id_bits(node->attributes.mode)) {
-      const fs::AttributeChanges changes = {.permissions = node->attributes.mode & ~set_id_bits};
-      co_await run_update(request, file_system_.set_attributes(node->get_inode(), changes), node);
-      node->attributes.mode &= ~set_id_bits;
-      kernel_cache_.invalidate_attributes(*node);
-    }
+    co_await clear_set_id_bits(request, node);
   }
   const uint64_t end_offset = offset + length;
   constexpr off_t kStepBytes = fs::kMaxTransferBytes;
