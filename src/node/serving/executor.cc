@@ -27,11 +27,13 @@ size_t get_page_fault_cost(const Prepare& prepare) {
   return page_indexes.size() * kPageFaultCostBytes;
 }
 
+bool is_integer_item(const PrepareItem& item) {
+  return item.kind == ItemKind::kAdd || item.kind == ItemKind::kMaximize;
+}
+
 // Overlapping integers are not merged, so each search for one scans the others in its bucket.
 size_t get_integer_cost(const Prepare& prepare) {
-  return kIntegerCostBytes * std::ranges::count_if(prepare.items, [](const PrepareItem& item) {
-           return item.kind == ItemKind::kAdd || item.kind == ItemKind::kMaximize;
-         });
+  return kIntegerCostBytes * std::ranges::count_if(prepare.items, is_integer_item);
 }
 
 // Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
@@ -75,7 +77,12 @@ bool announce_update(const Request& request, PrimaryContext& context) {
 
 // The undo items are as large as the prepare. A small or masked write adds its data.
 size_t estimate_commit_bytes(const Request& vote) {
-  size_t byte_count = count_logged_bytes(vote) + get_integer_cost(vote.prepare) +
+  // A bucket holds only an eighth as many aligned integers as overlapping ones.
+  const bool is_aligned = std::ranges::none_of(vote.prepare.items, [](const PrepareItem& item) {
+    return is_integer_item(item) && item.offset % sizeof(uint64_t) != 0;
+  });
+  size_t byte_count = count_logged_bytes(vote) +
+                      get_integer_cost(vote.prepare) / (is_aligned ? sizeof(uint64_t) : 1) +
                       vote.allocations.size() * kModificationBytes;
   for (const PrepareItem& item : vote.prepare.items) {
     if (item.kind != ItemKind::kWrite) continue;

@@ -244,6 +244,16 @@ TEST_F(OpenVoteBacklogTest, AllocatedBitsCountTowardTheBacklog) {
   EXPECT_FALSE(allows_early_result());
 }
 
+TEST_F(OpenVoteBacklogTest, AlignedIntegersExtendTheFollowerTimeoutLittle) {
+  for (int count = 0; count < 16; ++count) {
+    Minitransaction update;
+    for (int index = 0; index < 8000; ++index, offset_ += 8) update.add(0, offset_, 1);
+    add_persisted_vote(update);
+  }
+  EXPECT_LT(cluster_.get_log(0).get_announced_bytes(), 10 << 20);
+  EXPECT_FALSE(allows_early_result());
+}
+
 TEST(IntegerItemsTest, FollowersAllowTimeForManyOverlappingIntegers) {
   ScriptedCluster cluster(1, 1 << 20);
   ScriptedClient client(cluster, 1);
