@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/errors.h"
 #include "control/former_managers.h"
@@ -124,16 +125,36 @@ class Manager::Implementation final : public StateKeeper::Observer,
     }
     if (hello.purpose != ConnectionPurpose::kAdministration) send_addresses(*connection);
     if (leader_) return leader_->accept_connection(std::move(connection), hello);
-    if (hello.purpose == ConnectionPurpose::kControl && hello.sender_id == kLeaderlessSenderId) {
-      keeper_.request_takeover();
+    if (!replicated_store_ && hello.purpose == ConnectionPurpose::kControl &&
+        hello.sender_id == kLeaderlessSenderId) {
+      return accept_leaderless_replica(std::move(connection));
     }
     if (const Status& error = keeper_.get_store_error();
         !error.ok() && hello.purpose == ConnectionPurpose::kAdministration) {
       return send_refusal(*connection,
                           {StatusCode::kUnavailable, kEtcdFailurePrefix + error.message()});
     }
-    send_refusal(*connection, make_error(StatusCode::kUnavailable,
-                                         "the manager is not the leader: address={}", address_));
+    send_standby_refusal(*connection);
+  }
+
+  void send_standby_refusal(Connection& connection) {
+    send_refusal(connection, make_error(StatusCode::kUnavailable,
+                                        "the manager is not the leader: address={}", address_));
+  }
+
+  // Defers the refusal until the Registration, which has the replica's address, has arrived.
+  void accept_leaderless_replica(std::unique_ptr<Connection> connection) {
+    const uint64_t id = next_channel_id_++;
+    const auto on_message = [this, id](ByteView message) {
+      if (const auto registration = decode_message<Registration>(message)) {
+        keeper_.request_takeover(registration->address);
+      }
+      send_standby_refusal(leaderless_channels_.at(id).get_connection());
+      return false;
+    };
+    const auto on_close = [this, id] { leaderless_channels_.erase(uint64_t{id}); };
+    leaderless_channels_.try_emplace(id, on_message, on_close)
+        .first->second.adopt(std::move(connection));
   }
 
   void relay_replica(std::unique_ptr<Connection> connection, Hello hello) {
@@ -205,6 +226,10 @@ class Manager::Implementation final : public StateKeeper::Observer,
            scheduler_.get_time() - leadership_start_time_ >= options_.min_leadership_duration;
   }
 
+  bool is_replica_attached(NodeId node_id, size_t replica_index) const override {
+    return leader_->get_replicas().is_attached(node_id, replica_index);
+  }
+
   void handle_fatal_error(Status error) override {
     keeper_.stop();
     fatal_error_timer_.defer([this, error = std::move(error)] {
@@ -230,6 +255,8 @@ class Manager::Implementation final : public StateKeeper::Observer,
   TimePoint leadership_start_time_;
   std::optional<ReplacementDetector> replacement_detector_;
   HelloAcceptor acceptor_;
+  std::map<uint64_t, MessageChannel> leaderless_channels_;
+  uint64_t next_channel_id_ = 0;
   PeerRelay relay_{network_};
   Timer fatal_error_timer_;
   Task on_stopped_;

@@ -1,5 +1,7 @@
 #include "manager/state_keeper.h"
 
+#include <absl/functional/function_ref.h>
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
@@ -7,8 +9,24 @@
 namespace minitx {
 namespace {
 
-// Only on etcd, and no part of ClusterState. Its value is not empty while the leader is isolated.
+// Only on etcd, and no part of ClusterState. While the leader is isolated, its value is
+// count_majority_nodes of the attached replicas, in decimal. Otherwise it is empty.
 constexpr char kIsolatedKey[] = "isolated";
+
+// Counts the nodes with a majority of replicas that satisfy `is_connected(node_id, index)`.
+size_t count_majority_nodes(const Membership& membership,
+                            absl::FunctionRef<bool(NodeId, size_t)> is_connected) {
+  size_t node_count = 0;
+  for (NodeId node_id = 0; node_id < membership.nodes.size(); ++node_id) {
+    const size_t replica_count = membership.nodes[node_id].replicas.size();
+    size_t connected_count = 0;
+    for (size_t index = 0; index < replica_count; ++index) {
+      if (is_connected(node_id, index)) ++connected_count;
+    }
+    if (2 * connected_count > replica_count) ++node_count;
+  }
+  return node_count;
+}
 
 }  // namespace
 
@@ -62,10 +80,38 @@ void StateKeeper::watch_leader() {
   });
 }
 
+void StateKeeper::request_takeover(const std::string& replica_address) {
+  is_takeover_requested_ = true;
+  takeover_request_times_[replica_address] = scheduler_.get_time();
+}
+
+std::string StateKeeper::encode_isolation() const {
+  if (!is_leader_ || !observer_.is_isolated()) return {};
+  const auto is_attached = [this](NodeId node_id, size_t index) {
+    return observer_.is_replica_attached(node_id, index);
+  };
+  return std::to_string(count_majority_nodes(stored_state_.membership, is_attached));
+}
+
 void StateKeeper::replace_isolated_leader() {
+  std::erase_if(takeover_request_times_, [this](const auto& entry) {
+    return scheduler_.get_time() - entry.second >= options_.min_leadership_duration;
+  });
   store_.load([this](StatusOr<StoredState> stored) {
     if (!stored.ok()) return retry_after_error(stored.status());
-    if (!stored->values[kIsolatedKey].empty()) return handle_loaded_state(*stored);
+    if (size_t leader_node_count = 0;
+        absl::SimpleAtoi(stored->values[kIsolatedKey], &leader_node_count)) {
+      const StatusOr<ClusterState> state = decode_state(config_.cluster_id, stored->values);
+      if (!state.ok()) return observer_.handle_fatal_error(state.status());
+      const auto is_leaderless = [&](NodeId node_id, size_t index) {
+        return takeover_request_times_.contains(
+            state->membership.nodes[node_id].replicas[index].address);
+      };
+      if (leader_node_count == 0 ||
+          count_majority_nodes(state->membership, is_leaderless) > leader_node_count) {
+        return handle_loaded_state(*stored);
+      }
+    }
     timer_.start_after(options_.leader_renewal_interval, [this] { watch_leader(); });
   });
 }
@@ -123,10 +169,10 @@ void StateKeeper::start_write() {
   change_ = compute_change(stored_state_, state_);
   operations_ = encode_change(config_.cluster_id, stored_state_, state_);
   if (!config_.etcd_endpoints.empty()) {
-    const bool is_isolated = is_leader_ && observer_.is_isolated();
+    const std::string value = encode_isolation();
     // The write that wins the leadership clears the value of the previous leader.
-    if (std::exchange(was_isolated_, is_isolated) != is_isolated || !is_leader_) {
-      operations_.push_back({{kIsolatedKey, is_isolated ? "1" : ""}});
+    if (std::exchange(isolation_value_, value) != value || !is_leader_) {
+      operations_.push_back({{kIsolatedKey, value}});
     }
   }
   run_next_operation();

@@ -5,6 +5,7 @@
 // ReplicatedStateStore holds its own elections.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "env/scheduler.h"
@@ -26,6 +27,8 @@ class StateKeeper {
     virtual void handle_fatal_error(Status error) = 0;
     // Returns whether so few replicas reach this leader that a standby may take over.
     virtual bool is_isolated() const = 0;
+    // Precondition: is_isolated().
+    virtual bool is_replica_attached(NodeId node_id, size_t replica_index) const = 0;
   };
 
   // The references must outlive the keeper.
@@ -37,8 +40,9 @@ class StateKeeper {
   void restart();
   // Makes no further call to the observer or the store.
   void stop();
-  // On etcd, makes a standby take over at its next poll if the leader reports itself as isolated.
-  void request_takeover() { is_takeover_requested_ = true; }
+  // Records that the replica at `replica_address` finds no leader. On etcd, a standby takes over at
+  // its next poll if the leader is isolated, and has a majority of no node or of fewer nodes.
+  void request_takeover(const std::string& replica_address);
   // Returns the error of the last operation on etcd, unless that only lost a compare-and-swap.
   const Status& get_store_error() const { return store_error_; }
 
@@ -55,6 +59,7 @@ class StateKeeper {
  private:
   void watch_leader();
   void replace_isolated_leader();
+  std::string encode_isolation() const;
   void load_state();
   void handle_loaded_state(const StoredState& stored);
   void retry_after_error(const Status& error);
@@ -78,8 +83,10 @@ class StateKeeper {
   bool is_stopped_ = false;
   bool is_leader_ = false;
   bool is_takeover_requested_ = false;
-  // The leader's last write reported it as isolated.
-  bool was_isolated_ = false;
+  // The time of the last request_takeover, by replica address.
+  std::map<std::string, TimePoint> takeover_request_times_;
+  // The result of encode_isolation in the leader's last write.
+  std::string isolation_value_;
   // config_ may be from before `add-managers`, or from before the only manager's replacement.
   bool has_seen_other_writer_ = false;
   Status store_error_;

@@ -38,11 +38,13 @@ class IsolatedLeaderTest : public testing::Test {
     ASSERT_TRUE(managers_[0].is_leader());
   }
 
-  void connect_replica(size_t replica_index, size_t manager_index, uint64_t sender_id = 0) {
+  void connect_replica(size_t replica_index, size_t manager_index, uint64_t sender_id = 0,
+                       NodeId node_id = 0) {
     MessageChannel& channel = channels_.emplace_back([](ByteView) { return true; }, [] {});
     channel.connect(replica_process_, config_.managers[manager_index].address);
-    channel.send(Hello{.purpose = ConnectionPurpose::kControl, .sender_id = sender_id});
-    channel.send(Registration{config_.nodes[0].replicas[replica_index].address});
+    channel.send(
+        Hello{.purpose = ConnectionPurpose::kControl, .node_id = node_id, .sender_id = sender_id});
+    channel.send(Registration{config_.nodes[node_id].replicas[replica_index].address});
     channel.send(Report{{.role = ReplicaRole::kRecovering}});
   }
 
@@ -85,6 +87,50 @@ TEST_F(IsolatedLeaderTest, DeposedLeaderWaitsForTheMinimumLeadershipDuration) {
   EXPECT_FALSE(wait_for_leader(0, options_.min_leadership_duration + 1s));
   connect_replica(1, 0, kLeaderlessSenderId);
   EXPECT_TRUE(wait_for_leader(0, 1s));
+}
+
+// The leader has 2 of 9 replicas, which are a majority of node 0.
+class PartitionedLeaderTest : public IsolatedLeaderTest {
+ protected:
+  void SetUp() override {
+    config_.nodes.push_back({1 << 20, {{"replica:4"}, {"replica:5"}, {"replica:6"}}});
+    config_.nodes.push_back({1 << 20, {{"replica:7"}, {"replica:8"}, {"replica:9"}}});
+    IsolatedLeaderTest::SetUp();
+    for (const size_t index : {0, 1}) connect_replica(index, 0);
+    world_.run_for(30s);
+  }
+
+  void connect_leaderless_majority(NodeId node_id) {
+    for (const size_t index : {0, 1}) connect_replica(index, 1, kLeaderlessSenderId, node_id);
+  }
+};
+
+TEST_F(PartitionedLeaderTest, RepeatedRequestsOfMinoritiesCauseNoTakeover) {
+  for (const NodeId node_id : {0, 1, 2, 0, 1, 2}) {
+    connect_replica(2, 1, kLeaderlessSenderId, node_id);
+  }
+  EXPECT_FALSE(wait_for_leader(1, 30s));
+}
+
+TEST_F(PartitionedLeaderTest, StandbyNeedsMajoritiesOfMoreNodesThanTheLeader) {
+  connect_leaderless_majority(1);
+  EXPECT_FALSE(wait_for_leader(1, 5s));
+  connect_leaderless_majority(2);
+  EXPECT_TRUE(wait_for_leader(1, 1s));
+}
+
+TEST_F(PartitionedLeaderTest, TakeoverRequestsExpire) {
+  connect_leaderless_majority(1);
+  world_.run_for(options_.min_leadership_duration + 1s);
+  connect_leaderless_majority(2);
+  EXPECT_FALSE(wait_for_leader(1, 30s));
+}
+
+TEST_F(PartitionedLeaderTest, LeaderThatLosesItsLastMajorityIsReplaced) {
+  channels_.front().close();
+  world_.run_for(1s);
+  connect_leaderless_majority(1);
+  EXPECT_TRUE(wait_for_leader(1, 1s));
 }
 
 }  // namespace
