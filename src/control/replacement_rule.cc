@@ -33,8 +33,9 @@ Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas
                       "the only replica of node {} is running; stop it and copy its directory",
                       node_id);
   }
-  // A voter is not intact while it truncates its log, but keeps its persisted records.
-  if (replaced.role == ReplicaRole::kRecovering && !replaced.is_intact) return {};
+  if (replaced.role == ReplicaRole::kRecovering && !replaced.is_intact && !replaced.is_truncating) {
+    return {};
+  }
 
   size_t copy_count = 0;
   size_t current_count = 0;

@@ -49,6 +49,8 @@ struct ReplicaStatus {
   bool is_fenced = false;
   // The data directory holds a checkpoint and a log that passed recovery. They may be old.
   bool is_intact = false;
+  // The replica is not intact while it truncates its log, but keeps its persisted records.
+  bool is_truncating = false;
   // The data directory has received no record or checkpoint since it was formatted.
   bool is_blank = false;
   // The replica is copying the checkpoint, or its log is far behind the primary's.
@@ -85,11 +87,11 @@ struct ReplicaStatus {
   std::vector<Statistic> statistics;
   std::vector<HistogramStatistic> histograms;
   ContentionReport contention;
-  MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact, is_blank,
-                is_catching_up, is_disk_full, is_commit_stalled, declines_promotion, is_stopping,
-                is_handing_over, may_reconnect, last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn,
-                copied_bytes, copy_total_bytes, problem, connected_follower_count, lock_count,
-                statistics, histograms, contention)
+  MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact, is_truncating,
+                is_blank, is_catching_up, is_disk_full, is_commit_stalled, declines_promotion,
+                is_stopping, is_handing_over, may_reconnect, last_lsn, synced_lsn, persisted_lsn,
+                checkpoint_lsn, copied_bytes, copy_total_bytes, problem, connected_follower_count,
+                lock_count, statistics, histograms, contention)
 };
 
 // Returns whether the replica counts toward a quorum.

@@ -81,6 +81,7 @@ void LocalCopy::truncate_log(Lsn last_lsn) {
   spdlog::info("the log has diverged and is truncated: node_id={} last_lsn={:#x} common_lsn={:#x}",
                node_id_, get_log().get_last_lsn(), last_lsn);
   begin_operation();
+  is_truncating_ = true;
   storage_.truncate_log(last_lsn, [this](Status status) {
     if (status.code() == StatusCode::kFailedPrecondition) {
       status = {StatusCode::kCorruption, status.message()};
@@ -133,7 +134,7 @@ void LocalCopy::import_piece(ByteView piece, Task on_written) {
 
 void LocalCopy::begin_operation() {
   is_busy_ = true;
-  is_importing_ = is_replacing_damage_ = false;
+  is_importing_ = is_truncating_ = is_replacing_damage_ = false;
   missing_reason_ = {};
   applier_.reset();
   state_.reset();
@@ -146,7 +147,7 @@ void LocalCopy::begin_operation() {
 }
 
 void LocalCopy::finish_operation(Status status) {
-  is_busy_ = is_importing_ = false;
+  is_busy_ = is_importing_ = is_truncating_ = false;
   if (status.ok()) status = reload();
   if (status.ok()) {
     clear_replaced_damage();

@@ -47,6 +47,7 @@ class LocalCopy final : private StorageHandler {
   void import_piece(ByteView piece, Task on_written);
 
   bool is_busy() const { return is_busy_; }
+  bool is_truncating() const { return is_truncating_; }
   // Returns whether an import lacks pieces or records.
   bool has_incomplete_import() { return is_importing_ || (is_import_staged() && !is_consistent()); }
   // See Storage::begin_import.
@@ -133,6 +134,7 @@ class LocalCopy final : private StorageHandler {
   std::optional<BatchApplier> applier_;  // Set with state_.
   bool is_busy_ = false;
   bool is_importing_ = false;
+  bool is_truncating_ = false;
   Status missing_reason_;
   // Set until an import has replaced the damaged data.
   Status damage_;

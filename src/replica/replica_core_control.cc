@@ -303,6 +303,7 @@ Report ReplicaCore::create_report() {
   status.is_fenced = !primary_ && follower_.is_fenced() && !copy_.is_busy();
   // Only an election ends an import from a primary that has lost power.
   status.is_intact = copy_.is_intact() || follower_.is_replacing_intact_copy();
+  status.is_truncating = copy_.is_truncating();
   status.is_catching_up = follower_.is_catching_up();
   status.is_disk_full =
       copy_.get_storage().get_write_status().code() == StatusCode::kResourceExhausted;

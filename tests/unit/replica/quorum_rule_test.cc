@@ -55,7 +55,10 @@ TEST_F(QuorumRuleTest, ReplacementWithoutARemainingMajorityNeedsTheOverride) {
   EXPECT_TRUE(execute_request(request).ok());
 }
 
-TEST_F(QuorumRuleTest, VoterThatTruncatesItsLogIsNotReplacedWithoutAMajority) {
+// The parameter says whether the replica restarts before the truncation.
+class TruncatingReplicaTest : public QuorumRuleTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(TruncatingReplicaTest, IsNotReplacedWithoutAMajority) {
   start_cluster(3);
   increment_counter();
   TestMachine& deposed = get_replica(0);
@@ -65,14 +68,22 @@ TEST_F(QuorumRuleTest, VoterThatTruncatesItsLogIsNotReplacedWithoutAMajority) {
   execute(Minitransaction().add(0, 0, 1));
   increment_counter();
   get_replica(get_replica(1).get_status().is_serving ? 2 : 1).kill();
+  if (GetParam()) {
+    deposed.kill();
+    start_machine(deposed);
+    wait_until([&] { return deposed.get_status().is_intact; });
+  }
   network.heal_partitions();
   wait_until([&] { return !deposed.get_status().is_intact; });
   deposed.disk.set_stalled(true);
   world_.run_for(2s);
-  ASSERT_TRUE(is_voter(get_node_status().replicas[0]));
+  ASSERT_EQ(get_node_status().replicas[0].role,
+            GetParam() ? ReplicaRole::kRecovering : ReplicaRole::kFollower);
   ASSERT_FALSE(get_node_status().replicas[0].is_intact);
   EXPECT_EQ(execute_request(make_replacement(0)).code(), StatusCode::kFailedPrecondition);
 }
+
+INSTANTIATE_TEST_SUITE_P(, TruncatingReplicaTest, testing::Bool());
 
 TEST_F(QuorumRuleTest, ReplacementIsRetriedWhileAVoterJoinsANewPrimary) {
   start_cluster(3);
