@@ -115,11 +115,10 @@ void StateWriter::undo_lost_commits() {
 }
 
 bool StateWriter::record_persisted_lsn(NodeId node_id, Lsn lsn) {
-  const SpeculativeCommits& commits = context_.state.get_speculative_commits();
-  const size_t commit_count = commits.get_commit_count();
+  const size_t commit_count = context_.state.get_speculative_commits().get_commit_count();
   if (!context_.state.advance_persisted_lsn(node_id, lsn)) return false;
   if (node_id != context_.node_id) {
-    has_unlogged_retirement_ |= commits.get_commit_count() < commit_count;
+    has_unlogged_retirement_ |= commit_count > 0;
     schedule_watermark(node_id, lsn);
     return true;
   }

@@ -66,8 +66,8 @@ class StateWriter {
   absl::btree_map<AttemptId, Lsn> revocation_lsns_;
   // The persisted LSNs of other nodes that have been learned but not logged.
   absl::btree_map<NodeId, Lsn> unlogged_watermarks_;
-  // One of them has retired a commit, whose points no later update inherits. It must precede those
-  // updates in the log, or a restarted node could undo that commit over their bytes.
+  // One of them may have retired a point of a commit, which no later update inherits. It must
+  // precede those updates in the log, or a restarted node could undo that commit over their bytes.
   bool has_unlogged_retirement_ = false;
   Timer watermark_timer_;
   // The deadline and LSN of each recent commit whose client should send a DurableNotice.

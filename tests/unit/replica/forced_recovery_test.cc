@@ -145,6 +145,7 @@ TEST_F(ForcedRecoveryTest, ReusedBallotAbortsNoUpdateOnTheCurrentDisks) {
   replace_client();
   const uint64_t counter = read_counter(0);
   EXPECT_EQ(read_counter(1), counter);
+  EXPECT_LE(counter, 1);
   EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
 }
 

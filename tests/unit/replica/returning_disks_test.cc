@@ -12,7 +12,9 @@ class ReturningDisksTest : public TestCluster {
   // Of the manager, the three replicas of node 0, and those of node 1.
   using Snapshots = std::vector<SimulatedDisk::Snapshot>;
 
-  ReturningDisksTest() { start_cluster(3, 2); }
+  explicit ReturningDisksTest(size_t replica_count = 3, size_t node_count = 2) {
+    start_cluster(replica_count, node_count);
+  }
 
   // Also replaces the client, which could be a witness.
   Snapshots crash_cluster() {
@@ -139,6 +141,7 @@ TEST_P(ReusedBallotTest, ManagerOfTheOtherHistoryAbortsNoDurableUpdate) {
   start_on_snapshots(crash_cluster());
   force_waiting_nodes();
   const uint64_t counter = read_equal_counters();
+  EXPECT_LE(counter, 1);
   EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
 }
 
@@ -148,6 +151,7 @@ TEST_P(ReusedBallotTest, HostOfTheOtherHistoryAbortsNoDurableUpdate) {
   start_on_snapshots(disks);
   force_waiting_nodes();
   const uint64_t counter = read_equal_counters();
+  EXPECT_LE(counter, 1);
   EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
 }
 
@@ -196,6 +200,7 @@ TEST_F(ReturningDisksTest, LossInAnEarlierBallotAbortsOnlyTheVotesOfThatBallot) 
   start_on_snapshots(disks);
   force_waiting_nodes();
   const uint64_t counter = read_equal_counters();
+  EXPECT_LE(counter, 1);
   EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
   EXPECT_TRUE(aborts_open_votes(ballot));
 }
@@ -239,6 +244,7 @@ TEST_F(ReturningDisksTest, LaterBallotOfOldDisksAbortsNoUpdateOnTheCurrentDisks)
   start_on_snapshots(disks);
   force_waiting_nodes();
   const uint64_t counter = read_equal_counters();
+  EXPECT_LE(counter, 1);
   EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
 }
 
@@ -292,6 +298,33 @@ TEST_P(UnloggedWatermarkTest, OldDisksOfAnotherNodeUndoNoDurableOverwrite) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, UnloggedWatermarkTest, testing::Values(0, 1, 5, 10, 30));
+
+class PartialWatermarkTest : public ReturningDisksTest {
+ protected:
+  PartialWatermarkTest() : ReturningDisksTest(1, 3) {}
+};
+
+TEST_F(PartialWatermarkTest, OldDiskTearsNoOverwriteOfACommitThatAwaitsAThirdNode) {
+  get_replica(0, 2).disk.get_options().sync_latency = {4ms, 4ms};
+  for (const NodeId node_id : {0, 2}) {
+    ASSERT_TRUE(execute(Minitransaction().add(node_id, 8, 1).add(1, 8, 1), {Acknowledgment::kEarly})
+                    .committed);
+  }
+  world_.run_for(3s);
+  const SimulatedDisk::Snapshot old_disk = get_replica(0, 0).disk.take_snapshot();
+  const Minitransaction update = Minitransaction().add(0, 0, 1).write(1, 0, "first").add(2, 0, 1);
+  ASSERT_TRUE(execute(update, {Acknowledgment::kEarly}).committed);
+  world_.run_for(2ms);
+  session_id_ = coordinator_->create_session({});
+  ASSERT_TRUE(execute(Minitransaction().write(1, 0, "later").write(1, 64, "later")).committed);
+  Snapshots disks = crash_cluster();
+  disks[1] = old_disk;
+  start_on_snapshots(disks);
+  const TransactionResult result = execute(Minitransaction().read(1, 0, 5).read(1, 64, 5));
+  ASSERT_TRUE(result.committed);
+  EXPECT_EQ(result.reads[0], "later");
+  EXPECT_EQ(result.reads[1], "later");
+}
 
 }  // namespace
 }  // namespace minitx
