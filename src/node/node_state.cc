@@ -211,6 +211,7 @@ bool NodeState::replay_vote_commit(Lsn lsn, ByteView payload) {
 template <typename Record>
 bool NodeState::replay_decoded_record(Lsn lsn, Record& record) {
   if constexpr (Record::kType == RecordType::kCommit) {
+    if (speculative_commits_.find_commit(lsn) != nullptr) return false;
     // The cache misses then overlap each other and the validation.
     outcomes_.prefetch_client(record.attempt_id.client_id);
     for (const ImageWrite& write : record.writes)

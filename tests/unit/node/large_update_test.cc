@@ -218,6 +218,12 @@ TEST_F(OpenVoteBacklogTest, CommitRecordsBehindAnEarlyResultAreBounded) {
   EXPECT_TRUE(allows_early_result());
 }
 
+TEST_F(OpenVoteBacklogTest, UnpersistedBurstOfCommitRecordsWithholdsEarlyResults) {
+  for (int count = 0; count < 16; ++count) add_persisted_vote(create_write(kWriteBytes));
+  commit_votes();
+  EXPECT_FALSE(allows_early_result());
+}
+
 TEST_F(OpenVoteBacklogTest, NewWritesLeaveRoomForTheCommitRecords) {
   for (int count = 0; count < 3; ++count) add_persisted_vote(create_write(kWriteBytes));
   ASSERT_TRUE(allows_early_result());

@@ -63,6 +63,17 @@ TEST_F(RollbackTest, NewPrimaryLogsThePersistedLsnsThatItKnows) {
   EXPECT_EQ(follower.get_speculative_commits().get_commit_count(), 0);
 }
 
+TEST(NodeStateTest, RejectsACommitWithAnLsnThatItsSnapshotContains) {
+  const Bytes record =
+      encode(CommitRecord::kType, CommitRecord{.remote_points = {{1, make_lsn(1, 1)}}});
+  VectorImage image;
+  NodeState original(0, image);
+  ASSERT_TRUE(original.apply_record(make_lsn(1, 1), record).ok());
+  NodeState restored(0, image);
+  ASSERT_TRUE(restored.restore_snapshot(original.serialize_snapshot()).ok());
+  EXPECT_EQ(restored.apply_record(make_lsn(1, 1), record).code(), StatusCode::kCorruption);
+}
+
 TEST(WideCommitTest, RetiresOnItsClientsNoticeOrElseAfterTheTimeout) {
   constexpr NodeId kNodeCount = kMinAnnouncedParticipantCount;
   ScriptedCluster cluster(kNodeCount);
