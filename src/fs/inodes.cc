@@ -142,7 +142,10 @@ Task<> raise_future_change_time(Transaction& transaction, InodeId id) {
 }
 
 Task<> renew_write_time(Transaction& transaction, InodeId id) {
-  co_await expect_live_inode(transaction, id);
+  transaction.get_volume().cache.erase(get_inode_address(id));
+  const Inode inode = co_await load_inode(transaction, id);
+  if (inode.write_time == 0) co_return kDone;
+  transaction.expect(MINITX_INODE_FIELD(id, write_time), view_bytes(inode.write_time));
   update_write_time(transaction, id);
   co_await transaction.commit();
   co_return kDone;

@@ -34,7 +34,7 @@ Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id);
 Task<> replace_future_times(Transaction& transaction, InodeId id);
 // Reads the inode, calls update_change_time, and commits.
 Task<> raise_future_change_time(Transaction& transaction, InodeId id);
-// Calls update_write_time if the inode exists, and commits.
+// Calls update_write_time and commits. Leaves an explicit modification time alone.
 Task<> renew_write_time(Transaction& transaction, InodeId id);
 // Raise both times, or only the change time, to the transaction's time with an item that commutes.
 // They also change a time in the future, but only if the cached inode has it.

@@ -44,6 +44,8 @@ class Request {
   // Lets the update begin even after the request is abandoned. Other updates of the node and
   // unlocks wait for it from then on.
   void require_update(uint64_t generation) { required_generation_ = generation; }
+  // Declares that the update removes or moves a name of the inode.
+  void add_named_inode(uint64_t generation) { named_generations_.push_back(generation); }
   // From now on, the request is abandoned only if its caller is killed.
   void suspend_timeout() { is_timeout_suspended_ = true; }
   // See RequestTable::record_progress.
@@ -86,6 +88,7 @@ class Request {
   std::function<void(Request&, int)> error_handler_;
   std::function<void()> delay_handler_;
   Generations updated_generations_;
+  Generations named_generations_;
   fuse_ino_t file_node_id_ = 0;
   uint64_t required_generation_ = 0;
   std::chrono::steady_clock::time_point arrival_time_ = std::chrono::steady_clock::now();
@@ -126,6 +129,8 @@ class RequestTable {
   // overwrite a later one, and records that `request` updates them. Fails if `request` is abandoned
   // meanwhile.
   Task<> begin_update(Request& request, Generations generations);
+  // Waits until no abandoned update removes or moves a name of the inode. Returns whether one did.
+  Task<bool> wait_for_name_changes(uint64_t generation);
   // Waits for the updates that are abandoned now, but for no later ones. Omits those that arrived
   // before `min_arrival_time`.
   Task<> wait_for_abandoned_updates(std::chrono::steady_clock::time_point min_arrival_time);

@@ -126,6 +126,15 @@ Task<> Server::open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   request.allow_interruption();
   const NodePointer node = nodes_.get_node(node_id);
   request.set_file(node->id);
+  if ((get_open_mask(file.flags) & W_OK) != 0 && !is_own_thread(request.get_caller().pid)) {
+    const bool has_waited = co_await requests_.wait_for_name_changes(node->get_inode().generation);
+    // The kernel then repeats the lookup, so that no write goes to a file that was just replaced.
+    if (has_waited) {
+      start_open_retry(request);
+      co_return fs::make_errno(ESTALE, "a name may have changed: inode_number={}",
+                               node->get_inode().number);
+    }
+  }
   node->delivery.record_request(request.get_caller().pid);
   co_await check_access(request, node, get_open_mask(file.flags));
   if (node->is_regular_file()) {

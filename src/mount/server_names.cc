@@ -75,8 +75,10 @@ Task<bool> is_entry_stored(fs::Transaction& transaction, fs::Name name, fs::Inod
   co_return probe.target == inode;
 }
 
-void record_locked_request(const NodePointer& node) {
-  if (node) node->kernel_size.record_locked_request();
+void record_named_node(Request& request, const NodePointer& node) {
+  if (!node) return;
+  node->kernel_size.record_locked_request();
+  request.add_named_inode(node->get_inode().generation);
 }
 
 // Two clients that race wait for the same syncs, so without a random delay one can lose each time.
@@ -209,10 +211,11 @@ Task<T> Server::run_directory_update(Request& request, Task<T> update, NodePoint
     directories.push_back(other_node->get_inode());
   }
   for (const fs::InodeId directory : directories) {
-    const auto stage = [directory](fs::Transaction& transaction) {
-      return fs::renew_write_time(transaction, directory);
-    };
-    (void)co_await fs::run_transaction(file_system_.get_volume(), stage).capture();
+    // One attempt suffices: a failed compare means that the time has changed.
+    fs::Volume& volume = file_system_.get_volume();
+    fs::AttemptHistory history;
+    fs::Transaction transaction(volume, volume.channel.make_deadline(), history);
+    (void)co_await fs::renew_write_time(transaction, directory).capture();
   }
   co_return result;
 }
@@ -365,7 +368,7 @@ void Server::drop_stale_names(std::optional<fs::InodeId> inode) {
 }
 
 Task<> Server::remove_name(Request& request, Name name, bool expects_directory) {
-  record_locked_request(nodes_.find_node(name));
+  record_named_node(request, nodes_.find_node(name));
   const NodePointer parent = nodes_.get_node(name.parent_id);
   auto update = fs::run_name_removal(file_system_.get_volume(), parent->get_inode(), name.name,
                                      expects_directory, make_target_check(request, name));
@@ -378,8 +381,8 @@ Task<> Server::remove_name(Request& request, Name name, bool expects_directory) 
 Task<> Server::rename(Request& request, Name old_name, Name new_name, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0)
     co_return fs::make_errno(EINVAL, "unsupported flags={}", flags);
-  record_locked_request(nodes_.find_node(old_name));
-  record_locked_request(nodes_.find_node(new_name));
+  record_named_node(request, nodes_.find_node(old_name));
+  record_named_node(request, nodes_.find_node(new_name));
   const auto mode = flags == 0 ? fs::RenameMode::kReplace : fs::RenameMode::kNoReplace;
   const NodePointer old_parent = nodes_.get_node(old_name.parent_id);
   const NodePointer new_parent = nodes_.get_node(new_name.parent_id);

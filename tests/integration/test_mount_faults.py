@@ -15,6 +15,7 @@ from pathlib import Path
 
 import minitx
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import MINITX, is_process_running, run_minitx, wait_until
 from mounts import (
     make_directory_on_node,
@@ -906,7 +907,10 @@ def test_a_delayed_rename_changes_the_times_of_its_directory(start_cluster, tmp_
         assert later.st_mtime_ns > earlier.st_mtime_ns and later.st_ctime_ns > earlier.st_ctime_ns
 
 
-def test_an_abandoned_rename_replaces_no_later_file_at_a_new_path(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_target", [False, True])
+def test_an_abandoned_rename_replaces_no_later_file_at_a_new_path(
+    start_cluster, tmp_path, has_target
+):
     renaming_script = """
         import os, sys
         os.chdir(sys.argv[1])
@@ -928,6 +932,8 @@ def test_an_abandoned_rename_replaces_no_later_file_at_a_new_path(start_cluster,
         source = make_directory_on_node(right / "source", 1) / "file"
         os.mknod(source)
         source.rename(directory / "old")
+        if has_target:
+            os.mknod(directory / "new")
         with start_script(renaming_script, left / "a") as renamer, contextlib.ExitStack() as stack:
             assert renamer.stdout.readline() == "found\n"
             other = stack.enter_context(open(left / "other", "wb"))
@@ -944,3 +950,64 @@ def test_an_abandoned_rename_replaces_no_later_file_at_a_new_path(start_cluster,
             assert writer.stdout.readline() == "5\n"
         assert os.listdir(parent / "a") == ["new"]
         assert (parent / "a/new").read_bytes() == b"later"
+
+
+def test_a_killed_process_waits_for_one_timeout_of_its_writebacks(single_node, tmp_path):
+    script = """
+        import ctypes, mmap, os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDWR)
+        memory = mmap.mmap(descriptor, 0)
+        memory[::8192] = b"m" * 40
+        input("stored\\n")
+        # The kernel writes the pages back one at a time. Python's mmap would first wait in fstat.
+        ctypes.CDLL(None).mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, None)
+    """
+    path = tmp_path / "mount/file"
+    with mount_file_system(single_node, path.parent, "--timeout", "6s", "--client-timeout", "100s"):
+        path.write_bytes(bytes(40 * 8192))
+        with start_script(script, path) as process:
+            assert process.stdout.readline() == "stored\n"
+            with pause_process(single_node.get_primary(0)["pid"]):
+                print(file=process.stdin, flush=True)
+                wait_until_blocked_in_writeback(process)
+                process.kill()
+                process.wait(timeout=60)
+        retry_after_timeout(sync_path, path)
+        assert retry_after_timeout(path.read_bytes)[::8192] == b"m" * 40
+
+
+def test_a_close_waits_for_writebacks_from_before_its_lock(start_cluster, tmp_path):
+    script = """
+        import contextlib, fcntl, mmap, os, sys
+        lock, descriptor = (os.open(path, os.O_RDWR | os.O_CREAT) for path in sys.argv[1:])
+        memory = mmap.mmap(descriptor, 0)
+        memory[::8192] = b"m" * 500
+        input("stored\\n")
+        with contextlib.suppress(OSError):
+            memory.flush()
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        memory[1] = 1
+        with contextlib.suppress(OSError):
+            memory.flush()
+        print("flushed")
+        os.close(lock)
+        print("closed")
+    """
+    cluster = start_cluster(node_count=2, replica_count=1)
+    left, right = tmp_path / "left", tmp_path / "right"
+    pid = cluster.get_primary(1)["pid"]
+    with mount_file_system(cluster, right):
+        path = make_directory_on_node(right / "directory", 1) / "file"
+        path.write_bytes(bytes(500 * 8192))
+        with (
+            mount_file_system(cluster, left, "--timeout", "10s", "--client-timeout", "100s"),
+            start_script(script, left / "lock", left / "directory/file") as process,
+        ):
+            assert process.stdout.readline() == "stored\n"
+            with pause_process(pid):
+                print(file=process.stdin, flush=True)
+                assert process.stdout.readline() == "flushed\n"
+            delay_writebacks(pid, path, process)
+            output = process.stdout.readline()
+    with expect_known_bug("KILL5", is_race=True):
+        assert output == "closed\n"

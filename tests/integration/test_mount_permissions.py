@@ -141,20 +141,15 @@ def test_a_change_clears_the_set_id_bits_of_another_mount(mount_points, statemen
     assert (right / "file").stat().st_mode & 0o7777 == 0o777
 
 
-@pytest.mark.parametrize("setup, statement", [
-    ("pass", "os.ftruncate(file, 1)"),
-    ("pass", "os.posix_fallocate(file, 0, 1)"),
-    ("os.fstat(file)", "os.posix_fallocate(file, 0, 1)"),
-])
-def test_clearing_the_set_id_bits_undoes_no_racing_chmod(mount_points, setup, statement):
-    left, right = mount_points
+def race_with_chmod(left, right, setup, statement):
+    """Returns the final modes of a set-user-id file, and the results of `statement`."""
     with (
         start_user(left) as run_as_user,
         open(right / "file") as file,
         concurrent.futures.ThreadPoolExecutor(1) as executor,
     ):
         assert run_as_user("file = os.open('file', os.O_WRONLY)") == "OK"
-        results = set()
+        modes, results = set(), set()
         for index in range(200):
             os.fchmod(file.fileno(), 0o4777)
             assert run_as_user(setup) == "OK"
@@ -162,10 +157,29 @@ def test_clearing_the_set_id_bits_undoes_no_racing_chmod(mount_points, setup, st
             time.sleep(index % 20 * 0.00005)  # Varies the order of the requests.
             os.fchmod(file.fileno(), 0o600)
             results.add(change.result())
-            assert os.fstat(file.fileno()).st_mode & 0o7777 == 0o600
+            modes.add(os.fstat(file.fileno()).st_mode & 0o7777)
+    return modes, results
+
+
+@pytest.mark.parametrize("setup, statement", [
+    ("pass", "os.ftruncate(file, 1)"),
+    ("pass", "os.posix_fallocate(file, 0, 1)"),
+    ("os.fstat(file)", "os.posix_fallocate(file, 0, 1)"),
+])
+def test_clearing_the_set_id_bits_undoes_no_racing_chmod(mount_points, setup, statement):
+    modes, results = race_with_chmod(*mount_points, setup, statement)
+    assert modes == {0o600}
     assert results <= {"OK", "EPERM"}
     with expect_known_bug("KILL1", is_race=True):
         assert "EPERM" not in results
+
+
+def test_a_fallocate_by_the_owner_undoes_no_racing_chmod(mount_points):
+    left, right = mount_points
+    os.chown(right / "file", USER_ID, USER_ID)
+    modes, _ = race_with_chmod(left, right, "os.fstat(file)", "os.posix_fallocate(file, 0, 1)")
+    with expect_known_bug("KILL6", is_race=True):
+        assert modes == {0o600}
 
 
 def test_a_create_that_races_those_of_another_user_opens_a_file(mount_points):

@@ -94,6 +94,14 @@ TEST_F(ClockOffsetTest, ANewEntryReplacesTheTimesThatItsClientHasNotRead) {
   EXPECT_KNOWN_BUG("USER4", EXPECT_NE(time, future_time_));
 }
 
+TEST_F(ClockOffsetTest, ARenewalKeepsAnExplicitTimeOfAnotherClient) {
+  run_task(start_process()->set_attributes(root_, {.modification_time = 5}));
+  run_task(run_transaction(fs_->get_volume(), [this](Transaction& transaction) {
+    return renew_write_time(transaction, root_);
+  }));
+  EXPECT_EQ(run_task(fs_->get_attributes(root_)).modification_time, 5);
+}
+
 TEST_F(ClockOffsetTest, ADelayedRenameChangesTheTimeOfItsDirectory) {
   Process& process = start_process();
   create_file(root_, "other");
