@@ -9,7 +9,7 @@
 **Fix.** One minitransaction compares the permissions and clears the bits, as for a write. It also replaces the mode that the kernel sends with a truncation, or in the name of a user other than the owner.
 
 **What remains.** If the `chmod` comes just before the kernel's request, that looks like a former owner's `chmod`, and gets `EPERM`.
-From reading: the owner's own `fallocate` can still undo a racing `chmod`, because its request equals that of `chmod u-s`.
+For the owner's own `fallocate`, see [KILL6](KILL6.md).
 
 **Cost.** One more update for a truncation of a set-id file.
 

@@ -37,7 +37,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [AUDIT1 to AUDIT7](AUDIT1-7.md) | three replaced tests were weaker than their originals |
 | [BUF1](BUF1.md) | a result above `max_buffer_bytes` blocked its client for good |
 | [BUF2](BUF2.md) | a paused relay looked stalled, and large relayed reads never finished |
-| [BUF3](BUF3.md) | `status` counts a node as available whose stalled primary cannot hand over (open) |
+| [BUF3](BUF3.md) | `status` counted a node as available whose stalled primary could not hand over |
 | [BUF4](BUF4.md) | `replace` counted a follower with a stalled disk as current |
 | [CALL1](CALL1.md) | two mounts renamed one file to the same name, and both calls succeeded (open) |
 | [CALL2](CALL2.md) | `futimens` and `fchmod` used the owner from before another mount's `chown` (open) |
@@ -79,7 +79,10 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [END1](END1.md) | a writeback that had timed out overwrote a later synced write |
 | [END2](END2.md) | an unlock through a read-only descriptor reported no failed writeback |
 | [END3](END3.md) | one writeback that had timed out blocked every unlock of its mount |
-| [FLOW1](FLOW1.md) | a burst of commit records lets a crash undo early results older than 200 ms (open) |
+| [ETCD1](ETCD1.md) | on etcd, `restore` accepted a target that had served from another backup |
+| [ETCD2](ETCD2.md) | on etcd, a cut-off standby took the leadership from a leader with more replicas |
+| [ETCD3](ETCD3.md) | on etcd, a replaced leader that keeps half of the nodes stays the leader (open) |
+| [FLOW1](FLOW1.md) | a burst of commit records lets a crash undo early results older than 200 ms |
 | [FLOW2](FLOW2.md) | contended multi-node writes of 64 KiB or more lost over half of their goodput |
 | [FLOW4](FLOW4.md) | relayed reads never finished if four of them exceeded the relay's `max_buffer_bytes` |
 | [FORCE1, FORCE2](FORCE1-FORCE2.md) | a forced recovery took two old disks for current ones (FORCE1 is partly open) |
@@ -94,6 +97,8 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [FS9](FS9.md) | a large writable mapping lost all its cached pages again and again |
 | [FULL1](FULL1.md) | one full disk of three failed updates |
 | [FUZZ1](FUZZ1.md) | a false commit decision and a crash make a node wait for an operator (open) |
+| [FUZZ2](FUZZ2.md) | a malformed snapshot aborted the replay of the log |
+| [GATE1](GATE1.md) | open votes with aligned add items delayed the failover of a silent primary by up to 3 s |
 | [H2, PR12](H2-PR12.md) | a silent coordinator's locks waited for a timer |
 | [H3, PR10](H3-PR10.md) | a client whose wall clock was ahead never committed on a contended word |
 | [H4, H5](H4-H5.md) | a crash undid early acknowledgments older than 200 ms |
@@ -157,6 +162,16 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [KB7b, REC7](KB7b-REC7.md) | a node served from old disks although an absent server knew better |
 | [KB8, REC9](KB8-REC9.md) | a graceful stop left no witness of the last updates |
 | [KB9, CORE1](KB9-CORE1.md) | with one broken link, a dead client's locks stayed |
+| [KILL1](KILL1.md) | a user's `ftruncate` or `fallocate` undid another mount's `chmod` (partly open) |
+| [KILL2](KILL2.md) | a killed process's rename replaced a later, synced write of the same mount |
+| [KILL3](KILL3.md) | a killed process waited for one timeout per changed page |
+| [KILL4](KILL4.md) | the renewal of a directory's time replaced another mount's later `utime` |
+| [KILL5](KILL5.md) | a `close` gave `EIO` while writebacks from before its lock made progress (open) |
+| [KILL6](KILL6.md) | the owner's `fallocate` undid another mount's `chmod` (open) |
+| [LAST1](LAST1.md) | killing one process ended another's writebacks, which then overwrote later writes (partly open) |
+| [LAST2](LAST2.md) | a delayed update changed no time of its directory (partly open) |
+| [LAST3](LAST3.md) | an unprivileged `fallocate` kept a set-user-id bit that another mount had set |
+| [LAST4](LAST4.md) | a killed process's update replaced a later one of the same mount |
 | [LATE2](LATE2.md) | a restarted follower that had missed scattered updates never caught up |
 | [LATE3](LATE3.md) | a manager that moved in a stopped cluster still got a former address |
 | [LATE4, ADM8](LATE4-ADM8.md) | a restart with the file of an overlapping `add-managers` gave two leaders (LATE4 is partly open) |
@@ -194,6 +209,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [MAP2](MAP2.md) | in an outage, `msync` took one `--timeout` per 12 scattered pages |
 | [MAP3](MAP3.md) | a call that waited for another node cost its mount the lease of an available file |
 | [MAP4](MAP4.md) | `umount` failed just after the last close (open) |
+| [MARK1](MARK1.md) | the old disks of one node made an intact node lose a durable write (partly open) |
 | [MEM1](MEM1.md) | a replica that missed the first start counted as a lost disk |
 | [MGR1](MGR1.md) | `replace` on both sides of a partition split a node of two replicas |
 | [MGR2](MGR2.md) | a replaced only manager that was cut off still added nodes |
@@ -215,6 +231,8 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [MNT6, PUB5, LIM3](MNT6-PUB5-LIM3.md) | `fsync` succeeded although a rollback had undone the update |
 | [MNT7](MNT7.md) | a removed file kept its space |
 | [MNT9](MNT9.md) | an update failed 30 s after `--timeout` |
+| [NEXT1](NEXT1.md) | after a reused ballot, a forced recovery committed an aborted update |
+| [NEXT2](NEXT2.md) | a caller with `CAP_FOWNER` outside the mount's PID namespace cannot set times (open) |
 | [NODE1, NODE5](NODE1-NODE5.md) | after a forced recovery, healthy nodes and clients disagreed on what was undone |
 | [NODE2](NODE2.md) | idle clients filled the bound on retained bytes |
 | [NODE3](NODE3.md) | after a segment switch, an early result needed three syncs |
@@ -243,9 +261,11 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [PAGE3](PAGE3.md) | a waiter on a dead mount gave others a false `EDEADLK` |
 | [PAGE5](PAGE5.md) | after a write raced another mount's truncation, `sendfile` returned zeros beyond the end |
 | [PAGE6](PAGE6.md) | a periodic signal hid a deadlock across mounts |
-| [PASS1](PASS1.md) | an immediate retry of a multi-node update omits its failed allocations (open) |
-| [PASS2](PASS2.md) | a crash during a burst of large reads undid an early result older than 200 ms (open) |
+| [PASS1](PASS1.md) | an immediate retry of a multi-node update omits its failed allocations |
+| [PASS2](PASS2.md) | a crash during a burst of large reads undid an early result older than 200 ms |
 | [PASS3](PASS3.md) | large reads of several relayed clients time out (open) |
+| [PAST1](PAST1.md) | `replace` could leave a node without a quorum while a restarted replica truncated its log |
+| [PAST2](PAST2.md) | the old disk of one node made an intact node undo half of a durable update |
 | [PLT1](PLT1.md) | no manager led after an etcd with authentication was restored |
 | [PLT10](PLT10.md) | a slow name server made every process look stopped |
 | [PLT12](PLT12.md) | an edit of `cluster.toml` dropped its access control list |
@@ -266,14 +286,14 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [PR8](PR8.md) | waiting reads used four times `max_queued_request_bytes` |
 | [PR9](PR9.md) | read-only compares cut a word's updates to 2 a second |
 | [PROC1](PROC1.md) | `up` failed on the middle hosts of a sequential start |
-| [PROC2](PROC2.md) | `status` is healthy although no standby manager reaches etcd (open) |
-| [PROC3](PROC3.md) | on etcd, a repeated restore succeeds, but no node serves (open) |
+| [PROC2](PROC2.md) | `status` was healthy although no standby manager reached etcd |
+| [PROC3](PROC3.md) | on etcd, a repeated restore succeeded, but no node served |
 | [PUB1, PUB2](PUB1-PUB2.md) | a full log pipe stopped a node, and a closed one killed its primary |
 | [PUB3](PUB3.md) | a detached mount unmounted its successor |
 | [PUB4](PUB4.md) | a foreign server at one stopped host's address made `connect` fail |
 | [PUB6](PUB6.md) | a caller outside the mount's PID namespace could not be killed |
 | [PUB7](PUB7.md) | the mount aborted when it could not start a thread |
-| [PX1, PX4](PX1-PX4.md) | idle clients used up the managers' descriptor reserve |
+| [PX1, PX4](PX1-PX4.md) | idle clients used up the managers' descriptor reserve (partly open) |
 | [PX2](PX2.md) | a primary got SIGSEGV at `max_buffer_bytes` over TLS |
 | [PX3](PX3.md) | a full proxy closed the streams of running clients, and kept those of paused ones |
 | [PX5, REP14](PX5-REP14.md) | with proxies, a `primary_timeout` above 2 s was ignored |
@@ -287,6 +307,8 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [REC4](REC4.md) | after a forced recovery, healthy nodes decided one update differently |
 | [REC5](REC5.md) | the only current disk was erased when it returned to a node that served from old disks |
 | [REC8](REC8.md) | an interrupted `add-managers` left two leaders |
+| [REDO1](REDO1.md) | on etcd, a leader that no replica reached kept the leadership |
+| [REDO2](REDO2.md) | a backup across a forced recovery held parts of single-node minitransactions |
 | [REP1, OP10, KB11](REP1-OP10-KB11.md) | a copying or lagging follower counted as current |
 | [REP10, W20](REP10-W20.md) | a new leader overwrote what only a late manager knew |
 | [REP11](REP11.md) | a new primary without its manager link was never replaced |
@@ -303,7 +325,8 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [REP7, ST8](REP7-ST8.md) | a replica with a full disk never exited after SIGTERM |
 | [REP8, OP7](REP8-OP7.md) | a forced recovery applied an update that was reported as aborted |
 | [REP9](REP9.md) | with slow syncs on all replicas, primaries handed over forever |
-| [SCOPE1](SCOPE1.md) | after a reused ballot, a forced recovery aborted durable updates that the current disks held |
+| [RING1](RING1.md) | `replace` could leave a node without a quorum while a voter truncated its log |
+| [SCOPE1](SCOPE1.md) | after a reused ballot, a forced recovery aborts durable updates that the current disks hold (open) |
 | [SCOPE2](SCOPE2.md) | on etcd, `replace --manager` accepted a file from before `add-managers`, and failovers stopped |
 | [SCOPE3](SCOPE3.md) | after a cluster has served from a snapshot, a forced recovery can abort durable updates that its disks hold (open) |
 | [SHARE1](SHARE1.md) | one open vote stops a node with a small `max_queued_request_bytes` |
@@ -311,6 +334,8 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [SIM2](SIM2.md) | a client kept its data-loss errors after the operator had accepted the loss |
 | [SIM3](SIM3.md) | `replace` was refused in the millisecond after a failback |
 | [SIM4](SIM4.md) | the simulator demanded an outcome from a client that it had cut off beyond `client_expiry` |
+| [SIM5](SIM5.md) | `replace` was refused while another replica reconnected to the manager |
+| [SIM6](SIM6.md) | a stopping replica exited while its successor reconnected to the manager |
 | [ST1](ST1.md) | one flipped bit made a primary discard its intact image, and replicas erased their copy before they had another |
 | [ST10](ST10.md) | replicas crashed under the documented `ulimit -v` |
 | [ST2](ST2.md) | a restart after mostly-zero writes needed memory without a bound |
@@ -319,7 +344,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [ST6](ST6.md) | a directory without its last log segments passed as intact |
 | [ST7](ST7.md) | a user's file named `log-20270108` in a data directory was overwritten |
 | [ST9](ST9.md) | a follower on disk never freed a chunk that was overwritten with zeros |
-| [STOP1](STOP1.md) | a graceful stop ends its wait when the copying follower reconnects (open) |
+| [STOP1](STOP1.md) | a graceful stop ended its wait when a replica reconnected |
 | [TAIL1, TAIL4](TAIL1-TAIL4.md) | bursts of small early updates were still undone after more than 200 ms |
 | [TAIL2](TAIL2.md) | a client whose link dropped only large packets was never relayed |
 | [TAIL3](TAIL3.md) | `replace --manager` with an older file omitted a former address |
@@ -340,8 +365,9 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [TOOL7](TOOL7.md) | a backup aborted a primary whose log had a frame above 128 MiB |
 | [TOOL8](TOOL8.md) | `df` failed until an added node had started |
 | [TOOL9](TOOL9.md) | concurrent restores from one backup directory failed |
-| [TRACE1](TRACE1.md) | updates with many overlapping integers depose a healthy primary (open) |
+| [TRACE1](TRACE1.md) | updates with many overlapping integers depose a healthy primary |
 | [TRACE2](TRACE2.md) | a backup stopped a node whose primary had no link to the manager |
+| [UNDO1](UNDO1.md) | the time of a rollback was quadratic in its depth |
 | [UNIT1](UNIT1.md) | `systemctl stop minitx.target` returned while the servers still ran |
 | [UNR1](UNR1.md) | a client refused the bytes of an enlarged node after the managers had lost their state |
 | [UNR2](UNR2.md) | Ctrl-C could leak a Python call |

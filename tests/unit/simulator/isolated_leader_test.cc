@@ -8,6 +8,7 @@
 #include "control/message_channel.h"
 #include "manager/manager.h"
 #include "simulator/shared_state_store.h"
+#include "unit/known_bugs.h"
 
 namespace minitx::simulator {
 namespace {
@@ -117,6 +118,17 @@ TEST_F(PartitionedLeaderTest, StandbyNeedsMajoritiesOfMoreNodesThanTheLeader) {
   EXPECT_FALSE(wait_for_leader(1, 5s));
   connect_leaderless_majority(2);
   EXPECT_TRUE(wait_for_leader(1, 1s));
+}
+
+TEST_F(PartitionedLeaderTest, ReplacementTakesOverFromTheLeaderThatItReplaces) {
+  config_.managers[0] = {.address = "third:1", .former_addresses = {"first:1"}};
+  SimulatedProcess& process = processes_.emplace_back(world_, "third:1");
+  stores_.push_back(connect_shared_store(world_, process, shared_store_));
+  managers_.emplace_back(config_, "third:1", 1, process, process, *stores_.back(), options_);
+  ASSERT_TRUE(managers_.back().start([](const Status&) { ADD_FAILURE(); }).ok());
+  for (const size_t index : {0, 1}) connect_replica(index, 0, kLeaderlessSenderId, 1);
+  const bool has_taken_over = wait_for_leader(2, 60s);
+  EXPECT_KNOWN_BUG("ETCD3", EXPECT_TRUE(has_taken_over));
 }
 
 TEST_F(PartitionedLeaderTest, TakeoverRequestsExpire) {
