@@ -42,3 +42,14 @@ The same method.
 | `tar x`, seconds | 3.88 (3.80 to 4.30) | 5.21 (5.13 to 5.22) |
 | `ls -lR`, seconds | 1.95 (1.88 to 2.01) | 2.03 (1.97 to 2.04) |
 | 500 writes of 4 KiB, seconds | 0.21 (0.21 to 0.22) | 0.33 (0.32 to 0.34) |
+
+## Commit 39dd193
+
+The same method, with 64 MiB nodes. A rate is the mean of the first three seconds after the warm-up.
+
+| Measurement | 0.3.0 | 39dd193 |
+|---|---|---|
+| Updates per second, three replicas | 40,618 (38,608 to 40,741) | 37,377 (36,342 to 38,881) |
+| Updates per second, one replica | 61,047 (56,760 to 61,912) | 38,495 (38,424 to 38,545) |
+| `tar x`, seconds | 4.74 (4.68 to 4.92) | 5.70 (5.41 to 6.35) |
+| `ls -lR`, seconds | 2.44 (2.29 to 2.44) | 2.31 (2.27 to 2.43) |
