@@ -50,6 +50,9 @@ class Scheduler {
   // Does nothing if the timer has run or was cancelled.
   virtual void cancel_timer(TimerId timer_id) = 0;
 
+  // Returns whether a deferred task is running before the end of a long pass, which is to go on.
+  virtual bool has_pending_events() const = 0;
+
   // Announces work that a simulated clock cannot see: one request that touches `byte_count` bytes.
   virtual void charge_request(size_t /*byte_count*/) {}
 };

@@ -236,7 +236,9 @@ void EventLoop::dispatch_events(std::span<const epoll_event> events) {
       for (CompletionQueue* queue : completion_queues_) queue->poll_completions();
       run_posted_tasks();
       // No timer runs, since a timeout would take the unread input for silence.
+      has_pending_events_ = true;
       finish_pass();
+      has_pending_events_ = false;
       is_in_pass_ = true;
       poll_time = read_clock() + kCompletionPollInterval;
     }

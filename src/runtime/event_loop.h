@@ -53,6 +53,7 @@ class EventLoop final : public Scheduler {
   static StatusOr<std::unique_ptr<EventLoop>> create();
 
   TimePoint get_time() override { return time_; }
+  bool has_pending_events() const override { return has_pending_events_; }
   // Also refreshes the time that get_time returns. A thread that calls in between passes calls
   // this first, because the cached time is as old as the last pass.
   TimePoint read_clock() override;
@@ -143,6 +144,7 @@ class EventLoop final : public Scheduler {
   bool is_polled_ = true;
   bool is_in_pass_ = false;
   bool has_unread_input_ = false;
+  bool has_pending_events_ = false;
   bool is_stop_requested_ = false;
 
   std::mutex posted_tasks_mutex_;

@@ -41,6 +41,8 @@ class SimulatedProcess final : public Scheduler, public Network {
   }
   uint64_t generate_random() override { return world_.get_random().draw_bits(); }
   TimerId start_timer(TimePoint deadline, Task task) override;
+  bool has_pending_events() const override { return has_pending_events_; }
+  void set_pending_events(bool has_events) { has_pending_events_ = has_events; }
   void cancel_timer(TimerId timer_id) override { timer_tasks_.erase(timer_id); }
   void charge_request(size_t byte_count) override { charge_time(costs_.per_request, byte_count); }
   void charge_message(size_t byte_count) { charge_time(costs_.per_message, byte_count); }
@@ -122,6 +124,7 @@ class SimulatedProcess final : public Scheduler, public Network {
   std::vector<Task> sends_;
   bool has_delayed_sends_ = false;  // They precede the next pass.
   TimerId last_timer_id_ = 0;
+  bool has_pending_events_ = false;
 };
 
 }  // namespace minitx

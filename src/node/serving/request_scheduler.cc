@@ -109,6 +109,10 @@ void RequestScheduler::schedule_pass_end() {
 }
 
 void RequestScheduler::finish_pass() {
+  // A new budget would prolong this pass, in which no heartbeat is sent.
+  if (context_.scheduler.has_pending_events()) {
+    return pass_timer_.start_after(kNextPassDelay, [this] { finish_pass(); });
+  }
   run_resumed_requests();
   const auto queues = {&distributed_queue_, &local_queue_, &bulk_queue_};
   for (FairQueue* queue : queues) run_queue(*queue);

@@ -116,6 +116,21 @@ TEST_F(ContentionTest, VoterPassesTheBacklogOfSingleParticipantRequests) {
   EXPECT_EQ(cluster_.read_image(0, 0, 8), encode(kAdderCount));
 }
 
+TEST_F(ContentionTest, PassBudgetIsNotRenewedWhileEventsArePending) {
+  start_attempt(Minitransaction().add(0, 8, 1));
+  constexpr uint64_t kPassLimit = Settings().max_requests_per_pass;
+  cluster_.get_process(0).set_pending_events(true);
+  for (size_t index = 0; index < kPassLimit + 10; ++index) {
+    auto adder = client_.create_attempt(Minitransaction().add(0, 0, 1));
+    client_.send_prepare(adder, 0);
+  }
+  cluster_.deliver_messages();
+  EXPECT_EQ(cluster_.read_image(0, 0, 8), encode(kPassLimit));
+  cluster_.get_process(0).set_pending_events(false);
+  cluster_.deliver_messages();
+  EXPECT_EQ(cluster_.read_image(0, 0, 8), encode(kPassLimit + 10));
+}
+
 TEST_F(ContentionTest, LongQueueOfWaitersRunsOverSeveralPasses) {
   ScriptedClient::Attempt holder = hold_locks(Minitransaction().read(0, 0, 8));
   constexpr uint64_t kPassLimit = Settings().max_requests_per_pass;

@@ -79,6 +79,7 @@ class ScriptedCluster {
 
   Bytes read_image(NodeId node_id, uint64_t offset, uint64_t length);
   const ManualLog& get_log(NodeId node_id) const { return nodes_[node_id]->log; }
+  SimulatedProcess& get_process(NodeId node_id) { return nodes_[node_id]->process; }
   ManualLog& get_log(NodeId node_id) { return nodes_[node_id]->log; }
   const NodeState& get_state(NodeId node_id) const { return *nodes_[node_id]->state; }
   ParticipantStatistics get_statistics(NodeId node_id) const;
