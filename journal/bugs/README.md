@@ -74,6 +74,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [DATA2](DATA2.md) | removed log files went unnoticed if the next frame started a new segment |
 | [DEFER1, DEFER3](DEFER1-DEFER3.md) | the log's backlog omitted resumed writes and commit records |
 | [DEFER2](DEFER2.md) | two concurrent large updates of one client never committed over a slow link |
+| [DONE1](DONE1.md) | a forced recovery without the witness made it undo half of a durable update (open) |
 | [EARLY1](EARLY1.md) | a test assumed an early result that the node may withhold |
 | [ELECT1](ELECT1.md) | a deposed manager refused a valid `replace` |
 | [END1](END1.md) | a writeback that had timed out overwrote a later synced write |
@@ -164,7 +165,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [KB9, CORE1](KB9-CORE1.md) | with one broken link, a dead client's locks stayed |
 | [KILL1](KILL1.md) | a user's `ftruncate` or `fallocate` undid another mount's `chmod` (partly open) |
 | [KILL2](KILL2.md) | a killed process's rename replaced a later, synced write of the same mount |
-| [KILL3](KILL3.md) | a killed process waited for one timeout per changed page |
+| [KILL3](KILL3.md) | a killed process waits for one timeout per changed page or file (open) |
 | [KILL4](KILL4.md) | the renewal of a directory's time replaced another mount's later `utime` |
 | [KILL5](KILL5.md) | a `close` gave `EIO` while writebacks from before its lock made progress (open) |
 | [KILL6](KILL6.md) | the owner's `fallocate` undid another mount's `chmod` (open) |
@@ -253,6 +254,8 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [OP4](OP4.md) | a backup kept polling a deposed primary |
 | [OP5, OP6, OP8](OP5-OP6-OP8.md) | commands trusted an outdated `cluster.toml` |
 | [OP9](OP9.md) | hosts that restored different backups formed one cluster |
+| [OPEN2](OPEN2.md) | a writeback that has timed out overwrites another mount's later write (open) |
+| [OPEN4](OPEN4.md) | a killed process's rename can still undo later calls by path (open) |
 | [OPER1, OPER2](OPER1-OPER2.md) | a follower without a link to its primary counted as current |
 | [OPER3](OPER3.md) | on etcd, a replaced manager that returned could lead, and all failovers stopped |
 | [OPER4](OPER4.md) | replacing every host changed the default proxy port |
@@ -264,6 +267,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [PASS1](PASS1.md) | an immediate retry of a multi-node update omits its failed allocations |
 | [PASS2](PASS2.md) | a crash during a burst of large reads undid an early result older than 200 ms |
 | [PASS3](PASS3.md) | large reads of several relayed clients time out (open) |
+| [PASS4](PASS4.md) | a burst of large reads deposed a healthy primary |
 | [PAST1](PAST1.md) | `replace` could leave a node without a quorum while a restarted replica truncated its log |
 | [PAST2](PAST2.md) | the old disk of one node made an intact node undo half of a durable update |
 | [PLT1](PLT1.md) | no manager led after an etcd with authentication was restored |

@@ -20,6 +20,9 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
 }
 
 bool RequestTable::is_caller_killed(const Request& request) {
+  // A writeback names the thread that started it, but holds the stores of every process. After its
+  // reply, no munmap would wait for them.
+  if (request.required_generation_ != 0) return false;
   // FUSE_INTERRUPT is not enough: the kernel sends it only for the first signal during a request,
   // and not for the close of a descriptor by a process that is already exiting.
   if (request.caller_.pid != 0) return has_fatal_signal(request.caller_.pid);
@@ -58,15 +61,6 @@ void RequestTable::abandon_requests(Duration timeout) {
       spdlog::error("a system call timed out: thread_id={} timeout_ms={}", request.caller_.pid,
                     timeout / std::chrono::milliseconds(1));
       abandon_request(request, EIO);
-    } else if (request.required_generation_ != 0) {
-      // A writeback names the thread that started it, but holds the stores of every process, and
-      // after its reply no munmap waits for them. So a kill counts only after the file's timeout.
-      const auto has_same_file = [&request](const Request* update) {
-        return update->required_generation_ == request.required_generation_;
-      };
-      if (absl::c_any_of(abandoned_updates_, has_same_file) && is_caller_killed(request)) {
-        abandon_request(request, EIO);
-      }
     } else if (is_caller_killed(request)) {
       abandon_request(request, EINTR);
     }

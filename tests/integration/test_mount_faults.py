@@ -971,9 +971,13 @@ def test_a_killed_process_waits_for_one_timeout_of_its_writebacks(single_node, t
                 print(file=process.stdin, flush=True)
                 wait_until_blocked_in_writeback(process)
                 process.kill()
-                process.wait(timeout=60)
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    process.wait(timeout=30)
+                has_exited = process.returncode is not None
         retry_after_timeout(sync_path, path)
         assert retry_after_timeout(path.read_bytes)[::8192] == b"m" * 40
+    with expect_known_bug("KILL3"):
+        assert has_exited
 
 
 def test_a_close_waits_for_writebacks_from_before_its_lock(start_cluster, tmp_path):
@@ -1011,3 +1015,66 @@ def test_a_close_waits_for_writebacks_from_before_its_lock(start_cluster, tmp_pa
             output = process.stdout.readline()
     with expect_known_bug("KILL5", is_race=True):
         assert output == "closed\n"
+
+
+def test_a_timed_out_writeback_overwrites_no_later_write(single_node, tmp_path):
+    script = """
+        import mmap, os, sys
+        memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        memory[::8192] = b"m" * 500
+        input("stored\\n")
+        try:
+            memory.flush()
+        except OSError:
+            input("timed out\\n")
+    """
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    options = ["--timeout", "10s", "--client-timeout", "100s"]
+    with mount_file_system(single_node, right.parent):
+        right.write_bytes(bytes(500 * 8192))
+        with (
+            mount_file_system(single_node, left.parent, *options),
+            start_script(script, left) as process,
+        ):
+            assert process.stdout.readline() == "stored\n"
+            with pause_process(single_node.get_primary(0)["pid"]):
+                print(file=process.stdin, flush=True)
+                assert process.stdout.readline() == "timed out\n"
+            with open(right, "r+b") as file:
+                os.pwrite(file.fileno(), b"w", 499 * 8192)
+            retry_after_timeout(sync_path, left)
+        value = right.read_bytes()[499 * 8192]
+    with expect_known_bug("OPEN2", is_race=True):
+        assert value == ord("w")
+
+
+def test_an_abandoned_rename_undoes_no_later_truncation_by_path(start_cluster, tmp_path):
+    script = """
+        import os, sys
+        os.chdir(sys.argv[1])
+        os.stat("old")
+        input("found\\n")
+        os.rename("old", "new")
+    """
+    cluster = start_cluster(node_count=2, replica_count=1)
+    left, right = tmp_path / "left", tmp_path / "right"
+    with (
+        mount_file_system(cluster, left, "--cache-timeout", "1000s", "--client-timeout", "100s"),
+        mount_file_system(cluster, right),
+    ):
+        source = make_directory_on_node(right / "source", 1) / "file"
+        for path in [source, right / "new"]:
+            os.mknod(path)
+        source.rename(right / "old")
+        with start_script(script, left) as process:
+            assert process.stdout.readline() == "found\n"
+            with pause_process(cluster.get_primary(1)["pid"]):
+                print(file=process.stdin, flush=True)
+                assert_blocked(process)
+                process.kill()
+                process.wait(timeout=30)
+                os.truncate(left / "new", 5)
+        os.mknod(left / "other")  # This waits for the rename.
+        size = (right / "new").stat().st_size
+    with expect_known_bug("OPEN4", is_race=True):
+        assert size == 5

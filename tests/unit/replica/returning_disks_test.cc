@@ -302,28 +302,52 @@ INSTANTIATE_TEST_SUITE_P(, UnloggedWatermarkTest, testing::Values(0, 1, 5, 10, 3
 class PartialWatermarkTest : public ReturningDisksTest {
  protected:
   PartialWatermarkTest() : ReturningDisksTest(1, 3) {}
+
+  // Node 1 overwrites a commit that awaits only the slow node. The cluster then crashes. Returns
+  // its disks, with an old one for `old_node_id`.
+  Snapshots overwrite_commit(NodeId old_node_id, NodeId slow_node_id) {
+    get_replica(0, slow_node_id).disk.get_options().sync_latency = {4ms, 4ms};
+    for (const NodeId node_id : {0, 2}) {
+      const Minitransaction update = Minitransaction().add(node_id, 8, 1).add(1, 8, 1);
+      EXPECT_TRUE(execute(update, {Acknowledgment::kEarly}).committed);
+    }
+    world_.run_for(3s);
+    const SimulatedDisk::Snapshot old_disk = get_replica(0, old_node_id).disk.take_snapshot();
+    const Minitransaction update = Minitransaction().add(0, 0, 1).write(1, 0, "first").add(2, 0, 1);
+    EXPECT_TRUE(execute(update, {Acknowledgment::kEarly}).committed);
+    world_.run_for(2ms);
+    session_id_ = coordinator_->create_session({});
+    EXPECT_TRUE(execute(Minitransaction().write(1, 0, "later").write(1, 64, "later")).committed);
+    Snapshots disks = crash_cluster();
+    disks[1 + old_node_id] = old_disk;
+    return disks;
+  }
+
+  Bytes read_value(uint64_t offset) {
+    const TransactionResult result = execute(Minitransaction().read(1, offset, 5));
+    EXPECT_TRUE(result.committed);
+    return result.committed ? result.reads[0] : Bytes();
+  }
 };
 
 TEST_F(PartialWatermarkTest, OldDiskTearsNoOverwriteOfACommitThatAwaitsAThirdNode) {
-  get_replica(0, 2).disk.get_options().sync_latency = {4ms, 4ms};
-  for (const NodeId node_id : {0, 2}) {
-    ASSERT_TRUE(execute(Minitransaction().add(node_id, 8, 1).add(1, 8, 1), {Acknowledgment::kEarly})
-                    .committed);
-  }
-  world_.run_for(3s);
-  const SimulatedDisk::Snapshot old_disk = get_replica(0, 0).disk.take_snapshot();
-  const Minitransaction update = Minitransaction().add(0, 0, 1).write(1, 0, "first").add(2, 0, 1);
-  ASSERT_TRUE(execute(update, {Acknowledgment::kEarly}).committed);
-  world_.run_for(2ms);
-  session_id_ = coordinator_->create_session({});
-  ASSERT_TRUE(execute(Minitransaction().write(1, 0, "later").write(1, 64, "later")).committed);
-  Snapshots disks = crash_cluster();
-  disks[1] = old_disk;
+  start_on_snapshots(overwrite_commit(0, 2));
+  EXPECT_EQ(read_value(0), "later");
+  EXPECT_EQ(read_value(64), "later");
+}
+
+TEST_F(PartialWatermarkTest, RecoveryWithoutTheWitnessTearsNoOverwrite) {
+  const Snapshots disks = overwrite_commit(2, 0);
+  isolate_machine(get_replica(0, 1));
   start_on_snapshots(disks);
-  const TransactionResult result = execute(Minitransaction().read(1, 0, 5).read(1, 64, 5));
-  ASSERT_TRUE(result.committed);
-  EXPECT_EQ(result.reads[0], "later");
-  EXPECT_EQ(result.reads[1], "later");
+  ASSERT_EQ(execute_request(ForceRecovery{.node_id = 2, .ignores_absent_nodes = true}).message(),
+            "");
+  world_.run_for(3s);
+  world_.get_network().heal_partitions();
+  world_.run_for(10s);
+  EXPECT_EQ(read_value(64), "later");
+  const Bytes value = read_value(0);
+  EXPECT_KNOWN_BUG("DONE1", EXPECT_EQ(value, "later"));
 }
 
 }  // namespace

@@ -1,0 +1,11 @@
+# OPEN4: a killed process's rename can still undo later calls by path (open)
+
+**Found by** an independent model-run check of the fix of [KILL2](KILL2.md).
+
+**How it showed.** As in KILL2, with a later `truncate` or `chmod`, or a rename that replaced a symbolic link or moved a parent directory.
+
+**Cause.** Only an `open` of the renamed or replaced inode waits for the abandoned rename.
+
+**Fix.** None was tried. Each lookup of such a name would have to wait.
+
+**Test.** `test_an_abandoned_rename_undoes_no_later_truncation_by_path`, an expected failure.
