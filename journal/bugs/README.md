@@ -75,6 +75,8 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [DEFER1, DEFER3](DEFER1-DEFER3.md) | the log's backlog omitted resumed writes and commit records |
 | [DEFER2](DEFER2.md) | two concurrent large updates of one client never committed over a slow link |
 | [DONE1](DONE1.md) | a forced recovery without the witness made it undo half of a durable update (open) |
+| [DONE2](DONE2.md) | the old disks of one node made intact nodes undo a part of a durable multi-node update (open) |
+| [DONE3](DONE3.md) | `replace` could leave a node without a quorum while a replica aborted an import (open) |
 | [EARLY1](EARLY1.md) | a test assumed an early result that the node may withhold |
 | [ELECT1](ELECT1.md) | a deposed manager refused a valid `replace` |
 | [END1](END1.md) | a writeback that had timed out overwrote a later synced write |
@@ -340,6 +342,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [SIM4](SIM4.md) | the simulator demanded an outcome from a client that it had cut off beyond `client_expiry` |
 | [SIM5](SIM5.md) | `replace` was refused while another replica reconnected to the manager |
 | [SIM6](SIM6.md) | a stopping replica exited while its successor reconnected to the manager |
+| [SIM7](SIM7.md) | a primary with a stalled disk and no successor was elected again and again (open) |
 | [ST1](ST1.md) | one flipped bit made a primary discard its intact image, and replicas erased their copy before they had another |
 | [ST10](ST10.md) | replicas crashed under the documented `ulimit -v` |
 | [ST2](ST2.md) | a restart after mostly-zero writes needed memory without a bound |

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "control/replacement_rule.h"
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -84,6 +85,37 @@ TEST_P(TruncatingReplicaTest, IsNotReplacedWithoutAMajority) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, TruncatingReplicaTest, testing::Bool());
+
+TEST_F(QuorumRuleTest, ReplicaThatAbortsAnImportIsNotReplacedWithoutAMajority) {
+  start_cluster(3);
+  increment_counter();
+  TestMachine& follower = get_replica(2);
+  follower.kill();
+  write_bulk_data();
+  start_machine(follower);
+  wait_until([&] { return follower.get_status().copy_total_bytes > 0; });
+  follower.disk.set_stalled(true);
+  get_replica(0).kill();
+  world_.run_for(2s);
+  const Status status = execute_request(make_replacement(2));
+  EXPECT_KNOWN_BUG("DONE3", EXPECT_FALSE(status.ok()));
+}
+
+TEST_F(QuorumRuleTest, StalledPrimaryWithoutASuccessorCausesNoLoopOfElections) {
+  start_cluster(3);
+  increment_counter();
+  isolate_machine(get_replica(1));
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_TRUE(execute(Minitransaction().write(0, 8, Bytes(16 << 10, 'x'))).committed);
+  }
+  get_replica(0).disk.set_stalled(true);
+  coordinator_->execute(session_id_, Minitransaction().add(0, 0, 1), {}, [](const auto&) {});
+  restart_on_empty_disk(get_replica(2));
+  world_.get_network().reset_connections(get_replica(1).address, 1.0);
+  world_.get_network().heal_partitions();
+  world_.run_for(60s);
+  EXPECT_KNOWN_BUG("SIM7", EXPECT_LT(get_node_status().ballot, 5));
+}
 
 TEST_F(QuorumRuleTest, ReplacementIsRetriedWhileAVoterJoinsANewPrimary) {
   start_cluster(3);
