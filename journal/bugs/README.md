@@ -85,6 +85,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [ETCD1](ETCD1.md) | on etcd, `restore` accepted a target that had served from another backup |
 | [ETCD2](ETCD2.md) | on etcd, a cut-off standby took the leadership from a leader with more replicas |
 | [ETCD3](ETCD3.md) | on etcd, a replaced leader that keeps half of the nodes stays the leader (open) |
+| [EXIT1](EXIT1.md) | a crash during a burst of costly retries undid an early result older than 200 ms (open) |
 | [FLOW1](FLOW1.md) | a burst of commit records lets a crash undo early results older than 200 ms |
 | [FLOW2](FLOW2.md) | contended multi-node writes of 64 KiB or more lost over half of their goodput |
 | [FLOW4](FLOW4.md) | relayed reads never finished if four of them exceeded the relay's `max_buffer_bytes` |

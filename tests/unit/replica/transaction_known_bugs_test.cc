@@ -135,6 +135,41 @@ TEST_F(TransactionKnownBugTest, BurstOfLargeReadsDelaysALogWriteLittle) {
   for (Client& client : clients_) EXPECT_TRUE(await_result(client).committed);
 }
 
+TEST_F(TransactionKnownBugTest, BurstOfReservedRetriesDelaysALogWriteLittle) {
+  start_cluster(1);
+  const auto make_update = [](uint64_t index, char expected) {
+    return Minitransaction().compare(0, 64 * index, Bytes(1, expected)).write(0, 64 * index, "y");
+  };
+  for (int count = 0; count < 40; ++count) {
+    add_client().start_transaction(Minitransaction().read(0, 0, 1));
+  }
+  for (Client& client : clients_) ASSERT_TRUE(await_result(client).committed);
+  Client& writer = clients_.front();
+  const auto start_retries = [&](char expected) {
+    uint64_t index = 0;
+    for (Client& client : clients_) {
+      if (&client != &writer) client.start_transaction(make_update(++index, expected));
+    }
+  };
+  // The second failure gives each client a reservation.
+  for (const char expected : {'a', 'b'}) {
+    start_retries(expected);
+    for (Client& client : clients_)
+      ASSERT_TRUE(&client == &writer || !await_result(client).committed);
+  }
+  SimulatedProcess& primary = *get_replica(0).process;
+  primary.set_cpu_costs({.per_request = 15ms});
+  primary.pause();
+  writer.start_transaction(Minitransaction().add(0, 0, 1));
+  world_.run_for(200us);
+  start_retries(0);
+  world_.run_for(300us);
+  primary.resume();
+  const WorldTime start_time = world_.get_time();
+  ASSERT_TRUE(await_result(writer).committed);
+  EXPECT_KNOWN_BUG("EXIT1", EXPECT_LT((world_.get_time() - start_time) / 1ms, 200));
+}
+
 TEST_F(TransactionKnownBugTest, AbandonedReservationsOfManyClientsDelayAnUpdateLittle) {
   start_cluster(1);
   for (int count = 0; count < 200; ++count)
