@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(minitx VERSION 0.4.0 LANGUAGES C CXX
+project(minitx VERSION 0.5.0 LANGUAGES C CXX
   DESCRIPTION "Distributed memory store with minitransactions")
 
 set(CMAKE_CXX_STANDARD 20)
@@ -38,7 +38,7 @@ if(MINITX_BUILD_TESTS)
 endif()
 
 include(cmake/modules.cmake)
-file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB module_lists CONFIGURE_DEPENDS src/*/*/CMakeLists.txt)
 foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})

@@ -5,9 +5,9 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include "base/file_descriptor.h"
 #include "base/shared_array.h"
 #include "floor_probe/ring.h"
-#include "runtime/file_descriptor.h"
 
 namespace minitx::floor_probe {
 

@@ -3,8 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/file_descriptor.h"
 #include "floor_probe/ring.h"
-#include "runtime/file_descriptor.h"
 
 namespace minitx::floor_probe {
 

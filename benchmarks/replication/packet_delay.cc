@@ -11,10 +11,10 @@
 #include <array>
 #include <deque>
 
+#include "base/file_descriptor.h"
 #include "config/files.h"
 #include "env/scheduler.h"
 #include "measurement.h"
-#include "runtime/file_descriptor.h"
 
 namespace minitx {
 namespace {

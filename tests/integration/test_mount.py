@@ -187,7 +187,7 @@ def test_synced_data_survives_the_death_of_every_process(cluster, tmp_path):
 def test_programs_run_while_a_primary_is_killed(start_cluster, tmp_path):
     cluster = start_cluster(replica_count=3, node_size="128MiB")
     source, root = tmp_path / "source", tmp_path / "mount"
-    shutil.copytree(REPOSITORY / "src" / "fs", source)
+    shutil.copytree(REPOSITORY / "src" / "filesystem" / "fs", source)
     (source / "main.c").write_text('#include <stdio.h>\nint main() { puts("compiled"); }\n')
     identity = ["-c", "user.name=test", "-c", "user.email=test@example.org"]
     for arguments in [["init"], ["add", "."], [*identity, "commit", "-m", "Add the sources"]]:

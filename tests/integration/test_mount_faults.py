@@ -34,7 +34,7 @@ from promises.disk import FaultDisk
 from promises.probes import wait_until_results_are_early
 
 pytestmark = requires_fuse
-# Of `struct Inode` in src/fs/layout.h.
+# Of `struct Inode` in src/filesystem/fs/layout.h.
 INODE_BYTES, INODE_POINTERS_OFFSET, INODE_SIZE_OFFSET = 256, 24, 184
 
 

@@ -4,7 +4,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "base/safety_rules.h"
+#include "simulated_env/rule_switch.h"
 
 namespace minitx {
 
@@ -13,8 +13,8 @@ template <typename Scenario>
 int count_failures_without_rule(SafetyRule rule) {
   testing::TestPartResultArray failures;
   const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-  disabled_safety_rule = rule;
-  const absl::Cleanup enable_rule = [] { disabled_safety_rule = SafetyRule::kNone; };
+  set_disabled_safety_rule(rule);
+  const absl::Cleanup enable_rule = [] { set_disabled_safety_rule(SafetyRule::kNone); };
   Scenario().TestBody();
   return failures.size();
 }

@@ -5,9 +5,9 @@
 
 #include <deque>
 
-#include "control/message_channel.h"
 #include "manager/file_state_store.h"
 #include "manager/manager.h"
+#include "protocol/message_channel.h"
 #include "simulated_env/disk.h"
 #include "unit/known_bugs.h"
 #include "unit/safety_rules.h"

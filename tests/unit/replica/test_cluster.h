@@ -7,9 +7,9 @@
 #include <memory>
 #include <optional>
 
-#include "control/message_channel.h"
 #include "coordinator/coordinator.h"
 #include "manager/manager.h"
+#include "protocol/message_channel.h"
 #include "replica/replica.h"
 #include "simulated_env/disk.h"
 

@@ -1,4 +1,5 @@
-// An event loop, a temporary directory and loopback helpers for the tests of src/runtime.
+// An event loop, a temporary directory and loopback helpers for the tests of
+// src/environments/runtime.
 #pragma once
 
 #include <gmock/gmock.h>

@@ -5,8 +5,8 @@
 #include <deque>
 
 #include "control/control_messages.h"
-#include "control/message_channel.h"
 #include "manager/manager.h"
+#include "protocol/message_channel.h"
 #include "simulator/shared_state_store.h"
 #include "unit/known_bugs.h"
 

@@ -1,0 +1,53 @@
+// The safety rules of the protocol; docs/protocol.md explains each. The simulator disables one at
+// a time to prove that its checkers detect the consequence. Otherwise only tests disable one.
+#pragma once
+
+#include <cstdint>
+
+namespace minitx {
+
+enum class SafetyRule : uint8_t {
+  kNone,
+  kForcedAbortFence,            // S1
+  kVoteSealing,                 // S2
+  kPersistedRevocation,         // S3
+  kRecoveredVoteLocks,          // S4
+  kRecoveredVoteSealing,        // S4
+  kOutcomeRetention,            // S5
+  kExpiredClientUnknown,        // S5
+  kReadLockResolution,          // S6
+  kReadFailoverCheck,           // S6
+  kDependencyInheritance,       // S7
+  kSessionDependencies,         // S8
+  kFailureLogFirst,             // S9
+  kLossCheckBeforeMerge,        // S10
+  kSpeculationLimit,            // S11
+  kDurableFailures,             // S11
+  kReplicateBeforeReply,        // S12
+  kReadLease,                   // S13
+  kLeaseExpiryBeforeFailover,   // S13
+  kBestLogElection,             // S13
+  kCatchUpBeforeQuorum,         // S14
+  kPeerConsultation,            // S14
+  kStoredPersistedLsn,          // S14
+  kBallotConfirmation,          // S14
+  kAcceptedRevocations,         // S15
+  kKeptDependents,              // S15
+  kLostRecordTruncation,        // S15
+  kVotesOfIntactMajority,       // S15
+  kTermIds,                     // S16
+  kFailureLogMerge,             // Copies of the failure log merge although their orders differ.
+  kStoredMembership,            // Replicas keep the membership on disk.
+  kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.
+  kRestoredAborts,              // A restore aborts the votes that were aborted after the cut.
+  // A unit test disables each of these; see SAFETY_RULE_TEST_F.
+  kIntactMajority,     // An election without voters needs a majority of intact copies.
+  kReplacementQuorum,  // The replicas that a replacement leaves hold a quorum.
+  kStoredPromises,     // A manager's vote counts only once it is synced.
+  kKeptDamagedCopy,    // Damaged data stays until its replacement is durable.
+};
+
+// Always true, except in programs that link simulated_env/rule_switch.cc.
+[[gnu::pure]] bool is_rule_enabled(SafetyRule rule);
+
+}  // namespace minitx

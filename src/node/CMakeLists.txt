@@ -1,1 +1,0 @@
-minitx_add_module(node DEPENDS minitx_control TEST_DEPENDS minitx_coordinator minitx_simulated_env)

@@ -1,0 +1,36 @@
+// Identifies running servers without pid files. A server holds a POSIX record lock on
+// "<data_directory>.lock". The kernel names the holder and releases the lock at its exit, so a
+// stale or reused pid is never reported.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "config/cluster_process.h"
+#include "minitx/status.h"
+
+namespace minitx {
+
+// Keeps other users from locking a directory that release 0.3.0 or earlier has created.
+void protect_data_directory(const ClusterProcess& process);
+
+// Makes concurrent `up` and `down` commands run one after the other. Waits for the lock. Only their
+// order depends on it, so they run without it if the data root is not writable.
+FileDescriptor acquire_command_lock(const std::string& data_root);
+
+std::string get_lock_path(const ClusterProcess& process);
+
+// The calling process holds the lock until the descriptor is closed.
+StatusOr<FileDescriptor> acquire_process_lock(const ClusterProcess& process);
+
+// Returns std::nullopt if `process` is not running. The holder itself must not call this, because
+// closing any descriptor of the file releases its lock.
+std::optional<pid_t> find_process_id(const ClusterProcess& process);
+
+// Returns a pidfd, which keeps referring to this very process, or a closed descriptor if `process`
+// is not running.
+StatusOr<FileDescriptor> open_process(const ClusterProcess& process);
+
+}  // namespace minitx

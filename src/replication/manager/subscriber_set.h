@@ -1,0 +1,37 @@
+// The clients that get failure entries and membership changes from the leading manager.
+#pragma once
+
+#include <list>
+
+#include "env/scheduler.h"
+#include "manager/cluster_state.h"
+#include "manager/old_disk_detector.h"
+#include "protocol/message_channel.h"
+
+namespace minitx {
+
+class SubscriberSet {
+ public:
+  // The references must outlive the set.
+  SubscriberSet(Scheduler& scheduler, OldDiskDetector& detector)
+      : scheduler_(scheduler), detector_(detector) {}
+
+  // Sends the part of `state` that the subscriber lacks.
+  void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
+                         const ClusterState& state);
+  // A broadcast to 4,000 subscribers takes over 100 ms, so it starts with those that have waited
+  // longest for the current failover; see journal/peer-connections.md.
+  void broadcast_message(ByteView message);
+
+ private:
+  struct Subscriber {
+    std::optional<MessageChannel> channel;
+    TimePoint probe_time = TimePoint::min();
+  };
+
+  Scheduler& scheduler_;
+  OldDiskDetector& detector_;
+  std::list<Subscriber> subscribers_;  // Sorted by probe_time.
+};
+
+}  // namespace minitx

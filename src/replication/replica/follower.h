@@ -1,0 +1,126 @@
+// The receiving side of replication: matches the log with a primary's, catches up, appends and
+// acknowledges batches, grants read leases, and detects that the primary is gone.
+#pragma once
+
+#include <optional>
+
+#include "env/spare_object.h"
+#include "protocol/message_channel.h"
+#include "protocol/silence_detector.h"
+#include "replica/local_copy.h"
+#include "replica/replication_messages.h"
+
+namespace minitx {
+
+class Follower {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual bool is_member(const std::string& address) const = 0;
+    // Returns whether an operator has given up the record at `lsn`.
+    virtual bool may_discard_record(Lsn lsn) const = 0;
+    // Returns whether a log with `terms` may replace this one.
+    virtual bool may_follow_history(std::span<const PrimaryTerm> terms) = 0;
+    // The result of is_voter, has_primary or is_fenced may have changed.
+    virtual void handle_follower_change() = 0;
+  };
+
+  // The references must outlive the follower.
+  Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCopy& copy,
+           Observer& observer);
+
+  // Follows the primary of `ballot`, in place of any other. The caller has checked the ballot.
+  // Precondition: the copy is not busy.
+  void accept_connection(std::unique_ptr<Connection> connection, Ballot ballot);
+  // Acknowledges nothing more to the current primary.
+  void disconnect();
+  // Disconnects from a primary that is no longer a member.
+  void check_membership();
+  void handle_copy_change();
+  void handle_storage_progress();
+
+  // A voter has forgotten nothing that a quorum relies on it for, and so counts toward quorums. A
+  // restart or a lost copy ends that (S14).
+  bool is_voter() const { return is_voter_; }
+  void set_voter(bool is_voter) { is_voter_ = is_voter; }
+  uint64_t get_incarnation() const { return incarnation_; }
+  bool has_primary() const { return silence_detector_.is_waiting(); }
+  // Returns whether it follows no primary, and all its leases have expired.
+  bool is_fenced() const { return !channel_.is_open() && !lease_timer_.is_pending(); }
+  bool is_catching_up() const;
+  bool is_hand_over_requested() const { return session_.is_hand_over_requested; }
+  // Returns whether the latest primary was refused, because it lacks a persisted record of this
+  // copy.
+  bool has_refused_old_primary() const { return has_refused_old_primary_; }
+  // Returns whether an import is running that leaves an intact copy, even if it is aborted.
+  bool is_replacing_intact_copy() const {
+    return session_.phase == Phase::kImporting && session_.was_intact;
+  }
+  uint64_t get_copied_bytes() const { return session_.copied_bytes; }
+  uint64_t get_copy_total_bytes() const { return session_.copy_total_bytes; }
+  uint64_t get_acknowledgment_count() const { return acknowledgment_count_; }
+
+ private:
+  enum class Phase : uint8_t { kAwaitingLead, kPreparing, kPrepared, kImporting, kStreaming };
+  // The state of one connection.
+  struct Session {
+    Phase phase = Phase::kAwaitingLead;
+    Ballot ballot = 0;
+    std::string primary_address;
+    Lsn primary_lsn = 0;  // The end of its log at Lead.
+    Lsn rejoin_lsn = 0;
+    bool is_marking_intact = false;
+    bool is_reported_silent = false;
+    bool is_hand_over_requested = false;  // By the connection.
+    Bytes fragments;
+    // Of the latest Append whose lease is granted.
+    TimePoint send_time = TimePoint::min();
+    TimePoint arrival_time;
+    uint64_t received_count = 0;
+    uint64_t read_round = 0;
+    Duration round_trip_time{};
+    Lsn acknowledged_synced_lsn = 0;
+    uint64_t written_piece_count = 0;
+    uint64_t copied_bytes = 0;
+    uint64_t copy_total_bytes = 0;
+    bool was_intact = false;  // At BeginCopy.
+  };
+
+  bool handle_message(const Lead& lead);
+  bool handle_message(const BeginCopy& begin);
+  bool handle_message(const BeginLog& begin);
+  bool handle_message(const DiscardOldData& permission);
+  bool lacks_space_for_copy() const;
+  bool handle_message(const Append& append);
+  bool handle_message(const Resign& resign);
+  bool handle_batch(ByteView batch, bool awaits_receipt);
+  bool handle_piece(ByteView piece);
+  void handle_peer_silence(bool is_silent);
+  void record_progress();
+  void complete_catch_up();
+  void schedule_acknowledgment(Duration delay);
+  void send_acknowledgment();
+
+  const ReplicaOptions& options_;
+  Scheduler& scheduler_;
+  LocalCopy& copy_;
+  Observer& observer_;
+  const uint64_t incarnation_ = scheduler_.generate_random();
+  bool is_voter_ = false;
+  bool has_refused_old_primary_ = false;
+  TimePoint lease_expiry_time_ = TimePoint::min();
+  uint64_t acknowledgment_count_ = 0;
+
+  MessageChannel channel_;
+  // Identifies the session in callbacks that may outlive it.
+  uint64_t session_id_ = 0;
+  Session session_;
+  SpareObject<Bytes> spare_fragments_{scheduler_};
+  SilenceDetector silence_detector_;
+  Timer lease_timer_;
+  Timer flush_timer_;
+  Timer acknowledgment_timer_;
+};
+
+}  // namespace minitx

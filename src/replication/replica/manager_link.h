@@ -1,0 +1,90 @@
+// A replica's connection to the leading manager, which it finds by trying the managers in turn, or
+// from a new leader's notice. A manager that does not answer is also tried through another one.
+#pragma once
+
+#include <set>
+
+#include "control/control_messages.h"
+#include "protocol/leader_watcher.h"
+#include "protocol/message_channel.h"
+#include "replica/replica_options.h"
+
+namespace minitx {
+
+class ManagerLink {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // Sends Hello and Registration on a new connection. With `target_index`, the receiver is to
+    // relay the connection to the manager at that index.
+    virtual void send_registration(MessageChannel& channel, std::optional<size_t> target_index) = 0;
+    virtual void send_report(MessageChannel& channel) = 0;
+    // As MessageChannel::MessageCallback.
+    virtual bool handle_manager_message(ByteView message) = 0;
+  };
+
+  // The references must outlive the link.
+  ManagerLink(const ClusterConfig& config, const ReplicaOptions& options, Scheduler& scheduler,
+              Network& network, Observer& observer);
+
+  // Does nothing if the link has been started.
+  void start();
+  // Returns false, and changes nothing, if `addresses` is empty or too long.
+  bool set_addresses(const std::vector<std::string>& addresses);
+  const std::vector<std::string>& get_addresses() const { return addresses_; }
+  // Sends a report at the end of this pass.
+  void schedule_report();
+  MessageChannel& get_channel() { return channel_; }
+
+  // Returns whether the leading manager has admitted the replica on the current connection.
+  bool is_registered() const { return is_registered_; }
+  // Returns whether a registered connection has closed, and since then neither another attempt to
+  // that manager has failed, nor any attempt has timed out.
+  bool is_reconnecting() const { return reconnect_index_.has_value(); }
+  // Returns whether every manager has been tried without a registration.
+  bool has_tried_all_managers() const { return retry_count_ >= addresses_.size(); }
+  // Leaves out the managers whose last connection ended unanswered. A standby's refusal is an
+  // answer.
+  size_t get_reachable_count() const { return addresses_.size() - silent_indexes_.size(); }
+  // Ends the backoff, and makes every manager count as reachable until it has been tried again.
+  void retry_managers();
+
+ private:
+  bool handle_message(ByteView message);
+  void handle_close();
+  void follow_leader(size_t index);
+  void connect(bool is_relayed = false);
+  // Moves relay_index_ to the next manager that has answered. Returns false if there is none.
+  bool choose_relay();
+  void try_next_manager();
+  void send_periodic_report();
+
+  std::vector<std::string> addresses_;
+  const ReplicaOptions& options_;
+  Scheduler& scheduler_;
+  Network& network_;
+  Observer& observer_;
+  MessageChannel channel_;
+  LeaderWatcher watcher_;
+  size_t manager_index_ = 0;
+  // The connection to manager_index_ goes through the manager at relay_index_.
+  bool is_relayed_ = false;
+  size_t relay_index_ = 0;
+  uint32_t retry_count_ = 0;
+  uint32_t unanswered_report_count_ = 0;
+  bool is_registered_ = false;
+  std::optional<size_t> reconnect_index_;
+  // ManagerAddresses has arrived on the current connection, and on any connection.
+  bool has_received_list_ = false;
+  bool expects_list_ = false;
+  // The manager has announced its leadership, but may have refused this connection just before.
+  bool is_leader_announced_ = false;
+  std::set<size_t> silent_indexes_;
+  // Sends the next periodic report, or reconnects.
+  Timer timer_;
+  std::string last_refusal_;
+  Timer report_timer_;
+};
+
+}  // namespace minitx

@@ -1,0 +1,1 @@
+minitx_add_module(node DEPENDS minitx_protocol minitx_storage TEST_DEPENDS minitx_coordinator minitx_simulated_env)
