@@ -60,7 +60,7 @@ def test_killed_cluster_recovers_every_byte(released_cluster, replica_count):
 
     # An earlier release must refuse the directories: it would take the new records for damage.
     for path in [directory / f"metadata.{index}" for directory in directories for index in [0, 1]]:
-        assert path.read_bytes()[8:16] == b"MTXM" + (3).to_bytes(4, "little"), path
+        assert path.read_bytes()[8:16] == b"MTXM" + (4).to_bytes(4, "little"), path
 
     # On a full disk, the first start needs the release's zero-filled free segment.
     assert not list(cluster.directory.glob("node-*/log-??????"))
@@ -115,7 +115,7 @@ def test_file_system_gets_shared_locks_and_open_files(released_cluster, tmp_path
 
     released_cluster.start()
     archive_name = request.node.callspec.params["released_directory"].name
-    assert read_format_version() == (1 if archive_name < "0.3.0" else 2)
+    assert read_format_version() == {"0.3.0.tar.xz": 2, "0.4.0.tar.xz": 3}.get(archive_name, 1)
     with mount_twice(released_cluster, tmp_path, "--client-timeout", "3s") as (left, right):
         with open(left / "sparse", "rb") as holder, open(right / "sparse", "rb") as waiter:
             fcntl.flock(holder, fcntl.LOCK_EX)

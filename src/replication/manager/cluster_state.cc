@@ -10,8 +10,8 @@
 namespace minitx {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
-// Version 1 lacks only values that are optional.
+constexpr uint32_t kFormatVersion = 3;
+// Versions 1 and 2 lack only values that are optional.
 constexpr uint32_t kMinFormatVersion = 1;
 constexpr char kHeaderKey[] = "header";
 constexpr char kBallotsKey[] = "ballots";
