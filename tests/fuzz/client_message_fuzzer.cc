@@ -10,7 +10,7 @@ void run_scenario(MessageEditor& editor) {
   cluster.edit_messages(
       editor, [](const MessageEvent& event) { return event.source_host == kFuzzedClientHost; });
   cluster.run_client_scenario();
-  cluster.check_liveness(editor.has_edit(Decision::kType));
+  cluster.check_liveness();
 }
 
 }  // namespace

@@ -159,8 +159,7 @@ void FuzzedCluster::run_server_scenario() {
                 {encode_request(GetClusterStatus{}), encode_request(AppendMarker{}),
                  encode_request(EnlargeNode{1, 2 * kNodeBytes}),
                  encode_request(ReplaceReplica{0, follower.address, {"spare:1", "/spare"}}),
-                 encode_request(AddNodes{2, {{kNodeBytes, {{"added:1", "/added"}}}}}),
-                 encode_request(ForceRecovery{0})});
+                 encode_request(AddNodes{2, {{kNodeBytes, {{"added:1", "/added"}}}}})});
   // A manager without state adopts the replicas' copies.
   get_manager().kill();
   get_manager().disk.restore_snapshot();
@@ -169,19 +168,12 @@ void FuzzedCluster::run_server_scenario() {
   kill_client();
 }
 
-void FuzzedCluster::check_liveness(bool has_edited_decision) {
+void FuzzedCluster::check_liveness() {
   Minitransaction transaction;
   for (NodeId node_id = 0; node_id < config_.nodes.size(); ++node_id) {
     transaction.read(node_id, 0, kUsedBytes).write(node_id, 0, Bytes(kUsedBytes, 0));
   }
-  TransactionResult result = execute(transaction);
-  // Expected failure FUZZ1: a decision has called a vote persisted that node 1 lost in its crash.
-  if (!result.committed && has_edited_decision &&
-      get_node_status(1).wait_reason.find("is old and lacks durable") != std::string::npos) {
-    const Status status = execute_request(ForceRecovery{1});
-    MINITX_CHECK(status.ok(), "the forced recovery has failed: {}", status.message());
-    result = execute(transaction);
-  }
+  const TransactionResult result = execute(transaction);
   MINITX_CHECK(result.committed, "another client cannot commit: {}", result.status.message());
   for (TestMachine& machine : machines_) {
     MINITX_CHECK(machine.fatal_error.ok(), "address={} stopped: {}", machine.address,

@@ -24,7 +24,7 @@ class FuzzedCluster final : public TestCluster {
   // The client scenario, a copy to an empty disk, a handover, and each administration request.
   void run_server_scenario();
   // Checks that every server runs, that all locks drain, and that another client commits.
-  void check_liveness(bool has_edited_decision = false);
+  void check_liveness();
   // Returns the files of a replica of node 0 with a checkpoint, a log, and open votes.
   SimulatedDisk::Snapshot create_data_files();
 

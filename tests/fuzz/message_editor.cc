@@ -39,13 +39,14 @@ MessageFormats create_transaction_formats() {
 
 const MessageFormats& get_formats() {
   static const MessageFormats formats = [] {
-    MessageFormats result = create_plain_formats<
-        Hello, SubscriptionProbe, Refusal, FailureEntries, Membership, ManagerAddresses, Lead,
-        Follow, BeginCopy, BeginLog, Append, AppendReply, Resign, DiscardOldData, Depose,
-        Registration, Report, CurrentBallot, Promote, TruncateLog, HandOver, Poll, PollReply,
-        DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, GetReplicaStatus,
-        GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode, ForceRecovery, AppendMarker,
-        RecordManagers, SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
+    MessageFormats result =
+        create_plain_formats<Hello, SubscriptionProbe, Refusal, FailureEntries, Membership,
+                             ManagerAddresses, Lead, Follow, BeginCopy, BeginLog, Append,
+                             AppendReply, Resign, DiscardOldData, Depose, Registration, Report,
+                             CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport,
+                             DataLossClaim, GetReplicaState, ReplicaState, GetReplicaStatus,
+                             GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode, AppendMarker,
+                             RecordManagers, SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
     result.merge(
         create_transaction_formats<Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch,
                                    Watermark, Blocking, ExpediteVote, RunPrepare, ProgressRequest,

@@ -22,10 +22,6 @@ class MessageEditor {
   // Returns the messages to deliver instead of `message`.
   std::vector<Bytes> edit_message(ByteView message);
   const MessageCounts& get_counts() const { return counts_; }
-  bool has_edit(MessageType type) const {
-    const auto entry = edits_.lower_bound({type, 0});
-    return entry != edits_.end() && entry->first.first == type;
-  }
 
  private:
   void apply_edit(const Edit& edit, std::vector<Bytes>& messages) const;

@@ -19,7 +19,7 @@ void Administrator::submit_request(Bytes request, Task on_done,
   if (requests_.size() == 1) send_request();
 }
 
-void Administrator::announce_managers(size_t moved_index, bool may_lack_state) {
+void Administrator::announce_managers(size_t moved_index) {
   SetManagers request{list_manager_addresses(state_.config.managers)};
   std::deque<MessageChannel> channels;
   size_t finished_count = 0;
@@ -41,7 +41,6 @@ void Administrator::announce_managers(size_t moved_index, bool may_lack_state) {
       return state_.report_violation(
           make_violation("no_progress", "no manager approves the new list of managers"));
     }
-    request.is_forced = may_lack_state && elapsed > 10s;
     for (const std::string& address : request.addresses) {
       if (address == request.addresses[moved_index]) continue;
       send_to(address, ConnectionPurpose::kConsensus, 0);

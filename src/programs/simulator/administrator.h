@@ -24,8 +24,7 @@ class Administrator final : private ConnectionHandler {
   bool is_idle() const { return requests_.empty(); }
   // Runs the world until the other managers have approved the move of one, and every replica has
   // answered the new addresses or has refused the connection.
-  // `may_lack_state`: the others may all be empty, and then elect no leader without the moved one.
-  void announce_managers(size_t moved_index, bool may_lack_state);
+  void announce_managers(size_t moved_index);
 
  private:
   struct Request {

@@ -115,12 +115,8 @@ void ClientSession::handle_result(Operation& operation, TransactionResult result
                                 (state_.scenario.settings.client_expiry < 1s ||
                                  (std::ranges::count(workload_.expired_hosts, &host_) != 0 &&
                                   operation.submit_event <= workload_.reconnection_event));
-  // A session reports an incomplete early update once, at its next operation.
-  const bool may_report_loss =
-      state_.history.loss_end_event != 0 &&
-      result.status.message().starts_with("data loss: after a forced recovery");
   if (must_succeed && !result.status.ok() && result.status.code() != StatusCode::kRollback &&
-      !may_have_expired && !may_report_loss) {
+      !may_have_expired) {
     state_.report_violation(make_violation(
         "no_progress", describe_operation(operation) + ": " + result.status.message()));
   }
@@ -164,8 +160,7 @@ void ClientSession::record_result(Operation& operation, TransactionResult result
   if (code == StatusCode::kOk) {
     state_.report_violation(check_result_shape(state_.layout, operation));
     if (state_.violation.ok()) record_acknowledgment(operation);
-  } else if (code != StatusCode::kAborted && code != StatusCode::kRollback &&
-             !(code == StatusCode::kDataLoss && state_.history.loss_end_event != 0)) {
+  } else if (code != StatusCode::kAborted && code != StatusCode::kRollback) {
     state_.report_violation(
         make_violation("unexpected_error",
                        describe_operation(operation) + ": " + operation.result->status.message()));
@@ -219,9 +214,7 @@ void ClientSession::handle_notice(const RollbackNotice& notice) {
       state_.report_violation(
           make_violation("notice_without_acknowledgment", describe_operation(operation)));
     } else if (now > operation.result_time + kOverdueLimit && !operation.is_overdue &&
-               host_.get_last_resume_time() < operation.result_time &&
-               // An accepted loss can include a record that was persisted in time.
-               operation.submit_event > state_.history.loss_end_event) {
+               host_.get_last_resume_time() < operation.result_time) {
       state_.report_violation(
           make_violation("overdue_not_reported", describe_operation(operation)));
     }

@@ -188,8 +188,6 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return step_wall_clock();
     case FaultKind::kFailProxy:
       return fail_proxy(true);
-    case FaultKind::kForceRecovery:
-      return inject_forced_recovery();
   }
 }
 

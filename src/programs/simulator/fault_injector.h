@@ -2,9 +2,8 @@
 // ends by itself.
 //
 // It stays within what the system promises to survive: at most one replica of a node has lost
-// synced data, a node with one replica never has, except during revert_node_disks and
-// inject_forced_recovery, and the managers lose their state only once some node has stored the
-// membership.
+// synced data, a node with one replica never has, except during revert_node_disks, and the
+// managers lose their state only once some node has stored the membership.
 #pragma once
 
 #include <optional>
@@ -65,16 +64,6 @@ class FaultInjector {
   void restore_old_manager_state();
   void revert_machine_behind_partition();
   void isolate_completely(Host& host, Duration duration);
-
-  // In fault_injector_forced_recovery.cc.
-  void inject_forced_recovery();
-  void recover_without_replica();
-  void recover_from_last_disk();
-  void recover_from_old_disks();
-  void recover_from_diverged_histories();
-  // Repeats the command, between crashes and partitions, until the node serves.
-  void force_recovery(bool has_old_disks);
-  void run_burst(DurationRange duration);
 
   // In fault_injector_proxies.cc.
   // Returns `hosts`, and those of `candidates` whose proxy is among them.

@@ -75,14 +75,14 @@ void FaultInjector::move_manager() {
   const bool are_others_empty = std::ranges::none_of(
       cluster_.get_managers(),
       [&](const auto& manager) { return manager.get() != &host && manager->has_stored_state(); });
+  if (may_lack_state || (is_manager_state_old_ && are_others_empty)) return;
   crash_hosts({&host}, draw_crash_kind());
   ++host.port;
   ManagerConfig& entry = state_.config.managers[index];
   entry.former_addresses.push_back(std::exchange(entry.address, host.get_address()));
   // The other managers adopt the list of a started manager, which would hide a missing approval.
   host.is_held = true;
-  administrator_.announce_managers(index,
-                                   may_lack_state || (is_manager_state_old_ && are_others_empty));
+  administrator_.announce_managers(index);
   host.is_held = false;
   if (host.active_fault_count == 0) host.start();
 }
@@ -235,8 +235,9 @@ void FaultInjector::damage_disk(FaultKind kind) {
 void FaultInjector::replace_replica() {
   if (!has_recovered_membership()) return;
   ReplicaHost& host = draw_replica();
-  if (std::exchange(host.is_out_of_service, true)) return;
   const bool loses_disk = may_lose_disk(host);
+  if (!loses_disk && state_.scenario.replica_count > 1) return;
+  if (std::exchange(host.is_out_of_service, true)) return;
   spdlog::debug("replace {}: loses_disk={}", host.get_name(), loses_disk);
   host.has_replaced_disk |= loses_disk;
   ++host.active_fault_count;
@@ -246,8 +247,6 @@ void FaultInjector::replace_replica() {
 
   ReplaceReplica request{host.get_node_id(), host.get_address()};
   request.new_replica.address = host.get_address(1);
-  // The manager cannot know that the disk moves with the replica.
-  request.accepts_data_loss = !loses_disk;
   const auto start_new_replica = [this, &host, loses_disk] {
     host.crash(CrashKind::kKill);
     if (loses_disk) host.get_disk().restore_snapshot();

@@ -85,8 +85,6 @@ struct ClockStop {
   WorldTime end_time{0};
 };
 
-inline constexpr NodeId kForcedNodeId = 0;
-
 struct History {
   // operations[id - 1]. The last one reads every region after the cluster has become idle.
   std::deque<Operation> operations;
@@ -94,11 +92,6 @@ struct History {
   // In order, without overlap.
   std::deque<ClockStop> clock_stops;
   EventIndex event_count = 0;
-  // If not 0, a forced recovery may have lost the operations on kForcedNodeId that were submitted
-  // before this event.
-  EventIndex loss_end_event = 0;
-  // Every disk that a forced recovery has used holds the updates that were durable at this time.
-  WorldTime loss_start_time{0};
 
   Operation& get_operation(OperationId id) { return operations[id - 1]; }
   const Operation& get_operation(OperationId id) const { return operations[id - 1]; }

@@ -6,7 +6,6 @@
 
 #include "control/administration_messages.h"
 #include "node/node_state.h"
-#include "simulator/administrator.h"
 
 namespace minitx::simulator {
 namespace {
@@ -54,7 +53,7 @@ class NodeReversion {
       state_.world.run_for(state_.random.draw_choice<Duration>({0ms, 10ms, kMaxPeerStartDelay}));
       start_hosts(peers_);
     } else {
-      override_witness_wait();
+      start_awaited_peers();
     }
     check_node_waits();
 
@@ -140,14 +139,11 @@ class NodeReversion {
            nodes[node_id_].wait_reason.starts_with(reason_prefix);
   }
 
-  // If the managers name only the stopped peers, an operator who trusts the disks ends the wait.
-  void override_witness_wait() {
+  // The managers may name the stopped peers before they name the old disks.
+  void start_awaited_peers() {
     const auto awaits_witness = [&] { return needs_operator("the restart waits"); };
     wait_until([&] { return awaits_witness() || needs_operator(kOldDiskReason); }, kVerdictTimeout);
-    if (!awaits_witness()) return;
-    Administrator administrator(state_, "reversion-operator");
-    administrator.submit_request(encode(ForceRecovery::kType, ForceRecovery{node_id_}), [] {});
-    wait_until([&] { return administrator.is_idle(); }, kVerdictTimeout);
+    if (awaits_witness()) start_hosts(peers_);
   }
 
   void check_node_waits() {

@@ -222,36 +222,4 @@ StatusOr<std::vector<Outcome>> check_outcomes(const Layout& layout, const Histor
   return outcomes;
 }
 
-Status check_outcomes_after_loss(const Layout& layout, const History& history) {
-  for (const Operation& operation : history.operations) {
-    if (operation.notice_time && operation.is_durable) {
-      return report_operation("durable_result_rolled_back", operation);
-    }
-    // A forced recovery may abort a multi-node update whose votes it has kept.
-    const bool is_on_every_disk = operation.is_committed() && operation.result->durable &&
-                                  operation.result_time < history.loss_start_time &&
-                                  operation.receipt_node_ids.size() == 1 &&
-                                  std::ranges::all_of(operation.accesses, [](const Access& access) {
-                                    return access.range.node_id == kForcedNodeId;
-                                  });
-    const bool may_be_lost = !is_on_every_disk && operation.submit_event < history.loss_end_event &&
-                             (operation.receipt_node_ids.contains(kForcedNodeId) ||
-                              std::ranges::any_of(operation.accesses, [](const Access& access) {
-                                return access.range.node_id == kForcedNodeId;
-                              }));
-    std::set<uint64_t> markers;
-    for (const NodeId node_id : operation.receipt_node_ids) {
-      const uint64_t marker = decode_integer(
-          get_receipt(layout, history, node_id, operation.id).substr(0, kReceiptMarkerBytes));
-      if (marker > 1) return report_operation("applied_twice", operation);
-      if (marker == 1 || !may_be_lost) {
-        MINITX_RETURN_IF_ERROR(check_update(operation, {.has_survived = marker == 1}));
-      }
-      if (node_id != kForcedNodeId || !may_be_lost) markers.insert(marker);
-    }
-    if (markers.size() > 1) return report_operation("partial_commit", operation);
-  }
-  return {};
-}
-
 }  // namespace minitx::simulator

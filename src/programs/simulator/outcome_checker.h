@@ -22,8 +22,4 @@ Status check_result_shape(const Layout& layout, const Operation& operation);
 // Returns the outcomes indexed by OperationId, or the first violation.
 StatusOr<std::vector<Outcome>> check_outcomes(const Layout& layout, const History& history);
 
-// Checks what holds even if History::loss_end_event is set: no update is applied twice or after an
-// abort or a notice, the other nodes agree, and only the given-up updates are lost.
-Status check_outcomes_after_loss(const Layout& layout, const History& history);
-
 }  // namespace minitx::simulator

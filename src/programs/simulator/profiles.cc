@@ -117,22 +117,6 @@ void stress_old_disks(Scenario& scenario, Random& random) {
                           kCrashReplica, kCrashNode,  kCrashManager};
 }
 
-// S15 and S16: forced recoveries, which crashes and partitions interrupt.
-void stress_forced_recovery(Scenario& scenario, Random& random) {
-  concentrate_workload(scenario, random);
-  scenario.node_count = random.draw_choice({1, 2, 3, 3});
-  scenario.replica_count = random.draw_choice({1, 3, 3});
-  scenario.register_count = random.draw_choice({2, 32});
-  scenario.mix.multi_node_probability = random.draw_choice({0.5, 0.9});
-  scenario.mix.read_only_probability = 0.05;
-  scenario.mix.short_timeout_probability = 0.3;
-  scenario.backup_interval.reset();
-  scenario.fault_count = 3;
-  scenario.max_fault_duration = 300ms;
-  scenario.fault_kinds = {kForceRecovery, kForceRecovery, kForceRecovery, kCrashReplica,
-                          kLoseLogTail};
-}
-
 // Crashes hit checkpoints, recovery and copies, while disk operations overtake each other.
 void stress_checkpoints(Scenario& scenario, Random& random) {
   scenario.node_count = random.draw_choice({1, 2});
@@ -256,17 +240,13 @@ const std::map<std::string, Profile>& get_profiles() {
       {"rolling_restart", stress_rolling_restart},
       {"proxies", stress_proxies},
       {"backup", stress_backup},
-      {"forced_recovery", stress_forced_recovery},
   };
   return profiles;
 }
 
 Profile draw_profile(Random& random) {
   if (random.draw_chance(0.4)) return nullptr;
-  std::map<std::string, Profile> profiles = get_profiles();
-  // Most of its runs accept a loss, and so get fewer checks.
-  profiles.erase("forced_recovery");
-  const Profile profile = random.draw_element(profiles).second;
+  const Profile profile = random.draw_element(get_profiles()).second;
   // One such seed costs as much as dozens of others.
   return profile != stress_many_nodes || random.draw_chance(0.02) ? profile : nullptr;
 }

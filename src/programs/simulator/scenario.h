@@ -49,8 +49,7 @@ enum class FaultKind : uint8_t {
   kReplaceReplica,  // By one at a new address; with several replicas, on an empty disk.
   kEnlargeNode,
   kStepWallClock,
-  kFailProxy,      // Alone, or with the other programs of its machine.
-  kForceRecovery,  // Of kForcedNodeId, after the loss of a host or of disks.
+  kFailProxy,  // Alone, or with the other programs of its machine.
 };
 // The kinds that apply to every scenario.
 inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kStepWallClock) + 1;

@@ -46,10 +46,6 @@ class Simulation {
     }
     clients_.start_final_read();
     MINITX_RETURN_IF_ERROR(wait_until_settled());
-    if (state_.history.loss_end_event != 0) {
-      MINITX_RETURN_IF_ERROR(check_outcomes_after_loss(state_.layout, state_.history));
-      return wait_for_success([&] { return cluster_.check_replicas_identical(); });
-    }
     const auto outcomes = check_outcomes(state_.layout, state_.history);
     if (!outcomes.ok()) return outcomes.status();
     MINITX_RETURN_IF_ERROR(check_serial_order(state_.layout, state_.history, *outcomes));

@@ -91,10 +91,10 @@ std::string format_message(ByteView data) {
       Hello, Refusal, FailureEntries, Membership, ManagerAddresses, SubscriptionProbe, Confirmation,
       Welcome, Prepare, Reply, Decision, Query, Watch, Watermark, Blocking, ExpediteVote,
       RunPrepare, DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport,
-      Registration, Report, CurrentBallot, Promote, TruncateLog, HandOver, Poll, PollReply,
-      DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, Lead, Follow, BeginCopy,
-      BeginLog, Append, AppendReply, Resign, DiscardOldData, Depose, BallotRequest, BallotReply,
-      LeaderNotice, MembershipUnchanged, PeerStatus, StateUpdate>(data);
+      Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport,
+      DataLossClaim, GetReplicaState, ReplicaState, Lead, Follow, BeginCopy, BeginLog, Append,
+      AppendReply, Resign, DiscardOldData, Depose, BallotRequest, BallotReply, LeaderNotice,
+      MembershipUnchanged, PeerStatus, StateUpdate>(data);
 }
 
 }  // namespace

@@ -48,17 +48,6 @@ TEST(SimulationTest, DeposedManagerRefusesNoReplacement) {
   for (const SeedFailure& failure : result.failures) ADD_FAILURE() << failure.message;
 }
 
-TEST(SimulationTest, ForcedRecoverySeedsPass) {
-  const SearchResult result =
-      search_seeds({.seed_count = kQuickSeedCount / 4,
-                    .job_count = get_job_count(),
-                    .simulation = {.profile = get_profiles().at("forced_recovery")}});
-  for (const SeedFailure& failure : result.failures) {
-    ADD_FAILURE() << "seed=" << failure.seed << " " << failure.message;
-  }
-  EXPECT_EQ(result.run_count, kQuickSeedCount / 4);
-}
-
 TEST(SimulationTest, SeedReproducesRun) {
   std::vector<uint64_t> digests;
   for (uint64_t seed = 0; seed < 60; ++seed) digests.push_back(run_simulation(seed).digest);
@@ -113,11 +102,6 @@ const std::map<std::string, std::string> kProfilesByRule = {
     {"stored_persisted_lsn", "old_disks"},
     {"persist_log_before_checkpoint", "checkpoints"},
     {"restored_aborts", "backup"},
-    {"accepted_revocations", "forced_recovery"},
-    {"kept_dependents", "forced_recovery"},
-    {"lost_record_truncation", "forced_recovery"},
-    {"votes_of_intact_majority", "forced_recovery"},
-    {"term_ids", "forced_recovery"},
 };
 
 // A stuck cluster or a broken invariant does not show that the checkers see a wrong answer.
