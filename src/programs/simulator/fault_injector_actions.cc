@@ -289,7 +289,7 @@ void FaultInjector::replace_replica() {
       [this, start_new_replica] {
         state_.world.schedule_task(draw_fault_duration(), start_new_replica);
       },
-      [=]() mutable { return loses_disk && has_recent_fault() && is_other_replica_impaired(); });
+      [=]() mutable { return !loses_disk || (has_recent_fault() && is_other_replica_impaired()); });
 }
 
 void FaultInjector::enlarge_node() {
