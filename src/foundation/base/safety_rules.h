@@ -41,7 +41,10 @@ enum class SafetyRule : uint8_t {
   kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.
   kRestoredAborts,              // A restore aborts the votes that were aborted after the cut.
   // A unit test disables each of these; see SAFETY_RULE_TEST_F.
-  kIntactMajority,     // An election without voters needs a majority of intact copies.
+  kIntactMajority,     // An election without voters needs half of the copies intact.
+  kReplicaWatermarks,  // A copy that ends below its watermark counts as empty.
+  kRestartQuorum,      // A restart needs two members of every majority.
+  kCompleteSurvivor,   // A sole survivor resumes only with a proof that it is complete.
   kReplacementQuorum,  // The replicas that a replacement leaves hold a quorum.
   kStoredPromises,     // A manager's vote counts only once it is synced.
   kKeptDamagedCopy,    // Damaged data stays until its replacement is durable.

@@ -92,12 +92,14 @@ void derive_node_status(NodeStatus& node) {
     current_count += is_current(replica);
   }
   const bool is_serving = find_primary(node) != nullptr;
-  node.is_available = is_serving && current_count >= get_majority_count(node.replicas.size());
+  node.is_available = is_serving && is_majority(current_count, node.replicas.size());
   if (!node.is_available) {
+    node.wait_kind = is_serving ? WaitKind::kNoFollowers : WaitKind::kElection;
     node.wait_reason = is_serving ? "the primary lacks a majority"
                                   : "no primary, and no manager is running to elect one";
   } else if (find_primary(node)->is_commit_stalled) {
     node.is_available = false;
+    node.wait_kind = WaitKind::kCommitStall;
     node.wait_reason = kCommitStallReason;
   }
 }
@@ -158,7 +160,8 @@ ClusterReport AdministrationClient::get_cluster_report() {
       report.status.nodes.push_back(
           {.config = config,
            .wait_reason = "cluster.toml lists the node, but the manager has not heard of it",
-           .replicas = std::vector<ReplicaStatus>(config.replicas.size())});
+           .replicas = std::vector<ReplicaStatus>(config.replicas.size()),
+           .wait_kind = WaitKind::kAbsentReplica});
     }
     return report;
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "administration/recovery_advice.h"
 #include "config/address.h"
 #include "config/cluster_process.h"
 #include "config/text.h"
@@ -97,43 +98,12 @@ void find_manager_problems(const ClusterReport& report, std::vector<Problem>& pr
   }
 }
 
-Problem describe_unavailable_node(NodeId node_id, const NodeStatus& node) {
-  const bool has_down_replica =
-      std::any_of(node.replicas.begin(), node.replicas.end(),
-                  [](const ReplicaStatus& replica) { return replica.role == ReplicaRole::kDown; });
-  std::string next_step =
-      has_down_replica ? "start its stopped replicas with `minitx up`" : "wait for the election";
-  if (node.wait_reason == kCommitStallReason) next_step = "check the disks of its replicas";
-  if (node.needs_operator) {
-    next_step = fmt::format(
-        "bring back the missing replica or its disk; if that is impossible, `minitx force-recovery "
-        "--node {}` resumes from the remaining replicas and may lose durable updates",
-        node_id);
-    if (std::ranges::none_of(node.replicas, has_usable_copy)) {
-      next_step +=
-          ". That needs one intact copy; without any, `minitx restore` a backup, or give up the "
-          "node's data with --lost";
-    }
-    if (node.ballot == 0 && !has_down_replica &&
-        std::ranges::count(node.replicas, Lsn{0}, &ReplicaStatus::last_lsn) ==
-            std::ssize(node.replicas)) {
-      next_step =
-          std::ranges::all_of(node.replicas, &ReplicaStatus::is_intact)
-              ? "start the replicas of the other nodes"
-              : "if the node is new, stop its replicas, run `minitx format` on their hosts, and "
-                "start them; otherwise bring back its disks, or `minitx restore` a backup";
-    }
-  }
-  return {fmt::format("node {}", node_id), "unavailable: " + node.wait_reason, next_step};
-}
-
 Problem describe_claimed_loss(NodeId node_id, const NodeStatus& node) {
   return {fmt::format("node {}", node_id),
           fmt::format("a client reports data loss that no server confirms: persisted_lsn={:#x}",
                       node.claimed_lost_lsn),
-          fmt::format("check whether the node restarted on an old disk; `minitx force-recovery "
-                      "--node {}` accepts the loss and ends the client's errors",
-                      node_id)};
+          "if the node has restarted on old disks, stop the cluster and run `minitx salvage`; "
+          "otherwise restart that client, and then the leading manager"};
 }
 
 std::optional<Problem> find_replica_problem(const ClusterProcess& process,
@@ -189,11 +159,16 @@ ClusterHealth assess_health(const ClusterReport& report) {
                                describe_restart(name, host.is_replaceable, "--host " + name)});
   }
 
+  const std::string resume_command = format_resume_command(report);
   std::vector<Problem> replica_problems;
   for (NodeId node_id = 0; node_id < report.status.nodes.size(); ++node_id) {
     const NodeStatus& node = report.status.nodes[node_id];
     health.available_node_count += node.is_available;
-    if (!node.is_available) health.problems.push_back(describe_unavailable_node(node_id, node));
+    if (!node.is_available) {
+      health.problems.push_back({fmt::format("node {}", node_id),
+                                 "unavailable: " + node.wait_reason,
+                                 advise_on_wait(node, resume_command)});
+    }
     if (node.is_available && node.claimed_lost_lsn != 0) {
       health.problems.push_back(describe_claimed_loss(node_id, node));
     }

@@ -13,6 +13,7 @@ void register_lifecycle_commands(CLI::App& app);
 void register_load_command(CLI::App& app);
 void register_membership_commands(CLI::App& app);
 void register_replace_command(CLI::App& app);
+void register_resume_command(CLI::App& app);
 void register_monitoring_commands(CLI::App& app);
 void register_server_commands(CLI::App& app);
 void register_status_command(CLI::App& app);

@@ -23,7 +23,6 @@ struct LifecycleOptions {
   ProcessFilter filter;
   PlacementOptions placement;
   bool should_format = false;
-  bool is_node_lost = false;
   bool should_kill = false;
   Duration timeout = 120s;
 };
@@ -76,9 +75,7 @@ Status run_format(const LifecycleOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
   MINITX_RETURN_IF_ERROR(check_local_address_space(config, processes));
-  MINITX_ASSIGN_OR_RETURN(const size_t count, options.is_node_lost
-                                                  ? format_replicas(config, processes)
-                                                  : format_new_replicas(config, processes));
+  MINITX_ASSIGN_OR_RETURN(const size_t count, format_new_replicas(config, processes));
   fmt::print("formatted {}\n", format_count(count, "replica"));
   return {};
 }
@@ -165,11 +162,6 @@ void register_lifecycle_commands(CLI::App& app) {
       "format", "Prepare this machine's data directories for the first start of their nodes");
   add_directory_option(format, options->cluster_file);
   add_replica_filter_options(format, options->filter);
-  format
-      .add_flag(
-          "--lost", options->is_node_lost,
-          "Format the empty directories of a node that has served, for `force-recovery --lost`")
-      ->needs("--node");
   set_action(format, [options] { return run_format(*options); });
 }
 

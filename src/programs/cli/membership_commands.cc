@@ -1,4 +1,4 @@
-// minitx add-nodes, add-managers, enlarge and force-recovery: changes of a running cluster.
+// minitx add-nodes, add-managers and enlarge: changes of a running cluster.
 #include <map>
 
 #include "cli/cluster_options.h"
@@ -22,10 +22,6 @@ struct MembershipOptions {
   std::optional<NodeId> node_id;
   uint64_t size_bytes = 0;
   bool skips_start = false;
-  bool accepts_data_loss = false;
-  bool has_old_disks = false;
-  bool is_node_lost = false;
-  bool ignores_absent_nodes = false;
 };
 
 std::vector<Host> list_replica_hosts(const ClusterConfig& config) {
@@ -156,23 +152,6 @@ Status enlarge_nodes(const MembershipOptions& options, MembershipEditor& editor)
   return {};
 }
 
-Status force_recovery(const MembershipOptions& options, MembershipEditor& editor) {
-  if (!options.accepts_data_loss) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "node {} would resume from its best running replica, which may lack durable "
-                      "updates; pass --accept-data-loss to confirm, and also --old-disks if a data "
-                      "directory may be an earlier copy",
-                      *options.node_id);
-  }
-  MINITX_RETURN_IF_ERROR(
-      editor.get_client()
-          .apply_change(ForceRecovery{*options.node_id, options.has_old_disks, options.is_node_lost,
-                                      options.ignores_absent_nodes})
-          .status());
-  fmt::print("forced the recovery of node {}\n", *options.node_id);
-  return {};
-}
-
 CLI::App& add_membership_command(CLI::App& app, const std::string& name,
                                  const std::string& description,
                                  const std::shared_ptr<MembershipOptions>& options,
@@ -213,19 +192,6 @@ void register_membership_commands(CLI::App& app) {
                                              options, enlarge_nodes);
   enlarge.add_option("--node", options->node_id, "Node id; default: every node");
   add_size_option(enlarge, "--size", options->size_bytes, "New size")->required();
-
-  CLI::App& force =
-      add_membership_command(app, "force-recovery", "Resume a node that waits for a lost replica",
-                             options, force_recovery);
-  force.add_option("--node", options->node_id, "Node id")->required();
-  force.add_flag("--old-disks", options->has_old_disks,
-                 "A data directory may be a snapshot or another earlier copy");
-  force.add_flag("--ignore-absent-nodes", options->ignores_absent_nodes,
-                 "Assume that no absent node knows of an update that the remaining disks lack");
-  force.add_flag("--lost", options->is_node_lost,
-                 "Every copy is lost: restart the node with all bytes zero");
-  force.add_flag("--accept-data-loss", options->accepts_data_loss,
-                 "Confirm that durable updates may be lost");
 }
 
 }  // namespace minitx::cli

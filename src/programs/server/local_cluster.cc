@@ -36,11 +36,6 @@ bool is_waiting_for_replica(const NodeStatus& node) {
          std::ranges::count(node.replicas, ReplicaRole::kDown, &ReplicaStatus::role) != 0;
 }
 
-// Only the reason from NodeSupervisor::get_status distinguishes this wait from a detected old disk.
-bool is_waiting_for_witness(const NodeStatus& node) {
-  return node.wait_reason.starts_with("the restart waits for");
-}
-
 // Observes the start of some of a cluster's processes.
 class StartMonitor {
  public:
@@ -144,7 +139,8 @@ class StartMonitor {
                  ? Readiness::kReady
                  : Readiness::kStarting;
     }
-    if (is_waiting_for_witness(node) && has_absent_witness()) return Readiness::kReady;
+    if (node.wait_kind == WaitKind::kAbsentWitness && has_absent_witness())
+      return Readiness::kReady;
     return node.needs_operator ? Readiness::kNeedsOperator : Readiness::kStarting;
   }
 
@@ -182,7 +178,7 @@ bool lacks_successor(const NodeStatus& node) {
       std::ranges::count_if(node.replicas, [](const ReplicaStatus& replica) {
         return replica.role != ReplicaRole::kDown && !replica.is_stopping;
       });
-  return !node.is_available && staying_count >= get_majority_count(node.replicas.size());
+  return !node.is_available && is_majority(staying_count, node.replicas.size());
 }
 
 // Fails if a node of `stopped_processes` does not serve, although a majority of its replicas runs.

@@ -9,6 +9,7 @@
 
 #include "control/control_messages.h"
 #include "control/replica_status.h"
+#include "control/wait_kind.h"
 #include "protocol/handshake.h"
 
 namespace minitx {
@@ -62,15 +63,19 @@ struct NodeStatus {
   bool is_available = false;
   // Why the node is unavailable, with the missing replicas' addresses; otherwise empty.
   std::string wait_reason;
-  // The node stays unavailable until a missing replica or disk returns, or until ForceRecovery.
+  // The node stays unavailable until a missing replica or disk returns, or an operator acts.
   bool needs_operator = false;
   // A client has seen this LSN as persisted, and a failure entry has lost it; otherwise 0. The
   // node serves the other clients unless a server confirms the loss.
   Lsn claimed_lost_lsn = 0;
   // Parallel to config.replicas.
   std::vector<ReplicaStatus> replicas;
+  // The class of wait_reason.
+  WaitKind wait_kind = WaitKind::kNone;
+  // ResumeNodes with these addresses would end the wait. Empty if no such request would.
+  std::vector<std::string> resume_addresses;
   MINITX_FIELDS(config, ballot, is_available, wait_reason, needs_operator, claimed_lost_lsn,
-                replicas)
+                replicas, wait_kind, resume_addresses)
 };
 
 struct ClusterStatus {
@@ -145,6 +150,23 @@ struct ForceRecovery {
   MINITX_FIELDS(node_id, has_old_disks, is_node_lost, ignores_absent_nodes)
 };
 
+// States that the disks of these replicas and managers are destroyed, as far as they are absent or
+// run without an intact copy. Each node that waits only for them, and whose remaining copies
+// suffice, holds an ordinary election. Refused if there is no such node.
+struct ResumeNodes {
+  static constexpr MessageType kType = 219;
+  std::vector<std::string> destroyed_addresses;
+  MINITX_FIELDS(destroyed_addresses)
+};
+
+// The highest Report::watermark_lsn of one replica.
+struct ReplicaWatermark {
+  NodeId node_id = 0;
+  uint32_t replica_index = 0;
+  Lsn lsn = 0;
+  MINITX_FIELDS(node_id, replica_index, lsn)
+};
+
 // From a manager: stored state that the leader may lack. The leader stores it
 // together with the persisted LSNs from a new poll of the replicas, and answers with ClusterStatus.
 struct StoreEvidence {
@@ -152,7 +174,8 @@ struct StoreEvidence {
   FailureEntries failure_entries;
   std::vector<KnownLsn> known_lsns;
   std::vector<Membership> memberships;
-  MINITX_FIELDS(failure_entries, known_lsns, memberships)
+  std::vector<ReplicaWatermark> watermarks;
+  MINITX_FIELDS(failure_entries, known_lsns, memberships, watermarks)
 };
 
 // Tells the leader of manager addresses that its consensus does not know. Answered by ChangeReply.

@@ -40,8 +40,6 @@ struct Report {
   bool awaits_failure_entry = false;
   // The last record of the replica's log that does not start a ballot, or 0.
   Lsn end_lsn = 0;
-  // The log cannot be truncated before this LSN, because the checkpoint depends on it.
-  Lsn consistent_lsn = 0;
   // PrimaryTerm::id of the last record.
   uint64_t term_id = 0;
   // Of the log's terms that have served: the last, the forced ones, and those with a reused ballot.
@@ -56,8 +54,11 @@ struct Report {
   Lsn heartbeat_lsn = 0;
   // The primary's heartbeat_lsn was below one that it had reported in this ballot.
   bool is_memory_reverted = false;
-  MINITX_FIELDS(status, awaits_failure_entry, end_lsn, consistent_lsn, term_id, terms,
-                requests_hand_over, reaches_follower_majority, heartbeat_lsn, is_memory_reverted)
+  // A persisted record that a voter has synced, or 0. Only a disk fault can remove it from that
+  // log.
+  Lsn watermark_lsn = 0;
+  MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
+                reaches_follower_majority, heartbeat_lsn, is_memory_reverted, watermark_lsn)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
@@ -67,23 +68,13 @@ struct CurrentBallot {
   // No primary has had a higher ballot, even if the manager started from an old state.
   bool is_confirmed = false;
   // The logs of a majority have diverged from the receiver's, which may therefore be replaced.
-  bool is_outvoted = false;
+  bool diverges_from_majority = false;
   // The highest Report::heartbeat_lsn that the receiver has sent as a serving primary. The receiver
   // compares it, because the manager cannot tell a delayed report from that of a reverted process.
   Lsn heartbeat_lsn = 0;
   // The persisted LSN in the receiver's previous report as a serving primary.
   Lsn reported_lsn = 0;
-  MINITX_FIELDS(ballot, is_confirmed, is_outvoted, heartbeat_lsn, reported_lsn)
-};
-
-// Removes the records after `surviving_lsn` from a fenced replica whose log still ends at
-// `last_lsn`.
-struct TruncateLog {
-  static constexpr MessageType kType = 151;
-  Ballot ballot = 0;
-  Lsn last_lsn = 0;
-  Lsn surviving_lsn = 0;
-  MINITX_FIELDS(ballot, last_lsn, surviving_lsn)
+  MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, heartbeat_lsn, reported_lsn)
 };
 
 // Makes the receiver the primary of `ballot`, if its log still ends at `last_lsn`.
@@ -134,26 +125,19 @@ struct KnownLsn {
   MINITX_FIELDS(node_id, persisted_lsn, durable_vote_lsn)
 };
 
-// A replica's KnownLsn, with the result of find_witnessed_term_id for it. 0 is an unknown term.
-struct WitnessedLsn {
-  KnownLsn known;
-  uint64_t term_id = 0;
-  MINITX_FIELDS(known, term_id)
-};
-
 // Follows the requested Report. Omits the nodes of which the replica has seen nothing.
 struct PollReply {
   static constexpr MessageType kType = 134;
   uint64_t poll_id = 0;
-  std::vector<WitnessedLsn> known_lsns;
+  std::vector<KnownLsn> known_lsns;
   MINITX_FIELDS(poll_id, known_lsns)
 };
 
 // The replica has seen these LSNs as persisted, and is_data_loss holds for them. It repeats this
-// after each CurrentBallot until an operator accepts the losses.
+// after each CurrentBallot.
 struct DataLossReport {
   static constexpr MessageType kType = 150;
-  std::vector<WitnessedLsn> known_lsns;
+  std::vector<KnownLsn> known_lsns;
   MINITX_FIELDS(known_lsns)
 };
 

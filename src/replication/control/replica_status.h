@@ -68,6 +68,9 @@ struct ReplicaStatus {
   // Only in the manager's view, with role kDown: the replica was not stopping, and its connection
   // closed less than reconnect_timeout ago.
   bool may_reconnect = false;
+  // Only in the manager's view: the node has elected its primary without this replica after
+  // ResumeNodes, and that primary does not serve yet.
+  bool is_declared_destroyed = false;
   Lsn last_lsn = 0;
   // Synced on this replica's disk.
   Lsn synced_lsn = 0;
@@ -89,9 +92,9 @@ struct ReplicaStatus {
   ContentionReport contention;
   MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact, is_truncating,
                 is_blank, is_catching_up, is_disk_full, is_commit_stalled, declines_promotion,
-                is_stopping, is_handing_over, may_reconnect, last_lsn, synced_lsn, persisted_lsn,
-                checkpoint_lsn, copied_bytes, copy_total_bytes, problem, connected_follower_count,
-                lock_count, statistics, histograms, contention)
+                is_stopping, is_handing_over, may_reconnect, is_declared_destroyed, last_lsn,
+                synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes, copy_total_bytes, problem,
+                connected_follower_count, lock_count, statistics, histograms, contention)
 };
 
 // Returns whether the replica counts toward a quorum.
@@ -102,6 +105,16 @@ inline bool is_voter(const ReplicaStatus& replica) {
 // Returns whether the replica could sync the next record now. Only elections count other voters.
 inline bool is_current(const ReplicaStatus& replica) {
   return is_voter(replica) && !replica.is_catching_up && !replica.is_disk_full;
+}
+
+// Returns whether the replica is a current follower in contact with its primary.
+inline bool is_following(const ReplicaStatus& replica) {
+  return replica.role == ReplicaRole::kFollower && replica.has_primary && is_current(replica);
+}
+
+// Returns whether the replica's log is final for all ballots below `ballot`.
+inline bool is_fenced_for(const ReplicaStatus& replica, Ballot ballot) {
+  return replica.is_fenced && replica.ballot == ballot;
 }
 
 // Returns whether the replica could serve from its copy. An unfinished import has last_lsn 0.

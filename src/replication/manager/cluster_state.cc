@@ -15,6 +15,7 @@ constexpr uint32_t kFormatVersion = 3;
 constexpr uint32_t kMinFormatVersion = 1;
 constexpr char kHeaderKey[] = "header";
 constexpr char kBallotsKey[] = "ballots";
+constexpr char kCopiesKey[] = "copies";
 constexpr char kReplacementsKey[] = "replacements";
 constexpr char kAcknowledgedKey[] = "acknowledged";
 
@@ -78,6 +79,24 @@ Status decode_chunks(const ChunkedSequence& sequence, const StateValues& values,
   return {};
 }
 
+std::vector<CopyRecord> list_copy_records(const ClusterState& state) {
+  std::vector<CopyRecord> records;
+  records.reserve(state.ballots.size());
+  for (const BallotRecord& record : state.ballots) records.push_back(record.copies);
+  while (!records.empty() && records.back() == CopyRecord{}) records.pop_back();
+  return records;
+}
+
+Status load_copy_records(const StateValues& values, ClusterState& state) {
+  if (!values.contains(kCopiesKey)) return {};
+  std::vector<CopyRecord> records;
+  MINITX_RETURN_IF_ERROR(decode_value(values, kCopiesKey, records));
+  for (size_t index = 0; index < std::min(records.size(), state.ballots.size()); ++index) {
+    state.ballots[index].copies = std::move(records[index]);
+  }
+  return {};
+}
+
 // Versions up to 0.2.1 stored a hash chain in place of the digests.
 Status load_failure_log(std::span<const FailureEntry> entries, FailureLog& failure_log) {
   uint64_t chain_hash = 0;
@@ -134,6 +153,11 @@ std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState&
   if (old_state.ballots != new_state.ballots) {
     values.emplace_back(kBallotsKey, encode(new_state.ballots));
   }
+  // The records follow the ballots, because finished_ballot must not be stored before
+  // persisted_lsn.
+  if (const auto records = list_copy_records(new_state); records != list_copy_records(old_state)) {
+    values.emplace_back(kCopiesKey, encode(records));
+  }
   if (old_state.acknowledged_membership_version != new_state.acknowledged_membership_version) {
     values.emplace_back(kAcknowledgedKey, encode(new_state.acknowledged_membership_version));
   }
@@ -182,6 +206,7 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
   }
   MINITX_RETURN_IF_ERROR(decode_value(values, kBallotsKey, state.ballots));
   state.ballots.resize(header.node_count);
+  MINITX_RETURN_IF_ERROR(load_copy_records(values, state));
   std::vector<FailureEntry> entries;
   MINITX_RETURN_IF_ERROR(decode_chunks(kFailures, values, header.failure_epoch, entries));
   MINITX_RETURN_IF_ERROR(load_failure_log(entries, state.failure_log));

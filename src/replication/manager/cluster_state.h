@@ -2,6 +2,7 @@
 //
 //   header        format version, cluster id, membership version, node count, failure epoch
 //   ballots       a BallotRecord per node
+//   copies        a CopyRecord per node
 //   nodes/<n>     the NodeConfig of 64 nodes
 //   replacements  Membership::replacements, once there are any
 //   acknowledged  acknowledged_membership_version, unless it is 0
@@ -19,11 +20,26 @@
 
 namespace minitx {
 
+// The evidence of which copies of a node are complete.
+struct CopyRecord {
+  // By replica index: the highest Report::watermark_lsn. Missing elements are 0.
+  std::vector<Lsn> watermark_lsns;
+  // BallotRecord::persisted_lsn covers every persisted record of this ballot.
+  Ballot finished_ballot = 0;
+  // Equals BallotRecord::ballot from a failure entry that the managers append, until they adopt a
+  // ballot from another server.
+  Ballot own_ballot = 0;
+  bool operator==(const CopyRecord&) const = default;
+  MINITX_FIELDS(watermark_lsns, finished_ballot, own_ballot)
+};
+
 struct BallotRecord {
   // The highest ballot issued.
   Ballot ballot = 0;
   // A lower bound of the node's persisted LSN, which exposes an old disk (S14).
   Lsn persisted_lsn = 0;
+  // Stored under its own key, which format versions 1 and 2 lack.
+  CopyRecord copies;
   bool operator==(const BallotRecord&) const = default;
   MINITX_FIELDS(ballot, persisted_lsn)
 };

@@ -282,7 +282,7 @@ void Consensus::lead_followers() {
     followers_[index].is_merged |=
         follower && follower->accepted_position.term == term && !follower->has_evidence;
   }
-  status_.has_merged_state = find_unmerged_manager() == nullptr;
+  status_.has_merged_state = list_unmerged_managers().empty();
   const PeerStatus* excluded = !excluded_index_ ? nullptr
                                : excluded_index_ == peers_.get_own_index()
                                    ? &status_
@@ -323,14 +323,15 @@ bool Consensus::has_complete_history(NodeId node_id) const {
   return node_id >= status_.first_added_node_id && node_id < status_.end_added_node_id;
 }
 
-const std::string* Consensus::find_unmerged_manager() const {
-  if (status_.has_merged_state) return nullptr;
+std::vector<std::string> Consensus::list_unmerged_managers() const {
+  std::vector<std::string> addresses;
+  if (status_.has_merged_state) return addresses;
   for (size_t index = 0; index < get_manager_count(); ++index) {
     if (index != peers_.get_own_index() && !followers_[index].is_merged) {
-      return &peers_.get_addresses()[index];
+      addresses.push_back(peers_.get_addresses()[index]);
     }
   }
-  return nullptr;
+  return addresses;
 }
 
 std::vector<std::string> Consensus::list_lagging_managers() const {

@@ -48,8 +48,8 @@ class Consensus final : private ManagerPeers::Observer {
   void start_commit(const StateValues& changes, std::optional<size_t> excluded_index = {});
   // Returns the addresses of the managers that could not store a change now.
   std::vector<std::string> list_lagging_managers() const;
-  // Returns the address of a manager that may have stored more than this one, or nullptr.
-  const std::string* find_unmerged_manager() const;
+  // Returns the addresses of the managers that may have stored more than this one.
+  std::vector<std::string> list_unmerged_managers() const;
   // The leader calls this once it has stored a node that it has added itself.
   void record_added_node(NodeId node_id);
   // Returns whether this leader has every change that was stored since the node was added.

@@ -2,80 +2,198 @@
 
 #include <algorithm>
 #include <tuple>
-#include <utility>
 
 #include "base/safety_rules.h"
 #include "control/quorum.h"
+#include "manager/diverged_logs.h"
 
 namespace minitx {
 namespace {
 
-bool is_present(const ReplicaStatus& replica) { return replica.role != ReplicaRole::kDown; }
-
-bool has_copy(const ReplicaStatus& replica) { return is_present(replica) && replica.is_intact; }
-
 template <typename Predicate>
-size_t count_replicas(std::span<const ReplicaStatus> replicas, Predicate predicate) {
-  return std::count_if(replicas.begin(), replicas.end(), predicate);
+size_t count_replicas(const RecoveryEvidence& evidence, Predicate predicate) {
+  return std::ranges::count_if(evidence.replicas, [&](const ReplicaEvidence& replica) {
+    return predicate(replica.report->status);
+  });
 }
 
-bool has_best_log(std::span<const ReplicaStatus> replicas, QuorumKind quorum,
-                  const ReplicaStatus& candidate) {
-  if (!is_rule_enabled(SafetyRule::kBestLogElection)) return true;
-  if (quorum == QuorumKind::kVoters) {
-    return is_voter(candidate) && count_replicas(replicas, [&](const ReplicaStatus& other) {
-                                    return is_voter(other) && other.last_lsn <= candidate.last_lsn;
-                                  }) >= get_majority_count(replicas.size());
+const ReplicaStatus& get_status(const RecoveryEvidence& evidence, size_t index) {
+  return evidence.replicas[index].report->status;
+}
+
+// A voter that truncates its log is not intact meanwhile.
+bool is_counted_voter(const ReplicaStatus& status, CopyState copy) {
+  return is_voter(status) && (copy == CopyState::kIntact || copy == CopyState::kEmpty);
+}
+
+bool is_candidate(const ReplicaStatus& status, CopyState copy) {
+  return copy == CopyState::kIntact && has_usable_copy(status);
+}
+
+// Returns the primary that served last, if it has not restarted or has caught up since. Every
+// persisted record has passed through its log.
+std::optional<size_t> find_last_primary(const RecoveryEvidence& evidence) {
+  for (size_t index = 0; index < evidence.replicas.size(); ++index) {
+    const ReplicaStatus& status = get_status(evidence, index);
+    if (evidence.replicas[index].address == evidence.entry_primary_address && is_voter(status) &&
+        has_usable_copy(status)) {
+      return index;
+    }
   }
-  return std::none_of(replicas.begin(), replicas.end(), [&](const ReplicaStatus& other) {
-    return has_copy(other) && other.last_lsn > candidate.last_lsn;
+  return std::nullopt;
+}
+
+// Returns whether a best log that reaches evidence.persisted_lsn has every persisted record,
+// whatever the other copies have lost.
+bool is_completeness_provable(const RecoveryEvidence& evidence, const CopyStates& copies) {
+  const std::optional<size_t> index = find_last_primary(evidence);
+  return evidence.is_persisted_lsn_final || (index && copies[*index] == CopyState::kIntact);
+}
+
+CopyState classify_copy(const RecoveryEvidence& evidence, const ReplicaEvidence& replica,
+                        std::span<const Report* const> reports) {
+  const ReplicaStatus& status = replica.report->status;
+  if (status.role == ReplicaRole::kDown) return CopyState::kAbsent;
+  if (is_history_in_doubt(*replica.report, reports)) return CopyState::kDiverged;
+  if (!status.is_intact) return CopyState::kEmpty;
+  if (is_voter(status)) return CopyState::kIntact;
+  // A formatted directory of a node that has served may replace a lost disk.
+  if (status.is_blank && evidence.entry_ballot != 0) return CopyState::kEmpty;
+  // A replica reports the log of its old copy again once an election has ended its import.
+  const bool is_importing = status.last_lsn == 0 && !status.is_fenced;
+  const bool is_reverted = status.last_lsn < replica.watermark_lsn && !is_importing;
+  return is_reverted && is_rule_enabled(SafetyRule::kReplicaWatermarks) ? CopyState::kReverted
+                                                                        : CopyState::kIntact;
+}
+
+bool has_best_log(const RecoveryEvidence& evidence, const CopyStates& copies, QuorumKind quorum,
+                  size_t candidate_index) {
+  if (!is_rule_enabled(SafetyRule::kBestLogElection)) return true;
+  const ReplicaStatus& candidate = get_status(evidence, candidate_index);
+  size_t covered_voter_count = 0;
+  bool covers_all_copies = true;
+  for (size_t index = 0; index < copies.size(); ++index) {
+    const ReplicaStatus& other = get_status(evidence, index);
+    const bool is_covered = other.last_lsn <= candidate.last_lsn;
+    covered_voter_count += is_covered && is_counted_voter(other, copies[index]);
+    covers_all_copies &= is_covered || copies[index] != CopyState::kIntact;
+  }
+  if (quorum != QuorumKind::kVoters) return covers_all_copies;
+  return is_voter(candidate) && is_majority(covered_voter_count, copies.size());
+}
+
+bool has_restart_quorum(const RecoveryEvidence& evidence, const CopyStates& copies) {
+  const size_t replica_count = copies.size();
+  const size_t present_count = replica_count - std::ranges::count(copies, CopyState::kAbsent) -
+                               std::ranges::count(copies, CopyState::kUnfenced);
+  size_t copy_count = std::ranges::count(copies, CopyState::kIntact);
+  // Without a failure entry, an absent replica may be the only one to know that the node has
+  // served.
+  if (evidence.entry_ballot == 0) {
+    return present_count == replica_count && is_majority(copy_count, replica_count);
+  }
+  if (is_completeness_provable(evidence, copies)) {
+    copy_count += std::ranges::count(copies, CopyState::kReverted);
+  }
+  const bool are_enough_present = is_rule_enabled(SafetyRule::kRestartQuorum)
+                                      ? is_restart_quorum(present_count, replica_count)
+                                      : is_majority(present_count, replica_count);
+  return are_enough_present && (intersects_every_majority(copy_count, replica_count) ||
+                                !is_rule_enabled(SafetyRule::kIntactMajority));
+}
+
+bool has_complete_survivor(const RecoveryEvidence& evidence, const CopyStates& copies) {
+  const bool are_others_destroyed = std::ranges::all_of(copies, [](CopyState copy) {
+    return copy == CopyState::kIntact || copy == CopyState::kDestroyed;
   });
+  const bool is_complete =
+      evidence.has_issued_latest_ballots && is_completeness_provable(evidence, copies);
+  return are_others_destroyed && (is_complete || !is_rule_enabled(SafetyRule::kCompleteSurvivor));
 }
 
 }  // namespace
 
-QuorumKind find_quorum(std::span<const ReplicaStatus> replicas, bool is_forced) {
-  const size_t majority_count = get_majority_count(replicas.size());
-  const size_t present_count = count_replicas(replicas, is_present);
-  const size_t copy_count = count_replicas(replicas, has_copy);
-  const size_t usable_voter_count = count_replicas(replicas, [](const ReplicaStatus& replica) {
-    return is_voter(replica) && has_usable_copy(replica);
-  });
-  if (usable_voter_count > 0 && count_replicas(replicas, is_voter) >= majority_count) {
+CopyStates classify_copies(const RecoveryEvidence& evidence) {
+  std::vector<const Report*> reports;
+  reports.reserve(evidence.replicas.size());
+  for (const ReplicaEvidence& replica : evidence.replicas) reports.push_back(replica.report);
+  CopyStates copies;
+  copies.reserve(evidence.replicas.size());
+  for (const ReplicaEvidence& replica : evidence.replicas) {
+    const CopyState copy = classify_copy(evidence, replica, reports);
+    const bool is_destroyed = copy != CopyState::kIntact && copy != CopyState::kDiverged &&
+                              evidence.destroyed_addresses.contains(replica.address);
+    copies.push_back(is_destroyed ? CopyState::kDestroyed : copy);
+  }
+  return copies;
+}
+
+size_t count_voters(const RecoveryEvidence& evidence, const CopyStates& copies) {
+  size_t voter_count = 0;
+  for (size_t index = 0; index < copies.size(); ++index) {
+    voter_count += is_counted_voter(get_status(evidence, index), copies[index]);
+  }
+  return voter_count;
+}
+
+QuorumKind find_quorum(const RecoveryEvidence& evidence, const CopyStates& copies) {
+  bool has_candidate = false;
+  bool has_voting_candidate = false;
+  for (size_t index = 0; index < copies.size(); ++index) {
+    if (!is_candidate(get_status(evidence, index), copies[index])) continue;
+    has_candidate = true;
+    has_voting_candidate |= is_voter(get_status(evidence, index));
+  }
+  if (!has_candidate) return QuorumKind::kNone;
+  if (has_voting_candidate && is_majority(count_voters(evidence, copies), copies.size())) {
     return QuorumKind::kVoters;
   }
-  const bool has_record = std::ranges::any_of(replicas, [](const ReplicaStatus& replica) {
-    return has_copy(replica) && replica.last_lsn != 0;
-  });
-  if (is_forced && has_record && present_count >= majority_count) return QuorumKind::kForced;
-  if (present_count == replicas.size() && std::ranges::any_of(replicas, has_usable_copy) &&
-      (copy_count >= majority_count || usable_voter_count >= get_blocking_count(replicas.size()) ||
-       !is_rule_enabled(SafetyRule::kIntactMajority))) {
-    return QuorumKind::kAllPresent;
-  }
-  return QuorumKind::kNone;
+  if (has_restart_quorum(evidence, copies)) return QuorumKind::kRestart;
+  return has_complete_survivor(evidence, copies) ? QuorumKind::kSurvivor : QuorumKind::kNone;
 }
 
-void discount_blank_copy(ReplicaStatus& replica) {
-  if (std::exchange(replica.is_blank, false) && !is_voter(replica)) replica.is_intact = false;
-}
-
-size_t choose_primary(std::span<const ReplicaStatus> replicas, QuorumKind quorum,
-                      std::optional<size_t> suspect_index,
-                      std::span<const uint32_t> failure_counts) {
+size_t choose_primary(const RecoveryEvidence& evidence, const CopyStates& copies,
+                      QuorumKind quorum) {
   const auto get_rank = [&](size_t index) {
-    const ReplicaStatus& replica = replicas[index];
-    const Lsn log_rank = is_rule_enabled(SafetyRule::kBestLogElection) ? replica.last_lsn : 0;
-    const int64_t failure_count = failure_counts.empty() ? 0 : failure_counts[index];
-    return std::tuple(has_usable_copy(replica), has_best_log(replicas, quorum, replica),
-                      !replica.is_stopping, !replica.declines_promotion, -failure_count,
-                      index != suspect_index, log_rank);
+    const ReplicaStatus& status = get_status(evidence, index);
+    const Lsn log_rank = is_rule_enabled(SafetyRule::kBestLogElection) ? status.last_lsn : 0;
+    const int64_t failure_count = evidence.replicas[index].failure_count;
+    const bool is_suspect = evidence.election && evidence.election->suspect_index == index;
+    return std::tuple(is_candidate(status, copies[index]),
+                      has_best_log(evidence, copies, quorum, index), !status.is_stopping,
+                      !status.declines_promotion, -failure_count, !is_suspect, log_rank);
   };
   size_t best_index = 0;
-  for (size_t index = 1; index < replicas.size(); ++index) {
+  for (size_t index = 1; index < copies.size(); ++index) {
     if (get_rank(index) > get_rank(best_index)) best_index = index;
   }
   return best_index;
+}
+
+bool has_election_quorum(const RecoveryEvidence& evidence) {
+  return find_quorum(evidence, classify_copies(evidence)) != QuorumKind::kNone;
+}
+
+std::optional<size_t> find_primary_index(const RecoveryEvidence& evidence) {
+  for (size_t index = 0; index < evidence.replicas.size(); ++index) {
+    const ReplicaStatus& status = get_status(evidence, index);
+    if (status.role == ReplicaRole::kPrimary && status.ballot == evidence.ballot) return index;
+  }
+  return std::nullopt;
+}
+
+bool has_lost_primary(const RecoveryEvidence& evidence) {
+  const size_t count = count_replicas(evidence, [](const ReplicaStatus& status) {
+    return status.role != ReplicaRole::kDown && !status.has_primary;
+  });
+  return is_majority(count, evidence.replicas.size());
+}
+
+bool has_primary_with_majority(const RecoveryEvidence& evidence) {
+  const size_t count = count_replicas(evidence, [&](const ReplicaStatus& status) {
+    return status.has_primary && status.ballot == evidence.ballot;
+  });
+  return is_majority(count, evidence.replicas.size());
 }
 
 }  // namespace minitx

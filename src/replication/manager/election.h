@@ -3,34 +3,57 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
-#include "control/replica_status.h"
+#include "manager/recovery_evidence.h"
 
 namespace minitx {
+
+// What a replica contributes to an election.
+enum class CopyState : uint8_t {
+  kAbsent,
+  kUnfenced,   // The replica is connected, but its log is not final yet.
+  kDestroyed,  // An operator has confirmed the loss of an absent, empty or reverted copy.
+  kEmpty,
+  kReverted,  // The log ends below the replica's watermark.
+  kDiverged,
+  kIntact,
+};
+// Parallel to RecoveryEvidence::replicas.
+using CopyStates = std::vector<CopyState>;
 
 enum class QuorumKind : uint8_t {
   kNone,
   // A majority has run since it last caught up, so it has every replicated record.
   kVoters,
-  // All replicas are present, and a majority is intact or half are voters, so one of them has every
-  // persisted record.
-  kAllPresent,
-  // A majority is present, one of them has records, and the operator accepts the loss of data.
-  kForced,
+  // A restart quorum is present or destroyed, and half of the copies are intact. One of them has
+  // every persisted record, even if one disk is reverted.
+  kRestart,
+  // One intact copy is provably complete, and every copy that is not intact is destroyed.
+  kSurvivor,
 };
 
-// In all functions, `replicas` has one element per replica of the node. An absent one is kDown.
-QuorumKind find_quorum(std::span<const ReplicaStatus> replicas, bool is_forced);
+CopyStates classify_copies(const RecoveryEvidence& evidence);
 
-// Call for each replica of a node that has served: a formatted directory may replace a lost disk.
-void discount_blank_copy(ReplicaStatus& replica);
-
+// In these functions, `copies` is the result of classify_copies, with any elements set to
+// kUnfenced.
+QuorumKind find_quorum(const RecoveryEvidence& evidence, const CopyStates& copies);
+size_t count_voters(const RecoveryEvidence& evidence, const CopyStates& copies);
 // Returns the index of the replica to promote. Its log is the best of some quorum (S13). Among
-// such replicas it avoids those that stop or decline, those with a higher element of
-// `failure_counts`, and `suspect_index`, then prefers the better log, then the lower index.
+// such replicas it avoids the ones that stop or decline, the ones with a higher failure_count, and
+// the suspected primary, then prefers the better log, then the lower index.
 // Precondition: `quorum` is the result of find_quorum, and not kNone.
-size_t choose_primary(std::span<const ReplicaStatus> replicas, QuorumKind quorum,
-                      std::optional<size_t> suspect_index,
-                      std::span<const uint32_t> failure_counts = {});
+size_t choose_primary(const RecoveryEvidence& evidence, const CopyStates& copies,
+                      QuorumKind quorum);
+
+// Returns whether the connected replicas could hold an election.
+bool has_election_quorum(const RecoveryEvidence& evidence);
+// Returns the index of the replica that claims to be the primary of the stored ballot.
+std::optional<size_t> find_primary_index(const RecoveryEvidence& evidence);
+// Returns whether a majority reports that it has no primary. The manager's own view of the primary
+// plays no part.
+bool has_lost_primary(const RecoveryEvidence& evidence);
+// Returns whether a majority reports contact with the primary of the stored ballot.
+bool has_primary_with_majority(const RecoveryEvidence& evidence);
 
 }  // namespace minitx

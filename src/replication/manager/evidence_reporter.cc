@@ -25,6 +25,15 @@ FailureEntries collect_entries(const FailureEntries& earlier, const FailureLog& 
   return copy_entries_after(displaced, 0);
 }
 
+void collect_watermarks(NodeId node_id, std::span<const Lsn> old_lsns,
+                        std::span<const Lsn> new_lsns, std::vector<ReplicaWatermark>& displaced) {
+  for (uint32_t index = 0; index < old_lsns.size(); ++index) {
+    if (old_lsns[index] > (index < new_lsns.size() ? new_lsns[index] : 0)) {
+      displaced.push_back({node_id, index, old_lsns[index]});
+    }
+  }
+}
+
 // A change that no tool has seen confirmed must not take effect later, when it may be unsafe.
 bool has_displaced_membership(const ClusterState& old_state, const ClusterState& new_state) {
   const uint64_t version = old_state.acknowledged_membership_version;
@@ -55,8 +64,11 @@ void EvidenceReporter::preserve_evidence(const StateValues& snapshot) {
       collect_entries(evidence.failure_entries, old_state->failure_log, new_state->failure_log);
   for (NodeId node_id = 0; node_id < old_state->ballots.size(); ++node_id) {
     const Lsn lsn = old_state->ballots[node_id].persisted_lsn;
-    const Lsn new_lsn =
-        node_id < new_state->ballots.size() ? new_state->ballots[node_id].persisted_lsn : 0;
+    const BallotRecord new_record =
+        node_id < new_state->ballots.size() ? new_state->ballots[node_id] : BallotRecord{};
+    const Lsn new_lsn = new_record.persisted_lsn;
+    collect_watermarks(node_id, old_state->ballots[node_id].copies.watermark_lsns,
+                       new_record.copies.watermark_lsns, evidence.watermarks);
     if (lsn > new_lsn || (lsn < new_lsn && is_data_loss(new_state->failure_log, node_id, lsn))) {
       evidence.known_lsns.push_back({node_id, lsn});
     }

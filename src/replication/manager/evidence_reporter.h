@@ -1,6 +1,6 @@
 // A leader can lack stored changes after a manager has lost its disk. This keeps the failure
-// entries, persisted LSNs and membership changes that its snapshot displaces, until a leader has
-// stored them.
+// entries, persisted LSNs, watermarks and membership changes that its snapshot displaces, until a
+// leader has stored them.
 #pragma once
 
 #include "manager/state_copy.h"

@@ -159,11 +159,12 @@ Status Leader::handle_request(ChannelId id, const GetClusterStatus&) {
   return {};
 }
 
-Status Leader::handle_request(ChannelId id, const ForceRecovery& request) {
+Status Leader::handle_request(ChannelId id, const ResumeNodes& request) {
   MINITX_RETURN_IF_ERROR(check_adoption());
-  MINITX_RETURN_IF_ERROR(check_node_id(request.node_id, keeper_.get_stored_state().membership));
-  MINITX_RETURN_IF_ERROR(replicas_.get_supervisor(request.node_id).force_recovery(request));
-  reply_when_stored(id);
+  replicas_.poll_replicas([this, id, request] {
+    const Status status = replicas_.resume_nodes(request);
+    status.ok() ? reply_when_stored(id) : send_reply(id, Refusal{status.code(), status.message()});
+  });
   return {};
 }
 
@@ -293,7 +294,7 @@ bool Leader::handle_tool_message(ChannelId id, ByteView message) {
                              "malformed or overlapping administration request: message_type={}",
                              get_message_type(message));
   if (!std::exchange(tool.has_request, true)) {
-    dispatch_message<GetClusterStatus, ForceRecovery, AppendMarker, ReplaceReplica, AddNodes,
+    dispatch_message<GetClusterStatus, ResumeNodes, AppendMarker, ReplaceReplica, AddNodes,
                      EnlargeNode, StoreEvidence, RecordManagers>(
         message, [&](const auto& request) { status = handle_request(id, request); });
   }

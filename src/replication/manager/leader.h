@@ -35,7 +35,7 @@ class Leader {
 
   bool handle_tool_message(ChannelId id, ByteView message);
   Status handle_request(ChannelId id, const GetClusterStatus& request);
-  Status handle_request(ChannelId id, const ForceRecovery& request);
+  Status handle_request(ChannelId id, const ResumeNodes& request);
   Status handle_request(ChannelId id, const AppendMarker& request);
   Status handle_request(ChannelId id, const StoreEvidence& request);
   Status handle_request(ChannelId id, const RecordManagers& request);

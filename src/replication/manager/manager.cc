@@ -205,7 +205,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
         leader_->store_former_managers(manager.former_addresses);
       }
     }
-    leader_->get_replicas().get_old_disk_detector().set_witnesses(get_consensus(), config_);
+    leader_->get_replicas().set_managers(get_consensus(), config_);
     if (on_stopped_) leader_->get_replicas().prepare_stop();
     watchers_.announce_leadership();
   }

@@ -31,22 +31,46 @@ ReplicaDirectory::ReplicaDirectory(const ManagerOptions& options, Scheduler& sch
       scheduler_(scheduler),
       keeper_(keeper),
       inherited_node_count_(keeper.get_state().membership.nodes.size()),
-      detector_(options, scheduler, keeper,
-                [this](NodeId node_id, Task on_done) {
-                  return poll_persisted_lsn(node_id, std::move(on_done));
-                }),
+      witnesses_(scheduler, keeper,
+                 [this](NodeId node_id, Task on_done) {
+                   return poll_persisted_lsn(node_id, std::move(on_done));
+                 }),
+      detector_(options, scheduler, keeper, witnesses_),
       adoption_timer_(scheduler),
       min_adoption_timer_(scheduler),
       sweep_timer_(scheduler),
       poll_timer_(scheduler) {
   add_supervisors();
-  adoption_timer_.start_after(options.adoption_timeout, [this] { advance_supervisors(); });
+  adoption_timer_.start_after(options.adoption_timeout, [this] { run_election_steps(); });
   min_adoption_timer_.start_after(options.min_adoption_time, [this] {
     if (!adoption_timer_.is_pending() || !has_enough_reports()) return;
     adoption_timer_.cancel();
-    advance_supervisors();
+    run_election_steps();
   });
   close_silent_sessions();
+}
+
+void ReplicaDirectory::set_managers(Consensus* consensus, const ClusterConfig& config) {
+  witnesses_.set_managers(consensus, config);
+  detector_.enable_proofs(config);
+}
+
+Status ReplicaDirectory::resume_nodes(const ResumeNodes& request) {
+  const AddressSet addresses(request.destroyed_addresses.begin(),
+                             request.destroyed_addresses.end());
+  bool has_resumed_node = false;
+  for (NodeSupervisor& supervisor : supervisors_) {
+    has_resumed_node |= supervisor.resume_without(addresses);
+  }
+  if (has_resumed_node) return {};
+  for (NodeId node_id = 0; node_id < supervisors_.size(); ++node_id) {
+    const NodeStatus node = supervisors_[node_id].get_status();
+    if (is_transient(node.wait_kind)) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "no node can resume without the named servers; node {}: {}", node_id,
+                      node.wait_reason);
+  }
+  return {StatusCode::kFailedPrecondition, "no node waits for the named servers"};
 }
 
 std::optional<NodeId> ReplicaDirectory::find_unconfirmed_node() const {
@@ -58,7 +82,7 @@ std::optional<NodeId> ReplicaDirectory::find_unconfirmed_node() const {
 }
 
 void ReplicaDirectory::handle_node_confirmation() {
-  if (!find_unconfirmed_node()) advance_supervisors();
+  if (!find_unconfirmed_node()) run_election_steps();
 }
 
 bool ReplicaDirectory::has_enough_reports() const {
@@ -78,15 +102,14 @@ std::vector<NodeStatus> ReplicaDirectory::get_node_statuses() const {
 void ReplicaDirectory::add_supervisors() {
   const std::vector<NodeConfig>& nodes = keeper_.get_stored_state().membership.nodes;
   for (NodeId node_id = supervisors_.size(); node_id < nodes.size(); ++node_id) {
-    detector_.add_node(node_id, node_id < inherited_node_count_);
-    supervisors_.emplace_back(node_id, options_, scheduler_, keeper_, detector_,
+    supervisors_.emplace_back(node_id, options_, scheduler_, keeper_, detector_, witnesses_,
                               static_cast<Host&>(*this), node_id < inherited_node_count_);
     replica_count_ += nodes[node_id].replicas.size();
   }
 }
 
-void ReplicaDirectory::advance_supervisors() {
-  for (NodeSupervisor& supervisor : supervisors_) supervisor.advance();
+void ReplicaDirectory::run_election_steps() {
+  for (NodeSupervisor& supervisor : supervisors_) supervisor.run_election_step();
 }
 
 void ReplicaDirectory::accept_connection(std::unique_ptr<Connection> connection,
@@ -184,10 +207,10 @@ bool ReplicaDirectory::handle_message(SessionId id, const ReplicaState& replica_
 // Entries that contradict each other prove that a node has served from an old disk.
 Status ReplicaDirectory::adopt_entries(const FailureEntries& message) {
   MINITX_RETURN_IF_ERROR(adopt_failure_entries(message, keeper_));
-  std::vector<WitnessedLsn> end_lsns;
+  std::vector<KnownLsn> end_lsns;
   for (const FailureEntry& entry : message.entries) {
     if (entry.node_id < supervisors_.size()) {
-      end_lsns.push_back({{entry.node_id, entry.end_lsn}, entry.term_id});
+      end_lsns.push_back({entry.node_id, entry.end_lsn});
     }
   }
   raise_persisted_lsns(end_lsns);
@@ -201,10 +224,13 @@ Status ReplicaDirectory::merge_evidence(const StoreEvidence& evidence) {
       spdlog::error("the membership of another manager cannot be merged: {}", status.message());
     }
   }
+  for (const ReplicaWatermark& watermark : evidence.watermarks) {
+    if (watermark.node_id >= supervisors_.size()) continue;
+    detector_.raise_watermark(watermark.node_id, watermark.replica_index, watermark.lsn);
+  }
   Status status;
   for (const KnownLsn& known : evidence.known_lsns) {
-    const WitnessedLsn witnessed{known};
-    if (raise_persisted_lsns({&witnessed, 1})) continue;
+    if (raise_persisted_lsns({&known, 1})) continue;
     status = make_error(StatusCode::kUnavailable, "the manager has not heard of a node: node_id={}",
                         known.node_id);
   }
@@ -239,7 +265,7 @@ void ReplicaDirectory::admit_session(SessionId id) {
     refuse_session(id);
   }
   if (adoption_timer_.is_pending() && has_enough_reports()) adoption_timer_.cancel();
-  if (was_adopting && !is_adopting_state()) advance_supervisors();
+  if (was_adopting && !is_adopting_state()) run_election_steps();
 }
 
 void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
@@ -313,6 +339,7 @@ void ReplicaDirectory::handle_stored_change(const StateChange& change,
   }
   for (const SessionId id : replaced_ids) refuse_session(id);
   add_supervisors();
+  if (change.membership || !change.failure_entries.entries.empty()) witnesses_.update_nodes();
   if (!change.ballots) return;
   for (NodeSupervisor& supervisor : supervisors_) supervisor.handle_stored_ballot();
 }
@@ -336,7 +363,7 @@ void ReplicaDirectory::schedule_poll(Task on_done) {
 void ReplicaDirectory::start_poll() {
   poll_tasks_ = std::exchange(next_poll_tasks_, {});
   next_poll_.poll_id = ++poll_id_;
-  for (const NodeId node_id : detector_.list_consulted_nodes()) {
+  for (const NodeId node_id : witnesses_.list_polled_nodes()) {
     if (std::ranges::count(next_poll_.node_ids, node_id) == 0)
       next_poll_.node_ids.push_back(node_id);
   }
@@ -349,12 +376,13 @@ void ReplicaDirectory::start_poll() {
                           [this] { finish_poll(); });
 }
 
-bool ReplicaDirectory::raise_persisted_lsns(std::span<const WitnessedLsn> known_lsns) {
-  for (const auto& [known, term_id] : known_lsns) {
+bool ReplicaDirectory::raise_persisted_lsns(std::span<const KnownLsn> known_lsns) {
+  for (const KnownLsn& known : known_lsns) {
     if (known.node_id >= supervisors_.size()) return false;
-    detector_.raise_persisted_lsn(known.node_id, known.persisted_lsn, term_id);
-    detector_.raise_durable_vote_lsn(known.node_id, known.durable_vote_lsn, term_id);
-    if (detector_.has_confirmed_loss(known.node_id)) supervisors_[known.node_id].advance();
+    detector_.raise_persisted_lsn(known.node_id, known.persisted_lsn);
+    detector_.raise_durable_vote_lsn(known.node_id, known.durable_vote_lsn);
+    if (detector_.has_confirmed_loss(known.node_id))
+      supervisors_[known.node_id].run_election_step();
   }
   return true;
 }
@@ -367,7 +395,7 @@ bool ReplicaDirectory::handle_message(SessionId id, const PollReply& reply) {
   if (!raise_persisted_lsns(reply.known_lsns)) return false;
   if (const Session& session = sessions_.at(id);
       session.replica_index && reply.poll_id <= poll_id_) {
-    supervisors_[session.hello.node_id].record_answer(*session.replica_index, reply.poll_id);
+    witnesses_.record_answer(session.hello.node_id, *session.replica_index, reply.poll_id);
   }
   if (reply.poll_id == poll_id_) remove_from_poll(id);
   return true;

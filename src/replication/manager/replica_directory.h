@@ -15,6 +15,10 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // The references must outlive the directory.
   ReplicaDirectory(const ManagerOptions& options, Scheduler& scheduler, StateKeeper& keeper);
 
+  // `consensus` is null with etcd. It and `config` must outlive the directory.
+  void set_managers(Consensus* consensus, const ClusterConfig& config);
+  // Fails unless at least one node starts an election.
+  Status resume_nodes(const ResumeNodes& request);
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   // `messages` describe `change`, and go to every replica.
   void handle_stored_change(const StateChange& change, std::span<const Bytes> messages);
@@ -24,7 +28,9 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void prepare_stop() { is_stopping_ = true; }
 
   bool is_adopting_state() const override { return adoption_timer_.is_pending(); }
-  std::optional<NodeId> find_unconfirmed_node() const override;
+  // Returns a node whose replicas may have failure entries or membership changes that this manager
+  // has not heard of.
+  std::optional<NodeId> find_unconfirmed_node() const;
   bool is_stopping() const override { return is_stopping_; }
   // Precondition: the node is in the stored membership.
   NodeSupervisor& get_supervisor(NodeId node_id) { return supervisors_[node_id]; }
@@ -62,7 +68,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool handle_message(SessionId id, const PollReply& reply);
   bool handle_message(SessionId id, const DataLossReport& report);
   // Returns false if a node id is invalid.
-  bool raise_persisted_lsns(std::span<const WitnessedLsn> known_lsns);
+  bool raise_persisted_lsns(std::span<const KnownLsn> known_lsns);
   bool handle_message(SessionId id, const FailureEntries& entries);
   bool handle_message(SessionId id, const ReplicaState& replica_state);
   Status adopt_entries(const FailureEntries& message);
@@ -78,7 +84,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void close_silent_sessions();
   bool has_enough_reports() const;
   void add_supervisors();
-  void advance_supervisors();
+  void run_election_steps();
 
   uint64_t poll_persisted_lsn(NodeId node_id, Task on_done);
   void schedule_poll(Task on_done);
@@ -91,6 +97,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   StateKeeper& keeper_;
   // Nodes with a lower id were not added by this manager, and may have a newer state.
   size_t inherited_node_count_;
+  WitnessRegistry witnesses_;
   OldDiskDetector detector_;
   std::deque<NodeSupervisor> supervisors_;
   size_t replica_count_ = 0;

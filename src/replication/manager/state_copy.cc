@@ -67,6 +67,11 @@ Status StateCopy::decode_state(StoredState stored) {
     override_file_addresses_ = address_override.file_addresses;
   }
   MINITX_RETURN_IF_ERROR(extract_value(values_, kManagerListKey, manager_list_));
+  // The evidence of release 0.4.0 ends before StoreEvidence::watermarks.
+  if (const auto found = values_.find(kEvidenceKey);
+      found != values_.end() && !decode<StoreEvidence>(found->second)) {
+    found->second += encode(std::vector<ReplicaWatermark>());
+  }
   return extract_value(values_, kEvidenceKey, evidence_);
 }
 

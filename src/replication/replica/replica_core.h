@@ -92,7 +92,6 @@ class ReplicaCore final : private LocalCopy::Observer,
   void send_report(MessageChannel& channel) override;
   bool handle_manager_message(ByteView message) override;
   bool handle_message(const CurrentBallot& current);
-  bool handle_message(const TruncateLog& truncation);
   bool handle_message(const Promote& promotion);
   bool handle_message(const HandOver& hand_over);
   bool handle_message(const ExitPermission& permission);
@@ -141,7 +140,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   Ballot ballot_ = 0;
   // ballot_ is at least what the manager had issued when this process started (S14).
   bool has_current_ballot_ = false;
-  bool is_outvoted_ = false;  // See CurrentBallot.
+  bool diverges_from_majority_ = false;  // See CurrentBallot.
   // See Report::heartbeat_lsn and Report::is_memory_reverted.
   Lsn heartbeat_lsn_ = 0;
   Ballot reverted_ballot_ = 0;

@@ -4,7 +4,6 @@
 #include "base/errors.h"
 #include "base/safety_rules.h"
 #include "control/former_managers.h"
-#include "control/witnessed_term.h"
 #include "protocol/data_loss.h"
 #include "protocol/node_links.h"
 #include "replica/replica_core.h"
@@ -28,11 +27,6 @@ KnownLsn get_known_lsn(const NodeState& state, NodeId node_id) {
   const auto loss = losses.find(node_id);
   return {node_id, loss != losses.end() ? loss->second : state.get_known_persisted_lsn(node_id),
           state.find_durable_vote_lsn(node_id)};
-}
-
-WitnessedLsn attach_term_id(const NodeState& state, const KnownLsn& known) {
-  return {known,
-          find_witnessed_term_id(state.get_failure_log(), known.node_id, known.persisted_lsn)};
 }
 
 }  // namespace
@@ -72,15 +66,15 @@ void ReplicaCore::send_new_failure_entries(MessageChannel& channel) {
 }
 
 bool ReplicaCore::handle_manager_message(ByteView message) {
-  return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, TruncateLog, HandOver,
-                          Membership, ExitPermission, CatchUpProgress, GetReplicaState, Refusal>(
+  return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, HandOver, Membership,
+                          ExitPermission, CatchUpProgress, GetReplicaState, Refusal>(
       message, [this](const auto& decoded) { return handle_message(decoded); });
 }
 
 bool ReplicaCore::handle_message(const CurrentBallot& current) {
   if (current.ballot > kMaxBallot) return false;
   raise_ballot(current.ballot);
-  is_outvoted_ = current.is_outvoted;
+  diverges_from_majority_ = current.diverges_from_majority;
   const auto is_after_heartbeat = [this](Lsn lsn) {
     return get_lsn_ballot(lsn) == ballot_ && heartbeat_lsn_ < lsn;
   };
@@ -103,21 +97,6 @@ bool ReplicaCore::handle_message(const HandOver& hand_over) {
                     : primary_->requests_hand_over() ? "its disk is full or stalled"
                                                      : "the preferred replica is back");
   }
-  return true;
-}
-
-bool ReplicaCore::handle_message(const TruncateLog& truncation) {
-  if (truncation.ballot != ballot_ || primary_ || is_exiting_ || !follower_.is_fenced() ||
-      !copy_.is_intact() || copy_.is_import_staged() ||
-      copy_.get_log().get_last_lsn() != truncation.last_lsn) {
-    return true;
-  }
-  const Lsn lsn = truncation.surviving_lsn;
-  if (!may_discard_record(truncation.last_lsn) || lsn < copy_.get_storage().get_consistent_lsn() ||
-      find_common_lsn({lsn}, copy_.get_log().get_ballot_ends()) != lsn) {
-    return false;
-  }
-  copy_.truncate_log(lsn);
   return true;
 }
 
@@ -211,7 +190,7 @@ void ReplicaCore::report_data_losses() {
     const KnownLsn known = get_known_lsn(state, node_id);
     if (is_data_loss(failure_log_, node_id, known.persisted_lsn) ||
         is_data_loss(failure_log_, node_id, known.durable_vote_lsn)) {
-      report.known_lsns.push_back(attach_term_id(state, known));
+      report.known_lsns.push_back(known);
     }
   }
   if (!report.known_lsns.empty()) manager_.get_channel().send(report);
@@ -238,7 +217,7 @@ void ReplicaCore::send_poll_reply(const Poll& poll) {
     if (!copy_.is_loaded()) break;
     const KnownLsn known = get_known_lsn(copy_.get_applied_state(), node_id);
     if (known.persisted_lsn != 0 || known.durable_vote_lsn != 0) {
-      reply.known_lsns.push_back(attach_term_id(copy_.get_applied_state(), known));
+      reply.known_lsns.push_back(known);
     }
   }
   manager_.get_channel().send(reply);
@@ -286,7 +265,7 @@ std::vector<PrimaryTerm> ReplicaCore::list_identifying_terms() {
 
 // The primary of an abandoned history may still be running, with a higher ballot.
 bool ReplicaCore::may_follow_history(std::span<const PrimaryTerm> terms) {
-  return is_outvoted_ || !have_diverged(list_identifying_terms(), terms);
+  return diverges_from_majority_ || !have_diverged(list_identifying_terms(), terms);
 }
 
 Report ReplicaCore::create_report() {
@@ -328,7 +307,10 @@ Report ReplicaCore::create_report() {
     status.synced_lsn = copy_.get_log().get_synced_lsn();
     status.checkpoint_lsn = copy_.get_storage().get_checkpoint_lsn();
     report.end_lsn = find_end_lsn(copy_.get_log());
-    report.consistent_lsn = copy_.get_storage().get_consistent_lsn();
+    // A restart drops the records of a staged import, also the synced ones.
+    if (is_voter(status) && !copy_.is_import_staged()) {
+      report.watermark_lsn = std::min(status.synced_lsn, copy_.get_persisted_lsn());
+    }
     if (!copy_.get_terms().empty()) report.term_id = copy_.get_terms().back().id;
     report.terms = list_identifying_terms();
   }

@@ -195,6 +195,14 @@ void TestCluster::expect_equal_images() {
   }
 }
 
+Status TestCluster::resume_without(const std::vector<const TestMachine*>& machines) {
+  ResumeNodes request;
+  for (const TestMachine* machine : machines) {
+    request.destroyed_addresses.push_back(machine->address);
+  }
+  return execute_request(request);
+}
+
 Status TestCluster::send_administration_request(ByteView request) {
   std::optional<Status> result;
   MessageChannel channel(

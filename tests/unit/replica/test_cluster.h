@@ -79,6 +79,9 @@ class TestCluster : public testing::Test {
     return send_administration_request(encode(Request::kType, request));
   }
 
+  // Declares the disks of `machines` destroyed, as `minitx resume` does.
+  Status resume_without(const std::vector<const TestMachine*>& machines);
+
   SimulatedWorld world_{1};
   ClusterConfig config_;
   ReplicaOptions replica_options_;

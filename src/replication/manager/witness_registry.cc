@@ -1,0 +1,135 @@
+#include "manager/witness_registry.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace minitx {
+namespace {
+
+// The answers and connections of this interval are evaluated together.
+constexpr Duration kProgressDelay = 10ms;
+
+}  // namespace
+
+WitnessRegistry::WitnessRegistry(Scheduler& scheduler, const StateKeeper& keeper,
+                                 PollFunction poll_replicas)
+    : keeper_(keeper), poll_replicas_(std::move(poll_replicas)), progress_timer_(scheduler) {}
+
+void WitnessRegistry::set_managers(Consensus* consensus, const ClusterConfig& config) {
+  consensus_ = consensus;
+  config_ = &config;
+  update_nodes();
+  for (NodeId node_id = nodes_.size(); node_id < config.nodes.size(); ++node_id) {
+    nodes_.emplace_back();
+    update_node(node_id, config.nodes[node_id]);
+  }
+}
+
+void WitnessRegistry::add_node(NodeId node_id, bool is_inherited) {
+  is_inherited_.push_back(is_inherited);
+  if (!is_inherited && consensus_ != nullptr) consensus_->record_added_node(node_id);
+  nodes_.resize(std::max(nodes_.size(), is_inherited_.size()));
+  nodes_[node_id] = {};
+  update_node(node_id, keeper_.get_stored_state().membership.nodes[node_id]);
+}
+
+void WitnessRegistry::update_nodes() {
+  for (NodeId node_id = 0; node_id < is_inherited_.size(); ++node_id) {
+    update_node(node_id, keeper_.get_stored_state().membership.nodes[node_id]);
+  }
+}
+
+void WitnessRegistry::update_node(NodeId node_id, const NodeConfig& config) {
+  WitnessNode& node = nodes_[node_id];
+  node.replicas.resize(config.replicas.size());
+  for (size_t index = 0; index < config.replicas.size(); ++index) {
+    node.replicas[index].address = config.replicas[index].address;
+  }
+  const bool has_complete_history =
+      node_id < is_inherited_.size() &&
+      (!is_inherited_[node_id] || (consensus_ && consensus_->has_complete_history(node_id)));
+  node.may_have_served = !has_complete_history ||
+                         keeper_.get_state().failure_log.find_latest_entry(node_id) != nullptr;
+}
+
+std::vector<std::string> WitnessRegistry::list_unmerged_managers() const {
+  return consensus_ != nullptr ? consensus_->list_unmerged_managers() : std::vector<std::string>();
+}
+
+void WitnessRegistry::record_connection(NodeId node_id, size_t replica_index) {
+  const std::string& address = nodes_[node_id].replicas[replica_index].address;
+  std::erase_if(waivers_, [&](const auto& waiver) {
+    return waiver.first == node_id || waiver.second.contains(address);
+  });
+}
+
+void WitnessRegistry::record_testimony(NodeId node_id, size_t replica_index, Testimony testimony) {
+  WitnessReplica& replica = nodes_[node_id].replicas[replica_index];
+  if (std::exchange(replica.current_testimony, testimony) >= testimony) return;
+  has_new_testimony_ = true;
+  schedule_progress_report();
+}
+
+void WitnessRegistry::record_answer(NodeId node_id, size_t replica_index, uint64_t poll_id) {
+  WitnessReplica& replica = nodes_[node_id].replicas[replica_index];
+  replica.answered_poll_id = std::max(replica.answered_poll_id, poll_id);
+  replica.answered_testimony = replica.current_testimony;
+  schedule_progress_report();
+}
+
+void WitnessRegistry::schedule_progress_report() {
+  if (inquiries_.empty() || progress_timer_.is_pending()) return;
+  progress_timer_.start_after(kProgressDelay, [this] { report_progress(); });
+}
+
+void WitnessRegistry::request_poll(NodeId node_id) {
+  poll_replicas_(node_id, [] {});
+}
+
+void WitnessRegistry::poll_persisted_lsns(NodeId node_id, std::function<void()> on_progress) {
+  inquiries_[node_id] = {start_poll(node_id), std::move(on_progress)};
+}
+
+uint64_t WitnessRegistry::start_poll(NodeId node_id) {
+  has_new_testimony_ = false;
+  return open_poll_ids_.emplace_back(poll_replicas_(node_id, [this] {
+    open_poll_ids_.pop_front();
+    progress_timer_.defer([this] { report_progress(); });
+  }));
+}
+
+bool WitnessRegistry::has_poll_ended(uint64_t poll_id) const {
+  return poll_id != 0 && !std::ranges::binary_search(open_poll_ids_, poll_id);
+}
+
+void WitnessRegistry::report_progress() {
+  for (const NodeId node_id : list_polled_nodes()) {
+    // The callback may erase its inquiry.
+    const std::function<void()> on_progress = inquiries_.at(node_id).on_progress;
+    on_progress();
+  }
+  if (has_new_testimony_ && !inquiries_.empty()) start_poll(inquiries_.begin()->first);
+}
+
+std::vector<NodeId> WitnessRegistry::list_polled_nodes() const {
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(inquiries_.size());
+  for (const auto& [node_id, inquiry] : inquiries_) node_ids.push_back(node_id);
+  return node_ids;
+}
+
+uint64_t WitnessRegistry::get_first_poll_id(NodeId node_id) const {
+  const auto found = inquiries_.find(node_id);
+  return found == inquiries_.end() ? 0 : found->second.first_poll_id;
+}
+
+void WitnessRegistry::grant_waiver(NodeId node_id, AddressSet destroyed_addresses) {
+  waivers_[node_id] = std::move(destroyed_addresses);
+}
+
+AddressSet WitnessRegistry::get_waiver(NodeId node_id) const {
+  const auto found = waivers_.find(node_id);
+  return found == waivers_.end() ? AddressSet() : found->second;
+}
+
+}  // namespace minitx
