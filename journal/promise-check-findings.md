@@ -29,7 +29,7 @@ a scratch build took `disabled_safety_rule` from the environment. Each rule got 
 | `kSessionDependencies` | `session_prefix`, `silent_loss`, `exact_notice` |
 | `kLossCheckBeforeMerge` | `atomicity`, `durable_survival` and six more |
 | `kReplicateBeforeReply` | `rollback_without_crash` |
-| `kReadLease` | `real_time_order` |
+| `kReadConfirmation` | `real_time_order` |
 | The other 12 | Nothing in 60 faults |
 
 Longer runs on those 12 were not tried. Some cannot show here: `kExpiredClientUnknown` needs a client that

@@ -7,8 +7,7 @@
  *
  * Checked: a persisted record is in the log of every later primary, and no primary answers a read
  * that began after a later one served. Each NO_* macro removes one rule, and must make an assertion
- * fail. A majority confirms each read, unless LEASES is defined. STOPPED_CLOCK lets a lease outlast
- * its grant, and must make an assertion fail with LEASES.
+ * fail. A majority confirms each read, so the model has no clock.
  *
  * CLIENT_CHECK adds a read for which the client checks a follower's ballot. REPLACE, which requires
  * it, lets a follower be replaced while its process runs on and learns nothing more.
@@ -35,14 +34,12 @@ typedef Replica {
   byte ballot;
   byte rejoin_length;
   byte acknowledged_length[3]; /* Of a primary: what each follower has synced. */
-  bool holds_lease[3];         /* Of a primary: whose lease has not expired. */
   bool is_primary;
   bool is_serving;
   bool is_following;
   bool is_voter;
   bool is_intact;
   bool has_current_ballot;
-  bool has_granted_lease;
   bool has_stale_read; /* Of a primary: an unanswered read began after a later primary served. */
 #ifdef CLIENT_CHECK
   byte incarnation;
@@ -109,23 +106,11 @@ hidden byte i;
 #define WINS_AMONG_ALL \
   (COUNT(is_present) == 3 && COUNT(is_intact) >= 2 && COVERS(FIRST_PEER) && COVERS(SECOND_PEER))
 
-#ifdef NO_LEASE_EXPIRY
-#define IS_FENCED true
-#else
-#define IS_FENCED (!self.has_granted_lease)
-#endif
-
-#ifdef LEASES
-#define USES_LEASES true
-#else
-#define USES_LEASES false
-#endif
-
 /* Whether a read is answered without a further message. */
 #ifdef NO_READ_CONFIRMATION
 #define MAY_READ true
 #else
-#define MAY_READ (self.holds_lease[FIRST_PEER] || self.holds_lease[SECOND_PEER])
+#define MAY_READ false
 #endif
 
 #ifdef NO_CURRENT_BALLOT
@@ -172,7 +157,7 @@ inline adopt_ballot(new_ballot) {
   self.is_following = false;
   self.has_stale_read = false;
   self.rejoin_length = 0;
-  for (i : 0 .. 2) { self.acknowledged_length[i] = 0; self.holds_lease[i] = false }
+  for (i : 0 .. 2) { self.acknowledged_length[i] = 0 }
 #ifdef CLIENT_CHECK
   for (i : 0 .. 2) { self.voter_incarnations[i] = 0 }
 #endif
@@ -212,7 +197,6 @@ inline restart() {
   /* The stored ballot is only a hint, so the model forgets it. */
   adopt_ballot(0);
   self.has_current_ballot = false;
-  self.has_granted_lease = false;
 #ifdef CLIENT_CHECK
   self.incarnation++;
 #endif
@@ -246,14 +230,10 @@ inline follow(primary_id) {
 #ifdef CLIENT_CHECK
        primary.voter_incarnations[id] = 0;
 #endif
-#ifndef NO_LEASE_BEFORE_REJOIN
-       self.has_granted_lease = USES_LEASES
-#endif
      }
   :: d_step { /* A batch. */
        FOLLOWS(primary_id) && self.length < primary.length ->
-       append_record(primary.log[self.length]);
-       self.has_granted_lease = USES_LEASES
+       append_record(primary.log[self.length])
      }
   :: d_step { /* A copy of the checkpoint begins, and a voter stays one. */
        FOLLOWS(primary_id) && self.length < persisted_length && self.length < primary.length ->
@@ -261,8 +241,6 @@ inline follow(primary_id) {
      }
   :: d_step { /* A heartbeat and its acknowledgment. */
        FOLLOWS(primary_id) && self.is_voter ->
-       self.has_granted_lease = USES_LEASES;
-       primary.holds_lease[id] = USES_LEASES;
        /* It confirms the reads that began before it. */
        assert(!primary.has_stale_read);
 #ifdef CLIENT_CHECK
@@ -285,27 +263,20 @@ end:
        self.is_intact = true;
        self.rejoin_length = 0
      }
-  :: d_step { /* A lease ends for its holder no later than for its grantor. */
-       self.has_granted_lease ->
-#ifndef STOPPED_CLOCK
-       for (i : 0 .. 2) { replicas[i].holds_lease[id] = false }
-#endif
-       self.has_granted_lease = false
-     }
   :: d_step { /* CurrentBallot. */
        manager_ballot > self.ballot ->
        adopt_ballot(manager_ballot);
        self.has_current_ballot = true
      }
   :: d_step { /* Report. */
-       is_ballot_open && self.ballot == manager_ballot && IS_FENCED ->
+       is_ballot_open && self.ballot == manager_ballot ->
        reports[id].is_present = true;
        reports[id].is_voter = self.is_voter;
        reports[id].is_intact = self.is_intact;
        reports[id].last_lsn = (self.is_intact -> LAST_LSN : 0)
      }
   :: d_step { /* Promote. */
-       is_ballot_open && self.ballot == manager_ballot && IS_FENCED && self.is_intact &&
+       is_ballot_open && self.ballot == manager_ballot && self.is_intact &&
            reports[id].is_intact && reports[id].last_lsn == LAST_LSN &&
            (WINS_AMONG_VOTERS || WINS_AMONG_ALL) ->
        check_persisted_log();
@@ -337,7 +308,7 @@ end:
   :: d_step { /* A read that must not be answered. */
        self.is_serving && self.ballot != serving_ballot ->
        assert(!MAY_READ);
-       self.has_stale_read = !USES_LEASES
+       self.has_stale_read = true
      }
 #ifdef CLIENT_CHECK
   :: d_step { /* The primary answers the client's read without a confirmation. */

@@ -42,7 +42,7 @@ const MessageFormats& get_formats() {
     MessageFormats result =
         create_plain_formats<Hello, SubscriptionProbe, Refusal, FailureEntries, Membership,
                              ManagerAddresses, Lead, Follow, BeginCopy, BeginLog, Append,
-                             AppendReply, Resign, DiscardOldData, Depose, Registration, Report,
+                             AppendReply, DiscardOldData, Depose, Registration, Report,
                              CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport,
                              DataLossClaim, GetReplicaState, ReplicaState, GetReplicaStatus,
                              GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode, AppendMarker,

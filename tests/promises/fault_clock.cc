@@ -1,5 +1,5 @@
 // A preloaded library that steps the wall clock of one process, and stops its CLOCK_BOOTTIME, on
-// which all timers and leases of minitx run. CLOCK_MONOTONIC stays real for the recorded history.
+// which all timers of minitx run. CLOCK_MONOTONIC stays real for the recorded history.
 //
 // $FAULT_CLOCK_FILE holds a ClockOffsets. libfaketime is unsuitable: it shifts all clocks together.
 #include <dlfcn.h>

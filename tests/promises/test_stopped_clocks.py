@@ -40,11 +40,11 @@ for timeout in map(float, sys.stdin):
 OLD_RESULTS = ["41", "41", "full", "committed"]
 
 
-def read_after_freeze(tmp_path, settings):
+def read_after_freeze(tmp_path):
     """Returns the results of the resumed client, while a new primary has cleared byte 0."""
     if not can_create_namespaces():
         pytest.skip("creating network namespaces is not permitted")
-    options = ClusterOptions(3, use_fault_disks=False, settings=settings)
+    options = ClusterOptions(3, use_fault_disks=False)
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(Cluster(tmp_path / "cluster", options))
         cluster.wait_until_healthy()
@@ -74,9 +74,4 @@ def read_after_freeze(tmp_path, settings):
 
 
 def test_resumed_primary_answers_nothing(tmp_path):
-    assert read_after_freeze(tmp_path, {}) == ["error"] * len(OLD_RESULTS)
-
-
-def test_freeze_breaks_the_assumption_of_a_configured_lease(tmp_path):
-    """Shows that the injected fault suffices to expose a dependency on the clock."""
-    assert read_after_freeze(tmp_path, {"lease_duration": "3s"}) == OLD_RESULTS
+    assert read_after_freeze(tmp_path) == ["error"] * len(OLD_RESULTS)

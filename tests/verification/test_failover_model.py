@@ -13,10 +13,6 @@ MUTANTS = [
     "NO_CATCH_UP",
     "NO_CURRENT_BALLOT",
     "NO_READ_CONFIRMATION",
-    "LEASES NO_LEASE_BEFORE_REJOIN",
-    "LEASES NO_LEASE_EXPIRY",
-    "LEASES NO_READ_CONFIRMATION",
-    "LEASES STOPPED_CLOCK",
     "CLIENT_CHECK NO_BALLOT_COMPARISON",
     "CLIENT_CHECK NO_FRESH_REQUEST",
     "CLIENT_CHECK NO_INCARNATION NO_VOTER_CHECK",
@@ -29,7 +25,7 @@ def check_model(macros):
     return subprocess.run([CHECK_MODEL, *options], capture_output=True, text=True, check=False)
 
 
-@pytest.mark.parametrize("macros", ["STOPPED_CLOCK", "LEASES", "CLIENT_CHECK REPLACE"])
+@pytest.mark.parametrize("macros", ["", "CLIENT_CHECK REPLACE"])
 def test_every_reachable_state_is_safe(macros):
     result = check_model(macros)
     assert result.returncode == 0, result.stdout + result.stderr

@@ -24,8 +24,7 @@ enum class SafetyRule : uint8_t {
   kSpeculationLimit,            // S11
   kDurableFailures,             // S11
   kReplicateBeforeReply,        // S12
-  kReadLease,                   // S13
-  kLeaseExpiryBeforeFailover,   // S13
+  kReadConfirmation,            // S13
   kBestLogElection,             // S13
   kCatchUpBeforeQuorum,         // S14
   kPeerConsultation,            // S14
@@ -48,6 +47,8 @@ enum class SafetyRule : uint8_t {
   kReplacementQuorum,  // The replicas that a replacement leaves hold a quorum.
   kStoredPromises,     // A manager's vote counts only once it is synced.
   kKeptDamagedCopy,    // Damaged data stays until its replacement is durable.
+  kSharedPoints,       // S17
+  kPersistenceProofs,  // S17
 };
 
 // Always true, except in programs that link simulated_env/rule_switch.cc.

@@ -62,7 +62,6 @@ struct Settings {
 
   // These override the defaults of ReplicaOptions, StorageOptions and NetworkOptions.
   std::optional<Duration> primary_timeout;
-  std::optional<Duration> lease_duration;
   std::optional<uint64_t> catch_up_bytes_per_second;
   std::optional<uint64_t> checkpoint_log_bytes;
   std::optional<uint32_t> in_memory_replica_count;
@@ -93,7 +92,6 @@ void visit_settings(SettingsType& settings, Visitor visit) {
   visit("max_requests_per_pass", settings.max_requests_per_pass);
   visit("client_confirms_reads", settings.client_confirms_reads);
   visit("primary_timeout", settings.primary_timeout);
-  visit("lease_duration", settings.lease_duration);
   visit("catch_up_bytes_per_second", settings.catch_up_bytes_per_second);
   visit("checkpoint_log_bytes", settings.checkpoint_log_bytes);
   visit("in_memory_replica_count", settings.in_memory_replica_count);

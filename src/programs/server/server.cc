@@ -28,11 +28,7 @@ constexpr size_t kFormatBatchSize = 32;
 ReplicaOptions get_replica_options(const Settings& settings) {
   ReplicaOptions options;
   options.primary_timeout = settings.primary_timeout.value_or(options.primary_timeout);
-  options.lease_duration = settings.lease_duration.value_or(options.lease_duration);
-  for (const Duration timeout : {options.primary_timeout, options.lease_duration}) {
-    if (timeout > 0s)
-      options.heartbeat_interval = std::min(options.heartbeat_interval, timeout / 3);
-  }
+  options.heartbeat_interval = std::min(options.heartbeat_interval, options.primary_timeout / 3);
   options.catch_up_bytes_per_second =
       settings.catch_up_bytes_per_second.value_or(options.catch_up_bytes_per_second);
   options.in_memory_replica_count = settings.in_memory_replica_count;
@@ -100,11 +96,6 @@ class Server {
   }
 
   Status start_replica() {
-    if (config_.settings.lease_duration > kMaxLeaseDuration) {
-      return make_error(StatusCode::kInvalidArgument, "lease_duration={} exceeds the limit of {}",
-                        format_duration(*config_.settings.lease_duration),
-                        format_duration(kMaxLeaseDuration));
-    }
     replica_ =
         std::make_unique<Replica>(config_, *process_.node_id, process_.address, getpid(), *loop_,
                                   *network_, *disk_, get_replica_options(config_.settings));

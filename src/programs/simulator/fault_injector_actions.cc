@@ -27,7 +27,7 @@ void FaultInjector::crash_hosts(const std::vector<Host*>& hosts, CrashKind kind)
 }
 
 void FaultInjector::pause_host(Host& host) {
-  if (state_.scenario.may_stop_clocks && random_.draw_chance(0.3)) {
+  if (random_.draw_chance(0.3)) {
     return freeze_host(host, draw_fault_duration());
   }
   host.pause();
@@ -49,7 +49,7 @@ void FaultInjector::freeze_host(Host& host, Duration duration) {
 // Lasts long enough for a failover and for updates on the successor.
 void FaultInjector::freeze_primary() {
   ReplicaHost* primary = cluster_.find_primary(target_node_id_);
-  if (primary == nullptr || !state_.scenario.may_stop_clocks) return;
+  if (primary == nullptr) return;
   const Duration timeout = state_.scenario.replica.primary_timeout;
   const Duration duration = random_.draw_duration({2 * timeout, 5 * timeout});
   const std::vector<Host*> hosts = {primary, &draw_host(clients_.get_hosts())};
@@ -143,8 +143,7 @@ void FaultInjector::split_network() {
 void FaultInjector::isolate_primary() {
   ReplicaHost* primary = cluster_.find_primary(target_node_id_);
   if (primary == nullptr) return;
-  const ReplicaOptions& options = state_.scenario.replica;
-  const Duration failover_time = std::max(options.primary_timeout, options.lease_duration);
+  const Duration failover_time = state_.scenario.replica.primary_timeout;
   isolate_hosts({primary, &draw_host(clients_.get_hosts())},
                 random_.draw_duration({failover_time, 3 * failover_time}));
   state_.world.run_for(failover_time);

@@ -74,14 +74,11 @@ void stress_deposed_primary(Scenario& scenario, Random& random) {
   scenario.fault_count = 4;
   scenario.max_fault_duration = 1200ms;
   scenario.fault_kinds = {kIsolatePrimary, kIsolatePrimary, kIsolatePrimary, kPauseReplica};
-  if (random.draw_chance(0.6)) configure_lease(scenario, random);
 }
 
 // S13 with the default settings: the clock of a deposed primary has not advanced.
 void stress_stopped_clocks(Scenario& scenario, Random& random) {
   stress_deposed_primary(scenario, random);
-  scenario.replica.lease_duration = ReplicaOptions().lease_duration;
-  scenario.may_stop_clocks = true;
   scenario.settings.client_confirms_reads = random.draw_chance(0.5);
   scenario.fault_kinds = {kFreezePrimary, kFreezePrimary, kFreezePrimary, kPauseReplica};
 }

@@ -110,12 +110,6 @@ ManagerOptions generate_manager_options(Random& random) {
 
 }  // namespace
 
-void configure_lease(Scenario& scenario, Random& random) {
-  scenario.replica.lease_duration =
-      random.draw_choice<Duration>({3 * scenario.replica.heartbeat_interval, 300ms});
-  scenario.may_stop_clocks = false;
-}
-
 Scenario generate_scenario(Random& random) {
   Scenario scenario;
   scenario.replica_count = random.draw_choice({1, 3});
@@ -150,7 +144,6 @@ Scenario generate_scenario(Random& random) {
   if (random.draw_chance(0.1)) scenario.settings.max_queued_request_bytes = 4 << 10;
   if (random.draw_chance(0.3)) scenario.settings.max_requests_per_pass = 1;
   scenario.replica = generate_replica_options(random);
-  if (random.draw_chance(0.3)) configure_lease(scenario, random);
   scenario.manager = generate_manager_options(random);
   if (random.draw_chance(0.05)) scenario.backup_interval = {1ms, 300ms};
   scenario.settings.client_confirms_reads = random.draw_chance(0.3);

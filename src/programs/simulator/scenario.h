@@ -91,8 +91,6 @@ struct Scenario {
   // After the others, one that the cluster must tolerate stays until a burst has finished.
   bool has_lasting_fault = false;
   bool has_final_power_loss = false;
-  // Holds unless the scenario configures a read lease, which assumes that clocks run.
-  bool may_stop_clocks = true;
   // From the end of one backup to the start of the next. Without it, the run has no backups.
   std::optional<DurationRange> backup_interval;
 
@@ -107,7 +105,5 @@ struct Scenario {
 };
 
 Scenario generate_scenario(Random& random);
-// Replaces the default confirmation of reads by a lease.
-void configure_lease(Scenario& scenario, Random& random);
 
 }  // namespace minitx::simulator

@@ -93,7 +93,7 @@ std::string format_message(ByteView data) {
       RunPrepare, DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport,
       Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport,
       DataLossClaim, GetReplicaState, ReplicaState, Lead, Follow, BeginCopy, BeginLog, Append,
-      AppendReply, Resign, DiscardOldData, Depose, BallotRequest, BallotReply, LeaderNotice,
+      AppendReply, DiscardOldData, Depose, BallotRequest, BallotReply, LeaderNotice,
       MembershipUnchanged, PeerStatus, StateUpdate>(data);
 }
 

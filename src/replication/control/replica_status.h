@@ -44,7 +44,7 @@ struct ReplicaStatus {
   bool is_serving = false;
   // The replica is the primary of `ballot`, or exchanges messages with it.
   bool has_primary = false;
-  // The replica has no primary, and every read lease that it granted has expired, so last_lsn is
+  // The replica has no primary, so last_lsn is
   // final for all ballots below `ballot`.
   bool is_fenced = false;
   // The data directory holds a checkpoint and a log that passed recovery. They may be old.

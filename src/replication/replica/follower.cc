@@ -37,7 +37,7 @@ Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCop
       observer_(observer),
       channel_(
           [this](ByteView message) {
-            return dispatch_message<Append, Lead, BeginCopy, BeginLog, Resign, DiscardOldData>(
+            return dispatch_message<Append, Lead, BeginCopy, BeginLog, DiscardOldData>(
                 message, [this](const auto& decoded) { return handle_message(decoded); });
           },
           [this] { disconnect(); }, [this](bool is_silent) { handle_peer_silence(is_silent); }),
@@ -47,7 +47,6 @@ Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCop
                                        session_.primary_address, session_.ballot);
                           observer_.handle_follower_change();
                         }),
-      lease_timer_(scheduler),
       flush_timer_(scheduler),
       acknowledgment_timer_(scheduler) {}
 
@@ -69,12 +68,6 @@ void Follower::disconnect() {
   ++session_id_;
   session_ = {};
   if (copy_.has_incomplete_import()) copy_.abort_import();
-  if (lease_expiry_time_ > scheduler_.get_time() &&
-      is_rule_enabled(SafetyRule::kLeaseExpiryBeforeFailover)) {
-    lease_timer_.start_at(lease_expiry_time_, [this] { observer_.handle_follower_change(); });
-  } else {
-    lease_timer_.cancel();
-  }
   observer_.handle_follower_change();
 }
 
@@ -186,15 +179,8 @@ bool Follower::handle_message(const DiscardOldData&) {
   return false;
 }
 
-bool Follower::handle_message(const Resign&) {
-  lease_expiry_time_ = TimePoint::min();
-  return false;
-}
-
 bool Follower::handle_message(const Append& append) {
-  if (session_.phase == Phase::kAwaitingLead || append.lease_duration > kMaxLeaseDuration) {
-    return false;
-  }
+  if (session_.phase == Phase::kAwaitingLead) return false;
   silence_detector_.set_extra_timeout(std::clamp(append.extra_timeout, {}, kMaxExtraTimeout));
   session_.round_trip_time = append.round_trip_time;
   session_.read_round = append.read_round;
@@ -205,11 +191,9 @@ bool Follower::handle_message(const Append& append) {
   // The fragments of a large batch are all sent before any of them is acknowledged.
   if (std::exchange(session_.received_count, append.received_count) != append.received_count ||
       append.kind == AppendKind::kFragment) {
-    // A primary that does not hear this follower gets no lease, which would delay its replacement.
+    // A primary that does not hear this follower makes no progress, and must be replaced.
     session_.send_time = append.send_time;
     session_.arrival_time = scheduler_.get_time();
-    lease_expiry_time_ =
-        std::max(lease_expiry_time_, session_.arrival_time + append.lease_duration);
     record_progress();
   }
 

@@ -1,5 +1,5 @@
 // The receiving side of replication: matches the log with a primary's, catches up, appends and
-// acknowledges batches, grants read leases, and detects that the primary is gone.
+// acknowledges batches, and detects that the primary is gone.
 #pragma once
 
 #include <optional>
@@ -46,8 +46,8 @@ class Follower {
   void set_voter(bool is_voter) { is_voter_ = is_voter; }
   uint64_t get_incarnation() const { return incarnation_; }
   bool has_primary() const { return silence_detector_.is_waiting(); }
-  // Returns whether it follows no primary, and all its leases have expired.
-  bool is_fenced() const { return !channel_.is_open() && !lease_timer_.is_pending(); }
+  // Returns whether it follows no primary.
+  bool is_fenced() const { return !channel_.is_open(); }
   bool is_catching_up() const;
   bool is_hand_over_requested() const { return session_.is_hand_over_requested; }
   // Returns whether the latest primary was refused, because it lacks a persisted record of this
@@ -74,7 +74,7 @@ class Follower {
     bool is_reported_silent = false;
     bool is_hand_over_requested = false;  // By the connection.
     Bytes fragments;
-    // Of the latest Append whose lease is granted.
+    // Of the latest Append which showed that the primary hears this follower.
     TimePoint send_time = TimePoint::min();
     TimePoint arrival_time;
     uint64_t received_count = 0;
@@ -93,7 +93,6 @@ class Follower {
   bool handle_message(const DiscardOldData& permission);
   bool lacks_space_for_copy() const;
   bool handle_message(const Append& append);
-  bool handle_message(const Resign& resign);
   bool handle_batch(ByteView batch, bool awaits_receipt);
   bool handle_piece(ByteView piece);
   void handle_peer_silence(bool is_silent);
@@ -109,7 +108,6 @@ class Follower {
   const uint64_t incarnation_ = scheduler_.generate_random();
   bool is_voter_ = false;
   bool has_refused_old_primary_ = false;
-  TimePoint lease_expiry_time_ = TimePoint::min();
   uint64_t acknowledgment_count_ = 0;
 
   MessageChannel channel_;
@@ -118,7 +116,6 @@ class Follower {
   Session session_;
   SpareObject<Bytes> spare_fragments_{scheduler_};
   SilenceDetector silence_detector_;
-  Timer lease_timer_;
   Timer flush_timer_;
   Timer acknowledgment_timer_;
 };

@@ -12,8 +12,6 @@ namespace {
 
 constexpr int kMaxReconnectFactor = 8;
 constexpr int kIdleHeartbeatsPerFollowerTimeout = 4;
-// The primary gives up one part in this many of each lease, which covers clock drift.
-constexpr int kLeaseMarginDivisor = 16;
 // A request takes at most this long per MiB, even if every copy of it fills new pages. The ordinary
 // timeout covers the first kUnannouncedMebibyteCount. See journal/scheduler.md.
 constexpr Duration kMaxTimePerMebibyte = 20ms;
@@ -61,8 +59,7 @@ void FollowerLink::reconnect() {
 }
 
 bool FollowerLink::is_idle() const {
-  return context_.options.lease_duration == Duration::zero() &&
-         session_.silent_heartbeat_count == 0 && progress_.is_voter && progress_.is_disk_healthy &&
+  return session_.silent_heartbeat_count == 0 && progress_.is_voter && progress_.is_disk_healthy &&
          context_.copy.is_disk_healthy() && progress_.read_round == context_.read_round &&
          progress_.synced_lsn == context_.copy.get_log().get_sealed_lsn() &&
          session_.sent_persisted_lsn == context_.copy.get_persisted_lsn() &&
@@ -174,7 +171,7 @@ void FollowerLink::begin_log(Lsn last_lsn) {
   session_.sent_lsn = last_lsn;
   session_.reader.reset();
   session_.phase = last_lsn == log.get_sealed_lsn() ? Phase::kStreaming : Phase::kReading;
-  // A restarted follower must grant a new lease before it votes: it has forgotten the last one.
+  // With the current read round, the first acknowledgment confirms the waiting reads.
   send_append(AppendKind::kHeartbeat, {});
   channel_.send(BeginLog{session_.rejoin_lsn});
   read_next();
@@ -201,14 +198,9 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   read_next();
   if (!acknowledgment.is_voter) return true;
 
-  const Duration lease = context_.options.lease_duration;
-  progress_ = {acknowledgment.received_lsn,
-               acknowledgment.synced_lsn,
-               acknowledgment.append_send_time + (lease - lease / kLeaseMarginDivisor),
-               acknowledgment.read_round,
-               true,
-               acknowledgment.is_disk_healthy,
-               acknowledgment.latest_sync_latency};
+  progress_ = {acknowledgment.received_lsn,    acknowledgment.synced_lsn,
+               acknowledgment.read_round,      true,
+               acknowledgment.is_disk_healthy, acknowledgment.latest_sync_latency};
   if (acknowledgment.append_send_time > now - context_.options.primary_timeout) {
     const Duration elapsed = now - acknowledgment.append_send_time;
     round_trip_time_.add_sample(elapsed - std::clamp(acknowledgment.hold_time, {}, elapsed));
@@ -319,7 +311,6 @@ void FollowerLink::send_batch(ByteView batch) {
 void FollowerLink::send_append(AppendKind kind, ByteView data) {
   Append append{.awaits_receipt = context_.observer.is_receipt_awaited(),
                 .send_time = context_.scheduler.get_time(),
-                .lease_duration = context_.options.lease_duration,
                 .extra_timeout = get_extra_timeout(),
                 .received_count = session_.received_count,
                 .read_round = context_.read_round,

@@ -17,8 +17,6 @@ namespace minitx {
 struct FollowerProgress {
   Lsn received_lsn = 0;
   Lsn synced_lsn = 0;
-  // On the primary's clock.
-  TimePoint lease_expiry_time = TimePoint::min();
   uint64_t read_round = 0;
   bool is_voter = false;
   bool is_disk_healthy = false;
@@ -78,7 +76,6 @@ class FollowerLink {
   // See ReplicatedLog.
   void announce_request(size_t message_bytes);
   bool has_unsent_announcement() const { return announcement_timer_.is_pending(); }
-  void send_resignation() { channel_.send(Resign{}); }
 
  private:
   enum class Phase : uint8_t {

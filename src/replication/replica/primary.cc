@@ -123,9 +123,6 @@ Lsn Primary::update_own_synced_lsn() {
 }
 
 void Primary::update_positions() {
-  lease_expiry_time_ =
-      std::max(lease_expiry_time_,
-               get_majority_value(TimePoint::max(), &FollowerProgress::lease_expiry_time));
   confirmed_read_round_ =
       std::max(confirmed_read_round_,
                get_majority_value(context_.read_round, &FollowerProgress::read_round));
@@ -158,7 +155,7 @@ TimePoint Primary::get_oldest_unpersisted_time() const {
 }
 
 ReadTicket Primary::register_read() {
-  if (options_.lease_duration == Duration::zero() && !read_round_timer_.is_pending()) {
+  if (!read_round_timer_.is_pending()) {
     read_round_timer_.defer([this] {
       ++context_.read_round;
       for (const auto& link : links_) link->send_read_round();
@@ -168,9 +165,7 @@ ReadTicket Primary::register_read() {
 }
 
 bool Primary::is_read_confirmed(ReadTicket ticket) {
-  if (links_.empty()) return true;
-  return options_.lease_duration == Duration::zero() ? ticket <= confirmed_read_round_
-                                                     : scheduler_.read_clock() < lease_expiry_time_;
+  return links_.empty() || ticket <= confirmed_read_round_;
 }
 
 bool Primary::forms_majority_with(std::span<const uint64_t> incarnations) const {
@@ -293,10 +288,6 @@ void Primary::check_hand_over() {
 void Primary::handle_higher_ballot(Ballot ballot) {
   if (ballot <= ballot_ || ballot > kMaxBallot) return;
   term_end_timer_.defer([this, ballot] { observer_.handle_term_end(ballot); });
-}
-
-void Primary::send_resignation() {
-  for (const auto& link : links_) link->send_resignation();
 }
 
 }  // namespace minitx

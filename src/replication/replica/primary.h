@@ -45,8 +45,6 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   // Ends the term once the followers have the whole log, or after hand_over_timeout. No record may
   // be appended afterwards.
   void start_hand_over();
-  // Tells the followers that the leases are void. Precondition: nothing is served any more.
-  void send_resignation();
 
   bool is_handing_over() const { return is_handing_over_; }
   // Returns whether the disk is full or stalled, and the followers can go on without it.
@@ -118,7 +116,6 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
 
   Lsn last_lsn_;
   Lsn replicated_lsn_ = 0;
-  TimePoint lease_expiry_time_ = TimePoint::min();
   uint64_t confirmed_read_round_ = 0;
   // One per pass with an unpersisted record, so max_unpersisted_bytes bounds it.
   std::deque<CommitGroup> commit_groups_;

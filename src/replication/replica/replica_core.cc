@@ -354,7 +354,6 @@ void ReplicaCore::step_down() {
   while (!backup_sources_.empty()) close_tool(backup_sources_.begin()->first);
   copy_.flush_log();
   awaits_successor_ = is_stopping_;
-  primary_->send_resignation();
   primary_.reset();
   eviction_timer_.start_after(options_.eviction_delay, [this] { update_image_location(); });
   manager_.schedule_report();

@@ -1,4 +1,4 @@
-// Timing and size limits of a replica. No value affects safety, except lease_duration.
+// Timing and size limits of a replica. No value affects safety.
 #pragma once
 
 #include <cstdint>
@@ -9,21 +9,10 @@
 
 namespace minitx {
 
-// A follower refuses to grant a longer lease.
-inline constexpr Duration kMaxLeaseDuration = 60s;
-
 struct ReplicaOptions {
   // The primary sends each follower a message at least this often, unless the node is idle and the
   // proxies monitor the primary.
   Duration heartbeat_interval = 50ms;
-  // With zero, a majority confirms the reads of each pass, which assumes nothing about clocks.
-  //
-  // Otherwise each message asks for a read lease of this length, which saves each read that round
-  // trip. It must exceed heartbeat_interval plus a round trip, and delays a failover by up to its
-  // length. Leases are off by default, because a primary whose clock stops, as in a paused virtual
-  // machine, then answers with old bytes. Use them only where no clock stops or runs more than 6%
-  // slower than another. See journal/read-leases.md.
-  Duration lease_duration = 0ms;
   // A follower reports the primary after it has run this long without an exchange with it.
   Duration primary_timeout = 200ms;
   // The primary reconnects to a follower that has not answered for this long. It also replaces

@@ -72,13 +72,11 @@ struct Append {
   bool awaits_receipt = false;
   // On the primary's clock.
   TimePoint send_time;
-  // The follower lets no other primary be elected for this long after the arrival (S13).
-  Duration lease_duration{};
   // The primary may be silent this much longer than primary_timeout, because of a large request.
   Duration extra_timeout{};
   // The number of messages received from the follower. Its growth shows that both directions work.
   uint64_t received_count = 0;
-  // Grows after each pass that has reads to confirm without a lease.
+  // Grows after each pass that has reads to confirm.
   uint64_t read_round = 0;
   Duration round_trip_time{};
   Lsn persisted_lsn = 0;
@@ -86,14 +84,13 @@ struct Append {
   Lsn retained_lsn = 0;
   bool requests_hand_over = false;  // See Report.
   ByteView data;
-  MINITX_COMPACT_FIELDS(kind, awaits_receipt, send_time, lease_duration, extra_timeout,
-                        received_count, read_round, round_trip_time, persisted_lsn, retained_lsn,
-                        requests_hand_over, data)
+  MINITX_COMPACT_FIELDS(kind, awaits_receipt, send_time, extra_timeout, received_count, read_round,
+                        round_trip_time, persisted_lsn, retained_lsn, requests_hand_over, data)
 };
 
 struct AppendReply {
   static constexpr MessageType kType = 69;
-  // The send_time of the latest Append whose lease is granted, and the time since its arrival.
+  // The send_time of a recent Append, and the time since its arrival.
   TimePoint append_send_time;
   Duration hold_time{};
   uint64_t read_round = 0;
@@ -110,12 +107,6 @@ struct AppendReply {
   MINITX_COMPACT_FIELDS(append_send_time, hold_time, read_round, received_lsn, synced_lsn,
                         written_piece_count, is_voter, is_disk_healthy, latest_sync_latency,
                         is_log_full, lacks_space_for_copy)
-};
-
-// The primary has stopped serving for good, so its leases are void.
-struct Resign {
-  static constexpr MessageType kType = 70;
-  MINITX_FIELDS()
 };
 
 // The follower knows a ballot above the primary's.

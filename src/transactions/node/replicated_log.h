@@ -55,8 +55,8 @@ class ReplicatedLog {
 
   // Call after a read, before its reply. Tickets never decrease, and are not 0.
   virtual ReadTicket register_read() = 0;
-  // Returns whether no other primary can have been elected before that read (S13): the lease holds
-  // now, or a majority has answered a later message.
+  // Returns whether no other primary can have been elected before that read (S13): a majority
+  // has answered a later message.
   virtual bool is_read_confirmed(ReadTicket ticket) = 0;
   // Returns whether the present voters with these incarnations and the primary are a majority.
   virtual bool forms_majority_with(std::span<const uint64_t> incarnations) const = 0;

@@ -2,6 +2,7 @@
 #include "base/data_map.h"
 
 #include "unit/replica/test_cluster.h"
+#include "unit/safety_rules.h"
 
 namespace minitx {
 namespace {
@@ -29,12 +30,8 @@ class DataMapTest : public TestCluster {
   }
 };
 
-TEST_F(DataMapTest, ResumedPrimaryAnswersNothing) { EXPECT_FALSE(read_after_freeze().status.ok()); }
-
-// Shows that the fault suffices to expose a dependency on the clock.
-TEST_F(DataMapTest, FreezeBreaksTheAssumptionOfAConfiguredLease) {
-  replica_options_.lease_duration = 150ms;
-  EXPECT_EQ(read_after_freeze().reads, std::vector<Bytes>{"\1"});
+SAFETY_RULE_TEST_F(DataMapTest, ResumedPrimaryAnswersNothing, SafetyRule::kReadConfirmation) {
+  EXPECT_FALSE(read_after_freeze().status.ok());
 }
 
 }  // namespace

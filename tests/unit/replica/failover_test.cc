@@ -145,7 +145,7 @@ TEST_F(FailoverTest, StalledFollowerDiskDelaysNothing) {
 
 TEST_F(FailoverTest, PrimaryWithStalledDiskHandsOver) {
   get_replica(0).disk.stall_for(10s);
-  // Includes the hand-over, which waits for no lease and no timeout.
+  // Includes the hand-over, which waits for no timeout.
   EXPECT_LT(increment_for(9s), replica_options_.hand_over_timeout);
   EXPECT_EQ(get_replica(0).get_status().role, ReplicaRole::kFollower);
   wait_until([&] { return get_replica(0).get_status().is_serving; });
@@ -209,35 +209,7 @@ TEST_F(ReadConfirmationTest, ByDefaultEachReadNeedsAMajorityAndNoFailoverWaits) 
   EXPECT_LT(increment_counter(), replica_options_.heartbeat_interval);
 }
 
-TEST_F(ReadConfirmationTest, PrimaryWithoutQuorumAnswersNoReadAfterItsLease) {
-  replica_options_.lease_duration = 150ms;
-  start_cluster(3);
-  increment_counter();
-  for (const size_t index : {1, 2}) get_replica(index).process->pause();
-  EXPECT_EQ(read_counter(), 1);
-  world_.run_for(replica_options_.lease_duration);
-  EXPECT_FALSE(execute(Minitransaction().read(0, 8, 8), {.timeout = 1s}).status.ok());
-  get_replica(1).process->resume();
-  EXPECT_EQ(read_counter(), 1);
-}
-
-TEST_F(ReadConfirmationTest, FollowersWithoutTheSettingHonorTheLeaseOfThePrimary) {
-  constexpr Duration kLeaseDuration = 2s;
-  replica_options_.lease_duration = kLeaseDuration;
-  start_cluster(3);
-  replica_options_.lease_duration = 0ms;
-  for (const size_t index : {1, 2}) {
-    stop_gracefully(get_replica(index));
-    start_machine(get_replica(index));
-    wait_until_healthy();
-  }
-  ASSERT_TRUE(get_replica(0).get_status().is_serving);
-  get_replica(0).kill();
-  EXPECT_GT(increment_counter(), kLeaseDuration - 2 * replica_options_.heartbeat_interval);
-}
-
-TEST_F(ReadConfirmationTest, RollingRestartWaitsForNoLease) {
-  replica_options_.lease_duration = 2s;
+TEST_F(ReadConfirmationTest, RollingRestartWaitsForNoTimeout) {
   start_cluster(3);
   increment_counter();
   for (const size_t index : {0, 1, 2}) {

@@ -307,19 +307,5 @@ TEST_F(RevertedMemoryTest, RevertWithinTwoReportIntervalsIsDetected) {
   EXPECT_FALSE(get_replica(0).get_status().is_serving);
 }
 
-TEST_F(RecoveryKnownBugsTest, PrimaryWithALeaseAndAStoppedClockServesNoOldBytes) {
-  replica_options_.lease_duration = 150ms;
-  start_cluster(3);
-  ASSERT_TRUE(has_initial_counter(execute_on_second_client(counter_read_)));
-  // Only the second client reaches replica 0, and it does not learn of the failover.
-  world_.get_network().partition_hosts(second_process_.get_host_name(), get_manager().address);
-  isolate_machine(get_replica(0));
-  get_replica(0).process->freeze();
-  increment_counter();
-  get_replica(0).process->resume();
-  const TransactionResult result = execute_on_second_client(counter_read_);
-  EXPECT_KNOWN_BUG("W14", EXPECT_FALSE(has_initial_counter(result)));
-}
-
 }  // namespace
 }  // namespace minitx

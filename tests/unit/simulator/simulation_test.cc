@@ -91,8 +91,7 @@ const std::map<std::string, std::string> kProfilesByRule = {
     {"speculation_limit", "rollback"},
     {"durable_failures", "rollback"},
     {"replicate_before_reply", "deposed_primary"},
-    {"read_lease", "deposed_primary"},
-    {"lease_expiry_before_failover", "deposed_primary"},
+    {"read_confirmation", "stopped_clocks"},
     {"best_log_election", "elections"},
     {"catch_up_before_quorum", "elections"},
     {"ballot_confirmation", "manager_state"},
@@ -129,16 +128,6 @@ std::optional<SeedFailure> find_wrong_answer(SearchOptions options) {
     options.seed_count -= result.run_count;
   }
   return std::nullopt;
-}
-
-TEST(SimulationTest, StoppedClockExposesAReadLease) {
-  const Profile profile = [](Scenario& scenario, Random& random) {
-    get_profiles().at("stopped_clocks")(scenario, random);
-    scenario.replica.lease_duration = 150ms;
-  };
-  EXPECT_TRUE(find_wrong_answer({.seed_count = kMaxRuleSeedCount,
-                                 .job_count = get_job_count(),
-                                 .simulation = {.profile = profile}}));
 }
 
 TEST(SimulationTest, MachineStopExposesServersThatExitAtOnce) {

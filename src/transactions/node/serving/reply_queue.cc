@@ -95,7 +95,7 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
     hold_reply(awaiting_replication_, std::move(held_reply), data_parts);
     return;
   }
-  if (held_reply.read_ticket != 0 && is_rule_enabled(SafetyRule::kReadLease) &&
+  if (held_reply.read_ticket != 0 && is_rule_enabled(SafetyRule::kReadConfirmation) &&
       !context_.log.is_read_confirmed(held_reply.read_ticket)) {
     held_reply.lsn = held_reply.read_ticket;  // It is replicated, so the ticket orders the queue.
     hold_reply(awaiting_confirmation_, std::move(held_reply), data_parts);
