@@ -14,6 +14,7 @@ import minitx
 import pytest
 from local_cluster import MINITX, kill_process, run_in_background, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
+from reverted_copies import expect_wait_beside_a_reverted_copy
 
 TIMEOUT_SECONDS = 60
 
@@ -351,3 +352,14 @@ def test_failover_needs_a_majority_of_etcd_and_commits_need_none(cluster, counte
         member.kill()
     wait_until(lambda: "leader" not in get_manager_roles(cluster), "the leader to step down")
     counter.commit_increment()
+
+
+def test_watermarks_outlast_every_manager(cluster):
+    expect_wait_beside_a_reverted_copy(cluster)
+
+
+def test_primary_moves_back_while_a_standby_answers(cluster, counter):
+    preferred_address = cluster.get_replicas(0)[0]["address"]
+    fail_over_primary(cluster, counter, 0)
+    cluster.start()
+    wait_until(lambda: cluster.get_primary(0)["address"] == preferred_address, "the failback")

@@ -72,8 +72,9 @@ def test_cluster_stops_host_by_host_without_a_timeout(allocate_cluster, step):
     assert not any("stop_timeout" in log for log in logs)
 
 
-def test_primary_moves_back_after_a_repair(start_cluster):
-    cluster = start_cluster()
+def test_primary_moves_back_after_a_repair(allocate_cluster):
+    cluster = allocate_cluster()
+    cluster.start("--nodes", 3, "--node-size", "64MiB", "--managers", 3)
     preferred = cluster.get_primary(0)
     with CounterLoad(cluster) as load:
         kill_process(preferred["pid"])

@@ -22,11 +22,16 @@ def settings():
 
 
 @pytest.fixture
-def cluster(tmp_path, settings):
+def manager_count():
+    return 1
+
+
+@pytest.fixture
+def cluster(tmp_path, settings, manager_count):
     if not can_create_namespaces():
         pytest.skip("creating network namespaces is not permitted")
     options = ClusterOptions(
-        3, "16MiB", use_fault_disks=False, use_proxies=True,
+        3, "16MiB", manager_count=manager_count, use_fault_disks=False, use_proxies=True,
         settings={"proxy_port": PROXY_PORT, **settings},
     )
     with Cluster(tmp_path / "cluster", options) as cluster:
@@ -102,6 +107,7 @@ def test_pause_below_a_long_primary_timeout_causes_no_failover(tmp_path, pauses_
 
 # A follower behind a proxy waits 2 s with the default too, but the proxies then wait only 100 ms.
 @pytest.mark.parametrize("settings", [{"primary_timeout": "2s"}], ids=["2s"])
+@pytest.mark.parametrize("manager_count", [3])
 def test_idle_primary_with_a_longer_timeout_keeps_its_followers(cluster):
     text = cluster.cluster_file.read_text()
     cluster.cluster_file.write_text(

@@ -51,7 +51,9 @@ Json describe_node(NodeId node_id, const NodeStatus& node) {
           {"size_bytes", node.config.size_bytes},
           {"ballot", node.ballot},
           {"wait_reason", node.wait_reason},
+          {"wait_kind", get_wait_kind_name(node.wait_kind)},
           {"needs_operator", node.needs_operator},
+          {"resume_addresses", node.resume_addresses},
           {"replicas", replicas}};
 }
 

@@ -57,8 +57,11 @@ struct Report {
   // A persisted record that a voter has synced, or 0. Only a disk fault can remove it from that
   // log.
   Lsn watermark_lsn = 0;
+  // The number of managers that answer the replica's probes, or 0 if there is only one manager.
+  uint32_t answering_manager_count = 0;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
-                reaches_follower_majority, heartbeat_lsn, is_memory_reverted, watermark_lsn)
+                reaches_follower_majority, heartbeat_lsn, is_memory_reverted, watermark_lsn,
+                answering_manager_count)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.

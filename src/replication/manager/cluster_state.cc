@@ -79,20 +79,24 @@ Status decode_chunks(const ChunkedSequence& sequence, const StateValues& values,
   return {};
 }
 
-std::vector<CopyRecord> list_copy_records(const ClusterState& state) {
-  std::vector<CopyRecord> records;
-  records.reserve(state.ballots.size());
-  for (const BallotRecord& record : state.ballots) records.push_back(record.copies);
-  while (!records.empty() && records.back() == CopyRecord{}) records.pop_back();
-  return records;
+// Encodes one member of every BallotRecord, without the default values at the end.
+template <typename T>
+Bytes encode_column(const ClusterState& state, T BallotRecord::*member) {
+  std::vector<T> column;
+  column.reserve(state.ballots.size());
+  for (const BallotRecord& record : state.ballots) column.push_back(record.*member);
+  while (!column.empty() && column.back() == T{}) column.pop_back();
+  return encode(column);
 }
 
-Status load_copy_records(const StateValues& values, ClusterState& state) {
-  if (!values.contains(kCopiesKey)) return {};
-  std::vector<CopyRecord> records;
-  MINITX_RETURN_IF_ERROR(decode_value(values, kCopiesKey, records));
-  for (size_t index = 0; index < std::min(records.size(), state.ballots.size()); ++index) {
-    state.ballots[index].copies = std::move(records[index]);
+template <typename T>
+Status decode_column(const StateValues& values, const std::string& key, T BallotRecord::*member,
+                     ClusterState& state) {
+  if (!values.contains(key)) return {};
+  std::vector<T> column;
+  MINITX_RETURN_IF_ERROR(decode_value(values, key, column));
+  for (size_t index = 0; index < std::min(column.size(), state.ballots.size()); ++index) {
+    state.ballots[index].*member = std::move(column[index]);
   }
   return {};
 }
@@ -153,11 +157,13 @@ std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState&
   if (old_state.ballots != new_state.ballots) {
     values.emplace_back(kBallotsKey, encode(new_state.ballots));
   }
-  // The records follow the ballots, because finished_ballot must not be stored before
-  // persisted_lsn.
-  if (const auto records = list_copy_records(new_state); records != list_copy_records(old_state)) {
-    values.emplace_back(kCopiesKey, encode(records));
-  }
+  const auto append_column = [&](const char* key, auto member) {
+    Bytes column = encode_column(new_state, member);
+    if (column != encode_column(old_state, member)) values.emplace_back(key, std::move(column));
+  };
+  // The columns follow the ballots, because finished_ballot must not precede persisted_lsn.
+  append_column(kCopiesKey, &BallotRecord::copies);
+  append_column(kContinuityKey, &BallotRecord::own_ballot);
   if (old_state.acknowledged_membership_version != new_state.acknowledged_membership_version) {
     values.emplace_back(kAcknowledgedKey, encode(new_state.acknowledged_membership_version));
   }
@@ -206,7 +212,8 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
   }
   MINITX_RETURN_IF_ERROR(decode_value(values, kBallotsKey, state.ballots));
   state.ballots.resize(header.node_count);
-  MINITX_RETURN_IF_ERROR(load_copy_records(values, state));
+  MINITX_RETURN_IF_ERROR(decode_column(values, kCopiesKey, &BallotRecord::copies, state));
+  MINITX_RETURN_IF_ERROR(decode_column(values, kContinuityKey, &BallotRecord::own_ballot, state));
   std::vector<FailureEntry> entries;
   MINITX_RETURN_IF_ERROR(decode_chunks(kFailures, values, header.failure_epoch, entries));
   MINITX_RETURN_IF_ERROR(load_failure_log(entries, state.failure_log));

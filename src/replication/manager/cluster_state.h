@@ -3,6 +3,7 @@
 //   header        format version, cluster id, membership version, node count, failure epoch
 //   ballots       a BallotRecord per node
 //   copies        a CopyRecord per node
+//   continuity    the own_ballot of each node
 //   nodes/<n>     the NodeConfig of 64 nodes
 //   replacements  Membership::replacements, once there are any
 //   acknowledged  acknowledged_membership_version, unless it is 0
@@ -26,11 +27,8 @@ struct CopyRecord {
   std::vector<Lsn> watermark_lsns;
   // BallotRecord::persisted_lsn covers every persisted record of this ballot.
   Ballot finished_ballot = 0;
-  // Equals BallotRecord::ballot from a failure entry that the managers append, until they adopt a
-  // ballot from another server.
-  Ballot own_ballot = 0;
   bool operator==(const CopyRecord&) const = default;
-  MINITX_FIELDS(watermark_lsns, finished_ballot, own_ballot)
+  MINITX_FIELDS(watermark_lsns, finished_ballot)
 };
 
 struct BallotRecord {
@@ -38,8 +36,11 @@ struct BallotRecord {
   Ballot ballot = 0;
   // A lower bound of the node's persisted LSN, which exposes an old disk (S14).
   Lsn persisted_lsn = 0;
-  // Stored under its own key, which format versions 1 and 2 lack.
+  // The next two members have their own keys, which format versions 1 and 2 lack.
   CopyRecord copies;
+  // Equals `ballot` from a failure entry that the managers append, until they adopt a ballot from
+  // another server or may have lost a stored change.
+  Ballot own_ballot = 0;
   bool operator==(const BallotRecord&) const = default;
   MINITX_FIELDS(ballot, persisted_lsn)
 };

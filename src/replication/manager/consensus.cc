@@ -200,6 +200,13 @@ void Consensus::count_votes() {
                status_.promised_term.number, votes.size(),
                std::ranges::count_if(votes, &PeerStatus::is_voter));
   status_.role = ConsensusRole::kLeader;
+  const size_t state_count = std::ranges::count_if(
+      votes, [](const PeerStatus& elector) { return elector.accepted_position.version != 0; });
+  StateValues changes;
+  // The removal is part of the first snapshot, so that no copy of this state lacks it.
+  if (!has_only_state_ && !intersects_every_majority(state_count, get_manager_count())) {
+    changes.emplace(kContinuityKey, Bytes());
+  }
   const size_t merged_count = std::ranges::count_if(votes, &PeerStatus::has_merged_state);
   status_.has_merged_state = std::exchange(has_only_state_, false) ||
                              merged_count >= get_majority_count(get_manager_count());
@@ -211,7 +218,7 @@ void Consensus::count_votes() {
     const bool has_voted = peer && peer->promised_term == status_.promised_term;
     followers_[index] = {.incarnation = has_voted ? peer->incarnation : 0};
   }
-  copy_.apply_update({status_.promised_term, copy_.get_position().version + 1}, {}, false);
+  copy_.apply_update({status_.promised_term, copy_.get_position().version + 1}, changes, false);
   observer_.handle_term_start();
 }
 

@@ -47,7 +47,8 @@ std::optional<size_t> find_last_primary(const RecoveryEvidence& evidence) {
 // whatever the other copies have lost.
 bool is_completeness_provable(const RecoveryEvidence& evidence, const CopyStates& copies) {
   const std::optional<size_t> index = find_last_primary(evidence);
-  return evidence.is_persisted_lsn_final || (index && copies[*index] == CopyState::kIntact);
+  return evidence.has_issued_latest_ballots &&
+         (evidence.is_persisted_lsn_final || (index && copies[*index] == CopyState::kIntact));
 }
 
 CopyState classify_copy(const RecoveryEvidence& evidence, const ReplicaEvidence& replica,
@@ -87,28 +88,30 @@ bool has_restart_quorum(const RecoveryEvidence& evidence, const CopyStates& copi
   const size_t present_count = replica_count - std::ranges::count(copies, CopyState::kAbsent) -
                                std::ranges::count(copies, CopyState::kUnfenced);
   size_t copy_count = std::ranges::count(copies, CopyState::kIntact);
-  // Without a failure entry, an absent replica may be the only one to know that the node has
-  // served.
+  // Without a failure entry, only an absent replica may know that the node has served.
   if (evidence.entry_ballot == 0) {
-    return present_count == replica_count && is_majority(copy_count, replica_count);
+    return present_count == replica_count && (is_majority(copy_count, replica_count) ||
+                                              !is_rule_enabled(SafetyRule::kIntactMajority));
+  }
+  // An absent disk may be the only one with a record that an empty and a reverted one have lost.
+  if (present_count < replica_count) {
+    return is_rule_enabled(SafetyRule::kRestartQuorum)
+               ? is_restart_quorum(copy_count, replica_count)
+               : is_majority(copy_count, replica_count);
   }
   if (is_completeness_provable(evidence, copies)) {
     copy_count += std::ranges::count(copies, CopyState::kReverted);
   }
-  const bool are_enough_present = is_rule_enabled(SafetyRule::kRestartQuorum)
-                                      ? is_restart_quorum(present_count, replica_count)
-                                      : is_majority(present_count, replica_count);
-  return are_enough_present && (intersects_every_majority(copy_count, replica_count) ||
-                                !is_rule_enabled(SafetyRule::kIntactMajority));
+  return intersects_every_majority(copy_count, replica_count) ||
+         !is_rule_enabled(SafetyRule::kIntactMajority);
 }
 
 bool has_complete_survivor(const RecoveryEvidence& evidence, const CopyStates& copies) {
   const bool are_others_destroyed = std::ranges::all_of(copies, [](CopyState copy) {
     return copy == CopyState::kIntact || copy == CopyState::kDestroyed;
   });
-  const bool is_complete =
-      evidence.has_issued_latest_ballots && is_completeness_provable(evidence, copies);
-  return are_others_destroyed && (is_complete || !is_rule_enabled(SafetyRule::kCompleteSurvivor));
+  return are_others_destroyed && (is_completeness_provable(evidence, copies) ||
+                                  !is_rule_enabled(SafetyRule::kCompleteSurvivor));
 }
 
 }  // namespace

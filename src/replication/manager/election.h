@@ -26,8 +26,8 @@ enum class QuorumKind : uint8_t {
   kNone,
   // A majority has run since it last caught up, so it has every replicated record.
   kVoters,
-  // A restart quorum is present or destroyed, and half of the copies are intact. One of them has
-  // every persisted record, even if one disk is reverted.
+  // The intact copies are a restart quorum, or they are half of the copies and no replica is
+  // absent. With one undetected revert, no absent disk then has a persisted record that they lack.
   kRestart,
   // One intact copy is provably complete, and every copy that is not intact is destroyed.
   kSurvivor,

@@ -244,7 +244,7 @@ void NodeSupervisor::start_election() {
   witnesses_.stop_polling(node_id_);
   detector_.store_persisted_lsn(node_id_);
   BallotRecord& record = keeper_.modify_state().ballots[node_id_];
-  if (record.ballot != 0 && record.copies.own_ballot == record.ballot) ++record.copies.own_ballot;
+  if (record.ballot != 0 && record.own_ballot == record.ballot) ++record.own_ballot;
   election_ = OpenBallot{++record.ballot, suspect_index};
   spdlog::info("election starts: node_id={} ballot={}", node_id_, record.ballot);
 }
@@ -302,7 +302,7 @@ void NodeSupervisor::append_failure_entry(size_t primary_index) {
       {node_id_, get_stored_ballot(), report.end_lsn, address, /*digest=*/0, report.term_id});
   // Without the confirmation, the report may come from a primary that was deposed long ago.
   if (ballot_confirmation_ != Confirmation::kMissing) {
-    state.ballots[node_id_].copies.own_ballot = get_stored_ballot();
+    state.ballots[node_id_].own_ballot = get_stored_ballot();
   }
   witnesses_.end_waiver(node_id_);
   attempt_count_ = 0;
@@ -346,6 +346,7 @@ bool NodeSupervisor::is_hand_over_requested(std::optional<size_t> primary_index)
   });
 }
 
+// From the resignation until the failure entry, the node serves only if the managers keep a leader.
 bool NodeSupervisor::can_fail_back(const Report& primary) const {
   // A new primary would start each catch-up again.
   const bool is_any_unready = std::ranges::any_of(replicas_, [](const ReplicaView& view) {
@@ -353,7 +354,8 @@ bool NodeSupervisor::can_fail_back(const Report& primary) const {
            view.report.status.role != ReplicaRole::kPrimary;
   });
   return primary.status.is_serving && !primary.requests_hand_over &&
-         is_following(replicas_[0].report.status) && !is_any_unready;
+         is_following(replicas_[0].report.status) && !is_any_unready &&
+         witnesses_.can_lose_manager(primary.answering_manager_count);
 }
 
 bool NodeSupervisor::request_hand_over() {

@@ -114,7 +114,7 @@ RecoveryEvidence NodeSupervisor::collect_evidence(
     const BallotRecord& record = keeper_.get_state().ballots[node_id_];
     evidence.entry_ballot = entry->ballot;
     evidence.entry_primary_address = entry->primary_address;
-    evidence.has_issued_latest_ballots = record.copies.own_ballot == record.ballot;
+    evidence.has_issued_latest_ballots = record.own_ballot == record.ballot;
     evidence.is_persisted_lsn_final = detector_.get_finished_ballot(node_id_) == entry->ballot;
     evidence.has_received_final_report = finished_ballot_ == entry->ballot;
   }

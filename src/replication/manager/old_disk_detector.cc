@@ -43,6 +43,8 @@ void OldDiskDetector::raise_persisted_lsn(NodeId node_id, Lsn lsn) {
 }
 
 void OldDiskDetector::raise_watermark(NodeId node_id, size_t replica_index, Lsn lsn) {
+  // The current disks may return after old ones have started a ballot that never served.
+  if (get_lsn_index(lsn) == 0) return;
   if (replica_index >= kMaxReplicaCount || lsn <= get_watermark(node_id, replica_index)) return;
   std::vector<Lsn>& watermark_lsns = nodes_[node_id].watermark_lsns;
   watermark_lsns.resize(std::max(watermark_lsns.size(), replica_index + 1));

@@ -65,7 +65,7 @@ struct RecoveryEvidence {
   Ballot entry_ballot = 0;
   std::string_view entry_primary_address;
   // The managers have appended that entry and issued each later ballot. They have adopted neither
-  // from a replica, which could be a deposed primary.
+  // from a replica, which could be a deposed primary, and have not lost their state since.
   bool has_issued_latest_ballots = false;
 
   // The highest data record that some server has seen as persisted.

@@ -19,6 +19,9 @@ using StateValues = std::map<std::string, Bytes>;
 inline constexpr size_t kMaxStateChangeKeyCount = 100;
 inline constexpr size_t kMaxStateChangeBytes = size_t{1} << 20;
 
+// A store removes the value of this key whenever it may have lost a stored change.
+inline constexpr char kContinuityKey[] = "continuity";
+
 struct StoredState {
   // 0 until the first compare_and_swap. Each successful one, even without changes, increases it.
   uint64_t version = 0;

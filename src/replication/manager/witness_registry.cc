@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/quorum.h"
+
 namespace minitx {
 namespace {
 
@@ -17,7 +19,6 @@ WitnessRegistry::WitnessRegistry(Scheduler& scheduler, const StateKeeper& keeper
 
 void WitnessRegistry::set_managers(Consensus* consensus, const ClusterConfig& config) {
   consensus_ = consensus;
-  config_ = &config;
   update_nodes();
   for (NodeId node_id = nodes_.size(); node_id < config.nodes.size(); ++node_id) {
     nodes_.emplace_back();
@@ -43,7 +44,10 @@ void WitnessRegistry::update_node(NodeId node_id, const NodeConfig& config) {
   WitnessNode& node = nodes_[node_id];
   node.replicas.resize(config.replicas.size());
   for (size_t index = 0; index < config.replicas.size(); ++index) {
-    node.replicas[index].address = config.replicas[index].address;
+    std::string& address = node.replicas[index].address;
+    if (address == config.replicas[index].address) continue;
+    if (!address.empty()) replacement_addresses_.insert(config.replicas[index].address);
+    address = config.replicas[index].address;
   }
   const bool has_complete_history =
       node_id < is_inherited_.size() &&
@@ -56,8 +60,16 @@ std::vector<std::string> WitnessRegistry::list_unmerged_managers() const {
   return consensus_ != nullptr ? consensus_->list_unmerged_managers() : std::vector<std::string>();
 }
 
+bool WitnessRegistry::can_lose_manager(size_t answering_manager_count) const {
+  if (consensus_ == nullptr) return answering_manager_count > 1;
+  const size_t manager_count = consensus_->get_list().addresses.size();
+  return manager_count - consensus_->list_lagging_managers().size() >
+         get_majority_count(manager_count);
+}
+
 void WitnessRegistry::record_connection(NodeId node_id, size_t replica_index) {
   const std::string& address = nodes_[node_id].replicas[replica_index].address;
+  if (replacement_addresses_.erase(address) != 0) return;
   std::erase_if(waivers_, [&](const auto& waiver) {
     return waiver.first == node_id || waiver.second.contains(address);
   });

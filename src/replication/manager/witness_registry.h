@@ -23,7 +23,7 @@ class WitnessRegistry {
   // The references must outlive the registry.
   WitnessRegistry(Scheduler& scheduler, const StateKeeper& keeper, PollFunction poll_replicas);
 
-  // `consensus` is null with etcd. It and `config` must outlive the registry.
+  // `consensus` is null with etcd. Otherwise it must outlive the registry.
   void set_managers(Consensus* consensus, const ClusterConfig& config);
   // Precondition: `node_id` is the number of earlier calls, and is in the stored membership.
   // `is_inherited`: this leader did not add the node, so it may have served without a failure
@@ -35,8 +35,12 @@ class WitnessRegistry {
   std::span<const WitnessNode> get_nodes() const { return nodes_; }
   // Returns the addresses of the managers that may have stored more than this leader.
   std::vector<std::string> list_unmerged_managers() const;
+  // Returns whether the managers would have a leader after one more failure. On etcd they do not
+  // see each other, so `answering_manager_count` must come from a replica's Report.
+  bool can_lose_manager(size_t answering_manager_count) const;
 
-  // Ends the waiver of the replica's node, and every waiver that names the replica.
+  // Ends the waiver of the replica's node, and every waiver that names the replica, unless this is
+  // the first connection of a replacement.
   void record_connection(NodeId node_id, size_t replica_index);
   void record_testimony(NodeId node_id, size_t replica_index, Testimony testimony);
   void record_answer(NodeId node_id, size_t replica_index, uint64_t poll_id);
@@ -71,7 +75,6 @@ class WitnessRegistry {
 
   const StateKeeper& keeper_;
   Consensus* consensus_ = nullptr;
-  const ClusterConfig* config_ = nullptr;
   PollFunction poll_replicas_;
   // The nodes of the stored membership, and then the nodes that only cluster.toml lists.
   std::vector<WitnessNode> nodes_;
@@ -83,6 +86,8 @@ class WitnessRegistry {
   // A replica has connected or caught up since the last poll was requested.
   bool has_new_testimony_ = false;
   std::map<NodeId, AddressSet> waivers_;
+  // The addresses of the replacements that have not connected yet.
+  AddressSet replacement_addresses_;
   Timer progress_timer_;
 };
 

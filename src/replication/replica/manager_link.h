@@ -47,6 +47,7 @@ class ManagerLink {
   // Leaves out the managers whose last connection ended unanswered. A standby's refusal is an
   // answer.
   size_t get_reachable_count() const { return addresses_.size() - silent_indexes_.size(); }
+  size_t count_answering_managers() const { return watcher_.count_answering_managers(); }
   // Ends the backoff, and makes every manager count as reachable until it has been tried again.
   void retry_managers();
 

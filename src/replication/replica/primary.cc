@@ -228,7 +228,9 @@ void Primary::send_heartbeats() {
   for (const auto& link : links_) {
     const FollowerProgress& progress = link->get_progress();
     const bool is_healthy = link->is_responsive() && progress.is_disk_healthy;
-    healthy_count += is_healthy;
+    // While a read is stalled, no follower can become a voter, and without a majority of voters the
+    // election could only promote this replica again.
+    healthy_count += is_healthy && (progress.is_voter || !is_read_stalled);
     const bool has_better_disk =
         is_read_stalled ||
         copy_.is_disk_worse_than(progress.synced_lsn, progress.latest_sync_latency);

@@ -320,6 +320,7 @@ Report ReplicaCore::create_report() {
       primary_ ? primary_->requests_hand_over() : follower_.is_hand_over_requested();
   report.reaches_follower_majority = follower_prober_.has_majority();
   report.heartbeat_lsn = heartbeat_lsn_;
+  report.answering_manager_count = manager_.count_answering_managers();
   report.is_memory_reverted = primary_ && reverted_ballot_ == ballot_;
   return report;
 }

@@ -1,5 +1,7 @@
 #include "protocol/leader_watcher.h"
 
+#include <algorithm>
+
 #include "protocol/backoff.h"
 
 namespace minitx {
@@ -29,12 +31,17 @@ void LeaderWatcher::set_addresses(const std::vector<std::string>& addresses) {
   }
 }
 
+size_t LeaderWatcher::count_answering_managers() const {
+  return std::ranges::count_if(watches_, &Watch::has_answered);
+}
+
 LeaderWatcher::Watch::Watch(LeaderWatcher& watcher, size_t index, std::string address)
     : watcher_(watcher), index_(index), address_(std::move(address)), timer_(watcher.scheduler_) {
   open_connection();
 }
 
 void LeaderWatcher::Watch::open_connection() {
+  has_answered_ = false;
   connection_ = watcher_.network_.connect(address_, *this);
   send_message(*connection_, Hello{.cluster_id = watcher_.cluster_id_,
                                    .purpose = ConnectionPurpose::kLeaderWatch,
@@ -52,12 +59,14 @@ void LeaderWatcher::Watch::send_probe() {
 
 void LeaderWatcher::Watch::handle_message(ByteView message) {
   awaits_answer_ = false;
+  has_answered_ = true;
   if (decode_message<LeaderNotice>(message)) return watcher_.on_leader_(index_);
   if (!decode_message<SubscriptionProbe>(message)) handle_close({});
 }
 
 void LeaderWatcher::Watch::handle_close(const Status& /*reason*/) {
   connection_.reset();
+  has_answered_ = false;
   timer_.start_after(draw_backoff(watcher_.scheduler_, kReconnectDelay, 0, kReconnectDelay),
                      [this] { open_connection(); });
 }

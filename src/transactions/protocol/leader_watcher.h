@@ -30,11 +30,15 @@ class LeaderWatcher {
 
   // Watches nothing if there is only one manager.
   void set_addresses(const std::vector<std::string>& addresses);
+  // Returns the number of watched managers that have answered on their present connection.
+  size_t count_answering_managers() const;
 
  private:
   class Watch final : private ConnectionHandler {
    public:
     Watch(LeaderWatcher& watcher, size_t index, std::string address);
+
+    bool has_answered() const { return has_answered_; }
 
    private:
     void open_connection();
@@ -47,6 +51,7 @@ class LeaderWatcher {
     const std::string address_;
     std::unique_ptr<Connection> connection_;
     bool awaits_answer_ = false;
+    bool has_answered_ = false;
     Timer timer_;
   };
 

@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
+#include "config/address.h"
+
 namespace minitx {
 namespace {
 
@@ -65,10 +69,51 @@ TEST(HealthTest, UnavailableNodeComesBeforeRecoveringReplica) {
   report.status.nodes[2].replicas[1] = {
       .role = ReplicaRole::kRecovering, .copied_bytes = 1 << 20, .copy_total_bytes = 4 << 20};
   report.status.nodes[9].is_available = false;
-  report.status.nodes[9].needs_operator = true;
-  EXPECT_THAT(format_report(report, 1), HasSubstr("minitx force-recovery --node 9"));
+  report.status.nodes[9].wait_kind = WaitKind::kDataLoss;
+  EXPECT_THAT(format_report(report, 1),
+              HasSubstr("next: stop the cluster and run `minitx salvage`"));
   EXPECT_THAT(format_report(report, 1), HasSubstr("problems not shown: 1"));
   EXPECT_THAT(format_report(report), HasSubstr("copied 1 MiB of 4 MiB (25%)"));
+}
+
+// Every node with a replica on one of `hosts` waits for that replica.
+ClusterReport make_report_without(const std::set<std::string>& hosts) {
+  ClusterReport report = make_healthy_report();
+  for (NodeStatus& node : report.status.nodes) {
+    for (size_t index = 0; index < 3; ++index) {
+      ReplicaConfig& config = node.config.replicas[index];
+      const std::string host = get_address_host(config.address);
+      config.zone = host == "host7" || host == "host12" ? "rack" : host;
+      if (!hosts.contains(host)) continue;
+      node.replicas[index] = {};
+      node.is_available = false;
+      node.wait_kind = WaitKind::kAbsentReplica;
+      node.resume_addresses = {config.address};
+    }
+  }
+  return report;
+}
+
+TEST(HealthTest, EveryWaitingNodeGetsTheSameResumeCommand) {
+  const std::map<std::set<std::string>, std::string> names_by_hosts = {
+      {{"host7"}, "host7"}, {{"host7", "host3"}, "host3,host7"}, {{"host7", "host12"}, "rack"}};
+  for (const auto& [hosts, names] : names_by_hosts) {
+    size_t node_count = 0;
+    for (const Problem& problem : assess_health(make_report_without(hosts)).problems) {
+      if (!problem.subject.starts_with("node")) continue;
+      ++node_count;
+      EXPECT_THAT(problem.next_step, testing::StartsWith("bring back"));
+      EXPECT_THAT(problem.next_step,
+                  HasSubstr("`minitx resume --without " + names + " --disks-destroyed`"));
+    }
+    EXPECT_EQ(node_count, 30 * hosts.size());
+  }
+}
+
+TEST(HealthTest, ResumeCommandNamesNoHostThatAnswers) {
+  ClusterReport report = make_report_without({"host7"});
+  report.managers.push_back({"host7:1", ManagerRole::kStandby});
+  EXPECT_THAT(format_report(report), HasSubstr("--without host7:107,host7:108,"));
 }
 
 TEST(HealthTest, UnconfirmedClaimOfAClientIsAProblem) {

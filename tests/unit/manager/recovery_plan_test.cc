@@ -170,7 +170,9 @@ TEST(RecoveryPlanTest, RestartNeedsHalfOfTheCopiesAtTheirWatermarks) {
   check_rows({{"err", "promote 1"},
               {"orr", "promote 1"},
               {"er", "promote 1"},
-              {"-orr", "promote 2"},
+              {"eorr", "promote 2"},
+              {"-orr", "absent_replica"},
+              {"-err", "absent_replica"},
               {"eer", "lost_copies"},
               {"vee", "lost_copies"},
               {"bbr", "lost_copies"},
@@ -184,12 +186,14 @@ TEST(RecoveryPlanTest, RestartNeedsHalfOfTheCopiesAtTheirWatermarks) {
 
 TEST(RecoveryPlanTest, ProofOfACompleteLogOutweighsTheWatermarks) {
   const Edit finish_ballot = set_flag(&RecoveryEvidence::is_persisted_lsn_final);
-  check_rows({{"voo", "promote 0"},
-              {"ovo", "old_copies"},
-              {"oor", "promote 2", {finish_ballot}},
-              {"oor", "old_copies", {finish_ballot, witness_later_record}},
-              {"ooo", "old_copies", {finish_ballot}},
-              {"eer", "lost_copies", {finish_ballot}}});
+  check_rows(
+      {{"voo", "promote 0"},
+       {"ovo", "old_copies"},
+       {"voo", "old_copies", {set_flag(&RecoveryEvidence::has_issued_latest_ballots, false)}},
+       {"oor", "promote 2", {finish_ballot}},
+       {"oor", "old_copies", {finish_ballot, witness_later_record}},
+       {"ooo", "old_copies", {finish_ballot}},
+       {"eer", "lost_copies", {finish_ballot}}});
 }
 
 TEST(RecoveryPlanTest, FirstStartNeedsEveryReplicaAndWitness) {

@@ -10,7 +10,7 @@ namespace {
 class AdministrationTest : public TestCluster {
  protected:
   void start_with_second_replica_as_primary() {
-    start_cluster(3);
+    start_cluster(3, 1, /*manager_count=*/3);
     stop_gracefully(get_replica(0));
     increment_counter();
     start_machine(get_replica(0));
@@ -27,18 +27,19 @@ class AdministrationTest : public TestCluster {
 
 TEST_F(AdministrationTest, ManagerCrashAtAnyMomentOfAFailoverOnlyDelaysIt) {
   manager_options_.adoption_timeout = 100ms;
-  manager_options_.failback_delay = 10ms;
   start_cluster(3);
   uint64_t expected_count = 0;
   for (Duration delay = 0us; delay < 4ms; delay += 200us) {
-    wait_until([&] { return get_replica(0).get_status().is_serving; });
-    stop_gracefully(get_replica(0));
+    wait_until_healthy();
+    TestMachine& primary = *std::ranges::find_if(
+        machines_, [](const TestMachine& machine) { return machine.get_status().is_serving; });
+    stop_gracefully(primary);
     world_.run_for(delay);
     get_manager().lose_power();
     start_machine(get_manager());
     increment_counter();
     EXPECT_EQ(read_counter(), ++expected_count);
-    start_machine(get_replica(0));
+    start_machine(primary);
   }
 }
 
@@ -100,7 +101,7 @@ TEST_F(AdministrationTest, ManagerWithAnOldFileAdoptsTheReplicasState) {
 }
 
 TEST_F(AdministrationTest, ReplacedPrimaryStopsAndItsSuccessorCatchesUp) {
-  start_cluster(3);
+  start_cluster(3, 1, /*manager_count=*/3);
   write_bulk_data();
   increment_counter();
   TestMachine& spare = add_machine("spare:1", 0);
@@ -164,7 +165,7 @@ TEST_F(AdministrationTest, LastBallotServesAndIsNeverFollowed) {
 
 TEST_F(AdministrationTest, InvalidRequestsAreRefused) {
   start_cluster(1);
-  EXPECT_EQ(execute_request(ForceRecovery{5}).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(execute_request(ResumeNodes{{"unknown:1"}}).code(), StatusCode::kFailedPrecondition);
   EXPECT_EQ(execute_request(EnlargeNode{0, 1}).code(), StatusCode::kInvalidArgument);
   EXPECT_EQ(execute_request(GetReplicaStatus{}).code(), StatusCode::kInvalidArgument);
   EXPECT_TRUE(execute_request(GetClusterStatus{}).ok());

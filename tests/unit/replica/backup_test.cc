@@ -36,6 +36,16 @@ class BackupTest : public TestCluster, private BackupJob::Handler {
     return report.ok() ? report->storage : DirectoryReport{};
   }
 
+  // Node 0 serves from `old_disk`, because the manager forgets it and does not hear the client.
+  void revert_without_witness(const SimulatedDisk::Snapshot& old_disk) {
+    world_.get_network().partition_hosts(client_process_.get_host_name(), get_manager().address);
+    for (TestMachine* machine : {&get_manager(), &get_replica(0)}) machine->kill();
+    get_manager().disk.restore_snapshot();
+    get_replica(0).disk.restore_snapshot(old_disk);
+    for (TestMachine* machine : {&get_manager(), &get_replica(0)}) start_machine(*machine);
+    wait_until([&] { return get_replica(0).get_status().is_serving; });
+  }
+
   DirectoryReport inspect_first_copy() { return inspect_snapshot(disks_.front().take_snapshot()); }
 
   std::optional<Status> result_;
@@ -67,7 +77,7 @@ class BackupTest : public TestCluster, private BackupJob::Handler {
   std::optional<BackupJob> job_;
 };
 
-TEST_F(BackupTest, FailsIfAForcedRecoveryAbortsAnUpdateThatACopyHasCommitted) {
+TEST_F(BackupTest, FailsIfAnUndetectedRevertAbortsAnUpdateThatACopyHasCommitted) {
   start_cluster(1, 2);
   const Minitransaction update = Minitransaction().add(0, 0, 1).add(1, 0, 1);
   ASSERT_TRUE(execute(update).committed);
@@ -97,17 +107,13 @@ TEST_F(BackupTest, FailsIfAForcedRecoveryAbortsAnUpdateThatACopyHasCommitted) {
   world_.run_for(3s);
   ASSERT_FALSE(result_);
 
-  first.kill();
-  first.disk.restore_snapshot(old_disk);
-  start_machine(first);
-  wait_until_operator_is_needed();
-  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
+  revert_without_witness(old_disk);
   network.unblock_link(first.address, second.address);
   network.unblock_link(second.address, first.address);
   EXPECT_THAT(finish_backup().message(), testing::HasSubstr("lost durable updates"));
 }
 
-TEST_F(BackupTest, DropsACheckpointWhoseRecordsAForcedRecoveryHasLost) {
+TEST_F(BackupTest, DropsACheckpointWhoseRecordsAnUndetectedRevertHasLost) {
   start_cluster(1);
   TestMachine& replica = get_replica(0);
   // Finds a disk whose log ends among the records that a later checkpoint may contain in part.
@@ -136,18 +142,14 @@ TEST_F(BackupTest, DropsACheckpointWhoseRecordsAForcedRecoveryHasLost) {
   wait_until([&] { return is_log_requested; });
   world_.get_network().set_message_editor({});
 
-  replica.kill();
-  replica.disk.restore_snapshot(old_disk->second);
-  start_machine(replica);
-  wait_until_operator_is_needed();
-  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
+  revert_without_witness(old_disk->second);
   expect_successful_backup();
   const Lsn consistent_lsn = inspect_first_copy().consistent_lsn;
   EXPECT_FALSE(get_manager().manager->get_failure_log().is_lost(0, consistent_lsn));
 }
 
 TEST_F(BackupTest, FollowsAPrimaryThatHasReplacedAReplica) {
-  start_cluster(3);
+  start_cluster(3, 1, /*manager_count=*/3);
   increment_counter();
   TestMachine& spare = add_machine("spare:1", 0);
   ASSERT_TRUE(execute_request(ReplaceReplica{0, get_replica(0).address, {spare.address}}).ok());

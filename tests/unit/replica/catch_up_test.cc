@@ -169,17 +169,24 @@ TEST_F(CatchUpTest, RestartedMajorityWaitsForTheMissingReplica) {
   EXPECT_EQ(read_counter(), 1);
 }
 
-TEST_F(CatchUpTest, ForcedRecoveryNeedsAMajorityAndAnUnavailableNode) {
+TEST_F(CatchUpTest, ResumeNeedsAWaitingNodeAndHalfOfItsCopies) {
   start_cluster(3);
   increment_counter();
-  EXPECT_EQ(execute_request(ForceRecovery{0}).code(), StatusCode::kFailedPrecondition);
+  const auto resume_node = [&] {
+    return resume_without({&get_replica(0), &get_replica(2)}).code();
+  };
+  EXPECT_EQ(resume_node(), StatusCode::kFailedPrecondition);
   get_replica(0).kill();
   get_replica(2).kill();
+  const SimulatedDisk::Snapshot current_disk = get_replica(2).disk.take_snapshot();
   wait_until_operator_is_needed();
-  EXPECT_EQ(execute_request(ForceRecovery{0}).code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(resume_node(), StatusCode::kFailedPrecondition);
   restart_with_disk(get_replica(2), {});
   wait_until_operator_is_needed();
-  EXPECT_TRUE(execute_request(ForceRecovery{0}).ok());
+  EXPECT_EQ(resume_node(), StatusCode::kFailedPrecondition);
+  restart_with_disk(get_replica(2), current_disk);
+  wait_until_operator_is_needed();
+  EXPECT_EQ(resume_node(), StatusCode::kOk);
   EXPECT_EQ(read_counter(), 1);
 }
 

@@ -126,7 +126,7 @@ TEST_F(DamageTest, DirectoryHoldsAUsableCopyThroughoutACatchUp) {
   expect_equal_images();
 }
 
-TEST_F(DamageTest, ForcedRecoveryAfterAnInterruptedCopyHasTheOldData) {
+TEST_F(DamageTest, InterruptedCopyLeavesTheOldData) {
   start_loaded_cluster(3);
   get_replica(2).kill();
   write_bulk_data();
@@ -135,8 +135,9 @@ TEST_F(DamageTest, ForcedRecoveryAfterAnInterruptedCopyHasTheOldData) {
   get_replica(0).kill();
   restart_on_empty_disk(get_replica(1));
   wait_until_operator_is_needed();
-  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
-  wait_until([&] { return get_replica(2).get_status().is_serving; });
+  EXPECT_EQ(resume_without({&get_replica(0), &get_replica(1)}).code(),
+            StatusCode::kFailedPrecondition);
+  ASSERT_TRUE(has_usable_copy(get_node_status().replicas[2]));
   Image& image = *get_replica(2).replica->get_image();
   wait_until([&] { return image.load_range(0, sizeof(uint64_t)); });
   EXPECT_EQ(decode<uint64_t>(image.read(0, sizeof(uint64_t))), 1);
@@ -410,9 +411,8 @@ TEST_P(ReturningDiskTest, CurrentDiskStopsANodeOnOldDisks) {
   world_.get_network().heal_partitions();
   wait_until_operator_is_needed();
   EXPECT_EQ(get_replica(1).get_status().last_lsn, inspect_files(current_disk)->last_lsn);
-  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
-  wait_until_healthy();
-  expect_equal_images();
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kDataLoss);
+  EXPECT_EQ(resume_without({&get_replica(1)}).code(), StatusCode::kFailedPrecondition);
 }
 
 TEST_F(DamageTest, RenamedFilesReplaceNoEarlierOnes) {

@@ -1,6 +1,5 @@
 // A node keeps committing while a connected majority of its replicas can serve.
 #include "replica/replication_messages.h"
-#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -10,6 +9,12 @@ class ElectionLivenessTest : public TestCluster {
  protected:
   void partition_machines(const TestMachine& first, const TestMachine& second) {
     world_.get_network().partition_hosts(first.address, second.address);
+  }
+
+  void cut_manager_links(const TestMachine& replica) {
+    for (const TestMachine& machine : machines_) {
+      if (!machine.node_id) partition_machines(machine, replica);
+    }
   }
 
   // Returns when the failback delay begins.
@@ -62,9 +67,9 @@ TEST_F(ElectionLivenessTest, OnlyALongStallOfThePrimaryRestartsACopy) {
 }
 
 TEST_F(ElectionLivenessTest, PrimaryServesWhileTheBallotOfAFailbackIsNotStored) {
-  start_cluster(3);
+  start_cluster(3, 1, /*manager_count=*/3);
   restart_first_replica();
-  get_manager().disk.stall_for(3 * kTimeout);
+  stall_manager_disks(3 * kTimeout);
   EXPECT_TRUE(commits_after_timeout());
   get_manager().kill();
   EXPECT_TRUE(commits_after_timeout());
@@ -85,31 +90,31 @@ TEST_F(ElectionLivenessTest, StoppingPrimaryServesUntilTheNextBallotIsStored) {
 }
 
 TEST_F(ElectionLivenessTest, StoppingManagerFinishesAFailbackWhoseBallotIsBeingStored) {
-  start_cluster(3);
+  start_cluster(3, 1, /*manager_count=*/3);
   restart_first_replica();
   world_.run_for(manager_options_.failback_delay - 1s);
-  get_manager().disk.stall_for(3s);
+  stall_manager_disks(3s);
   world_.run_for(2s);
   stop_gracefully(get_manager());
   EXPECT_TRUE(get_replica(0).get_status().is_serving);
 }
 
 TEST_F(ElectionLivenessTest, LinksThatBreakJustBeforeAFailbackPreventIt) {
-  start_cluster(5);
+  start_cluster(5, 1, /*manager_count=*/3);
   restart_first_replica();
   world_.run_for(manager_options_.failback_delay - 100ms);
-  for (const size_t index : {2, 3, 4}) partition_machines(get_manager(), get_replica(index));
+  for (const size_t index : {2, 3, 4}) cut_manager_links(get_replica(index));
   EXPECT_TRUE(commits_after_timeout());
   world_.get_network().heal_partitions();
   wait_until([&] { return get_replica(0).get_status().is_serving; });
 }
 
 TEST_F(ElectionLivenessTest, ManagerWithoutAQuorumStartsNoFailback) {
-  start_cluster(5);
+  start_cluster(5, 1, /*manager_count=*/3);
   get_replica(0).kill();
   increment_counter();
   ASSERT_TRUE(get_replica(1).get_status().is_serving);
-  for (const size_t index : {2, 3, 4}) partition_machines(get_manager(), get_replica(index));
+  for (const size_t index : {2, 3, 4}) cut_manager_links(get_replica(index));
   ASSERT_TRUE(commits_after_timeout());
   start_machine(get_replica(0));
   EXPECT_TRUE(commits_after_timeout());
@@ -148,7 +153,7 @@ TEST_F(ElectionLivenessTest, ConnectedMajorityOfFiveReplicasGetsAPrimary) {
 }
 
 TEST_F(ElectionLivenessTest, FailbacksToAReplicaThatFailsAsPrimaryBackOff) {
-  start_cluster(3);
+  start_cluster(3, 1, /*manager_count=*/3);
   Duration failback_delay{};
   for (int round = 0; round < 4; ++round) {
     // Replica 0 reaches its peers only as a follower, as if its host dropped large packets.
@@ -166,13 +171,25 @@ TEST_F(ElectionLivenessTest, FailbacksToAReplicaThatFailsAsPrimaryBackOff) {
   EXPECT_TRUE(get_replica(0).get_status().is_serving);
 }
 
-TEST_F(ElectionLivenessTest, NodeServesIfTheManagerCrashesAtAFailback) {
-  start_cluster(3);
+// The parameters are the number of managers, and how many of them are down.
+class FailbackCrashTest : public ElectionLivenessTest,
+                          public testing::WithParamInterface<std::pair<size_t, size_t>> {};
+
+TEST_P(FailbackCrashTest, NodeServesIfTheManagerCrashesAtAFailback) {
+  const auto [manager_count, down_count] = GetParam();
+  start_cluster(3, 1, manager_count);
+  for (size_t index = 0; index < down_count; ++index) machines_[4 + index].kill();
   restart_first_replica();
-  wait_until([&] { return !get_replica(1).get_status().is_serving; });
+  const bool has_resigned =
+      world_.run_until([&] { return !get_replica(1).get_status().is_serving; }, kTimeout);
+  EXPECT_EQ(has_resigned, manager_count > 2 * down_count + 1);
   get_manager().kill();
-  EXPECT_KNOWN_BUG("KB21", EXPECT_TRUE(commits_after_timeout()));
+  EXPECT_TRUE(commits_after_timeout());
 }
+
+INSTANTIATE_TEST_SUITE_P(, FailbackCrashTest,
+                         testing::Values(std::pair(1, 0), std::pair(3, 0), std::pair(3, 1),
+                                         std::pair(5, 1), std::pair(5, 2)));
 
 TEST_F(ElectionLivenessTest, ElectionsBackOffIfEachPrimaryReachesItsFollowersOnlyBriefly) {
   start_cluster(3);
@@ -260,7 +277,7 @@ TEST_F(ElectionLivenessTest, NodeIsUnavailableWhileTheDisksOfAllFollowersStall) 
 }
 
 TEST_F(ElectionLivenessTest, FailbackOverABrokenLinkFromAStalledDiskStopsNoNode) {
-  start_cluster(3);
+  start_cluster(3, 1, /*manager_count=*/3);
   restart_first_replica();
   partition_machines(get_replica(0), get_replica(2));
   get_replica(1).disk.stall_for(3 * kTimeout);

@@ -12,7 +12,7 @@ constexpr Duration kNormalLatency = 5ms;
 class FailoverTest : public TestCluster {
  protected:
   void SetUp() override {
-    start_cluster(3);
+    start_cluster(3, 1, manager_count_);
     ASSERT_TRUE(get_replica(0).get_status().is_serving);
     ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly}).committed);
   }
@@ -33,6 +33,14 @@ class FailoverTest : public TestCluster {
     }
     return max_latency;
   }
+
+  size_t manager_count_ = 1;
+};
+
+// A failback needs a spare manager.
+class FailbackTest : public FailoverTest {
+ protected:
+  FailbackTest() { manager_count_ = 3; }
 };
 
 TEST_F(FailoverTest, KilledPrimaryIsReplaced) {
@@ -143,7 +151,7 @@ TEST_F(FailoverTest, StalledFollowerDiskDelaysNothing) {
   expect_equal_images();
 }
 
-TEST_F(FailoverTest, PrimaryWithStalledDiskHandsOver) {
+TEST_F(FailbackTest, PrimaryWithStalledDiskHandsOver) {
   get_replica(0).disk.stall_for(10s);
   // Includes the hand-over, which waits for no timeout.
   EXPECT_LT(increment_for(9s), replica_options_.hand_over_timeout);
@@ -177,7 +185,7 @@ TEST_F(FailoverTest, PrimaryWithFailedSyncStops) {
   EXPECT_EQ(read_counter(), 2);
 }
 
-TEST_F(FailoverTest, PrimaryMovesBackAfterRepair) {
+TEST_F(FailbackTest, PrimaryMovesBackAfterRepair) {
   get_replica(0).kill();
   expect_failover_without_loss();
   start_machine(get_replica(0));

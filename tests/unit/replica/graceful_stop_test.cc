@@ -12,7 +12,7 @@ constexpr Duration kNormalLatency = 10ms;
 class GracefulStopTest : public TestCluster {
  protected:
   void SetUp() override {
-    start_cluster(3);
+    start_cluster(3, 1, manager_count_);
     ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly}).committed);
   }
 
@@ -28,11 +28,21 @@ class GracefulStopTest : public TestCluster {
   void restart_with_slow_catch_up(TestMachine& machine) {
     stop_gracefully(machine);
     ASSERT_TRUE(execute(Minitransaction().add(0, 8, 1)).committed);
-    world_.get_network().partition_hosts(get_replica(0).address, machine.address);
+    for (const size_t index : {0, 1}) {
+      world_.get_network().partition_hosts(get_replica(index).address, machine.address);
+    }
     world_.schedule_task(2s, [this] { world_.get_network().heal_partitions(); });
     start_machine(machine);
     wait_until([&] { return get_node_status().replicas[2].role == ReplicaRole::kRecovering; });
   }
+
+  size_t manager_count_ = 1;
+};
+
+// A failback needs a spare manager.
+class GracefulLeaderStopTest : public GracefulStopTest {
+ protected:
+  GracefulLeaderStopTest() { manager_count_ = 3; }
 };
 
 TEST_F(GracefulStopTest, PrimaryExitsWhenItsSuccessorServes) {
@@ -54,7 +64,7 @@ TEST_F(GracefulStopTest, ManagerCompletesTheElectionAfterACrash) {
   expect_service_without_loss();
 }
 
-TEST_F(GracefulStopTest, ManagerStartsNoFailbackWhileItStops) {
+TEST_F(GracefulLeaderStopTest, ManagerStartsNoFailbackWhileItStops) {
   stop_gracefully(get_replica(0));
   start_machine(get_replica(0));
   wait_until_healthy();

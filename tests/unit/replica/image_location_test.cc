@@ -6,8 +6,8 @@ namespace {
 
 class ImageLocationTest : public TestCluster {
  protected:
-  void start_with_data() {
-    start_cluster(3);
+  void start_with_data(size_t manager_count = 1) {
+    start_cluster(3, 1, manager_count);
     // Only a chunk without writes since the last checkpoint can be evicted.
     ASSERT_TRUE(execute(Minitransaction().write(0, kNodeBytes - 4, "cold")).committed);
     write_bulk_data();
@@ -40,7 +40,7 @@ TEST_F(ImageLocationTest, ByDefaultAMajorityIsInMemoryAndHoldsTheSuccessor) {
 TEST_F(ImageLocationTest, PromotedFollowerLoadsAndEvictsAfterItsTerm) {
   replica_options_.in_memory_replica_count = 1;
   replica_options_.eviction_delay = 3s;
-  start_with_data();
+  start_with_data(/*manager_count=*/3);
   EXPECT_FALSE(has_whole_image(1));
   get_replica(0).kill();
   increment_counter();
@@ -68,7 +68,7 @@ TEST_F(ImageLocationTest, DamageToARunningFollowerOnDiskIsRepairedFromThePrimary
 
 TEST_F(ImageLocationTest, FailbackWaitsUntilThePreferredReplicaHasLoaded) {
   replica_options_.storage.background_load_delay = 3 * manager_options_.failback_delay;
-  start_with_data();
+  start_with_data(/*manager_count=*/3);
   get_replica(0).kill();
   increment_counter();
   start_machine(get_replica(0));

@@ -13,11 +13,11 @@ class ManagerStateTest : public TestCluster {
     get_manager().disk.restore_snapshot(disk);
     start_machine(get_manager());
   }
-  // Starts node 0, and overrides its wait for node 1.
+  // Starts node 0, and resumes it without node 1.
   void start_without_peer() {
     start_machine(get_replica(0));
     wait_until_operator_is_needed();
-    ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+    ASSERT_EQ(resume_without({&get_replica(0, 1)}).message(), "");
   }
   void restart_machine(TestMachine& machine) {
     machine.kill();
@@ -50,8 +50,8 @@ TEST_F(ManagerStateTest, DivergedFailureLogsMergeUnderARunningClient) {
   EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
   EXPECT_EQ(read_counter(0), 2);
   EXPECT_EQ(read_counter(1), 2);
-  EXPECT_EQ(get_failure_epoch(), 6);
-  EXPECT_EQ(coordinator_->get_failure_epoch(), 6);
+  EXPECT_EQ(get_failure_epoch(), 5);
+  EXPECT_EQ(coordinator_->get_failure_epoch(), 5);
 }
 
 TEST_F(ManagerStateTest, ClientKeepsWorkingWithEntriesThatNoServerHas) {
@@ -103,7 +103,8 @@ TEST_F(ManagerStateTest, OldBallotGivesADeposedPrimaryNoMajority) {
   world_.run_for(5s);
   ASSERT_TRUE(get_replica(0).get_status().is_serving);
   EXPECT_FALSE(is_voter(get_replica(1).get_status()));
-  EXPECT_THAT(get_node_status().wait_reason, testing::HasSubstr("must return or be replaced"));
+  EXPECT_THAT(get_node_status().wait_reason, testing::HasSubstr("replica node0-2:1 is down"));
+  EXPECT_TRUE(get_node_status().needs_operator);
   world_.get_network().heal_partitions();
   wait_until_healthy();
   EXPECT_EQ(read_counter(), 1);

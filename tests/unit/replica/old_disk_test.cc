@@ -92,10 +92,23 @@ class OldDiskTest : public TestCluster, public testing::WithParamInterface<size_
     EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8)).status.ok());
   }
 
-  void override_wait() {
+  void resume_without_peer() {
     wait_until([&] { return get_node_status().wait_reason.starts_with("the restart waits"); });
     wait_until([&] { return get_node_status().needs_operator; });
-    ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
+    ASSERT_EQ(resume_without(list_replicas(1)).message(), "");
+  }
+
+  void expect_refused_resume() {
+    std::vector<const TestMachine*> machines;
+    for (const TestMachine& machine : machines_) machines.push_back(&machine);
+    EXPECT_EQ(resume_without(machines).code(), StatusCode::kFailedPrecondition);
+  }
+
+  std::vector<const TestMachine*> list_replicas(NodeId node_id) {
+    std::vector<const TestMachine*> replicas;
+    for (size_t index = 0; index < GetParam(); ++index)
+      replicas.push_back(&get_replica(index, node_id));
+    return replicas;
   }
 
   Ballot get_entry_ballot() {
@@ -230,12 +243,12 @@ TEST_P(OldDiskTest, RestartAfterAGracefulStopWaitsForNoPeer) {
   EXPECT_LT(increment_counter(), 300ms);
 }
 
-TEST_P(OldDiskTest, OverrideOfTheWaitForAPeerLosesNothing) {
+TEST_P(OldDiskTest, ResumeWithoutAPeerLosesNothing) {
   increment_both_counters();
   kill_node(0);
   kill_node(1);
   start_node(0);
-  override_wait();
+  resume_without_peer();
   wait_until([&] { return get_node_status().is_available; });
   start_node(1);
   EXPECT_EQ(read_counter(0), 2);
@@ -250,7 +263,7 @@ TEST_P(OldDiskTest, AnswerAfterThePromotionPreventsTheFailureEntry) {
   const Ballot entry_ballot = get_entry_ballot();
   for (size_t index = 0; index < GetParam(); ++index) get_replica(index, 1).process->pause();
   const Snapshots current_disks = swap_disks(old_disks_);
-  override_wait();
+  resume_without_peer();
   wait_until([&] { return get_replica(0).get_status().role == ReplicaRole::kPrimary; });
   for (size_t index = 0; index < GetParam(); ++index) {
     get_replica(index).disk.stall_for(100ms);
@@ -265,7 +278,7 @@ TEST_P(OldDiskTest, AnswerAfterThePromotionPreventsTheFailureEntry) {
   EXPECT_EQ(read_counter(), 2);
 }
 
-TEST_P(OldDiskTest, LateProofStopsTheNodeUntilRecoveryIsForced) {
+TEST_P(OldDiskTest, LateProofStopsTheNodePermanently) {
   update_without_manager(5s);
   serve_old_disks_before_the_witness_returns();
   expect_wait_reason("durable updates are lost");
@@ -275,10 +288,9 @@ TEST_P(OldDiskTest, LateProofStopsTheNodeUntilRecoveryIsForced) {
   start_machine(get_manager());
   expect_wait_reason("durable updates are lost");
 
-  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
+  expect_refused_resume();
   start_node(1);
-  world_.run_for(5s);
-  EXPECT_EQ(read_counter(), 1);
+  expect_wait_reason("durable updates are lost");
 }
 
 TEST_P(OldDiskTest, LateDecisionOfAClientIsOnlyAClaim) {
@@ -289,16 +301,15 @@ TEST_P(OldDiskTest, LateDecisionOfAClientIsOnlyAClaim) {
   EXPECT_NE(get_node_status().claimed_lost_lsn, 0);
 }
 
-TEST_P(OldDiskTest, ProofOfAClientStopsTheNodeUntilRecoveryIsForced) {
+TEST_P(OldDiskTest, ProofOfAClientStopsTheNodePermanently) {
   get_manager().kill();
   increment_counter();
   swap_disks(old_disks_);
   start_machine(get_manager());
   expect_wait_reason("durable updates are lost");
   EXPECT_EQ(read_counter(1), 1);
-  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
-  wait_until_healthy();
-  EXPECT_EQ(read_counter(), 1);
+  expect_refused_resume();
+  expect_wait_reason("durable updates are lost");
 }
 
 TEST_P(OldDiskTest, ClaimWithoutAValidProofStopsNothing) {
@@ -319,12 +330,9 @@ TEST_P(OldDiskTest, ClaimWithoutAValidProofStopsNothing) {
   EXPECT_TRUE(status.is_available);
   EXPECT_NE(status.claimed_lost_lsn, 0);
 
-  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
-  world_.run_for(10ms);
-  EXPECT_EQ(read_counter(), 1);
+  expect_refused_resume();
+  EXPECT_EQ(execute(Minitransaction().read(0, 0, 8)).status.code(), StatusCode::kDataLoss);
   EXPECT_EQ(get_node_status().ballot, status.ballot);
-  EXPECT_EQ(get_node_status().claimed_lost_lsn, 0);
-  EXPECT_EQ(execute_request(ForceRecovery{0}).code(), StatusCode::kFailedPrecondition);
 }
 
 TEST_P(OldDiskTest, FalseClaimDoesNotDelayTheNextElection) {

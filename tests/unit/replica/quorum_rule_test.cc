@@ -114,11 +114,14 @@ TEST_F(QuorumRuleTest, StalledPrimaryWithoutASuccessorCausesNoLoopOfElections) {
   world_.get_network().reset_connections(get_replica(1).address, 1.0);
   world_.get_network().heal_partitions();
   world_.run_for(60s);
-  EXPECT_KNOWN_BUG("SIM7", EXPECT_LT(get_node_status().ballot, 5));
+  EXPECT_LT(get_node_status().ballot, 5);
+  get_replica(0).disk.set_stalled(false);
+  wait_until_healthy();
+  increment_counter();
 }
 
 TEST_F(QuorumRuleTest, ReplacementIsRetriedWhileAVoterJoinsANewPrimary) {
-  start_cluster(3);
+  start_cluster(3, 1, /*manager_count=*/3);
   get_replica(0).kill();
   increment_counter();
   start_machine(get_replica(0));
@@ -223,8 +226,9 @@ TEST_F(QuorumRuleTest, EmptyReplicasDoNotReviveADeposedPrimary) {
   world_.run_for(10s);
   ASSERT_TRUE(get_replica(0).get_status().is_serving);
   wait_until_operator_is_needed();
-  ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
-  wait_until_healthy();
+  EXPECT_EQ(resume_without({&get_replica(1), &get_replica(2)}).code(),
+            StatusCode::kFailedPrecondition);
+  wait_until_operator_is_needed();
 }
 
 TEST_F(QuorumRuleTest, ReplicasIgnoreAnEmptiedManagerThatLeadsAlone) {

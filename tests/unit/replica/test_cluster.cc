@@ -41,7 +41,7 @@ TestCluster::TestCluster() {
                               .step_bytes = 32 << 10};
 }
 
-void TestCluster::start_cluster(size_t replica_count, size_t node_count) {
+void TestCluster::start_cluster(size_t replica_count, size_t node_count, size_t manager_count) {
   add_machine(config_.managers[0].address, std::nullopt);
   for (NodeId node_id = 0; node_id < node_count; ++node_id) {
     config_.nodes.push_back({kNodeBytes});
@@ -50,6 +50,10 @@ void TestCluster::start_cluster(size_t replica_count, size_t node_count) {
       config_.nodes.back().replicas.push_back({machine.address});
       format_directory(machine, config_.cluster_id);
     }
+  }
+  for (size_t index = 1; index < manager_count; ++index) {
+    config_.managers.push_back(
+        {add_machine(fmt::format("manager{}:1", index), std::nullopt).address});
   }
   for (TestMachine& machine : machines_) start_machine(machine);
   coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
@@ -118,8 +122,21 @@ TestMachine& TestCluster::get_replica(size_t index, NodeId node_id) {
   return machines_[1 + node_id * config_.nodes[0].replicas.size() + index];
 }
 
+TestMachine& TestCluster::get_leading_manager() {
+  const auto leader = std::ranges::find_if(machines_, [](const TestMachine& machine) {
+    return machine.manager && machine.manager->is_leader();
+  });
+  return leader != machines_.end() ? *leader : get_manager();
+}
+
+void TestCluster::stall_manager_disks(Duration duration) {
+  for (TestMachine& machine : machines_) {
+    if (!machine.node_id) machine.disk.stall_for(duration);
+  }
+}
+
 NodeStatus TestCluster::get_node_status(NodeId node_id) {
-  const Manager& manager = *get_manager().manager;
+  const Manager& manager = *get_leading_manager().manager;
   return manager.is_leader() ? manager.get_cluster_status().nodes.at(node_id) : NodeStatus{};
 }
 
@@ -140,8 +157,9 @@ void TestCluster::wait_until_healthy() {
   // The manager first has to see the connections of killed processes close.
   world_.run_for(1ms);
   wait_until([&] {
-    if (!get_manager().manager->is_leader()) return false;
-    const std::vector<NodeStatus> nodes = get_manager().manager->get_cluster_status().nodes;
+    const Manager* manager = get_leading_manager().manager.get();
+    if (manager == nullptr || !manager->is_leader()) return false;
+    const std::vector<NodeStatus> nodes = manager->get_cluster_status().nodes;
     return std::all_of(nodes.begin(), nodes.end(), is_healthy);
   });
 }
@@ -212,7 +230,7 @@ Status TestCluster::send_administration_request(ByteView request) {
         return true;
       },
       [] {});
-  channel.connect(client_process_, get_manager().address);
+  channel.connect(client_process_, get_leading_manager().address);
   channel.send(
       Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
   channel.send_encoded(request);

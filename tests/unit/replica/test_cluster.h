@@ -1,4 +1,4 @@
-// A simulated cluster for scenario tests: one manager, a few nodes and one client.
+// A simulated cluster for scenario tests: its managers, a few nodes and one client.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -44,8 +44,9 @@ class TestCluster : public testing::Test {
 
   TestCluster();
 
-  // Starts everything and waits until it is healthy.
-  void start_cluster(size_t replica_count, size_t node_count = 1);
+  // Starts everything and waits until it is healthy. The first manager leads, and the machines of
+  // the standbys follow the replicas.
+  void start_cluster(size_t replica_count, size_t node_count = 1, size_t manager_count = 1);
   TestMachine& add_machine(const std::string& address, std::optional<NodeId> node_id);
   void format_directory(TestMachine& machine, ClusterId cluster_id);
   void start_machine(TestMachine& machine);
@@ -55,6 +56,9 @@ class TestCluster : public testing::Test {
   void isolate_machine(const TestMachine& machine);
 
   TestMachine& get_manager() { return machines_.front(); }
+  // Returns the first manager if none leads.
+  TestMachine& get_leading_manager();
+  void stall_manager_disks(Duration duration);
   TestMachine& get_replica(size_t index, NodeId node_id = 0);
   NodeStatus get_node_status(NodeId node_id = 0);
   FailureEpoch get_failure_epoch() { return get_manager().manager->get_failure_log().get_epoch(); }
