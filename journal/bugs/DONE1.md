@@ -1,4 +1,4 @@
-# DONE1: a forced recovery without the witness made it undo half of a durable update (open)
+# DONE1: a forced recovery without the witness made it undo half of a durable update
 
 **Found by** an independent model-run check of the fix of [PAST2](PAST2.md).
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried. Pruning all commits before a failure entry would change the replay of existing logs, whose undo records would then name retired commits.
 
 **Test.** `RecoveryWithoutTheWitnessTearsNoOverwrite`, an expected failure.
+
+**Outcome.** Forced recovery is [deleted](../restart-rule.md). `minitx resume` refuses a copy that any reachable witness or a watermark shows to be old. A revert whose every witness is declared destroyed is the undetectable case of [KB7](KB7.md).

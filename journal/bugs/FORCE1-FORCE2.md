@@ -1,4 +1,4 @@
-# FORCE1, FORCE2: a forced recovery took two old disks for current ones (FORCE1 is partly open)
+# FORCE1, FORCE2: a forced recovery took two old disks for current ones (FORCE1 remains without a witness)
 
 **Found by** an independent model-run test of the fixes of forced recovery.
 
@@ -17,3 +17,5 @@
 **Cost.** A recovery that loses nothing now also revokes the updates in flight, which then need an answer from all their participants. Not measured.
 
 **Tests.** `ForcedRecoveryTest.RecoveryFromTwoOldDisksAcceptsTheLoss`, `AcceptanceScopeTest`, `ReconnectedClientClosesTheVotesOfARevokedAttempt`, and `LostRevocationTest.AbortedUpdateDoesNotCommit`, whose case without the option is an expected failure.
+
+**Outcome.** Forced recovery is [deleted](../restart-rule.md). `minitx resume` refuses a copy below its watermark (`ResumeIsRefusedBesideARevertedCopy`), and a best log below a witnessed LSN. Without any witness of the revert, the two runs above remain equal.

@@ -20,3 +20,5 @@ Both then lose their disks, and the third never received the write. Making the o
 **Cost.** Where the rule applies, updates of the forced node and others that were in flight stay incomplete, like the durable ones that it lacks. Each early result keeps its participants' ids. Not measured.
 
 **Tests.** `ForcedDependencyTest`, `SyncReportsAnUpdateThatAForcedRecoveryLeftIncomplete`, `FailureLogTest.AcceptanceKeepsOnlyTheDependentsOfItsOwnLoss`. `UpdateStaysIfNoServerKnowsThatTheLastDiskLags` is the expected failure for the remainder.
+
+**Outcome.** Forced recovery is [deleted](../restart-rule.md). A last disk serves only with a proof that it is complete (`RunningFollowerIsNoCompleteSurvivor`), so its failure entry loses no persisted point.

@@ -16,3 +16,5 @@ attached has nothing more to tell.
 it was never deposed: the two cases leave the same evidence.
 
 **Test.** `QuorumRuleTest.EmptyReplicasDoNotReviveADeposedPrimary`.
+
+**Outcome.** Forced recovery is [deleted](../restart-rule.md). The managers now store whether they have issued the ballot themselves, which separates the two cases: `minitx resume` accepts only the primary that was never deposed.

@@ -21,3 +21,5 @@ It does not wait for the node's own absent replica or an absent manager, because
 
 **Tests.** `DeposedPrimaryTest.ForcedRecoveryDoesNotApplyAnAbortedUpdate`, `ForcedRecoveryTest.EntryOfAnOldDiskTruncatesNoDurableUpdate`, and for
 the remainder the expected failure `AbortOutlastsEveryCopyOfItsFailureEntry`.
+
+**Outcome.** Forced recovery is [deleted](../restart-rule.md). Managers that have lost their state accept no survivor (`EmptyReplicasDoNotReviveADeposedPrimary`), and no log from before the latest failure entry is promoted.

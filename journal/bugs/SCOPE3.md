@@ -1,4 +1,4 @@
-# SCOPE3: after a cluster has served from a snapshot, a forced recovery can abort durable updates that its disks hold (open)
+# SCOPE3: after a cluster has served from a snapshot, a forced recovery can abort durable updates that its disks hold
 
 **Found by** model-written simulated tests of the fix of [SCOPE1](SCOPE1.md). Only the case of SCOPE1 was run on real processes.
 
@@ -22,3 +22,5 @@
 
 **Tests.** The expected failures are `LossInAnEarlierBallotAbortsOnlyTheVotesOfThatBallot`, `LaterBallotOfOldDisksAbortsNoUpdateOnTheCurrentDisks`, `ReusedBallotAbortsNoUpdateOnTheCurrentDisks`,
 `ManagerOfTheOtherHistoryAbortsNoDurableUpdate` and `HostOfTheOtherHistoryAbortsNoDurableUpdate`.
+
+**Outcome.** Forced recovery is [deleted](../restart-rule.md). A node with evidence of a revert waits and aborts nothing, so no server has to choose between the two runs. `minitx salvage` lists the attempts that it cannot decide.
