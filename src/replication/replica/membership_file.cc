@@ -20,6 +20,12 @@ Membership decode_membership(ClusterId cluster_id, const MirroredValue& value) {
 
 }  // namespace
 
+StatusOr<Membership> read_stored_membership(Disk& disk, ClusterId cluster_id) {
+  MINITX_ASSIGN_OR_RETURN(const MirroredValue value,
+                          read_value_to_overwrite(disk, kMembershipName));
+  return decode_membership(cluster_id, value);
+}
+
 MembershipFile::MembershipFile(ClusterId cluster_id, Scheduler& scheduler, Disk& disk,
                                FailureCallback on_failure)
     : cluster_id_(cluster_id),
@@ -28,9 +34,7 @@ MembershipFile::MembershipFile(ClusterId cluster_id, Scheduler& scheduler, Disk&
 
 StatusOr<Membership> MembershipFile::load_membership() {
   MINITX_ASSIGN_OR_RETURN(backup_id_, read_backup_id(context_.disk, cluster_id_));
-  MINITX_ASSIGN_OR_RETURN(const MirroredValue value,
-                          read_value_to_overwrite(context_.disk, kMembershipName));
-  return decode_membership(cluster_id_, value);
+  return read_stored_membership(context_.disk, cluster_id_);
 }
 
 void MembershipFile::store_membership(const Membership& membership) {

@@ -9,6 +9,9 @@
 
 namespace minitx {
 
+// Changes no file. Returns version 0 if the file is missing, damaged or from another cluster.
+StatusOr<Membership> read_stored_membership(Disk& disk, ClusterId cluster_id);
+
 class MembershipFile final : private FailureOnlyStorageHandler {
  public:
   using FailureCallback = absl::AnyInvocable<void(Status)>;
@@ -17,7 +20,7 @@ class MembershipFile final : private FailureOnlyStorageHandler {
   MembershipFile(ClusterId cluster_id, Scheduler& scheduler, Disk& disk,
                  FailureCallback on_failure);
 
-  // Returns version 0 if the file is missing, damaged or from another cluster.
+  // Returns the result of read_stored_membership.
   StatusOr<Membership> load_membership();
   // The result of read_backup_id. Valid after load_membership.
   uint64_t get_backup_id() const { return backup_id_; }
