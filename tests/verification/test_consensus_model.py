@@ -1,21 +1,13 @@
 """Runs the Spin model of the managers' consensus, complete and with each rule removed."""
 
-import subprocess
-from pathlib import Path
-
 import pytest
 
-CHECK_MODEL = Path(__file__).resolve().parents[2] / "verification" / "check_model"
-
-
-def check_model(macros):
-    command = [CHECK_MODEL, "consensus.pml", *(f"-D{macro}" for macro in macros.split())]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
+from verification.spin import check_model
 
 
 @pytest.mark.parametrize("macros", ["", "LOST_DISK", "MOVE MAX_TERM=2"])
 def test_every_reachable_state_is_safe(macros):
-    result = check_model(macros)
+    result = check_model("consensus.pml", macros)
     assert result.returncode == 0, result.stdout + result.stderr
 
 
@@ -29,5 +21,5 @@ def test_every_reachable_state_is_safe(macros):
     "MOVE MAX_RESTARTS=0 NO_LIST_COMMIT",
 ])
 def test_removed_rule_violates_an_assertion(macros):
-    result = check_model(macros)
+    result = check_model("consensus.pml", macros)
     assert result.returncode == 1, result.stdout + result.stderr

@@ -1,12 +1,11 @@
 """Runs the Spin model of failover, complete and with each rule removed."""
 
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
-CHECK_MODEL = Path(__file__).resolve().parents[2] / "verification" / "check_model"
+from verification.spin import check_model
+
 MUTANTS = [
     "NO_BALLOT_START",
     "NO_BEST_LOG",
@@ -20,18 +19,13 @@ MUTANTS = [
 ]
 
 
-def check_model(macros):
-    options = [f"-D{macro}" for macro in macros.split()]
-    return subprocess.run([CHECK_MODEL, *options], capture_output=True, text=True, check=False)
-
-
 @pytest.mark.parametrize("macros", ["", "CLIENT_CHECK REPLACE"])
 def test_every_reachable_state_is_safe(macros):
-    result = check_model(macros)
+    result = check_model("failover.pml", macros)
     assert result.returncode == 0, result.stdout + result.stderr
 
 
 def test_each_removed_rule_violates_an_assertion():
     with ThreadPoolExecutor(max_workers=4) as pool:
-        exit_codes = pool.map(lambda mutant: check_model(mutant).returncode, MUTANTS)
+        exit_codes = pool.map(lambda each: check_model("failover.pml", each).returncode, MUTANTS)
     assert dict(zip(MUTANTS, exit_codes)) == dict.fromkeys(MUTANTS, 1)

@@ -1,0 +1,417 @@
+/*
+ * The elections of one node after power failures, with absent replicas, empty and reverted disks,
+ * and managers that lose their state (docs/replication.md), for the Spin model checker.
+ *
+ * An election is one step on an arbitrary set of fenced replicas, and the others are absent.
+ * failover.pml covers the delays within an election. Ballots are unique here; term ids detect a
+ * reused one.
+ *
+ * Safety: an elected log lacks an acknowledged record only if
+ *   - no witness knows of that record,
+ *   - a disk was reverted, and nothing that the leading manager can see shows it, and
+ *   - no disk still holds the record, unless there are two such reverts.
+ * Liveness: see check_availability. Each NO_* macro removes one rule, and must make an assertion
+ * fail. With FALSE_STATEMENT, `resume` may name a disk that still exists.
+ */
+
+#ifndef REPLICA_COUNT
+#define REPLICA_COUNT 3
+#endif
+/* An election beyond this ballot is checked, but takes no effect. At most 3. */
+#ifndef MAX_BALLOT
+#define MAX_BALLOT 2
+#endif
+/* Of the disks that are reverted and have not caught up. Any number may be empty. */
+#ifndef MAX_REVERTS
+#define MAX_REVERTS 2
+#endif
+
+#define MAJORITY (REPLICA_COUNT / 2 + 1)
+#define HALF ((REPLICA_COUNT + 1) / 2)
+#define ALL_REPLICAS ((1 << REPLICA_COUNT) - 1)
+#define CONTAINS(set, id) (((set) >> (id)) & 1)
+
+/*
+ * A log is a set of bits, one per LSN and in their order. The better of two logs is thus the larger
+ * number, and their common prefix is their intersection. Ballot 1 has two data records, and each
+ * later ballot has one.
+ */
+#define START_RECORD(ballot) ((ballot) == 1 -> 1 : 1 << (2 * (ballot) - 1))
+#define DATA_RECORDS (2 + 4 + 16 + 64)
+#ifdef ONE_UPDATE
+#define MAY_UPDATE (self.log == 1)
+#else
+#define MAY_UPDATE (2 * self.log < START_RECORD(self.ballot + 1))
+#endif
+#define FIRST_RECORD(log) ((log) & (256 - (log)))
+
+typedef Replica {
+  byte log;
+  byte synced_log;
+  byte watermark; /* The managers store it. */
+  unsigned ballot : 2; /* 0 after a restart. */
+  bit is_primary;
+  bit is_serving;
+  bit is_voter;
+  bit is_intact;
+  bit is_reverted; /* Only the assertions read it. */
+}
+
+Replica replicas[REPLICA_COUNT];
+
+/* The managers' state. */
+byte manager_ballot = 1;
+byte entry_primary_id; /* The primary of the latest failure entry. */
+byte witnessed_records;
+bit has_final_report;  /* That primary has reported its persisted LSN after it stopped serving. */
+bit has_own_history = true; /* The managers have lost no state since they appended that entry. */
+bit is_ballot_confirmed = true;
+
+/* Only the assertions read these. */
+byte latest_ballot = 1;
+byte acknowledged_records;
+bit are_managers_reverted;
+
+byte fenced_set;
+hidden byte i, record, missing_records, best_id, best_log, intact_count;
+hidden byte accounted_count, copy_count, voter_count, hidden_revert_count, faulty_disk_count;
+hidden byte has_holder, has_higher_ballot, is_electable;
+
+#define self replicas[id]
+#define primary replicas[primary_id]
+#define PEER(offset) ((id + offset) % REPLICA_COUNT)
+#define PASSES_WATERMARK(id) (replicas[id].log >= replicas[id].watermark)
+
+#ifdef NO_WATERMARKS
+#define HAS_COPY(id) replicas[id].is_intact
+#else
+#define HAS_COPY(id) (replicas[id].is_intact && PASSES_WATERMARK(id))
+#endif
+
+#ifdef FALSE_STATEMENT
+#define MAY_BE_NAMED(id) true
+#else
+#define MAY_BE_NAMED(id) (replicas[id].log == 0)
+#endif
+
+/* Each replica is fenced, or `resume` has named it. */
+#define ARE_ALL_ACCOUNTED (accounted_count == REPLICA_COUNT)
+
+#if defined(NO_SECOND_SHARED_DISK)
+#define MAY_OMIT_REPLICAS (copy_count >= HALF)
+#elif defined(NO_COPIES_IN_PARTIAL_QUORUM)
+#define MAY_OMIT_REPLICAS (accounted_count >= HALF + 1)
+#elif defined(NO_PARTIAL_QUORUM)
+#define MAY_OMIT_REPLICAS false
+#else
+#define MAY_OMIT_REPLICAS (copy_count >= HALF + 1)
+#endif
+
+#ifdef NO_HALF_OF_COPIES
+#define MIN_COPY_COUNT 1
+#else
+#define MIN_COPY_COUNT HALF
+#endif
+#define HAS_RESTART_QUORUM (copy_count >= MIN_COPY_COUNT && (ARE_ALL_ACCOUNTED || MAY_OMIT_REPLICAS))
+
+#if defined(NO_SURVIVOR_IS_PRIMARY)
+#define HAS_RUNNING_SURVIVOR (voter_count > 0)
+#elif defined(NO_SURVIVOR_IS_VOTER)
+#define HAS_RUNNING_SURVIVOR (CONTAINS(fenced_set, entry_primary_id) && HAS_COPY(entry_primary_id))
+#else
+#define HAS_RUNNING_SURVIVOR \
+  (CONTAINS(fenced_set, entry_primary_id) && replicas[entry_primary_id].is_voter)
+#endif
+
+#ifdef NO_OWN_BALLOTS
+#define IS_HISTORY_COMPLETE has_own_history
+#else
+#define IS_HISTORY_COMPLETE (has_own_history && !has_higher_ballot)
+#endif
+#define HAS_COMPLETE_COPY (IS_HISTORY_COMPLETE && (HAS_RUNNING_SURVIVOR || has_final_report))
+
+/* Whether the copies below their watermarks count toward a restart quorum. */
+#ifdef NO_OWN_HISTORY_FOR_OLD_COPIES
+#define COUNTS_OLD_COPIES (HAS_RUNNING_SURVIVOR || has_final_report)
+#else
+#define COUNTS_OLD_COPIES HAS_COMPLETE_COPY
+#endif
+
+#ifdef NO_WITNESS
+#define SATISFIES_WITNESS true
+#else
+#define SATISFIES_WITNESS (best_log >= witnessed_records)
+#endif
+
+/* Sets `record` to the last of `records`. */
+inline find_last_record(records) {
+  record = 128;
+  do
+  :: record > records -> record = record / 2
+  :: else -> break
+  od;
+  skip
+}
+
+/* Sets is_electable and best_id from fenced_set. */
+inline plan_recovery(has_resume) {
+  accounted_count = 0; intact_count = 0; copy_count = 0; voter_count = 0; hidden_revert_count = 0;
+  best_id = 0; best_log = 0; has_higher_ballot = false;
+  for (i : 0 .. REPLICA_COUNT - 1) {
+    if
+    :: CONTAINS(fenced_set, i) ->
+       accounted_count++;
+       intact_count = intact_count + replicas[i].is_intact;
+       copy_count = copy_count + HAS_COPY(i);
+       voter_count = voter_count + replicas[i].is_voter;
+       hidden_revert_count = hidden_revert_count + (replicas[i].is_reverted && PASSES_WATERMARK(i));
+       has_higher_ballot = has_higher_ballot || replicas[i].ballot > manager_ballot;
+       if
+       :: replicas[i].is_intact && replicas[i].log > best_log -> best_id = i; best_log = replicas[i].log
+       :: else
+       fi
+    :: else -> accounted_count = accounted_count + (has_resume && MAY_BE_NAMED(i))
+    fi
+  }
+  hidden_revert_count = hidden_revert_count + (are_managers_reverted && !has_higher_ballot);
+  copy_count = (COUNTS_OLD_COPIES -> intact_count : copy_count);
+  is_electable = best_log != 0 && SATISFIES_WITNESS &&
+                 (voter_count >= MAJORITY || HAS_RESTART_QUORUM ||
+                  (has_resume && ARE_ALL_ACCOUNTED && HAS_COMPLETE_COPY))
+}
+
+inline check_elected_log() {
+  missing_records = acknowledged_records & ~best_log;
+  has_holder = false;
+  for (i : 0 .. REPLICA_COUNT - 1) {
+    has_holder = has_holder || (replicas[i].is_intact && (replicas[i].synced_log & missing_records))
+  }
+  assert(!(missing_records & witnessed_records));
+  assert(!missing_records || hidden_revert_count >= 1 + has_holder)
+}
+
+/*
+ * A sound disk passes its watermark. A node with one faulty disk elects once all replicas are
+ * present, and with one destroyed disk after `resume`. With four or more replicas and sound disks,
+ * it needs no command without any one of them.
+ */
+inline check_availability() {
+  faulty_disk_count = 0;
+  for (i : 0 .. REPLICA_COUNT - 1) {
+    faulty_disk_count = faulty_disk_count + (replicas[i].is_reverted || !replicas[i].is_intact)
+  }
+  assert(self.is_reverted || !self.is_intact || PASSES_WATERMARK(id));
+  if
+  :: faulty_disk_count <= 1 ->
+     fenced_set = ALL_REPLICAS;
+     plan_recovery(false);
+     assert(is_electable);
+     fenced_set = ALL_REPLICAS - (1 << id);
+     plan_recovery(self.log == 0);
+     assert(is_electable || (self.log != 0 && (faulty_disk_count > 0 || REPLICA_COUNT < 4)));
+     fenced_set = 0
+  :: else
+  fi
+}
+
+inline adopt_ballot(replica_id, new_ballot) {
+  replicas[replica_id].ballot = new_ballot;
+  replicas[replica_id].is_primary = false;
+  replicas[replica_id].is_serving = false
+}
+
+inline promote_best_replica() {
+  latest_ballot++;
+  manager_ballot = latest_ballot;
+  is_ballot_confirmed = true;
+  has_own_history = IS_HISTORY_COMPLETE;
+  for (i : 0 .. REPLICA_COUNT - 1) {
+    if
+    :: CONTAINS(fenced_set, i) && (replicas[i].is_voter || i == best_id) -> adopt_ballot(i, latest_ballot)
+    :: else
+    fi
+  }
+  replicas[best_id].is_primary = true;
+  replicas[best_id].is_voter = true;
+  replicas[best_id].log = best_log | START_RECORD(latest_ballot)
+}
+
+inline restart() {
+  self.log = self.synced_log;
+  self.is_voter = false;
+  adopt_ballot(id, 0)
+}
+
+/* The managers return to the state of ballot 1, which has the least evidence. */
+inline lose_manager_state() {
+  manager_ballot = 1;
+  entry_primary_id = 0;
+  witnessed_records = 0;
+  has_final_report = false;
+  is_ballot_confirmed = false;
+  for (i : 0 .. REPLICA_COUNT - 1) { replicas[i].watermark = 0 }
+  skip
+}
+
+/* Replica `id` truncates what the primary lacks, and syncs one more record. */
+inline follow(primary_id) {
+  d_step {
+    primary_id != id && primary.is_primary &&
+        (self.is_voter -> primary.ballot >= self.ballot
+                        : is_ballot_confirmed && primary.ballot == manager_ballot) ->
+    self.log = self.log & primary.log;
+    self.log = self.log | FIRST_RECORD(primary.log - self.log);
+    self.synced_log = self.log;
+    if
+    :: self.log == primary.log -> self.is_voter = true; self.is_intact = true; self.is_reverted = false
+    :: else
+    fi;
+    adopt_ballot(id, 0);
+    self.ballot = (self.is_voter -> primary.ballot : 0)
+  }
+}
+
+/* Sets `record` to the last record of primary `id` that a majority has synced in its ballot. */
+inline find_persisted_record() {
+  find_last_record(self.log);
+  do
+  :: record >= START_RECORD(self.ballot) ->
+     copy_count = 0;
+     for (i : 0 .. REPLICA_COUNT - 1) {
+       copy_count = copy_count + (replicas[i].ballot == self.ballot && (replicas[i].synced_log & record))
+     }
+     if
+     :: copy_count >= MAJORITY -> break
+     :: else -> record = record / 2
+     fi
+  :: else -> record = 0; break
+  od;
+  skip
+}
+
+proctype run_replica(byte id) {
+end:
+  do
+  :: follow(PEER(1))
+  :: follow(PEER(2))
+  :: follow(PEER(3))
+  :: follow(PEER(4))
+  :: d_step { self.synced_log != self.log -> self.synced_log = self.log }
+  :: d_step { /* An update. */
+       self.is_serving && MAY_UPDATE ->
+       find_last_record(self.log);
+       self.log = self.log | (2 * record)
+     }
+  :: d_step { /* Durable acknowledgments. */
+       self.is_serving ->
+       find_persisted_record();
+       acknowledged_records =
+           acknowledged_records | (record == 0 -> 0 : self.log & DATA_RECORDS & (2 * record - 1))
+     }
+  :: d_step { /* The failure entry. */
+       self.is_primary && !self.is_serving && self.ballot == manager_ballot ->
+       find_persisted_record();
+       if
+       :: record != 0 ->
+          self.is_serving = true;
+          entry_primary_id = id;
+          witnessed_records = witnessed_records | START_RECORD(self.ballot);
+          has_own_history = true;
+#ifndef NO_FINAL_REPORT_RESET
+          has_final_report = false;
+#endif
+          are_managers_reverted = false
+       :: else
+       fi
+     }
+  :: d_step { /* The managers store a report. */
+       self.is_voter ->
+       self.watermark = self.watermark | (self.synced_log & acknowledged_records);
+       witnessed_records = witnessed_records | self.watermark
+     }
+  :: d_step { /* A graceful stop. */
+       self.is_serving && id == entry_primary_id && self.ballot <= manager_ballot ->
+       witnessed_records = witnessed_records | (self.log & acknowledged_records);
+       has_final_report = true;
+       self.synced_log = self.log;
+       restart()
+     }
+  :: d_step { self.is_voter -> restart() }
+  :: d_step { /* The disk is reverted by one more record. */
+       self.is_intact && self.synced_log > 1 ->
+       faulty_disk_count = 0;
+       for (i : 0 .. REPLICA_COUNT - 1) {
+         faulty_disk_count = faulty_disk_count + (replicas[i].is_reverted || i == id)
+       }
+       if
+       :: faulty_disk_count <= MAX_REVERTS ->
+          find_last_record(self.synced_log);
+          self.synced_log = self.synced_log - record;
+          self.is_reverted = true;
+          restart()
+       :: else
+       fi
+     }
+  :: d_step { /* The disk is emptied or destroyed. */
+       self.log != 0 ->
+       self.synced_log = 0;
+       self.is_intact = false;
+       self.is_reverted = false;
+       restart()
+     }
+  :: d_step { check_availability() }
+  od
+}
+
+proctype run_managers() {
+end:
+  do
+  :: atomic {
+       select(fenced_set : 1 .. ALL_REPLICAS);
+       d_step {
+         plan_recovery(true);
+         if
+         :: is_electable ->
+            check_elected_log();
+            if
+            :: !missing_records && latest_ballot < MAX_BALLOT -> promote_best_replica()
+            :: else
+            fi
+         :: else
+         fi;
+         fenced_set = 0
+       }
+     }
+#ifdef MANAGER_LOSS
+  :: d_step { /* A majority is emptied. Any other manager has lagged, and has an earlier state. */
+       lose_manager_state();
+#ifndef NO_MANAGER_MAJORITY
+       has_own_history = false
+#endif
+     }
+  :: d_step { /* A majority is reverted. */
+       lose_manager_state();
+       has_own_history = true;
+       are_managers_reverted = true
+     }
+#endif
+  od
+}
+
+/* By symmetry, replica 0 is the primary of ballot 1. */
+init {
+  byte id;
+  atomic {
+    for (id : 0 .. REPLICA_COUNT - 1) {
+      self.log = 1;
+      self.synced_log = 1;
+      self.ballot = 1;
+      self.is_voter = true;
+      self.is_intact = true;
+      run run_replica(id)
+    }
+    replicas[0].is_primary = true;
+    replicas[0].is_serving = true;
+    run run_managers()
+  }
+}
