@@ -15,9 +15,7 @@ History make_restored_history(const History& history, const TransactionResult& r
     if (operation.id == history.get_final_read().id) {
       operation.result = restored_read;
     } else {
-      operation.result.reset();
-      operation.is_durable = false;
-      operation.notice_time.reset();
+      operation.clear_result();
     }
   }
   return restored;

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "control/control_messages.h"
+#include "simulator/disk_loss.h"
+#include "simulator/diverged_history.h"
 #include "simulator/node_reversion.h"
 
 namespace minitx::simulator {
@@ -188,6 +190,12 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return step_wall_clock();
     case FaultKind::kFailProxy:
       return fail_proxy(true);
+    case FaultKind::kLoseDisks:
+      wait_until_faults_end();
+      return lose_disks(state_, cluster_, clients_, target_node_id_);
+    case FaultKind::kDivergeHistory:
+      wait_until_faults_end();
+      return diverge_history(state_, cluster_, clients_, target_node_id_);
   }
 }
 

@@ -2,7 +2,7 @@
 // ends by itself.
 //
 // It stays within what the system promises to survive: at most one replica of a node has lost
-// synced data, a node with one replica never has, except during revert_node_disks, and the
+// synced data, a node with one replica never has, except during a FaultScript, and the
 // managers lose their state only once some node has stored the membership.
 #pragma once
 

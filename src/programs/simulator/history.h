@@ -66,6 +66,12 @@ struct Operation {
   bool is_update() const { return !receipt_node_ids.empty(); }
   bool is_acknowledged() const { return result && result->status.ok(); }
   bool is_committed() const { return is_acknowledged() && result->committed; }
+  // Afterwards the checkers accept either outcome.
+  void clear_result() {
+    result.reset();
+    is_durable = false;
+    notice_time.reset();
+  }
 };
 
 // A maximal period in which some replica of a node was down, recovering, paused or cut off, or had

@@ -17,10 +17,12 @@ void print_result(const simulator::SearchResult& result) {
   const simulator::SimulationCounters& counters = result.counters;
   fmt::print(
       "seed_count={} failure_count={} operation_count={} commit_count={} rollback_count={} "
-      "crash_count={} message_count={} restore_count={}\n",
+      "crash_count={} message_count={} restore_count={} resumed_node_count={} "
+      "sole_survivor_count={} lossless_salvage_count={} lossy_salvage_count={}\n",
       result.run_count, result.failures.size(), counters.operation_count, counters.commit_count,
-      counters.rollback_count, counters.crash_count, counters.message_count,
-      counters.restore_count);
+      counters.rollback_count, counters.crash_count, counters.message_count, counters.restore_count,
+      counters.resumed_node_count, counters.sole_survivor_count, counters.lossless_salvage_count,
+      counters.lossy_salvage_count);
 }
 
 }  // namespace

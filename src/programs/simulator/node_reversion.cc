@@ -6,27 +6,22 @@
 
 #include "control/administration_messages.h"
 #include "node/node_state.h"
+#include "simulator/fault_script.h"
 
 namespace minitx::simulator {
 namespace {
 
-// The bounds of docs/guarantees.md, each with a margin for slow syncs.
-constexpr Duration kManagerStoreTime = 1700ms;
+// The bound of docs/guarantees.md, with a margin for slow syncs.
 constexpr Duration kPeerLogTime = 300ms;
 constexpr Duration kMaxPeerStartDelay = 500ms;
 
-constexpr Duration kPreconditionTimeout = 1s;
-constexpr Duration kVerdictTimeout = 15s;
-constexpr Duration kPollInterval = 10ms;
-
 constexpr std::string_view kOldDiskReason = "the data directory is old";
 
-class NodeReversion {
+class NodeReversion : FaultScript {
  public:
   NodeReversion(SimulationState& state, SimulatedCluster& cluster, SimulatedClients& clients,
                 NodeId node_id)
-      : state_(state), cluster_(cluster), clients_(clients), node_id_(node_id) {
-    for (const auto& host : cluster.get_managers()) managers_.push_back(host.get());
+      : FaultScript(state, cluster, clients), node_id_(node_id) {
     for (NodeId index = 0; index < state.scenario.node_count; ++index) {
       for (const auto& host : cluster.get_replicas(index)) {
         (index == node_id ? replicas_ : peers_).push_back(host.get());
@@ -35,8 +30,8 @@ class NodeReversion {
   }
 
   void run() {
-    if (!wait_until([&] { return is_cluster_intact(); }, kPreconditionTimeout)) return;
-    const Snapshots old_disks = take_snapshots();
+    if (!wait_until_intact()) return;
+    const Snapshots old_disks = take_snapshots(replicas_);
     for (ReplicaHost* host : replicas_) {
       old_last_lsn_ = std::max(old_last_lsn_, host->get_replica()->get_status().last_lsn);
     }
@@ -45,8 +40,8 @@ class NodeReversion {
 
     spdlog::debug("revert disks of node {}: uses_peer={}", node_id_, uses_peer);
     crash_hosts(replicas_);
-    const Snapshots current_disks = take_snapshots();
-    restore_snapshots(old_disks);
+    const Snapshots current_disks = take_snapshots(replicas_);
+    restore_snapshots(replicas_, old_disks);
     start_hosts(managers_);
     start_hosts(replicas_);
     if (uses_peer) {
@@ -59,45 +54,12 @@ class NodeReversion {
 
     spdlog::debug("restore current disks of node {}", node_id_);
     crash_hosts(replicas_);
-    restore_snapshots(current_disks);
+    restore_snapshots(replicas_, current_disks);
     start_hosts(replicas_);
     start_hosts(peers_);
   }
 
  private:
-  using Snapshots = std::vector<SimulatedDisk::Snapshot>;
-
-  bool wait_until(absl::FunctionRef<bool()> condition, Duration timeout) {
-    const WorldTime deadline = state_.world.get_time() + timeout;
-    while (!condition()) {
-      if (state_.world.get_time() >= deadline || !state_.violation.ok()) return false;
-      state_.world.run_for(kPollInterval);
-    }
-    return true;
-  }
-
-  const Manager* find_leader() const {
-    for (const ManagerHost* host : managers_) {
-      if (const Manager* leader = host->get_leader()) return leader;
-    }
-    return nullptr;
-  }
-
-  std::vector<NodeStatus> get_node_statuses() const {
-    const Manager* leader = find_leader();
-    return leader != nullptr ? leader->get_cluster_status().nodes : std::vector<NodeStatus>();
-  }
-
-  // Every disk is undamaged, and every replica reports to the leading manager.
-  bool is_cluster_intact() const {
-    const auto is_damaged = [](const ReplicaHost* host) { return host->has_flipped_bit; };
-    return cluster_.is_healthy() && std::ranges::none_of(replicas_, is_damaged) &&
-           std::ranges::none_of(peers_, is_damaged) &&
-           std::ranges::all_of(get_node_statuses(), [](const NodeStatus& node) {
-             return node.is_available && std::ranges::all_of(node.replicas, is_voter);
-           });
-  }
-
   // Runs operations until `get_lsn` of a serving primary among `hosts` is a record that the old
   // disks lack, and sets missing_lsn_ to it.
   bool wait_for_evidence(const std::vector<ReplicaHost*>& hosts,
@@ -163,34 +125,7 @@ class NodeReversion {
     }
   }
 
-  template <typename HostType>
-  void crash_hosts(const std::vector<HostType*>& hosts) {
-    const CrashKind kind = state_.random.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss});
-    for (Host* host : hosts) host->crash(kind);
-  }
-
-  template <typename HostType>
-  void start_hosts(const std::vector<HostType*>& hosts) {
-    for (Host* host : hosts) host->start();
-  }
-
-  Snapshots take_snapshots() const {
-    Snapshots snapshots;
-    for (ReplicaHost* host : replicas_) snapshots.push_back(host->get_disk().take_snapshot());
-    return snapshots;
-  }
-
-  void restore_snapshots(const Snapshots& snapshots) {
-    for (size_t index = 0; index < replicas_.size(); ++index) {
-      replicas_[index]->get_disk().restore_snapshot(snapshots[index]);
-    }
-  }
-
-  SimulationState& state_;
-  SimulatedCluster& cluster_;
-  SimulatedClients& clients_;
   const NodeId node_id_;
-  std::vector<ManagerHost*> managers_;
   std::vector<ReplicaHost*> replicas_;
   // The replicas of the other nodes.
   std::vector<ReplicaHost*> peers_;

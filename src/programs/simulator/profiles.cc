@@ -1,5 +1,7 @@
 #include "simulator/profiles.h"
 
+#include <utility>
+
 #include "control/administration_messages.h"
 #include "protocol/transaction_messages.h"
 
@@ -95,7 +97,7 @@ void stress_rolling_restart(Scenario& scenario, Random& random) {
 // S13 and S14: elections overlap with each other, with restarts and with lost disks.
 void stress_elections(Scenario& scenario, Random& random) {
   scenario.node_count = random.draw_choice({1, 1, 2});
-  scenario.replica_count = random.draw_choice({3, 3, 3, 3, 3, 3, 2, 5});
+  scenario.replica_count = random.draw_choice({3, 3, 3, 3, 3, 3, 2, 4, 5});
   scenario.fault_count = 24;
   scenario.burst_operation_count = 10;
   scenario.max_fault_duration = random.draw_choice<Duration>({100ms, 600ms});
@@ -112,6 +114,30 @@ void stress_old_disks(Scenario& scenario, Random& random) {
   scenario.fault_count = 4;
   scenario.fault_kinds = {kRevertNode,   kRevertNode, kRevertNode,
                           kCrashReplica, kCrashNode,  kCrashManager};
+}
+
+// The restart rule, `resume` and `salvage`: several disks of a node are missing or old at once.
+void stress_disk_loss(Scenario& scenario, Random& random) {
+  concentrate_workload(scenario, random);
+  scenario.node_count = random.draw_choice({1, 1, 2, 3});
+  scenario.replica_count = random.draw_choice({1, 2, 3, 3, 3, 3, 3, 4, 4, 5});
+  scenario.register_count = random.draw_choice({2, 32});
+  scenario.mix.multi_node_probability = random.draw_choice({0.1, 0.5, 0.9});
+  scenario.mix.read_only_probability = 0.05;
+  scenario.backup_interval.reset();
+  scenario.fault_count = 3;
+  scenario.max_fault_duration = 300ms;
+  scenario.fault_kinds = {kLoseDisks, kLoseDisks,    kLoseDisks,
+                          kLoseDisks, kCrashReplica, kLoseLogTail};
+}
+
+// S16: two histories have used the same ballots.
+void stress_diverged_history(Scenario& scenario, Random& random) {
+  stress_disk_loss(scenario, random);
+  scenario.replica_count = 3;
+  if (std::exchange(scenario.uses_shared_store, false)) scenario.manager_count = 3;
+  scenario.fault_count = 2;
+  scenario.fault_kinds = {kDivergeHistory, kDivergeHistory, kCrashReplica};
 }
 
 // Crashes hit checkpoints, recovery and copies, while disk operations overtake each other.
@@ -237,6 +263,8 @@ const std::map<std::string, Profile>& get_profiles() {
       {"rolling_restart", stress_rolling_restart},
       {"proxies", stress_proxies},
       {"backup", stress_backup},
+      {"disk_loss", stress_disk_loss},
+      {"diverged_history", stress_diverged_history},
   };
   return profiles;
 }

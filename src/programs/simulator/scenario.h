@@ -50,6 +50,8 @@ enum class FaultKind : uint8_t {
   kEnlargeNode,
   kStepWallClock,
   kFailProxy,  // Alone, or with the other programs of its machine.
+  kLoseDisks,  // Absent, destroyed, empty and reverted ones together, often with a power failure.
+  kDivergeHistory,  // A replica returns with a history that a revert of the cluster has abandoned.
 };
 // The kinds that apply to every scenario.
 inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kStepWallClock) + 1;

@@ -32,8 +32,6 @@ class Simulation {
         faults_(state, cluster_, clients_),
         backup_tool_(state) {}
 
-  uint64_t get_restore_count() const { return restore_count_; }
-
   Status run() {
     faults_.run_faults();
     MINITX_RETURN_IF_ERROR(finish_workload());
@@ -102,7 +100,7 @@ class Simulation {
                               read_restored_cluster(state_, backup));
       MINITX_RETURN_IF_ERROR(
           check_restored_state(state_.layout, state_.history, outcomes, backup, restored_read));
-      ++restore_count_;
+      ++state_.counters.restore_count;
     }
     return {};
   }
@@ -139,11 +137,10 @@ class Simulation {
   SimulatedClients clients_;
   FaultInjector faults_;
   BackupTool backup_tool_;
-  uint64_t restore_count_ = 0;
 };
 
 SimulationCounters count_events(SimulationState& state) {
-  SimulationCounters counters;
+  SimulationCounters counters = state.counters;
   counters.operation_count = state.history.operations.size();
   counters.message_count = state.world.get_network().get_delivered_message_count();
   for (const Operation& operation : state.history.operations) {
@@ -171,9 +168,7 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   state.world.get_network().get_options() = state.scenario.network;
   const TraceScope trace(state, options.is_tracing);
   Simulation simulation(state);
-  SimulationResult result{simulation.run(), state.world.get_digest(), count_events(state)};
-  result.counters.restore_count = simulation.get_restore_count();
-  return result;
+  return {simulation.run(), state.world.get_digest(), count_events(state)};
 }
 
 }  // namespace minitx::simulator

@@ -19,6 +19,11 @@ struct SimulationCounters {
   uint64_t crash_count = 0;
   uint64_t message_count = 0;
   uint64_t restore_count = 0;
+  // The nodes that served only after `resume`, and those of them with one sound copy.
+  uint64_t resumed_node_count = 0;
+  uint64_t sole_survivor_count = 0;
+  uint64_t lossless_salvage_count = 0;
+  uint64_t lossy_salvage_count = 0;
 
   void operator+=(const SimulationCounters& other) {
     operation_count += other.operation_count;
@@ -27,6 +32,10 @@ struct SimulationCounters {
     crash_count += other.crash_count;
     message_count += other.message_count;
     restore_count += other.restore_count;
+    resumed_node_count += other.resumed_node_count;
+    sole_survivor_count += other.sole_survivor_count;
+    lossless_salvage_count += other.lossless_salvage_count;
+    lossy_salvage_count += other.lossy_salvage_count;
   }
 };
 

@@ -6,6 +6,7 @@
 #include "simulated_env/world.h"
 #include "simulator/history.h"
 #include "simulator/scenario.h"
+#include "simulator/simulation.h"
 
 namespace minitx::simulator {
 
@@ -31,6 +32,7 @@ struct SimulationState {
   std::vector<NodeConfig> initial_nodes;
   std::vector<std::string> machines;  // Empty in a scenario without proxies.
   History history;
+  SimulationCounters counters;
   Status violation;
 };
 

@@ -18,34 +18,42 @@ constexpr uint64_t kMaxRuleSeedCount = 5000;
 
 uint32_t get_job_count() { return std::clamp(std::thread::hardware_concurrency(), 1U, 8U); }
 
-TEST(SimulationTest, QuickSeedsPassAndReachRollbacks) {
-  const SearchResult result =
-      search_seeds({.seed_count = kQuickSeedCount, .job_count = get_job_count()});
+SimulationCounters run_passing_seeds(const SearchOptions& options) {
+  const SearchResult result = search_seeds(options);
   for (const SeedFailure& failure : result.failures) {
     ADD_FAILURE() << "seed=" << failure.seed << " " << failure.message;
   }
-  EXPECT_EQ(result.run_count, kQuickSeedCount);
-  EXPECT_GT(result.counters.commit_count, result.counters.operation_count / 2);
-  EXPECT_GT(result.counters.rollback_count, kQuickSeedCount);
-  EXPECT_GT(result.counters.restore_count, kQuickSeedCount / 10);
+  EXPECT_EQ(result.run_count, options.seed_count);
+  return result.counters;
+}
+
+TEST(SimulationTest, QuickSeedsPassAndReachRollbacks) {
+  const SimulationCounters counters =
+      run_passing_seeds({.seed_count = kQuickSeedCount, .job_count = get_job_count()});
+  EXPECT_GT(counters.commit_count, counters.operation_count / 2);
+  EXPECT_GT(counters.rollback_count, kQuickSeedCount);
+  EXPECT_GT(counters.restore_count, kQuickSeedCount / 10);
 }
 
 TEST(SimulationTest, FormerlyFailingSeedPasses) {
-  const SearchResult result = search_seeds({.first_seed = 11594, .seed_count = 1});
-  EXPECT_EQ(result.run_count, 1);
-  for (const SeedFailure& failure : result.failures) ADD_FAILURE() << failure.message;
+  run_passing_seeds({.first_seed = 11594, .seed_count = 1});
 }
 
 TEST(SimulationTest, ReplicaThatStopsWithTheLeadingManagerAwaitsItsSuccessor) {
-  const SearchResult result = search_seeds({.first_seed = 9126899, .seed_count = 1});
-  EXPECT_EQ(result.run_count, 1);
-  for (const SeedFailure& failure : result.failures) ADD_FAILURE() << failure.message;
+  run_passing_seeds({.first_seed = 9126899, .seed_count = 1});
 }
 
 TEST(SimulationTest, DeposedManagerRefusesNoReplacement) {
-  const SearchResult result = search_seeds({.first_seed = 3566, .seed_count = 1});
-  EXPECT_EQ(result.run_count, 1);
-  for (const SeedFailure& failure : result.failures) ADD_FAILURE() << failure.message;
+  run_passing_seeds({.first_seed = 3566, .seed_count = 1});
+}
+
+TEST(SimulationTest, DiskLossSeedsPassAndReachEachRemedy) {
+  const SimulationCounters counters =
+      run_passing_seeds({.seed_count = kQuickSeedCount / 4,
+                         .job_count = get_job_count(),
+                         .simulation = {.profile = get_profiles().at("disk_loss")}});
+  EXPECT_GT(counters.resumed_node_count, kQuickSeedCount / 20);
+  EXPECT_GT(counters.sole_survivor_count, 0);
 }
 
 TEST(SimulationTest, SeedReproducesRun) {
@@ -101,6 +109,11 @@ const std::map<std::string, std::string> kProfilesByRule = {
     {"stored_persisted_lsn", "old_disks"},
     {"persist_log_before_checkpoint", "checkpoints"},
     {"restored_aborts", "backup"},
+    {"replica_watermarks", "disk_loss"},
+    {"restart_quorum", "disk_loss"},
+    {"intact_majority", "disk_loss"},
+    {"complete_survivor", "disk_loss"},
+    {"term_ids", "diverged_history"},
 };
 
 // A stuck cluster or a broken invariant does not show that the checkers see a wrong answer.
