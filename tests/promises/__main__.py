@@ -18,6 +18,7 @@ from promises.campaign import Run, RunOptions, execute_run
 from promises.checks import check_history
 from promises.checks.violation import Violation
 from promises.clients import ClientPool
+from promises.faults.catalog import ALL_FAULTS
 from promises.final_state import save_final_state
 from promises.history import load_history
 from promises.images import ImageOptions, check_images
@@ -26,7 +27,6 @@ from promises.overload import MIN_GOODPUT_RATIO, WORKLOADS, measure_overload
 from promises.recorder import run_client
 from promises.records import CLOCKS, RecordWriter
 from promises.scenarios import RELEASE_SCENARIOS, SCENARIOS, grow_cluster, upgrade_stopped_cluster
-from promises.schedules import ALL_FAULTS
 from promises.soak import run_soak
 from promises.summary import format_counts, merge_totals, summarize_history
 

@@ -16,7 +16,6 @@ from pathlib import Path
 from promises.clients import start_command
 from promises.cluster import Cluster
 from promises.environment import MINITX
-from promises.history import NodeState, load_node_states
 from promises.network import create_loopback_hosts
 
 BACKUP_INTERVAL_SECONDS = 0.3
@@ -68,14 +67,10 @@ class BackupSeries:
         self._take_backup()
 
     def _take_backup_under_faults(self) -> None:
-        start_time = time.monotonic()
         try:
             self._take_backup("--timeout", BACKUP_TIMEOUT)
         except ChildProcessError as error:
-            expected_errors = list(EXPECTED_ERRORS)
-            if self._cluster.forced_recovery_time > start_time:
-                expected_errors.append("may have lost durable updates after the cut")
-            if not any(text in str(error).partition("output=")[2] for text in expected_errors):
+            if not any(text in str(error).partition("output=")[2] for text in EXPECTED_ERRORS):
                 raise
             self._totals["failed_backups"] += 1
 
@@ -92,9 +87,9 @@ class BackupSeries:
             shutil.rmtree(self.backups.pop().directory)
 
 
-def read_restored_state(backup: Backup) -> list[NodeState]:
-    """Restores the backup into a loopback cluster, which it stops again."""
-    directory = backup.directory.with_name(f"restored-{backup.directory.name}")
+def save_restored_state(backup_directory: Path) -> Path:
+    """Restores the backup into a loopback cluster, and returns a file with its state."""
+    directory = backup_directory.with_name(f"restored-{backup_directory.name}")
     state_file = directory / "state.json"
 
     def run_command(*arguments: object) -> None:
@@ -105,7 +100,7 @@ def read_restored_state(backup: Backup) -> list[NodeState]:
         if result.returncode != 0:
             raise ChildProcessError(f"command={command} output={result.stdout}{result.stderr}")
 
-    run_command("restore", "--from", backup.directory, "--replicas", 1)
+    run_command("restore", "--from", backup_directory, "--replicas", 1)
     # On 127.0.0.1, a concurrent test could take the chosen ports before `up` binds them.
     (host,) = create_loopback_hosts(1)
     cluster_file = directory / "cluster.toml"
@@ -117,4 +112,4 @@ def read_restored_state(backup: Backup) -> list[NodeState]:
             raise TimeoutError(f"reading a restored cluster failed: exit_code={exit_code}")
     finally:
         run_command("down", "--kill")
-    return load_node_states(state_file)
+    return state_file

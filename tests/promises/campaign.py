@@ -11,21 +11,21 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from promises.backups import BackupSeries, read_restored_state
+from promises.backups import BackupSeries, save_restored_state
 from promises.checks import MAX_VIOLATIONS_PER_FUNCTION, check_history
 from promises.checks.backup import check_backup
 from promises.checks.violation import Violation
 from promises.clients import ClientPool, start_command
 from promises.cluster import Cluster, ClusterOptions
 from promises.environment import MINITX, get_release_program, wait_until
-from promises.faults import (
-    Fault, FaultContext, cut_power, force_promotion, get_last_follower,
-    start_servers, wait_for_repair, wait_for_successor,
-)
-from promises.history import History, load_history
+from promises.faults.catalog import ALL_FAULTS
+from promises.faults.context import Fault, FaultContext, cut_power, start_servers
+from promises.faults.damage import wait_for_repair
+from promises.faults.promotions import force_promotion, get_last_follower
+from promises.faults.waits import wait_for_successor
+from promises.history import History, load_history, load_node_states
 from promises.recorder import SESSIONS_PER_CLIENT
 from promises.records import RecordWriter
-from promises.schedules import ALL_FAULTS
 from promises.summary import summarize_history
 
 # Time from one injection to the next step: shorter and longer than the failure detector's timeout.
@@ -104,7 +104,7 @@ class Run:
 
     def check_backups(self, history: History) -> None:
         for backup in self._backup_series.backups:
-            nodes = read_restored_state(backup)
+            nodes = load_node_states(save_restored_state(backup.directory))
             violations = check_backup(history, nodes, backup.start_time)
             self.report.violations += itertools.islice(violations, MAX_VIOLATIONS_PER_FUNCTION)
             self.report.totals["restores"] += 1
@@ -143,7 +143,7 @@ class Run:
             self.wait_for_recovery()
         except (TimeoutError, ChildProcessError) as error:
             raise type(error)(f"{error} faults={descriptions}") from error
-        self.cluster.forced_recovery_time = min(self.cluster.forced_recovery_time, time.monotonic())
+        self.report.violations += context.violations
         self._writer.append_record(
             "episode", faults=descriptions, start_time=start_time,
             crash_time=context.get_crash_time(),

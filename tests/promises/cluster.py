@@ -68,8 +68,6 @@ class Cluster:
         self._network: Network | None = None
         # Whether wait_until_healthy starts the replicas that `replace` and `add-nodes` have added.
         self.follows_membership = False
-        # The end of the last episode with a forced recovery; infinite during one.
-        self.forced_recovery_time = 0.0
 
     def __enter__(self) -> "Cluster":
         with contextlib.ExitStack() as resources:
@@ -152,33 +150,42 @@ class Cluster:
         self.options = dataclasses.replace(self.options, manager_count=len(self.managers))
         self.start_servers()
 
+    def execute_command(
+        self, *arguments: object, host: Host | None = None, program: str | None = None
+    ) -> "subprocess.CompletedProcess[str]":
+        """Runs a minitx command, by default on the control host."""
+        program = program or self.options.tool_program
+        command = [program, *map(str, arguments), "--cluster", str(self.cluster_file)]
+        return subprocess.run(
+            (host or self.control_host).wrap_command(command),
+            capture_output=True, text=True, timeout=120,
+        )
+
     def run_command(
         self, *arguments: object, check: bool = True, host: Host | None = None,
         program: str | None = None,
     ) -> str:
-        """Runs a minitx command, by default on the control host, and returns its output."""
-        program = program or self.options.tool_program
-        command = [program, *map(str, arguments), "--cluster", str(self.cluster_file)]
-        result = subprocess.run(
-            (host or self.control_host).wrap_command(command),
-            capture_output=True, text=True, timeout=120,
-        )
+        """Like execute_command, but returns the output."""
+        result = self.execute_command(*arguments, host=host, program=program)
         if check and result.returncode != 0:
-            raise ChildProcessError(f"command={command} output={result.stdout}{result.stderr}")
+            raise ChildProcessError(f"command={result.args} output={result.stdout}{result.stderr}")
         return result.stdout
 
     def get_status(self) -> Any:
         output = self.run_command("status", "--json", check=False)
         return json.loads(output) if output else {"nodes": []}
 
+    def get_node_status(self, node_id: int) -> Any:
+        """Returns the node's entry in `status --json`, or an empty dictionary."""
+        return next((node for node in self.get_status()["nodes"] if node["node_id"] == node_id), {})
+
     def get_replica_status(self, server: Server) -> Any:
         """Returns the server's entry in `status --json`, or an empty dictionary."""
-        address = f"{server.host.address}:{server.port}"
         replicas = (replica for node in self.get_status()["nodes"] for replica in node["replicas"])
-        return next((replica for replica in replicas if replica["address"] == address), {})
+        return next((each for each in replicas if each["address"] == server.address), {})
 
     def wait_for_leading_manager(self) -> Server:
-        servers = {f"{server.host.address}:{server.port}": server for server in self.managers}
+        servers = {server.address: server for server in self.managers}
         leaders: list[Server] = []
 
         def has_leader() -> bool:
@@ -245,7 +252,7 @@ class Cluster:
         """A replaced process leaves `replicas`, but is not stopped."""
         self.run_command("config", "--update", check=False)
         old_node_count = self.get_node_count()
-        servers = {f"{server.host.address}:{server.port}": server for server in self.replicas}
+        servers = {server.address: server for server in self.replicas}
         replicas = []
         for node_id, node in enumerate(tomllib.loads(self.cluster_file.read_text())["nodes"]):
             for index, config in enumerate(node["replicas"]):

@@ -20,7 +20,7 @@ import minitx
 from promises.checks.violation import Violation
 from promises.cluster import CLUSTER_SIZE, Cluster, ClusterOptions
 from promises.environment import MINITX, get_release_program
-from promises.faults import erase_disk
+from promises.faults.damage import erase_disk
 from promises.probes import read_bytes
 from promises.server import Server, power_off_servers
 

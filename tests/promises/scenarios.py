@@ -17,15 +17,17 @@ from promises.campaign import Run, create_context
 from promises.checks.violation import Violation
 from promises.disk import flip_bits
 from promises.environment import PYTHON_PATH, wait_until
-from promises.faults import (
-    Fault, FaultContext, Steps, cut_power, exhaust_descriptors, is_directory_intact,
-    lose_node_power, start_servers, stop_servers,
+from promises.faults.context import (
+    Fault, FaultContext, Steps, cut_power, start_servers, stop_servers,
 )
-from promises.membership_faults import (
-    COMMAND_RUNNERS, CommandRunner, add_managers_in_partition, add_node, force_node_recovery,
-    replace_two_replicas,
+from promises.faults.damage import is_directory_intact
+from promises.faults.membership import (
+    COMMAND_RUNNERS, CommandRunner, add_managers_in_partition, add_node, replace_two_replicas,
+    resume_without_paused_replica,
 )
-from promises.persistent_faults import PERSISTENT_FAULTS
+from promises.faults.persistent import PERSISTENT_FAULTS
+from promises.faults.power import lose_node_power
+from promises.faults.processes import exhaust_descriptors
 from promises.probes import LARGE_WRITER, STALLED_READER
 from promises.recorder import TIMEOUTS_SECONDS
 from promises.records import read_records
@@ -242,8 +244,8 @@ def grow_cluster(run: Run) -> None:
     run_command_episodes(run, add_node)
 
 
-def force_recoveries(run: Run) -> None:
-    run_command_episodes(run, force_node_recovery)
+def resume_nodes(run: Run) -> None:
+    run_command_episodes(run, resume_without_paused_replica)
     run.inject_faults()
 
 
@@ -336,7 +338,7 @@ def index_scenarios(*functions: Callable[[Run], None]) -> dict[str, Callable[[Ru
 
 SCENARIOS = index_scenarios(
     fail_proxies, stall_proxy_clients, kill_ring_writers, damage_idle_replicas, move_manager,
-    enlarge_nodes, replace_replicas, grow_cluster, force_recoveries, inject_persistent_faults,
+    enlarge_nodes, replace_replicas, grow_cluster, resume_nodes, inject_persistent_faults,
 )
 RELEASE_SCENARIOS = index_scenarios(
     upgrade_cluster, fail_mixed_versions, fail_during_upgrade, upgrade_stopped_cluster

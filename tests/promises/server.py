@@ -32,6 +32,10 @@ class Server:
         self.clock = FaultClock(directory / f"{name}.clock")
         self._process: subprocess.Popen[bytes] | None = None
 
+    @property
+    def address(self) -> str:
+        return f"{self.host.address}:{self.port}"
+
     def get_pid(self) -> int | None:
         return self._process.pid if self._process and self._process.poll() is None else None
 

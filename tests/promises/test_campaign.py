@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from promises.campaign import RunOptions, execute_run
-from promises.faults import FAULTS
+from promises.faults.catalog import FAULTS
 
 GROUP_COUNT = 4
 

@@ -10,7 +10,7 @@ import pytest
 
 from promises.disk import FaultDisk, flip_bits
 from promises.environment import MINITX, wait_until
-from promises.faults import erase_disk
+from promises.faults.damage import erase_disk
 from promises.probes import check_service, read_bytes, wait_until_results_are_early
 from promises.server import power_off_servers
 

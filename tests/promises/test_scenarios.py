@@ -1,4 +1,4 @@
-"""The scenarios with membership changes, forced recoveries and persistent faults."""
+"""The scenarios with membership changes, `resume` and persistent faults."""
 
 import pytest
 
@@ -9,8 +9,8 @@ from promises.campaign import RunOptions, execute_run
 @pytest.mark.parametrize("name, replica_count, expected_fault_count", [
     ("replace_replicas", 3, 3),
     ("grow_cluster", 3, 4),
-    ("force_recoveries", 3, 3),
-    ("force_recoveries", 1, 3),
+    ("resume_nodes", 3, 3),
+    ("resume_nodes", 1, 3),
     ("inject_persistent_faults", 3, 5),
 ])
 def test_promises_hold_in_scenario(tmp_path, name, replica_count, expected_fault_count):

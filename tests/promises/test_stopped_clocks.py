@@ -10,7 +10,8 @@ import pytest
 from promises.clock import FaultClock
 from promises.cluster import Cluster, ClusterOptions
 from promises.environment import PYTHON_PATH
-from promises.faults import get_links, wait_for_successor
+from promises.faults.partitions import get_links
+from promises.faults.waits import wait_for_successor
 from promises.network import can_create_namespaces
 
 # For each line of input, which is a timeout, prints what four kinds of result say of byte 0.

@@ -11,11 +11,11 @@ from collections.abc import Iterator
 from promises import layout
 from promises.cluster import CLUSTER_SIZE
 from promises.environment import PYTHON_PATH, wait_until
-from promises.faults import (
-    FAULTS, Fault, FaultContext, Steps, choose_proxy, copy_disk, cut_power, erase_disk, get_links,
-    get_names, get_partition_links, install_copy, override_witness_wait, start_servers,
-    stop_for_damage, wait_for_successor,
-)
+from promises.faults.context import Fault, FaultContext, Steps, cut_power, get_names, start_servers
+from promises.faults.damage import copy_disk, erase_disk, install_copy, stop_for_damage
+from promises.faults.partitions import get_links, get_partition_links
+from promises.faults.processes import choose_proxy
+from promises.faults.waits import resume_without_witnesses, wait_for_successor
 
 PROBE_TIMEOUT_SECONDS = 120
 
@@ -120,7 +120,7 @@ def hold_votes_across_recovery(context: FaultContext) -> Steps:
             )
         cut_power(context, replicas)
         start_servers(context, replicas)
-        override_witness_wait(cluster, node_id)
+        resume_without_witnesses(cluster, node_id)
         lock_count = cluster.get_status()["nodes"][node_id]["lock_count"]
         context.coverage["recoveries_with_open_votes"] += lock_count > 0
         for server in peers:
@@ -172,13 +172,13 @@ def revert_manager_majority(context: FaultContext) -> Steps:
     # The second node does not learn of the first one's failure.
     cut_power(context, first_replicas + second_replicas)
     start_servers(context, first_replicas)
-    override_witness_wait(cluster, first_id)
+    resume_without_witnesses(cluster, first_id)
     cut_power(context, cluster.managers + first_replicas)
     for server in reverted:
         stop_for_damage(context, server)
         install_copy(server, ".old")
     start_servers(context, reverted + second_replicas)
-    override_witness_wait(cluster, second_id)
+    resume_without_witnesses(cluster, second_id)
     yield f"absent={absent.name} node_ids={[first_id, second_id]}"
     start_servers(context, [absent, *first_replicas])
 
@@ -224,4 +224,3 @@ SCHEDULES = [
     Fault(block_proxy_port, ("network",)),
     Fault(flood_node, must_be_first=True),
 ]
-ALL_FAULTS = FAULTS + SCHEDULES

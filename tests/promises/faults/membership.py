@@ -1,4 +1,4 @@
-"""Membership changes and forced recoveries: concurrent, interrupted, and in a partition."""
+"""Membership changes and `resume`: concurrent, interrupted, and in a partition."""
 
 import contextlib
 import signal
@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterator
 
 from promises.cluster import REPLICA_HOST_COUNT
 from promises.environment import MINITX, wait_until
-from promises.faults import (
-    FaultContext, Steps, cut_power, get_links, get_names, is_node_available, start_servers,
-)
+from promises.faults.context import FaultContext, Steps, cut_power, get_names, start_servers
+from promises.faults.partitions import get_links
+from promises.faults.waits import create_resume_command, is_node_available
 from promises.server import Server
 
 COMMAND_TIMEOUT_SECONDS = 120
@@ -174,8 +174,8 @@ def add_managers_in_partition(context: FaultContext) -> Steps:
     manager.start_process()
 
 
-def force_node_recovery(context: FaultContext, run_commands: CommandRunner) -> Steps:
-    """Two commands force a node with a majority of current disks, which must lose nothing.
+def resume_without_paused_replica(context: FaultContext, run_commands: CommandRunner) -> Steps:
+    """Two commands resume a node with a majority of current disks, which must lose nothing.
 
     The node waits for its paused third replica or, with one replica, for another node.
     """
@@ -200,7 +200,7 @@ def force_node_recovery(context: FaultContext, run_commands: CommandRunner) -> S
         )
 
     wait_until(needs_operator, f"needs_operator of node_id={node_id}")
-    command: Command = ["force-recovery", "--node", node_id, "--accept-data-loss"]
+    command = create_resume_command([absent.address])
     exit_codes = run_commands(context, [command, command])
 
     def is_recovered() -> bool:
@@ -208,7 +208,7 @@ def force_node_recovery(context: FaultContext, run_commands: CommandRunner) -> S
             run_concurrently(context, [command])
         return is_node_available(cluster, node_id)
 
-    wait_until(is_recovered, f"the forced recovery of node_id={node_id}")
-    context.coverage["forced_recoveries"] += 1
+    wait_until(is_recovered, f"the recovery of node_id={node_id}")
+    context.coverage["resumed_nodes"] += 1
     yield f"node_id={node_id} absent={absent.name} {run_commands.__name__} exit_codes={exit_codes}"
     absent.send_signal(signal.SIGCONT)

@@ -4,9 +4,9 @@ import time
 
 from promises import layout
 from promises.disk import NORMAL_SYNC_LATENCY_US
-from promises.faults import (
-    Fault, FaultContext, Steps, get_last_follower, get_links, get_names, kill_servers,
-)
+from promises.faults.context import Fault, FaultContext, Steps, get_names, kill_servers
+from promises.faults.partitions import get_links
+from promises.faults.promotions import get_last_follower
 from promises.server import Server
 
 SERVICE_SECONDS = 3.0
