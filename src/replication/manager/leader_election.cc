@@ -13,7 +13,7 @@ bool is_election_quorum(std::span<const PeerStatus> electors, size_t manager_cou
   const bool has_state = std::ranges::any_of(
       electors, [](const PeerStatus& elector) { return elector.accepted_position.version != 0; });
   return electors.size() == manager_count ||
-         (has_state && eligible_count >= get_majority_count(manager_count));
+         (has_state && is_majority(eligible_count, manager_count));
 }
 
 std::optional<Incarnation> choose_candidate(std::span<const PeerStatus> electors) {

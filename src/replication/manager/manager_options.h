@@ -18,8 +18,8 @@ struct ManagerOptions {
   Duration election_grace_period = 20ms;
   // Limits the wait for all replicas' answers to a Poll.
   Duration poll_timeout = 300ms;
-  // A restarted node waits for every absent server that may know that its disks are old. After this
-  // time, which covers a restart of that server, an operator may override the wait.
+  // A restarted node waits for absent servers that may know that its disks are old. After this
+  // time, which covers a restart of that server, its status asks for an operator.
   Duration absent_peer_timeout = 2s;
   // The persisted LSNs that the replicas report are stored together after this delay.
   Duration persisted_lsn_store_interval = 500ms;
@@ -28,7 +28,8 @@ struct ManagerOptions {
   // A stop or a replacement waits this long for a replica that disconnected without stopping. A
   // running process replaces its connections when a route through the proxies appears.
   Duration reconnect_timeout = 750ms;
-  // The preferred replica becomes the primary again after it has followed for this long.
+  // The preferred replica becomes the primary again after it has followed for this long, while the
+  // managers could lose another member.
   Duration failback_delay = 5s;
   // A stopping leader polls the replicas at this interval until no node needs it, for at most
   // stop_timeout after the last progress of a catch-up. The first interval lets replicas report a

@@ -39,8 +39,9 @@ void NodeSupervisor::record_lsns(size_t index, const ReplicaStatus& old_status) 
   if (!old_status.is_serving || report.status.is_serving) return;
   // The witnesses may have seen later records since their last answer.
   witnesses_.stop_polling(node_id_);
-  // A primary that has lost its copy may have lost its persisted LSN too.
-  if (!report.status.is_intact) return;
+  // A primary whose copy is lost, or whose memory is reverted, does not know its last persisted
+  // LSN.
+  if (!report.status.is_intact || lsn < primary_persisted_lsn_) return;
   finished_ballot_ = old_status.ballot;
   detector_.record_finished_ballot(node_id_, finished_ballot_);
 }

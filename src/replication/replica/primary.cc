@@ -173,7 +173,7 @@ bool Primary::forms_majority_with(std::span<const uint64_t> incarnations) const 
     return link->get_progress().is_voter &&
            std::ranges::find(incarnations, link->get_incarnation()) != incarnations.end();
   });
-  return voter_count + 1 >= get_majority_count(links_.size() + 1);
+  return is_majority(voter_count + 1, links_.size() + 1);
 }
 
 size_t Primary::get_connected_count() const {
@@ -181,11 +181,11 @@ size_t Primary::get_connected_count() const {
 }
 
 bool Primary::has_quorum() const {
-  return get_connected_count() + 1 >= get_majority_count(links_.size() + 1);
+  return is_majority(get_connected_count() + 1, links_.size() + 1);
 }
 
 bool Primary::has_follower_majority() const {
-  return get_connected_count() >= get_majority_count(links_.size() + 1);
+  return is_majority(get_connected_count(), links_.size() + 1);
 }
 
 bool Primary::has_majority_without(const FollowerLink& follower, Lsn lsn) const {
@@ -195,7 +195,7 @@ bool Primary::has_majority_without(const FollowerLink& follower, Lsn lsn) const 
            progress.synced_lsn >= lsn;
   });
   return is_established() && copy_.is_disk_healthy() && copy_.get_log().get_synced_lsn() >= lsn &&
-         voter_count + 1 >= get_majority_count(links_.size() + 1);
+         is_majority(voter_count + 1, links_.size() + 1);
 }
 
 Status Primary::get_write_status() const {
@@ -210,7 +210,7 @@ bool Primary::has_healthy_follower_majority() const {
   const size_t healthy_count = std::ranges::count_if(links_, [](const auto& link) {
     return link->get_progress().is_voter && link->get_progress().is_disk_healthy;
   });
-  return healthy_count >= get_majority_count(links_.size() + 1);
+  return is_majority(healthy_count, links_.size() + 1);
 }
 
 Lsn Primary::get_retained_lsn() const {
@@ -236,7 +236,7 @@ void Primary::send_heartbeats() {
         copy_.is_disk_worse_than(progress.synced_lsn, progress.latest_sync_latency);
     has_successor = has_successor || (is_healthy && progress.is_voter && has_better_disk);
   }
-  has_successor = has_successor && healthy_count >= get_majority_count(links_.size() + 1);
+  has_successor = has_successor && is_majority(healthy_count, links_.size() + 1);
   stalled_heartbeat_count_ = has_successor ? stalled_heartbeat_count_ + 1 : 0;
   if (std::ranges::any_of(links_, &FollowerLink::is_copying) && !copy_.has_lost_chunk() &&
       copy_.get_storage().get_write_status().code() != StatusCode::kResourceExhausted &&
@@ -259,7 +259,7 @@ void Primary::resign_after_chunk_loss() {
   const size_t voter_count = std::ranges::count_if(links_, [&](const auto& link) {
     return link->is_responsive() && link->get_progress().synced_lsn >= get_persisted_lsn();
   });
-  if (is_established() && voter_count + 1 >= get_majority_count(links_.size() + 1)) {
+  if (is_established() && is_majority(voter_count + 1, links_.size() + 1)) {
     observer_.handle_disk_failure();
   } else if (std::ranges::any_of(links_, &FollowerLink::is_sending_log)) {
     unusable_heartbeat_count_ = 0;
